@@ -1,0 +1,64 @@
+#include "common/buffer.h"
+
+#include <isa-l/crc.h>
+
+#include <cstdlib>
+#include <cstring>
+
+#include "common/result.h"
+
+namespace seamfs {
+
+Buffer Buffer::allocate(size_t size) {
+  auto storage = std::make_shared_for_overwrite<std::byte[]>(size);
+  return {std::shared_ptr<std::byte>(storage, storage.get()), size};
+}
+
+Buffer Buffer::allocate_aligned(size_t size) {
+  constexpr size_t kAlignment = 4096;
+  const Buffer padded = allocate(size + kAlignment);
+  return padded.slice(-reinterpret_cast<uintptr_t>(padded.data()) % kAlignment, size);
+}
+
+Buffer Buffer::copy_from(std::span<const std::byte> bytes) {
+  Buffer buffer = allocate(bytes.size());
+  std::ranges::copy(bytes, buffer.get_mutable_bytes().begin());
+  return buffer;
+}
+
+Buffer Buffer::slice(size_t offset, size_t size) const {
+  SEAMFS_CHECK(offset <= size_ && size <= size_ - offset, "offset={} size={} buffer_size={}",
+               offset, size, size_);
+  return {std::shared_ptr<std::byte>(data_, data_.get() + offset), size};
+}
+
+uint32_t compute_crc32c(std::span<const std::byte> bytes) { return extend_crc32c(0, bytes); }
+
+uint32_t extend_crc32c(uint32_t checksum, std::span<const std::byte> bytes) {
+  auto* data = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
+  return ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~checksum);
+}
+
+Extent Extent::crop(ByteRange range) const {
+  if (range.contains(get_range())) return *this;
+  const ByteRange overlap = range.intersect(get_range());
+  Buffer part = data.slice(overlap.begin - offset, overlap.size());
+  const uint32_t part_checksum = compute_crc32c(part.get_bytes());
+  return {overlap.begin, std::move(part), part_checksum};
+}
+
+ExtentList copy_to_extents(uint64_t offset, std::span<const std::byte> bytes) {
+  ExtentList extents;
+  while (!bytes.empty()) {
+    const size_t size =
+        std::min({bytes.size(), kMaxExtentBytes, kChunkBytes - offset % kChunkBytes});
+    Buffer data = Buffer::copy_from(bytes.first(size));
+    const uint32_t checksum = compute_crc32c(data.get_bytes());
+    extents.push_back({offset, std::move(data), checksum});
+    offset += size;
+    bytes = bytes.subspan(size);
+  }
+  return extents;
+}
+
+}  // namespace seamfs

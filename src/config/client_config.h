@@ -1,0 +1,19 @@
+#pragma once
+
+#include <filesystem>
+
+#include "client/options.h"
+#include "common/result.h"
+#include "rpc/options.h"
+
+namespace seamfs {
+
+// The contents of a cluster file (client.toml or admin.toml).
+struct ClientConfig {
+  ClientOptions client;
+  TransportOptions transport;
+};
+
+Result<ClientConfig> load_client_config(const std::filesystem::path& path);
+
+}  // namespace seamfs

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+
+#include "common/types.h"
+
+namespace seamfs {
+
+struct ManagerOptions {
+  uint32_t index = 0;
+  std::string listen_address;
+  std::string cluster_id;
+  // Groups are first created when this many servers have registered.
+  uint32_t initial_server_count = 3;
+  uint32_t group_count = 48;
+  Duration session_timeout = std::chrono::seconds(10);
+  // A server that has been down for this long is replaced from the remaining ones.
+  Duration replacement_timeout = std::chrono::seconds(60);
+};
+
+}  // namespace seamfs

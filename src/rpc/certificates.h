@@ -1,0 +1,31 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+#include "protocol/network.h"
+#include "rpc/options.h"
+
+namespace seamfs {
+
+struct AuthorityFiles {
+  std::filesystem::path certificate;
+  std::filesystem::path key;
+};
+
+struct CertificateRequest {
+  std::string name;
+  Role role = Role::kClient;
+  std::vector<std::string> hosts;  // DNS names and IP addresses, which etcd verifies.
+  int validity_days = 3650;
+};
+
+// Both write keys with mode 0600.
+Status create_authority(const std::string& name, const AuthorityFiles& output);
+// Writes output.certificate, output.key, and a copy of the authority's certificate.
+Status issue_certificate(const AuthorityFiles& authority, const CertificateRequest& request,
+                         const TlsFiles& output);
+
+}  // namespace seamfs
