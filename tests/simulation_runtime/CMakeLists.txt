@@ -1,0 +1,3 @@
+seamfs_add_library(seamfs_simulation_runtime seamfs_protocol)
+target_include_directories(seamfs_simulation_runtime PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+seamfs_add_test(simulation_runtime_test seamfs_simulation_runtime)
