@@ -1,0 +1,11 @@
+#!/usr/bin/env bash
+# Usage: build.sh [PRESET]
+# Installs the dependencies and builds build/PRESET. The default preset is `release`.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+preset=${1:-release}
+
+scripts/install-packages.sh build
+[[ $preset == release ]] || scripts/install-packages.sh test
+cmake --preset "$preset" --log-level WARNING
+cmake --build "build/$preset" --parallel "$(nproc)"

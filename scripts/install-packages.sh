@@ -1,0 +1,29 @@
+#!/usr/bin/env bash
+# Usage: install-packages.sh SET...
+# Installs the missing Debian packages of the sets `build`, `test`, `lint` and `package`.
+set -euo pipefail
+
+declare -A package_sets=(
+  [build]="ccache cmake etcd-server fuse3 g++ libabsl-dev libasio-dev libcli11-dev
+    libcpp-httplib-dev libfuse3-dev libisal-dev libprotobuf-dev librocksdb-dev libspdlog-dev
+    libssl-dev libtomlplusplus-dev liburing-dev mold ninja-build nlohmann-json3-dev pkg-config
+    prometheus-cpp-dev protobuf-compiler zlib1g-dev"
+  [test]="etcd-client fio iproute2 libgmock-dev libgtest-dev nftables openssl python3-numpy
+    python3-pytest python3-segyio rsync"
+  [lint]="clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev mypy"
+  [package]="dpkg-dev file"
+)
+
+missing_packages=()
+for set_name in "$@"; do
+  for package in ${package_sets[$set_name]}; do
+    status=$(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null || true)
+    [[ $status == installed ]] || missing_packages+=("$package")
+  done
+done
+((${#missing_packages[@]} > 0)) || exit 0
+
+run_as_root=(env DEBIAN_FRONTEND=noninteractive)
+((EUID == 0)) || run_as_root=(sudo "${run_as_root[@]}")
+"${run_as_root[@]}" apt-get update -qq
+"${run_as_root[@]}" apt-get install -y -qq --no-install-recommends "${missing_packages[@]}"

@@ -1,0 +1,120 @@
+#include "daemon/commands.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "daemon/node_config.h"
+#include "etcd/etcd_store.h"
+#include "etcd/supervisor.h"
+#include "manager/manager.h"
+#include "metrics/exporter.h"
+#include "rpc/transport.h"
+#include "server/storage_server.h"
+
+namespace seamfs {
+namespace {
+
+// Blocks the termination signals in this thread and in those that it starts later.
+class TerminationSignals {
+ public:
+  TerminationSignals() {
+    sigemptyset(&signals_);
+    sigaddset(&signals_, SIGINT);
+    sigaddset(&signals_, SIGTERM);
+    pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
+  }
+
+  void wait_for_signal() const {
+    int signal_number = 0;
+    sigwait(&signals_, &signal_number);
+    spdlog::info("stopping on signal {}", signal_number);
+  }
+
+ private:
+  sigset_t signals_{};
+};
+
+template <typename Node>
+Result<std::unique_ptr<MetricsExporter>> export_statistics(const std::string& address,
+                                                           const char* prefix, Runtime& runtime,
+                                                           const Node& node) {
+  return MetricsExporter::start(address, [prefix, &runtime, &node] {
+    std::vector<Metric> metrics;
+    runtime.run_exclusive([&] { metrics = list_metrics(prefix, node.get_statistics()); });
+    return metrics;
+  });
+}
+
+// Skips the destructors, which would wait for a disk that may be hung.
+[[noreturn]] void exit_on_error(const Error& error) {
+  fmt::print(stderr, "seamfs: {}\n", error.message);
+  _exit(1);
+}
+
+Result<int> run_server(const std::string& config_path) {
+  const TerminationSignals signals;
+  const auto config = load_server_config(config_path);
+  SEAMFS_RETURN_IF_ERROR(config);
+  const auto created_transport = Transport::create(config->transport);
+  SEAMFS_RETURN_IF_ERROR(created_transport);
+  Transport& transport = **created_transport;
+  const auto store = open_store(transport, config->store);
+  SEAMFS_RETURN_IF_ERROR(store);
+  StorageServer server(transport, transport, **store, config->server, exit_on_error);
+  const absl::Cleanup stop_transport = [&] { transport.stop(); };
+
+  const auto exporter =
+      export_statistics(config->metrics_address, "seamfs_server_", transport, server);
+  SEAMFS_RETURN_IF_ERROR(exporter);
+  transport.run_exclusive([&] {
+    server.start([](const Status& status) {
+      if (!status) exit_on_error(status.error());
+    });
+  });
+  signals.wait_for_signal();
+  return 0;
+}
+
+Result<int> run_manager(const std::string& config_path) {
+  const TerminationSignals signals;
+  const auto config = load_manager_config(config_path);
+  SEAMFS_RETURN_IF_ERROR(config);
+  const auto created_transport = Transport::create(config->transport);
+  SEAMFS_RETURN_IF_ERROR(created_transport);
+  Transport& transport = **created_transport;
+  const auto store = create_etcd_store(transport, config->etcd);
+  SEAMFS_RETURN_IF_ERROR(store);
+  Manager manager(transport, transport, **store, config->manager);
+  const absl::Cleanup stop_transport = [&] { transport.stop(); };
+
+  const auto exporter =
+      export_statistics(config->metrics_address, "seamfs_manager_", transport, manager);
+  SEAMFS_RETURN_IF_ERROR(exporter);
+  Status started;
+  transport.run_exclusive([&] { started = manager.start(); });
+  SEAMFS_RETURN_IF_ERROR(started);
+  std::filesystem::create_directories(config->etcd.pid_file.parent_path());
+  const auto supervisor = EtcdSupervisor::start(config->etcd);
+  SEAMFS_RETURN_IF_ERROR(supervisor);
+  signals.wait_for_signal();
+  return 0;
+}
+
+}  // namespace
+
+void add_daemon_commands(CLI::App& app) {
+  const auto add_command = [&app](const char* name, const char* description,
+                                  Result<int> (*run)(const std::string&)) {
+    auto config_path = std::make_shared<std::string>();
+    CLI::App& command = *app.add_subcommand(name, description);
+    command.add_option("NODE_FILE", *config_path, "node.toml, from `seamfs init`")->required();
+    set_action(command, [config_path, run] { return run(*config_path); });
+  };
+  add_command("server", "Run a storage server", run_server);
+  add_command("manager", "Run a manager and its etcd member", run_manager);
+}
+
+}  // namespace seamfs

@@ -1,0 +1,1 @@
+seamfs_add_library(seamfs_deployment seamfs_admin seamfs_command seamfs_config seamfs_rpc)

@@ -1,0 +1,88 @@
+"""Drives a cluster of real processes through the `seamfs` command."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BUILD_DIRECTORY = Path(os.environ.get("SEAMFS_BUILD_DIRECTORY", REPOSITORY / "build" / "test"))
+SEAMFS = BUILD_DIRECTORY / "bin" / "seamfs"
+LIBRARY = BUILD_DIRECTORY / "lib" / "libseamfs.so"
+RECORD_SIZE = 47008
+
+
+def run_seamfs(*arguments, check=True, timeout=600):
+    result = subprocess.run(
+        [SEAMFS, *map(str, arguments)], capture_output=True, text=True, timeout=timeout, check=False
+    )
+    assert not check or result.returncode == 0, f"{arguments}: {result.stdout}{result.stderr}"
+    return result
+
+
+def wait_until(condition, timeout=120):
+    deadline = time.monotonic() + timeout
+    while not (result := condition()):
+        assert time.monotonic() < deadline, f"{condition} is still false after {timeout} s"
+        time.sleep(0.1)
+    return result
+
+
+def is_running(process_id):
+    try:
+        return bool(Path(f"/proc/{process_id}/cmdline").read_bytes())
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+class LocalCluster:
+    def __init__(self, directory):
+        self.directory = Path(directory)
+        self.client_file = self.directory / "client.toml"
+        self.admin_file = self.directory / "admin.toml"
+        self._mounts = []
+
+    def start(self, *options):
+        """Runs `seamfs local up` with `options`."""
+        run_seamfs("local", "up", self.directory, *options)
+
+    def stop(self):
+        self.unmount_all()
+        run_seamfs("local", "down", self.directory)
+
+    def start_node(self, node):
+        run_seamfs("local", "start", self.directory, node)
+
+    def list_nodes(self):
+        return sorted(path.parent.name for path in self.directory.glob("*/pid"))
+
+    def get_process_id(self, node):
+        return int((self.directory / node / "pid").read_text())
+
+    def kill_nodes(self, *nodes):
+        """Stops all `nodes` before it kills any, so that none reacts to another's end."""
+        process_ids = [self.get_process_id(node) for node in nodes]
+        for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+            for process_id in process_ids:
+                os.kill(process_id, signal_number)
+        wait_until(lambda: not any(map(is_running, process_ids)))
+
+    def get_status(self):
+        return json.loads(run_seamfs("status", self.client_file, "--json", check=False).stdout)
+
+    def wait_until_healthy(self):
+        wait_until(lambda: run_seamfs("status", self.client_file, check=False).returncode == 0)
+
+    def mount(self, *options):
+        """Returns the path of a new mount, which is a separate node with its own cache."""
+        mount_point = self.directory / f"mount-{len(self._mounts)}"
+        mount_point.mkdir(exist_ok=True)
+        run_seamfs("mount", self.client_file, mount_point, *options)
+        self._mounts.append(mount_point)
+        return mount_point
+
+    def unmount_all(self):
+        while self._mounts:
+            subprocess.run(["fusermount3", "-uz", self._mounts.pop()], check=False)
