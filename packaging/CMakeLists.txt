@@ -1,0 +1,30 @@
+include(CMakePackageConfigHelpers)
+
+configure_file(seamfs.pc.in seamfs.pc @ONLY)
+configure_package_config_file(seamfs-config.cmake.in seamfs-config.cmake
+                              INSTALL_DESTINATION ${CMAKE_INSTALL_LIBDIR}/cmake/seamfs
+                              PATH_VARS CMAKE_INSTALL_INCLUDEDIR CMAKE_INSTALL_LIBDIR)
+write_basic_package_version_file(seamfs-config-version.cmake COMPATIBILITY SameMajorVersion)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/seamfs.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/seamfs-config.cmake
+              ${CMAKE_CURRENT_BINARY_DIR}/seamfs-config-version.cmake
+        DESTINATION ${CMAKE_INSTALL_LIBDIR}/cmake/seamfs)
+
+install(FILES seamfs-manager@.service seamfs-server@.service DESTINATION lib/systemd/system)
+install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME seamfs.conf)
+install(DIRECTORY ../docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR}/docs)
+install(FILES ../README.md ../CHANGELOG.md ../LICENSE alerts.yml DESTINATION ${CMAKE_INSTALL_DOCDIR})
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_PACKAGE_CONTACT "SeamFS maintainers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Distributed file system for many writers of one file")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION admin)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "fuse3, systemd | systemd-standalone-sysusers")
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "python3, python3-numpy")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS etcd-server)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA
+    "${CMAKE_CURRENT_SOURCE_DIR}/postinst;${CMAKE_CURRENT_SOURCE_DIR}/triggers")
+include(CPack)

@@ -1,0 +1,30 @@
+# Example Prometheus rules. They expect the scrape job to be named seamfs.
+groups:
+  - name: seamfs
+    rules:
+      - alert: SeamfsProcessDown
+        expr: up{job="seamfs"} == 0
+        for: 1m
+        annotations: {summary: "{{ $labels.instance }} is down. Read its log and restart it."}
+      - alert: SeamfsNoLeadingManager
+        expr: max(seamfs_manager_is_leader) < 1 or absent(seamfs_manager_is_leader)
+        for: 15s
+        annotations: {summary: "No manager leads. Two of the three managers must run."}
+      - alert: SeamfsGroupsUnavailable
+        expr: sum(seamfs_server_inactive_groups) > 0
+        for: 15s
+        annotations: {summary: "Reads and writes wait. Run seamfs status."}
+      - alert: SeamfsGroupsDegraded
+        expr: max(seamfs_manager_degraded_groups * seamfs_manager_is_leader) > 0
+        for: 10m
+        annotations: {summary: "Groups have fewer than three replicas. Run seamfs status."}
+      - alert: SeamfsDiskNearlyFull
+        expr: seamfs_server_free_bytes < 0.1 * seamfs_server_capacity_bytes
+        for: 1m
+        annotations: {summary: "{{ $labels.instance }} is 90% full. Delete files or add a server."}
+      - alert: SeamfsCorruptChunks
+        expr: increase(seamfs_server_corrupt_chunks_total[1h]) > 0
+        annotations: {summary: "{{ $labels.instance }} found corrupt data. Check its disk."}
+      - alert: SeamfsSessionsExpired
+        expr: increase(seamfs_manager_expired_sessions_total[10m]) > 0
+        annotations: {summary: "A client lost its session. Run seamfs holes on its files."}
