@@ -1,0 +1,2 @@
+seamfs_add_library(seamfs_simulation_model seamfs_simulation_runtime)
+seamfs_add_test(simulation_model_test seamfs_simulation_model)

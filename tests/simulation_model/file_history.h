@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "simulation_model/history.h"
+
+namespace seamfs::simulation {
+
+// What a write, append or truncate, or the creation of the file, did to its bytes. A truncate
+// turns the range from its size on into a hole.
+struct Update {
+  const Operation* operation = nullptr;  // Null for the creation.
+  ByteRange range;
+  Tag tag = kHoleTag;
+  // It takes effect in [start, finish], or never.
+  Tick start = 0;
+  Tick finish = 0;
+  Tick saved = 0;  // From then on the application knows that it is saved.
+  // Reads that finish before this tick must take it into account. 0 if it failed.
+  Tick loss = kNever;
+
+  [[nodiscard]] bool is_hole() const { return tag == kHoleTag; }
+  // Returns the file size that it guarantees.
+  [[nodiscard]] uint64_t get_size() const { return is_hole() ? range.begin : range.end; }
+  [[nodiscard]] std::string describe() const;
+};
+
+// The operations on one inode.
+struct FileHistory {
+  std::vector<const Operation*> operations;  // In the order of their starts.
+  std::vector<Update> updates;               // Likewise. The first is the creation.
+  std::vector<Update> truncates;             // The updates that are holes.
+
+  // True if a truncate to less than `size` certainly followed `update` and preceded `tick`.
+  [[nodiscard]] bool is_certainly_truncated(const Update& update, uint64_t size, Tick tick) const;
+  // Returns the least size of a truncate that may take effect in [from, to], or kMaxFileBytes.
+  [[nodiscard]] uint64_t get_least_truncate_size(Tick from, Tick to) const;
+};
+
+std::map<InodeId, FileHistory> split_history(const History& history);
+
+}  // namespace seamfs::simulation
