@@ -1,0 +1,133 @@
+"""`seamfs init`, and the one-line errors for bad configuration."""
+
+import socket
+import stat
+import subprocess
+import tomllib
+
+import pytest
+from local_cluster import run_seamfs
+
+
+def find_free_ports(count):
+    sockets = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
+    ports = [listener.getsockname()[1] for listener in sockets]
+    for listener in sockets:
+        listener.close()
+    return ports
+
+
+def make_spec(server_count=3):
+    ports = iter(find_free_ports(12 + 2 * server_count))
+    text = 'listen_host = "127.0.0.1"\n'
+    for _ in range(3):
+        text += '[[manager]]\nhost = "127.0.0.1"\netcd_directory = "etcd"\n'
+        for key in ("port", "metrics_port", "etcd_client_port", "etcd_peer_port"):
+            text += f"{key} = {next(ports)}\n"
+    for index in range(server_count):
+        text += f'[[server]]\nid = {index}\nhost = "127.0.0.1"\nfailure_domain = "rack-{index}"\n'
+        text += f'port = {next(ports)}\nmetrics_port = {next(ports)}\ndata_directories = ["data"]\n'
+    return text
+
+
+def run_init(directory, spec, *options, check=True):
+    (directory / "cluster.toml").write_bytes(spec.encode())
+    return run_seamfs("init", directory / "cluster.toml", directory, *options, check=check)
+
+
+def assert_one_line_error(result, *expected_parts):
+    assert result.returncode == 1
+    assert len(result.stderr.splitlines()) == 1, result.stderr
+    for part in expected_parts:
+        assert part in result.stderr
+
+
+def prepend_setting(path, line):
+    path.write_text(f"{line}\n{path.read_text()}")
+
+
+def test_init_writes_private_keys(tmp_path):
+    run_init(tmp_path, make_spec(), "--client", "analyst")
+    keys = list(tmp_path.rglob("*.key"))
+    assert tmp_path / "analyst" / "seamfs.key" in keys
+    assert {stat.S_IMODE(key.stat().st_mode) for key in keys} == {0o600}
+
+
+def test_init_keeps_certificates_when_a_server_is_added(tmp_path):
+    run_init(tmp_path, make_spec())
+    certificates = {path: path.read_bytes() for path in tmp_path.rglob("*.pem")}
+    run_init(tmp_path, make_spec(server_count=4))
+    assert certificates == {path: path.read_bytes() for path in certificates}
+    assert (tmp_path / "server-3" / "seamfs.pem").exists()
+
+    run_init(tmp_path, make_spec(server_count=4), "--renew")
+    renewed = {path.name for path, old in certificates.items() if path.read_bytes() != old}
+    assert renewed == {"seamfs.pem", "etcd.pem"}
+
+
+def test_init_accepts_byte_order_mark_and_crlf(tmp_path):
+    run_init(tmp_path, "\ufeff" + make_spec().replace("\n", "\r\n"))
+    node = tomllib.loads((tmp_path / "server-1" / "node.toml").read_text())
+    assert node["failure_domain"] == "rack-1"
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "expected"),
+    [
+        ("failure_domain", "failure_domian", 'unknown setting "failure_domian"'),
+        ('"rack-2"', '"rack-1"', "covers 2 hosts"),
+        ("id = 2", "id = 1", "another server has"),
+        ("id = 2", 'id = "2"', "must be an integer"),
+        ("id = 2", "id = ", "cluster.toml:"),
+    ],
+)
+def test_init_names_the_bad_setting(tmp_path, old, new, expected):
+    result = run_init(tmp_path, make_spec().replace(old, new), check=False)
+    assert_one_line_error(result, expected)
+
+
+def test_wrong_address_is_named(tmp_path):
+    run_init(tmp_path, make_spec())
+    client_file = tmp_path / "client.toml"
+    prepend_setting(client_file, "connect_timeout_s = 1")
+    address = tomllib.loads(client_file.read_text())["managers"][0]
+    assert_one_line_error(run_seamfs("status", client_file, check=False), address, "refused")
+
+
+def test_missing_certificate_is_named(tmp_path):
+    run_init(tmp_path, make_spec())
+    (tmp_path / "client" / "seamfs.pem").unlink()
+    result = run_seamfs("status", tmp_path / "client.toml", check=False)
+    assert_one_line_error(result, "client/seamfs.pem", "No such file")
+
+
+def test_expired_certificate_is_named(tmp_path):
+    run_init(tmp_path, make_spec())
+    command = "openssl x509 -in client/seamfs.pem -out client/seamfs.pem -days -1"
+    command += " -CA authority/seamfs.pem -CAkey authority/seamfs.key"
+    subprocess.run(command.split(), cwd=tmp_path, check=True)
+    assert_one_line_error(run_seamfs("status", tmp_path / "client.toml", check=False), "expired")
+
+
+@pytest.mark.parametrize("node", ["server", "manager"])
+@pytest.mark.parametrize("setting", ["listen_address", "metrics_address"])
+def test_port_in_use_is_named(tmp_path, node, setting):
+    run_init(tmp_path, make_spec())
+    node_file = tmp_path / f"{node}-0" / "node.toml"
+    address = tomllib.loads(node_file.read_text())[setting]
+    with socket.create_server(("127.0.0.1", int(address.split(":")[1]))):
+        assert_one_line_error(run_seamfs(node, node_file, check=False), address, "in use")
+
+
+def test_data_directory_of_another_cluster_is_named(tmp_path, private_cluster):
+    private_cluster.start("--servers", 3)
+    private_cluster.stop()
+    data_directory = private_cluster.directory / "server-0" / "data"
+    run_init(tmp_path, make_spec().replace('"data"', f'"{data_directory}"'))
+    result = run_seamfs("server", tmp_path / "server-0" / "node.toml", check=False)
+    assert_one_line_error(result, str(data_directory), "cluster")
+
+
+def test_client_certificate_is_refused_for_admin_commands(cluster):
+    assert_one_line_error(run_seamfs("drain", cluster.client_file, 0, check=False), "admin")
+    assert cluster.get_status()["servers"][0]["state"] == "up"
