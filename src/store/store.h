@@ -25,7 +25,7 @@ struct ChunkId {
   auto operator<=>(const ChunkId&) const = default;
 };
 
-// One group's part of a file.
+// One group's part of a file. It exists while any value other than `inode` is not 0.
 struct FileState {
   InodeId inode = 0;
   uint64_t data_end = 0;    // The end of the last stored byte. Derived from the extents.
@@ -51,8 +51,9 @@ struct Mutation {
     // Overwrites `extents`, which lie in chunk `chunk_index`, and sets the chunk's version.
     // Raises the file's modification time.
     kWrite,
-    // Drops the bytes from `truncate_size` on and sets the file's size floor. A chunk that is
-    // cropped gets `version`, and one without bytes ceases to exist.
+    // Drops the bytes from `truncate_size` on and makes that the file's size floor. A chunk that
+    // is cropped gets `version`, and one without bytes ceases to exist. Raises the file's
+    // modification time.
     kTruncate,
     // Replaces the chunk by `extents` and sets its version. Without extents, deletes it.
     kReplaceChunk,
@@ -101,7 +102,8 @@ struct StoreStatistics {
 class Store {
  public:
   struct Observer {
-    // A write or sync failed, or metadata is corrupt. No callback runs afterwards.
+    // A write or sync failed, or metadata is corrupt. No callback runs afterwards. May run from
+    // within any method, whose result is then meaningless.
     std::function<void(const Error&)> handle_failure;
     // A read, scrub or compaction found corrupt bytes. kReplaceChunk repairs the chunk.
     std::function<void(ChunkId)> handle_corruption;
@@ -117,7 +119,8 @@ class Store {
   virtual void append(Mutation mutation, Task on_durable) = 0;
   // False if only the reserve for compaction, deletion and mutations in flight is left.
   [[nodiscard]] virtual bool has_space(GroupId group) const = 0;
-  // Deletes these files from all groups. May be undone by a crash, so the caller repeats it.
+  // Deletes these files from all groups. May be undone by a crash, so the caller repeats it,
+  // which is cheap. Until then, reading them may fail with EBADMSG.
   virtual void delete_files(const RangeSet& inodes) = 0;
   // Deletes the group's files, version and metadata.
   virtual void delete_group(GroupId group, Task on_durable) = 0;
@@ -130,7 +133,7 @@ class Store {
   [[nodiscard]] virtual std::string get_group_metadata(GroupId group) = 0;
   [[nodiscard]] virtual FileState get_file_state(GroupId group, InodeId inode) = 0;
   [[nodiscard]] virtual Version get_chunk_version(ChunkId chunk) = 0;
-  // The lists are ascending and begin at the given inode or chunk.
+  // The lists are ascending and begin at the given inode or chunk. Chunks are of one file.
   [[nodiscard]] virtual std::vector<FileState> list_files(GroupId group, InodeId first_inode,
                                                           size_t max_count) = 0;
   [[nodiscard]] virtual std::vector<ChunkInfo> list_chunks(ChunkId first, size_t max_count) = 0;

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <concepts>
+#include <cstdint>
+#include <optional>
+#include <ranges>
+#include <string>
+#include <string_view>
+#include <tuple>
+#include <type_traits>
+
+// The encoding of log records and index rows. Integers, enumerations and booleans are LEB128
+// varints. A string or sequence is its length followed by its elements. A struct is the members
+// that its static tie_fields() returns, in order.
+
+namespace seamfs::store {
+
+template <typename T>
+concept Scalar = std::integral<T> || std::is_enum_v<T>;
+
+template <typename T>
+void encode_value(const T& value, std::string& output) {
+  if constexpr (Scalar<T>) {
+    auto bits = static_cast<uint64_t>(value);
+    for (; bits >= 0x80; bits >>= 7) output.push_back(static_cast<char>(bits | 0x80));
+    output.push_back(static_cast<char>(bits));
+  } else if constexpr (std::same_as<T, std::string>) {
+    encode_value(value.size(), output);
+    output += value;
+  } else if constexpr (std::ranges::range<T>) {
+    encode_value(value.size(), output);
+    for (const auto& element : value) encode_value(element, output);
+  } else {
+    std::apply([&](const auto&... fields) { (encode_value(fields, output), ...); },
+               T::tie_fields(value));
+  }
+}
+
+template <typename T>
+std::string encode_to_string(const T& value) {
+  std::string output;
+  encode_value(value, output);
+  return output;
+}
+
+// Consumes one value from the front of `input`. Returns false if `input` is malformed.
+template <typename T>
+[[nodiscard]] bool decode_value(std::string_view& input, T& value) {
+  if constexpr (Scalar<T>) {
+    uint64_t bits = 0;
+    for (int shift = 0; shift < 64 && !input.empty(); shift += 7) {
+      const auto byte = static_cast<uint8_t>(input.front());
+      input.remove_prefix(1);
+      bits |= uint64_t{byte & 0x7fU} << shift;
+      if (byte >= 0x80) continue;
+      value = static_cast<T>(bits);
+      return static_cast<uint64_t>(value) == bits;
+    }
+    return false;
+  } else if constexpr (std::ranges::range<T>) {
+    size_t size = 0;
+    if (!decode_value(input, size) || size > input.size()) return false;
+    if constexpr (std::same_as<T, std::string>) {
+      value = input.substr(0, size);
+      input.remove_prefix(size);
+    } else {
+      value.resize(size);
+      for (auto& element : value) {
+        if (!decode_value(input, element)) return false;
+      }
+    }
+    return true;
+  } else {
+    return std::apply([&](auto&... fields) { return (decode_value(input, fields) && ...); },
+                      T::tie_fields(value));
+  }
+}
+
+// Returns the value that `input` encodes, or nothing if `input` is malformed or longer.
+template <typename T>
+std::optional<T> decode_from_string(std::string_view input) {
+  T value{};
+  if (!decode_value(input, value) || !input.empty()) return std::nullopt;
+  return value;
+}
+
+}  // namespace seamfs::store

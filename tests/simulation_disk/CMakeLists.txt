@@ -1,0 +1,2 @@
+seamfs_add_library(seamfs_simulation_disk seamfs_store)
+target_include_directories(seamfs_simulation_disk PUBLIC ${PROJECT_SOURCE_DIR}/tests)

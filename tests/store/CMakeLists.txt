@@ -1,0 +1,2 @@
+seamfs_add_library(seamfs_store_testing seamfs_simulation_disk seamfs_simulation_runtime)
+seamfs_add_test(store_test seamfs_store_testing)
