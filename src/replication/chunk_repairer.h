@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "cluster/cluster_map.h"
+#include "replication/log_entry.h"
+#include "replication/peer_monitor.h"
+
+namespace seamfs {
+
+// The version of a chunk whose content is unknown. No primary issues it.
+inline constexpr Version kIncompleteVersion{0, 1};
+
+// Replaces corrupt chunks by those of other holders (P8). A chunk's version determines its
+// content, so any holder will do, whatever its role.
+class ChunkRepairer {
+ public:
+  ChunkRepairer(Runtime& runtime, Store& store, const ClusterMap& map, GroupChannels& channels,
+                const PeerMonitor& monitor);
+
+  // `callback` may be empty. EIO: no holder returned the chunk.
+  void repair_chunk(ChunkId chunk, Callback<void> callback);
+  // Must see every kWrite before the store does.
+  void record_write(const Mutation& write);
+  void retry_fetches();
+
+  Status handle_fetch(const Route& route, const wire::ChunkAddress& address);
+  Status handle_fetch_reply(const Route& route, Version version, MessagePayload payload);
+
+  [[nodiscard]] uint64_t get_repaired_count() const { return repaired_count_; }
+
+ private:
+  struct RecordedWrite {
+    Version previous_chunk_version;
+    Mutation mutation;
+  };
+
+  struct Repair {
+    ChunkId chunk;
+    int attempt_count = 0;
+    std::optional<Route> route;
+    TimePoint retry_time;
+    std::vector<RecordedWrite> writes;  // Since the fetch was sent.
+  };
+
+  void start_waiting_repairs();
+  void fetch_chunk(Repair& repair);
+  void finish_repair(ChunkId chunk, const Status& status);
+
+  Runtime& runtime_;
+  Store& store_;
+  const ClusterMap& map_;
+  GroupChannels& channels_;
+  const PeerMonitor& monitor_;
+  std::map<ChunkId, std::vector<Callback<void>>> callbacks_;  // Of running and waiting repairs.
+  std::deque<ChunkId> waiting_;
+  std::map<ChunkId, Repair> running_;
+  uint64_t repaired_count_ = 0;
+};
+
+}  // namespace seamfs

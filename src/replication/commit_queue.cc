@@ -1,0 +1,33 @@
+#include "replication/commit_queue.h"
+
+namespace seamfs {
+
+void CommitQueue::add_waiter(Version version, uint64_t byte_count, Callback<void> callback) {
+  context_.uncommitted_bytes += byte_count;
+  waiters_.insert(std::ranges::upper_bound(waiters_, version, {}, &Waiter::version),
+                  {version, byte_count, std::move(callback)});
+  release_waiters(committed_version_, {});
+}
+
+void CommitQueue::advance_commit(Version version) {
+  committed_version_ = std::max(committed_version_, version);
+  release_waiters(committed_version_, {});
+}
+
+void CommitQueue::cancel_waiters(const Error& error) {
+  release_waiters({UINT64_MAX, UINT64_MAX}, std::unexpected(error));
+}
+
+void CommitQueue::release_waiters(Version limit, const Status& status) {
+  std::vector<Callback<void>> callbacks;
+  for (; !waiters_.empty() && waiters_.front().version <= limit; waiters_.pop_front()) {
+    context_.uncommitted_bytes -= waiters_.front().byte_count;
+    callbacks.push_back(std::move(waiters_.front().callback));
+  }
+  if (callbacks.empty()) return;
+  context_.runtime.defer([callbacks = std::move(callbacks), status]() mutable {
+    for (Callback<void>& callback : callbacks) callback(status);
+  });
+}
+
+}  // namespace seamfs

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "common/runtime.h"
+
+namespace seamfs {
+
+class Resync;
+
+// Shares a window of comparisons and copies among the resyncs that this server sends. Urgent ones
+// go first, then the oldest, so that groups become redundant one after the other.
+//
+// While clients write, the window is a small part of their bytes in flight, and a copy is followed
+// by a pause as long as it took. A resync therefore slows down when a disk or link has a queue.
+class ResyncScheduler {
+ public:
+  explicit ResyncScheduler(Runtime& runtime) : runtime_(runtime) {}
+
+  void add_resync(const std::shared_ptr<Resync>& resync);
+  // Starts what the window allows, after the current event.
+  void schedule_steps();
+  void pause_after_copy(Duration copy_duration);
+  void record_client_write(uint64_t uncommitted_bytes);
+
+  [[nodiscard]] uint64_t get_pending_chunk_count() const;
+
+ private:
+  void start_steps();
+  [[nodiscard]] bool has_client_load() const;
+
+  Runtime& runtime_;
+  std::vector<std::weak_ptr<Resync>> resyncs_;
+  bool is_scheduled_ = false;
+  size_t paused_count_ = 0;
+  uint64_t average_uncommitted_bytes_ = 0;
+  TimePoint client_load_end_ = TimePoint::min();
+};
+
+}  // namespace seamfs
