@@ -34,6 +34,12 @@ void ManagerLink::send(wire::ManagerRequest request) {
   network_.send(leader_, std::move(envelope));
 }
 
+bool ManagerLink::is_rejected_by_all() const {
+  return leader_ == 0 && std::ranges::none_of(managers_, [](const Manager& manager) {
+           return manager.last_error.code == ETIMEDOUT;
+         });
+}
+
 Error ManagerLink::get_connect_error() const {
   Error error{ETIMEDOUT, "no leading manager"};
   for (const Manager& manager : managers_) {

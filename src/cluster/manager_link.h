@@ -29,6 +29,8 @@ class ManagerLink : private ConnectionHandler {
   // Drops the request if there is no connection. A request_id other than 0 expects a response.
   void send(wire::ManagerRequest request);
   [[nodiscard]] bool is_connected() const { return leader_ != 0; }
+  // True if the last attempt at every manager failed with an error other than a timeout.
+  [[nodiscard]] bool is_rejected_by_all() const;
   // Describes why no leader has been reached, for error messages.
   [[nodiscard]] Error get_connect_error() const;
 
