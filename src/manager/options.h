@@ -16,6 +16,7 @@ struct ManagerOptions {
   Duration session_timeout = std::chrono::seconds(10);
   // A server that has been down for this long is replaced from the remaining ones.
   Duration replacement_timeout = std::chrono::seconds(60);
+  uint64_t cache_bytes = 64 * kMiB;  // For inodes and directory entries.
 };
 
 }  // namespace seamfs

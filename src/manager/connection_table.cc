@@ -1,0 +1,83 @@
+#include "manager/connection_table.h"
+
+namespace seamfs {
+namespace {
+
+constexpr size_t kMaxQueuedBytes = 2 * kMaxHeaderBytes;
+
+}  // namespace
+
+void ConnectionTable::close(ConnectionId connection) {
+  if (connections_.erase(connection) != 0) network_.close(connection);
+}
+
+void ConnectionTable::greet_connections() {
+  for (auto& [id, connection] : connections_) {
+    if (connection.greeting_sequence != 0) continue;
+    connection.greeting_sequence = ++last_greeting_sequence_;
+    wire::Envelope greeting;
+    greeting.mutable_manager_response()->set_is_leader(true);
+    network_.send(id, std::move(greeting));
+  }
+}
+
+void ConnectionTable::close_greeted_connections() {
+  std::erase_if(connections_, [this](const auto& entry) {
+    if (entry.second.greeting_sequence == 0) return false;
+    network_.close(entry.first);
+    return true;
+  });
+}
+
+uint64_t ConnectionTable::get_greeting_sequence(ConnectionId connection) const {
+  const auto entry = connections_.find(connection);
+  return entry == connections_.end() ? 0 : entry->second.greeting_sequence;
+}
+
+void ConnectionTable::send(ConnectionId connection, wire::ManagerResponse response) {
+  if (!is_open(connection)) return;
+  if (network_.get_queued_bytes(connection) > kMaxQueuedBytes) return close(connection);
+  wire::Envelope envelope;
+  *envelope.mutable_manager_response() = std::move(response);
+  network_.send(connection, std::move(envelope));
+}
+
+void ConnectionTable::subscribe(ConnectionId connection, const ClusterMap& map) {
+  const auto entry = connections_.find(connection);
+  if (entry == connections_.end()) return;
+  const bool is_server = entry->second.role == Role::kServer;
+  if (!std::exchange(entry->second.is_subscribed, true)) {
+    send_update(connection, is_server ? map.make_snapshot() : map.make_client_snapshot());
+  } else if (is_server && entry->second.sent_revision < map.revision) {
+    wire::MapUpdate update;
+    update.set_revision(map.revision);
+    send_update(connection, std::move(update));
+  }
+}
+
+void ConnectionTable::publish_update(const wire::MapUpdate& update) {
+  wire::MapUpdate client_update;
+  client_update.set_revision(update.revision());
+  *client_update.mutable_servers() = update.servers();
+  *client_update.mutable_groups() = update.groups();
+  const bool concerns_clients = !update.servers().empty() || !update.groups().empty();
+
+  for (auto next = connections_.begin(); next != connections_.end();) {
+    const auto& [id, connection] = *next++;  // send_update() may erase it.
+    if (!connection.is_subscribed) continue;
+    if (connection.role == Role::kServer) {
+      send_update(id, update);
+    } else if (concerns_clients) {
+      send_update(id, client_update);
+    }
+  }
+}
+
+void ConnectionTable::send_update(ConnectionId connection, wire::MapUpdate update) {
+  connections_.at(connection).sent_revision = update.revision();
+  wire::ManagerResponse response;
+  *response.mutable_map_update() = std::move(update);
+  send(connection, std::move(response));
+}
+
+}  // namespace seamfs

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+
+#include "manager/control_state.h"
+#include "manager/server_registry.h"
+
+namespace seamfs {
+
+// The client sessions (L5).
+class SessionTable {
+ public:
+  SessionTable(ControlState& state, const ServerRegistry& servers)
+      : state_(state), servers_(servers) {}
+
+  void load_session(const metadata::SessionRecord& record);
+
+  Status open_session(const Request& request);
+  Status renew_session(const Request& request);
+  void close_session(SessionId id);
+  // Makes servers refuse the session now. It ends when its last renewal has run out.
+  Status evict_session(SessionId id, std::string_view reason);
+  Result<wire::SessionList> list_sessions(const wire::ListSessions& request);
+
+  // Fails with ESHUTDOWN unless the request's session is active, and with ECONNRESET if the
+  // client has moved to a newer connection, on which it resends the request.
+  Status check_request(const Request& request);
+  [[nodiscard]] bool is_active(SessionId id) const;
+
+  // Performs both steps of expiry. Called periodically.
+  void check_timeouts();
+
+ private:
+  struct Session {
+    metadata::SessionRecord record;
+    TimePoint grant_time;  // Active time. A new leader starts it at the start of its term.
+    Revision expiring_revision = 0;
+    uint64_t connection_sequence = 0;
+  };
+
+  void grant_session(Session& session, const Request& request, bool is_urgent);
+  void start_expiry(Session& session, std::string_view reason);
+  void save_session(Session& session, wire::Session::State state);
+
+  ControlState& state_;
+  const ServerRegistry& servers_;
+  std::map<SessionId, Session> sessions_;
+  std::map<uint64_t, SessionId> session_by_nonce_;
+};
+
+}  // namespace seamfs

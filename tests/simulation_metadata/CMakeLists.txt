@@ -1,0 +1,2 @@
+seamfs_add_library(seamfs_simulation_metadata seamfs_common)
+target_include_directories(seamfs_simulation_metadata PUBLIC ${PROJECT_SOURCE_DIR}/tests)
