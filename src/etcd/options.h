@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "common/result.h"
 #include "rpc/options.h"
 
 namespace seamfs {
@@ -25,6 +26,10 @@ struct EtcdOptions {
   std::filesystem::path log_file;
   std::string cluster_id;
   std::string executable = "etcd";  // Searched in PATH.
+
+  [[nodiscard]] const EtcdMember& get_local_member() const { return members[member_index]; }
 };
+
+Status validate_options(const EtcdOptions& options);
 
 }  // namespace seamfs

@@ -144,8 +144,10 @@ void ControlService::execute_server_report(const Request& request) {
   if (!sender) return;
   const ManagerRequest& message = request.message;
   if (message.has_failure_report()) {
-    servers_.handle_failure_report(*sender, message.failure_report());
-  } else if (message.has_in_sync()) {
+    return servers_.handle_failure_report(*sender, message.failure_report());
+  }
+  if (!state_.map.servers.at(*sender).is_up()) return;
+  if (message.has_in_sync()) {
     servers_.handle_in_sync_request(*sender, message.in_sync());
   } else if (message.has_truncation()) {
     truncations_.handle_progress(*sender, message.truncation());

@@ -9,7 +9,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kReportLifetime = 1200ms;
 // Lets the reports about one event arrive before they are weighed against each other.
 constexpr Duration kCollectionDelay = 100ms;
 constexpr Duration kBrokenLinkTimeout = 1500ms;
@@ -29,7 +28,7 @@ void FailureDetector::remove_reports(ServerId server) {
 std::optional<ServerId> FailureDetector::find_failed_server(
     TimePoint now, const std::function<bool(ServerId)>& is_unresponsive) {
   std::erase_if(reports_, [now](const auto& entry) {
-    return now - entry.second.last_time > kReportLifetime;
+    return now - entry.second.last_time > kFailureReportLifetime;
   });
   DegreeMap degrees;
   for (const auto& [link, report] : reports_) {

@@ -8,6 +8,8 @@
 
 namespace seamfs {
 
+inline constexpr Duration kFailureReportLifetime = std::chrono::milliseconds(1200);
+
 // Decides from the servers' reports about each other which one has failed (R2).
 class FailureDetector {
  public:

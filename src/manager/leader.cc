@@ -160,7 +160,6 @@ void Leader::refuse_service(const Status& status) {
   if (status || refusal_) return;
   spdlog::error("{}", status.error().message);
   refusal_ = status.error();
-  if (state_.head.is_serving()) service_.complete_batch();
   state_.head.set_is_serving(false);
 }
 

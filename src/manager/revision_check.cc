@@ -19,8 +19,8 @@ Status RevisionCheck::compare_revisions(std::string_view witness, Revision seen,
   SEAMFS_COVER("manager.old_state_refused");
   return make_error(ENOTRECOVERABLE,
                     "etcd has revision {}, but {} has seen revision {}, so the manager refuses to "
-                    "serve: stop all managers, bring back the newest etcd data directory, and "
-                    "start all three",
+                    "serve: stop all managers and restore etcd from the newest copy of its data "
+                    "(docs/control-plane.md)",
                     committed, witness, seen);
 }
 

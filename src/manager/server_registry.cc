@@ -74,7 +74,7 @@ Status ServerRegistry::handle_heartbeat(const Request& request) {
   server.heartbeat_time = state_.get_active_time();
   server.applied_revision = heartbeat.applied_revision();
   server.statistics = heartbeat.statistics();
-  if (!entry.is_up() && server.heartbeat_time >= server.hold_down_end) {
+  if (!entry.is_up() && !is_held_down(server)) {
     server.recovery_time = server.heartbeat_time;
     mark_up(server);
   }
@@ -115,8 +115,15 @@ Status ServerRegistry::start_incarnation(Server& server, const wire::ServerHeart
 }
 
 void ServerRegistry::handle_failure_report(ServerId sender, const wire::FailureReport& report) {
-  if (!state_.map.is_running(report.suspect())) return;
-  Server& suspect = servers_.at(report.suspect().server());
+  const auto entry = servers_.find(report.suspect().server());
+  if (entry == servers_.end()) return;
+  Server& suspect = entry->second;
+  if (suspect.record.server().incarnation() != report.suspect().incarnation()) return;
+  if (sender != entry->first && !state_.map.servers.at(sender).is_up()) return;
+  if (!suspect.record.server().is_up()) {
+    suspect.report_times[sender] = state_.get_active_time();
+    return;
+  }
   if (report.is_connection_refused() && suspect.connection == 0) {
     return mark_down(suspect, "it refuses connections");
   }
@@ -184,11 +191,20 @@ void ServerRegistry::update_groups() {
   }
 }
 
+bool ServerRegistry::is_held_down(Server& server) const {
+  const TimePoint now = state_.get_active_time();
+  std::erase_if(server.report_times,
+                [now](const auto& entry) { return now - entry.second > kFailureReportLifetime; });
+  return now < server.hold_down_end || server.report_times.size() >= 2 ||
+         server.report_times.contains(server.record.server().id());
+}
+
 void ServerRegistry::mark_up(Server& server) {
   wire::Server& entry = *server.record.mutable_server();
   spdlog::info("server {} is up: address={} incarnation={}", entry.id(), entry.address(),
                entry.incarnation());
   entry.set_is_up(true);
+  server.report_times.clear();
   if (server.flap_count == 0) entry.set_is_out(false);
   detector_.remove_reports(entry.id());
   save_server(server);
@@ -240,7 +256,6 @@ Result<ServerRegistry::Server*> ServerRegistry::find_server(ServerId id) {
 std::optional<ServerId> ServerRegistry::find_sender(ConnectionId connection) const {
   const auto entry = server_by_connection_.find(connection);
   if (entry == server_by_connection_.end()) return std::nullopt;
-  if (!servers_.at(entry->second).record.server().is_up()) return std::nullopt;
   return entry->second;
 }
 

@@ -26,7 +26,7 @@ class ServerRegistry {
   // Acts on failure reports, and changes the groups if a server or an in-sync set has changed.
   void update_groups();
 
-  // Returns the server whose current process uses the connection, if it is up.
+  // Returns the server whose current process uses the connection.
   [[nodiscard]] std::optional<ServerId> find_sender(ConnectionId connection) const;
   // True if every server that is up has applied `revision` or has lost its manager lease.
   [[nodiscard]] bool is_revision_applied(Revision revision) const;
@@ -48,11 +48,13 @@ class ServerRegistry {
     TimePoint outage_start;                  // Of the series of failures that flap_count counts.
     TimePoint hold_down_end;
     int flap_count = 0;
-    std::optional<TimePoint> conflict_time;  // Of the last heartbeat from a second process.
+    std::map<ServerId, TimePoint> report_times;  // By reporter, while the server is down.
+    std::optional<TimePoint> conflict_time;      // Of the last heartbeat from a second process.
     std::string conflict_address;
   };
 
   Status start_incarnation(Server& server, const wire::ServerHeartbeat& heartbeat);
+  bool is_held_down(Server& server) const;
   void mark_up(Server& server);
   void mark_down(Server& server, std::string_view reason);
   void save_server(const Server& server);

@@ -42,7 +42,8 @@ Status TruncationTable::enqueue_truncation(const Request& request) {
     return make_error(EAGAIN, "{} truncations are pending", connection_by_call_.size());
   }
   connection_by_call_[id] = request.connection;
-  files_[inode].queue.push_back({id, size});
+  files_[inode].queue.push_back(
+      {id, size, request.message.namespace_request().truncate().is_grow_only()});
   return {};
 }
 
@@ -93,13 +94,15 @@ void TruncationTable::start_truncation(InodeId inode, File& file) {
   wire::Truncation& truncation = *running.mutable_truncation();
   for (; !file.queue.empty() && running.callers_size() < kMaxCallersPerTruncation;
        file.queue.pop_front()) {
-    const auto [id, size] = file.queue.front();
+    const auto [id, size, is_grow_only] = file.queue.front();
     if (!record) {
       complete_call(id, std::unexpected(record.error()));
     } else if (!sessions_.is_active(id.first)) {
       complete_call(id, make_error(ESHUTDOWN, "session={} has expired or was closed", id.first));
-    } else if (running.callers().empty() || size == truncation.size()) {
+    } else if (running.callers().empty() ||
+               (size == truncation.size() && is_grow_only == truncation.is_grow_only())) {
       truncation.set_size(size);
+      truncation.set_is_grow_only(is_grow_only);
       metadata::TruncationRecord::Caller& caller = *running.add_callers();
       caller.set_session(id.first);
       caller.set_request_id(id.second);

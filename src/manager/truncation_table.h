@@ -31,6 +31,7 @@ class TruncationTable {
   struct QueuedCall {
     CallId id;
     uint64_t size = 0;
+    bool is_grow_only = false;
   };
   struct File {
     std::optional<metadata::TruncationRecord> running;

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <vector>
+
+#include "common/types.h"
+#include "etcd/raft_log.h"
+
+namespace seamfs {
+
+// What a supervisor has found out about a member.
+struct MemberState {
+  enum class Kind {
+    kUnreachable,
+    kStopped,        // Its supervisor reports `position`.
+    kBootstrapping,  // Running in a cluster that has never had a quorum.
+    kLearner,        // Running without a vote.
+    kVoter,
+  };
+  Kind kind = Kind::kUnreachable;
+  LogPosition position;
+};
+
+enum class StartDecision { kWait, kBootstrap, kStartWithData };
+
+struct StartTimers {
+  Duration since_reachability_change{};
+  Duration since_quorum_possible{};  // While is_quorum_possible() has been true.
+};
+
+// True if the members that run or have data are a majority.
+bool is_quorum_possible(const std::vector<MemberState>& members);
+
+// Decides for the stopped member `own_index`, while the others have no quorum (M2). A member
+// with an old disk could vote for a log that lacks an acknowledged write, so only the majority
+// with the newest logs starts.
+StartDecision decide_start(const std::vector<MemberState>& members, size_t own_index,
+                           const StartTimers& timers);
+
+}  // namespace seamfs
