@@ -5,19 +5,38 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "common/block_pool.h"
 #include "common/result.h"
 
 namespace seamfs {
+namespace {
+
+constexpr size_t kMinPooledBytes = 32 * kKiB;
+
+BlockPool& get_block_pool() {
+  constexpr size_t kSlackBytes = 16 * kMiB;
+#ifdef __SANITIZE_ADDRESS__
+  constexpr size_t kMaxFreeBytes = 0;  // Reuse would hide a use after free.
+#else
+  constexpr size_t kMaxFreeBytes = 256 * kMiB;
+#endif
+  // Never destroyed: other threads may release buffers while the process exits.
+  static auto* const pool = new BlockPool(kSlackBytes, kMaxFreeBytes);
+  return *pool;
+}
+
+}  // namespace
 
 Buffer Buffer::allocate(size_t size) {
+  if (size >= kMinPooledBytes) return allocate_aligned(size);
   auto storage = std::make_shared_for_overwrite<std::byte[]>(size);
-  return {std::shared_ptr<std::byte>(storage, storage.get()), size};
+  std::byte* data = storage.get();
+  return {std::shared_ptr<std::byte>(std::move(storage), data), size};
 }
 
 Buffer Buffer::allocate_aligned(size_t size) {
-  constexpr size_t kAlignment = 4096;
-  const Buffer padded = allocate(size + kAlignment);
-  return padded.slice(-reinterpret_cast<uintptr_t>(padded.data()) % kAlignment, size);
+  const auto release = [size](std::byte* block) { get_block_pool().release_block(block, size); };
+  return {std::shared_ptr<std::byte>(get_block_pool().allocate_block(size), release), size};
 }
 
 Buffer Buffer::copy_from(std::span<const std::byte> bytes) {

@@ -22,7 +22,8 @@ struct CertificateRequest {
   int validity_days = 3650;
 };
 
-// Both write keys with mode 0600.
+// Both create ECDSA P-256 keys with mode 0600, create missing directories, and replace existing
+// files atomically. Certificates are valid for both ends of a TLS connection.
 Status create_authority(const std::string& name, const AuthorityFiles& output);
 // Writes output.certificate, output.key, and a copy of the authority's certificate.
 Status issue_certificate(const AuthorityFiles& authority, const CertificateRequest& request,

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <mutex>
+#include <random>
+#include <vector>
+
+#include "common/runtime.h"
+#include "rpc/event_loop.h"
+
+namespace seamfs::rpc {
+
+// The runtime lock, with timers on CLOCK_BOOTTIME that run on `timer_loop`.
+class ThreadedRuntime final : public Runtime {
+ public:
+  // `timer_loop` must be stopped before this object is destroyed.
+  explicit ThreadedRuntime(EventLoop& timer_loop);
+
+  [[nodiscard]] TimePoint get_time() const override;
+  [[nodiscard]] int64_t get_wall_time_ns() const override;
+  uint64_t generate_random() override { return random_engine_(); }
+  TimerId schedule(Duration delay, Task task) override;
+  void cancel(TimerId timer) override;
+  void defer(Task task) override;
+  void run_exclusive(Task task) override;
+
+  // Runs `task` on this thread once it has released the lock, which it must hold. For system calls.
+  void run_after_unlock(Task task);
+  // Ends an event, for a task that handles several under one acquisition of the lock.
+  void run_deferred_tasks();
+  // Waits for the running task. No task runs afterwards.
+  void stop();
+
+ private:
+  using TimerKey = std::pair<TimePoint, TimerId>;
+
+  void check_lock_is_held() const;
+  void wait_for_deadline();
+  void run_due_timers();
+  void set_deadline(TimePoint deadline);
+  void arm_timer_descriptor();
+
+  std::mutex mutex_;
+  std::atomic<std::thread::id> lock_owner_;
+  std::atomic<bool> is_stopped_ = false;
+  std::vector<Task> deferred_tasks_;
+  std::vector<Task> after_unlock_tasks_;
+  std::mt19937_64 random_engine_;
+
+  TimerId last_timer_id_ = 0;
+  absl::btree_map<TimerKey, Task> timers_;
+  absl::flat_hash_map<TimerId, TimePoint> timer_deadlines_;
+  // Never later than the first timer. Written under the runtime lock.
+  std::atomic<TimePoint> next_deadline_ = TimePoint::max();
+  std::mutex arm_mutex_;  // Orders the system calls that apply next_deadline_.
+  DescriptorWatcher timer_descriptor_;
+};
+
+}  // namespace seamfs::rpc

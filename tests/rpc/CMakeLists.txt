@@ -1,0 +1,1 @@
+seamfs_add_test(rpc_test seamfs_rpc)
