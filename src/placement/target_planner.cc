@@ -10,7 +10,7 @@ namespace {
 
 // New groups take their backups within this distance of the primary on a ring of the servers,
 // which limits a server to four times as many peers.
-constexpr size_t kRingRadius = 5;
+constexpr size_t kRingRadius = 4;
 
 struct Node {
   ServerId id = 0;

@@ -5,6 +5,8 @@ namespace {
 
 // Between attempts to connect that got no reply.
 constexpr Duration kReconnectDelay = std::chrono::milliseconds(300);
+// TCP's retransmission backoff would otherwise outlast a partition.
+constexpr Duration kFirstReplyTimeout = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -29,7 +31,8 @@ void PeerDialer::set_peers(const PeerTable& peers) {
 void PeerDialer::advance_time(Duration elapsed) {
   for (auto& [server, link] : links_) {
     link.idle_time += elapsed;
-    if (link.connection != 0 && link.idle_time > options_.silence_timeout) {
+    const Duration timeout = link.has_replied ? options_.silence_timeout : kFirstReplyTimeout;
+    if (link.connection != 0 && link.idle_time > timeout) {
       handle_close(link.connection, {ETIMEDOUT, "no reply"});
     }
     if (link.connection == 0 && (link.has_replied || link.idle_time >= kReconnectDelay)) {

@@ -1,0 +1,1 @@
+seamfs_add_test(placement_test seamfs_placement)
