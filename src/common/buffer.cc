@@ -31,12 +31,13 @@ Buffer Buffer::allocate(size_t size) {
   if (size >= kMinPooledBytes) return allocate_aligned(size);
   auto storage = std::make_shared_for_overwrite<std::byte[]>(size);
   std::byte* data = storage.get();
-  return {std::shared_ptr<std::byte>(std::move(storage), data), size};
+  return {std::shared_ptr<std::byte>(std::move(storage), data), size, size};
 }
 
 Buffer Buffer::allocate_aligned(size_t size) {
   const auto release = [size](std::byte* block) { get_block_pool().release_block(block, size); };
-  return {std::shared_ptr<std::byte>(get_block_pool().allocate_block(size), release), size};
+  return {std::shared_ptr<std::byte>(get_block_pool().allocate_block(size), release), size,
+          BlockPool::get_block_size(size)};
 }
 
 Buffer Buffer::copy_from(std::span<const std::byte> bytes) {
@@ -48,7 +49,7 @@ Buffer Buffer::copy_from(std::span<const std::byte> bytes) {
 Buffer Buffer::slice(size_t offset, size_t size) const {
   SEAMFS_CHECK(offset <= size_ && size <= size_ - offset, "offset={} size={} buffer_size={}",
                offset, size, size_);
-  return {std::shared_ptr<std::byte>(data_, data_.get() + offset), size};
+  return {std::shared_ptr<std::byte>(data_, data_.get() + offset), size, allocation_size_};
 }
 
 uint32_t compute_crc32c(std::span<const std::byte> bytes) { return extend_crc32c(0, bytes); }

@@ -30,11 +30,19 @@ class Buffer {
   [[nodiscard]] std::span<std::byte> get_mutable_bytes() { return {data_.get(), size_}; }
   [[nodiscard]] Buffer slice(size_t offset, size_t size) const;
 
+  // Returns the size of the allocation that this buffer keeps alive.
+  [[nodiscard]] size_t get_allocation_size() const { return allocation_size_; }
+  [[nodiscard]] bool shares_allocation(const Buffer& other) const {
+    return !data_.owner_before(other.data_) && !other.data_.owner_before(data_);
+  }
+
  private:
-  Buffer(std::shared_ptr<std::byte> data, size_t size) : data_(std::move(data)), size_(size) {}
+  Buffer(std::shared_ptr<std::byte> data, size_t size, size_t allocation_size)
+      : data_(std::move(data)), size_(size), allocation_size_(allocation_size) {}
 
   std::shared_ptr<std::byte> data_;
   size_t size_ = 0;
+  size_t allocation_size_ = 0;
 };
 
 using BufferList = std::vector<Buffer>;
