@@ -37,6 +37,8 @@ struct Capacity {
   uint64_t free_bytes = 0;
 };
 
+FileLayout get_file_layout(const wire::Inode& inode);
+
 // One node's view of the file system: session, namespace and open files. It checks no
 // permissions. Every method requires the runtime lock. Callbacks run from deferred tasks, so they
 // may call the Client.
@@ -94,6 +96,8 @@ class Client {
   void cancel_lock(HandleId handle, OperationId operation);
   void get_file_attributes(HandleId handle, Callback<FileAttributes> callback);
   void truncate_file(HandleId handle, uint64_t size, Callback<void> callback);
+  // Atomically raises the size to `size`, unless it is larger already.
+  void extend_file(HandleId handle, uint64_t size, Callback<void> callback);
 
   // The current session, or 0 while there is none.
   [[nodiscard]] SessionId get_session_id() const;
@@ -112,10 +116,11 @@ class Client {
     bool is_orphan = false;
   };
 
-  template <typename T>
-  Callback<T> make_deferred(Callback<T> callback);
-  template <typename T, typename Start>
-  void run_on_handle(HandleId handle, Callback<T> callback, Start start);
+  // Calls the DataClient `method` with the handle, `arguments` and the callback.
+  template <typename T, typename Method, typename... Arguments>
+  void run_on_handle(HandleId handle, Callback<T> callback, Method method,
+                     Arguments&&... arguments);
+  [[nodiscard]] DataClient& get_data_client() const;
   [[nodiscard]] Result<Handle> find_handle(HandleId handle) const;
   void release_file(InodeId inode);
   void finish_disconnect();
@@ -124,11 +129,13 @@ class Client {
                       SessionId required_session = 0);
   void change_namespace(wire::NamespaceRequest request, Callback<void> callback,
                         SessionId required_session = 0);
-  void send_truncate(InodeId inode, uint64_t size, SessionId required_session,
-                     Callback<void> callback);
+  void resize_file(HandleId handle, uint64_t size, bool is_grow_only, Callback<void> callback);
+  void refresh_inode(InodeId inode, Callback<wire::Inode> callback);
   void release_orphan(InodeId inode);
   void get_size(const FileLayout& layout, Callback<FileSize> callback);
-  void save_writes(const FileLayout& layout, Callback<void> callback);
+  void save_writes(InodeId inode, Callback<void> callback);
+  // Saves this client's writes to the file and returns the time of the newest saved write.
+  void get_write_time(InodeId inode, Callback<int64_t> callback);
 
   Runtime& runtime_;
   std::unique_ptr<SessionKeeper> sessions_;

@@ -1,0 +1,1 @@
+seamfs_add_library(seamfs_filesystem seamfs_client seamfs_cluster seamfs_protocol)
