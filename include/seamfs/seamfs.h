@@ -1,14 +1,17 @@
 /* The SeamFS client library.
  *
  * Each call returns 0 or a byte count, or a negative errno. All are thread-safe. One client is
- * one node's cache. */
+ * one node's cache. A client does not survive fork(). Paths are relative to the root of the file
+ * system, and calls without a comment behave as their POSIX namesakes. */
 #ifndef SEAMFS_SEAMFS_H
 #define SEAMFS_SEAMFS_H
 
 #include <stddef.h>
 #include <stdint.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/types.h>
+#include <time.h>
 
 #ifdef __cplusplus
 extern "C" {
@@ -17,6 +20,7 @@ extern "C" {
 
 typedef struct seamfs_client seamfs_client;
 typedef struct seamfs_file seamfs_file;
+typedef struct seamfs_directory seamfs_directory;
 
 /* A field that is zero has the value of the cluster file, or the default. */
 typedef struct seamfs_options {
@@ -32,6 +36,12 @@ typedef struct seamfs_read_request {
   uint64_t offset;
   ssize_t result; /* Output: the byte count or a negative errno. */
 } seamfs_read_request;
+
+typedef struct seamfs_directory_entry {
+  uint64_t inode;
+  uint32_t mode; /* The file type bits of st_mode. */
+  char name[256];
+} seamfs_directory_entry;
 
 /* Counters since seamfs_connect, except for the two gauges. */
 typedef struct seamfs_statistics {
@@ -51,14 +61,17 @@ typedef struct seamfs_statistics {
 
 /* `options` may be NULL. */
 int seamfs_connect(const char* cluster_file, const seamfs_options* options, seamfs_client** client);
-/* Saves and closes the files that are still open. */
+/* Saves and closes the files that are still open, waiting at most 30 s. No other call on the
+ * client may be in progress. */
 void seamfs_disconnect(seamfs_client* client);
 /* Describes the last failure of a call on this thread. */
 const char* seamfs_get_error_message(void);
 int seamfs_get_statistics(seamfs_client* client, seamfs_statistics* statistics);
 
+/* `flags` may have O_CREAT, O_EXCL, O_TRUNC, O_APPEND, O_SYNC, O_DSYNC and O_NOFOLLOW. */
 int seamfs_open(seamfs_client* client, const char* path, int flags, mode_t mode,
                 seamfs_file** file);
+/* Returns once the bytes are cached and visible to all nodes. With O_APPEND it ignores `offset`. */
 ssize_t seamfs_pwrite(seamfs_file* file, const void* buffer, size_t length, uint64_t offset);
 ssize_t seamfs_pread(seamfs_file* file, void* buffer, size_t length, uint64_t offset);
 int seamfs_fsync(seamfs_file* file);
@@ -78,6 +91,41 @@ ssize_t seamfs_pread_wait(seamfs_file* file, void* buffer, size_t length, uint64
 ssize_t seamfs_pread_batch(seamfs_file* file, seamfs_read_request* requests, size_t count);
 ssize_t seamfs_pread_wait_batch(seamfs_file* file, seamfs_read_request* requests, size_t count,
                                 uint32_t timeout_ms);
+
+/* Writes at the end of the file, atomically across nodes, and saves the bytes. `offset` receives
+ * their position and may be NULL. */
+ssize_t seamfs_append(seamfs_file* file, const void* buffer, size_t length, uint64_t* offset);
+/* Announces `count` writes of `length` bytes at offset + i * stride. Optional: it saves the few
+ * round trips in which the client learns the pattern. */
+int seamfs_hint_writes(seamfs_file* file, uint64_t offset, uint64_t length, uint64_t stride,
+                       uint64_t count);
+/* Raises the size to `size` unless it is larger. Safe while other nodes write. */
+int seamfs_extend(seamfs_file* file, uint64_t size);
+/* Return the first written or unwritten offset from `offset` on, as SEEK_DATA and SEEK_HOLE. */
+int64_t seamfs_seek_data(seamfs_file* file, uint64_t offset);
+int64_t seamfs_seek_hole(seamfs_file* file, uint64_t offset);
+/* Sets a cluster-wide fcntl lock that belongs to `file`. `type` is F_RDLCK, F_WRLCK or F_UNLCK.
+ * A `length` of 0 has no end. On a conflict it waits if `is_blocking`, or returns -EAGAIN. */
+int seamfs_lock(seamfs_file* file, int type, uint64_t offset, uint64_t length, int is_blocking);
+
+int seamfs_stat(seamfs_client* client, const char* path, struct stat* attributes);
+int seamfs_lstat(seamfs_client* client, const char* path, struct stat* attributes);
+int seamfs_statvfs(seamfs_client* client, struct statvfs* attributes);
+int seamfs_mkdir(seamfs_client* client, const char* path, mode_t mode);
+int seamfs_rmdir(seamfs_client* client, const char* path);
+int seamfs_rename(seamfs_client* client, const char* old_path, const char* new_path);
+int seamfs_symlink(seamfs_client* client, const char* target, const char* path);
+ssize_t seamfs_readlink(seamfs_client* client, const char* path, char* buffer, size_t length);
+int seamfs_chmod(seamfs_client* client, const char* path, mode_t mode);
+int seamfs_chown(seamfs_client* client, const char* path, uid_t uid, gid_t gid);
+/* `times` holds the access and the modification time, as for utimensat(). */
+int seamfs_utimens(seamfs_client* client, const char* path, const struct timespec times[2]);
+
+/* A directory is for one thread at a time, and must be closed before its client. */
+int seamfs_opendir(seamfs_client* client, const char* path, seamfs_directory** directory);
+/* Returns 1 and the next entry in byte order, or 0 at the end. Omits "." and "..". */
+int seamfs_readdir(seamfs_directory* directory, seamfs_directory_entry* entry);
+void seamfs_closedir(seamfs_directory* directory);
 
 #pragma GCC visibility pop
 #ifdef __cplusplus

@@ -1,0 +1,65 @@
+#include "api/blocking_client.h"
+
+namespace seamfs {
+namespace {
+
+constexpr uint64_t kMaxWriteBytes = 4 * kMiB;  // The limit of DataClient::write().
+
+}  // namespace
+
+Result<std::unique_ptr<BlockingClient>> BlockingClient::connect(const ClientConfig& config) {
+  auto transport = Transport::create(config.transport);
+  SEAMFS_RETURN_IF_ERROR(transport);
+  auto client = std::make_unique<BlockingClient>(std::move(*transport), config.client);
+  SEAMFS_RETURN_IF_ERROR(client->call(&Client::connect));
+  client->is_connected_ = true;
+  return client;
+}
+
+BlockingClient::BlockingClient(std::unique_ptr<Transport> transport, const ClientOptions& options)
+    : transport_(std::move(transport)), client_(*transport_, *transport_, options) {}
+
+BlockingClient::~BlockingClient() {
+  static_cast<void>(disconnect());
+  transport_->stop();
+}
+
+Status BlockingClient::disconnect() {
+  return std::exchange(is_connected_, false) ? call(&Client::disconnect) : Status{};
+}
+
+Status BlockingClient::write(HandleId handle, uint64_t offset, std::span<const std::byte> bytes) {
+  if (offset > kMaxFileBytes || bytes.size() > kMaxFileBytes - offset) {
+    return make_error(EFBIG, "write at offset={} length={} exceeds the size limit of {}", offset,
+                      bytes.size(), kMaxFileBytes);
+  }
+  while (!bytes.empty()) {
+    const auto piece = bytes.first(std::min(bytes.size(), kMaxWriteBytes));
+    SEAMFS_RETURN_IF_ERROR(call(&Client::write, handle, copy_to_extents(offset, piece)));
+    offset += piece.size();
+    bytes = bytes.subspan(piece.size());
+  }
+  return {};
+}
+
+Result<std::optional<wire::FileLock>> BlockingClient::lock(HandleId handle,
+                                                           wire::LockRequest request,
+                                                           const std::stop_token& stop_token) {
+  Completion<std::optional<wire::FileLock>> completion;
+  OperationId operation = 0;
+  run_exclusive([&](Client& client) {
+    operation = client.lock(handle, std::move(request), completion.make_callback());
+  });
+  const std::stop_callback cancel_on_stop(stop_token, [&] {
+    run_exclusive([&](Client& client) { client.cancel_lock(handle, operation); });
+  });
+  return completion.wait();
+}
+
+ClientStatistics BlockingClient::get_statistics() {
+  ClientStatistics statistics;
+  run_exclusive([&](Client& client) { statistics = client.get_statistics(); });
+  return statistics;
+}
+
+}  // namespace seamfs

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string_view>
+
+#include "api/blocking_client.h"
+
+namespace seamfs {
+
+// As open(2) for a regular file, with the process's credentials and umask. The caller implements
+// the access mode, O_APPEND and O_SYNC.
+Result<HandleId> open_path(BlockingClient& client, std::string_view path, int flags, mode_t mode);
+
+// Opens an existing inode and, for `is_truncated`, empties it.
+Result<HandleId> open_inode(BlockingClient& client, InodeId inode, bool is_truncated);
+
+}  // namespace seamfs
