@@ -1,0 +1,9 @@
+#pragma once
+
+#include "command/command.h"
+
+namespace seamfs {
+
+void add_mount_command(CLI::App& app);
+
+}  // namespace seamfs
