@@ -12,7 +12,7 @@
 namespace seamfs {
 
 struct StoreOptions {
-  // One for each disk. Their number and order are fixed when they are formatted.
+  // One for each disk, in any order. Directories may be added.
   std::vector<std::filesystem::path> data_directories;
   std::string cluster_id;
   ServerId server_id = 0;

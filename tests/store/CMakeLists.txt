@@ -1,2 +1,6 @@
 seamfs_add_library(seamfs_store_testing seamfs_simulation_disk seamfs_simulation_runtime)
 seamfs_add_test(store_test seamfs_store_testing)
+seamfs_add_fuzzer(segment_parser seamfs_store)
+
+add_executable(store_benchmark store_benchmark_main.cc)
+target_link_libraries(store_benchmark PRIVATE seamfs_store_testing)

@@ -1,0 +1,152 @@
+#include "store/file_device.h"
+
+#include <sys/mman.h>
+
+#include <cstring>
+
+#include "store/segment_files.h"
+#include "store/worker_pool.h"
+
+namespace seamfs::store {
+namespace {
+
+constexpr size_t kWriteThreadCount = 16;
+constexpr size_t kReadThreadCount = 32;
+constexpr Duration kHousekeepingInterval = std::chrono::milliseconds(200);
+constexpr size_t kHugePageBytes = 2 * kMiB;
+
+// Returns this thread's aligned buffer. As one huge page, it is pinned in one step and is a
+// single scatter-gather element, so that the block layer does not split the write.
+Buffer& get_staging_buffer() {
+  thread_local Buffer buffer = [] {
+    const Buffer padded = Buffer::allocate(2 * kHugePageBytes);
+    Buffer aligned =
+        padded.slice(-reinterpret_cast<uintptr_t>(padded.data()) % kHugePageBytes, kHugePageBytes);
+    madvise(aligned.get_mutable_bytes().data(), kHugePageBytes, MADV_HUGEPAGE);
+    return aligned;
+  }();
+  return buffer;
+}
+
+Status write_through_staging_buffer(const PosixFile& file, uint64_t offset,
+                                    const BufferList& data) {
+  Buffer& staging = get_staging_buffer();
+  size_t staged_bytes = 0;
+  const auto write_staged_bytes = [&] {
+    const Buffer staged = staging.slice(0, std::exchange(staged_bytes, 0));
+    return file.write(std::exchange(offset, offset + staged.size()), {&staged, 1});
+  };
+  for (const Buffer& buffer : data) {
+    for (std::span<const std::byte> rest = buffer.get_bytes(); !rest.empty();) {
+      if (staged_bytes == staging.size()) SEAMFS_RETURN_IF_ERROR(write_staged_bytes());
+      const size_t size = std::min(rest.size(), staging.size() - staged_bytes);
+      std::memcpy(&staging.get_mutable_bytes()[staged_bytes], rest.data(), size);
+      staged_bytes += size;
+      rest = rest.subspan(size);
+    }
+  }
+  return write_staged_bytes();
+}
+
+class FileDevice final : public SegmentDevice {
+ public:
+  FileDevice(Runtime& runtime, PosixFile directory, PosixFile lock)
+      : runtime_(runtime), lock_(std::move(lock)), files_(std::move(directory)) {}
+
+  Status start() {
+    auto segments = files_.load_segments();
+    SEAMFS_RETURN_IF_ERROR(segments);
+    initial_segments_ = std::move(*segments);
+    housekeeper_ = std::jthread([this](const std::stop_token& stop) { run_housekeeping(stop); });
+    return {};
+  }
+
+  std::vector<SegmentInfo> list_segments() override { return initial_segments_; }
+
+  void allocate(SegmentId segment, uint64_t size, Callback<void> callback) override {
+    allocator_.submit([this, segment, size, callback = std::move(callback)]() mutable {
+      complete_operation(std::move(callback), files_.allocate_segment(segment, size));
+    });
+  }
+
+  void remove(SegmentId segment) override {
+    allocator_.submit([this, segment] { files_.remove_segment(segment); });
+  }
+
+  void write(SegmentId segment, uint64_t offset, BufferList data,
+             Callback<void> callback) override {
+    writers_.submit(
+        [this, segment, offset, data = std::move(data), callback = std::move(callback)]() mutable {
+          complete_operation(std::move(callback), write_bytes(segment, offset, data));
+        });
+  }
+
+  void read(SegmentId segment, uint64_t offset, uint64_t size, Inspector inspector,
+            Callback<Buffer> callback) override {
+    readers_.submit([this, segment, offset, size, inspector = std::move(inspector),
+                     callback = std::move(callback)]() mutable {
+      Result<Buffer> bytes = read_bytes(segment, offset, size);
+      if (bytes && inspector) inspector(*bytes);
+      complete_operation(std::move(callback), std::move(bytes));
+    });
+  }
+
+  [[nodiscard]] DiskSpace get_space() const override { return files_.get_space(); }
+
+ private:
+  template <typename T>
+  void complete_operation(Callback<T> callback, Result<T> result) {
+    runtime_.run_exclusive([callback = std::move(callback), result = std::move(result)]() mutable {
+      callback(std::move(result));
+    });
+  }
+
+  Status write_bytes(SegmentId segment, uint64_t offset, const BufferList& data) {
+    const auto file = files_.open_segment(segment);
+    SEAMFS_RETURN_IF_ERROR(file);
+    return files_.is_direct() ? write_through_staging_buffer(**file, offset, data)
+                              : (*file)->write(offset, data);
+  }
+
+  Result<Buffer> read_bytes(SegmentId segment, uint64_t offset, uint64_t size) {
+    const auto file = files_.open_segment(segment);
+    SEAMFS_RETURN_IF_ERROR(file);
+    Buffer bytes = Buffer::allocate_aligned(size);
+    SEAMFS_RETURN_IF_ERROR((*file)->read(offset, bytes.get_mutable_bytes()));
+    return bytes;
+  }
+
+  void run_housekeeping(const std::stop_token& stop) {
+    std::mutex mutex;
+    std::condition_variable_any stop_requested;
+    std::unique_lock lock(mutex);
+    while (!stop.stop_requested()) {
+      files_.measure_space();
+      if (files_.delete_unused_file()) continue;
+      stop_requested.wait_for(lock, stop, kHousekeepingInterval, [] { return false; });
+    }
+  }
+
+  Runtime& runtime_;
+  PosixFile lock_;
+  SegmentFiles files_;
+  std::vector<SegmentInfo> initial_segments_;
+  WorkerPool allocator_{"store-allocate", 1};
+  WorkerPool writers_{"store-write", kWriteThreadCount};
+  WorkerPool readers_{"store-read", kReadThreadCount};
+  std::jthread housekeeper_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<SegmentDevice>> open_file_device(Runtime& runtime,
+                                                        const std::filesystem::path& directory,
+                                                        PosixFile lock) {
+  Result<PosixFile> opened = create_directory_durably(directory);
+  SEAMFS_RETURN_IF_ERROR(opened);
+  auto device = std::make_unique<FileDevice>(runtime, std::move(*opened), std::move(lock));
+  SEAMFS_RETURN_IF_ERROR(device->start());
+  return device;
+}
+
+}  // namespace seamfs::store

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <string_view>
+
+#include "common/buffer.h"
+#include "common/result.h"
+#include "store/segment_device.h"
+
+namespace seamfs::store {
+
+// Returns the error "cannot ACTION PATH: DESCRIPTION OF CODE".
+std::unexpected<Error> make_file_error(int code, std::string_view action,
+                                       const std::filesystem::path& path);
+
+// An open file or directory. The methods block and are thread-safe.
+class PosixFile {
+ public:
+  // Adds O_CLOEXEC to `flags`. A created file is private to its owner.
+  static Result<PosixFile> open(const std::filesystem::path& path, int flags);
+  // Creates the file if it is missing, and reserves and syncs its first `size` bytes.
+  static Status preallocate(const std::filesystem::path& path, uint64_t size);
+
+  PosixFile(PosixFile&& other) noexcept
+      : descriptor_(std::exchange(other.descriptor_, -1)), path_(std::move(other.path_)) {}
+  PosixFile& operator=(PosixFile&&) = delete;
+  ~PosixFile();
+
+  // Fails with EIO if the file ends before `output` is full.
+  [[nodiscard]] Status read(uint64_t offset, std::span<std::byte> output) const;
+  // Writes the concatenation of `data`.
+  [[nodiscard]] Status write(uint64_t offset, std::span<const Buffer> data) const;
+  [[nodiscard]] Status sync() const;
+  // Returns the size of the file system, and the part that an unprivileged user may allocate.
+  [[nodiscard]] Result<DiskSpace> get_disk_space() const;
+
+  [[nodiscard]] int get_descriptor() const { return descriptor_; }
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+
+ private:
+  PosixFile(int descriptor, std::filesystem::path path)
+      : descriptor_(descriptor), path_(std::move(path)) {}
+
+  int descriptor_;
+  std::filesystem::path path_;
+};
+
+// Creates the directory and its parents if they are missing, syncs its parent, and opens it.
+Result<PosixFile> create_directory_durably(const std::filesystem::path& path);
+Status rename_file(const std::filesystem::path& source, const std::filesystem::path& target);
+Result<std::vector<std::filesystem::path>> list_directory(const std::filesystem::path& path);
+
+}  // namespace seamfs::store
