@@ -3,27 +3,17 @@
 #include <algorithm>
 #include <set>
 
+#include "placement/membership.h"
 #include "placement/target_planner.h"
 
 namespace seamfs {
 namespace {
 
-constexpr int kMinInSyncCount = 2;
-
 using PrimaryCounts = std::map<ServerId, int>;
-
-bool is_in_sync(const wire::Group& group, ServerId server) {
-  return std::ranges::find(group.in_sync(), server, &wire::Member::server) != group.in_sync().end();
-}
-
-bool is_target(const wire::Group& group, ServerId server) {
-  return std::ranges::find(group.targets(), server) != group.targets().end();
-}
 
 bool has_running_primary(const ClusterMap& map, const wire::Group& group) {
   wire::Member primary;
-  primary.set_server(group.primary());
-  primary.set_incarnation(group.primary_incarnation());
+  encode_member(get_primary(group), &primary);
   return group.lease_epoch() != 0 && map.is_running(primary);
 }
 
@@ -77,9 +67,7 @@ wire::Group make_empty_group(const ClusterMap& map, GroupId id, const Targets& t
   wire::Group group;
   group.set_id(id);
   for (const ServerId server : targets) {
-    wire::Member& member = *group.add_in_sync();
-    member.set_server(server);
-    member.set_incarnation(map.servers.at(server).incarnation());
+    encode_member({server, map.servers.at(server).incarnation()}, group.add_in_sync());
   }
   return group;
 }
@@ -87,7 +75,7 @@ wire::Group make_empty_group(const ClusterMap& map, GroupId id, const Targets& t
 bool are_valid_members(const wire::Group& group, const wire::InSyncRequest& request) {
   std::set<ServerId> servers;
   for (const wire::Member& member : request.members()) {
-    if (!is_in_sync(group, member.server()) && !is_target(group, member.server())) return false;
+    if (!is_holder(group, member.server())) return false;
     if (!servers.insert(member.server()).second) return false;
   }
   return servers.size() >= kMinInSyncCount && servers.contains(group.primary());

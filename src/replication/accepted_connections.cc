@@ -1,6 +1,6 @@
 #include "replication/accepted_connections.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 namespace {
 
 constexpr uint64_t kPauseBacklogBytes = 256 * kMiB;
@@ -56,4 +56,4 @@ void AcceptedConnections::set_paused(bool is_paused) {
   }
 }
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

@@ -2,10 +2,10 @@
 
 #include <map>
 
+#include "placement/membership.h"
 #include "protocol/network.h"
-#include "replication/member.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 
 // The connections that peers opened to this server. Keeps the newest one of each peer and
 // traffic class, and stops reading data connections while the disk is behind.
@@ -36,4 +36,4 @@ class AcceptedConnections {
   bool is_paused_ = false;
 };
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

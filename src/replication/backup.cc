@@ -2,7 +2,7 @@
 
 #include "common/test_hooks.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 
 Backup::Backup(ReplicationContext& context, GroupLog& log, const wire::Group& view, Route route)
     : context_(context), log_(log), view_(view), route_(route) {}
@@ -174,4 +174,4 @@ void Backup::schedule_acknowledgement() {
   });
 }
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

@@ -5,7 +5,7 @@
 #include "replication/group_log.h"
 #include "replication/listing.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 
 // Applies one stream from a group's primary to the local copy. Must be owned by a shared_ptr.
 class Backup : public std::enable_shared_from_this<Backup> {
@@ -42,4 +42,4 @@ class Backup : public std::enable_shared_from_this<Backup> {
   bool is_reported_full_ = false;
 };
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

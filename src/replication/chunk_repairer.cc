@@ -4,7 +4,7 @@
 
 #include "common/test_hooks.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 namespace {
 
 using namespace std::chrono_literals;
@@ -151,4 +151,4 @@ void ChunkRepairer::finish_repair(ChunkId chunk, const Status& status) {
   start_waiting_repairs();
 }
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

@@ -7,7 +7,7 @@
 #include "replication/log_entry.h"
 #include "replication/peer_monitor.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 
 // The version of a chunk whose content is unknown. No primary issues it.
 inline constexpr Version kIncompleteVersion{0, 1};
@@ -59,4 +59,4 @@ class ChunkRepairer {
   uint64_t repaired_count_ = 0;
 };
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

@@ -1,6 +1,6 @@
 #include "replication/commit_queue.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 
 void CommitQueue::add_waiter(Version version, uint64_t byte_count, Callback<void> callback) {
   context_.uncommitted_bytes += byte_count;
@@ -30,4 +30,4 @@ void CommitQueue::release_waiters(Version limit, const Status& status) {
   });
 }
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

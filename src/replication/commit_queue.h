@@ -4,7 +4,7 @@
 
 #include "replication/context.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 
 // The callbacks that wait for a group's commit point. They run in the order of their versions,
 // after the current event.
@@ -32,4 +32,4 @@ class CommitQueue {
   std::deque<Waiter> waiters_;
 };
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

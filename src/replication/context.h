@@ -6,7 +6,7 @@
 #include "replication/peer_monitor.h"
 #include "replication/replicator.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 
 class ResyncScheduler;
 
@@ -22,4 +22,4 @@ struct ReplicationContext : Replicator::Dependencies {
   uint64_t resync_bytes_total = 0;
 };
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

@@ -4,7 +4,7 @@
 
 #include "protocol/conversions.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 namespace {
 
 using namespace std::chrono_literals;
@@ -135,4 +135,4 @@ void GroupChannels::send_batch(ConnectionId connection, Batch batch) {
   }
 }
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

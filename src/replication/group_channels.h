@@ -7,7 +7,7 @@
 #include "replication/peer_dialer.h"
 #include "store/store.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 
 // The file bytes of one GroupMessage.
 struct MessagePayload {
@@ -76,4 +76,4 @@ class GroupChannels {
   uint64_t last_exchange_id_ = 0;
 };
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

@@ -1,6 +1,6 @@
 #include "replication/group_log.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 
 GroupLog::GroupLog(ReplicationContext& context, GroupId group)
     : context_(context), group_(group), version_(context.store.get_group_version(group)) {
@@ -66,4 +66,4 @@ Mutation GroupLog::make_metadata_mutation(Version version, bool sets_group_versi
           .group_metadata = metadata.SerializeAsString()};
 }
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

@@ -6,7 +6,7 @@
 #include "replication/context.h"
 #include "replication/log_entry.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 
 // This server's copy of a group, and the entries beyond the known commit point.
 //
@@ -44,4 +44,4 @@ class GroupLog {
   std::deque<LogEntry> tail_;
 };
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

@@ -2,7 +2,7 @@
 
 #include "replication/log_entry.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 namespace {
 
 // A page is read under the runtime lock.
@@ -73,4 +73,4 @@ void encode_page(const ListingPage& page, wire::ListingPage* output) {
   }
 }
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

@@ -6,7 +6,7 @@
 #include "protocol/peer.pb.h"
 #include "store/store.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 
 // Orders the files and chunks of a group.
 struct ListingKey {
@@ -40,4 +40,4 @@ void encode_key(ListingKey key, wire::ListingKey* output);
 Result<ListingPage> decode_page(const wire::ListingPage& page);
 void encode_page(const ListingPage& page, wire::ListingPage* output);
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

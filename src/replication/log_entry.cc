@@ -1,6 +1,6 @@
 #include "replication/log_entry.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 
 void encode_version(Version version, wire::Version* output) {
   output->set_epoch(version.epoch);
@@ -91,4 +91,4 @@ uint64_t get_payload_bytes(const Mutation& mutation) {
   return byte_count;
 }
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

@@ -4,7 +4,7 @@
 #include "replication/group_channels.h"
 #include "store/store.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 
 // An ordered mutation of a group: a kWrite, a kTruncate, or the marker that begins a lease epoch,
 // which is a kSetGroupMetadata.
@@ -33,4 +33,4 @@ Mutation make_chunk_replacement(ChunkId chunk, Version version, MessagePayload p
 Status check_payload(ChunkId chunk, const MessagePayload& payload);
 uint64_t get_payload_bytes(const Mutation& mutation);
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

@@ -1,6 +1,6 @@
 #include "replication/peer_dialer.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 namespace {
 
 // Between attempts to connect that got no reply.
@@ -92,4 +92,4 @@ void PeerDialer::connect(Link& link) {
   servers_by_connection_[link.connection] = link.peer.server;
 }
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

@@ -5,10 +5,10 @@
 #include <optional>
 
 #include "common/runtime.h"
+#include "placement/membership.h"
 #include "protocol/network.h"
-#include "replication/member.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 
 // The servers with which this one shares a group.
 using PeerTable = std::map<ServerId, const wire::Server*>;
@@ -60,4 +60,4 @@ class PeerDialer : private ConnectionHandler {
   uint64_t last_generation_ = 0;
 };
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

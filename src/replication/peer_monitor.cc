@@ -4,7 +4,7 @@
 
 #include "common/test_hooks.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 namespace {
 
 using namespace std::chrono_literals;
@@ -154,4 +154,4 @@ bool PeerMonitor::has_ended(const OutstandingLease& lease) const {
          grant->second.applied_revision >= lease.revocation;
 }
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

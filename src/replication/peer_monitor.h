@@ -6,7 +6,7 @@
 #include "common/runtime.h"
 #include "replication/peer_dialer.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 
 inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(100);
 inline constexpr Duration kBackupLeaseDuration = std::chrono::milliseconds(500);
@@ -79,4 +79,4 @@ class PeerMonitor {
   bool is_disk_stalled_ = false;
 };
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

@@ -3,7 +3,7 @@
 #include "common/test_hooks.h"
 #include "replication/resync_scheduler.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 namespace {
 
 constexpr int kMaxRepairsPerRead = 3;
@@ -216,4 +216,4 @@ void Primary::finish_read(ChunkId chunk, ByteRange range, int repair_count,
   });
 }
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

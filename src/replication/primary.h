@@ -7,7 +7,7 @@
 #include "replication/group_log.h"
 #include "replication/resync.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 
 // Leads a group for one lease epoch: recovers it (R3, R4), orders and commits its mutations (R1),
 // and maintains its in-sync set. Must be owned by a shared_ptr.
@@ -97,4 +97,4 @@ class Primary : public std::enable_shared_from_this<Primary> {
   bool is_serving_notified_ = false;
 };
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

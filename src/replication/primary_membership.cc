@@ -6,10 +6,9 @@
 #include "replication/primary.h"
 #include "replication/resync_scheduler.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 namespace {
 
-constexpr size_t kMinInSyncCount = 2;
 constexpr Duration kRequestInterval = std::chrono::milliseconds(200);
 
 }  // namespace
@@ -198,4 +197,4 @@ void Primary::send_in_sync_request(const MemberSet& members, std::optional<Membe
   context_.send_to_manager(std::move(request));
 }
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

@@ -2,7 +2,7 @@
 
 #include "common/test_hooks.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 
 Replica::Replica(ReplicationContext& context, GroupId group, OutstandingLease old_lease)
     : context_(context), log_(context, group), old_leases_{old_lease} {}
@@ -63,4 +63,4 @@ void Replica::handle_attach(const Route& route, const wire::Attach& attach) {
   backup_->reply_to_attach(attach);
 }
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

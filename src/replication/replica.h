@@ -5,7 +5,7 @@
 #include "replication/backup.h"
 #include "replication/primary.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 
 // This server's role in one group: primary, backup of one stream, or neither.
 class Replica {
@@ -37,4 +37,4 @@ class Replica {
   std::shared_ptr<Backup> backup_;
 };
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

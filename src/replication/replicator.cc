@@ -6,7 +6,7 @@
 #include "replication/replica.h"
 #include "replication/resync_scheduler.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 namespace {
 
 constexpr Duration kDiskStallTimeout = std::chrono::seconds(5);
@@ -248,9 +248,12 @@ class ReplicatorImplementation final : public Replicator {
 };
 
 }  // namespace
+}  // namespace seamfs::replication
+
+namespace seamfs {
 
 std::unique_ptr<Replicator> Replicator::create(Dependencies dependencies) {
-  return std::make_unique<ReplicatorImplementation>(std::move(dependencies));
+  return std::make_unique<replication::ReplicatorImplementation>(std::move(dependencies));
 }
 
 }  // namespace seamfs

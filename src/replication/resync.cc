@@ -3,7 +3,7 @@
 #include "common/test_hooks.h"
 #include "replication/resync_scheduler.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 namespace {
 
 // The comparison waits above this many chunks to copy.
@@ -152,4 +152,4 @@ void Resync::finish_step() {
   }
 }
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

@@ -7,7 +7,7 @@
 #include "replication/context.h"
 #include "replication/listing.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 
 // Makes a backup's copy equal to the primary's while mutations continue (R5). It compares the
 // copies page by page and sends the chunks that differ. Pages, copies and mutations share one
@@ -62,4 +62,4 @@ class Resync : public std::enable_shared_from_this<Resync> {
   bool is_backup_full_ = false;
 };
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

@@ -2,7 +2,7 @@
 
 #include "replication/resync.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 namespace {
 
 using namespace std::chrono_literals;
@@ -70,4 +70,4 @@ void ResyncScheduler::start_steps() {
 
 bool ResyncScheduler::has_client_load() const { return runtime_.get_time() < client_load_end_; }
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

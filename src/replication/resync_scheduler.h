@@ -5,7 +5,7 @@
 
 #include "common/runtime.h"
 
-namespace seamfs {
+namespace seamfs::replication {
 
 class Resync;
 
@@ -38,4 +38,4 @@ class ResyncScheduler {
   TimePoint client_load_end_ = TimePoint::min();
 };
 
-}  // namespace seamfs
+}  // namespace seamfs::replication

@@ -4,7 +4,7 @@
 
 #include <cstdlib>
 
-#include "replication/member.h"
+#include "placement/membership.h"
 #include "replication/replicated_cluster.h"
 
 namespace seamfs {

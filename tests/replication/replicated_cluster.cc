@@ -5,7 +5,7 @@
 #include <cstring>
 
 #include "placement/group_planner.h"
-#include "replication/member.h"
+#include "placement/membership.h"
 
 namespace seamfs {
 namespace {

@@ -8,6 +8,8 @@
 
 namespace seamfs {
 
+inline constexpr size_t kMinInSyncCount = 2;
+
 // One process of a storage server.
 struct MemberId {
   ServerId server = 0;
@@ -34,10 +36,14 @@ inline bool is_target(const wire::Group& group, ServerId server) {
   return std::ranges::find(group.targets(), server) != group.targets().end();
 }
 
+// True if any process of `server` is in the in-sync set.
+inline bool is_in_sync(const wire::Group& group, ServerId server) {
+  return std::ranges::find(group.in_sync(), server, &wire::Member::server) != group.in_sync().end();
+}
+
 // True if `server` holds the group or should.
 inline bool is_holder(const wire::Group& group, ServerId server) {
-  return is_target(group, server) ||
-         std::ranges::find(group.in_sync(), server, &wire::Member::server) != group.in_sync().end();
+  return is_target(group, server) || is_in_sync(group, server);
 }
 
 inline std::set<ServerId> list_holders(const wire::Group& group) {
