@@ -79,7 +79,7 @@ Health assess_health(const wire::ClusterStatus& status) {
     assess_server(server, health);
   }
 
-  health.is_serving = !map.groups.empty() && inactive_count == 0;
+  health.is_serving = !map.groups.empty() && inactive_count == 0 && status.problems().empty();
   health.is_fully_replicated = !map.groups.empty() && health.degraded_group_count == 0;
   if (map.groups.empty()) {
     health.problems.push_back(
