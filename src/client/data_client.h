@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/file_layout.h"
 #include "client/options.h"
 #include "client/session_view.h"
 #include "common/buffer.h"
@@ -15,12 +16,6 @@ namespace seamfs {
 
 using HandleId = uint64_t;
 using OperationId = uint64_t;
-
-struct FileLayout {
-  InodeId inode = 0;
-  uint32_t group_count = 0;
-  Revision creation_revision = 0;
-};
 
 // The first `length` bytes of the requested range. Those that `extents` do not cover are zero.
 // The extents are ascending and disjoint; their checksum fields have no meaning.
@@ -73,6 +68,7 @@ class DataClient {
 
   virtual HandleId open(const FileLayout& layout) = 0;
   // As sync(), and ends the handle also on failure. The last handle of a file releases its leases.
+  // Locks stay until they are unlocked.
   virtual void close(HandleId handle, Callback<void> callback) = 0;
 
   // `extents` are contiguous, from copy_to_extents(), and at most 4 MiB in total. Succeeds once

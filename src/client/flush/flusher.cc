@@ -1,0 +1,178 @@
+#include "client/flush/flusher.h"
+
+#include "common/test_hooks.h"
+
+namespace seamfs::client {
+namespace {
+
+constexpr uint64_t kMaxInFlightBytesPerServer = 4 * kMiB;
+// A queue of this size is sent although other flushes to the server are in flight.
+constexpr uint64_t kBatchBytes = 512 * kKiB;
+// Less than this waits for adjacent writes, as a header waits for its samples.
+constexpr uint64_t kMinEagerBytes = 16 * kKiB;
+constexpr Duration kMaxDelay = std::chrono::milliseconds(50);
+
+// Adjacent extents become one wire extent. Their buffers stay separate, so nothing is copied.
+void encode_merged_extents(const ExtentList& extents, WireExtents& output, BufferList& payload) {
+  wire::Extent* last = nullptr;
+  for (const Extent& extent : extents) {
+    if (last != nullptr && last->offset() + last->length() == extent.offset &&
+        last->length() + extent.data.size() <= kMaxExtentBytes) {
+      last->set_checksum(extend_crc32c(last->checksum(), extent.data.get_bytes()));
+    } else {
+      last = output.Add();
+      last->set_offset(extent.offset);
+      last->set_checksum(extent.checksum);
+    }
+    last->set_length(last->length() + extent.data.size());
+    payload.push_back(extent.data);
+  }
+}
+
+std::vector<ByteRange> list_runs(const ExtentList& extents) {
+  std::vector<ByteRange> runs;
+  for (const Extent& extent : extents) {
+    if (runs.empty() || runs.back().end != extent.offset) runs.push_back(extent.get_range());
+    runs.back().end = extent.get_range().end;
+  }
+  return runs;
+}
+
+}  // namespace
+
+void Flusher::add_write(FlushSource& source, ByteRange range) {
+  const FileLayout& layout = source.get_layout();
+  for_each_piece(range, [&](ByteRange piece) {
+    const ChunkKey key{layout.inode, get_chunk_index(piece.begin)};
+    Chunk& chunk = chunks_[key];
+    chunk.source = &source;
+    chunk.group = layout.get_group(piece.begin);
+    if (!chunk.dirty) chunk.dirty = Batch{piece};
+    ByteRange& bounds = chunk.dirty->bounds;
+    bounds = {std::min(bounds.begin, piece.begin), std::max(bounds.end, piece.end)};
+    chunk.written_bytes += piece.size();
+    if (std::max(chunk.written_bytes, range.size()) < kMinEagerBytes) return;
+    ServerQueue& queue = enqueue_chunk(key, chunk);
+    queue.queued_bytes += piece.size();
+    drain_queue(queue);
+  });
+  if (!delay_timer_.is_pending()) delay_timer_.start(kMaxDelay, [this] { flush_all(); });
+}
+
+void Flusher::flush_range(InodeId inode, ByteRange range, std::optional<GroupId> group, Task task) {
+  const auto barrier = std::make_shared<Barrier>(Barrier{0, std::move(task)});
+  const auto attach_barrier = [&](Batch& batch) {
+    if (!batch.bounds.overlaps(range)) return false;
+    batch.barriers.push_back(barrier);
+    ++barrier->remaining_count;
+    return true;
+  };
+  const auto end = chunks_.upper_bound({inode, get_chunk_index(range.end)});
+  for (auto entry = chunks_.lower_bound({inode, get_chunk_index(range.begin)});
+       !range.empty() && entry != end; ++entry) {
+    auto& [key, chunk] = *entry;
+    if (group && chunk.group != *group) continue;
+    for (Batch& batch : chunk.in_flight) attach_barrier(batch);
+    if (!chunk.dirty || !attach_barrier(*chunk.dirty)) continue;
+    // Another node waits for a callback, so its chunks overtake this client's own backlog.
+    if (group) get_queue(chunk.group).chunks.push_front(key);
+    flush_chunk(key, chunk);
+  }
+  if (barrier->remaining_count == 0) barrier->task();
+}
+
+void Flusher::flush_all() {
+  for (auto& [key, chunk] : chunks_) {
+    if (chunk.dirty) flush_chunk(key, chunk);
+  }
+}
+
+void Flusher::handle_route_change() {
+  for (auto& [server, queue] : queues_) queue.chunks.clear();
+  for (auto& [key, chunk] : chunks_) chunk.is_queued = false;
+  flush_all();
+}
+
+bool Flusher::has_unsaved_bytes(InodeId inode) const {
+  const auto entry = chunks_.lower_bound({inode, 0});
+  return entry != chunks_.end() && entry->first.first == inode;
+}
+
+Flusher::ServerQueue& Flusher::get_queue(GroupId group) {
+  const Route route = router_.get_route(group);
+  return queues_[route.lease_epoch != 0 ? std::optional(route.primary) : std::nullopt];
+}
+
+Flusher::ServerQueue& Flusher::enqueue_chunk(ChunkKey key, Chunk& chunk) {
+  ServerQueue& queue = get_queue(chunk.group);
+  if (!std::exchange(chunk.is_queued, true)) queue.chunks.push_back(key);
+  return queue;
+}
+
+void Flusher::flush_chunk(ChunkKey key, Chunk& chunk) {
+  ServerQueue& queue = enqueue_chunk(key, chunk);
+  queue.is_urgent = true;
+  drain_queue(queue);
+}
+
+void Flusher::drain_queue(ServerQueue& queue) {
+  if (queue.in_flight_bytes > 0 && !queue.is_urgent && queue.queued_bytes < kBatchBytes) return;
+  while (!queue.chunks.empty()) {
+    if (queue.in_flight_bytes >= kMaxInFlightBytesPerServer) return;
+    const auto entry = chunks_.find(queue.chunks.front());
+    queue.chunks.pop_front();
+    if (entry == chunks_.end()) continue;
+    entry->second.is_queued = false;
+    if (entry->second.dirty) send_flush(entry->first, entry->second, queue);
+  }
+  queue.queued_bytes = 0;
+  queue.is_urgent = false;
+}
+
+void Flusher::send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue) {
+  FlushSource& source = *chunk.source;
+  const ExtentList extents = source.begin_flush(key.second);
+  if (extents.empty()) {
+    SEAMFS_COVER("client.rewrite_during_flush");
+    chunk.is_blocked = true;
+    return;
+  }
+  const auto batch = chunk.in_flight.insert(chunk.in_flight.end(), *std::move(chunk.dirty));
+  chunk.dirty.reset();
+  chunk.written_bytes = 0;
+
+  wire::DataRequest request = make_request(chunk.group, key.first);
+  request.mutable_flush()->set_creation_revision(source.get_layout().creation_revision);
+  BufferList payload;
+  encode_merged_extents(extents, *request.mutable_flush()->mutable_extents(), payload);
+  // The minimum per request also bounds the number of requests in flight.
+  uint64_t byte_count = kKiB;
+  for (const Extent& extent : extents) byte_count += extent.data.size();
+  queue.in_flight_bytes += byte_count;
+  ++request_count_;
+  auto handle_reply = [this, key, batch, byte_count, &queue, &source,
+                       runs = list_runs(extents)](const Result<Reply>& reply) {
+    queue.in_flight_bytes -= byte_count;
+    source.finish_flush(runs, reply ? Status{} : std::unexpected(reply.error()));
+    finish_batch(key, batch, queue);
+  };
+  router_.submit(scope_, std::move(request), std::move(handle_reply), std::move(payload));
+}
+
+void Flusher::finish_batch(ChunkKey key, std::list<Batch>::iterator batch, ServerQueue& queue) {
+  const auto entry = chunks_.find(key);
+  Chunk& chunk = entry->second;
+  const auto barriers = std::move(batch->barriers);
+  chunk.in_flight.erase(batch);
+  if (std::exchange(chunk.is_blocked, false)) {
+    flush_chunk(key, chunk);
+  } else if (!chunk.dirty && chunk.in_flight.empty()) {
+    chunks_.erase(entry);
+  }
+  drain_queue(queue);
+  for (const auto& barrier : barriers) {
+    if (--barrier->remaining_count == 0) barrier->task();
+  }
+}
+
+}  // namespace seamfs::client

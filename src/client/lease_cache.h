@@ -1,0 +1,55 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <map>
+
+#include "client/file_layout.h"
+#include "client/routing/router.h"
+
+namespace seamfs::client {
+
+using StreamId = uint64_t;
+
+// The leases that this client holds on one file. Each mirrors the server's record exactly: it
+// changes only by the releases that are also sent.
+class LeaseCache {
+ public:
+  struct Lease {
+    uint64_t id = 0;
+    bool is_write = false;
+    StreamId stream = 0;  // The speculation that obtained it, or 0.
+    LeaseRegion region;
+  };
+  // Returns the ranges to release from a lease.
+  using ReleaseSelector = absl::FunctionRef<std::vector<ByteRange>(GroupId, const Lease&)>;
+
+  LeaseCache(Router& router, const FileLayout& layout) : router_(router), layout_(layout) {}
+
+  // Returns the granted bytes without those that were revoked before the grant arrived.
+  LeaseRegion add_lease(GroupId group, const wire::Lease& grant, StreamId stream = 0);
+  // Makes add_lease() release `range` if the request `lease_id` is still unanswered.
+  void record_early_revoke(uint64_t lease_id, ByteRange range);
+
+  // True if write leases cover `piece`, which is in one chunk.
+  [[nodiscard]] bool is_writable(ByteRange piece) const;
+  // Offers `select` the leases of `group` that may overlap `range`.
+  void release_ranges(GroupId group, ByteRange range, bool is_lazy, ReleaseSelector select);
+  void release_in_all_groups(ReleaseSelector select);
+  void fill_report(GroupId group, wire::LeaseReport& report) const;
+
+ private:
+  // A group, and the index of the lease's only chunk or kManyChunks.
+  using Key = std::pair<GroupId, uint64_t>;
+  static constexpr uint64_t kManyChunks = UINT64_MAX;
+
+  void release_between(Key first, Key last, bool is_lazy, ReleaseSelector select);
+
+  Router& router_;
+  const FileLayout& layout_;
+  absl::btree_multimap<Key, Lease> leases_;
+  std::map<uint64_t, RangeSet> early_revokes_;  // By lease ID.
+};
+
+}  // namespace seamfs::client
