@@ -15,6 +15,10 @@ ByteRange get_leased_range(ByteRange range) {
   return {range.begin & ~kPageMask, (range.end + kPageMask) & ~kPageMask};
 }
 
+uint64_t get_memory_bytes(const Extent& extent) {
+  return extent.data.get_allocation_size() + kExtentOverheadBytes;
+}
+
 ByteRange get_written_range(const std::vector<CachedExtent>& extents) {
   return {extents.front().extent.offset, extents.back().extent.get_range().end};
 }
@@ -33,14 +37,14 @@ FileWriter::FileWriter(const Context& context, const FileLayout& layout, FileCac
       advance_task_(context.runtime, [this] { advance_waiters(); }) {}
 
 void FileWriter::write(ExtentList extents, bool is_predictable, Callback<void> callback) {
-  const uint64_t byte_count = extents.back().get_range().end - extents.front().offset +
-                              extents.size() * kExtentOverheadBytes;
+  uint64_t byte_count = 0;
+  for (const Extent& extent : extents) byte_count += get_memory_bytes(extent);
   context_.budget.wait_for_space(byte_count, [this, is_predictable, extents = std::move(extents),
                                               callback = std::move(callback)]() mutable {
     Write write{.callback = std::move(callback)};
     write.extents.reserve(extents.size());
     for (Extent& extent : extents) {
-      auto charge = context_.budget.make_charge(extent.data.size() + kExtentOverheadBytes);
+      auto charge = context_.budget.make_charge(get_memory_bytes(extent));
       write.extents.push_back({std::move(extent), std::move(charge)});
     }
     start_write(std::move(write), is_predictable && are_leases_byte_exact());

@@ -176,7 +176,7 @@ void Router::restart_groups(const std::vector<GroupId>& groups) {
 }
 
 void Router::handle_batch(ServerId server, const wire::ServerBatch& batch, Buffer payload) {
-  const uint64_t frame_bytes = payload.size();
+  const uint64_t frame_bytes = payload.get_allocation_size();
   ++frame_sequence_;
   PayloadReader payload_reader(std::move(payload));
   for (const wire::DataResponse& response : batch.responses()) {
