@@ -1,0 +1,1 @@
+seamfs_add_test(common_test seamfs_common)
