@@ -96,7 +96,8 @@ void SimulatedCluster::start_manager(size_t index) {
 
 void SimulatedCluster::start_server(size_t index) {
   if (index == servers_.size()) {
-    servers_.push_back({.disk = std::make_unique<ServerDisk>(*this, options_.disk)});
+    servers_.push_back(
+        {.disk = std::make_unique<SimulatedDisk>(get_random().generate(), options_.disk)});
   }
   stop_server(index);
   ServerProcess& process = servers_.at(index);
@@ -164,11 +165,11 @@ void SimulatedCluster::stop_manager(size_t index, StopMode mode) {
 void SimulatedCluster::stop_server(size_t index, StopMode mode) {
   ServerProcess& process = servers_.at(index);
   stop_node(process.node, mode);
+  process.disk->crash();
   process.server.reset();
   process.store.reset();
   process.is_ready = false;
   process.incarnation = 0;
-  process.disk->stop_operations(mode == StopMode::kPowerLoss);
 }
 
 void SimulatedCluster::stop_client(size_t index, StopMode mode) {

@@ -8,7 +8,7 @@
 #include "filesystem/client.h"
 #include "manager/manager.h"
 #include "server/storage_server.h"
-#include "simulation_cluster/server_disk.h"
+#include "simulation_disk/simulated_disk.h"
 #include "simulation_metadata/simulated_metadata.h"
 #include "simulation_runtime/simulation.h"
 
@@ -26,7 +26,7 @@ struct ClusterOptions {
   ManagerOptions manager{.group_count = 4};
   ServerOptions server;
   ClientOptions client;
-  DiskOptions disk;
+  SimulatedDiskOptions disk;
 };
 
 // Node names, which are also their addresses.
@@ -34,9 +34,10 @@ inline std::string get_manager_name(size_t index) { return fmt::format("manager-
 inline std::string get_server_name(size_t index) { return fmt::format("server-{}", index); }
 inline std::string get_client_name(size_t index) { return fmt::format("client-{}", index); }
 
+// In both modes, the disk writes in progress are lost, torn or completed.
 enum class StopMode {
   kCrash,      // SIGKILL: peers get resets.
-  kPowerLoss,  // Peers get nothing, and unsynced disk writes may be lost.
+  kPowerLoss,  // Peers get nothing.
 };
 
 // The production managers, storage servers and clients on a simulated network, disks and
@@ -83,7 +84,7 @@ class SimulatedCluster : public Simulation {
   [[nodiscard]] const std::optional<Error>& get_server_error(size_t index) const {
     return servers_.at(index).error;
   }
-  ServerDisk& get_disk(size_t index) { return *servers_.at(index).disk; }
+  SimulatedDisk& get_disk(size_t index) { return *servers_.at(index).disk; }
   SimulatedMetadata& get_metadata() { return metadata_; }
   [[nodiscard]] size_t get_server_count() const { return servers_.size(); }
   [[nodiscard]] const ClusterOptions& get_options() const { return options_; }
@@ -105,7 +106,7 @@ class SimulatedCluster : public Simulation {
   };
   struct ServerProcess {
     SimulatedNode* node = nullptr;
-    std::unique_ptr<ServerDisk> disk;
+    std::unique_ptr<SimulatedDisk> disk;
     std::unique_ptr<Store> store;
     std::unique_ptr<StorageServer> server;
     bool is_ready = false;

@@ -1,0 +1,3 @@
+seamfs_add_library(seamfs_simulation seamfs_simulation_cluster seamfs_simulation_model)
+add_executable(seamfs_simulator main.cc)
+target_link_libraries(seamfs_simulator PRIVATE seamfs_simulation)

@@ -1,0 +1,227 @@
+// The faults of FaultInjector. Each schedules its own recovery.
+#include "simulation/fault_injector.h"
+
+namespace seamfs::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMaxServerCount = 7;
+
+}  // namespace
+
+void FaultInjector::pause_node(SimulatedNode& node) {
+  node.pause();
+  schedule_recovery([&node] { node.resume(); });
+}
+
+// Blocks one direction or both. An empty `second` stands for all other nodes.
+void FaultInjector::block_traffic(const std::string& first, const std::string& second) {
+  Fabric& fabric = cluster_.get_fabric();
+  const uint64_t choice = random_.draw_index(4);
+  if (choice != 0) fabric.block_direction(first, second);
+  if (choice != 1) fabric.block_direction(second, first);
+  schedule_recovery([this, &fabric, first, second] {
+    if (random_.draw_boolean(0.2)) fabric.reset_connections(first, second);
+    fabric.unblock_direction(first, second);
+    fabric.unblock_direction(second, first);
+  });
+}
+
+void FaultInjector::inject_server_crash() {
+  const size_t index = draw_server();
+  cluster_.stop_server(index, draw_stop_mode());
+  schedule_recovery([this, index] { restart_server(index); });
+}
+
+void FaultInjector::inject_server_pause() { pause_node(cluster_.get_server_node(draw_server())); }
+
+void FaultInjector::inject_server_isolation() {
+  // A server that hears the managers but not its clients may have any of them expired.
+  permit_all_expiries();
+  block_traffic(get_server_name(draw_server()), "");
+}
+
+void FaultInjector::inject_all_servers_crash() {
+  const StopMode mode = draw_stop_mode();
+  for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
+    cluster_.stop_server(index, mode);
+    schedule_recovery([this, index] { restart_server(index); });
+  }
+}
+
+void FaultInjector::inject_cluster_power_loss() {
+  stop_servers_and_managers();
+  const size_t late_server = draw_server();
+  for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
+    const Duration delay =
+        index == late_server ? draw_duration() : random_.draw_duration(0s, 500ms);
+    schedule_recovery(delay, [this, index] { restart_server(index); });
+  }
+  for (size_t index = 0; index < kManagerCount; ++index) {
+    schedule_recovery([this, index] { restart_manager(index); });
+  }
+  if (random_.draw_boolean(0.5)) inject_client_crash();
+}
+
+void FaultInjector::inject_partition() {
+  const std::string first = draw_node_name();
+  block_traffic(first, draw_node_name());
+}
+
+void FaultInjector::inject_connection_reset() {
+  const std::string name =
+      random_.draw_boolean(0.5)
+          ? get_client_name(random_.draw_index(cluster_.get_options().client_count))
+          : get_server_name(draw_server());
+  const std::string peer_name = get_server_name(draw_server());
+  cluster_.get_fabric().reset_connections(name, random_.draw_boolean(0.5) ? peer_name : "");
+}
+
+void FaultInjector::inject_slow_network() {
+  permit_all_expiries();
+  NetworkOptions& options = cluster_.get_fabric().get_options();
+  options.stall_probability = random_.choose_value({0.01, 0.1, 0.3});
+  options.max_stall = random_.choose_value<Duration>({100ms, 500ms, 2s});
+  schedule_recovery([this, &options] { options = cluster_.get_options().network; });
+}
+
+void FaultInjector::inject_old_disk() {
+  const size_t index = choose_damaged_server();
+  schedule_recovery([this, index, image = cluster_.get_disk(index).get_image()]() mutable {
+    if (damaged_server_ != index) return;
+    cluster_.print_trace("FAULT old disk {}", get_server_name(index));
+    cluster_.stop_server(index, draw_stop_mode());
+    cluster_.get_disk(index).restore_image(std::move(image));
+    // With all servers restarted, no running member can tell which disk is old.
+    if (random_.draw_boolean(0.4)) inject_all_servers_crash();
+    schedule_recovery([this, index] { restart_server(index); });
+  });
+}
+
+void FaultInjector::inject_empty_disk() {
+  const size_t index = choose_damaged_server();
+  cluster_.print_trace("FAULT empty disk {}", get_server_name(index));
+  cluster_.stop_server(index, draw_stop_mode());
+  cluster_.get_disk(index).restore_image({});
+  if (random_.draw_boolean(0.3)) inject_all_servers_crash();
+  schedule_recovery([this, index] { restart_server(index); });
+}
+
+void FaultInjector::inject_bit_rot() {
+  const size_t index = choose_damaged_server();
+  cluster_.print_trace("FAULT bit rot {}", get_server_name(index));
+  has_bit_rot_ = true;
+  History& history = workload_.get_history();
+  history.corruption_start = std::min(history.corruption_start, history.last_tick);
+  SimulatedDisk& disk = cluster_.get_disk(index);
+  for (int count = random_.choose_value({1, 5, 30}); count > 0; --count) disk.corrupt_payload();
+  if (random_.draw_boolean(0.15)) disk.corrupt_metadata();
+  if (random_.draw_boolean(0.3)) {
+    wire::ManagerRequest request;
+    request.mutable_start_scrub();
+    cluster_.send_admin_request(std::move(request));
+  }
+}
+
+void FaultInjector::inject_failed_disk() {
+  const size_t index = draw_server();
+  cluster_.print_trace("FAULT failed disk {}", get_server_name(index));
+  servers_with_disk_errors_.insert(index);
+  cluster_.get_disk(index).set_failed(true);
+  schedule_recovery([this, index] { cluster_.get_disk(index).set_failed(false); });
+}
+
+void FaultInjector::inject_hung_disk() {
+  const size_t index = draw_server();
+  cluster_.print_trace("FAULT hung disk {}", get_server_name(index));
+  cluster_.get_disk(index).set_hung(true);
+  schedule_recovery([this, index] { cluster_.get_disk(index).set_hung(false); });
+}
+
+void FaultInjector::inject_full_disk() {
+  const size_t index = draw_server();
+  cluster_.print_trace("FAULT full disk {}", get_server_name(index));
+  workload_.permit_space_refusals();
+  SimulatedDisk& disk = cluster_.get_disk(index);
+  disk.set_capacity(disk.get_used_bytes() + random_.choose_value({0UL, kMiB, 2 * kMiB}));
+  schedule_recovery(
+      [this, &disk] { disk.set_capacity(cluster_.get_options().disk.capacity_bytes); });
+}
+
+void FaultInjector::inject_manager_crash() {
+  const size_t index = draw_manager();
+  cluster_.stop_manager(index, draw_stop_mode());
+  schedule_recovery([this, index] { restart_manager(index); });
+}
+
+void FaultInjector::inject_manager_pause() {
+  pause_node(cluster_.get_manager_node(draw_manager()));
+}
+
+void FaultInjector::inject_manager_isolation() {
+  // A leader that keeps its term but hears no renewals may expire every session.
+  permit_all_expiries();
+  block_traffic(get_manager_name(draw_manager()), "");
+}
+
+void FaultInjector::inject_metadata_outage() {
+  SimulatedMetadata& metadata = cluster_.get_metadata();
+  if (random_.draw_boolean(0.5)) {
+    metadata.set_outage(true);
+    schedule_recovery([&metadata] { metadata.set_outage(false); });
+  } else {
+    const size_t index = draw_manager();
+    metadata.set_cut_off(index, true);
+    schedule_recovery([&metadata, index] { metadata.set_cut_off(index, false); });
+  }
+}
+
+void FaultInjector::inject_metadata_timeouts() {
+  cluster_.get_metadata().set_faults({.max_latency = random_.choose_value<Duration>({2ms, 200ms}),
+                                      .timeout_probability = random_.choose_value({0.05, 0.3}),
+                                      .stale_read_probability = 0.3});
+  schedule_recovery([this] { cluster_.get_metadata().set_faults({}); });
+}
+
+void FaultInjector::inject_client_crash() {
+  const size_t index = draw_client();
+  workload_.crash_client(index, draw_stop_mode());
+  schedule_recovery([this, index] { workload_.restart_client(index); });
+}
+
+void FaultInjector::inject_client_pause() { pause_node(cluster_.get_client_node(draw_client())); }
+
+void FaultInjector::inject_client_isolation() { block_traffic(get_client_name(draw_client()), ""); }
+
+// The client's flushes stall while it keeps its session, and may arrive on a stale connection.
+void FaultInjector::inject_client_server_partition() {
+  const std::string client_name = get_client_name(draw_client());
+  block_traffic(client_name, get_server_name(draw_server()));
+}
+
+void FaultInjector::inject_server_addition() {
+  if (cluster_.get_server_count() < kMaxServerCount) {
+    cluster_.start_server(cluster_.get_server_count());
+  }
+}
+
+void FaultInjector::set_draining(size_t server, bool is_draining) {
+  wire::ManagerRequest request;
+  request.mutable_set_draining()->set_server(server);
+  request.mutable_set_draining()->set_is_draining(is_draining);
+  cluster_.send_admin_request(std::move(request));
+}
+
+void FaultInjector::inject_server_drain() {
+  // A request to stop draining may be lost, so enough servers are never drained at all.
+  if (cluster_.get_server_count() - draining_servers_.size() <= kReplicaCount) {
+    return inject_server_addition();
+  }
+  const size_t index = draw_server();
+  draining_servers_.insert(index);
+  set_draining(index, true);
+  if (random_.draw_boolean(0.5)) schedule_recovery([this, index] { set_draining(index, false); });
+}
+
+}  // namespace seamfs::simulation
