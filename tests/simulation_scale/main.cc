@@ -49,12 +49,12 @@ int main(int argc, char** argv) {
   seamfs::simulation::ClusterOptions cluster{.server_count = 300, .manager{.group_count = 2400}};
   seamfs::simulation::SurveyOptions survey;
   CLI::App app("Counts the messages of a simulated survey");
-  app.option_defaults()->always_capture_default()->check(CLI::PositiveNumber);
-  app.add_option("--servers", cluster.server_count);
-  app.add_option("--groups", cluster.manager.group_count);
-  app.add_option("--writers", survey.writer_count);
-  app.add_option("--readers", survey.reader_count);
-  app.add_option("--records-per-second", survey.records_per_second);
+  app.option_defaults()->always_capture_default();
+  app.add_option("--servers", cluster.server_count)->check(CLI::PositiveNumber);
+  app.add_option("--groups", cluster.manager.group_count)->check(CLI::PositiveNumber);
+  app.add_option("--writers", survey.writer_count)->check(CLI::PositiveNumber);
+  app.add_option("--readers", survey.reader_count)->check(CLI::PositiveNumber);
+  app.add_option("--records-per-second", survey.records_per_second)->check(CLI::PositiveNumber);
   app.add_option("--record-bytes", survey.record_bytes, "Bytes written of each 47,008-byte slot")
       ->check(CLI::Range(1, 47'008));
   CLI11_PARSE(app, argc, argv);
