@@ -48,23 +48,19 @@ Health assess_health(const wire::ClusterStatus& status) {
   Health health{.group_count = map.groups.size()};
   health.problems.assign(status.problems().begin(), status.problems().end());
 
-  uint64_t inactive_count = 0;
+  uint64_t serving_count = 0;
   uint64_t pending_chunk_count = 0;
   for (const auto& [id, server] : map.servers) {
     ServerHealth& entry = health.servers[id] = {.server = server};
     const auto statistics = status.server_statistics().find(id);
     if (!server.is_up() || statistics == status.server_statistics().end()) continue;
     entry.statistics = statistics->second;
-    inactive_count += entry.statistics.inactive_groups();
+    serving_count += entry.statistics.serving_groups();
     pending_chunk_count += entry.statistics.resync_pending_chunks();
   }
   for (const auto& [id, group] : map.groups) {
     for (const auto& member : group.in_sync()) ++health.servers[member.server()].group_count;
-    if (group.lease_epoch() == 0) {
-      ++inactive_count;
-    } else {
-      ++health.servers[group.primary()].primary_count;
-    }
+    if (group.lease_epoch() != 0) ++health.servers[group.primary()].primary_count;
     const auto is_in_sync = [&group](ServerId target) {
       return std::ranges::count(group.in_sync(), target, &wire::Member::server) > 0;
     };
@@ -79,7 +75,9 @@ Health assess_health(const wire::ClusterStatus& status) {
     assess_server(server, health);
   }
 
-  health.is_serving = !map.groups.empty() && inactive_count == 0 && status.problems().empty();
+  // A group whose primary has just moved may be counted twice.
+  const uint64_t inactive_count = map.groups.size() - std::min(serving_count, map.groups.size());
+  health.is_serving = !map.groups.empty() && inactive_count == 0;
   health.is_fully_replicated = !map.groups.empty() && health.degraded_group_count == 0;
   if (map.groups.empty()) {
     health.problems.push_back(

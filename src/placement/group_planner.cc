@@ -78,7 +78,8 @@ bool are_valid_members(const wire::Group& group, const wire::InSyncRequest& requ
     if (!is_holder(group, member.server())) return false;
     if (!servers.insert(member.server()).second) return false;
   }
-  return servers.size() >= kMinInSyncCount && servers.contains(group.primary());
+  const ServerId primary = request.has_successor() ? request.successor().server() : group.primary();
+  return servers.size() >= kMinInSyncCount && servers.contains(primary);
 }
 
 }  // namespace
@@ -113,14 +114,12 @@ std::optional<wire::Group> apply_in_sync_request(const ClusterMap& map, ServerId
   if (request.epoch() != group.epoch() || group.lease_epoch() == 0 || sender != group.primary()) {
     return std::nullopt;
   }
+  if (!are_valid_members(group, request)) return std::nullopt;
   if (request.has_successor()) {
-    const wire::Member& successor = request.successor();
-    if (!map.is_running(successor) || !is_in_sync(group, successor.server())) return std::nullopt;
-    set_primary(map, successor.server(), revision, group);
-  } else {
-    if (!are_valid_members(group, request)) return std::nullopt;
-    *group.mutable_in_sync() = request.members();
+    if (!map.is_running(request.successor())) return std::nullopt;
+    set_primary(map, request.successor().server(), revision, group);
   }
+  *group.mutable_in_sync() = request.members();
   group.set_epoch(revision);
   return group;
 }

@@ -66,8 +66,7 @@ Status Backup::handle_entry(const wire::LogEntry& header, MessagePayload payload
   auto entry = decode_entry(route_.group, header, std::move(payload));
   SEAMFS_RETURN_IF_ERROR(entry);
   if (state_ == State::kResyncing && header.kind() != wire::LogEntry::MARKER) {
-    apply_during_resync(std::move(entry->mutation),
-                        decode_version(header.previous_chunk_version()));
+    apply_during_resync(std::move(entry->mutation), entry->previous_chunk_version);
     return {};
   }
   const Version version = entry->mutation.version;

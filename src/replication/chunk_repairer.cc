@@ -15,13 +15,16 @@ constexpr int kMaxAttemptCount = 12;
 constexpr Duration kFetchTimeout = 5s;
 constexpr Duration kRetryDelay = 250ms;
 
-// Returns `chunk` after `write`.
-MessagePayload apply_write(const MessagePayload& chunk, const Mutation& write) {
+// Returns `chunk` after a write or a truncate.
+MessagePayload apply_mutation(const MessagePayload& chunk, const Mutation& mutation) {
   std::map<uint64_t, std::pair<Extent, SessionId>> extents_by_offset;
   RangeSet overwritten;
-  for (size_t index = 0; index < write.extents.size(); ++index) {
-    overwritten.insert(write.extents[index].get_range());
-    extents_by_offset[write.extents[index].offset] = {write.extents[index], write.writers[index]};
+  if (mutation.kind == Mutation::Kind::kTruncate)
+    overwritten.insert({mutation.truncate_size, UINT64_MAX});
+  for (size_t index = 0; index < mutation.extents.size(); ++index) {
+    overwritten.insert(mutation.extents[index].get_range());
+    extents_by_offset[mutation.extents[index].offset] = {mutation.extents[index],
+                                                         mutation.writers[index]};
   }
   for (size_t index = 0; index < chunk.extents.size(); ++index) {
     for (const ByteRange range : overwritten.list_gaps(chunk.extents[index].get_range())) {
@@ -39,8 +42,14 @@ MessagePayload apply_write(const MessagePayload& chunk, const Mutation& write) {
 }  // namespace
 
 ChunkRepairer::ChunkRepairer(Runtime& runtime, Store& store, const ClusterMap& map,
-                             GroupChannels& channels, const PeerMonitor& monitor)
-    : runtime_(runtime), store_(store), map_(map), channels_(channels), monitor_(monitor) {}
+                             GroupChannels& channels, const PeerMonitor& monitor,
+                             TailReader read_tail)
+    : runtime_(runtime),
+      store_(store),
+      map_(map),
+      channels_(channels),
+      monitor_(monitor),
+      read_tail_(std::move(read_tail)) {}
 
 void ChunkRepairer::repair_chunk(ChunkId chunk, Callback<void> callback) {
   if (!callback && waiting_.size() >= kMaxWaitingCount) return;
@@ -50,10 +59,9 @@ void ChunkRepairer::repair_chunk(ChunkId chunk, Callback<void> callback) {
   start_waiting_repairs();
 }
 
-void ChunkRepairer::record_write(const Mutation& write) {
-  const auto repair = running_.find(get_affected_chunk(write));
-  if (repair == running_.end()) return;
-  repair->second.writes.push_back({store_.get_chunk_version(repair->first), write});
+void ChunkRepairer::record_entry(const LogEntry& entry) {
+  const auto repair = running_.find(get_affected_chunk(entry.mutation));
+  if (repair != running_.end()) repair->second.entries.push_back(entry);
 }
 
 void ChunkRepairer::start_waiting_repairs() {
@@ -87,7 +95,7 @@ void ChunkRepairer::fetch_chunk(Repair& repair) {
       if (!monitor_.is_suspected(server)) sources.push_back(server);
     }
   }
-  repair.writes.clear();
+  repair.entries = read_tail_(repair.chunk);
   repair.route.reset();
   if (!sources.empty()) {
     const ServerId source = sources[repair.attempt_count % sources.size()];
@@ -119,15 +127,18 @@ Status ChunkRepairer::handle_fetch_reply(const Route& route, Version version,
   Repair& repair = found->second;
   SEAMFS_RETURN_IF_ERROR(check_payload(chunk, payload));
 
-  // Later writes are merged in memory: a crash between two mutations would otherwise lose them.
-  const bool is_present = !payload.extents.empty();
-  for (const RecordedWrite& write : repair.writes) {
-    if (!is_present || write.previous_chunk_version != version) continue;
+  // Later entries are merged in memory: a crash between two appends would otherwise lose them.
+  for (const LogEntry& entry : repair.entries) {
+    const bool is_truncate = entry.mutation.kind == Mutation::Kind::kTruncate;
+    const uint64_t end = payload.extents.empty() ? 0 : payload.extents.back().get_range().end;
+    if (entry.previous_chunk_version != version ||
+        (is_truncate && end <= entry.mutation.truncate_size))
+      continue;
     SEAMFS_COVER("replication.repair_merged_write");
-    payload = apply_write(payload, write.mutation);
-    version = write.mutation.version;
+    payload = apply_mutation(payload, entry.mutation);
+    version = payload.extents.empty() ? Version{} : entry.mutation.version;
   }
-  if (!is_present || version != store_.get_chunk_version(chunk)) {
+  if (payload.extents.empty() || version != store_.get_chunk_version(chunk)) {
     repair.route.reset();
     repair.retry_time = runtime_.get_time() + (repair.attempt_count > 2 ? kRetryDelay : 0ms);
     return {};

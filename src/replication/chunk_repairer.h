@@ -16,13 +16,16 @@ inline constexpr Version kIncompleteVersion{0, 1};
 // content, so any holder will do, whatever its role.
 class ChunkRepairer {
  public:
+  // Returns the entries of the chunk that other holders may lack, because they are not committed.
+  using TailReader = std::function<std::vector<LogEntry>(ChunkId)>;
+
   ChunkRepairer(Runtime& runtime, Store& store, const ClusterMap& map, GroupChannels& channels,
-                const PeerMonitor& monitor);
+                const PeerMonitor& monitor, TailReader read_tail);
 
   // `callback` may be empty. EIO: no holder returned the chunk.
   void repair_chunk(ChunkId chunk, Callback<void> callback);
-  // Must see every kWrite before the store does.
-  void record_write(const Mutation& write);
+  // Must see every entry that an exact copy applies.
+  void record_entry(const LogEntry& entry);
   void retry_fetches();
 
   Status handle_fetch(const Route& route, const wire::ChunkAddress& address);
@@ -31,17 +34,12 @@ class ChunkRepairer {
   [[nodiscard]] uint64_t get_repaired_count() const { return repaired_count_; }
 
  private:
-  struct RecordedWrite {
-    Version previous_chunk_version;
-    Mutation mutation;
-  };
-
   struct Repair {
     ChunkId chunk;
     int attempt_count = 0;
     std::optional<Route> route;
     TimePoint retry_time;
-    std::vector<RecordedWrite> writes;  // Since the fetch was sent.
+    std::vector<LogEntry> entries;  // Those that the fetched chunk may lack.
   };
 
   void start_waiting_repairs();
@@ -53,6 +51,7 @@ class ChunkRepairer {
   const ClusterMap& map_;
   GroupChannels& channels_;
   const PeerMonitor& monitor_;
+  const TailReader read_tail_;
   std::map<ChunkId, std::vector<Callback<void>>> callbacks_;  // Of running and waiting repairs.
   std::deque<ChunkId> waiting_;
   std::map<ChunkId, Repair> running_;

@@ -12,6 +12,7 @@ GroupLog::GroupLog(ReplicationContext& context, GroupId group)
 void GroupLog::append_entry(LogEntry entry, Task on_durable) {
   SEAMFS_CHECK(is_exact_ && entry.previous_version == version_, "group={}", group_);
   version_ = entry.mutation.version;
+  context_.repairer.record_entry(entry);
   apply_mutation(entry.mutation, std::move(on_durable));
   tail_.push_back(std::move(entry));
 }
@@ -48,11 +49,18 @@ void GroupLog::send_tail(Version version, const Route& route) {
   }
 }
 
+std::vector<LogEntry> GroupLog::list_tail_entries(ChunkId chunk) const {
+  std::vector<LogEntry> entries;
+  std::ranges::copy_if(tail_, std::back_inserter(entries), [chunk](const LogEntry& entry) {
+    return get_affected_chunk(entry.mutation) == chunk;
+  });
+  return entries;
+}
+
 void GroupLog::apply_mutation(Mutation mutation, Task on_durable) {
   if (context_.map.is_deleted(mutation.inode)) {
     mutation = make_metadata_mutation(mutation.version, mutation.sets_group_version);
   }
-  if (mutation.kind == Mutation::Kind::kWrite) context_.repairer.record_write(mutation);
   context_.store.append(std::move(mutation), std::move(on_durable));
 }
 

@@ -32,6 +32,7 @@ class GroupLog {
   // True if the entries in memory lead from `version` to get_version().
   [[nodiscard]] bool has_tail_from(Version version) const;
   void send_tail(Version version, const Route& route);
+  [[nodiscard]] std::vector<LogEntry> list_tail_entries(ChunkId chunk) const;
 
  private:
   void apply_mutation(Mutation mutation, Task on_durable);

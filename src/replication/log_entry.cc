@@ -15,6 +15,7 @@ wire::LogEntry& send_entry(GroupChannels& channels, const Route& route, const Lo
   if (mutation.kind == Mutation::Kind::kSetGroupMetadata) output.set_kind(wire::LogEntry::MARKER);
   encode_version(mutation.version, output.mutable_version());
   encode_version(entry.previous_version, output.mutable_previous_version());
+  encode_version(entry.previous_chunk_version, output.mutable_previous_chunk_version());
   output.set_inode(mutation.inode);
   output.set_chunk_index(mutation.chunk_index);
   output.set_truncate_size(mutation.truncate_size);
@@ -45,7 +46,8 @@ Result<LogEntry> decode_entry(GroupId group, const wire::LogEntry& entry, Messag
                     .modification_time_ns = entry.modification_time_ns()};
   if (entry.kind() == wire::LogEntry::TRUNCATE) mutation.kind = Mutation::Kind::kTruncate;
   if (entry.kind() == wire::LogEntry::MARKER) mutation.kind = Mutation::Kind::kSetGroupMetadata;
-  return LogEntry{previous_version, std::move(mutation)};
+  return LogEntry{previous_version, std::move(mutation),
+                  decode_version(entry.previous_chunk_version())};
 }
 
 Result<ChunkId> decode_chunk(GroupId group, const wire::ChunkAddress& chunk) {

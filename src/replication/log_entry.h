@@ -11,6 +11,7 @@ namespace seamfs::replication {
 struct LogEntry {
   Version previous_version;
   Mutation mutation;
+  Version previous_chunk_version;  // Of get_affected_chunk().
 };
 
 inline Version decode_version(const wire::Version& version) {

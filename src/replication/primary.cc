@@ -78,6 +78,8 @@ void Primary::submit(Mutation mutation, Callback<void> callback) {
 void Primary::append_entry(Mutation mutation) {
   const Version version = mutation.version;
   LogEntry entry{log_.get_version(), std::move(mutation)};
+  entry.previous_chunk_version =
+      context_.store.get_chunk_version(get_affected_chunk(entry.mutation));
   announced_version_ = commit_queue_.get_committed_version();
   for (auto& [server, follower] : followers_) {
     if (follower.state == Follower::State::kResyncing) follower.resync->forward_entry(entry);

@@ -38,6 +38,7 @@ void Primary::reconcile() {
     if (follower.state == Follower::State::kAttached) synchronize_follower(follower);
     if (follower.resync) follower.resync->set_conditions(is_urgent, follower.is_full);
   }
+  if (is_urgent && !in_sync_.contains(context_.self)) resign_if_damaged();
   request_in_sync_set();
   advance_commit();
 }
@@ -102,7 +103,7 @@ void Primary::recover_group() {
     if (heard_count < kMinInSyncCount) return;
     if (newest != nullptr) {
       SEAMFS_COVER("replication.handover_to_newest");
-      return send_in_sync_request({}, newest->member);
+      return send_in_sync_request(in_sync_, newest->member);
     }
     SEAMFS_COVER("replication.recovery_after_restart");
   }
@@ -136,6 +137,25 @@ void Primary::start_stream(Follower& follower, Version version) {
   follower.state = Follower::State::kStreaming;
   encode_version(version, context_.channels.add_message(follower.route).mutable_start_stream());
   log_.send_tail(version, follower.route);
+}
+
+// The newest copy after a restart may have the only instance of a corrupt chunk's version. Nothing
+// is committed in this lease epoch yet, so the other in-sync servers can recover without it.
+void Primary::resign_if_damaged() {
+  MemberSet others;
+  std::optional<MemberId> successor;
+  for (const MemberId member : in_sync_) {
+    if (member.server == context_.self.server) continue;
+    const auto found = followers_.find(member.server);
+    if (found == followers_.end() || !found->second.resync ||
+        !found->second.resync->has_failed_repair())
+      return;
+    others.insert(member);
+    successor = found->second.member;
+  }
+  if (others.size() < kMinInSyncCount) return;
+  SEAMFS_COVER("replication.damaged_primary_resigns");
+  send_in_sync_request(others, successor);
 }
 
 // An earlier primary served only under this server's lease, because this server is in sync (R3).

@@ -17,6 +17,7 @@ class Replica {
   // Returns true if this server has stopped being the primary.
   bool update_view(const wire::Group& group);
   [[nodiscard]] const wire::Group& get_view() const { return view_; }
+  [[nodiscard]] const GroupLog& get_log() const { return log_; }
 
   Status handle_request(ServerId sender, const Route& route, const wire::GroupMessage& request,
                         MessagePayload payload);

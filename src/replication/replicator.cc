@@ -26,7 +26,8 @@ class ReplicaTable {
                   {.handle_request = std::bind_front(&ReplicaTable::handle_request, this),
                    .handle_reply = std::bind_front(&ReplicaTable::handle_reply, this),
                    .handle_disconnect = [this](ServerId server) { detach_backups(server); }}),
-        repairer_(dependencies.runtime, dependencies.store, dependencies.map, channels_, monitor_),
+        repairer_(dependencies.runtime, dependencies.store, dependencies.map, channels_, monitor_,
+                  std::bind_front(&ReplicaTable::list_tail_entries, this)),
         resync_scheduler_(dependencies.runtime),
         context_{
             std::move(dependencies), self, accepted_connections_, monitor_, channels_, repairer_,
@@ -78,16 +79,30 @@ class ReplicaTable {
     }
   }
 
-  uint64_t count_inactive_groups() {
-    return std::ranges::count_if(replicas_, [](auto& entry) {
-      Primary* primary = entry.second.get_primary_role();
-      return primary != nullptr && !primary->is_serving();
-    });
+  void collect_statistics(wire::ServerStatistics& statistics) {
+    uint64_t serving_count = 0;
+    uint64_t inactive_count = 0;
+    for (auto& [group, replica] : replicas_) {
+      if (Primary* primary = replica.get_primary_role()) {
+        ++(primary->is_serving() ? serving_count : inactive_count);
+      }
+    }
+    statistics.set_serving_groups(serving_count);
+    statistics.set_inactive_groups(inactive_count);
+    statistics.set_resync_bytes_total(context_.resync_bytes_total);
+    statistics.set_resync_pending_chunks(resync_scheduler_.get_pending_chunk_count());
+    statistics.set_repaired_chunks_total(repairer_.get_repaired_count());
   }
 
  private:
   Replica& get_replica(GroupId group) {
     return replicas_.try_emplace(group, context_, group, earlier_process_lease_).first->second;
+  }
+
+  [[nodiscard]] std::vector<LogEntry> list_tail_entries(ChunkId chunk) const {
+    const auto replica = replicas_.find(chunk.group);
+    if (replica == replicas_.end()) return {};
+    return replica->second.get_log().list_tail_entries(chunk);
   }
 
   void delete_if_surplus(GroupId group) {
@@ -227,12 +242,7 @@ class ReplicatorImplementation final : public Replicator {
   }
 
   void collect_statistics(wire::ServerStatistics& statistics) const override {
-    if (!table_) return;
-    const ReplicationContext& context = table_->get_context();
-    statistics.set_resync_bytes_total(context.resync_bytes_total);
-    statistics.set_resync_pending_chunks(context.resync_scheduler.get_pending_chunk_count());
-    statistics.set_repaired_chunks_total(context.repairer.get_repaired_count());
-    statistics.set_inactive_groups(table_->count_inactive_groups());
+    if (table_) table_->collect_statistics(statistics);
   }
 
  private:

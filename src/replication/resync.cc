@@ -20,24 +20,18 @@ Resync::Resync(ReplicationContext& context, Route route, Task on_finished)
 
 void Resync::forward_entry(const LogEntry& entry) {
   const ChunkId chunk = get_affected_chunk(entry.mutation);
-  const Version previous_chunk_version = context_.store.get_chunk_version(chunk);
   if (entry.mutation.kind == Mutation::Kind::kTruncate) {
     for (auto& [read_chunk, read] : reads_) read.is_truncated |= read_chunk.inode == chunk.inode;
-    send_mutation(entry, previous_chunk_version);
+    send_entry(context_.channels, route_, entry);
   } else if (const auto read = reads_.find(chunk); read != reads_.end()) {
     SEAMFS_COVER("replication.resync_held_write");
-    read->second.held_writes.push_back({entry, previous_chunk_version});
+    read->second.held_writes.push_back(entry);
   } else if (is_backup_full_ || context_.channels.get_queued_bytes(route_) > kMaxQueuedBytes) {
     SEAMFS_COVER("replication.resync_skipped_write");
     add_pending_chunk(chunk);
   } else {
-    send_mutation(entry, previous_chunk_version);
+    send_entry(context_.channels, route_, entry);
   }
-}
-
-void Resync::send_mutation(const LogEntry& entry, Version previous_chunk_version) {
-  encode_version(previous_chunk_version,
-                 send_entry(context_.channels, route_, entry).mutable_previous_chunk_version());
 }
 
 Status Resync::handle_difference(const wire::ListingDifference& difference) {
@@ -121,18 +115,17 @@ void Resync::send_copy(ChunkId chunk, const Result<ChunkData>& data) {
     copy.set_modification_time_ns(file.modification_time_ns);
     for (const Extent& extent : data->extents) context_.resync_bytes_total += extent.data.size();
     copy_send_times_.push_back(context_.runtime.get_time());
-    for (const HeldWrite& write : read.held_writes) {
-      send_mutation(write.entry, write.previous_chunk_version);
-    }
+    for (const LogEntry& write : read.held_writes) send_entry(context_.channels, route_, write);
   }
 }
 
 // A repair that fails is repeated for as long as the resync lasts.
 void Resync::repair_chunk(ChunkId chunk) {
   chunks_in_repair_.insert(chunk);
-  context_.repairer.repair_chunk(chunk, [weak = weak_from_this(), chunk](const Status&) {
+  context_.repairer.repair_chunk(chunk, [weak = weak_from_this(), chunk](const Status& status) {
     const auto resync = weak.lock();
     if (!resync) return;
+    resync->has_failed_repair_ |= !status;
     resync->chunks_in_repair_.erase(chunk);
     resync->add_pending_chunk(chunk);
   });

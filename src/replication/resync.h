@@ -17,7 +17,6 @@ class Resync : public std::enable_shared_from_this<Resync> {
   // `on_finished` runs when the backup will equal the local copy after what has been sent.
   Resync(ReplicationContext& context, Route route, Task on_finished);
 
-  // Must see every entry before the local store does.
   void forward_entry(const LogEntry& entry);
   Status handle_difference(const wire::ListingDifference& difference);
   Status handle_durable_copy();
@@ -29,20 +28,16 @@ class Resync : public std::enable_shared_from_this<Resync> {
   [[nodiscard]] size_t get_running_step_count() const;
   [[nodiscard]] size_t get_pending_chunk_count() const;
   [[nodiscard]] bool is_urgent() const { return is_urgent_; }
+  // True once a chunk could be neither read nor repaired.
+  [[nodiscard]] bool has_failed_repair() const { return has_failed_repair_; }
 
  private:
-  struct HeldWrite {
-    LogEntry entry;
-    Version previous_chunk_version;
-  };
-
   // A read of a chunk that will be copied. Writes to the chunk follow the copy.
   struct ChunkRead {
-    std::vector<HeldWrite> held_writes;
+    std::vector<LogEntry> held_writes;
     bool is_truncated = false;
   };
 
-  void send_mutation(const LogEntry& entry, Version previous_chunk_version);
   void read_chunk(ChunkId chunk);
   void send_copy(ChunkId chunk, const Result<ChunkData>& data);
   void repair_chunk(ChunkId chunk);
@@ -60,6 +55,7 @@ class Resync : public std::enable_shared_from_this<Resync> {
   std::deque<TimePoint> copy_send_times_;  // Of the copies that are not yet durable.
   bool is_urgent_ = false;
   bool is_backup_full_ = false;
+  bool has_failed_repair_ = false;
 };
 
 }  // namespace seamfs::replication

@@ -255,6 +255,35 @@ TEST_F(ReplicatorTest, RepairKeepsWritesThatOvertakeIt) {
   expect_equal_replicas();
 }
 
+TEST_F(ReplicatorTest, RepairMergesUncommittedWriteThatOnlyThePrimaryHas) {
+  commit_write(0, 7);
+  cluster.simulation.run_for(1s);
+  ASSERT_TRUE(cluster.get_server(0).disk.corrupt_payload());
+  cluster.stop_server(1);
+  cluster.stop_server(2);
+  const PendingStatus write = start_mutation(make_write({0, kInode, 0}, 16, 16, 8));
+  cluster.start_server(1);
+  cluster.start_server(2);
+  EXPECT_EQ(wait_for_error_code(write), 0);
+  EXPECT_EQ(read_value(0), 7);
+  expect_equal_replicas();
+}
+
+TEST_F(ReplicatorTest, ColdStartAbandonsNewestCopyIfItIsCorrupt) {
+  commit_write(0, 7);
+  cluster.simulation.run_for(1s);
+  ASSERT_TRUE(cluster.get_server(0).disk.corrupt_payload());
+  fabric.isolate_node("server-0");
+  start_mutation(make_write({0, kInode, 0}, 16, 16, 8));
+  cluster.simulation.run_for(500ms);
+  stop_all_servers();
+  fabric.heal_partitions();
+  for (ServerId server = 0; server < 3; ++server) cluster.start_server(server);
+  EXPECT_EQ(read_value(0), 7);
+  expect_equal_replicas();
+  EXPECT_GT(test_hooks::path_counts["replication.damaged_primary_resigns"], 0);
+}
+
 TEST_F(ReplicatorTest, ReadFailsIfEveryReplicaIsCorrupt) {
   commit_write(0, 7);
   cluster.simulation.run_for(1s);
