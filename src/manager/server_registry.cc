@@ -55,7 +55,6 @@ Status ServerRegistry::handle_heartbeat(const Request& request) {
     return make_error(ENOSPC, "server={} exceeds the limit of {} servers", id, kMaxServerCount);
   }
   Server& server = servers_[id];
-  const wire::Server& entry = server.record.server();
   const bool is_new_process =
       !server.record.has_server() || server.record.process_nonce() != heartbeat.process_nonce();
   if (request.connection_sequence < server.connection_sequence) {
@@ -63,6 +62,7 @@ Status ServerRegistry::handle_heartbeat(const Request& request) {
   }
   if (is_new_process) SEAMFS_RETURN_IF_ERROR(start_incarnation(server, heartbeat));
 
+  const wire::Server& entry = server.record.server();
   const bool is_new_connection = server.connection != request.connection;
   if (is_new_connection) {
     state_.context.connections.close(server.connection);

@@ -78,6 +78,13 @@ TEST_F(ServerTest, BrokenLinkTakesOneEndDownAndFlapsSlowly) {
   EXPECT_TRUE(get_server(4).is_out());
 }
 
+TEST_F(ServerTest, FirstGrantHasIncarnation) {
+  const TestPeer& server = add_server(6);
+  ASSERT_TRUE(simulation.run_until([&] { return server.server_grant.timeout_ms() != 0; }));
+  EXPECT_EQ(server.server_grant.incarnation(), 1);
+  EXPECT_EQ(server.map.servers.at(6).incarnation(), 1);
+}
+
 TEST_F(ServerTest, SilentServerGoesDownThenOutAndReturnsWithNewIncarnation) {
   servers[5]->node.lose_power();
   ASSERT_TRUE(simulation.run_until([&] { return !get_server(5).is_up(); }));
