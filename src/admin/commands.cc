@@ -110,7 +110,11 @@ void add_admin_commands(CLI::App& app) {
     set_action(*command, [arguments, run]() -> Result<int> {
       const auto admin = AdminConnection::create(arguments->cluster_file);
       SEAMFS_RETURN_IF_ERROR(admin);
-      return run(**admin, *arguments);
+      Result<int> exit_status = run(**admin, *arguments);
+      if (!exit_status && exit_status.error().code == EPERM) {
+        exit_status.error().message += "; use admin.toml";
+      }
+      return exit_status;
     });
     return command;
   };

@@ -103,7 +103,8 @@ def test_missing_certificate_is_named(tmp_path):
 
 def test_expired_certificate_is_named(tmp_path):
     run_init(tmp_path, make_spec())
-    command = "openssl x509 -in client/seamfs.pem -out client/seamfs.pem -days -1"
+    command = "openssl x509 -new -subj /CN=client -force_pubkey client/seamfs.key -days -1"
+    command += " -out client/seamfs.pem"
     command += " -CA authority/seamfs.pem -CAkey authority/seamfs.key"
     subprocess.run(command.split(), cwd=tmp_path, check=True)
     assert_one_line_error(run_seamfs("status", tmp_path / "client.toml", check=False), "expired")
