@@ -110,11 +110,7 @@ void add_admin_commands(CLI::App& app) {
     set_action(*command, [arguments, run]() -> Result<int> {
       const auto admin = AdminConnection::create(arguments->cluster_file);
       SEAMFS_RETURN_IF_ERROR(admin);
-      Result<int> exit_status = run(**admin, *arguments);
-      if (!exit_status && exit_status.error().code == EPERM) {
-        exit_status.error().message += "; use admin.toml";
-      }
-      return exit_status;
+      return run(**admin, *arguments);
     });
     return command;
   };

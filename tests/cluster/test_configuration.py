@@ -103,8 +103,9 @@ def test_missing_certificate_is_named(tmp_path):
 
 def test_expired_certificate_is_named(tmp_path):
     run_init(tmp_path, make_spec())
-    command = "openssl x509 -new -subj /CN=client -force_pubkey client/seamfs.key -days -1"
-    command += " -out client/seamfs.pem"
+    command = "openssl req -new -key client/seamfs.key -subj /CN=client/OU=client -out request"
+    subprocess.run(command.split(), cwd=tmp_path, check=True)
+    command = "openssl x509 -req -in request -out client/seamfs.pem -days -1"
     command += " -CA authority/seamfs.pem -CAkey authority/seamfs.key"
     subprocess.run(command.split(), cwd=tmp_path, check=True)
     assert_one_line_error(run_seamfs("status", tmp_path / "client.toml", check=False), "expired")
