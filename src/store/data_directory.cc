@@ -21,11 +21,10 @@ Status write_identity(const PosixFile& directory, const std::string& cluster_id,
                       {"cluster_id", cluster_id},
                       {"server_id", server_id}}
        << '\n';
-  const Buffer bytes = Buffer::copy_from(std::as_bytes(std::span(text.view())));
   const auto file =
       PosixFile::open(directory.get_path() / kTemporaryName, O_WRONLY | O_CREAT | O_TRUNC);
   SEAMFS_RETURN_IF_ERROR(file);
-  SEAMFS_RETURN_IF_ERROR(file->write(0, {&bytes, 1}));
+  SEAMFS_RETURN_IF_ERROR(file->write(0, std::as_bytes(std::span(text.view()))));
   SEAMFS_RETURN_IF_ERROR(file->sync());
   SEAMFS_RETURN_IF_ERROR(rename_file(file->get_path(), directory.get_path() / kIdentityName));
   return directory.sync();

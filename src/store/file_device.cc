@@ -15,38 +15,45 @@ constexpr size_t kReadThreadCount = 32;
 constexpr Duration kHousekeepingInterval = std::chrono::milliseconds(200);
 constexpr size_t kHugePageBytes = 2 * kMiB;
 
-// Returns this thread's aligned buffer. As one huge page, it is pinned in one step and is a
-// single scatter-gather element, so that the block layer does not split the write.
-Buffer& get_staging_buffer() {
-  thread_local Buffer buffer = [] {
-    const Buffer padded = Buffer::allocate(2 * kHugePageBytes);
-    Buffer aligned =
-        padded.slice(-reinterpret_cast<uintptr_t>(padded.data()) % kHugePageBytes, kHugePageBytes);
-    madvise(aligned.get_mutable_bytes().data(), kHugePageBytes, MADV_HUGEPAGE);
-    return aligned;
-  }();
-  return buffer;
-}
-
-Status write_through_staging_buffer(const PosixFile& file, uint64_t offset,
-                                    const BufferList& data) {
-  Buffer& staging = get_staging_buffer();
-  size_t staged_bytes = 0;
-  const auto write_staged_bytes = [&] {
-    const Buffer staged = staging.slice(0, std::exchange(staged_bytes, 0));
-    return file.write(std::exchange(offset, offset + staged.size()), {&staged, 1});
-  };
-  for (const Buffer& buffer : data) {
-    for (std::span<const std::byte> rest = buffer.get_bytes(); !rest.empty();) {
-      if (staged_bytes == staging.size()) SEAMFS_RETURN_IF_ERROR(write_staged_bytes());
-      const size_t size = std::min(rest.size(), staging.size() - staged_bytes);
-      std::memcpy(&staging.get_mutable_bytes()[staged_bytes], rest.data(), size);
-      staged_bytes += size;
-      rest = rest.subspan(size);
-    }
+// Aligned memory for O_DIRECT. As one huge page, it is pinned in one step and is a single
+// scatter-gather element, so that the block layer does not split the write.
+class StagingBuffer {
+ public:
+  StagingBuffer()
+      : mapping_(mmap(nullptr, kMappedBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS,
+                      -1, 0)) {
+    SEAMFS_CHECK(mapping_ != MAP_FAILED, "out of memory: size={}", kMappedBytes);
+    const size_t skipped_bytes = -reinterpret_cast<uintptr_t>(mapping_) % kHugePageBytes;
+    bytes_ = {static_cast<std::byte*>(mapping_) + skipped_bytes, kHugePageBytes};
+    madvise(bytes_.data(), bytes_.size(), MADV_HUGEPAGE);
   }
-  return write_staged_bytes();
-}
+  StagingBuffer(const StagingBuffer&) = delete;
+  StagingBuffer& operator=(const StagingBuffer&) = delete;
+  ~StagingBuffer() { munmap(mapping_, kMappedBytes); }
+
+  Status copy_and_write(const PosixFile& file, uint64_t offset, const BufferList& data) {
+    size_t staged_bytes = 0;
+    for (const Buffer& buffer : data) {
+      for (std::span<const std::byte> rest = buffer.get_bytes(); !rest.empty();) {
+        if (staged_bytes == bytes_.size()) {
+          SEAMFS_RETURN_IF_ERROR(file.write(offset, bytes_));
+          offset += std::exchange(staged_bytes, 0);
+        }
+        const size_t size = std::min(rest.size(), bytes_.size() - staged_bytes);
+        std::memcpy(&bytes_[staged_bytes], rest.data(), size);
+        staged_bytes += size;
+        rest = rest.subspan(size);
+      }
+    }
+    return file.write(offset, bytes_.first(staged_bytes));
+  }
+
+ private:
+  static constexpr size_t kMappedBytes = 2 * kHugePageBytes;
+
+  void* mapping_;
+  std::span<std::byte> bytes_;
+};
 
 class FileDevice final : public SegmentDevice {
  public:
@@ -104,8 +111,9 @@ class FileDevice final : public SegmentDevice {
   Status write_bytes(SegmentId segment, uint64_t offset, const BufferList& data) {
     const auto file = files_.open_segment(segment);
     SEAMFS_RETURN_IF_ERROR(file);
-    return files_.is_direct() ? write_through_staging_buffer(**file, offset, data)
-                              : (*file)->write(offset, data);
+    if (!files_.is_direct()) return (*file)->write(offset, data);
+    thread_local StagingBuffer staging_buffer;
+    return staging_buffer.copy_and_write(**file, offset, data);
   }
 
   Result<Buffer> read_bytes(SegmentId segment, uint64_t offset, uint64_t size) {

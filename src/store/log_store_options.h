@@ -37,7 +37,7 @@ struct LogStoreOptions {
   std::optional<uint64_t> capacity_limit_bytes;
   // has_space() is false once less than an eighth of the capacity, clamped to this, is free.
   uint64_t min_reserve_bytes = 64 * kMiB;
-  uint64_t max_reserve_bytes = 2 * kGiB;
+  uint64_t max_reserve_bytes = kGiB;
 
   // Chunks that one step of deletion, compaction or scrubbing visits under the runtime lock.
   size_t step_chunk_count = 128;

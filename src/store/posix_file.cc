@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/statvfs.h>
-#include <sys/uio.h>
 #include <unistd.h>
 
 #include <climits>
@@ -10,6 +9,14 @@
 namespace seamfs::store {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+iovec make_io_vector(std::span<const std::byte> bytes) {
+  return {const_cast<std::byte*>(bytes.data()), bytes.size()};
+}
+
+}  // namespace
 
 std::unexpected<Error> make_file_error(int code, std::string_view action, const fs::path& path) {
   // A quota is handled like a full disk.
@@ -47,12 +54,21 @@ Status PosixFile::read(uint64_t offset, std::span<std::byte> output) const {
   return {};
 }
 
-Status PosixFile::write(uint64_t offset, std::span<const Buffer> data) const {
+Status PosixFile::write(uint64_t offset, std::span<const std::byte> bytes) const {
+  iovec vector = make_io_vector(bytes);
+  return write_vectors(offset, {&vector, 1});
+}
+
+Status PosixFile::write(uint64_t offset, const BufferList& data) const {
   std::vector<iovec> vectors;
   vectors.reserve(data.size());
   for (const Buffer& buffer : data) {
-    if (!buffer.empty()) vectors.push_back({const_cast<std::byte*>(buffer.data()), buffer.size()});
+    if (!buffer.empty()) vectors.push_back(make_io_vector(buffer.get_bytes()));
   }
+  return write_vectors(offset, vectors);
+}
+
+Status PosixFile::write_vectors(uint64_t offset, std::span<iovec> vectors) const {
   for (std::span<iovec> rest = vectors; !rest.empty();) {
     ssize_t byte_count =
         pwritev(descriptor_, rest.data(), std::min<size_t>(rest.size(), IOV_MAX), offset);

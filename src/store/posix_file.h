@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/uio.h>
+
 #include <filesystem>
 #include <span>
 #include <string_view>
@@ -29,8 +31,9 @@ class PosixFile {
 
   // Fails with EIO if the file ends before `output` is full.
   [[nodiscard]] Status read(uint64_t offset, std::span<std::byte> output) const;
+  [[nodiscard]] Status write(uint64_t offset, std::span<const std::byte> bytes) const;
   // Writes the concatenation of `data`.
-  [[nodiscard]] Status write(uint64_t offset, std::span<const Buffer> data) const;
+  [[nodiscard]] Status write(uint64_t offset, const BufferList& data) const;
   [[nodiscard]] Status sync() const;
   // Returns the size of the file system, and the part that an unprivileged user may allocate.
   [[nodiscard]] Result<DiskSpace> get_disk_space() const;
@@ -41,6 +44,8 @@ class PosixFile {
  private:
   PosixFile(int descriptor, std::filesystem::path path)
       : descriptor_(descriptor), path_(std::move(path)) {}
+
+  [[nodiscard]] Status write_vectors(uint64_t offset, std::span<iovec> vectors) const;
 
   int descriptor_;
   std::filesystem::path path_;

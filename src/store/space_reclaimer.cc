@@ -6,7 +6,7 @@ namespace seamfs::store {
 namespace {
 
 // Leaves the runtime lock to other work between two steps.
-constexpr Duration kDeletionStepDelay = std::chrono::microseconds(500);
+constexpr Duration kDeletionStepDelay = std::chrono::milliseconds(2);
 
 }  // namespace
 
