@@ -6,6 +6,8 @@
 #include "admin/commands.h"
 #include "daemon/commands.h"
 #include "deployment/commands.h"
+#include "fuse/mount_command.h"
+#include "inspect/commands.h"
 
 namespace {
 
@@ -30,6 +32,9 @@ int main(int argument_count, char** arguments) {
   app.require_subcommand(1);
   seamfs::add_deployment_commands(app);
   seamfs::add_daemon_commands(app);
+  seamfs::add_mount_command(app);
+  seamfs::add_holes_command(app);
+  seamfs::add_extents_command(app);
   seamfs::add_admin_commands(app);
   CLI11_PARSE(app, argument_count, arguments);
   return 0;

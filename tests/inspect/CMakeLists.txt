@@ -1,0 +1,1 @@
+seamfs_add_test(inspect_test seamfs_inspect)
