@@ -35,6 +35,8 @@ find_package(absl REQUIRED)
 find_package(spdlog REQUIRED)
 
 seamfs_add_subdirectories(src)
+add_subdirectory(examples)
+add_subdirectory(python)
 add_subdirectory(packaging)
 if(SEAMFS_BUILD_TESTS)
   seamfs_add_subdirectories(tests)

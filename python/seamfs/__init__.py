@@ -1,0 +1,7 @@
+"""Reads and writes SeamFS files without a mount. Failures raise OSError."""
+
+from .client import Client
+from .file import File, Record
+from .status import FileStatus
+
+__all__ = ["Client", "File", "FileStatus", "Record"]

@@ -1,0 +1,253 @@
+"""An open file."""
+
+import ctypes
+import errno
+import io
+import itertools
+import math
+import os
+import sys
+import time
+from collections.abc import Iterator
+from typing import Any, NamedTuple, TypeVar
+
+import numpy as np
+import numpy.typing as npt
+
+from ._handle import Handle
+from ._library import READ_REQUEST, check_result, load_library
+from .status import FileStatus, read_status
+
+# Any C-contiguous object with the buffer protocol, which Python 3.11 has no type for.
+Buffer = Any
+Array = TypeVar("Array", bound=npt.NDArray[Any])
+
+# The longest that a waiting call stays in the library, where Ctrl-C cannot interrupt it.
+_WAIT_SLICE_SECONDS = 1.0
+# The longest that follow() holds back saved records while it waits for the rest of a batch.
+_FOLLOW_BATCH_SECONDS = 0.1
+_FOLLOW_BATCH_BYTES = 8 << 20
+_MAX_FOLLOW_BATCH_RECORDS = 1024
+
+
+class Record(NamedTuple):
+    """A complete, saved record. `number` counts from the first record of the file."""
+
+    number: int
+    data: npt.NDArray[np.uint8]
+
+
+def convert_to_milliseconds(seconds: float) -> int:
+    return min(max(math.ceil(seconds * 1000), 0), 2**32 - 1)
+
+
+def _check_offset(offset: int) -> int:
+    if not 0 <= offset < 2**63:
+        raise ValueError(f"{offset} is not a valid offset or size")
+    return int(offset)
+
+
+def _view_bytes(buffer: Buffer, is_output: bool) -> tuple[object, int]:
+    """Returns a ctypes argument that references the bytes of `buffer`, and their count."""
+    if isinstance(buffer, bytes) and not is_output:
+        return buffer, len(buffer)
+    view = memoryview(buffer)
+    if not view.c_contiguous or (is_output and view.readonly) or view.format == "O":
+        raise ValueError("the buffer must hold C-contiguous data, and be writable for a read")
+    if view.nbytes == 0:
+        return None, 0
+    if view.readonly:
+        return np.frombuffer(view, np.uint8).ctypes, view.nbytes
+    return ctypes.byref(ctypes.c_char.from_buffer(view)), view.nbytes
+
+
+class File(io.RawIOBase):
+    """An unbuffered binary file, from Client.open(). Calls release the GIL.
+
+    The methods that take an offset are thread-safe. read(), write() and seek() share a position.
+    Timeouts are in seconds, and None waits without limit.
+    """
+
+    def __init__(self, handle: Handle, client_handle: Handle, flags: int) -> None:
+        self._library = load_library()
+        self._handle = handle
+        self._client_handle = client_handle
+        self._flags = flags
+        self._position = 0
+
+    def pwrite(self, data: Buffer, offset: int) -> int:
+        """Caches all of `data`. It is saved by fsync() and close()."""
+        return self._handle.call(
+            self._library.seamfs_pwrite, *_view_bytes(data, False), _check_offset(offset)
+        )
+
+    def append(self, data: Buffer) -> int:
+        """Saves `data` at the end of the file, atomically across nodes, and returns its offset."""
+        offset = ctypes.c_uint64()
+        self._handle.call(
+            self._library.seamfs_append, *_view_bytes(data, False), ctypes.byref(offset)
+        )
+        return offset.value
+
+    def hint_writes(self, offset: int, length: int, stride: int, count: int) -> None:
+        """Announces `count` writes of `length` bytes at offset + i * stride."""
+        pattern = map(_check_offset, (offset, length, stride, count))
+        self._handle.call(self._library.seamfs_hint_writes, *pattern)
+
+    def fsync(self) -> None:
+        self._handle.call(self._library.seamfs_fsync)
+
+    def pread(self, length: int, offset: int) -> bytes:
+        """Returns `length` bytes, or fewer at the end of the file. Holes read as zeros."""
+        buffer = np.empty(length, np.uint8)
+        return buffer[: self.pread_into(buffer, offset)].tobytes()
+
+    def pread_into(self, buffer: Buffer, offset: int) -> int:
+        """As pread(), into a NumPy array or another buffer. Returns the byte count."""
+        return self._handle.call(
+            self._library.seamfs_pread, *_view_bytes(buffer, True), _check_offset(offset)
+        )
+
+    def pread_wait(self, buffer: Array, offset: int, timeout: float | None = None) -> Array:
+        """Waits until all bytes for `buffer` are saved, and reads them. Raises TimeoutError."""
+        arguments = (*_view_bytes(buffer, True), _check_offset(offset))
+        deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+        while True:
+            wait_seconds = min(deadline - time.monotonic(), _WAIT_SLICE_SECONDS)
+            try:
+                self._handle.call(
+                    self._library.seamfs_pread_wait,
+                    *arguments,
+                    convert_to_milliseconds(wait_seconds),
+                )
+                return buffer
+            except TimeoutError:
+                if time.monotonic() >= deadline:
+                    raise
+
+    def gather(self, offsets: npt.ArrayLike, output: Array) -> Array:
+        """Fills output[i] from offsets[i], with all reads in flight together.
+
+        Raises EOFError if the file ends within one of the ranges.
+        """
+        requests = self._read_batch(offsets, output, None)
+        short_offsets = requests["offset"][requests["result"] != requests["length"]]
+        if short_offsets.size:
+            raise EOFError(f"the file ends within the read at offset {short_offsets[0]}")
+        return output
+
+    def gather_saved(
+        self, offsets: npt.ArrayLike, output: npt.NDArray[Any], timeout: float
+    ) -> npt.NDArray[np.bool_]:
+        """As gather(), but waits for saved bytes. Returns which rows were filled in time."""
+        is_filled: npt.NDArray[np.bool_] = self._read_batch(offsets, output, timeout)["result"] >= 0
+        return is_filled
+
+    def follow(
+        self,
+        record_size: int,
+        *,
+        header_size: int = 0,
+        start: int = 0,
+        stop: int | None = None,
+        step: int = 1,
+        timeout: float | None = None,
+    ) -> Iterator[Record]:
+        """Yields the records range(start, stop, step) in order, each once it is completely saved.
+
+        Raises TimeoutError if the next record does not arrive within `timeout`.
+        """
+        if record_size <= 0 or step <= 0 or start < 0:
+            raise ValueError(f"invalid {record_size=}, {start=} or {step=}")
+        max_batch_size = min(max(_FOLLOW_BATCH_BYTES // record_size, 1), _MAX_FOLLOW_BATCH_RECORDS)
+        numbers = range(start, sys.maxsize if stop is None else stop, step)
+        batch_size = 1
+        while batch := numbers[:batch_size]:
+            offsets = header_size + np.array(batch) * record_size
+            rows = np.empty((len(batch), record_size), np.uint8)
+            is_saved = self.gather_saved(offsets, rows, _FOLLOW_BATCH_SECONDS)
+            if not is_saved[0]:
+                self.pread_wait(rows[0], offsets[0], timeout)
+                is_saved[0] = True
+            saved_count = len(list(itertools.takewhile(bool, is_saved)))
+            yield from map(Record, batch[:saved_count], rows)
+            numbers = numbers[saved_count:]
+            batch_size = min(2 * saved_count, max_batch_size)
+
+    def _read_batch(
+        self, offsets: npt.ArrayLike, output: npt.NDArray[Any], timeout: float | None
+    ) -> npt.NDArray[Any]:
+        offsets = np.asarray(offsets)
+        if offsets.shape != output.shape[:1] or offsets.ndim != 1:
+            raise ValueError(f"offsets has shape {offsets.shape}, output has {output.shape}")
+        requests = np.zeros(len(offsets), READ_REQUEST)
+        if not len(offsets):
+            return requests
+        if offsets.dtype.kind not in "iu" or offsets.min() < 0:
+            raise ValueError("offsets must be non-negative integers")
+        row_bytes = _view_bytes(output, True)[1] // len(offsets)
+        requests["buffer"] = output.ctypes.data + np.arange(len(offsets)) * row_bytes
+        requests["length"] = row_bytes
+        requests["offset"] = offsets
+        batch = (requests.ctypes.data, len(requests))
+        if timeout is None:
+            self._handle.call(self._library.seamfs_pread_batch, *batch)
+        else:
+            milliseconds = convert_to_milliseconds(timeout)
+            self._handle.call(self._library.seamfs_pread_wait_batch, *batch, milliseconds)
+        results = requests["result"]
+        check_result(int(results[results != -errno.ETIMEDOUT].min(initial=0)))
+        return requests
+
+    def stat(self) -> FileStatus:
+        return read_status(lambda output: self._handle.call(self._library.seamfs_fstat, output))
+
+    def readable(self) -> bool:
+        return self._flags & os.O_ACCMODE != os.O_WRONLY
+
+    def writable(self) -> bool:
+        return self._flags & os.O_ACCMODE != os.O_RDONLY
+
+    def seekable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Buffer) -> int:
+        byte_count = self.pread_into(buffer, self._position)
+        self._position += byte_count
+        return byte_count
+
+    def readall(self) -> bytes:
+        return self.read(max(self.stat().st_size - self._position, 0)) or b""
+
+    def write(self, data: Buffer) -> int:
+        byte_count = memoryview(data).nbytes
+        if self._flags & os.O_APPEND:
+            self._position = self.append(data)
+        else:
+            self.pwrite(data, self._position)
+        self._position += byte_count
+        return byte_count
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        if whence == os.SEEK_CUR:
+            offset += self._position
+        elif whence == os.SEEK_END:
+            offset += self.stat().st_size
+        elif whence != os.SEEK_SET:
+            raise ValueError(f"unsupported {whence=}")
+        self._position = _check_offset(offset)
+        return self._position
+
+    def truncate(self, size: int | None = None) -> int:
+        size = self._position if size is None else _check_offset(size)
+        self._handle.call(self._library.seamfs_ftruncate, size)
+        return size
+
+    def close(self) -> None:
+        """Saves the writes, after the calls of other threads have returned."""
+        super().close()
+        self._handle.close(self._free)
+
+    def _free(self, address: int) -> int:
+        with self._client_handle:
+            return int(self._library.seamfs_close(address))
