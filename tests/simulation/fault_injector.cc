@@ -15,6 +15,10 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::list_fault_kinds() {
       {"fault.all_servers_crash", &FaultInjector::inject_all_servers_crash},
       {"fault.cluster_power_loss", &FaultInjector::inject_cluster_power_loss},
       {"fault.partition", &FaultInjector::inject_partition},
+      {"fault.split", &FaultInjector::inject_split},
+      {"fault.connection_stall", &FaultInjector::inject_connection_stall},
+      {"fault.triggered", &FaultInjector::inject_triggered_fault},
+      {"fault.client_eviction", &FaultInjector::inject_client_eviction},
       {"fault.connection_reset", &FaultInjector::inject_connection_reset},
       {"fault.slow_network", &FaultInjector::inject_slow_network},
       {"fault.old_disk", &FaultInjector::inject_old_disk},
@@ -39,16 +43,21 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::list_fault_kinds() {
 }
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload)
-    : cluster_(cluster), workload_(workload), random_(cluster.get_random()) {}
+    : cluster_(cluster), workload_(workload), random_(cluster.get_random()) {
+  cluster.add_message_observer([this](const MessageView& message) { check_trigger(message); });
+}
 
 void FaultInjector::start_faults(std::string_view name_filter) {
   std::vector<FaultKind> candidates;
   std::ranges::copy_if(list_fault_kinds(), std::back_inserter(candidates),
                        [&](const FaultKind& kind) { return kind.name.contains(name_filter); });
-  if (candidates.empty()) return;
+  if (candidates.empty() || random_.draw_boolean(0.03)) return;
   // A few kinds per run reach deeper states than an even mix of all.
   for (int count = random_.choose_value({1, 2, 3, 3, 5, 8, 20}); count > 0; --count) {
     enabled_kinds_.push_back(candidates[random_.draw_index(candidates.size())]);
+  }
+  if (name_filter.empty() && random_.draw_boolean(0.3)) {
+    enabled_kinds_.push_back(*std::ranges::find(candidates, "fault.triggered", &FaultKind::name));
   }
   mean_gap_ = workload_.get_options().duration / random_.choose_value({2, 4, 8, 16});
   schedule_next_fault();
@@ -61,6 +70,8 @@ void FaultInjector::schedule_next_fault() {
     const FaultKind& kind = enabled_kinds_[random_.draw_index(enabled_kinds_.size())];
     cluster_.print_trace("INJECT {}", kind.name);
     SEAMFS_COVER(kind.name);
+    History& history = workload_.get_history();
+    history.first_fault = std::min(history.first_fault, history.last_tick);
     (this->*kind.inject)();
     schedule_next_fault();
   };
@@ -134,6 +145,17 @@ void FaultInjector::restart_cluster(std::optional<size_t> missing_server) {
   for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
     if (index != missing_server) restart_server(index);
   }
+}
+
+SimulatedMetadata::Contents FaultInjector::replace_metadata(SimulatedMetadata::Contents contents) {
+  cluster_.print_trace("FAULT replace the metadata");
+  permit_all_expiries();
+  for (size_t index = 0; index < kManagerCount; ++index) cluster_.stop_manager(index);
+  cluster_.run_for(5s);  // No transaction of the stopped managers is in flight afterwards.
+  SimulatedMetadata::Contents replaced = cluster_.get_metadata().get_contents();
+  cluster_.get_metadata().restore(std::move(contents));
+  for (size_t index = 0; index < kManagerCount; ++index) restart_manager(index);
+  return replaced;
 }
 
 Duration FaultInjector::draw_duration() {

@@ -16,10 +16,15 @@ class FaultInjector {
 
   // Draws the kinds of faults for this run from those whose names contain `name_filter`.
   void start_faults(std::string_view name_filter);
+  // Injects no further faults. Those in progress continue.
+  void stop_injection() { has_ended_ = true; }
+  [[nodiscard]] bool has_active_faults() const { return !recoveries_.empty(); }
   // Ends every fault and restarts every process.
   void end_faults();
   // Stops every process at once, and restarts all but the clients and `missing_server`.
   void restart_cluster(std::optional<size_t> missing_server);
+  // Restarts the managers on `contents`, and returns the contents that it replaced.
+  SimulatedMetadata::Contents replace_metadata(SimulatedMetadata::Contents contents);
   // Fails if a server exited without a disk fault.
   [[nodiscard]] const Status& get_status() const { return status_; }
 
@@ -49,6 +54,12 @@ class FaultInjector {
   void restart_manager(size_t index);
   void pause_node(SimulatedNode& node);
   void block_traffic(const std::string& first, const std::string& second);
+  void disrupt_node(const std::string& name, const std::string& peer_name);
+  void crash_server(size_t index);
+  void crash_manager(size_t index);
+  void crash_client(size_t index);
+  void stall_traffic(const std::string& source, const std::string& destination);
+  void check_trigger(const MessageView& message);
   void stop_servers_and_managers();
   void set_draining(size_t server, bool is_draining);
 
@@ -58,6 +69,9 @@ class FaultInjector {
   void inject_all_servers_crash();
   void inject_cluster_power_loss();
   void inject_partition();
+  void inject_split();
+  void inject_connection_stall();
+  void inject_triggered_fault();
   void inject_connection_reset();
   void inject_slow_network();
   void inject_old_disk();
@@ -73,6 +87,7 @@ class FaultInjector {
   void inject_metadata_timeouts();
   void inject_client_crash();
   void inject_client_pause();
+  void inject_client_eviction();
   void inject_client_isolation();
   void inject_client_server_partition();
   void inject_server_addition();
@@ -85,6 +100,7 @@ class FaultInjector {
   Duration mean_gap_{};
   std::map<uint64_t, Task> recoveries_;
   uint64_t next_recovery_id_ = 0;
+  MessageFilter trigger_;  // The next message that it matches causes a fault.
   bool has_ended_ = false;
   std::optional<size_t> damaged_server_;
   bool has_bit_rot_ = false;  // It may be latent, so no other server is damaged afterwards.

@@ -23,13 +23,20 @@ void FaultInjector::block_traffic(const std::string& first, const std::string& s
   if (choice != 1) fabric.block_direction(second, first);
   schedule_recovery([this, &fabric, first, second] {
     if (random_.draw_boolean(0.2)) fabric.reset_connections(first, second);
-    fabric.unblock_direction(first, second);
-    fabric.unblock_direction(second, first);
+    fabric.reconnect_nodes(first, second);
   });
 }
 
-void FaultInjector::inject_server_crash() {
-  const size_t index = draw_server();
+void FaultInjector::stall_traffic(const std::string& source, const std::string& destination) {
+  for (const std::string& name : {source, destination}) workload_.permit_expiry(name);
+  const Duration duration = draw_duration();
+  cluster_.get_fabric().stall_connections(source, destination, duration);
+  schedule_recovery(duration, [] {});
+}
+
+void FaultInjector::inject_server_crash() { crash_server(draw_server()); }
+
+void FaultInjector::crash_server(size_t index) {
   cluster_.stop_server(index, draw_stop_mode());
   schedule_recovery([this, index] { restart_server(index); });
 }
@@ -67,6 +74,38 @@ void FaultInjector::inject_cluster_power_loss() {
 void FaultInjector::inject_partition() {
   const std::string first = draw_node_name();
   block_traffic(first, draw_node_name());
+}
+
+// Cuts off a server together with some clients, which then keep using it as their primary.
+void FaultInjector::inject_split() {
+  permit_all_expiries();
+  std::array<std::vector<std::string>, 2> sides;
+  const size_t minority_server = draw_server();
+  for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
+    sides.at(index == minority_server || random_.draw_boolean(0.1))
+        .push_back(get_server_name(index));
+  }
+  for (size_t index = 0; index < cluster_.get_options().client_count; ++index) {
+    sides.at(random_.draw_index(2)).push_back(get_client_name(index));
+  }
+  for (size_t index = 0; index < kManagerCount; ++index) {
+    sides.at(random_.draw_boolean(0.1)).push_back(get_manager_name(index));
+  }
+  const Duration duration = draw_duration();
+  Fabric& fabric = cluster_.get_fabric();
+  for (const std::string& first : sides[0]) {
+    for (const std::string& second : sides[1]) {
+      fabric.partition_nodes(first, second);
+      schedule_recovery(duration,
+                        [&fabric, first, second] { fabric.reconnect_nodes(first, second); });
+    }
+  }
+}
+
+void FaultInjector::inject_connection_stall() {
+  const std::string source = draw_node_name();
+  stall_traffic(source,
+                random_.draw_boolean(0.7) ? get_server_name(draw_server()) : draw_node_name());
 }
 
 void FaultInjector::inject_connection_reset() {
@@ -149,8 +188,9 @@ void FaultInjector::inject_full_disk() {
       [this, &disk] { disk.set_capacity(cluster_.get_options().disk.capacity_bytes); });
 }
 
-void FaultInjector::inject_manager_crash() {
-  const size_t index = draw_manager();
+void FaultInjector::inject_manager_crash() { crash_manager(draw_manager()); }
+
+void FaultInjector::crash_manager(size_t index) {
   cluster_.stop_manager(index, draw_stop_mode());
   schedule_recovery([this, index] { restart_manager(index); });
 }
@@ -184,8 +224,20 @@ void FaultInjector::inject_metadata_timeouts() {
   schedule_recovery([this] { cluster_.get_metadata().set_faults({}); });
 }
 
-void FaultInjector::inject_client_crash() {
+void FaultInjector::inject_client_eviction() {
   const size_t index = draw_client();
+  if (cluster_.get_client_node(index).is_crashed()) return;
+  wire::ManagerRequest request;
+  request.mutable_evict_session()->set_session(cluster_.get_client(index).get_session_id());
+  cluster_.send_admin_request(std::move(request));
+  // The client then trusts its leases for as long as its last renewal is valid.
+  if (random_.draw_boolean(0.5)) block_traffic(get_client_name(index), "");
+  schedule_recovery(cluster_.get_options().manager.session_timeout, [] {});
+}
+
+void FaultInjector::inject_client_crash() { crash_client(draw_client()); }
+
+void FaultInjector::crash_client(size_t index) {
   workload_.crash_client(index, draw_stop_mode());
   schedule_recovery([this, index] { workload_.restart_client(index); });
 }

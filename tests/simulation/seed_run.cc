@@ -67,7 +67,7 @@ ClusterOptions draw_cluster_options(Random& random) {
 }
 
 WorkloadOptions draw_workload_options(Random& random, const ClusterOptions& cluster) {
-  return {.duration = random.draw_duration(1s, 2 * cluster.manager.session_timeout + 2s),
+  return {.duration = random.draw_duration(1s, cluster.manager.session_timeout + 5s),
           .burst_period = random.choose_value<Duration>({130ms, 400ms, 900ms}),
           .max_think_time = random.choose_value<Duration>({300us, 3ms, 20ms}),
           .call_count = random.choose_value<uint64_t>({100, 300, 600}),
@@ -88,11 +88,16 @@ std::string describe_incomplete_groups(const SimulatedCluster& cluster) {
 Status run_phases(SimulatedCluster& cluster, Workload& workload, FaultInjector& faults,
                   const RunOptions& options) {
   SEAMFS_RETURN_IF_ERROR(cluster.connect_clients());
+  const SimulatedMetadata::Contents old_metadata = cluster.get_metadata().get_contents();
   workload.start_actors();
   faults.start_faults(options.fault_filter);
   cluster.run_for(workload.get_options().duration);
-  faults.end_faults();
+  faults.stop_injection();
   Random& random = cluster.get_random();
+  if (random.draw_boolean(0.7)) {
+    while (faults.has_active_faults()) cluster.run_for(100ms);
+  }
+  faults.end_faults();
   cluster.run_for(random.choose_value<Duration>({0s, 1s}));
   workload.stop_actors();
 
@@ -107,6 +112,13 @@ Status run_phases(SimulatedCluster& cluster, Workload& workload, FaultInjector& 
   SEAMFS_RETURN_IF_ERROR(workload.read_all_files());
   SEAMFS_RETURN_IF_ERROR(check_replicas(cluster));
 
+  if (random.draw_boolean(0.02)) {
+    // The managers may refuse to serve from the old state (M3). The history shows if they do not.
+    SimulatedMetadata::Contents newest_metadata = faults.replace_metadata(old_metadata);
+    static_cast<void>(workload.read_all_files());
+    faults.replace_metadata(std::move(newest_metadata));
+    return workload.read_all_files();
+  }
   if (random.draw_boolean(0.15) && cluster.wait_for_full_replication(kRecoveryTimeout)) {
     faults.restart_cluster(random.draw_index(cluster.get_server_count()));
     SEAMFS_RETURN_IF_ERROR(workload.read_all_files());

@@ -36,10 +36,8 @@ Workload::Workload(SimulatedCluster& cluster, WorkloadOptions options)
     : cluster_(cluster),
       options_(options),
       plans_(draw_actor_plans(cluster.get_random(), cluster.get_options().client_count)) {
-  cluster_.set_message_observer([this](const MessageView& message) { observe_message(message); });
+  cluster_.add_message_observer([this](const MessageView& message) { observe_message(message); });
 }
-
-Workload::~Workload() { cluster_.set_message_observer(nullptr); }
 
 void Workload::observe_message(const MessageView& message) {
   const wire::ManagerResponse& response = message.header.manager_response();
@@ -190,7 +188,9 @@ Status Workload::read_file(size_t client_index, const ActorPlan& plan) {
     client.get_runtime().run_exclusive(
         [&] { start([&result](const Operation& operation) { result = &operation; }); });
     if (!cluster_.run_until([&] { return result != nullptr; }, kCallTimeout)) {
-      return make_violation("no progress in the final read{}", describe_pending_calls());
+      const std::string pending_calls = describe_pending_calls();
+      crash_client(client_index, StopMode::kCrash);
+      return make_violation("no progress in the final read{}", pending_calls);
     }
     // The unlink of a crashed client may take effect only now.
     if (result->has_succeeded() || result->status.error().code == ESTALE) return {};

@@ -20,7 +20,6 @@ struct WorkloadOptions {
 class Workload {
  public:
   Workload(SimulatedCluster& cluster, WorkloadOptions options);
-  ~Workload();
 
   // Starts the actors, on clients that are connected.
   void start_actors();

@@ -200,7 +200,7 @@ void SimulatedCluster::observe_message(const MessageView& message) {
       process.incarnation = entry->second.incarnation();
     }
   }
-  if (observer_) observer_(message);
+  for (const auto& observer : observers_) observer(message);
 }
 
 bool SimulatedCluster::is_fully_replicated() const {

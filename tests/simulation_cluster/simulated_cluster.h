@@ -93,8 +93,9 @@ class SimulatedCluster : public Simulation {
   [[nodiscard]] std::optional<size_t> find_leader() const;
 
   // Use this in place of Fabric::set_observer(). get_map() includes the observed message.
-  void set_message_observer(std::function<void(const MessageView&)> observer) {
-    observer_ = std::move(observer);
+  // The observer is called until the simulation stops running.
+  void add_message_observer(std::function<void(const MessageView&)> observer) {
+    observers_.push_back(std::move(observer));
   }
 
  private:
@@ -124,7 +125,7 @@ class SimulatedCluster : public Simulation {
 
   ClusterOptions options_;
   ClusterMap map_;
-  std::function<void(const MessageView&)> observer_;
+  std::vector<std::function<void(const MessageView&)>> observers_;
   SimulatedMetadata metadata_;
   std::deque<ManagerProcess> managers_;
   std::deque<ServerProcess> servers_;

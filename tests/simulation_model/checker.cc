@@ -1,5 +1,7 @@
 #include "simulation_model/checker.h"
 
+#include "common/range_set.h"
+
 namespace seamfs::simulation {
 namespace {
 
@@ -87,6 +89,30 @@ Status check_locks(const History& history, const FileHistory& file) {
   return {};
 }
 
+Status check_timeouts(const History& history, const FileHistory& file) {
+  constexpr Duration kMaxReadDuration = std::chrono::seconds(1);
+  for (const Operation* read : file.operations) {
+    if (read->has_succeeded() || read->status.error().code != ETIMEDOUT ||
+        read->finish > history.first_fault ||
+        read->finish_time - read->start_time < kMaxReadDuration) {
+      continue;
+    }
+    const auto first_late_call = std::ranges::upper_bound(
+        file.operations, read->finish_time - kMaxReadDuration, {}, &Operation::start_time);
+    const Tick deadline = (*std::prev(first_late_call))->start;
+    RangeSet saved;
+    for (const Update& update : file.updates) {
+      if (update.is_hole() || update.saved > deadline) continue;
+      saved.insert(
+          update.range.intersect({0, file.get_least_truncate_size(update.start, read->finish)}));
+    }
+    if (saved.contains(read->range)) {
+      return make_violation("timeout on saved bytes\n  {}", read->describe());
+    }
+  }
+  return {};
+}
+
 Status check_errors(const History& history) {
   std::map<const Operation*, const Operation*> failed_sync_by_open;
   for (const Operation& operation : history.operations) {
@@ -128,6 +154,7 @@ Status check_history(const History& history) {
     SEAMFS_RETURN_IF_ERROR(check_bytes(file));
     SEAMFS_RETURN_IF_ERROR(check_sizes(history, file));
     SEAMFS_RETURN_IF_ERROR(check_locks(history, file));
+    SEAMFS_RETURN_IF_ERROR(check_timeouts(history, file));
   }
   return check_errors(history);
 }

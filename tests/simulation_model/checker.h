@@ -16,6 +16,8 @@ Status check_bytes(const FileHistory& file);
 Status check_sizes(const History& history, const FileHistory& file);
 // Conflicting locks are never held together, and a lock is refused only on a conflict.
 Status check_locks(const History& history, const FileHistory& file);
+// Without faults, read_when_saved does not time out on bytes that have long been saved.
+Status check_timeouts(const History& history, const FileHistory& file);
 // Every error has a cause in the history, and a handle that reported a loss keeps reporting it.
 Status check_errors(const History& history);
 // A name keeps its inode until it is unlinked, and no longer.

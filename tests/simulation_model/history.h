@@ -83,6 +83,7 @@ struct History {
   // Reads that finish in this interval may fail, because a corrupt replica exists (P8).
   Tick corruption_start = kNever;
   Tick corruption_end = kNever;
+  Tick first_fault = kNever;  // Before it, no call takes long.
   Tick last_tick = 0;
 };
 

@@ -37,6 +37,18 @@ void Fabric::reset_connections(const std::string& first, const std::string& seco
   retry_stalled_deliveries();
 }
 
+void Fabric::stall_connections(const std::string& source, const std::string& destination,
+                               Duration duration) {
+  loop_.print_trace("FAULT stall '{}' -> '{}' for {}", source, destination, format_time(duration));
+  const auto found = newest_networks_.find(source);
+  if (found == newest_networks_.end()) return;
+  for (const auto& [id, local] : found->second->endpoints_) {
+    const EndpointHandle remote = local.get_peer();
+    if (get_node_name(remote) == destination) remote->stall_end = loop_.get_time() + duration;
+  }
+  loop_.schedule(duration, [this] { retry_stalled_deliveries(); });
+}
+
 HoldId Fabric::hold_messages(MessageFilter filter) {
   holds_.emplace(next_hold_, std::move(filter));
   return next_hold_++;
@@ -118,6 +130,7 @@ void Fabric::retry_stalled_deliveries() {
 
 bool Fabric::is_delivery_stalled(const EndpointHandle& receiver) {
   receiver->hold = 0;
+  if (loop_.get_time() < receiver->stall_end) return true;
   const std::string& source = get_node_name(receiver.get_peer());
   const std::string& destination = get_node_name(receiver);
   for (const auto& [blocked_source, blocked_destination] : blocked_directions_) {

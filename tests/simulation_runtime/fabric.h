@@ -56,10 +56,18 @@ class Fabric {
     block_direction(first, second);
     block_direction(second, first);
   }
+  void reconnect_nodes(const std::string& first, const std::string& second) {
+    unblock_direction(first, second);
+    unblock_direction(second, first);
+  }
   void isolate_node(const std::string& name) { partition_nodes(name, ""); }
   void heal_partitions();
   // Both ends get ECONNRESET, and messages in flight are lost. `second` may be empty, as above.
   void reset_connections(const std::string& first, const std::string& second = "");
+  // Delays by `duration` all that the open connections from `source` to `destination` carry from
+  // now on, as when a route fails for single flows. New connections are not affected.
+  void stall_connections(const std::string& source, const std::string& destination,
+                         Duration duration);
 
   // Holds each message that matches `filter` on arrival, and all behind it on its connection.
   HoldId hold_messages(MessageFilter filter);
@@ -92,6 +100,7 @@ class Fabric {
     bool is_receive_paused = false;
     bool is_delivery_pending = false;  // Scheduled, or listed in stalled_deliveries_.
     HoldId hold = 0;
+    Duration stall_end{};
     size_t inbound_bytes = 0;
     std::deque<Packet> inbound;
   };

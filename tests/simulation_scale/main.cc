@@ -15,7 +15,7 @@ void run_phases(ClusterOptions cluster_options, const SurveyOptions& survey_opti
   cluster_options.disk.store = {};
   MessageCounter counter;
   SimulatedCluster cluster(std::move(cluster_options));
-  cluster.set_message_observer([&](const MessageView& message) { counter.count_message(message); });
+  cluster.add_message_observer([&](const MessageView& message) { counter.count_message(message); });
   const Status status = cluster.connect_clients();
   SEAMFS_CHECK(status.has_value(), "{}", status.error().message);
   Survey survey(cluster, survey_options);
