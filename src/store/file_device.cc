@@ -10,7 +10,7 @@
 namespace seamfs::store {
 namespace {
 
-constexpr size_t kWriteThreadCount = 16;
+constexpr size_t kWriteThreadCount = 8;
 constexpr size_t kReadThreadCount = 32;
 constexpr Duration kHousekeepingInterval = std::chrono::milliseconds(200);
 constexpr size_t kHugePageBytes = 2 * kMiB;
