@@ -1,0 +1,155 @@
+// Faults of write-back and file size that other file systems have shipped.
+
+#include "scenarios/scenario.h"
+
+namespace seamfs::simulation {
+namespace {
+
+using WriteBackTest = ScenarioFixture;
+
+// Seen in CephFS with lazy I/O and in FUSE.
+TEST_F(WriteBackTest, CachedRecordDoesNotOverwriteSavedNeighbor) {
+  ASSERT_OK(write_with_dirty_tail(file_a, get_record_range(0)));
+  ASSERT_OK(save_range(file_b, get_record_range(1)));
+  ASSERT_GT(get_statistics(kNodeA).dirty_bytes, 0);
+  ASSERT_OK(save_range(file_a, get_record_range(3)));
+  ASSERT_OK(verify_range(file_c, {0, 2 * kRecordBytes}));
+}
+
+// Seen in Linux FUSE. The write starts after each possible number of events of the flush.
+TEST_F(WriteBackTest, ExtendingWriteSurvivesConcurrentFlush) {
+  const ByteRange extension{kRecordBytes, kRecordBytes + 100};
+  int finished_flush_count = 0;
+  uint64_t event_count = 0;
+  for (; finished_flush_count < 5; ++event_count) {
+    SCOPED_TRACE(event_count);
+    ScriptedFile writer = open_file(kNodeA, std::to_string(event_count));
+    ScriptedFile reader = open_file(kNodeC, std::to_string(event_count));
+    ASSERT_OK(write_with_dirty_tail(writer, get_record_range(0)));
+    const auto flush = writer.start_sync();
+    const uint64_t last_event = cluster.get_event_count() + event_count;
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.get_event_count() >= last_event; }));
+    finished_flush_count = flush.is_finished() ? finished_flush_count + 1 : 0;
+
+    ASSERT_OK(save_range(writer, extension));
+    ASSERT_OK(flush.wait_for_result());
+    for (ScriptedFile* file : {&writer, &reader}) {
+      ASSERT_OK(verify_range(*file, {0, extension.end}));
+      ASSERT_EQ(file->get_size(), extension.end);
+    }
+  }
+  EXPECT_GT(event_count, 10);
+}
+
+// Seen in Lustre.
+TEST_F(WriteBackTest, SizeNeverFallsWhileRevokedFlushIsInFlight) {
+  ASSERT_OK(save_range(file_a, get_record_range(0)));
+  const HoldId hold = hold_requests(kNodeA, wire::DataRequest::kFlush);
+  ASSERT_OK(write_range(file_a, get_record_range(1)));
+  ASSERT_TRUE(wait_until_held(hold));
+  const auto competing_write = file_b.start_write(kRecordBytes, "b");
+  ASSERT_TRUE(cluster.run_until([&] { return get_statistics(kNodeA).revokes > 0; }));
+
+  std::vector<uint64_t> sizes{kRecordBytes};
+  for (int query = 0; query < 100; ++query) {
+    if (query == 50) {
+      ASSERT_FALSE(competing_write.is_finished());
+      cluster.get_fabric().release_messages(hold);
+    }
+    sizes.push_back(file_c.get_size().value());
+  }
+  ASSERT_OK(competing_write.wait_for_result());
+  EXPECT_TRUE(std::ranges::is_sorted(sizes));
+  EXPECT_EQ(sizes.back(), 2 * kRecordBytes);
+}
+
+// The parameters are the node whose flush finishes last, and the index of A's record. Record 22
+// ends in the second chunk, and so in another group.
+class FlushOrderTest : public ScenarioFixture,
+                       public testing::WithParamInterface<std::tuple<size_t, uint64_t>> {};
+
+// Seen in Lustre.
+TEST_P(FlushOrderTest, SizeCoversBothFlushesAlsoAfterRestart) {
+  const auto [late_node, first_record] = GetParam();
+  const std::array files{&file_a, &file_b};
+  const HoldId hold = hold_requests(late_node, wire::DataRequest::kFlush);
+  ASSERT_OK(write_range(file_a, get_record_range(first_record)));
+  ASSERT_OK(write_range(file_b, get_record_range(first_record + 1)));
+  const auto late_sync = files.at(late_node)->start_sync();
+  ASSERT_OK(files.at(1 - late_node)->sync());
+  ASSERT_FALSE(late_sync.is_finished());
+  cluster.get_fabric().release_messages(hold);
+  ASSERT_OK(late_sync.wait_for_result());
+  const ByteRange written{first_record * kRecordBytes, (first_record + 2) * kRecordBytes};
+  EXPECT_EQ(file_c.get_size(), written.end);
+
+  for (size_t index = 0; index < cluster.get_server_count(); ++index) cluster.start_server(index);
+  for (size_t index = 0; index < kManagerCount; ++index) cluster.start_manager(index);
+  EXPECT_EQ(file_c.get_size(), written.end);
+  ASSERT_OK(verify_range(file_c, written));
+}
+
+INSTANTIATE_TEST_SUITE_P(Orders, FlushOrderTest,
+                         testing::Combine(testing::Values(0, 1), testing::Values(0, 21)));
+
+// Seen in Lustre.
+TEST_F(WriteBackTest, LateDuplicateFlushDoesNotReplaceNewerVersion) {
+  bool has_seen_flush = false;
+  const HoldId hold = cluster.get_fabric().hold_messages([&](const MessageView& message) {
+    return has_request(message, wire::DataRequest::kFlush) && !std::exchange(has_seen_flush, true);
+  });
+  ASSERT_OK(save_range(file_a, get_record_range(0), 1));
+  ASSERT_EQ(cluster.get_fabric().get_held_count(hold), 1);
+  ASSERT_OK(save_range(file_a, get_record_range(0), 2));
+  // A's next write takes the lease again, so that the duplicate would pass the lease check.
+  ASSERT_OK(save_range(file_a, get_record_range(0), 2));
+  cluster.get_fabric().release_messages(hold);
+  cluster.run_for(1s);
+  ASSERT_OK(verify_range(file_c, get_record_range(0), 2));
+}
+
+// Seen in CephFS.
+TEST_F(WriteBackTest, FailedFlushFailsEveryHandleAndSparesLaterOnes) {
+  const auto set_capacity = [this](uint64_t byte_count) {
+    for (size_t index = 0; index < cluster.get_server_count(); ++index) {
+      cluster.get_disk(index).set_capacity(byte_count);
+    }
+    cluster.run_for(2s);
+  };
+  ScriptedFile second_handle = open_file(kNodeA);
+  set_capacity(0);
+  ASSERT_OK(write_range(file_a, get_record_range(0)));
+  EXPECT_EQ(get_error_code(file_a.sync()), ENOSPC);
+  EXPECT_EQ(get_error_code(second_handle.sync()), ENOSPC);
+
+  set_capacity(cluster.get_options().disk.capacity_bytes);
+  ScriptedFile reopened = open_file(kNodeA);
+  ASSERT_OK(save_range(reopened, get_record_range(1)));
+  ASSERT_OK(verify_range(file_c, get_record_range(1)));
+  EXPECT_EQ(get_error_code(file_a.sync()), ENOSPC);
+  EXPECT_EQ(get_error_code(second_handle.close()), ENOSPC);
+}
+
+// Seen in SeaweedFS.
+TEST_F(WriteBackTest, NothingReportsSuccessWithoutStorageServers) {
+  const HoldId hold = hold_requests(kNodeB, wire::DataRequest::kFlush);
+  ASSERT_OK(write_range(file_b, get_record_range(0)));
+  for (size_t index = 0; index < cluster.get_server_count(); ++index) cluster.stop_server(index);
+  cluster.get_fabric().release_messages(hold);
+
+  ScriptedFile created = open_file(kNodeA, "created");
+  const std::vector calls{created.start_write(0, make_bytes(get_record_range(0))),
+                          file_b.start_sync(), file_b.start_close()};
+  cluster.run_for(30s);
+  for (const auto& call : calls) EXPECT_FALSE(call.is_finished());
+
+  for (size_t index = 0; index < cluster.get_server_count(); ++index) cluster.start_server(index);
+  for (const auto& call : calls) ASSERT_OK(call.wait_for_result());
+  ASSERT_OK(created.close());
+  ScriptedFile reader = open_file(kNodeC, "created");
+  ASSERT_OK(verify_range(reader, get_record_range(0)));
+  ASSERT_OK(verify_range(file_c, get_record_range(0)));
+}
+
+}  // namespace
+}  // namespace seamfs::simulation
