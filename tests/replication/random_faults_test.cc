@@ -30,8 +30,11 @@ class RandomFaultRun {
           random_.draw_duration(0ms, random_.choose_value({5ms, 300ms, 2000ms})));
     }
     heal_faults();
+    if (!run_until_converged() && has_bit_rot_) erase_corrupt_disk();
     ASSERT_TRUE(run_until_converged()) << cluster_.get_map().make_snapshot().DebugString();
+    cluster_.simulation.run_for(has_bit_rot_ ? 5s : 0s);
     is_stopped_ = true;
+    cluster_.run_on_server(0, [](auto& process) { process.store->start_scrub(); });
     cluster_.simulation.run_for(10s);
     ASSERT_TRUE(run_until_converged());
     for (const auto& [slot, value] : lower_bounds_) read_slot(slot);
@@ -99,7 +102,8 @@ class RandomFaultRun {
     const uint64_t begin = get_chunk_range(slot.first.index).begin + slot.second;
     const auto check_value = [this, slot, bound = lower_bounds_[slot]](Result<ChunkData> data) {
       if (!data) {
-        EXPECT_EQ(data.error().code, ECANCELED) << data.error().message;
+        const bool may_be_corrupt = has_bit_rot_ && !is_stopped_;
+        EXPECT_TRUE(data.error().code == ECANCELED || may_be_corrupt) << data.error().message;
         return;
       }
       EXPECT_GE(get_first_value(*data), bound) << "group=" << slot.first.group;
@@ -153,7 +157,7 @@ class RandomFaultRun {
         server.reaches_manager = !server.reaches_manager;
         return;
       case 7:
-        return replace_disk(id);
+        return has_bit_rot_ ? corrupt_disk() : replace_disk(id);
       case 8:
         return stop_all_servers();
       case 9:
@@ -180,6 +184,23 @@ class RandomFaultRun {
     ASSERT_TRUE(run_until_converged());
     random_.draw_boolean(0.5) ? stop_all_servers() : cluster_.stop_server(id);
     cluster_.get_server(id).disk.restore_image(old_images_[id]);
+  }
+
+  // Only server 0's disk is faulty.
+  void corrupt_disk() {
+    for (int index = 0; index < 20; ++index) cluster_.get_server(0).disk.corrupt_payload();
+  }
+
+  // An in-sync set of two restarted servers waits for the operator if the newer copy is corrupt.
+  void erase_corrupt_disk() {
+    for (const auto& [id, group] : cluster_.get_map().groups) {
+      if (!cluster_.list_serving(id).empty()) continue;
+      EXPECT_EQ(group.in_sync_size(), 2) << "group=" << id;
+      EXPECT_EQ(group.primary(), 0) << "group=" << id;
+    }
+    cluster_.stop_server(0);
+    cluster_.get_server(0).disk.restore_image({});
+    cluster_.start_server(0);
   }
 
   void stop_all_servers() {
@@ -209,6 +230,7 @@ class RandomFaultRun {
   const ReplicatedCluster::Options options_;
   ReplicatedCluster cluster_;
   simulation::Random& random_ = cluster_.simulation.get_random();
+  const bool has_bit_rot_ = random_.draw_boolean(0.3);
   std::map<Slot, uint64_t> lower_bounds_;
   std::vector<DiskImage> old_images_;
   InodeId other_inode_ = kRegisterInode + 1;
