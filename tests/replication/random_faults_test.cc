@@ -194,7 +194,7 @@ class RandomFaultRun {
   // An in-sync set of two restarted servers waits for the operator if the newer copy is corrupt.
   void erase_corrupt_disk() {
     for (const auto& [id, group] : cluster_.get_map().groups) {
-      if (!cluster_.list_serving(id).empty()) continue;
+      if (cluster_.get_map().is_fully_replicated(group)) continue;
       EXPECT_EQ(group.in_sync_size(), 2) << "group=" << id;
       EXPECT_EQ(group.primary(), 0) << "group=" << id;
     }
