@@ -61,6 +61,7 @@ class FaultInjector {
   void stall_traffic(const std::string& source, const std::string& destination);
   void check_trigger(const MessageView& message);
   void stop_servers_and_managers();
+  void drain_server(size_t index);
   void set_draining(size_t server, bool is_draining);
 
   void inject_server_crash();

@@ -79,26 +79,36 @@ void FaultInjector::inject_partition() {
 // Cuts off a server together with some clients, which then keep using it as their primary.
 void FaultInjector::inject_split() {
   permit_all_expiries();
-  std::array<std::vector<std::string>, 2> sides;
-  const size_t minority_server = draw_server();
-  for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
-    sides.at(index == minority_server || random_.draw_boolean(0.1))
-        .push_back(get_server_name(index));
-  }
-  for (size_t index = 0; index < cluster_.get_options().client_count; ++index) {
-    sides.at(random_.draw_index(2)).push_back(get_client_name(index));
-  }
+  const size_t server = draw_server();
+  std::vector<std::string> minority{get_server_name(server)};
+  std::vector<std::string> majority;
   for (size_t index = 0; index < kManagerCount; ++index) {
-    sides.at(random_.draw_boolean(0.1)).push_back(get_manager_name(index));
+    majority.push_back(get_manager_name(index));
+  }
+  const bool is_from_managers_only = random_.draw_boolean(0.5);
+  for (size_t index = 0; index < cluster_.get_options().client_count; ++index) {
+    if (random_.draw_boolean(0.5)) {
+      minority.push_back(get_client_name(index));
+    } else if (!is_from_managers_only) {
+      majority.push_back(get_client_name(index));
+    }
+  }
+  for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
+    if (index != server && !is_from_managers_only) majority.push_back(get_server_name(index));
   }
   const Duration duration = draw_duration();
   Fabric& fabric = cluster_.get_fabric();
-  for (const std::string& first : sides[0]) {
-    for (const std::string& second : sides[1]) {
+  for (const std::string& first : minority) {
+    for (const std::string& second : majority) {
       fabric.partition_nodes(first, second);
-      schedule_recovery(duration,
-                        [&fabric, first, second] { fabric.reconnect_nodes(first, second); });
+      schedule_recovery(duration, [=, &fabric] { fabric.reconnect_nodes(first, second); });
     }
+  }
+  // Both make another server the primary before this one can notice.
+  if (random_.draw_boolean(0.4)) {
+    pause_node(cluster_.get_server_node(server));
+  } else if (is_from_managers_only) {
+    drain_server(server);
   }
 }
 
@@ -265,12 +275,13 @@ void FaultInjector::set_draining(size_t server, bool is_draining) {
   cluster_.send_admin_request(std::move(request));
 }
 
-void FaultInjector::inject_server_drain() {
+void FaultInjector::inject_server_drain() { drain_server(draw_server()); }
+
+void FaultInjector::drain_server(size_t index) {
   // A request to stop draining may be lost, so enough servers are never drained at all.
   if (cluster_.get_server_count() - draining_servers_.size() <= kReplicaCount) {
     return inject_server_addition();
   }
-  const size_t index = draw_server();
   draining_servers_.insert(index);
   set_draining(index, true);
   if (random_.draw_boolean(0.5)) schedule_recovery([this, index] { set_draining(index, false); });
