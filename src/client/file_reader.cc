@@ -11,17 +11,20 @@ void FileReader::read(ReadStream& stream, ByteRange range, Callback<ReadResult> 
   auto read = std::make_shared<Read>(Read{.range = range,
                                           .callback = std::move(callback),
                                           .is_cacheable = record_read(range),
-                                          .missing = RangeSet(range),
-                                          .data_end = range.begin});
+                                          .missing = RangeSet(range)});
   read_ahead_.wait_for_requests(range, [this, read] { start_round(read); });
   read_ahead_.observe_read(stream, range);
 }
 
 void FileReader::get_size(Callback<FileSize> callback) {
   context_.gate.run_when_open([this, callback = std::move(callback)]() mutable {
-    // Bytes that are acknowledged during the query may be missing from its result.
-    sizes_.query_size(layout_, [unsaved_end = cache_.get_unsaved_end(),
+    sizes_.query_size(layout_, [this, unsaved_end = cache_.get_unsaved_end(),
                                 callback = std::move(callback)](Result<FileSize> size) mutable {
+      if (size && unsaved_end > std::max(size->size, cache_.get_unsaved_end())) {
+        // The last bytes were saved after their server answered, or truncated, or lost.
+        get_size(std::move(callback));
+        return;
+      }
       if (size) size->size = std::max(size->size, unsaved_end);
       callback(std::move(size));
     });
@@ -66,7 +69,6 @@ void FileReader::send_requests(const ReadPointer& read) {
     }
   });
   read->unanswered_count = read->request_count;
-  read->total_request_count += read->request_count;
 }
 
 void FileReader::handle_reply(const ReadPointer& read, const Result<Reply>& reply) {
@@ -85,40 +87,54 @@ void FileReader::handle_reply(const ReadPointer& read, const Result<Reply>& repl
 void FileReader::finish_round(const ReadPointer& read) {
   if (read->error) {
     read->callback(std::unexpected(*read->error));
-    return;
-  }
-  for (const Extent& extent : read->extents) {
-    read->data_end = std::max(read->data_end, extent.get_range().end);
-  }
-  const bool has_holes_below_data = read->missing.overlaps({0, read->data_end});
-  if (read->missing.empty() ||
-      (read->data_end == read->range.end && read->total_request_count == 1)) {
+  } else if (read->missing.empty()) {
     finish_read(*read, read->range.end);
   } else if (read->has_found_data && read->request_count > 1 && SEAMFS_RULE("L3")) {
     // One chunk may have shown a write that another chunk did not show yet.
     SEAMFS_COVER("client.holes_reread");
     start_round(read);
-  } else if (read->size && !has_holes_below_data && *read->size <= read->data_end) {
-    finish_read(*read, read->data_end);
+  } else if (read->size && !read->missing.overlaps({0, read->size->size})) {
+    finish_read(*read, read->missing.get_bounds().begin);
   } else {
-    get_size([this, read](const Result<FileSize>& size) { handle_size(read, size); });
+    query_size(read);
   }
 }
 
-// A hole is returned as zeros only if the size lay beyond it both before and after it was
-// observed. Otherwise a write, or a truncation, could show zeros that the file never had.
-void FileReader::handle_size(const ReadPointer& read, const Result<FileSize>& size) {
+// Only a committed size is ordered against truncations, so a last byte that this client has
+// written above a hole is saved first.
+void FileReader::query_size(const ReadPointer& read) {
+  const uint64_t end = cache_.get_unsaved_end();
+  const ByteRange last_byte =
+      end > read->missing.get_bounds().begin ? ByteRange{end - 1, end} : ByteRange{};
+  context_.flusher.flush_range(layout_.inode, last_byte, std::nullopt, [this, read] {
+    sizes_.query_size(layout_,
+                      [this, read](const Result<SizeSample>& size) { handle_size(read, size); });
+  });
+}
+
+// A hole is returned as zeros only if the size lay beyond it before it was observed, and no
+// truncation came between. Otherwise a read could show zeros that the file never had.
+void FileReader::handle_size(const ReadPointer& read, const Result<SizeSample>& size) {
   if (!size) {
     read->callback(std::unexpected(size.error()));
-  } else if (read->size || size->size <= read->data_end || read->data_end == read->range.end) {
-    finish_read(*read, std::min(size->size, std::max(read->size.value_or(0), read->data_end)));
-  } else {
-    read->size = size->size;
-    if (SEAMFS_RULE("L3")) {
+  } else if (!read->size) {
+    read->size = *size;
+    if (!read->missing.overlaps({0, size->size})) {
+      finish_read(*read, read->missing.get_bounds().begin);
+    } else if (SEAMFS_RULE("L3")) {
       start_round(read);
     } else {
       finish_read(*read, size->size);
     }
+  } else if (size->thaw_revision > read->size->revision) {
+    SEAMFS_COVER("client.read_straddles_truncation");
+    read->size.reset();
+    read->missing = RangeSet(read->range);
+    read->extents.clear();
+    start_round(read);
+  } else {
+    const auto unconfirmed_hole = read->missing.find_first({read->size->size, kMaxFileBytes});
+    finish_read(*read, unconfirmed_hole ? unconfirmed_hole->begin : read->range.end);
   }
 }
 

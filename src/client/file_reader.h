@@ -30,9 +30,7 @@ class FileReader {
     bool is_cacheable = false;
     RangeSet missing;
     ExtentList extents;
-    uint64_t data_end = 0;
-    std::optional<uint64_t> size;  // Known before the current round began.
-    size_t total_request_count = 0;
+    std::optional<SizeSample> size;  // Sampled before the current round began.
 
     size_t request_count = 0;  // These four describe the current round.
     size_t unanswered_count = 0;
@@ -46,7 +44,8 @@ class FileReader {
   void send_requests(const ReadPointer& read);
   void handle_reply(const ReadPointer& read, const Result<Reply>& reply);
   void finish_round(const ReadPointer& read);
-  void handle_size(const ReadPointer& read, const Result<FileSize>& size);
+  void query_size(const ReadPointer& read);
+  void handle_size(const ReadPointer& read, const Result<SizeSample>& size);
   void finish_read(Read& read, uint64_t end);
 
   const Context& context_;

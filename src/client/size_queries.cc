@@ -8,7 +8,7 @@ constexpr Duration kIntervalPerServer = std::chrono::microseconds(50);
 
 }  // namespace
 
-void SizeQueries::query_size(const FileLayout& layout, Callback<FileSize> callback) {
+void SizeQueries::query_size(const FileLayout& layout, Callback<SizeSample> callback) {
   Query& query = queries_.try_emplace(layout.inode, runtime_, layout).first->second;
   query.next_callbacks.push_back(std::move(callback));
   start_next_query(query);
@@ -46,8 +46,7 @@ void SizeQueries::send_requests(Query& query) {
   }
   query.unanswered_count = requests.size();
   query.result = {};
-  query.min_revision = UINT64_MAX;
-  query.max_thaw_revision = 0;
+  query.result.revision = UINT64_MAX;
   for (auto& [server, request] : requests) {
     query.requests.push_back(
         router_.submit(scope_, std::move(request),
@@ -62,19 +61,21 @@ void SizeQueries::abandon_requests(Query& query) {
 void SizeQueries::handle_reply(Query& query, const Result<Reply>& reply) {
   if (reply) {
     const wire::SizeReply& size = reply->response->size();
-    query.result = {std::max(query.result.size, size.size()),
-                    std::max(query.result.modification_time_ns, size.modification_time_ns())};
-    query.min_revision = std::min(query.min_revision, size.revision());
-    query.max_thaw_revision = std::max(query.max_thaw_revision, size.thaw_revision());
+    SizeSample& sample = query.result;
+    sample.size = std::max(sample.size, size.size());
+    sample.modification_time_ns =
+        std::max(sample.modification_time_ns, size.modification_time_ns());
+    sample.revision = std::min(sample.revision, size.revision());
+    sample.thaw_revision = std::max(sample.thaw_revision, size.thaw_revision());
     if (--query.unanswered_count > 0) return;
-    if (query.max_thaw_revision > query.min_revision) {
+    if (sample.thaw_revision > sample.revision) {
       SEAMFS_COVER("client.size_straddles_truncation");
       send_requests(query);
       return;
     }
   }
   abandon_requests(query);
-  const auto result = reply ? Result<FileSize>(query.result) : std::unexpected(reply.error());
+  const auto result = reply ? Result<SizeSample>(query.result) : std::unexpected(reply.error());
   auto callbacks = std::exchange(query.callbacks, {});
   start_next_query(query);
   for (auto& callback : callbacks) callback(result);

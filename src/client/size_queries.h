@@ -6,6 +6,11 @@
 
 namespace seamfs::client {
 
+struct SizeSample : FileSize {
+  Revision revision = 0;       // The lowest map revision of the servers that answered.
+  Revision thaw_revision = 0;  // At or above the end of the file's last truncation.
+};
+
 // Derives committed file sizes by asking each primary server once. Calls for one file share a
 // query, but never one that was sent before the call.
 class SizeQueries {
@@ -13,7 +18,7 @@ class SizeQueries {
   SizeQueries(Runtime& runtime, Router& router) : runtime_(runtime), router_(router) {}
 
   // Never runs `callback` before it returns.
-  void query_size(const FileLayout& layout, Callback<FileSize> callback);
+  void query_size(const FileLayout& layout, Callback<SizeSample> callback);
   void handle_route_change();
 
  private:
@@ -22,13 +27,11 @@ class SizeQueries {
         : layout(file_layout), pacing_timer(runtime) {}
 
     FileLayout layout;
-    std::vector<Callback<FileSize>> callbacks;  // Not empty while a query runs.
-    std::vector<Callback<FileSize>> next_callbacks;
+    std::vector<Callback<SizeSample>> callbacks;  // Not empty while a query runs.
+    std::vector<Callback<SizeSample>> next_callbacks;
     std::vector<RequestId> requests;
     size_t unanswered_count = 0;
-    FileSize result;
-    Revision min_revision = 0;
-    Revision max_thaw_revision = 0;
+    SizeSample result;
     Timer pacing_timer;
   };
 

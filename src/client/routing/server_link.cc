@@ -108,7 +108,9 @@ void ServerLink::handle_message(ReceivedMessage message) {
 
 void ServerLink::handle_close(ConnectionId /*connection*/, const Error& reason) {
   SEAMFS_COVER("client.reconnect");
-  spdlog::debug("connection lost: server={} reason={}", server_, reason.message);
+  if (failure_count_ == 0) {
+    spdlog::debug("connection lost: server={} reason={}", server_, reason.message);
+  }
   disconnect();
   const Duration delay =
       std::min(kMinReconnectDelay * (1 << std::min(failure_count_++, 10)), kMaxReconnectDelay);
