@@ -9,14 +9,14 @@
 
 namespace seamfs::server {
 
-// Finds the intervals that overlap a range. Intervals are ordered by size class and then by
-// their beginning, so a query costs one tree search for each size class in use.
+// Finds the intervals that overlap a range. Intervals are ordered by size class (a power of 4)
+// and then by their beginning, so a query costs two tree searches for each size class in use.
 //
 // `Key` is ordered, and its default value is the smallest.
 template <typename Key, typename Value>
 class IntervalIndex {
  public:
-  // `interval` is not empty and ends at or below 2^63.
+  // `interval` has 1 to 2^62 bytes.
   void insert(ByteRange interval, const Key& key, Value value) {
     entries_.emplace(make_position(interval, key), Entry{interval.end, std::move(value)});
   }
@@ -28,7 +28,7 @@ class IntervalIndex {
     auto entry = entries_.begin();
     while (entry != entries_.end()) {
       const unsigned size_class = std::get<0>(entry->first);
-      const uint64_t max_size = uint64_t{1} << size_class;
+      const uint64_t max_size = uint64_t{1} << (2 * size_class);
       const uint64_t lowest_begin = range.begin - std::min(range.begin, max_size - 1);
       for (entry = entries_.lower_bound({size_class, lowest_begin, Key{}});
            entry != entries_.end() && std::get<0>(entry->first) == size_class &&
@@ -48,7 +48,7 @@ class IntervalIndex {
   };
 
   static Position make_position(ByteRange interval, const Key& key) {
-    return {std::bit_width(interval.size() - 1), interval.begin, key};
+    return {(std::bit_width(interval.size() - 1) + 1) / 2, interval.begin, key};
   }
 
   absl::btree_map<Position, Entry> entries_;

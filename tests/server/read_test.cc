@@ -75,18 +75,21 @@ TEST_F(ReadTest, ReadAheadLeasesOnlyWrittenUncontendedBytes) {
 
 TEST_F(ReadTest, OvertakenReadGetsNoLease) {
   first.save(0, "old");
-  const uint64_t unrelated_lease = first.acquire({kChunkBytes, kChunkBytes + 1});
+  // The reply waits for this flush to commit, with the bytes from the time of the request.
   set_backup_disk_hung(true);
-  first.flush(kChunkBytes, "x");
-  first.release(unrelated_lease);
-  const uint64_t read = second.send(make_read_request({0, 3}, wire::ReadRequest::READ_AHEAD));
+  const uint64_t uncommitted_lease = first.acquire({0, 3});
+  first.flush(0, "old");
+  first.release(uncommitted_lease);
+  wire::DataRequest request = make_read_request({0, 3});
+  request.mutable_read()->set_is_lease_requested(true);
+  const uint64_t read = second.send(request);
   const uint64_t lease = first.acquire({0, 3});
   first.flush(0, "new");
   first.release(lease);
   set_backup_disk_hung(false);
 
-  const bool is_stale = second.get_bytes(read) != "new";
-  EXPECT_FALSE(is_stale && !second.get_windows(read).empty() && second.callbacks.empty());
+  ASSERT_EQ(second.get_bytes(read), "old");
+  EXPECT_EQ(second.get_windows(read), Windows{});
 }
 
 TEST_F(ReadTest, WaitReadReturnsOnceEveryByteIsCommitted) {

@@ -146,12 +146,23 @@ TEST_F(SessionTest, ReportedLockSurvivesFailover) {
   EXPECT_EQ(second.get_error(competing), EAGAIN);
 }
 
-TEST_F(SessionTest, HeartbeatCarriesCreationRevisionOfFlushedFile) {
+TEST_F(SessionTest, HeartbeatCarriesCreationRevisionOfLeasedFile) {
   wire::DataRequest request = make_lease_request({0, 3});
   request.mutable_lease()->set_creation_revision(5000);
   first.send(request);
   simulation.run_for(1s);
   EXPECT_EQ(manager.last_heartbeats[get_primary()].newest_seen_revision(), 5000);
+}
+
+TEST_F(SessionTest, NewScrubGenerationStartsScrub) {
+  first.save(0, std::string(kMaxExtentBytes, 'a'));
+  const auto get_scrubbed_bytes = [this] {
+    return manager.last_heartbeats[get_primary()].statistics().scrubbed_bytes_total();
+  };
+  ASSERT_EQ(get_scrubbed_bytes(), 0);
+  ++manager.scrub_generation;
+  simulation.run_for(2s);
+  EXPECT_GE(get_scrubbed_bytes(), kMaxExtentBytes);
 }
 
 TEST_F(SessionTest, DiskFailureIsFatalAndEndsConnections) {
