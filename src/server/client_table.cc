@@ -136,11 +136,9 @@ void ClientTable::check_timeouts() {
     client.had_excuse = client.has_current_excuse || is_draining;
     client.has_current_excuse = false;
 
-    if (client.connection->is_active() && client.awaiting_map_count == 0) {
-      client.inactive_time = {};
-    } else if ((client.inactive_time += options_.heartbeat_interval) > kInactiveTimeout) {
-      timed_out.push_back(id);
-    }
+    client.inactive_time += options_.heartbeat_interval;
+    if (client.connection->is_active() && client.awaiting_map_count == 0) client.inactive_time = {};
+    if (client.inactive_time > kInactiveTimeout) timed_out.push_back(id);
   }
   for (const ConnectionId id : timed_out) close(id);
   std::erase_if(connections_awaiting_map_, [&](ConnectionId id) { return !clients_.contains(id); });

@@ -67,17 +67,18 @@ void LeaseService::grant_read_lease(const Request& request, bool is_lease_requir
   if (!windows.empty()) add_lease(std::move(lease), *reply.mutable_lease());
 }
 
-Status LeaseService::release(LeaseKey key, ByteRange range) {
+void LeaseService::release(LeaseKey key, ByteRange range) {
   const Lease* lease = table_.find(key);
-  if (lease == nullptr) return {};
+  if (lease == nullptr) return;
   queues_.wake_file(lease->inode);
   if (group_.is_frozen(lease->inode)) group_.schedule_advance();
   table_.release(key, range);
-  if (table_.get_window_count(key.session) > kMaxWindows) {
-    return make_error(ENOBUFS, "session {} has more than {} lease windows in group {}", key.session,
-                      kMaxWindows, group_.id);
-  }
-  return {};
+}
+
+Status LeaseService::check_window_limit(SessionId session) const {
+  if (table_.get_window_count(session) <= kMaxWindows) return {};
+  return make_error(ENOBUFS, "session {} has more than {} lease windows in group {}", session,
+                    kMaxWindows, group_.id);
 }
 
 bool LeaseService::revoke_file(InodeId inode) {
@@ -164,8 +165,7 @@ void LeaseService::finish_revoke(LeaseKey key, ByteRange range) {
   RangeSet& pending = pending_revokes_[key];
   pending.erase(range);
   if (pending.empty()) pending_revokes_.erase(key);
-  // The window limit does not apply: the holder did not choose this split.
-  static_cast<void>(release(key, range));
+  release(key, range);
 }
 
 void LeaseService::grant(const Request& request) {

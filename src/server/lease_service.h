@@ -23,8 +23,9 @@ class LeaseService {
   void grant_read_lease(const Request& request, bool is_lease_required, ExtentList& extents,
                         wire::ReadReply& reply);
 
+  void release(LeaseKey key, ByteRange range);
   // Fails if the session has split its leases into too many windows.
-  Status release(LeaseKey key, ByteRange range);
+  [[nodiscard]] Status check_window_limit(SessionId session) const;
   // Revokes every lease on the file. Returns true if there is none left.
   bool revoke_file(InodeId inode);
 

@@ -109,8 +109,9 @@ void PrimaryGroup::process_request(Request request) {
   } else if (message.has_flush()) {
     submit_flush(std::move(request));
   } else if (message.has_release()) {
-    const Status status = leases_.release({request.get_session(), message.release().lease_id()},
-                                          decode_range(message.release().range()));
+    leases_.release({request.get_session(), message.release().lease_id()},
+                    decode_range(message.release().range()));
+    const Status status = leases_.check_window_limit(request.get_session());
     if (!status) server.clients.reject(request.connection->get_id(), status.error());
   } else if (message.has_read() || message.has_list_extents()) {
     reads_.handle_request(std::move(request));
