@@ -100,13 +100,11 @@ void FileReader::finish_round(const ReadPointer& read) {
   }
 }
 
-// Only a committed size is ordered against truncations, so a last byte that this client has
-// written above a hole is saved first.
+// Only a committed size is ordered against truncations, so this client's writes above the first
+// hole are saved first.
 void FileReader::query_size(const ReadPointer& read) {
-  const uint64_t end = cache_.get_unsaved_end();
-  const ByteRange last_byte =
-      end > read->missing.get_bounds().begin ? ByteRange{end - 1, end} : ByteRange{};
-  context_.flusher.flush_range(layout_.inode, last_byte, std::nullopt, [this, read] {
+  const ByteRange above_hole{read->missing.get_bounds().begin, kMaxFileBytes};
+  context_.flusher.flush_range(layout_.inode, above_hole, std::nullopt, [this, read] {
     sizes_.query_size(layout_,
                       [this, read](const Result<SizeSample>& size) { handle_size(read, size); });
   });

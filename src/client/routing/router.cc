@@ -14,6 +14,10 @@ constexpr int kMaxChecksumRetryCount = 2;
 constexpr Duration kLazyDelayPerServer = std::chrono::milliseconds(5);
 constexpr Duration kMinLazyDelay = std::chrono::milliseconds(50);
 constexpr Duration kMaxLazyDelay = std::chrono::milliseconds(1500);
+// In units of ServerLink::kLivenessInterval. The idle delay grows with the number of servers.
+constexpr int kBusyProbeDelay = 2;
+constexpr int kMinIdleProbeDelay = 4;
+constexpr int kMaxIdleProbesPerInterval = 5;
 
 const wire::Lease* find_granted_lease(const wire::DataResponse& response) {
   if (response.has_lease()) return &response.lease();
@@ -284,9 +288,11 @@ void Router::start_liveness_timer() {
     for (const auto& [id, pending] : pending_) {
       busy_servers.insert(get_route(pending.request.group()).primary);
     }
+    const int idle_delay =
+        std::max<int>(kMinIdleProbeDelay, primary_count_ / kMaxIdleProbesPerInterval);
     for (auto& [server, link] : links_) {
       const bool is_busy = busy_servers.contains(server);
-      if (is_busy || is_idle_probing_) link.check_liveness(is_busy);
+      if (is_busy || is_idle_probing_) link.check_liveness(is_busy ? kBusyProbeDelay : idle_delay);
     }
     start_liveness_timer();
   });

@@ -12,8 +12,6 @@ constexpr int kMaxBatchRequestCount = 1024;
 constexpr Duration kMinReconnectDelay = std::chrono::milliseconds(10);
 constexpr Duration kMaxReconnectDelay = std::chrono::seconds(1);
 // In units of kLivenessInterval.
-constexpr int kBusyProbeDelay = 2;
-constexpr int kIdleProbeDelay = 4;
 constexpr int kMinProbeTimeout = 3;
 constexpr int kMaxProbeTimeout = 12;
 
@@ -79,7 +77,7 @@ bool ServerLink::send_overdue_batch(TimePoint deadline) {
   return lazy_since_.has_value();
 }
 
-void ServerLink::check_liveness(bool is_busy) {
+void ServerLink::check_liveness(int probe_delay) {
   if (!is_connected()) return;
   if (probe_age_) {
     // The timeout grows, so that an overloaded server is not also sent handshakes and resends.
@@ -88,7 +86,7 @@ void ServerLink::check_liveness(bool is_busy) {
     spdlog::debug("replacing a silent connection: server={}", server_);
     ++failure_count_;
     connect();
-  } else if (++silent_interval_count_ >= (is_busy ? kBusyProbeDelay : kIdleProbeDelay)) {
+  } else if (++silent_interval_count_ >= probe_delay) {
     probe_age_ = 0;
     batch_.mutable_client_batch()->set_is_probe(true);
     send_batch();

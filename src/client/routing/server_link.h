@@ -40,8 +40,8 @@ class ServerLink : private ConnectionHandler {
   // remain.
   bool send_overdue_batch(TimePoint deadline);
 
-  // Called once per kLivenessInterval. An idle connection is probed less often than a busy one.
-  void check_liveness(bool is_busy);
+  // Called once per kLivenessInterval. Probes after `probe_delay` intervals without a message.
+  void check_liveness(int probe_delay);
   static constexpr Duration kLivenessInterval = std::chrono::seconds(1);
 
  private:

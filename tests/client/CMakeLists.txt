@@ -1,0 +1,1 @@
+seamfs_add_test(client_test seamfs_client seamfs_simulation_cluster)
