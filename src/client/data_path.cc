@@ -58,6 +58,7 @@ void DataPath::close_unused_files() {
     }
     entry->file->get_leases().release_in_all_groups(
         [](GroupId, const LeaseCache::Lease&) { return std::vector{kWholeFile}; });
+    router_.send_lazy_releases(TimePoint::max());
     files_.erase(inode);
   }
   router_.set_idle_probing(!files_.empty());

@@ -115,7 +115,8 @@ TEST_F(WriteTest, WriteThatWaitsForItsSecondChunkGivesUpItsFirst) {
 }
 
 TEST_F(WriteTest, ReplacesASilentConnection) {
-  const HoldId hold = hold_requests(0, [is_first = true](const wire::DataRequest& request) mutable {
+  bool is_first = true;
+  const HoldId hold = hold_requests(0, [&](const wire::DataRequest& request) {
     return request.has_flush() && std::exchange(is_first, false);
   });
   ASSERT_TRUE(files[0].save(0, record));

@@ -147,6 +147,12 @@ void Router::send_release(GroupId group, InodeId inode, uint64_t lease_id, ByteR
   }
 }
 
+void Router::send_lazy_releases(TimePoint deadline) {
+  for (auto& [server, link] : links_) {
+    if (link.send_overdue_batch(deadline)) start_lazy_timer();
+  }
+}
+
 void Router::handle_connect(ServerId server) {
   std::vector<GroupId> groups;
   for (GroupId group = 0; group < routes_.size(); ++group) {
@@ -273,12 +279,7 @@ void Router::start_lazy_timer() {
   if (lazy_timer_.is_pending()) return;
   const Duration delay =
       std::clamp<Duration>(kLazyDelayPerServer * primary_count_, kMinLazyDelay, kMaxLazyDelay);
-  lazy_timer_.start(delay / 2, [this, delay] {
-    const TimePoint deadline = runtime_.get_time() - delay;
-    for (auto& [server, link] : links_) {
-      if (link.send_overdue_batch(deadline)) start_lazy_timer();
-    }
-  });
+  lazy_timer_.start(delay / 2, [this, delay] { send_lazy_releases(runtime_.get_time() - delay); });
 }
 
 void Router::start_liveness_timer() {

@@ -75,6 +75,8 @@ class Router : private ServerLink::Listener {
   void notify(wire::DataRequest request);
   // A lazy release travels with the next batch to that server, or after a delay.
   void send_release(GroupId group, InodeId inode, uint64_t lease_id, ByteRange range, bool is_lazy);
+  // Sends the lazy releases that were queued by `deadline`.
+  void send_lazy_releases(TimePoint deadline);
 
  private:
   struct PendingRequest {
