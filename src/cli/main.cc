@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include "admin/commands.h"
+#include "bench/bench_command.h"
 #include "daemon/commands.h"
 #include "deployment/commands.h"
 #include "fuse/mount_command.h"
@@ -36,6 +37,7 @@ int main(int argument_count, char** arguments) {
   seamfs::add_holes_command(app);
   seamfs::add_extents_command(app);
   seamfs::add_admin_commands(app);
+  seamfs::add_bench_command(app);
   CLI11_PARSE(app, argument_count, arguments);
   return 0;
 }

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "bench/record_data.h"
+#include "bench/survey_context.h"
+#include "bench/survey_storage.h"
+
+namespace seamfs::bench {
+
+// Reads and verifies the records of one file, for one thread. Every buffer is poisoned before its
+// read and every length is checked, so a read that does nothing cannot pass.
+class RecordChecker {
+ public:
+  RecordChecker(const SurveyContext& context, SurveyFile& file, uint32_t file_index)
+      : context_(context), file_(file), file_index_(file_index) {}
+
+  // Reads each range with a request of its own. A range that timed out, and those after it, have
+  // no entry in the result.
+  Result<std::vector<Verification>> read_records(std::span<const ByteRange> ranges,
+                                                 std::optional<uint32_t> wait_timeout_ms = {});
+  // Reads adjacent ranges with one request.
+  Result<std::vector<Verification>> read_adjacent_records(std::span<const ByteRange> ranges);
+  Status verify_file_header();
+
+  // Adds the final verdict on a record to the measurements.
+  void count_record(ByteRange range, const Verification& verification) const;
+
+ private:
+  std::span<std::byte> poison_buffer(size_t size);
+  // Returns how many requests completed. The bytes that a short read left out become zeros.
+  Result<size_t> read_requests(std::span<seamfs_read_request> requests,
+                               std::optional<uint32_t> wait_timeout_ms);
+  [[nodiscard]] std::vector<Verification> verify_buffer(std::span<const ByteRange> ranges) const;
+  void count_bytes(ByteRange range, const Verification& verification) const;
+
+  const SurveyContext& context_;
+  SurveyFile& file_;
+  uint32_t file_index_;
+  std::vector<std::byte> buffer_;
+  std::vector<ByteRange> unread_ranges_;  // File bytes that the last short reads left out.
+};
+
+}  // namespace seamfs::bench

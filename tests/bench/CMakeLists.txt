@@ -1,0 +1,1 @@
+seamfs_add_test(bench_test seamfs_bench)
