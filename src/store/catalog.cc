@@ -99,8 +99,9 @@ void Catalog::truncate_file(FileRow& file, uint64_t size, Version version) {
   }
   const RowKey first_dropped = keeps_boundary ? boundary.get_successor() : boundary;
   if (!chunks_.find_last_key({file.id, 0}, first_dropped)) return detach_chunks(file);
-  for (auto last = erase_chunks(first_dropped, kScanRowCount); last;) {
-    last = erase_chunks(last->get_successor(), kScanRowCount);
+  uint64_t next_index = first_dropped.secondary;
+  for (size_t erased_count = kScanRowCount; erased_count == kScanRowCount;) {
+    erased_count = erase_chunks(file.id, next_index, kScanRowCount);
   }
   file.data_end = size;
   update_data_end(file);
@@ -158,20 +159,24 @@ void Catalog::detach_chunks(FileRow& file) {
 }
 
 void Catalog::erase_deleted_chunks(size_t max_count) {
-  auto& [id, file] = *deleted_files_.begin();
-  frame_sequence_ = file.frame_sequence;
-  if (const auto last = erase_chunks({id, file.next_chunk_index}, max_count)) {
-    file.next_chunk_index = last->secondary + 1;
-  } else {
+  while (max_count > 0 && has_deleted_chunks()) {
+    auto& [id, file] = *deleted_files_.begin();
+    frame_sequence_ = file.frame_sequence;
+    const size_t erased_count = erase_chunks(id, file.next_chunk_index, max_count);
+    if (erased_count == max_count) return;
     deleted_file_rows_.erase({id});
     deleted_files_.erase(deleted_files_.begin());
+    max_count -= erased_count + 1;
   }
 }
 
-std::optional<RowKey> Catalog::erase_chunks(RowKey first, size_t max_count) {
-  const auto rows = chunks_.scan(first, get_end_key(first.primary), max_count);
-  for (const auto& [key, chunk] : rows) erase_chunk(key, chunk);
-  return rows.empty() ? std::nullopt : std::optional(rows.back().first);
+size_t Catalog::erase_chunks(FileId id, uint64_t& next_index, size_t max_count) {
+  const auto rows = chunks_.scan({id, next_index}, get_end_key(id), max_count);
+  for (const auto& [key, chunk] : rows) {
+    erase_chunk(key, chunk);
+    next_index = key.secondary + 1;
+  }
+  return rows.size();
 }
 
 void Catalog::erase_chunk(RowKey key, const ChunkRow& chunk) {

@@ -72,7 +72,7 @@ class Catalog final : public CheckpointedTable {
   void relocate_extent(RowKey chunk, const ExtentLocation& copy);
 
   [[nodiscard]] bool has_deleted_chunks() const { return !deleted_files_.empty(); }
-  // Erases at most `max_count` chunks of deleted files. Requires has_deleted_chunks().
+  // Erases at most `max_count` chunks of deleted files.
   void erase_deleted_chunks(size_t max_count);
 
   [[nodiscard]] std::vector<GroupId> list_groups();
@@ -106,8 +106,8 @@ class Catalog final : public CheckpointedTable {
   // Leaves the file's chunks to erase_deleted_chunks().
   void detach_chunks(FileRow& file);
   void update_data_end(FileRow& file);
-  // Erases at most `max_count` chunks of the file from `first` on. Returns the last one erased.
-  std::optional<RowKey> erase_chunks(RowKey first, size_t max_count);
+  // Erases at most `max_count` chunks from `next_index` on, and advances it. Returns the count.
+  size_t erase_chunks(FileId id, uint64_t& next_index, size_t max_count);
   void erase_chunk(RowKey key, const ChunkRow& chunk);
   void insert_extent(RowKey key, ChunkRow& chunk, const ExtentLocation& extent);
   void release_extent(const ExtentLocation& extent);

@@ -36,6 +36,7 @@ class SimulatedDisk::Device final : public store::SegmentDevice {
 
   std::vector<SegmentInfo> list_segments() override {
     std::vector<SegmentInfo> segments;
+    segments.reserve(disk_.image_.segments.size());
     for (const auto& [id, segment] : disk_.image_.segments) {
       segments.push_back({id, segment.get_size()});
     }
@@ -174,7 +175,7 @@ void SimulatedDisk::crash() {
   ++generation_;
   for (auto& [id, operation] : std::exchange(operations_, {})) {
     const uint64_t outcome = random_() % 3;
-    if (outcome > 0) static_cast<void>(operation.apply(outcome == 1));
+    if (outcome > 0) std::ignore = operation.apply(outcome == 1);
   }
 }
 

@@ -172,6 +172,25 @@ TEST_F(LogStoreFaultTest, DeletionUnblocksLogOnFileSystemFilledByAnotherUser) {
   for (uint64_t index = 0; index < 62; ++index) EXPECT_TRUE(has_record(index, kInode + 1)) << index;
 }
 
+TEST_F(LogStoreFaultTest, TruncatesAndDeletesManyChunksAcrossCrash) {
+  const std::vector<std::byte> bytes = generate_bytes(0, 10);
+  for (uint64_t index = 0; index < 1000; ++index) {
+    store->append(make_write(0, kInode, index * kChunkBytes, bytes), {});
+  }
+  ASSERT_TRUE(append_durably(
+      {.kind = Mutation::Kind::kTruncate, .inode = kInode, .truncate_size = 400 * kChunkBytes}));
+  EXPECT_EQ(store->get_statistics().stored_bytes, 400 * bytes.size());
+  ASSERT_TRUE(append_durably({.kind = Mutation::Kind::kTruncate, .inode = kInode}));
+  ASSERT_TRUE(append_durably(make_record(399)));
+  simulation.run_for(100ms);
+  EXPECT_GT(store->get_statistics().stored_bytes, kRecordBytes);  // The deletion is incremental.
+  ASSERT_TRUE(restart());
+  EXPECT_EQ(store->list_chunks({0, kInode, 0}, 10).size(), 1);
+  simulation.run_for(1s);
+  EXPECT_EQ(store->get_statistics().stored_bytes, kRecordBytes);
+  EXPECT_TRUE(has_record(399));
+}
+
 TEST_F(LogStoreFaultTest, PersistsSeenRevisionWithoutMutation) {
   store->raise_seen_revision(9);
   simulation.run_for(200ms);

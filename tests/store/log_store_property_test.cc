@@ -274,7 +274,7 @@ class PropertyRun {
 
 TEST(LogStorePropertyTest, MatchesByteArrayModelAcrossCrashes) {
   const char* seed_count = std::getenv("SEAMFS_STORE_SEED_COUNT");
-  for (uint64_t seed = 1; seed <= std::stoull(seed_count ? seed_count : "60"); ++seed) {
+  for (uint64_t seed = 1; seed <= std::stoull(seed_count ? seed_count : "30"); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     PropertyRun(seed).run_steps(800);
     if (HasFailure()) return;

@@ -30,7 +30,7 @@ Status RealStore::open(const StoreOptions& options) {
 }
 
 void RealStore::append_durably(Mutation mutation) {
-  wait_for_result<void>(*this, [&](Store& store, Callback<void> callback) {
+  std::ignore = wait_for_result<void>(*this, [&](Store& store, Callback<void> callback) {
     store.append(std::move(mutation), [callback = std::move(callback)]() mutable { callback({}); });
   });
 }
