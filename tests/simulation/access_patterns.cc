@@ -89,8 +89,11 @@ AccessPattern create_random_accessor(Random& random, FileShape shape) {
   return [=](Random& random) -> StepList {
     const ByteRange range = shape.draw_range(random);
     if (!random.draw_boolean(write_probability)) {
-      return {{random.choose_value({kRead, kRead, kRead, kRead, kReadWhenSaved, kGetSize}), range}};
+      return {{random.choose_value(
+                   {kRead, kRead, kRead, kRead, kReadWhenSaved, kGetSize, kListExtents}),
+               range}};
     }
+    if (random.draw_boolean(0.001)) return {{kWrite, {range.begin, range.end + 2 * kChunkBytes}}};
     StepList steps(random.choose_value({1, 1, 1, 2, 3}), {kWrite, range});
     if (random.draw_boolean(sync_probability)) steps.push_back({kSync});
     if (random.draw_boolean(0.2)) steps.push_back({kRead, range});
@@ -121,10 +124,18 @@ AccessPattern create_sequential_reader(Random& random, FileShape shape) {
   };
 }
 
+// Follows the growth of the file, as `stat` and `seamfs holes` do.
+AccessPattern create_progress_monitor(Random& random, FileShape shape) {
+  const auto kind = random.choose_value({kGetSize, kGetSize, kListExtents});
+  const ByteRange range{shape.base, shape.get_record(shape.record_count - 1).end};
+  return [=](Random& /*random*/) { return StepList{{kind, range}}; };
+}
+
 AccessPattern create_truncator(FileShape shape) {
   return [=](Random& random) -> StepList {
     const ByteRange range = shape.draw_range(random);
     if (random.draw_boolean(0.7)) return {{random.choose_value({kRead, kGetSize}), range}};
+    if (random.draw_boolean(0.2)) return {{kExtend, {range.end, 0}}};
     return {{kTruncate, {random.choose_value({0UL, range.begin, range.begin, range.end}), 0}}};
   };
 }
@@ -158,7 +169,8 @@ AccessPattern create_locker(FileShape shape) {
 
 AccessPattern create_reader(Random& random, FileShape shape) {
   const auto create = random.choose_value({create_repeating_reader, create_record_follower,
-                                           create_sequential_reader, create_random_accessor});
+                                           create_sequential_reader, create_random_accessor,
+                                           create_progress_monitor});
   return create(random, shape);
 }
 

@@ -15,7 +15,7 @@ namespace seamfs::simulation {
 // A call to make on the actor's handle.
 struct Step {
   Operation::Kind kind = Operation::Kind::kRead;
-  ByteRange range;                   // For a truncate, `begin` is the size.
+  ByteRange range;                   // For a truncate or extend, `begin` is the size.
   std::optional<StridedRange> hint;  // Passed to hint_writes() first.
   int lock_kind = 0;
   bool is_exclusive = false;

@@ -31,8 +31,10 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::list_fault_kinds() {
       {"fault.manager_pause", &FaultInjector::inject_manager_pause},
       {"fault.manager_isolation", &FaultInjector::inject_manager_isolation},
       {"fault.metadata_outage", &FaultInjector::inject_metadata_outage},
+      {"fault.metadata_cut", &FaultInjector::inject_metadata_cut},
       {"fault.metadata_timeouts", &FaultInjector::inject_metadata_timeouts},
       {"fault.client_crash", &FaultInjector::inject_client_crash},
+      {"fault.client_disconnect", &FaultInjector::inject_client_disconnect},
       {"fault.client_pause", &FaultInjector::inject_client_pause},
       {"fault.client_isolation", &FaultInjector::inject_client_isolation},
       {"fault.client_server_partition", &FaultInjector::inject_client_server_partition},
@@ -70,8 +72,7 @@ void FaultInjector::schedule_next_fault() {
     const FaultKind& kind = enabled_kinds_[random_.draw_index(enabled_kinds_.size())];
     cluster_.print_trace("INJECT {}", kind.name);
     SEAMFS_COVER(kind.name);
-    History& history = workload_.get_history();
-    history.first_fault = std::min(history.first_fault, history.last_tick);
+    record_fault();
     (this->*kind.inject)();
     schedule_next_fault();
   };
@@ -98,6 +99,7 @@ void FaultInjector::schedule_recovery(Duration delay, Task recovery) {
 void FaultInjector::end_faults() {
   cluster_.print_trace("END OF FAULTS");
   has_ended_ = true;
+  are_faults_lasting_ = false;
   while (!recoveries_.empty()) recoveries_.extract(recoveries_.begin()).mapped()();
 }
 
@@ -158,7 +160,30 @@ SimulatedMetadata::Contents FaultInjector::replace_metadata(SimulatedMetadata::C
   return replaced;
 }
 
+void FaultInjector::inject_lasting_faults() {
+  cluster_.print_trace("INJECT lasting faults");
+  SEAMFS_COVER("fault.lasting");
+  record_fault();
+  are_faults_lasting_ = true;
+  if (random_.draw_boolean(0.4)) {
+    (this->*random_.choose_value(
+                {&FaultInjector::inject_manager_crash, &FaultInjector::inject_manager_pause,
+                 &FaultInjector::inject_manager_isolation, &FaultInjector::inject_metadata_cut}))();
+  }
+  if (random_.draw_boolean(0.2)) return;
+  (this->*random_.choose_value(
+              {&FaultInjector::inject_server_crash, &FaultInjector::inject_server_pause,
+               &FaultInjector::inject_server_isolation, &FaultInjector::inject_hung_disk,
+               &FaultInjector::inject_failed_disk}))();
+}
+
+void FaultInjector::record_fault() {
+  History& history = workload_.get_history();
+  history.first_fault = std::min(history.first_fault, history.last_tick);
+}
+
 Duration FaultInjector::draw_duration() {
+  if (are_faults_lasting_) return 1h;
   const Duration session_timeout = cluster_.get_options().manager.session_timeout;
   if (random_.draw_boolean(0.25))
     return random_.draw_duration(session_timeout, 2 * session_timeout);
@@ -169,7 +194,11 @@ StopMode FaultInjector::draw_stop_mode() {
   return random_.choose_value({StopMode::kCrash, StopMode::kPowerLoss});
 }
 
-size_t FaultInjector::draw_server() { return random_.draw_index(cluster_.get_server_count()); }
+size_t FaultInjector::draw_server() {
+  // With latent bit rot, the lasting loss of another server could take the only intact copy.
+  if (are_faults_lasting_ && has_bit_rot_) return *damaged_server_;
+  return random_.draw_index(cluster_.get_server_count());
+}
 
 size_t FaultInjector::draw_manager() {
   const size_t index = random_.draw_index(kManagerCount);

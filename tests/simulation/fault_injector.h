@@ -21,6 +21,8 @@ class FaultInjector {
   [[nodiscard]] bool has_active_faults() const { return !recoveries_.empty(); }
   // Ends every fault and restarts every process.
   void end_faults();
+  // Disables one server, one manager or both until end_faults(). Requires full replication.
+  void inject_lasting_faults();
   // Stops every process at once, and restarts all but the clients and `missing_server`.
   void restart_cluster(std::optional<size_t> missing_server);
   // Restarts the managers on `contents`, and returns the contents that it replaced.
@@ -40,6 +42,7 @@ class FaultInjector {
   void schedule_recovery(Duration delay, Task recovery);
   void schedule_recovery(Task recovery) { schedule_recovery(draw_duration(), std::move(recovery)); }
   void restart_exited_servers();
+  void record_fault();
 
   Duration draw_duration();
   StopMode draw_stop_mode();
@@ -85,8 +88,10 @@ class FaultInjector {
   void inject_manager_pause();
   void inject_manager_isolation();
   void inject_metadata_outage();
+  void inject_metadata_cut();
   void inject_metadata_timeouts();
   void inject_client_crash();
+  void inject_client_disconnect();
   void inject_client_pause();
   void inject_client_eviction();
   void inject_client_isolation();
@@ -103,6 +108,7 @@ class FaultInjector {
   uint64_t next_recovery_id_ = 0;
   MessageFilter trigger_;  // The next message that it matches causes a fault.
   bool has_ended_ = false;
+  bool are_faults_lasting_ = false;
   std::optional<size_t> damaged_server_;
   bool has_bit_rot_ = false;  // It may be latent, so no other server is damaged afterwards.
   std::set<size_t> servers_with_disk_errors_;

@@ -216,15 +216,14 @@ void FaultInjector::inject_manager_isolation() {
 }
 
 void FaultInjector::inject_metadata_outage() {
-  SimulatedMetadata& metadata = cluster_.get_metadata();
-  if (random_.draw_boolean(0.5)) {
-    metadata.set_outage(true);
-    schedule_recovery([&metadata] { metadata.set_outage(false); });
-  } else {
-    const size_t index = draw_manager();
-    metadata.set_cut_off(index, true);
-    schedule_recovery([&metadata, index] { metadata.set_cut_off(index, false); });
-  }
+  cluster_.get_metadata().set_outage(true);
+  schedule_recovery([this] { cluster_.get_metadata().set_outage(false); });
+}
+
+void FaultInjector::inject_metadata_cut() {
+  const size_t index = draw_manager();
+  cluster_.get_metadata().set_cut_off(index, true);
+  schedule_recovery([this, index] { cluster_.get_metadata().set_cut_off(index, false); });
 }
 
 void FaultInjector::inject_metadata_timeouts() {
@@ -251,6 +250,8 @@ void FaultInjector::crash_client(size_t index) {
   workload_.crash_client(index, draw_stop_mode());
   schedule_recovery([this, index] { workload_.restart_client(index); });
 }
+
+void FaultInjector::inject_client_disconnect() { workload_.disconnect_client(draw_client()); }
 
 void FaultInjector::inject_client_pause() { pause_node(cluster_.get_client_node(draw_client())); }
 

@@ -121,7 +121,7 @@ void RecordingClient::run_step(const Step& step, Handle& handle, Completion comp
   if (step.kind == kWrite || step.kind == kAppend) {
     draft.tag = allocate_tag(draft.inode, step.kind == kAppend ? kWholeFile : step.range);
     if (draft.tag == kHoleTag) draft.kind = kRead;  // The range has used up its tags.
-  } else if (step.kind == kTruncate) {
+  } else if (step.kind == kTruncate || step.kind == kExtend) {
     draft.size = step.range.begin;
   } else if (step.kind == kUnlink) {
     draft = {.kind = kUnlink, .file_name = handle.open->file_name};
@@ -146,6 +146,11 @@ void RecordingClient::run_step(const Step& step, Handle& handle, Completion comp
     case kTruncate:
       return client_.truncate_file(handle.id, operation.size,
                                    make_callback(operation, std::move(completion)));
+    case kExtend:
+      return client_.extend_file(handle.id, operation.size,
+                                 make_callback(operation, std::move(completion)));
+    case kListExtents:
+      return start_listing(operation, handle, std::move(completion));
     case kUnlink:
       return client_.remove(kRootInode, operation.file_name, false,
                             make_callback(operation, std::move(completion)));
@@ -185,6 +190,19 @@ void RecordingClient::start_read(Operation& operation, const Handle& handle,
   if (operation.kind == kRead) return client_.read(handle.id, operation.range, std::move(callback));
   const auto timeout = cluster_.get_random().choose_value<Duration>({2ms, 50ms, 1500ms});
   client_.read_when_saved(handle.id, operation.range, timeout, std::move(callback));
+}
+
+void RecordingClient::start_listing(Operation& operation, const Handle& handle,
+                                    Completion completion) {
+  const auto record_listing = [&operation](const ExtentListing& listing) {
+    operation.range.end = std::min(operation.range.end, listing.listed_end);
+    for (const auto& entry : listing.entries) {
+      operation.listed_extents.emplace_back(decode_range(entry.range()), entry.writer_session());
+    }
+  };
+  client_.list_extents(
+      handle.id, operation.range, true,
+      make_callback<ExtentListing>(operation, std::move(completion), record_listing));
 }
 
 void RecordingClient::start_lock(Operation& operation, Handle& handle, bool is_blocking,

@@ -48,6 +48,7 @@ class RecordingClient {
   Tag allocate_tag(InodeId inode, ByteRange range);
   void start_write(Operation& operation, const Handle& handle, Completion completion);
   void start_read(Operation& operation, const Handle& handle, Completion completion);
+  void start_listing(Operation& operation, const Handle& handle, Completion completion);
   void start_lock(Operation& operation, Handle& handle, bool is_blocking, Completion completion);
 
   SimulatedCluster& cluster_;

@@ -74,57 +74,100 @@ WorkloadOptions draw_workload_options(Random& random, const ClusterOptions& clus
           .reopen_probability = random.choose_value({0.0, 0.02, 0.1})};
 }
 
-std::string describe_incomplete_groups(const SimulatedCluster& cluster) {
+std::string describe_map(const ClusterMap& map) {
   std::string text;
-  for (const auto& [id, server] : cluster.get_map().servers) {
+  for (const auto& [id, server] : map.servers) {
     text += "\n  server " + server.ShortDebugString();
   }
-  for (const auto& [id, group] : cluster.get_map().groups) {
+  for (const auto& [id, group] : map.groups) {
     text += "\n  group " + group.ShortDebugString();
   }
   return text;
 }
 
-Status run_phases(SimulatedCluster& cluster, Workload& workload, FaultInjector& faults,
-                  const RunOptions& options) {
-  SEAMFS_RETURN_IF_ERROR(cluster.connect_clients());
-  const SimulatedMetadata::Contents old_metadata = cluster.get_metadata().get_contents();
-  workload.start_actors();
-  faults.start_faults(options.fault_filter);
-  cluster.run_for(workload.get_options().duration);
-  faults.stop_injection();
-  Random& random = cluster.get_random();
-  if (random.draw_boolean(0.7)) {
-    while (faults.has_active_faults()) cluster.run_for(100ms);
-  }
-  faults.end_faults();
-  cluster.run_for(random.choose_value<Duration>({0s, 1s}));
-  workload.stop_actors();
+// The phases of one run.
+class Scenario {
+ public:
+  Scenario(SimulatedCluster& cluster, const WorkloadOptions& workload_options)
+      : cluster_(cluster),
+        random_(cluster.get_random()),
+        workload_(cluster, workload_options),
+        faults_(cluster, workload_) {}
 
-  if (!cluster.wait_for_full_replication(kRecoveryTimeout)) {
+  Status run_and_check(std::string_view fault_filter) {
+    const Status progress = run_phases(fault_filter);
+    // A wrong result or an exit explains more than the lack of progress that may follow it.
+    SEAMFS_RETURN_IF_ERROR(workload_.check_results());
+    SEAMFS_RETURN_IF_ERROR(faults_.get_status());
+    return progress;
+  }
+  size_t get_call_count() { return workload_.get_history().operations.size(); }
+
+ private:
+  Status run_phases(std::string_view fault_filter) {
+    SEAMFS_RETURN_IF_ERROR(cluster_.connect_clients());
+    SimulatedMetadata::Contents old_metadata = cluster_.get_metadata().get_contents();
+    workload_.start_actors();
+    run_with_faults(fault_filter);
+    SEAMFS_RETURN_IF_ERROR(wait_for_full_replication());
+
+    const bool has_final_faults = fault_filter.empty();
+    if (has_final_faults && random_.draw_boolean(0.15)) {
+      cluster_.run_for(workload_.get_time_to_next_burst() + random_.draw_duration(0s, 15ms));
+      faults_.inject_lasting_faults();
+      cluster_.run_for(2s);
+    }
+    workload_.stop_actors();
+    if (!cluster_.run_until([this] { return workload_.is_idle(); }, kRecoveryTimeout)) {
+      return make_violation("no progress after the faults{}", workload_.describe_pending_calls());
+    }
+    workload_.get_history().corruption_end = workload_.get_history().last_tick;
+    SEAMFS_RETURN_IF_ERROR(workload_.read_all_files());
+    faults_.end_faults();
+    SEAMFS_RETURN_IF_ERROR(wait_for_full_replication());
+    SEAMFS_RETURN_IF_ERROR(check_replicas(cluster_));
+
+    if (!has_final_faults || random_.draw_boolean(0.85)) return {};
+    return random_.draw_boolean(0.15) ? read_with_old_metadata(std::move(old_metadata))
+                                      : read_after_power_loss();
+  }
+
+  void run_with_faults(std::string_view fault_filter) {
+    faults_.start_faults(fault_filter);
+    cluster_.run_for(workload_.get_options().duration);
+    faults_.stop_injection();
+    if (random_.draw_boolean(0.7)) {
+      while (faults_.has_active_faults()) cluster_.run_for(100ms);
+    }
+    faults_.end_faults();
+    cluster_.run_for(random_.choose_value<Duration>({0s, 1s}));
+  }
+
+  Status wait_for_full_replication() {
+    if (cluster_.wait_for_full_replication(kRecoveryTimeout)) return {};
     return make_violation("no full replication after the faults{}",
-                          describe_incomplete_groups(cluster));
+                          describe_map(cluster_.get_map()));
   }
-  if (!cluster.run_until([&] { return workload.is_idle(); }, kRecoveryTimeout)) {
-    return make_violation("no progress after the faults{}", workload.describe_pending_calls());
-  }
-  workload.get_history().corruption_end = workload.get_history().last_tick;
-  SEAMFS_RETURN_IF_ERROR(workload.read_all_files());
-  SEAMFS_RETURN_IF_ERROR(check_replicas(cluster));
 
-  if (random.draw_boolean(0.02)) {
-    // The managers may refuse to serve from the old state (M3). The history shows if they do not.
-    SimulatedMetadata::Contents newest_metadata = faults.replace_metadata(old_metadata);
-    static_cast<void>(workload.read_all_files());
-    faults.replace_metadata(std::move(newest_metadata));
-    return workload.read_all_files();
+  // The managers may refuse to serve (M3). If they serve wrongly, the history shows it.
+  Status read_with_old_metadata(SimulatedMetadata::Contents old_metadata) {
+    SimulatedMetadata::Contents newest_metadata = faults_.replace_metadata(std::move(old_metadata));
+    static_cast<void>(workload_.read_all_files());
+    faults_.replace_metadata(std::move(newest_metadata));
+    return workload_.read_all_files();
   }
-  if (random.draw_boolean(0.15) && cluster.wait_for_full_replication(kRecoveryTimeout)) {
-    faults.restart_cluster(random.draw_index(cluster.get_server_count()));
-    SEAMFS_RETURN_IF_ERROR(workload.read_all_files());
+
+  Status read_after_power_loss() {
+    SEAMFS_RETURN_IF_ERROR(wait_for_full_replication());
+    faults_.restart_cluster(random_.draw_index(cluster_.get_server_count()));
+    return workload_.read_all_files();
   }
-  return {};
-}
+
+  SimulatedCluster& cluster_;
+  Random& random_;
+  Workload workload_;
+  FaultInjector faults_;
+};
 
 }  // namespace
 
@@ -137,17 +180,11 @@ RunResult run_seed(uint64_t seed, const RunOptions& options) {
   cluster.print_trace("CONFIG servers={} clients={} groups={} session_timeout={} cache_bytes={}",
                       chosen.server_count, chosen.client_count, chosen.manager.group_count,
                       format_time(chosen.manager.session_timeout), chosen.client.cache_bytes);
-  Workload workload(cluster, draw_workload_options(random, chosen));
-  FaultInjector faults(cluster, workload);
-
-  const Status progress = run_phases(cluster, workload, faults, options);
-  // A wrong result or an exit explains more than the lack of progress that may follow it.
-  Status status = workload.check_results();
-  if (status) status = faults.get_status();
-  if (status) status = progress;
+  Scenario scenario(cluster, draw_workload_options(random, chosen));
+  Status status = scenario.run_and_check(options.fault_filter);
   return {.status = std::move(status),
           .digest = cluster.get_random().generate() ^ cluster.get_event_count(),
-          .call_count = workload.get_history().operations.size(),
+          .call_count = scenario.get_call_count(),
           .message_count = cluster.get_fabric().get_message_count()};
 }
 

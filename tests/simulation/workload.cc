@@ -98,6 +98,22 @@ void Workload::crash_client(size_t index, StopMode mode) {
   if (const auto entry = applications_.extract(index)) entry.mapped().client->record_crash();
 }
 
+void Workload::disconnect_client(size_t index) {
+  if (!applications_.contains(index)) return;
+  permit_expiry(get_client_name(index));
+  SimulatedNode& node = cluster_.get_client_node(index);
+  node.get_runtime().run_exclusive([this, index, &node] {
+    record_session_loss(recording_.newest_sessions[node.get_name()]);
+    cluster_.get_client(index).disconnect([this, index, &node](const Status& /*status*/) {
+      cluster_.schedule(0s, [this, index, &node] {
+        if (node.is_crashed()) return;
+        crash_client(index, StopMode::kCrash);
+        if (!is_stopping_) restart_client(index);
+      });
+    });
+  });
+}
+
 void Workload::restart_client(size_t index) {
   if (!cluster_.get_client_node(index).is_crashed()) return;
   cluster_.start_client(index, [this, index](const Status& status) {

@@ -30,6 +30,8 @@ class Workload {
   [[nodiscard]] std::string describe_pending_calls() const;
 
   void crash_client(size_t index, StopMode mode);
+  // Calls Client::disconnect() while the actors continue, and then ends the process.
+  void disconnect_client(size_t index);
   // Starts a client that is not running, and its actors.
   void restart_client(size_t index);
   // From now on, an expiry of the client's sessions is not a failure of the run.

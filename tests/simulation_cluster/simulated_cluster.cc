@@ -187,9 +187,11 @@ void SimulatedCluster::send_admin_request(wire::ManagerRequest request) {
 
 void SimulatedCluster::observe_message(const MessageView& message) {
   const wire::ManagerResponse& response = message.header.manager_response();
-  if (response.has_map_update() && message.destination.starts_with("server") &&
-      response.map_update().revision() > map_.revision) {
-    map_.apply_update(response.map_update());
+  if (response.body_case() != wire::ManagerResponse::BODY_NOT_SET &&
+      message.destination.starts_with("server")) {
+    wire::MapUpdate update = response.map_update();
+    if (response.has_encoded_map_update()) update.ParseFromString(response.encoded_map_update());
+    if (update.revision() > map_.revision) map_.apply_update(update);
   }
   if (message.header.manager_request().has_heartbeat()) {
     const wire::ServerHeartbeat& heartbeat = message.header.manager_request().heartbeat();

@@ -1,5 +1,6 @@
 // Each byte names its write, so linearizability reduces to a test of pairs (Gibbons and Korach):
 // it holds unless two writes, each taken with the reads that returned it, must precede each other.
+#include "common/range_set.h"
 #include "simulation_model/checker.h"
 
 namespace seamfs::simulation {
@@ -11,7 +12,7 @@ struct Observation {
   const Operation* read = nullptr;
   ByteRange range;
   Tag tag = kHoleTag;
-  bool is_beyond_end = false;  // The read was short, and these bytes were not returned.
+  bool is_beyond_end = false;  // No zeros were returned, so nothing is implied of the size.
 };
 
 // A range in which no update or observation begins or ends.
@@ -177,6 +178,11 @@ class SegmentChecker {
 std::vector<Observation> list_observations(const FileHistory& file) {
   std::vector<Observation> observations;
   for (const Operation* read : file.operations) {
+    if (read->kind == kListExtents && read->has_succeeded()) {
+      RangeSet gaps(read->range);
+      for (const auto& [range, writer] : read->listed_extents) gaps.erase(range);
+      for (ByteRange gap : gaps.list_ranges()) observations.push_back({read, gap, kHoleTag, true});
+    }
     if ((read->kind != kRead && read->kind != kReadWhenSaved) || !read->has_succeeded()) continue;
     for (const TaggedRange& run : read->returned_runs) {
       observations.push_back({read, run.range, run.tag});

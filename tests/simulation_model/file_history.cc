@@ -37,9 +37,9 @@ Update make_write_update(const History& history, const FileHistory& file, const 
 Update make_truncate_update(const Operation& truncate) {
   // The manager may still carry out a truncate whose caller has crashed or got an error.
   const Tick finish = truncate.has_succeeded() ? truncate.finish : kNever;
+  const ByteRange range{truncate.size, truncate.kind == kExtend ? truncate.size : kMaxFileBytes};
   const Tick loss = truncate.has_succeeded() ? kNever : 0;
-  return {&truncate, {truncate.size, kMaxFileBytes}, kHoleTag, truncate.start, finish, finish,
-          loss};
+  return {&truncate, range, kHoleTag, truncate.start, finish, finish, loss};
 }
 
 }  // namespace
@@ -74,11 +74,13 @@ std::map<InodeId, FileHistory> split_history(const History& history) {
     for (const Operation* operation : file.operations) {
       if (operation->kind == kWrite || operation->kind == kAppend) {
         file.updates.push_back(make_write_update(history, file, *operation));
-      } else if (operation->kind == kTruncate) {
+      } else if (operation->kind == kTruncate || operation->kind == kExtend) {
         file.updates.push_back(make_truncate_update(*operation));
       }
     }
-    std::ranges::copy_if(file.updates, std::back_inserter(file.truncates), &Update::is_hole);
+    std::ranges::copy_if(
+        file.updates, std::back_inserter(file.truncates),
+        [](const Update& update) { return update.is_hole() && !update.range.empty(); });
   }
   return files;
 }

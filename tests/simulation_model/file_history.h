@@ -8,7 +8,7 @@
 namespace seamfs::simulation {
 
 // What a write, append or truncate, or the creation of the file, did to its bytes. A truncate
-// turns the range from its size on into a hole.
+// turns the range from its size on into a hole. An extend has the empty range at its size.
 struct Update {
   const Operation* operation = nullptr;  // Null for the creation.
   ByteRange range;
@@ -30,7 +30,7 @@ struct Update {
 struct FileHistory {
   std::vector<const Operation*> operations;  // In the order of their starts.
   std::vector<Update> updates;               // Likewise. The first is the creation.
-  std::vector<Update> truncates;             // The updates that are holes.
+  std::vector<Update> truncates;             // The creation and the truncates.
 
   // True if a truncate to less than `size` certainly followed `update` and preceded `tick`.
   [[nodiscard]] bool is_certainly_truncated(const Update& update, uint64_t size, Tick tick) const;

@@ -7,9 +7,9 @@
 namespace seamfs::simulation {
 namespace {
 
-constexpr std::array kKindNames = {"open", "close",           "write",    "append",   "sync",
-                                   "read", "read_when_saved", "get_size", "truncate", "unlink",
-                                   "lock", "unlock"};
+constexpr std::array kKindNames = {
+    "open",     "close",        "write",    "append", "sync",   "read", "read_when_saved",
+    "get_size", "list_extents", "truncate", "extend", "unlink", "lock", "unlock"};
 
 template <typename Key>
 Tick find_tick(const std::map<Key, Tick>& ticks, const Key& key) {
@@ -26,7 +26,7 @@ std::string Operation::describe() const {
   if (open != nullptr) text += fmt::format(" handle=op{}", open->index);
   if (!range.empty()) text += fmt::format(" [{}, {})", range.begin, range.end);
   if (kind == Kind::kLock) text += fmt::format(" kind={} exclusive={}", lock_kind, is_exclusive);
-  if (kind == Kind::kTruncate ||
+  if (kind == Kind::kTruncate || kind == Kind::kExtend ||
       (has_succeeded() && (kind == Kind::kRead || kind == Kind::kGetSize))) {
     text += fmt::format(" size={}", size);
   }

@@ -25,7 +25,9 @@ struct Operation {
     kRead,
     kReadWhenSaved,
     kGetSize,
+    kListExtents,
     kTruncate,
+    kExtend,
     kUnlink,
     kLock,
     kUnlock,
@@ -38,9 +40,10 @@ struct Operation {
   InodeId inode = 0;
   const Operation* open = nullptr;  // The call that returned the handle.
   ByteRange range;                  // For an append, [0, length) until it succeeds.
-  uint64_t size = 0;  // The argument of a truncate, or the size or length that was returned.
+  uint64_t size = 0;  // The new size of the file, or the size or length that was returned.
   Tag tag = kHoleTag;
   std::vector<TaggedRange> returned_runs;
+  std::vector<std::pair<ByteRange, SessionId>> listed_extents;  // With their writers.
   int lock_kind = 0;
   bool is_exclusive = false;
   const Operation* unlock = nullptr;  // The call that ends this lock.

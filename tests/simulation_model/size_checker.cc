@@ -1,3 +1,4 @@
+#include "common/range_set.h"
 #include "simulation_model/checker.h"
 
 namespace seamfs::simulation {
@@ -78,6 +79,25 @@ Status check_append_atomicity(const FileHistory& file, const Operation& append) 
   return {};
 }
 
+// The gaps of a listing are checked as holes, in check_bytes().
+Status check_listed_extents(const FileHistory& file, const Operation& listing) {
+  for (const auto& [range, writer] : listing.listed_extents) {
+    RangeSet written;
+    for (const Update& update : file.updates) {
+      if (!update.is_hole() && update.operation->session == writer &&
+          update.start < listing.finish &&
+          !file.is_certainly_truncated(update, update.range.intersect(range).end, listing.start)) {
+        written.insert(update.range);
+      }
+    }
+    if (!written.contains(range)) {
+      return make_violation("listed bytes [{}, {}) that session={} did not write\n  {}",
+                            range.begin, range.end, writer, listing.describe());
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Status check_sizes(const History& history, const FileHistory& file) {
@@ -87,6 +107,8 @@ Status check_sizes(const History& history, const FileHistory& file) {
       SEAMFS_RETURN_IF_ERROR(check_exact_size(history, file, *operation, operation->size));
     } else if (operation->kind == kRead) {
       SEAMFS_RETURN_IF_ERROR(check_read_length(file, *operation));
+    } else if (operation->kind == kListExtents) {
+      SEAMFS_RETURN_IF_ERROR(check_listed_extents(file, *operation));
     } else if (operation->kind == kAppend) {
       SEAMFS_RETURN_IF_ERROR(check_append_atomicity(file, *operation));
       SEAMFS_RETURN_IF_ERROR(check_exact_size(history, file, *operation, operation->range.begin));
