@@ -47,6 +47,7 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::list_fault_kinds() {
 FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload)
     : cluster_(cluster), workload_(workload), random_(cluster.get_random()) {
   cluster.add_message_observer([this](const MessageView& message) { check_trigger(message); });
+  restart_exited_servers();
 }
 
 void FaultInjector::start_faults(std::string_view name_filter) {
@@ -63,7 +64,6 @@ void FaultInjector::start_faults(std::string_view name_filter) {
   }
   mean_gap_ = workload_.get_options().duration / random_.choose_value({2, 4, 8, 16});
   schedule_next_fault();
-  restart_exited_servers();
 }
 
 void FaultInjector::schedule_next_fault() {
@@ -123,6 +123,22 @@ void FaultInjector::restart_server(size_t index) {
     }
   }
   cluster_.start_server(index);
+}
+
+void FaultInjector::replace_blocking_disk() {
+  if (!has_bit_rot_) return;
+  const ClusterMap& map = cluster_.get_map();
+  const auto is_running = [&](const wire::Member& member) { return map.is_running(member); };
+  const auto is_blocked = [&](const auto& entry) {
+    const wire::Group& group = entry.second;
+    return group.primary() == *damaged_server_ && group.in_sync_size() == 2 &&
+           std::ranges::none_of(group.in_sync(), is_running);
+  };
+  if (std::ranges::none_of(map.groups, is_blocked)) return;
+  SEAMFS_COVER("fault.operator_emptied_disk");
+  cluster_.stop_server(*damaged_server_);
+  cluster_.get_disk(*damaged_server_).restore_image({});
+  restart_server(*damaged_server_);
 }
 
 void FaultInjector::restart_manager(size_t index) {

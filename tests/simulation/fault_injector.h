@@ -23,6 +23,9 @@ class FaultInjector {
   void end_faults();
   // Disables one server, one manager or both until end_faults(). Requires full replication.
   void inject_lasting_faults();
+  // Acts as the operator in the one case that needs one (docs/replication.md, Limits): both
+  // members of an in-sync set of two have restarted, and the newer copy has a corrupt chunk.
+  void replace_blocking_disk();
   // Stops every process at once, and restarts all but the clients and `missing_server`.
   void restart_cluster(std::optional<size_t> missing_server);
   // Restarts the managers on `contents`, and returns the contents that it replaced.
@@ -108,6 +111,7 @@ class FaultInjector {
   uint64_t next_recovery_id_ = 0;
   MessageFilter trigger_;  // The next message that it matches causes a fault.
   bool has_ended_ = false;
+  bool was_manager_isolated_ = false;
   bool are_faults_lasting_ = false;
   std::optional<size_t> damaged_server_;
   bool has_bit_rot_ = false;  // It may be latent, so no other server is damaged afterwards.

@@ -43,11 +43,7 @@ void FaultInjector::crash_server(size_t index) {
 
 void FaultInjector::inject_server_pause() { pause_node(cluster_.get_server_node(draw_server())); }
 
-void FaultInjector::inject_server_isolation() {
-  // A server that hears the managers but not its clients may have any of them expired.
-  permit_all_expiries();
-  block_traffic(get_server_name(draw_server()), "");
-}
+void FaultInjector::inject_server_isolation() { block_traffic(get_server_name(draw_server()), ""); }
 
 void FaultInjector::inject_all_servers_crash() {
   const StopMode mode = draw_stop_mode();
@@ -210,8 +206,12 @@ void FaultInjector::inject_manager_pause() {
 }
 
 void FaultInjector::inject_manager_isolation() {
-  // A leader that keeps its term but hears no renewals may expire every session.
-  permit_all_expiries();
+  // A leader that keeps its term but hears no renewals resigns before sessions with the default
+  // timeout expire, unless it has resigned shortly before.
+  if (std::exchange(was_manager_isolated_, true) ||
+      cluster_.get_options().manager.session_timeout < ManagerOptions().session_timeout) {
+    permit_all_expiries();
+  }
   block_traffic(get_manager_name(draw_manager()), "");
 }
 

@@ -12,7 +12,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kRecoveryTimeout = 90s;
+constexpr Duration kRecoveryTimeout = 60s;
 
 // Puts the production code's log lines into the trace while it exists.
 class LogRedirection {
@@ -144,6 +144,8 @@ class Scenario {
   }
 
   Status wait_for_full_replication() {
+    if (cluster_.wait_for_full_replication(kRecoveryTimeout)) return {};
+    faults_.replace_blocking_disk();
     if (cluster_.wait_for_full_replication(kRecoveryTimeout)) return {};
     return make_violation("no full replication after the faults{}",
                           describe_map(cluster_.get_map()));

@@ -41,9 +41,12 @@ Workload::Workload(SimulatedCluster& cluster, WorkloadOptions options)
 
 void Workload::observe_message(const MessageView& message) {
   const wire::ManagerResponse& response = message.header.manager_response();
-  if (response.has_session() &&
-      session_owners_.emplace(response.session().session(), message.destination).second) {
-    recording_.newest_sessions[message.destination] = response.session().session();
+  if (const wire::SessionGrant& grant = response.session();
+      response.has_session() &&
+      sessions_
+          .try_emplace(grant.session(), Session{message.destination, grant.creation_revision()})
+          .second) {
+    recording_.newest_sessions[message.destination] = grant.session();
   }
   // A client may learn of its expiry before any server does.
   const wire::ManagerRequest& request = message.header.manager_request();
@@ -54,8 +57,8 @@ void Workload::observe_message(const MessageView& message) {
     const auto entry = request_sessions_.extract({message.destination, response.request_id()});
     if (entry && response.error().code() == ESHUTDOWN) record_session_loss(entry.mapped());
   }
-  for (const wire::Session& session : response.map_update().sessions()) {
-    if (session.state() != wire::Session::ACTIVE) record_session_loss(session.id());
+  if (response.has_map_update() && message.destination.starts_with("server")) {
+    observe_map_update(response.map_update());
   }
   for (const wire::DataResponse& reply : message.header.server_batch().responses()) {
     if (reply.error().code() != ENOSPC) continue;
@@ -67,12 +70,26 @@ void Workload::observe_message(const MessageView& message) {
   }
 }
 
+void Workload::observe_map_update(const wire::MapUpdate& update) {
+  for (const wire::Session& session : update.sessions()) {
+    if (session.state() != wire::Session::ACTIVE) record_session_loss(session.id());
+  }
+  if (!update.is_snapshot()) return;
+  for (const auto& [id, session] : sessions_) {
+    if (session.creation_revision <= update.revision() &&
+        std::ranges::count(update.sessions(), id, &wire::Session::id) == 0) {
+      record_session_loss(id);
+    }
+  }
+}
+
 void Workload::record_session_loss(SessionId session) {
   recording_.history.record_session_loss(session);
-  const auto owner = session_owners_.find(session);
-  if (owner != session_owners_.end() && !expirable_clients_.contains(owner->second) && status_) {
-    status_ = make_violation("a healthy client expired\n  {} session={} at {}", owner->second,
-                             session, format_time(cluster_.get_time()));
+  const auto owner = sessions_.find(session);
+  if (owner != sessions_.end() && !expirable_clients_.contains(owner->second.client_name) &&
+      status_) {
+    status_ = make_violation("a healthy client expired\n  {} session={} at {}",
+                             owner->second.client_name, session, format_time(cluster_.get_time()));
   }
 }
 
@@ -99,7 +116,8 @@ void Workload::crash_client(size_t index, StopMode mode) {
 }
 
 void Workload::disconnect_client(size_t index) {
-  if (!applications_.contains(index)) return;
+  if (!applications_.contains(index) || std::exchange(applications_[index].is_disconnecting, true))
+    return;
   permit_expiry(get_client_name(index));
   SimulatedNode& node = cluster_.get_client_node(index);
   node.get_runtime().run_exclusive([this, index, &node] {

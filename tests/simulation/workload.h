@@ -55,9 +55,14 @@ class Workload {
     uint64_t burst_calls_left = 0;
     bool is_finished = false;
   };
+  struct Session {
+    std::string client_name;
+    Revision creation_revision = 0;
+  };
   struct Application {
     std::unique_ptr<RecordingClient> client;
     std::list<Actor> actors;
+    bool is_disconnecting = false;
   };
 
   void start_application(size_t client_index);
@@ -66,6 +71,7 @@ class Workload {
   void handle_step_result(Actor& actor, const Operation& operation);
   Status read_file(size_t client_index, const ActorPlan& plan);
   void observe_message(const MessageView& message);
+  void observe_map_update(const wire::MapUpdate& update);
   void record_session_loss(SessionId session);
 
   SimulatedCluster& cluster_;
@@ -73,7 +79,7 @@ class Workload {
   std::vector<ActorPlan> plans_;
   Recording recording_;
   std::map<size_t, Application> applications_;  // By client index, from connect to crash.
-  std::map<SessionId, std::string> session_owners_;
+  std::map<SessionId, Session> sessions_;
   // By client name and ID of an unanswered request to the manager.
   std::map<std::pair<std::string, uint64_t>, SessionId> request_sessions_;
   std::set<std::string> expirable_clients_;

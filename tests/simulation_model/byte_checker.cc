@@ -113,7 +113,7 @@ class SegmentChecker {
       const bool can_leave_hole =
           update.is_hole() || update.range.begin >= segment_.range.end || update.loss < read.finish;
       if (can_leave_hole && update.get_size() > segment_.range.begin &&
-          !file_.is_certainly_truncated(update, segment_.range.begin + 1, read.start)) {
+          file_.get_surviving_size(update, read.start) > segment_.range.begin) {
         return update.start;
       }
     }

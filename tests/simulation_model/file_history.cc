@@ -50,10 +50,14 @@ std::string Update::describe() const {
   return fmt::format("{} ({})", operation->describe(), state);
 }
 
-bool FileHistory::is_certainly_truncated(const Update& update, uint64_t size, Tick tick) const {
-  return std::ranges::any_of(truncates, [&](const Update& truncate) {
-    return update.finish < truncate.start && truncate.finish < tick && truncate.get_size() < size;
-  });
+uint64_t FileHistory::get_surviving_size(const Update& update, Tick tick) const {
+  uint64_t size = kMaxFileBytes;
+  for (const Update& truncate : truncates) {
+    if (update.finish < truncate.start && truncate.finish < tick) {
+      size = std::min(size, truncate.get_size());
+    }
+  }
+  return size;
 }
 
 uint64_t FileHistory::get_least_truncate_size(Tick from, Tick to) const {

@@ -32,8 +32,9 @@ struct FileHistory {
   std::vector<Update> updates;               // Likewise. The first is the creation.
   std::vector<Update> truncates;             // The creation and the truncates.
 
-  // True if a truncate to less than `size` certainly followed `update` and preceded `tick`.
-  [[nodiscard]] bool is_certainly_truncated(const Update& update, uint64_t size, Tick tick) const;
+  // Returns the least size of a truncate that certainly followed `update` and preceded `tick`, or
+  // kMaxFileBytes.
+  [[nodiscard]] uint64_t get_surviving_size(const Update& update, Tick tick) const;
   // Returns the least size of a truncate that may take effect in [from, to], or kMaxFileBytes.
   [[nodiscard]] uint64_t get_least_truncate_size(Tick from, Tick to) const;
 };

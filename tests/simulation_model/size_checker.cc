@@ -31,7 +31,7 @@ Status check_upper_bound(const FileHistory& file, const Operation& observer, uin
     if (update.operation == &observer || update.get_size() < size) continue;
     const uint64_t least_size = update.range.begin + (update.is_hole() ? 0 : 1);
     if (is_exact && size < least_size) continue;
-    if (!file.is_certainly_truncated(update, size, observer.start)) return {};
+    if (file.get_surviving_size(update, observer.start) >= size) return {};
   }
   return make_violation("no write or truncate explains size={}\n  seen by {}", size,
                         observer.describe());
@@ -85,9 +85,8 @@ Status check_listed_extents(const FileHistory& file, const Operation& listing) {
     RangeSet written;
     for (const Update& update : file.updates) {
       if (!update.is_hole() && update.operation->session == writer &&
-          update.start < listing.finish &&
-          !file.is_certainly_truncated(update, update.range.intersect(range).end, listing.start)) {
-        written.insert(update.range);
+          update.start < listing.finish) {
+        written.insert(update.range.intersect({0, file.get_surviving_size(update, listing.start)}));
       }
     }
     if (!written.contains(range)) {
