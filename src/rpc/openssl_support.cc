@@ -16,6 +16,7 @@ int refuse_passphrase(char* /*buffer*/, int /*size*/, int /*is_write*/, void* /*
 template <typename T>
 Result<OpensslPointer<T>> read_pem_file(const std::filesystem::path& path, std::string_view kind,
                                         T* (*parse)(BIO*, T**, pem_password_cb*, void*)) {
+  ERR_clear_error();
   const OpensslPointer<BIO> file(BIO_new_file(path.c_str(), "re"));
   if (!file) {
     const int code = ERR_GET_REASON(ERR_get_error());
