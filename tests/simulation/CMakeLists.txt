@@ -1,3 +1,27 @@
 seamfs_add_library(seamfs_simulation seamfs_simulation_cluster seamfs_simulation_model)
 add_executable(seamfs_simulator main.cc)
 target_link_libraries(seamfs_simulator PRIVATE seamfs_simulation)
+
+add_test(NAME simulator.fixed_seeds COMMAND seamfs_simulator --seeds 1..500 --jobs 2)
+add_test(NAME simulator.seeds_that_failed
+         COMMAND seamfs_simulator --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/failed_seeds.txt --jobs 2)
+add_test(NAME simulator.determinism
+         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_determinism.sh $<TARGET_FILE:seamfs_simulator>)
+
+# Each RULE:FAULTS entry searches for a seed that fails without the rule and passes with it. FAULTS
+# selects the kinds of faults that expose the rule soonest.
+if(NOT SEAMFS_SANITIZERS)
+  foreach(entry C2:none C3:none C4:none C6:none L2:none L3:none L3.order:none L3.version:none
+                L4:client_ L5:eviction L6:client_isolation L7:server_crash L8:stall M3: P7:full_disk
+                P8:bit_rot R1:crash R4:disk R5:triggered T1:none)
+    string(REGEX MATCH "^(.*):(.*)$" entry ${entry})
+    if(CMAKE_MATCH_2)
+      set(fault_arguments --faults ${CMAKE_MATCH_2})
+    else()
+      set(fault_arguments)
+    endif()
+    add_test(NAME simulator.fails_without_${CMAKE_MATCH_1}
+             COMMAND seamfs_simulator --disable-rule ${CMAKE_MATCH_1} --expect-failure
+                     --seeds 1..30000 --jobs 2 ${fault_arguments})
+  endforeach()
+endif()
