@@ -92,20 +92,31 @@ TEST_P(FlushOrderTest, SizeCoversBothFlushesAlsoAfterRestart) {
 INSTANTIATE_TEST_SUITE_P(Orders, FlushOrderTest,
                          testing::Combine(testing::Values(0, 1), testing::Values(0, 21)));
 
-// Seen in Lustre.
-TEST_F(WriteBackTest, LateDuplicateFlushDoesNotReplaceNewerVersion) {
-  bool has_seen_flush = false;
-  const HoldId hold = cluster.get_fabric().hold_messages([&](const MessageView& message) {
-    return has_request(message, wire::DataRequest::kFlush) && !std::exchange(has_seen_flush, true);
-  });
-  ASSERT_OK(save_range(file_a, get_record_range(0), 1));
-  ASSERT_EQ(cluster.get_fabric().get_held_count(hold), 1);
-  ASSERT_OK(save_range(file_a, get_record_range(0), 2));
-  // A's next write takes the lease again, so that the duplicate would pass the lease check.
-  ASSERT_OK(save_range(file_a, get_record_range(0), 2));
-  cluster.get_fabric().release_messages(hold);
-  cluster.run_for(1s);
-  ASSERT_OK(verify_range(file_c, get_record_range(0), 2));
+// Seen in Lustre. The first copy of a flush is delayed until A has resent it and saved again.
+class DuplicateFlushTest : public ScenarioFixture {
+ protected:
+  Status run_late_duplicate() {
+    const HoldId hold = cluster.get_fabric().hold_messages(
+        [has_seen_flush = false](const MessageView& message) mutable {
+          return has_request(message, wire::DataRequest::kFlush) &&
+                 !std::exchange(has_seen_flush, true);
+        });
+    // A keeps the lease on bytes that it rewrites, so the duplicate would pass the lease check.
+    for (const uint64_t version : {1, 2, 2}) {
+      SEAMFS_RETURN_IF_ERROR(save_range(file_a, get_record_range(0), version));
+    }
+    EXPECT_EQ(cluster.get_fabric().get_held_count(hold), 1);
+    cluster.get_fabric().release_messages(hold);
+    cluster.run_for(20ms);
+    return verify_range(file_c, get_record_range(0), 2);
+  }
+};
+
+TEST_F(DuplicateFlushTest, NewerVersionStays) { ASSERT_OK(run_late_duplicate()); }
+
+TEST_F(DuplicateFlushTest, DetectsUnfencedConnection) {
+  const DisabledRule fault("L8");
+  EXPECT_EQ(get_error_code(run_late_duplicate()), EILSEQ);
 }
 
 // Seen in CephFS.
