@@ -13,6 +13,7 @@ declare -A package_sets=(
   [lint]="clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev mypy"
   [package]="dpkg-dev file"
 )
+[[ $(uname -m) != x86_64 ]] || package_sets[build]+=" libipsec-mb-dev"
 
 missing_packages=()
 for set_name in "$@"; do

@@ -15,7 +15,10 @@ class AesGcm {
   static constexpr size_t kTagBytes = 16;
   enum class Direction { kEncrypt, kDecrypt };
 
+  // Uses Intel's IPsec library if the build and the processor support it, and OpenSSL otherwise.
+  // OpenSSL 3.0 does not use the vector AES instructions; see journal/encryption.md.
   static std::unique_ptr<AesGcm> create(const Key& key, Direction direction);
+  static std::unique_ptr<AesGcm> create_with_openssl(const Key& key, Direction direction);
   virtual ~AesGcm() = default;
 
   virtual void begin_message(const Nonce& nonce, std::span<const std::byte> associated_data) = 0;

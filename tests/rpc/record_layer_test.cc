@@ -25,6 +25,37 @@ Result<std::string> decrypt_text(RecordDecryptor& decryptor, std::vector<std::by
   return text.substr(0, *size);
 }
 
+// Passes `bytes` through `cipher` in place, in parts of random sizes.
+bool transform_message(AesGcm& cipher, std::span<std::byte> bytes,
+                       std::span<std::byte, AesGcm::kTagBytes> tag, std::mt19937& engine) {
+  cipher.begin_message({static_cast<std::byte>(bytes.size())}, kSecret.bytes);
+  while (!bytes.empty()) {
+    const size_t size = engine() % (bytes.size() + 1);
+    cipher.transform_bytes(bytes.first(size), bytes.data());
+    bytes = bytes.subspan(size);
+  }
+  return cipher.finish_message(tag);
+}
+
+TEST(AesGcmTest, ImplementationsAgreeOnEverySize) {
+  using enum AesGcm::Direction;
+  const AesGcm::Key key{std::byte{7}};
+  const std::array pairs{
+      std::pair(AesGcm::create(key, kEncrypt), AesGcm::create_with_openssl(key, kDecrypt)),
+      std::pair(AesGcm::create_with_openssl(key, kEncrypt), AesGcm::create(key, kDecrypt))};
+  const Buffer plaintext = generate_bytes(kMaxRecordContentBytes + 1, 1);
+  std::mt19937 engine(1);
+  for (size_t size = 0; size <= plaintext.size(); ++size) {
+    for (const auto& [encryptor, decryptor] : pairs) {
+      std::vector<std::byte> bytes(plaintext.data(), plaintext.data() + size);
+      std::array<std::byte, AesGcm::kTagBytes> tag{};
+      ASSERT_TRUE(transform_message(*encryptor, bytes, tag, engine));
+      ASSERT_TRUE(transform_message(*decryptor, bytes, tag, engine)) << "size=" << size;
+      ASSERT_TRUE(std::ranges::equal(bytes, plaintext.get_bytes().first(size)));
+    }
+  }
+}
+
 TEST(RecordLayerTest, RefusesARecordWithAnyFlippedBit) {
   RecordEncryptor encryptor(kSecret);
   const std::vector<std::byte> record = encrypt_text(encryptor, "samples");
