@@ -1,0 +1,127 @@
+"""Surveys on real processes, across restarts and the operator's commands."""
+
+import concurrent.futures
+import json
+import os
+import re
+import tomllib
+import urllib.request
+
+import pytest
+from local_cluster import REPOSITORY, run_seamfs, wait_until
+
+KEPT_SURVEY = ("--file", "/kept", "--writers", 12, "--bytes", "200MB")
+
+
+def run_survey(cluster, *options):
+    """The benchmark exits with an error unless every byte and the size verify."""
+    result = run_seamfs("bench", "survey", cluster.client_file, "--json", *options)
+    report = json.loads(result.stdout)
+    assert (report["wrong_bytes"], report["errors"]) == (0, 0)
+    return report
+
+
+def sum_statistic(cluster, name):
+    return sum(server["statistics"][name] for server in cluster.get_status()["servers"])
+
+
+def fetch_metrics(cluster, node):
+    config = tomllib.loads((cluster.directory / node / "node.toml").read_text())
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://{config['metrics_address']}/metrics") as response:
+        return response.read().decode()
+
+
+def test_survey_verifies_after_every_process_is_killed(private_cluster):
+    private_cluster.start()
+    run_survey(private_cluster, *KEPT_SURVEY, "--keep")
+    private_cluster.kill_nodes(*private_cluster.list_nodes())
+    private_cluster.start()
+    run_survey(private_cluster, *KEPT_SURVEY, "--verify")
+
+
+def test_status_names_a_dead_server_until_it_has_caught_up(private_cluster):
+    private_cluster.start("--servers", 3)
+    private_cluster.kill_nodes("server-1")
+    run_survey(private_cluster, *KEPT_SURVEY, "--keep")
+    result = run_seamfs("status", private_cluster.client_file, check=False)
+    assert result.returncode == 1
+    assert re.search(r"Problem: server-1 .* is down", result.stdout)
+
+    private_cluster.start_node("server-1")
+    private_cluster.wait_until_healthy()
+    private_cluster.kill_nodes("server-0")
+    run_survey(private_cluster, *KEPT_SURVEY, "--verify")
+
+
+def test_survey_continues_while_a_server_is_added_and_another_drained(private_cluster):
+    private_cluster.start("--servers", 4)
+    run_survey(private_cluster, *KEPT_SURVEY, "--keep")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        survey = executor.submit(run_survey, private_cluster, "--duration", 8, "--rate", "20MB")
+        private_cluster.start("--servers", 5)
+        run_seamfs("drain", private_cluster.admin_file, 0, "--wait")
+        survey.result()
+    wait_until(lambda: private_cluster.get_status()["moving_groups"] == 0)
+    drained, *others = private_cluster.get_status()["servers"]
+    assert drained["state"] == "drained"
+    assert [server["groups"] for server in others] == [36] * 4
+    private_cluster.kill_nodes("server-0")
+    run_survey(private_cluster, *KEPT_SURVEY, "--verify")
+
+
+def test_removed_server_is_rebuilt_on_the_others(private_cluster):
+    private_cluster.start("--servers", 4)
+    run_survey(private_cluster, *KEPT_SURVEY, "--keep")
+    private_cluster.kill_nodes("server-2")
+    wait_until(lambda: private_cluster.get_status()["servers"][2]["state"] == "down")
+    run_seamfs("remove-server", private_cluster.admin_file, 2)
+    private_cluster.wait_until_healthy()
+    private_cluster.kill_nodes("server-0")
+    run_survey(private_cluster, *KEPT_SURVEY, "--verify")
+
+
+def test_scrub_repairs_corrupt_segments(private_cluster):
+    private_cluster.start("--servers", 3)
+    run_survey(private_cluster, *KEPT_SURVEY, "--keep")
+    for segment in (private_cluster.directory / "server-0").glob("data/segments/*"):
+        with segment.open("r+b") as file:
+            file.seek(5_000_000)
+            file.write(os.urandom(100))
+    run_seamfs("scrub", private_cluster.admin_file)
+    wait_until(lambda: sum_statistic(private_cluster, "repaired_chunks_total") > 0)
+    run_survey(private_cluster, *KEPT_SURVEY, "--verify")
+
+
+def test_evicted_client_fails_its_handles_and_recovers(cluster):
+    def list_sessions():
+        clients = json.loads(run_seamfs("clients", cluster.client_file, "--json").stdout)
+        return {client["session"] for client in clients}
+
+    other_sessions = list_sessions()
+    path = cluster.mount() / "evicted"
+    (session,) = list_sessions() - other_sessions
+    descriptor = os.open(path, os.O_CREAT | os.O_WRONLY)
+    os.write(descriptor, b"saved")
+    os.fsync(descriptor)
+    run_seamfs("evict", cluster.admin_file, session)
+    wait_until(lambda: session not in list_sessions())
+    with pytest.raises(OSError):
+        os.pwrite(descriptor, b"later", 0)
+        os.fsync(descriptor)
+    with pytest.raises(OSError):
+        os.close(descriptor)
+    assert path.read_bytes() == b"saved"
+
+
+def test_top_has_a_row_for_each_server(cluster):
+    screen = run_seamfs("top", cluster.client_file, "--interval", 0.5, "--count", 1).stdout
+    rows = re.findall(r"^(total|server-\d) +\d", screen, re.MULTILINE)
+    assert rows == ["total", "server-0", "server-1", "server-2", "server-3"]
+
+
+def test_alert_rules_use_exported_metrics(cluster):
+    metrics = fetch_metrics(cluster, "server-0") + fetch_metrics(cluster, "manager-0")
+    exported = set(re.findall(r"^(seamfs_\w+) ", metrics, re.MULTILINE))
+    used = set(re.findall(r"seamfs_\w+", (REPOSITORY / "packaging" / "alerts.yml").read_text()))
+    assert used and used <= exported
