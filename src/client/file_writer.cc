@@ -100,6 +100,7 @@ void FileWriter::request_missing_leases(Write& write, ByteRange range) {
     wire::LeaseRequest* lease = request.mutable_lease();
     encode_pattern(StridedRange::from_range(piece), lease->mutable_pattern());
     encode_range(piece, lease->mutable_needed());
+    lease->set_is_whole_write(piece == write.leased_range);
     lease->set_creation_revision(layout_.creation_revision);
     context_.router.submit(scope_, std::move(request),
                            [this, id = write.id, piece](const Result<Reply>& reply) {
@@ -110,17 +111,19 @@ void FileWriter::request_missing_leases(Write& write, ByteRange range) {
 }
 
 void FileWriter::handle_grant(uint64_t write_id, ByteRange piece, const Result<Reply>& reply) {
-  if (reply) leases_.add_lease(layout_.get_group(piece.begin), reply->response->lease());
+  if (reply && reply->response->has_lease()) {
+    leases_.add_lease(layout_.get_group(piece.begin), reply->response->lease());
+  }
   const auto write = std::ranges::find(writes_, write_id, &Write::id);
   if (write == writes_.end()) {
     release_unused_range(piece);
-  } else if (reply) {
+  } else if (reply && !reply->response->is_overwritten()) {
     write->requested_offsets.erase(piece.begin);
   } else {
-    Write failed = std::move(*write);
+    Write dropped = std::move(*write);
     writes_.erase(write);
-    release_unused_range(failed.leased_range);
-    failed.callback(std::unexpected(reply.error()));
+    release_unused_range(dropped.leased_range);
+    dropped.callback(reply ? Status{} : std::unexpected(reply.error()));
   }
   // The grant is used before the next response, which may revoke it.
   advance_waiters();

@@ -135,8 +135,33 @@ void LeaseService::process_queue(InodeId inode, WaitQueues::Queue& queue) {
     }
     const Request request = std::move(*entry);
     entry = queue.erase(entry);
+    mark_overwritable_requests(request, queue);
     grant(request);
   }
+}
+
+void LeaseService::mark_overwritable_requests(const Request& granted,
+                                              WaitQueues::Queue& queue) const {
+  const ByteRange needed = get_needed(granted);
+  // Under an earlier lease, the session may have cached bytes that are older than the requests.
+  if (needed.empty() ||
+      !table_.list_conflicts({.inode = granted.get_inode(), .is_write = true}, needed).empty()) {
+    return;
+  }
+  for (Request& queued : queue) {
+    if (queued.message.lease().is_whole_write() && needed.contains(get_needed(queued))) {
+      queued.overwriting_session = granted.get_session();
+    }
+  }
+}
+
+std::vector<Request> LeaseService::take_overwritten_requests(const Request& flush) {
+  return queues_.take_requests(flush.get_inode(), [&](const Request& queued) {
+    return queued.overwriting_session == flush.get_session() &&
+           std::ranges::any_of(flush.extents, [&](const Extent& extent) {
+             return extent.get_range().contains(get_needed(queued));
+           });
+  });
 }
 
 bool LeaseService::revoke_conflicts(Access access, ByteRange range) {

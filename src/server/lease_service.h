@@ -23,6 +23,10 @@ class LeaseService {
   void grant_read_lease(const Request& request, bool is_lease_required, ExtentList& extents,
                         wire::ReadReply& reply);
 
+  // Removes the queued requests whose blocked writes `flush` overwrites, so that many writers of
+  // the same bytes share one commit instead of taking turns.
+  std::vector<Request> take_overwritten_requests(const Request& flush);
+
   void release(LeaseKey key, ByteRange range);
   // Fails if the session has split its leases into too many windows.
   [[nodiscard]] Status check_window_limit(SessionId session) const;
@@ -40,6 +44,7 @@ class LeaseService {
 
  private:
   void process_queue(InodeId inode, WaitQueues::Queue& queue);
+  void mark_overwritable_requests(const Request& granted, WaitQueues::Queue& queue) const;
   // Returns true if no lease conflicts with `access` in `range`.
   bool revoke_conflicts(Access access, ByteRange range);
   void revoke(const Lease& lease, ByteRange range);

@@ -163,6 +163,7 @@ void PrimaryGroup::submit_flush(Request request) {
   }
   server.store.raise_seen_revision(request.message.flush().creation_revision());
 
+  std::vector<Request> overwritten = leases_.take_overwritten_requests(request);
   const ByteRange bounds{request.extents.front().offset, request.extents.back().get_range().end};
   Mutation mutation{.group = id,
                     .inode = inode,
@@ -172,7 +173,14 @@ void PrimaryGroup::submit_flush(Request request) {
                     .is_cached = true};
   mutation.writers.assign(mutation.extents.size(), session);
   auto finish = [&server = server, request = std::move(request), byte_count,
+                 overwritten = std::move(overwritten),
                  start_time = server.runtime.get_time()](const Status& status) {
+    for (const Request& lease_request : overwritten) {
+      SEAMFS_COVER("server.write_overwritten");
+      wire::DataResponse response;
+      if (status) response.set_is_overwritten(true);
+      lease_request.respond(std::move(response));
+    }
     if (!status) {
       // After ECANCELED the client resends the flush to the next primary.
       if (status.error().code != ECANCELED) request.fail(status.error());

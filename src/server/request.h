@@ -13,6 +13,8 @@ struct Request {
   // Backpressure counts a request while it is queued, and a flush until it is committed.
   Charge connection_bytes_charge;
   Charge server_bytes_charge;
+  // Of a queued lease request: a session whose bytes in `needed` are all newer than the request.
+  SessionId overwriting_session = 0;
 
   [[nodiscard]] SessionId get_session() const { return connection->get_session(); }
   [[nodiscard]] InodeId get_inode() const { return message.inode(); }

@@ -14,6 +14,24 @@ const WaitQueues::Queue& WaitQueues::get_queue(InodeId inode) const {
   return entry == queues_.end() ? empty_queue : entry->second;
 }
 
+std::vector<Request> WaitQueues::take_requests(InodeId inode,
+                                               absl::FunctionRef<bool(const Request&)> matches) {
+  std::vector<Request> taken;
+  const auto entry = queues_.find(inode);
+  if (entry == queues_.end()) return taken;
+  Queue& queue = entry->second;
+  for (auto request = queue.begin(); request != queue.end();) {
+    if (matches(*request)) {
+      taken.push_back(std::move(*request));
+      request = queue.erase(request);
+    } else {
+      ++request;
+    }
+  }
+  if (!taken.empty()) wake_file(inode);
+  return taken;
+}
+
 void WaitQueues::wake_file(InodeId inode) {
   if (!queues_.contains(inode)) return;
   woken_inodes_.insert(inode);

@@ -20,6 +20,8 @@ class WaitQueues {
   void push(Request request);
   // Returns an empty queue if no request waits for the file.
   [[nodiscard]] const Queue& get_queue(InodeId inode) const;
+  std::vector<Request> take_requests(InodeId inode,
+                                     absl::FunctionRef<bool(const Request&)> matches);
 
   void wake_file(InodeId inode);
   void wake_all();

@@ -88,6 +88,29 @@ TEST_F(WriteTest, RewriterKeepsItsLease) {
   EXPECT_EQ(get_statistics(0).lease_round_trips, 2);
 }
 
+TEST_F(WriteTest, QueuedWriteOfTheSameBytesSharesTheCommitOfAnother) {
+  ASSERT_TRUE(files[0].write(0, "aaa"));
+  const HoldId first_hold = hold_requests(0, &wire::DataRequest::has_flush);
+  const HoldId second_hold = hold_requests(1, &wire::DataRequest::has_flush);
+  const auto granted = files[1].start_write(0, "bbb");
+  wait_until_held(first_hold);
+  const auto overwritten = files[2].start_write(0, "ccc");
+  cluster.run_for(10ms);
+  cluster.get_fabric().release_messages(first_hold);
+  ASSERT_TRUE(granted.wait_for_result());
+  cluster.run_for(100ms);
+  EXPECT_FALSE(overwritten.is_finished());
+  // This write begins after "bbb" has returned, so it must not be ordered before it.
+  const auto later = files[0].start_write(0, "d");
+  cluster.run_for(10ms);
+  cluster.get_fabric().release_messages(second_hold);
+  ASSERT_TRUE(overwritten.wait_for_result());
+  ASSERT_TRUE(files[2].sync());
+  EXPECT_EQ(get_statistics(2).flush_requests, 0);
+  ASSERT_TRUE(later.wait_for_result());
+  EXPECT_EQ(files[2].read({0, 3}), "dbb");
+}
+
 TEST_F(WriteTest, RewriteWaitsForTheFlushInFlightAndStaysDirty) {
   const HoldId hold = hold_requests(0, &wire::DataRequest::has_flush);
   ASSERT_TRUE(files[0].write(0, record));
