@@ -28,7 +28,11 @@ struct NodeId {
   uint32_t index = 0;
 };
 
-uint64_t convert_to_ns(timeval time) { return time.tv_sec * kSecondNs + time.tv_usec * 1000; }
+uint64_t get_process_cpu_ns() {
+  timespec time{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  return time.tv_sec * kSecondNs + time.tv_nsec;
+}
 
 class NodeProcesses {
  public:
@@ -99,7 +103,10 @@ class NodeProcesses {
     while (read(start_pipe_[0], &unused, 1) < 0 && errno == EINTR) continue;
     sleep_until(measurements_.start_time.get());
 
+    const uint64_t start_cpu_ns = get_process_cpu_ns();
     Status status = node->run_workload();
+    (id.is_writer ? measurements_.writer_cpu_ns : measurements_.reader_cpu_ns)
+        .add(get_process_cpu_ns() - start_cpu_ns);
     if (const auto statistics = (*storage)->get_statistics()) {
       measurements_.statistics_node_count.add(1);
       measurements_.lease_round_trips.add(statistics->lease_round_trips);
@@ -136,8 +143,6 @@ class NodeProcesses {
   }
 
   void record_usage(NodeId node, const rusage& usage) const {
-    (node.is_writer ? measurements_.writer_cpu_ns : measurements_.reader_cpu_ns)
-        .add(convert_to_ns(usage.ru_utime) + convert_to_ns(usage.ru_stime));
     (node.is_writer ? measurements_.writer_peak_rss_bytes : measurements_.reader_peak_rss_bytes)
         .raise_to(usage.ru_maxrss * kKiB);
   }

@@ -67,9 +67,14 @@ void RecordChecker::count_record(ByteRange range, const Verification& verificati
 }
 
 std::span<std::byte> RecordChecker::poison_buffer(size_t size) {
-  if (buffer_.size() < size) buffer_.resize(size);
-  std::memset(buffer_.data(), kPoisonByte, size);
-  return {buffer_.data(), size};
+  if (buffer_.size() < size) {
+    const SurveyLayout& layout = context_.layout;
+    buffer_ = Buffer::allocate(
+        std::max(size, layout.get_batch_records() * layout.get_max_record_bytes()));
+  }
+  const std::span<std::byte> bytes = buffer_.get_mutable_bytes().first(size);
+  std::memset(bytes.data(), kPoisonByte, size);
+  return bytes;
 }
 
 Result<size_t> RecordChecker::read_requests(std::span<seamfs_read_request> requests,

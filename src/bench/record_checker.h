@@ -3,6 +3,7 @@
 #include "bench/record_data.h"
 #include "bench/survey_context.h"
 #include "bench/survey_storage.h"
+#include "common/buffer.h"
 
 namespace seamfs::bench {
 
@@ -35,7 +36,7 @@ class RecordChecker {
   const SurveyContext& context_;
   SurveyFile& file_;
   uint32_t file_index_;
-  std::vector<std::byte> buffer_;
+  Buffer buffer_;
   std::vector<ByteRange> unread_ranges_;  // File bytes that the last short reads left out.
 };
 

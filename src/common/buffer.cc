@@ -42,7 +42,8 @@ Buffer Buffer::allocate_aligned(size_t size) {
 
 Buffer Buffer::copy_from(std::span<const std::byte> bytes) {
   Buffer buffer = allocate(bytes.size());
-  std::ranges::copy(bytes, buffer.get_mutable_bytes().begin());
+  // GCC 12 compiles std::ranges::copy between spans to a loop over single bytes.
+  if (!bytes.empty()) std::memcpy(buffer.data_.get(), bytes.data(), bytes.size());
   return buffer;
 }
 

@@ -147,7 +147,7 @@ Result<bool> FrameReader::read_ciphertext(int socket, std::vector<Frame>& frames
   const auto size = receive_parts(socket, {&part, 1});
   SEAMFS_RETURN_IF_ERROR(size);
   if (*size == 0) return false;
-  std::ranges::copy(partial_record_.get_bytes(), scratch.begin());
+  std::copy_n(partial_record_.data(), partial_record_.size(), scratch.data());
 
   std::span<std::byte> input = scratch.first(partial_record_.size() + *size);
   while (true) {
