@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 SERVER_COUNT = 6
-STARTUP_SECONDS = 3
+STARTUP_SECONDS = 6
 HEALTH_TIMEOUT_SECONDS = 300
 
 
@@ -92,7 +92,7 @@ def measure_fault(cluster: Cluster, options: argparse.Namespace) -> dict[str, An
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("fault", choices=FAULTS)
     parser.add_argument("--program", type=Path, default=Path("build/release/bin/seamfs"))
     parser.add_argument("--directory", type=Path, help="parent of the cluster's directory")
