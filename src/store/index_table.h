@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <list>
 #include <map>
 #include <optional>
@@ -28,6 +30,10 @@ struct RowKey {
   static auto tie_fields(auto& self) { return std::tie(self.primary, self.secondary); }
   [[nodiscard]] RowKey get_successor() const { return {primary, secondary + 1}; }
   auto operator<=>(const RowKey&) const = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, RowKey key) {
+    return Hash::combine(std::move(hash), key.primary, key.secondary);
+  }
 };
 
 inline constexpr RowKey kMaxRowKey{UINT64_MAX, UINT64_MAX};
@@ -69,7 +75,7 @@ class IndexTable final : public CheckpointedTable {
     return row ? *row : row.emplace();
   }
 
-  void erase(RowKey key) { mark_changed(entries_.try_emplace(key).first).reset(); }
+  void erase(RowKey key) { mark_changed(insert_entry(key)).reset(); }
 
   // Returns the first `max_count` rows in [begin, end), without caching them.
   std::vector<KeyedRow> scan(RowKey begin, RowKey end, size_t max_count) {
@@ -131,7 +137,7 @@ class IndexTable final : public CheckpointedTable {
       if (position->second.row) {
         mark_evictable(position);
       } else {
-        entries_.erase(position);
+        erase_entry(position);
       }
     }
     evict_entries();
@@ -163,8 +169,21 @@ class IndexTable final : public CheckpointedTable {
     return std::nullopt;
   }
 
+  // Returns the existing entry, or a new one without a row.
+  Iterator insert_entry(RowKey key) {
+    const auto [slot, is_new] = positions_.try_emplace(key);
+    if (is_new) slot->second = entries_.try_emplace(key).first;
+    return slot->second;
+  }
+
+  void erase_entry(Iterator position) {
+    positions_.erase(position->first);
+    entries_.erase(position);
+  }
+
   Iterator load_entry(RowKey key) {
-    if (const auto position = entries_.find(key); position != entries_.end()) {
+    if (const auto slot = positions_.find(key); slot != positions_.end()) {
+      const auto position = slot->second;
       const Entry& entry = position->second;
       if (entry.charged_bytes != 0)
         lru_keys_.splice(lru_keys_.end(), lru_keys_, entry.lru_position);
@@ -172,8 +191,8 @@ class IndexTable final : public CheckpointedTable {
     }
     evict_entries();
     const auto value = take_result(context_.index.get(encode(key)));
-    const auto position =
-        entries_.emplace(key, Entry{value ? decode_row(key, *value) : std::nullopt}).first;
+    const auto position = insert_entry(key);
+    if (value) position->second.row = decode_row(key, *value);
     mark_evictable(position);
     return position;
   }
@@ -186,7 +205,7 @@ class IndexTable final : public CheckpointedTable {
   }
 
   void mark_evictable(Iterator position) {
-    constexpr uint64_t kNodeOverheadBytes = 112;  // Of the map node and the list node.
+    constexpr uint64_t kNodeOverheadBytes = 160;  // Of the tree, hash table and list.
     Entry& entry = position->second;
     entry.charged_bytes = sizeof(Entry) + kNodeOverheadBytes;
     if constexpr (requires { entry.row->get_heap_bytes(); }) {
@@ -203,9 +222,9 @@ class IndexTable final : public CheckpointedTable {
 
   void evict_entries() {
     while (evictable_bytes_ > cache_bytes_) {
-      const auto position = entries_.find(lru_keys_.front());
+      const auto position = positions_.at(lru_keys_.front());
       unlink_entry(position->second);
-      entries_.erase(position);
+      erase_entry(position);
     }
   }
 
@@ -213,6 +232,8 @@ class IndexTable final : public CheckpointedTable {
   TableTag tag_;
   uint64_t cache_bytes_;
   std::map<RowKey, Entry> entries_;
+  absl::flat_hash_map<RowKey, Iterator>
+      positions_;  // Spares point lookups the tree's cache misses.
   std::vector<Iterator> changed_;
   std::vector<Iterator> committing_;
   std::list<RowKey> lru_keys_;

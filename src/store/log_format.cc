@@ -112,10 +112,10 @@ BufferList encode_frame(FrameHeader header, const BufferList& payloads, std::str
 
   const uint64_t frame_size = round_up(header.get_unpadded_size(), block_bytes);
   Buffer metadata = Buffer::allocate(frame_size - header.payload_bytes);
-  const std::span<std::byte> output = metadata.get_mutable_bytes();
-  std::memcpy(output.data(), &header, sizeof(header));
-  const auto padding = std::ranges::copy(record_bytes, output.begin() + sizeof(header)).out;
-  std::fill(padding, output.end(), std::byte{0});
+  std::byte* const output = metadata.get_mutable_bytes().data();
+  std::memset(output, 0, metadata.size());
+  std::memcpy(output, &header, sizeof(header));
+  if (!records.empty()) std::memcpy(output + sizeof(header), records.data(), records.size());
 
   BufferList frame;
   frame.reserve(payloads.size() + 2);

@@ -19,7 +19,7 @@ struct LogStoreOptions {
   // A frame takes no further record that would make it larger than this.
   uint64_t frame_bytes = 2 * kMiB;
   // A frame that is not full is written only while fewer writes than this are in progress.
-  size_t eager_write_count = 4;
+  size_t eager_write_count = 2;
   size_t max_write_count = 8;
   // After this much idle time, an empty frame records that the frames before it were durable.
   Duration marker_delay = std::chrono::milliseconds(100);
