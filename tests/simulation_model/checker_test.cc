@@ -162,6 +162,38 @@ TEST_F(CheckerTest, RejectsOverlappingAppends) {
   EXPECT_THAT(get_violation(), HasSubstr("appends overlap"));
 }
 
+TEST_F(CheckerTest, RejectsAnAppendAtTheSizeBeforeATruncateThatItSurvives) {
+  save_range(kWriter, 1);
+  constexpr ByteRange kAppended{100, 200};
+  Operation& append = start_operation(kWriter, {.kind = kAppend, .range = kAppended, .tag = 2});
+  run_operation(kOtherWriter, {.kind = kTruncate, .size = 0});
+  history.finish_operation(append, {}, {});
+  EXPECT_EQ(get_violation(), "");
+  run_operation(
+      kReader, {.kind = kRead, .range = kAppended, .size = 100, .returned_runs = {{kAppended, 2}}});
+  EXPECT_THAT(get_violation(), HasSubstr("straddles a truncate"));
+}
+
+TEST_F(CheckerTest, RejectsAListingThatOmitsAWriteOrNamesAnotherWriter) {
+  write_range(kWriter, 1);
+  Operation& listing = run_operation(
+      kReader, {.kind = kListExtents, .range = {0, 200}, .listed_extents = {{kRecord, kWriter}}});
+  EXPECT_EQ(get_violation(), "");
+  listing.listed_extents = {{kRecord, kOtherWriter}};
+  EXPECT_THAT(get_violation(), HasSubstr("did not write"));
+  listing.listed_extents = {};
+  EXPECT_THAT(get_violation(), HasSubstr("missing bytes"));
+}
+
+TEST_F(CheckerTest, RejectsATimeoutOnSavedBytesUnlessThereWasAFault) {
+  save_range(kWriter, 1);
+  Operation& read = start_operation(kReader, {.kind = kReadWhenSaved, .range = kRecord});
+  history.finish_operation(read, make_error(ETIMEDOUT, "timeout"), std::chrono::seconds(2));
+  EXPECT_THAT(get_violation(), HasSubstr("timeout on saved bytes"));
+  history.first_fault = read.start;
+  EXPECT_EQ(get_violation(), "");
+}
+
 TEST_F(CheckerTest, LockEndsWithItsSessionOnly) {
   run_operation(kWriter, {.kind = kLock, .range = kRecord, .is_exclusive = true});
   history.record_session_loss(kWriter);

@@ -23,6 +23,10 @@ struct Update {
   [[nodiscard]] bool is_hole() const { return tag == kHoleTag; }
   // Returns the file size that it guarantees.
   [[nodiscard]] uint64_t get_size() const { return is_hole() ? range.begin : range.end; }
+  // A write is flushed in parts, so it can give the file any size in its range.
+  [[nodiscard]] bool can_give_size(uint64_t size) const {
+    return is_hole() ? size == range.begin : range.begin < size && size <= range.end;
+  }
   [[nodiscard]] std::string describe() const;
 };
 

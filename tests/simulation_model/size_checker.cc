@@ -23,14 +23,13 @@ Status check_lower_bound(const FileHistory& file, const Operation& observer, uin
 }
 
 // Fails unless an update that may be in effect gives the file this size, or with `is_exact`
-// false at least this size. A write is flushed in parts, so it can give any size in its range.
+// false at least this size.
 Status check_upper_bound(const FileHistory& file, const Operation& observer, uint64_t size,
                          bool is_exact) {
   for (const Update& update : file.updates) {
     if (update.start > observer.finish) break;
     if (update.operation == &observer || update.get_size() < size) continue;
-    const uint64_t least_size = update.range.begin + (update.is_hole() ? 0 : 1);
-    if (is_exact && size < least_size) continue;
+    if (is_exact && !update.can_give_size(size)) continue;
     if (file.get_surviving_size(update, observer.start) >= size) return {};
   }
   return make_violation("no write or truncate explains size={}\n  seen by {}", size,
@@ -79,6 +78,27 @@ Status check_append_atomicity(const FileHistory& file, const Operation& append) 
   return {};
 }
 
+// An append whose offset is no size that the file can have had after a concurrent truncate
+// precedes that truncate, and must lose its bytes to it.
+Status check_append_order(const FileHistory& file, const Operation& append,
+                          const Update& truncate) {
+  if (truncate.finish < append.start || append.finish < truncate.start) return {};
+  const bool may_follow = std::ranges::any_of(file.updates, [&](const Update& update) {
+    return update.operation != &append && truncate.start < update.finish &&
+           update.start < append.finish && update.can_give_size(append.range.begin);
+  });
+  if (may_follow) return {};
+  for (const Operation* read : file.operations) {
+    if (read->start < truncate.finish) continue;
+    for (const TaggedRange& run : read->returned_runs) {
+      if (run.tag != append.tag || !run.range.overlaps(truncate.range)) continue;
+      return make_violation("an append straddles a truncate\n  {}\n  {}\n  bytes returned by {}",
+                            append.describe(), truncate.describe(), read->describe());
+    }
+  }
+  return {};
+}
+
 // The gaps of a listing are checked as holes, in check_bytes().
 Status check_listed_extents(const FileHistory& file, const Operation& listing) {
   for (const auto& [range, writer] : listing.listed_extents) {
@@ -110,6 +130,9 @@ Status check_sizes(const History& history, const FileHistory& file) {
       SEAMFS_RETURN_IF_ERROR(check_listed_extents(file, *operation));
     } else if (operation->kind == kAppend) {
       SEAMFS_RETURN_IF_ERROR(check_append_atomicity(file, *operation));
+      for (const Update& truncate : file.truncates) {
+        SEAMFS_RETURN_IF_ERROR(check_append_order(file, *operation, truncate));
+      }
       SEAMFS_RETURN_IF_ERROR(check_exact_size(history, file, *operation, operation->range.begin));
     }
   }
