@@ -19,7 +19,7 @@ groups:
         for: 10m
         annotations: {summary: "Groups have fewer than three replicas. Run seamfs status."}
       - alert: SeamfsDiskNearlyFull
-        expr: seamfs_server_free_bytes < 0.1 * seamfs_server_capacity_bytes
+        expr: seamfs_server_free_bytes < seamfs_server_stored_bytes / 9
         for: 1m
         annotations: {summary: "{{ $labels.instance }} is 90% full. Delete files or add a server."}
       - alert: SeamfsCorruptChunks

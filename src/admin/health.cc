@@ -27,7 +27,7 @@ void assess_server(const ServerHealth& server, Health& health) {
     }
     return;
   }
-  if (statistics.free_bytes() < statistics.capacity_bytes() / 10) {
+  if (statistics.free_bytes() < statistics.stored_bytes() / 9) {
     health.warnings.push_back(fmt::format(
         "{} has {:.1f} GB free; writes fail with ENOSPC when it is full. Delete files or add a "
         "server.",
