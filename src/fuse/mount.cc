@@ -115,7 +115,9 @@ Status serve_requests(fuse_session* session, BlockingClient& client, const sigse
 Status run_mount(const MountOptions& options, const std::function<void()>& on_mounted) {
   const sigset_t signals = block_stop_signals();
   fuse_set_log_func(record_fuse_message);
-  const auto client = BlockingClient::connect(options.config);
+  ClientConfig config = options.config;
+  config.client.process_id = getpid();  // It was loaded before fork().
+  const auto client = BlockingClient::connect(config);
   SEAMFS_RETURN_IF_ERROR(client);
 
   Result<std::unique_ptr<MetricsExporter>> exporter;
