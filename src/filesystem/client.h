@@ -99,6 +99,7 @@ class Client {
   // Atomically raises the size to `size`, unless it is larger already.
   void extend_file(HandleId handle, uint64_t size, Callback<void> callback);
 
+  [[nodiscard]] bool is_open(InodeId inode) const { return open_files_.contains(inode); }
   // The current session, or 0 while there is none.
   [[nodiscard]] SessionId get_session_id() const;
   // The counters cover all sessions.

@@ -23,19 +23,34 @@ Status reply_entry(fuse_req_t request, const Result<FileAttributes>& attributes)
   return {};
 }
 
+Result<FileAttributes> query_attributes(MountState& mount, InodeId inode) {
+  auto attributes = mount.client.call(&Client::get_attributes, inode);
+  if (attributes) mount.sizes.set_size(inode, attributes->size);
+  return attributes;
+}
+
+// The kernel sends GETATTR before it shows a size or opens a file, so a lookup need not ask the
+// servers. An open file is the exception: mappings and asynchronous reads use the size at once.
+Result<FileAttributes> get_lookup_attributes(MountState& mount, const wire::Inode& inode) {
+  bool is_open = false;
+  mount.client.run_exclusive([&](Client& client) { is_open = client.is_open(inode.id()); });
+  if (is_open || !S_ISREG(inode.mode())) return query_attributes(mount, inode.id());
+  return FileAttributes{inode, mount.sizes.get_size(inode.id())};
+}
+
 Status handle_lookup(fuse_req_t request, fuse_ino_t parent, const char* name) {
   BlockingClient& client = get_client(request);
   for (int attempt = 1;; ++attempt) {
     const auto inode = client.call(&Client::lookup, parent, name);
     SEAMFS_RETURN_IF_ERROR(inode);
-    const auto attributes = client.call(&Client::get_attributes, inode->id());
+    const auto attributes = get_lookup_attributes(get_mount(request), *inode);
     const bool was_replaced = !attributes && attributes.error().code == ESTALE;
     if (!was_replaced || attempt == kMaxLookupAttempts) return reply_entry(request, attributes);
   }
 }
 
 Status handle_getattr(fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*file*/) {
-  const auto attributes = get_client(request).call(&Client::get_attributes, inode);
+  const auto attributes = query_attributes(get_mount(request), inode);
   SEAMFS_RETURN_IF_ERROR(attributes);
   const struct stat result = make_stat(*attributes);
   fuse_reply_attr(request, &result, get_attribute_timeout(*attributes));

@@ -4,6 +4,7 @@
 
 #include "api/blocking_client.h"
 #include "fuse/lock_registry.h"
+#include "fuse/reported_sizes.h"
 
 // The FUSE request handlers. Each blocks its worker thread, and libfuse starts another worker when
 // all are busy. FUSE node IDs are inode numbers and file handles are the Client's, so the mount
@@ -15,6 +16,7 @@ namespace seamfs {
 struct MountState {
   BlockingClient& client;
   LockRegistry locks;
+  ReportedSizes sizes;
 };
 
 inline MountState& get_mount(fuse_req_t request) {
