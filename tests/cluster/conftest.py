@@ -1,8 +1,12 @@
 import contextlib
+import os
 import shutil
+import uuid
 
 import pytest
-from local_cluster import LocalCluster
+from local_cluster import LIBRARY, LocalCluster
+
+os.environ["SEAMFS_LIBRARY"] = str(LIBRARY)
 
 
 @contextlib.contextmanager
@@ -35,3 +39,24 @@ def private_cluster(tmp_path_factory):
     """A cluster for one test, which calls its start()."""
     with manage_cluster(tmp_path_factory) as new_cluster:
         yield new_cluster
+
+
+@pytest.fixture
+def unique_name():
+    return uuid.uuid4().hex
+
+
+@pytest.fixture
+def directories(mounts, unique_name):
+    """One new directory, as each of `mounts` shows it."""
+    (mounts[0] / unique_name).mkdir()
+    return [mount / unique_name for mount in mounts]
+
+
+@pytest.fixture
+def descriptors(directories):
+    """The new file "file" of `directories`, open for reading and writing on each mount."""
+    opened = [os.open(directory / "file", os.O_CREAT | os.O_RDWR) for directory in directories]
+    yield opened
+    for descriptor in opened:
+        os.close(descriptor)

@@ -1,5 +1,6 @@
 """Drives a cluster of real processes through the `seamfs` command."""
 
+import contextlib
 import json
 import os
 import signal
@@ -28,6 +29,16 @@ def wait_until(condition, timeout=120):
         assert time.monotonic() < deadline, f"{condition} is still false after {timeout} s"
         time.sleep(0.1)
     return result
+
+
+@contextlib.contextmanager
+def expect_errno(code):
+    try:
+        yield
+    except OSError as error:
+        assert error.errno == code, error
+    else:
+        raise AssertionError(f"expected OSError: {os.strerror(code)}")
 
 
 def is_running(process_id):

@@ -1,0 +1,269 @@
+import contextlib
+import ctypes
+import errno
+import fcntl
+import json
+import os
+import random
+import socket
+import stat
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from ctypes import byref
+
+import pytest
+from c_library import (
+    ReadRequest,
+    call,
+    connect,
+    get_error_message,
+    get_status,
+    open_file,
+    read,
+    try_open,
+    write,
+)
+from local_cluster import LIBRARY, RECORD_SIZE, run_seamfs, wait_until
+
+MIB = 1 << 20
+OTHER_USER = 54321
+
+
+@pytest.fixture
+def client(cluster):
+    with connect(cluster) as connected:
+        yield connected
+
+
+@pytest.fixture
+def other_client(cluster):
+    with connect(cluster) as connected:
+        yield connected
+
+
+@pytest.fixture
+def directory(client, unique_name):
+    assert call("mkdir", client, unique_name, 0o755) == 0
+    return unique_name
+
+
+@contextlib.contextmanager
+def act_as_other_user():
+    os.setegid(OTHER_USER)
+    os.seteuid(OTHER_USER)
+    try:
+        yield
+    finally:
+        os.seteuid(0)
+        os.setegid(0)
+
+
+def test_library_exports_only_seamfs_symbols():
+    listing = subprocess.check_output(["nm", "-D", "--defined-only", "-j", LIBRARY], text=True)
+    assert "seamfs_connect" in listing.split()
+    assert all(symbol.startswith("seamfs_") for symbol in listing.split())
+
+
+def test_connect_to_closed_port_names_the_address_and_prints_nothing(cluster, capfd):
+    with socket.socket() as unused_socket:
+        unused_socket.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{unused_socket.getsockname()[1]}"
+        settings = cluster.client_file.read_text()
+        start = settings.index("managers")
+        cluster_file = cluster.directory / "closed-port.toml"
+        cluster_file.write_text(
+            f'{settings[:start]}managers = ["{address}"{settings[settings.index("]", start) :]}'
+        )
+        result = call("connect", cluster_file, None, byref(ctypes.c_void_p()))
+    assert result == -errno.ECONNREFUSED
+    assert address in get_error_message()
+    assert capfd.readouterr() == ("", "")
+
+
+def test_large_unaligned_write_is_visible_without_fsync(client, other_client, unique_name):
+    data = random.randbytes(70 * MIB + 13)
+    write(open_file(client, unique_name), data, 777)
+    assert read(open_file(other_client, unique_name), 100 * MIB, 0) == bytes(777) + data
+
+
+def test_sparse_file_above_two_terabytes(client, unique_name):
+    file, offset = open_file(client, unique_name), 3 * 10**12 + 1
+    write(file, b"end", offset)
+    assert get_status("fstat", file).size == offset + 3
+    assert read(file, 10, offset - 2) == b"\0\0end"
+    assert call("seek_data", file, 0) == offset
+    assert call("seek_hole", file, 5) == 5
+    assert call("seek_hole", file, offset) == offset + 3
+    assert call("seek_data", file, offset + 3) == -errno.ENXIO
+
+
+def test_invalid_arguments_are_errors(client, unique_name):
+    file = open_file(client, unique_name)
+    assert call("pwrite", file, b"x", 1, 1 << 62) == -errno.EFBIG
+    assert call("pwrite", file, b"xy", 2, -1) == -errno.EFBIG
+    assert call("ftruncate", file, -1) == -errno.EFBIG
+    assert call("pwrite", file, None, 1, 0) == -errno.EINVAL
+    assert call("pwrite", None, b"x", 1, 0) == -errno.EINVAL
+    assert call("hint_writes", file, 0, 10, 5, 2) == -errno.EINVAL
+    assert call("pread_wait", file, ctypes.create_string_buffer(4), 4, -2, 0) == -errno.EINVAL
+    assert call("pwrite", file, None, 0, 9) == 0
+    assert read(file, 4, -2) == b""
+    assert get_status("fstat", file).size == 0
+
+
+def test_open_flags(client, directory):
+    path = f"{directory}/file"
+    assert try_open(client, path, os.O_RDONLY) == -errno.ENOENT
+    file = open_file(client, path, os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+    write(file, b"abc", 0)
+    assert call("pread", file, ctypes.create_string_buffer(1), 1, 0) == -errno.EBADF
+    assert try_open(client, path, os.O_CREAT | os.O_EXCL) == -errno.EEXIST
+    assert try_open(client, directory, os.O_RDONLY) == -errno.EISDIR
+
+    reader = open_file(client, path, os.O_RDONLY)
+    assert call("pwrite", reader, b"x", 1, 0) == -errno.EBADF
+    assert call("ftruncate", reader, 0) == -errno.EBADF
+    write(open_file(client, path, os.O_WRONLY | os.O_APPEND), b"def", 0)
+    assert read(reader, 10, 0) == b"abcdef"
+    assert try_open(client, path, os.O_WRONLY | os.O_TRUNC) == 0
+    assert read(reader, 10, 0) == b""
+
+
+def test_o_dsync_write_is_saved_when_it_returns(client, other_client, unique_name):
+    file = open_file(client, unique_name, os.O_WRONLY | os.O_CREAT | os.O_DSYNC)
+    statistics = (ctypes.c_uint64 * 24)()
+    for count in range(1, 20):
+        write(file, bytes(RECORD_SIZE), count * RECORD_SIZE)
+        assert call("get_statistics", client, statistics) == 0
+        assert statistics[1] == count * RECORD_SIZE  # saved_bytes
+
+
+def test_path_resolution(client, directory):
+    assert call("mkdir", client, f"{directory}/a", 0o755) == 0
+    inode = get_status("fstat", open_file(client, f"{directory}/a/file")).inode
+    links = {"relative": "a", "absolute": f"/{directory}/a/file", "loop": "loop", "dangling": "new"}
+    for name, target in links.items():
+        assert call("symlink", client, target, f"{directory}/{name}") == 0
+
+    for path in ("relative/file", "absolute", "a/../a/.//file", f"../../{directory}/a/file"):
+        assert get_status("stat", client, f"/{directory}/{path}").inode == inode
+    assert stat.S_ISLNK(get_status("lstat", client, f"{directory}/absolute").mode)
+    expected_errors = {
+        "loop": errno.ELOOP,
+        "a/file/": errno.ENOTDIR,
+        "a/file/x": errno.ENOTDIR,
+        "missing/x": errno.ENOENT,
+        "n" * 256: errno.ENAMETOOLONG,
+    }
+    for path, code in expected_errors.items():
+        assert try_open(client, f"{directory}/{path}", os.O_RDONLY) == -code
+    assert try_open(client, f"{directory}/absolute", os.O_NOFOLLOW) == -errno.ELOOP
+    assert try_open(client, f"{directory}/dangling", os.O_CREAT | os.O_EXCL) == -errno.EEXIST
+    assert try_open(client, f"{directory}/dangling", os.O_CREAT) == 0
+    assert stat.S_ISREG(get_status("lstat", client, f"{directory}/new").mode)
+    buffer = ctypes.create_string_buffer(10)
+    assert call("readlink", client, f"{directory}/dangling", buffer, 10) == 3
+    assert buffer.value == b"new"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing the user needs root")
+def test_permissions_are_enforced(client, directory):
+    for name, mode in (("private", 0o700), ("sticky", 0o1777)):
+        assert call("mkdir", client, f"{directory}/{name}", 0) == 0
+        assert call("chmod", client, f"{directory}/{name}", mode) == 0
+        assert try_open(client, f"{directory}/{name}/file", os.O_CREAT) == 0
+    file, own_file = f"{directory}/sticky/file", f"{directory}/sticky/own"
+    with act_as_other_user():
+        assert try_open(client, f"{directory}/private/file", os.O_RDONLY) == -errno.EACCES
+        assert try_open(client, f"{directory}/new", os.O_CREAT) == -errno.EACCES
+        assert try_open(client, file, os.O_RDONLY) == 0
+        assert try_open(client, file, os.O_WRONLY) == -errno.EACCES
+        assert try_open(client, file, os.O_RDONLY | os.O_TRUNC) == -errno.EACCES
+        assert call("unlink", client, file) == -errno.EPERM
+        assert call("chmod", client, file, 0o777) == -errno.EPERM
+        assert call("utimens", client, file, None) == -errno.EACCES
+        assert try_open(client, own_file, os.O_CREAT | os.O_WRONLY, 0o400) == 0
+        assert get_status("stat", client, own_file).uid == OTHER_USER
+        assert call("chown", client, own_file, 0, -1) == -errno.EPERM
+        assert call("rename", client, own_file, file) == -errno.EPERM
+        assert call("unlink", client, own_file) == 0
+
+
+def test_unlinked_file_stays_usable_on_its_node_only(client, other_client, unique_name):
+    file, other_file = open_file(client, unique_name), open_file(other_client, unique_name)
+    assert call("unlink", client, unique_name) == 0
+    write(file, b"kept", 0)
+    assert call("fsync", file) == 0
+    assert call("ftruncate", file, 3) == 0
+    assert read(file, 10, 0) == b"kep"
+    assert get_status("fstat", file).link_count == 0
+    assert call("close", file) == 0
+    buffer = ctypes.create_string_buffer(1)
+    wait_until(lambda: call("pread", other_file, buffer, 1, MIB) == -errno.ESTALE)
+
+
+def test_wait_batch_reports_each_range(client, other_client, unique_name):
+    file = open_file(client, unique_name)
+    write(file, b"a" * 150, 0)
+    write(file, b"c" * 100, 200)
+    assert call("fsync", file) == 0
+    buffer = ctypes.create_string_buffer(300)
+    requests = (ReadRequest * 3)(
+        *(ReadRequest(ctypes.addressof(buffer) + offset, 100, offset) for offset in (0, 100, 200))
+    )
+    reader = open_file(other_client, unique_name)
+    wait_until(lambda: call("pread_wait_batch", reader, requests, 3, 500) == 2)
+    assert [request.result for request in requests] == [100, -errno.ETIMEDOUT, 100]
+    assert buffer.raw == b"a" * 100 + bytes(100) + b"c" * 100
+
+
+def test_extend_never_drops_bytes(client, other_client, unique_name):
+    file, other_file = open_file(client, unique_name), open_file(other_client, unique_name)
+    write(other_file, b"data", 5 * MIB)
+    assert call("extend", file, 100) == 0
+    assert read(file, 10, 5 * MIB) == b"data"
+    for size in (9 * MIB, 7 * MIB):
+        assert call("extend", file, size) == 0
+        assert get_status("fstat", other_file).size == 9 * MIB
+
+
+def test_close_releases_locks(client, other_client, unique_name):
+    file, other_file = open_file(client, unique_name), open_file(other_client, unique_name)
+    assert call("lock", file, fcntl.F_WRLCK, 10, 0, 0) == 0
+    assert call("lock", other_file, fcntl.F_RDLCK, 0, 10, 0) == 0
+    assert call("lock", other_file, fcntl.F_RDLCK, 0, 11, 0) == -errno.EAGAIN
+    assert call("close", file) == 0
+    assert call("lock", other_file, fcntl.F_WRLCK, 0, 0, 0) == 0
+
+
+def test_disconnect_saves_open_files(cluster, client, unique_name):
+    data = random.randbytes(3 * MIB)
+    with connect(cluster) as writer:
+        write(open_file(writer, unique_name), data, 0)
+    assert read(open_file(client, unique_name), 4 * MIB, 0) == data
+
+
+def test_threads_share_one_file(client, other_client, unique_name):
+    records = [random.randbytes(RECORD_SIZE) for _ in range(400)]
+    file = open_file(client, unique_name)
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda index: write(file, records[index], index * RECORD_SIZE), range(400)))
+    assert read(open_file(other_client, unique_name), 20 * MIB, 0) == b"".join(records)
+
+
+def test_eviction_fails_old_handles_and_spares_new_ones(cluster, client, unique_name):
+    old_file = open_file(client, unique_name)
+    write(old_file, b"saved", 0)
+    assert call("fsync", old_file) == 0
+    for session in json.loads(run_seamfs("clients", cluster.admin_file, "--json").stdout):
+        if session["process_id"] == os.getpid():
+            run_seamfs("evict", cluster.admin_file, session["session"])
+    wait_until(lambda: call("fsync", old_file) == -errno.EIO)
+
+    new_file = open_file(client, unique_name)
+    write(new_file, b"!", 5)
+    assert call("fsync", new_file) == 0
+    assert call("pwrite", old_file, b"x", 1, 0) == -errno.EIO
+    assert call("ftruncate", old_file, 0) == -errno.EIO
+    assert call("close", old_file) == -errno.EIO
+    assert read(new_file, 10, 0) == b"saved!"

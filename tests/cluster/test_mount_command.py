@@ -1,0 +1,116 @@
+"""The mount process: options, metrics, errors, signals and session expiry."""
+
+import errno
+import fcntl
+import http.client
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+
+import pytest
+from local_cluster import RECORD_SIZE, SEAMFS, expect_errno, run_seamfs, wait_until
+
+
+def find_session(cluster, node_name):
+    sessions = json.loads(run_seamfs("clients", cluster.admin_file, "--json").stdout)
+    return next((session for session in sessions if session["node"] == node_name), None)
+
+
+def read_metrics(port):
+    connection = http.client.HTTPConnection("127.0.0.1", port)
+    connection.request("GET", "/metrics")
+    lines = connection.getresponse().read().decode().splitlines()
+    connection.close()
+    return {line.split()[0]: float(line.split()[1]) for line in lines if line.startswith("seamfs")}
+
+
+@pytest.mark.parametrize(
+    ("mount_point_name", "options", "expected_text"),
+    [
+        ("missing", [], "missing"),
+        (".", ["-o", "no_such_option"], "no_such_option"),
+        (".", ["-o", "cache_mib=1"], "cache_mib=1"),
+    ],
+)
+def test_failure_is_one_line(cluster, tmp_path, mount_point_name, options, expected_text):
+    mount_point = tmp_path / mount_point_name
+    result = run_seamfs("mount", cluster.client_file, mount_point, *options, check=False)
+    assert result.returncode == 1
+    assert len(result.stderr.splitlines()) == 1
+    assert expected_text in result.stderr
+    assert not mount_point.is_mount()
+
+
+def test_accepts_arguments_of_mount_helper(cluster):
+    mount = cluster.mount("-n", "-o", "ro,_netdev,nofail,x-systemd.automount,cache_mib=16")
+    with expect_errno(errno.EROFS):
+        (mount / "file").touch()
+
+
+@pytest.mark.parametrize("flag", [os.O_SYNC, os.O_DSYNC])
+def test_synchronous_write_is_saved_when_it_returns(cluster, unique_name, flag):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+    mount = cluster.mount("--metrics-address", f"127.0.0.1:{port}")
+    descriptor = os.open(mount / unique_name, os.O_CREAT | os.O_WRONLY | flag)
+    for count in range(1, 11):
+        os.write(descriptor, bytes(RECORD_SIZE))
+        assert read_metrics(port)["seamfs_client_saved_bytes_total"] == count * RECORD_SIZE
+    os.close(descriptor)
+
+
+def test_sigterm_saves_open_files_and_unmounts(cluster, mounts, tmp_path, unique_name):
+    data = random.randbytes(5 << 20)
+    command = [SEAMFS, "mount", cluster.client_file, tmp_path, "--foreground"]
+    with subprocess.Popen([*command, "-o", f"node_name={unique_name}"]) as process:
+        wait_until(tmp_path.is_mount)
+        descriptor = os.open(tmp_path / unique_name, os.O_CREAT | os.O_WRONLY)
+        os.write(descriptor, data)
+        process.terminate()
+    assert process.returncode == 0
+    with expect_errno(errno.ENOTCONN):
+        os.close(descriptor)
+    assert not tmp_path.is_mount()
+    assert find_session(cluster, unique_name) is None
+    assert (mounts[0] / unique_name).read_bytes() == data
+
+
+def test_mount_recovers_after_session_expiry(cluster, mounts, unique_name):
+    path = cluster.mount("-o", f"node_name={unique_name}") / unique_name
+    descriptor = os.open(path, os.O_CREAT | os.O_RDWR)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    os.write(descriptor, b"old")
+    process_id = find_session(cluster, unique_name)["process_id"]
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        with open(mounts[0] / unique_name, "r+b") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)  # Granted when the stopped node's session expires.
+            file.write(b"new")
+    finally:
+        os.kill(process_id, signal.SIGCONT)
+
+    assert path.read_bytes() == b"new"
+    for operation in (lambda: os.write(descriptor, b"late"), lambda: os.fsync(descriptor)):
+        with expect_errno(errno.EIO):
+            operation()
+    with expect_errno(errno.EIO):
+        os.close(descriptor)
+    path.write_bytes(b"newer")
+    assert (mounts[0] / unique_name).read_bytes() == b"newer"
+
+
+def test_open_file_works_without_managers(private_cluster):
+    private_cluster.start("--servers", 3)
+    mount = private_cluster.mount()
+    managers = [f"manager-{index}" for index in range(3)]
+    with open(mount / "file", "w+b", buffering=0) as file:
+        private_cluster.kill_nodes(*managers)
+        file.write(b"data")
+        os.fsync(file.fileno())
+        assert os.fstat(file.fileno()).st_size == 4
+        private_cluster.start()
+        (mount / "file").rename(mount / "renamed")
+        assert os.pread(file.fileno(), 10, 0) == b"data"

@@ -1,0 +1,143 @@
+"""O_APPEND, fcntl and flock across mounts."""
+
+import errno
+import fcntl
+import os
+import signal
+import struct
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+from local_cluster import RECORD_SIZE, expect_errno, wait_until
+
+FLOCK_FORMAT = "hhqqi4x"
+LOCK_FUNCTIONS = ["lockf", "flock"]
+
+
+def start_locker(function, path):
+    """Starts a process that takes an exclusive lock and holds it until its stdin ends."""
+    script = (
+        f"import fcntl, sys; file = open({str(path)!r}, 'r+'); print('open', flush=True);"
+        f"fcntl.{function}(file, fcntl.LOCK_EX); print('locked', flush=True); sys.stdin.read()"
+    )
+    process = subprocess.Popen(
+        [sys.executable, "-c", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+    )
+    assert process.stdout.readline() == "open\n"
+    return process
+
+
+def is_sleeping(process):
+    return Path(f"/proc/{process.pid}/stat").read_text().split()[2] == "S"
+
+
+def test_appends_of_two_nodes_stay_intact(directories):
+    def append_records(node):
+        for index in range(100):
+            with open(directories[node] / "log", "ab", buffering=0) as file:
+                assert file.write(bytes([node * 100 + index]) * RECORD_SIZE) == RECORD_SIZE
+
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(append_records, range(2)))
+    records = np.fromfile(directories[2] / "log", np.uint8).reshape(200, RECORD_SIZE)
+    assert (records == records[:, :1]).all()
+    assert sorted(records[:, 0]) == list(range(200))
+
+
+def test_locked_read_modify_write_keeps_both_nodes_words(descriptors):
+    def fill_words(node, value):
+        descriptor = descriptors[node]
+        fcntl.lockf(descriptor, fcntl.LOCK_EX, 40000, 0)
+        words = np.frombuffer(os.pread(descriptor, 40000, 0).ljust(40000, b"\0"), np.int32).copy()
+        words[node::2] = value
+        os.pwrite(descriptor, words, 0)
+        fcntl.lockf(descriptor, fcntl.LOCK_UN, 40000, 0)
+
+    with ThreadPoolExecutor(2) as pool:
+        for value in range(1, 101):
+            list(pool.map(fill_words, range(2), (value, -value)))
+            words = np.frombuffer(os.pread(descriptors[2], 40000, 0), np.int32)
+            assert words.tolist() == [value, -value] * 5000
+
+
+def test_byte_range_conflicts(descriptors):
+    first, second, _ = descriptors
+    fcntl.lockf(first, fcntl.LOCK_SH, 100, 10)
+    fcntl.lockf(second, fcntl.LOCK_SH | fcntl.LOCK_NB, 100, 0)
+    fcntl.lockf(second, fcntl.LOCK_EX | fcntl.LOCK_NB, 10, 0)
+    fcntl.flock(second, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    with expect_errno(errno.EAGAIN):
+        fcntl.lockf(second, fcntl.LOCK_EX | fcntl.LOCK_NB, 11, 0)
+    query = struct.pack(FLOCK_FORMAT, fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+    conflict = struct.unpack(FLOCK_FORMAT, fcntl.fcntl(second, fcntl.F_GETLK, query))
+    assert conflict == (fcntl.F_RDLCK, os.SEEK_SET, 10, 100, os.getpid())
+
+    os.close(os.dup(first))  # Closing any descriptor releases the process's fcntl locks.
+    fcntl.lockf(second, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_open_file_description_lock_ends_with_last_close(directories, descriptors):
+    lock = struct.pack(FLOCK_FORMAT, fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+    with open(directories[0] / "file", "r+b") as file:
+        fcntl.fcntl(file, fcntl.F_OFD_SETLK, lock)
+        os.close(os.dup(file.fileno()))
+        with expect_errno(errno.EAGAIN):
+            fcntl.fcntl(descriptors[1], fcntl.F_OFD_SETLK, lock)
+    fcntl.fcntl(descriptors[1], fcntl.F_OFD_SETLKW, lock)
+
+
+def test_two_flock_upgrades_do_not_deadlock(descriptors):
+    def upgrade_lock(descriptor):
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+        return True
+
+    for descriptor in descriptors:
+        fcntl.flock(descriptor, fcntl.LOCK_SH)
+    with ThreadPoolExecutor(3) as pool:
+        assert all(pool.map(upgrade_lock, descriptors))
+
+
+@pytest.mark.parametrize("function", LOCK_FUNCTIONS)
+def test_lock_ends_with_its_process(directories, descriptors, function):
+    set_lock = getattr(fcntl, function)
+    with start_locker(function, directories[0] / "file") as holder:
+        assert holder.stdout.readline() == "locked\n"
+        with expect_errno(errno.EAGAIN):
+            set_lock(descriptors[1], fcntl.LOCK_SH | fcntl.LOCK_NB)
+        holder.kill()
+    set_lock(descriptors[1], fcntl.LOCK_EX)
+
+
+@pytest.mark.parametrize("function", LOCK_FUNCTIONS)
+def test_blocked_locks_are_interruptible_and_starve_nobody(directories, descriptors, function):
+    set_lock = getattr(fcntl, function)
+    set_lock(descriptors[0], fcntl.LOCK_EX)
+    waiters = [start_locker(function, directories[1] / "file") for _ in range(16)]
+    wait_until(lambda: all(map(is_sleeping, waiters)))
+    os.pwrite(descriptors[1], b"served", 0)
+    os.fsync(descriptors[1])
+
+    for waiter in waiters:
+        waiter.terminate()
+        assert waiter.communicate()[0] == ""
+        assert waiter.returncode == -signal.SIGTERM
+    set_lock(descriptors[0], fcntl.LOCK_UN)
+    set_lock(descriptors[2], fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_lock_survives_restart_of_all_servers(private_cluster):
+    private_cluster.start("--servers", 3)
+    paths = [private_cluster.mount() / "file" for _ in range(2)]
+    with open(paths[0], "w") as holder, open(paths[1], "w") as other:
+        fcntl.lockf(holder, fcntl.LOCK_EX)
+        private_cluster.kill_nodes("server-0", "server-1", "server-2")
+        private_cluster.start()
+        with expect_errno(errno.EAGAIN):
+            fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        fcntl.lockf(holder, fcntl.LOCK_UN)
+        fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -1,0 +1,136 @@
+import errno
+import io
+import os
+import stat
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+import seamfs
+from local_cluster import RECORD_SIZE, expect_errno
+
+
+@pytest.fixture
+def client(cluster):
+    with seamfs.Client(cluster.client_file) as connected:
+        yield connected
+
+
+@pytest.fixture
+def files(cluster, client, unique_name):
+    """One new file, open on two nodes."""
+    with seamfs.Client(cluster.client_file, cache_bytes=8 << 20) as other_client:
+        yield client.open(unique_name, "x+"), other_client.open(unique_name, "r+")
+
+
+def generate_records(record_count):
+    return np.random.default_rng(1).integers(0, 256, (record_count, RECORD_SIZE), np.uint8)
+
+
+def test_errors_name_their_cause(client, tmp_path):
+    with pytest.raises(OSError, match="absent.toml"):
+        seamfs.Client(tmp_path / "absent.toml")
+    with pytest.raises(FileNotFoundError, match="absent"):
+        client.open("absent")
+    with pytest.raises(ValueError, match="rw"):
+        client.open("absent", "rw")
+    with pytest.raises(ValueError, match="null"):
+        client.unlink("a\0b")
+
+
+def test_file_object_works_with_io_and_numpy(client, unique_name):
+    expected = np.arange(100_000, dtype=np.float32).reshape(100, -1)
+    with client.open(unique_name, "wb") as file:
+        np.save(file, expected)
+    with client.open(unique_name) as file:
+        assert np.array_equal(np.load(file), expected)
+    with io.BufferedReader(client.open(unique_name)) as file:
+        assert b"<f4" in file.readline()
+    with client.open(unique_name, "a+") as file:
+        assert file.truncate(3) == 3
+        file.write(b"tail")
+        assert file.tell() == 7
+        assert file.seek(-4, os.SEEK_END) == 3
+        assert file.read() == b"tail"
+
+
+def test_reads_into_numpy_buffers(files):
+    writer, reader = files
+    expected = np.linspace(0, 1, 5000)
+    expected.flags.writeable = False
+    assert writer.pwrite(expected, 240) == expected.nbytes
+    output = np.full(5001, np.nan)
+    assert reader.pread_into(output, 240) == expected.nbytes
+    assert np.array_equal(output[:-1], expected)
+    for invalid_output in (output[::2], expected, np.empty(3, object)):
+        with pytest.raises(ValueError, match="buffer"):
+            reader.pread_into(invalid_output, 0)
+
+
+def test_gather(files):
+    writer, reader = files
+    records = generate_records(700)
+    writer.pwrite(records, 0)
+    order = np.random.default_rng(2).permutation(700)
+    for length in (240, RECORD_SIZE):
+        output = np.empty((700, length), np.uint8)
+        assert np.array_equal(reader.gather(order * RECORD_SIZE, output), records[order, :length])
+    with pytest.raises(EOFError):
+        reader.gather([0, records.nbytes - 1], np.empty((2, 2), np.uint8))
+    with pytest.raises(ValueError, match="shape"):
+        reader.gather([0, 1], np.empty((3, 2), np.uint8))
+
+
+def test_follow_never_yields_a_partial_record(files):
+    writer, reader = files
+    records = generate_records(3)
+    writer.pwrite(records[0], 3600)
+    writer.pwrite(records[1, :240], 3600 + RECORD_SIZE)
+    writer.pwrite(records[2], 3600 + 2 * RECORD_SIZE)
+    writer.fsync()
+    survey = reader.follow(RECORD_SIZE, header_size=3600, timeout=2)
+    assert np.array_equal(next(survey).data, records[0])
+    with pytest.raises(TimeoutError):
+        next(survey)
+
+
+def test_follow_runs_beside_a_writer_thread(files):
+    writer, reader = files
+    records = generate_records(500)
+
+    def write_records():
+        for index in np.arange(500).reshape(-1, 5)[:, ::-1].flat:
+            writer.pwrite(records[index], index * RECORD_SIZE)
+
+    with ThreadPoolExecutor(1) as pool:
+        result = pool.submit(write_records)
+        received = list(reader.follow(RECORD_SIZE, start=1, stop=500, step=2, timeout=60))
+        result.result()
+    assert [record.number for record in received] == list(range(1, 500, 2))
+    assert np.array_equal([record.data for record in received], records[1::2])
+
+
+def test_namespace(client, unique_name):
+    client.mkdir(unique_name)
+    with client.open(f"{unique_name}/a", "c", 0o600) as file:
+        file.write(b"abc")
+    client.rename(f"{unique_name}/a", f"{unique_name}/b")
+    assert client.listdir(unique_name) == ["b"]
+    status = client.stat(f"{unique_name}/b")
+    assert (status.st_mode, status.st_size) == (stat.S_IFREG | 0o600, 3)
+    assert status.st_mtime_ns >= client.stat(unique_name).st_mtime_ns - 3600 * 10**9
+    assert client.get_statistics()["saved_bytes"] == 3
+    with expect_errno(errno.ENOTEMPTY):
+        client.rmdir(unique_name)
+    client.unlink(f"{unique_name}/b")
+    client.rmdir(unique_name)
+
+
+def test_closing_the_client_saves_and_closes_its_files(cluster, client, unique_name):
+    with seamfs.Client(cluster.client_file) as writer:
+        file = writer.open(unique_name, "w")
+        file.write(b"data")
+    assert file.closed
+    with pytest.raises(ValueError, match="closed"):
+        file.fsync()
+    assert client.open(unique_name).read() == b"data"
