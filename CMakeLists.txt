@@ -35,6 +35,7 @@ find_package(absl REQUIRED)
 find_package(spdlog REQUIRED)
 
 seamfs_add_subdirectories(src)
+add_subdirectory(bench)
 add_subdirectory(examples)
 add_subdirectory(python)
 add_subdirectory(packaging)
