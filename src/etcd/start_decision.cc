@@ -33,17 +33,20 @@ bool is_quorum_possible(const std::vector<MemberState>& members) {
 }
 
 StartDecision decide_start(const std::vector<MemberState>& members, size_t own_index,
-                           const StartTimers& timers) {
+                           Duration since_quorum_possible) {
   if (std::ranges::all_of(members, is_new)) return StartDecision::kBootstrap;
   const MemberState& own = members[own_index];
   if (!has_data(own) || !is_quorum_possible(members)) return StartDecision::kWait;
-  if (timers.since_quorum_possible >= kQuorumTimeout) return StartDecision::kStartWithData;
+  if (since_quorum_possible >= kQuorumTimeout) return StartDecision::kStartWithData;
 
+  // If no member runs, the wait for a missing one starts when a majority is present.
+  const bool has_majority_waited =
+      since_quorum_possible >= kMissingMemberTimeout || std::ranges::any_of(members, is_voting);
   size_t preferred_count = 0;
   for (size_t index = 0; index < members.size(); ++index) {
     const MemberState& member = members[index];
     if (member.kind == Kind::kUnreachable &&
-        timers.since_reachability_change < kMissingMemberTimeout) {
+        (!has_majority_waited || member.unreachable_duration < kMissingMemberTimeout)) {
       return StartDecision::kWait;
     }
     const bool is_newer =

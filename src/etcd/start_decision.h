@@ -18,22 +18,18 @@ struct MemberState {
   };
   Kind kind = Kind::kUnreachable;
   LogPosition position;
+  Duration unreachable_duration{};
 };
 
 enum class StartDecision { kWait, kBootstrap, kStartWithData };
-
-struct StartTimers {
-  Duration since_reachability_change{};
-  Duration since_quorum_possible{};  // While is_quorum_possible() has been true.
-};
 
 // True if the members that run or have data are a majority.
 bool is_quorum_possible(const std::vector<MemberState>& members);
 
 // Decides for the stopped member `own_index`, while the others have no quorum (M2). A member
 // with an old disk could vote for a log that lacks an acknowledged write, so only the majority
-// with the newest logs starts.
+// with the newest logs starts. `since_quorum_possible` is how long is_quorum_possible() has held.
 StartDecision decide_start(const std::vector<MemberState>& members, size_t own_index,
-                           const StartTimers& timers);
+                           Duration since_quorum_possible);
 
 }  // namespace seamfs

@@ -125,25 +125,24 @@ class ThreadedSupervisor : public EtcdSupervisor {
   StartPlan wait_for_plan(LogPosition position) {
     std::vector<MemberState> states(options_.members.size());
     states[options_.member_index] = {Kind::kStopped, position};
-    Clock::time_point change_time = Clock::now();
-    Clock::time_point possible_time = change_time;
-    Clock::time_point log_time = change_time;
+    Clock::time_point possible_time = Clock::now();
+    Clock::time_point log_time = possible_time;
+    std::vector<Clock::time_point> contact_times(states.size(), possible_time);
     bool was_possible = false;
     do {
       for (size_t index = 0; index < states.size(); ++index) {
         if (index == options_.member_index) continue;
         const EtcdMember& member = options_.members[index];
-        const MemberState previous = std::exchange(states[index], membership_.probe_member(member));
+        states[index] = membership_.probe_member(member);
         const Kind kind = states[index].kind;
         if (kind == Kind::kVoter && membership_.has_quorum(member)) return {.helper = &member};
-        if ((kind == Kind::kUnreachable) != (previous.kind == Kind::kUnreachable)) {
-          change_time = Clock::now();
-        }
+        if (kind != Kind::kUnreachable) contact_times[index] = Clock::now();
+        states[index].unreachable_duration = Clock::now() - contact_times[index];
       }
       const Clock::time_point now = Clock::now();
       if (!std::exchange(was_possible, is_quorum_possible(states))) possible_time = now;
       const StartDecision decision =
-          decide_start(states, options_.member_index, {now - change_time, now - possible_time});
+          decide_start(states, options_.member_index, now - possible_time);
       if (decision != StartDecision::kWait) return {.decision = decision};
       if (now - log_time >= kWaitLogInterval) {
         log_wait(states);

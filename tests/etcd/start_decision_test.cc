@@ -15,11 +15,12 @@ constexpr MemberState kMissing{Kind::kUnreachable};
 constexpr MemberState kVoter{Kind::kVoter};
 
 // Returns a letter per member: waits, bootstraps, starts with its data, or '-' if not stopped.
-std::string decide_all(const std::vector<MemberState>& members, Duration elapsed = 0s) {
+std::string decide_all(std::vector<MemberState> members, Duration elapsed = 0s) {
+  for (MemberState& member : members) member.unreachable_duration = elapsed;
   std::string letters;
   for (size_t index = 0; index < members.size(); ++index) {
     letters += members[index].kind == Kind::kStopped
-                   ? "wbs"[static_cast<int>(decide_start(members, index, {elapsed, elapsed}))]
+                   ? "wbs"[static_cast<int>(decide_start(members, index, elapsed))]
                    : '-';
   }
   return letters;
