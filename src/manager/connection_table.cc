@@ -4,6 +4,19 @@ namespace seamfs {
 namespace {
 
 constexpr size_t kMaxQueuedBytes = 2 * kMaxHeaderBytes;
+constexpr size_t kMinEncodedUpdateBytes = 4 * kKiB;
+
+// Copying a large message for each of 1,000 subscribers would take longer than a term lasts
+// without a commit. Its bytes are cheap to copy.
+wire::ManagerResponse make_update_response(wire::MapUpdate update) {
+  wire::ManagerResponse response;
+  if (update.ByteSizeLong() >= kMinEncodedUpdateBytes) {
+    response.set_encoded_map_update(update.SerializeAsString());
+  } else {
+    *response.mutable_map_update() = std::move(update);
+  }
+  return response;
+}
 
 }  // namespace
 
@@ -22,6 +35,8 @@ void ConnectionTable::greet_connections() {
 }
 
 void ConnectionTable::close_greeted_connections() {
+  server_snapshot_ = {};
+  client_snapshot_ = {};
   std::erase_if(connections_, [this](const auto& entry) {
     if (entry.second.greeting_sequence == 0) return false;
     network_.close(entry.first);
@@ -47,11 +62,16 @@ void ConnectionTable::subscribe(ConnectionId connection, const ClusterMap& map) 
   if (entry == connections_.end()) return;
   const bool is_server = entry->second.role == Role::kServer;
   if (!std::exchange(entry->second.is_subscribed, true)) {
-    send_update(connection, is_server ? map.make_snapshot() : map.make_client_snapshot());
+    Snapshot& snapshot = is_server ? server_snapshot_ : client_snapshot_;
+    if (snapshot.revision != map.revision) {
+      snapshot = {map.revision, make_update_response(is_server ? map.make_snapshot()
+                                                               : map.make_client_snapshot())};
+    }
+    send_update(connection, map.revision, snapshot.response);
   } else if (is_server && entry->second.sent_revision < map.revision) {
     wire::MapUpdate update;
     update.set_revision(map.revision);
-    send_update(connection, std::move(update));
+    send_update(connection, map.revision, make_update_response(std::move(update)));
   }
 }
 
@@ -61,22 +81,23 @@ void ConnectionTable::publish_update(const wire::MapUpdate& update) {
   *client_update.mutable_servers() = update.servers();
   *client_update.mutable_groups() = update.groups();
   const bool concerns_clients = !update.servers().empty() || !update.groups().empty();
+  const wire::ManagerResponse server_response = make_update_response(update);
+  const wire::ManagerResponse client_response = make_update_response(std::move(client_update));
 
   for (auto next = connections_.begin(); next != connections_.end();) {
     const auto& [id, connection] = *next++;  // send_update() may erase it.
     if (!connection.is_subscribed) continue;
     if (connection.role == Role::kServer) {
-      send_update(id, update);
+      send_update(id, update.revision(), server_response);
     } else if (concerns_clients) {
-      send_update(id, client_update);
+      send_update(id, update.revision(), client_response);
     }
   }
 }
 
-void ConnectionTable::send_update(ConnectionId connection, wire::MapUpdate update) {
-  connections_.at(connection).sent_revision = update.revision();
-  wire::ManagerResponse response;
-  *response.mutable_map_update() = std::move(update);
+void ConnectionTable::send_update(ConnectionId connection, Revision revision,
+                                  wire::ManagerResponse response) {
+  connections_.at(connection).sent_revision = revision;
   send(connection, std::move(response));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "cluster/cluster_map.h"
 #include "protocol/network.h"
@@ -41,11 +42,18 @@ class ConnectionTable {
     Revision sent_revision = 0;
   };
 
-  void send_update(ConnectionId connection, wire::MapUpdate update);
+  struct Snapshot {
+    std::optional<Revision> revision;
+    wire::ManagerResponse response;
+  };
+
+  void send_update(ConnectionId connection, Revision revision, wire::ManagerResponse response);
 
   Network& network_;
   std::map<ConnectionId, Connection> connections_;
   uint64_t last_greeting_sequence_ = 0;
+  Snapshot server_snapshot_;  // Of the current term.
+  Snapshot client_snapshot_;
 };
 
 }  // namespace seamfs
