@@ -52,6 +52,13 @@ Error ManagerLink::get_connect_error() const {
 void ManagerLink::handle_message(ReceivedMessage message) {
   if (!message.header.has_manager_response()) return;
   wire::ManagerResponse& response = *message.header.mutable_manager_response();
+  if (response.has_encoded_map_update()) {
+    const std::string encoded_update = std::move(*response.mutable_encoded_map_update());
+    if (!response.mutable_map_update()->ParseFromString(encoded_update)) {
+      network_.close(message.connection);
+      return handle_close(message.connection, {EPROTO, "malformed map update"});
+    }
+  }
   if (response.is_leader()) {
     disconnect_all_except(message.connection);
     listener_.handle_manager_connect();

@@ -35,24 +35,27 @@ void apply_attributes(const NamespaceRequest::SetAttributes& attributes, wire::I
 
 }  // namespace
 
-bool is_request_permitted(const ManagerRequest& request, Role role) {
+Status check_role(const ManagerRequest& request, Role role) {
   switch (request.body_case()) {
     case ManagerRequest::kGetStatus:
     case ManagerRequest::kListSessions:
-      return true;
+      return {};
     case ManagerRequest::kOpenSession:
     case ManagerRequest::kRenewSession:
     case ManagerRequest::kCloseSession:
     case ManagerRequest::kNamespaceRequest:
-      return role == Role::kClient || role == Role::kAdmin;
+      if (role == Role::kClient || role == Role::kAdmin) return {};
+      return make_error(EACCES, "this request needs a client certificate (client.toml)");
     case ManagerRequest::kHeartbeat:
     case ManagerRequest::kFailureReport:
     case ManagerRequest::kInSync:
     case ManagerRequest::kTruncation:
     case ManagerRequest::kReportUnresponsive:
-      return role == Role::kServer;
+      if (role == Role::kServer) return {};
+      return make_error(EACCES, "this request needs a server certificate");
     default:
-      return role == Role::kAdmin;
+      if (role == Role::kAdmin) return {};
+      return make_error(EACCES, "this request needs the admin certificate (admin.toml)");
   }
 }
 

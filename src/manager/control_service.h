@@ -5,8 +5,8 @@
 
 namespace seamfs {
 
-// True if a peer with `role` may send `request`.
-bool is_request_permitted(const wire::ManagerRequest& request, Role role);
+// Fails with EACCES unless a peer with `role` may send `request`.
+Status check_role(const wire::ManagerRequest& request, Role role);
 
 // Executes requests against a leader's state. Methods other than the const ones require that no
 // transaction is in flight.

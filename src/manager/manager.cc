@@ -62,13 +62,13 @@ class Manager::Implementation : private ConnectionHandler {
     }
     statistics_.set_requests_total(statistics_.requests_total() + 1);
     wire::ManagerRequest& request = *message.header.mutable_manager_request();
-    if (is_request_permitted(request, message.peer_role)) {
+    const Status permission = check_role(request, message.peer_role);
+    if (permission) {
       return leader_->enqueue_request({message.connection, sequence, std::move(request)});
     }
     wire::ManagerResponse response;
     response.set_request_id(request.request_id());
-    encode_error({EACCES, "the role in the certificate does not permit this request"},
-                 response.mutable_error());
+    encode_error(permission.error(), response.mutable_error());
     connections_.send(message.connection, std::move(response));
   }
 
