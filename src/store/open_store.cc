@@ -5,7 +5,6 @@
 #include "store/log_store.h"
 #include "store/multi_disk_store.h"
 #include "store/rocksdb_index.h"
-#include "store/segment_files.h"
 
 namespace seamfs {
 namespace {
@@ -22,15 +21,11 @@ Result<std::unique_ptr<Store>> open_disk(Runtime& runtime, const StoreOptions& o
   auto device = store::open_file_device(runtime, path / "segments", std::move(*lock));
   SEAMFS_RETURN_IF_ERROR(device);
   // A quarter is left for the allocator's rounding and free lists.
-  return store::create_log_store(
-      runtime, std::move(*device), std::move(*index),
-      {.frame_bytes = store::get_experiment_setting("SEAMFS_FRAME_KIB", 2048) * kKiB,
-       .eager_write_count = store::get_experiment_setting("SEAMFS_EAGER_WRITES", 2),
-       .max_write_count = store::get_experiment_setting("SEAMFS_MAX_WRITES", 8),
-       .payload_cache_bytes = cache_bytes / 16 * 9,
-       .read_cache_bytes = cache_bytes / 16,
-       .row_cache_bytes = cache_bytes / 16,
-       .capacity_limit_bytes = options.capacity_limit_bytes});
+  return store::create_log_store(runtime, std::move(*device), std::move(*index),
+                                 {.payload_cache_bytes = cache_bytes / 16 * 9,
+                                  .read_cache_bytes = cache_bytes / 16,
+                                  .row_cache_bytes = cache_bytes / 16,
+                                  .capacity_limit_bytes = options.capacity_limit_bytes});
 }
 
 }  // namespace

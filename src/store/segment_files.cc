@@ -146,10 +146,8 @@ bool SegmentFiles::delete_unused_file() {
 Result<std::shared_ptr<const PosixFile>> SegmentFiles::open_segment(SegmentId segment) {
   if (const std::lock_guard lock(mutex_); open_files_.contains(segment))
     return open_files_[segment];
-  Result<PosixFile> opened =
-      PosixFile::open(get_path(segment, kSegmentSuffix),
-                      O_RDWR | (get_experiment_setting("SEAMFS_GROUP_SYNC", 0) != 0 ? 0 : O_DSYNC) |
-                          (is_direct_ ? O_DIRECT : 0));
+  Result<PosixFile> opened = PosixFile::open(get_path(segment, kSegmentSuffix),
+                                             O_RDWR | O_DSYNC | (is_direct_ ? O_DIRECT : 0));
   SEAMFS_RETURN_IF_ERROR(opened);
   auto file = std::make_shared<const PosixFile>(std::move(*opened));
   const std::lock_guard lock(mutex_);

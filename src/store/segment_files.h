@@ -12,12 +12,6 @@
 
 namespace seamfs::store {
 
-// Returns the integer in environment variable `name`, for the comparison of write paths.
-inline uint64_t get_experiment_setting(const char* name, uint64_t default_value) {
-  const char* value = std::getenv(name);
-  return value != nullptr ? std::stoull(value) : default_value;
-}
-
 // The directory of segment files: creation, recycling and open descriptors. Thread-safe. Only
 // get_space() and is_direct() do not block.
 class SegmentFiles {
