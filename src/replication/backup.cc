@@ -74,14 +74,6 @@ Status Backup::handle_entry(const wire::LogEntry& header, MessagePayload payload
     return make_error(EPROTO, "log entry out of order: epoch={} sequence={}", version.epoch,
                       version.sequence);
   }
-  if (header.relay_exchange_id() != 0) {
-    if (auto relay = context_.channels.open_route(header.relay_server(), route_.group)) {
-      relay->exchange_id = header.relay_exchange_id();
-      wire::LogEntry& relayed = send_entry(context_.channels, *relay, *entry);
-      *relayed.mutable_committed_version() = header.committed_version();
-      relayed.set_is_relayed(true);
-    }
-  }
   Task acknowledger = make_acknowledger(version, get_payload_bytes(entry->mutation));
   log_.append_entry(std::move(*entry), std::move(acknowledger));
   log_.trim_tail(decode_version(header.committed_version()));

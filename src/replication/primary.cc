@@ -75,20 +75,7 @@ void Primary::submit(Mutation mutation, Callback<void> callback) {
   append_entry(std::move(mutation));
 }
 
-std::pair<Primary::Follower*, Primary::Follower*> Primary::update_chain() {
-  if (followers_.size() != 2) return {};
-  Follower* head = &followers_.begin()->second;
-  Follower* end = &followers_.rbegin()->second;
-  if (group_.id() / 6 % 2 == 1) std::swap(head, end);
-  if (head->state != Follower::State::kStreaming || end->state != head->state) return {};
-  // A relayed entry must not overtake one that was sent directly.
-  if (end->durable_version == log_.get_version()) end->relay_exchange_id = head->route.exchange_id;
-  if (end->relay_exchange_id != head->route.exchange_id) return {};
-  return {head, end};
-}
-
 void Primary::append_entry(Mutation mutation) {
-  const auto [head, end] = update_chain();
   const Version version = mutation.version;
   LogEntry entry{log_.get_version(), std::move(mutation)};
   entry.previous_chunk_version =
@@ -96,12 +83,8 @@ void Primary::append_entry(Mutation mutation) {
   announced_version_ = commit_queue_.get_committed_version();
   for (auto& [server, follower] : followers_) {
     if (follower.state == Follower::State::kResyncing) follower.resync->forward_entry(entry);
-    if (follower.state != Follower::State::kStreaming || &follower == end) continue;
+    if (follower.state != Follower::State::kStreaming) continue;
     wire::LogEntry& header = send_entry(context_.channels, follower.route, entry);
-    if (&follower == head) {
-      header.set_relay_server(end->member.server);
-      header.set_relay_exchange_id(end->route.exchange_id);
-    }
     encode_version(announced_version_, header.mutable_committed_version());
   }
   log_.append_entry(std::move(entry), make_durability_recorder(version));
@@ -120,15 +103,6 @@ void Primary::wait_for_commit(Callback<void> callback) {
 }
 
 void Primary::announce_commit() {
-  // The primary does not see a connection fail between two backups, so it needs a timeout.
-  const Version committed = commit_queue_.get_committed_version();
-  const bool is_stalled =
-      std::exchange(last_tick_version_, committed) == committed && committed < log_.get_version();
-  stalled_tick_count_ = is_stalled ? stalled_tick_count_ + 1 : 0;
-  if (stalled_tick_count_ > 10) {
-    std::erase_if(followers_,
-                  [](const auto& entry) { return entry.second.relay_exchange_id != 0; });
-  }
   if (announced_version_ == commit_queue_.get_committed_version()) return;
   announced_version_ = commit_queue_.get_committed_version();
   for (const auto& [server, follower] : followers_) {

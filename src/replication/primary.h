@@ -51,7 +51,6 @@ class Primary : public std::enable_shared_from_this<Primary> {
     Version durable_version;
     uint64_t view_epoch = 0;
     bool is_full = false;
-    uint64_t relay_exchange_id = 0;  // Of the follower that passes the entries on to this one.
     std::shared_ptr<Resync> resync;
   };
 
@@ -73,8 +72,6 @@ class Primary : public std::enable_shared_from_this<Primary> {
   [[nodiscard]] const Follower* find_streaming_follower(MemberId member) const;
   Task make_durability_recorder(Version version);
   void append_entry(Mutation mutation);
-  // Returns the head and the end of the chain, or nulls while entries must be sent directly.
-  std::pair<Follower*, Follower*> update_chain();
   void handle_acknowledgement(Follower& follower, const wire::Acknowledgement& acknowledgement);
   void advance_commit();
   void notify_if_serving();
@@ -97,8 +94,6 @@ class Primary : public std::enable_shared_from_this<Primary> {
   Version durable_version_;
   Version announced_version_;
   Version truncate_version_;  // Of the last truncate.
-  Version last_tick_version_;
-  int stalled_tick_count_ = 0;
   bool is_recovered_ = false;
   bool is_serving_notified_ = false;
 };

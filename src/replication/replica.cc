@@ -43,11 +43,6 @@ Status Replica::handle_request(ServerId sender, const Route& route,
   }
   if (request.has_attach()) {
     handle_attach(route, request.attach());
-  } else if (request.entry().is_relayed()) {
-    if (backup_ && backup_->get_route().exchange_id == route.exchange_id &&
-        request.entry().version().epoch() == view_.lease_epoch()) {
-      return backup_->handle_request(request, std::move(payload));
-    }
   } else if (backup_ && backup_->get_route() == route) {
     return backup_->handle_request(request, std::move(payload));
   } else {
