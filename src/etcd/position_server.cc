@@ -64,7 +64,8 @@ class AsioPositionServer : public PositionServer {
   // An error throws, which closes the connection.
   asio::awaitable<void> serve_connection(std::shared_ptr<Stream> stream) {
     asio::steady_timer timer(context_, kConnectionTimeout);
-    timer.async_wait([stream](std::error_code error) { stream->next_layer().close(error); });
+    timer.async_wait(
+        [stream](std::error_code error) { std::ignore = stream->next_layer().close(error); });
     stream->next_layer().set_option(tcp::no_delay(true));
     co_await stream->async_handshake(Stream::server, asio::use_awaitable);
     std::string request;

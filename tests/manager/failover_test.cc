@@ -150,6 +150,7 @@ TEST(FleetTest, ThousandClientsCreateOneFileAndSurviveFailover) {
   open.mutable_open_session();
   for (int index = 0; index < 1000; ++index) {
     TestPeer& peer = cluster.add_peer(fmt::format("client-{}", index), Role::kClient);
+    peer.keeps_map = false;
     calls.emplace_back(&peer, peer.send_request(open));
   }
   for (const auto& [peer, id] : calls) cluster.wait_for_response(*peer, id);

@@ -41,7 +41,7 @@ void TestPeer::handle_manager_connect() {
 
 void TestPeer::handle_manager_response(wire::ManagerResponse response) {
   if (response.has_map_update()) {
-    map.apply_update(response.map_update());
+    if (keeps_map) map.apply_update(response.map_update());
     return report_truncations();
   }
   if (auto send_time = lease_send_times_.extract(response.request_id())) {

@@ -28,6 +28,7 @@ class TestPeer : private ManagerLink::Listener {
   SessionId session = 0;
   std::optional<wire::ServerHeartbeat> heartbeat;
   std::vector<wire::FailureReport> failure_reports;  // Repeated with each heartbeat.
+  bool keeps_map = true;
   bool acknowledges_revisions = true;
   bool completes_truncations = true;
 
