@@ -64,7 +64,7 @@ class SessionDataClient : public DataClient {
       callback(make_error(EFBIG, "write beyond the maximum file size: offset={}",
                           extents.front().offset));
     } else {
-      handle->get_file().get_writer().write(std::move(extents), true, std::move(callback));
+      handle->get_file().get_writer().write(std::move(extents), std::nullopt, std::move(callback));
     }
   }
 

@@ -1,5 +1,7 @@
 #include "client/file_cache.h"
 
+#include <cstring>
+
 #include "common/test_hooks.h"
 
 namespace seamfs::client {
@@ -32,9 +34,9 @@ void FileCache::merge_with_predecessor(CachedExtent& entry) {
   const size_t size = predecessor->data.size() + extent.data.size();
   if (size > kMaxMergedBytes) return;
   Buffer data = Buffer::allocate(size);
-  const auto middle =
-      std::ranges::copy(predecessor->data.get_bytes(), data.get_mutable_bytes().begin()).out;
-  std::ranges::copy(extent.data.get_bytes(), middle);
+  std::byte* const bytes = data.get_mutable_bytes().data();
+  std::memcpy(bytes, predecessor->data.data(), predecessor->data.size());
+  std::memcpy(bytes + predecessor->data.size(), extent.data.data(), extent.data.size());
   const uint32_t checksum = extend_crc32c(predecessor->checksum, extent.data.get_bytes());
   entry = {{predecessor->offset, std::move(data), checksum},
            budget_.make_charge(size + kExtentOverheadBytes)};

@@ -31,6 +31,13 @@ void FileReader::get_size(Callback<FileSize> callback) {
   });
 }
 
+void FileReader::query_saved_size(uint64_t offset, Callback<SizeSample> callback) {
+  context_.flusher.flush_range(layout_.inode, {offset, kMaxFileBytes}, std::nullopt,
+                               [this, callback = std::move(callback)]() mutable {
+                                 sizes_.query_size(layout_, std::move(callback));
+                               });
+}
+
 // Returns true if the bytes have been read recently.
 bool FileReader::record_read(ByteRange range) {
   if (recent_reads_.contains(range)) return true;
@@ -96,18 +103,9 @@ void FileReader::finish_round(const ReadPointer& read) {
   } else if (read->size && !read->missing.overlaps({0, read->size->size})) {
     finish_read(*read, read->missing.get_bounds().begin);
   } else {
-    query_size(read);
+    query_saved_size(read->missing.get_bounds().begin,
+                     [this, read](const Result<SizeSample>& size) { handle_size(read, size); });
   }
-}
-
-// Only a committed size is ordered against truncations, so this client's writes above the first
-// hole are saved first.
-void FileReader::query_size(const ReadPointer& read) {
-  const ByteRange above_hole{read->missing.get_bounds().begin, kMaxFileBytes};
-  context_.flusher.flush_range(layout_.inode, above_hole, std::nullopt, [this, read] {
-    sizes_.query_size(layout_,
-                      [this, read](const Result<SizeSample>& size) { handle_size(read, size); });
-  });
 }
 
 // A hole is returned as zeros only if the size lay beyond it before it was observed, and no

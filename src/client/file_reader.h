@@ -21,6 +21,9 @@ class FileReader {
   void read(ReadStream& stream, ByteRange range, Callback<ReadResult> callback);
   // Includes this client's unsaved writes.
   void get_size(Callback<FileSize> callback);
+  // Saves this client's writes from `offset` on, then queries the size. Unlike the result of
+  // get_size(), this one is ordered against truncations.
+  void query_saved_size(uint64_t offset, Callback<SizeSample> callback);
 
  private:
   // A read proceeds in rounds. Each takes the missing bytes from the cache and asks for the rest.
@@ -44,7 +47,6 @@ class FileReader {
   void send_requests(const ReadPointer& read);
   void handle_reply(const ReadPointer& read, const Result<Reply>& reply);
   void finish_round(const ReadPointer& read);
-  void query_size(const ReadPointer& read);
   void handle_size(const ReadPointer& read, const Result<SizeSample>& size);
   void finish_read(Read& read, uint64_t end);
 

@@ -36,22 +36,24 @@ FileWriter::FileWriter(const Context& context, const FileLayout& layout, FileCac
       speculator_(context, layout, leases, *this),
       advance_task_(context.runtime, [this] { advance_waiters(); }) {}
 
-void FileWriter::write(ExtentList extents, bool is_predictable, Callback<void> callback) {
+void FileWriter::write(ExtentList extents, std::optional<Revision> size_revision,
+                       Callback<void> callback) {
   uint64_t byte_count = 0;
   for (const Extent& extent : extents) byte_count += get_memory_bytes(extent);
-  context_.budget.wait_for_space(byte_count, [this, is_predictable, extents = std::move(extents),
+  context_.budget.wait_for_space(byte_count, [this, size_revision, extents = std::move(extents),
                                               callback = std::move(callback)]() mutable {
-    Write write{.callback = std::move(callback)};
+    Write write{.callback = std::move(callback), .size_revision = size_revision};
     write.extents.reserve(extents.size());
     for (Extent& extent : extents) {
       auto charge = context_.budget.make_charge(get_memory_bytes(extent));
       write.extents.push_back({std::move(extent), std::move(charge)});
     }
-    start_write(std::move(write), is_predictable && are_leases_byte_exact());
+    start_write(std::move(write));
   });
 }
 
-void FileWriter::start_write(Write write, bool is_predictable) {
+void FileWriter::start_write(Write write) {
+  const bool is_predictable = !write.size_revision && are_leases_byte_exact();
   const ByteRange range = get_leased_range(get_written_range(write.extents));
   write.leased_range = range;
   write.pinned_end = range.begin;
@@ -100,7 +102,7 @@ void FileWriter::request_missing_leases(Write& write, ByteRange range) {
     wire::LeaseRequest* lease = request.mutable_lease();
     encode_pattern(StridedRange::from_range(piece), lease->mutable_pattern());
     encode_range(piece, lease->mutable_needed());
-    lease->set_is_whole_write(piece == write.leased_range);
+    lease->set_is_whole_write(piece == write.leased_range && !write.size_revision);
     lease->set_creation_revision(layout_.creation_revision);
     context_.router.submit(scope_, std::move(request),
                            [this, id = write.id, piece](const Result<Reply>& reply) {
@@ -130,22 +132,29 @@ void FileWriter::handle_grant(uint64_t write_id, ByteRange piece, const Result<R
 }
 
 void FileWriter::advance_waiters() {
-  std::list<Write> ready_writes;
   for (auto next = writes_.begin(); next != writes_.end();) {
     const auto write = next++;
     pin_prefix(*write);
     if (write->pinned_end < write->leased_range.end) {
       request_missing_leases(*write, get_first_piece({write->pinned_end, write->leased_range.end}));
     } else if (context_.gate.is_open()) {
-      ready_writes.splice(ready_writes.end(), writes_, write);
+      Write ready = std::move(*write);
+      writes_.erase(write);
+      commit_write(ready);
     }
   }
-  for (Write& write : ready_writes) commit_write(write);
   for (auto next = revokes_.begin(); next != revokes_.end();) advance_revoke(next++);
 }
 
 void FileWriter::commit_write(Write& write) {
   const ByteRange range = get_written_range(write.extents);
+  if (write.size_revision && *write.size_revision < leases_.get_thaw_revision()) {
+    SEAMFS_COVER("client.append_straddles_truncation");
+    release_unused_range(write.leased_range);
+    write.callback(
+        make_error(EAGAIN, "the file was truncated before offset={} was leased", range.begin));
+    return;
+  }
   for (CachedExtent& extent : write.extents) cache_.write(std::move(extent));
   read_cache_.invalidate_pending_reads(range);
   last_write_time_ns_ = context_.runtime.get_wall_time_ns();

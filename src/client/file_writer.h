@@ -20,8 +20,9 @@ class FileWriter : private Speculator::Listener {
   FileWriter(const Context& context, const FileLayout& layout, FileCache& cache, LeaseCache& leases,
              ReadCache& read_cache, FlushSource& flush_source);
 
-  // `extents` are contiguous and not empty. Only predictable writes feed the pattern detection.
-  void write(ExtentList extents, bool is_predictable, Callback<void> callback);
+  // `extents` are contiguous and not empty. An append passes the revision of the size that gave its
+  // offset, and fails with EAGAIN if a truncation may have come between that and its leases.
+  void write(ExtentList extents, std::optional<Revision> size_revision, Callback<void> callback);
   void add_hint(const StridedRange& pattern) { speculator_.add_hint(pattern); }
   // Flushes `range` in `group`, releases every lease on it and runs `task`.
   void revoke(GroupId group, ByteRange range, Task task);
@@ -37,6 +38,7 @@ class FileWriter : private Speculator::Listener {
     ByteRange leased_range;
     std::vector<CachedExtent> extents;
     Callback<void> callback;
+    std::optional<Revision> size_revision;
     bool is_in_stream = false;
     uint64_t pinned_end = 0;
     int unpin_count = 0;
@@ -54,7 +56,7 @@ class FileWriter : private Speculator::Listener {
   void handle_speculative_reply() override { advance_waiters(); }
   void release_stream(StreamId stream) override;
 
-  void start_write(Write write, bool is_predictable);
+  void start_write(Write write);
   [[nodiscard]] bool is_being_revoked(ByteRange piece) const;
   [[nodiscard]] bool is_usable(ByteRange piece) const;
   void pin_prefix(Write& write) const;

@@ -5,6 +5,7 @@
 namespace seamfs::client {
 
 LeaseRegion LeaseCache::add_lease(GroupId group, const wire::Lease& grant, StreamId stream) {
+  thaw_revision_ = std::max(thaw_revision_, grant.thaw_revision());
   auto region = decode_region(grant);
   if (!region) {
     router_.send_release(group, layout_.inode, grant.id(), kWholeFile, false);

@@ -32,6 +32,8 @@ class LeaseCache {
   // Makes add_lease() release `range` if the request `lease_id` is still unanswered.
   void record_early_revoke(uint64_t lease_id, ByteRange range);
 
+  // At or above the end of every truncation that preceded the grant of a lease.
+  [[nodiscard]] Revision get_thaw_revision() const { return thaw_revision_; }
   // True if write leases cover `piece`, which is in one chunk.
   [[nodiscard]] bool is_writable(ByteRange piece) const;
   // Offers `select` the leases of `group` that may overlap `range`.
@@ -50,6 +52,7 @@ class LeaseCache {
   const FileLayout& layout_;
   absl::btree_multimap<Key, Lease> leases_;
   std::map<uint64_t, RangeSet> early_revokes_;  // By lease ID.
+  Revision thaw_revision_ = 0;
 };
 
 }  // namespace seamfs::client

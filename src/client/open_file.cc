@@ -46,22 +46,34 @@ void OpenFile::append(Buffer data, Callback<uint64_t> callback) {
 }
 
 void OpenFile::write_at_end(Buffer data, Callback<uint64_t> callback) {
-  reader_.get_size([this, data = std::move(data),
-                    callback = std::move(callback)](const Result<FileSize>& size) mutable {
-    if (!size) return callback(std::unexpected(size.error()));
-    const ByteRange range{size->size, size->size + data.size()};
-    if (range.empty()) return callback(range.begin);
-    if (range.end > kMaxFileBytes) {
-      return callback(make_error(EFBIG, "append beyond the maximum file size: end={}", range.end));
+  reader_.query_saved_size(0, [this, data = std::move(data), callback = std::move(callback)](
+                                  const Result<SizeSample>& size) mutable {
+    if (!size) {
+      callback(std::unexpected(size.error()));
+    } else if (data.empty()) {
+      callback(size->size);
+    } else if (size->size + data.size() > kMaxFileBytes) {
+      callback(make_error(EFBIG, "append beyond the maximum file size: size={}", size->size));
+    } else {
+      save_at_size(std::move(data), *size, std::move(callback));
     }
-    auto save = [this, range, callback = std::move(callback)](const Status& status) mutable {
-      if (!status) return callback(std::unexpected(status.error()));
+  });
+}
+
+void OpenFile::save_at_size(Buffer data, const SizeSample& size, Callback<uint64_t> callback) {
+  const ByteRange range{size.size, size.size + data.size()};
+  auto save = [this, data, range, callback = std::move(callback)](const Status& status) mutable {
+    if (status) {
       context_.flusher.flush_range(
           layout_.inode, range, std::nullopt,
           [range, callback = std::move(callback)]() mutable { callback(range.begin); });
-    };
-    writer_.write(copy_to_extents(range.begin, data.get_bytes()), false, std::move(save));
-  });
+    } else if (status.error().code == EAGAIN) {
+      write_at_end(std::move(data), std::move(callback));
+    } else {
+      callback(std::unexpected(status.error()));
+    }
+  };
+  writer_.write(copy_to_extents(range.begin, data.get_bytes()), size.revision, std::move(save));
 }
 
 void OpenFile::get_size(Callback<FileSize> callback) {

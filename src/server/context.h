@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 
 #include "replication/replicator.h"
@@ -18,6 +19,13 @@ struct ServerContext {
   ClientTable& clients;
   const ServerOptions& options;
   wire::ServerStatistics& counters;
+  // Inodes share entries. A collision costs a client at most a repeated size query.
+  std::array<Revision, 256> thaw_revisions{};
+
+  // At or above the revision at which the file's last truncation ended.
+  Revision& get_thaw_revision(InodeId inode) {
+    return thaw_revisions[inode % thaw_revisions.size()];
+  }
 };
 
 // One group that this server leads at one lease epoch, as the group's components see it.

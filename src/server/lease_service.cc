@@ -252,6 +252,7 @@ void LeaseService::add_lease(Lease lease, wire::Lease& output) {
   output.set_id(lease.key.id);
   output.set_inode(lease.inode);
   output.set_is_write(lease.is_write);
+  output.set_thaw_revision(group_.server.get_thaw_revision(lease.inode));
   encode_region(lease.region, &output);
   table_.insert(std::move(lease));
 }

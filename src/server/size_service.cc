@@ -32,8 +32,9 @@ void SizeService::handle_request(Request request) {
 }
 
 void SizeService::handle_map_change(const MapChange& change) {
-  if (change.is_snapshot) thaw_revisions_.fill(server_.map.revision);
-  for (const InodeId inode : change.thawed_inodes) get_thaw_revision(inode) = server_.map.revision;
+  if (change.is_snapshot) server_.thaw_revisions.fill(server_.map.revision);
+  for (const InodeId inode : change.thawed_inodes)
+    server_.get_thaw_revision(inode) = server_.map.revision;
   retry_waiting_requests();
 }
 
@@ -62,7 +63,7 @@ void SizeService::answer_after_commit(Request request) {
   const auto pending = std::make_shared<PendingReply>(std::move(request));
   wire::SizeReply& reply = *pending->response.mutable_size();
   reply.set_revision(server_.map.revision);
-  reply.set_thaw_revision(get_thaw_revision(inode));
+  reply.set_thaw_revision(server_.get_thaw_revision(inode));
   for (const GroupId group : pending->request.message.size().groups()) {
     const FileState state = server_.store.get_file_state(group, inode);
     if (state.get_size() <= reply.size() &&

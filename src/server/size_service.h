@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <list>
 
 #include "server/primary_group.h"
@@ -25,15 +24,10 @@ class SizeService {
 
   [[nodiscard]] Readiness get_readiness(const Request& request) const;
   void answer_after_commit(Request request);
-  Revision& get_thaw_revision(InodeId inode) {
-    return thaw_revisions_[inode % thaw_revisions_.size()];
-  }
 
   ServerContext& server_;
   const PrimaryGroups& groups_;
   std::list<Request> waiting_requests_;
-  // Inodes share entries. A collision costs a client at most a repeated query.
-  std::array<Revision, 256> thaw_revisions_{};
 };
 
 }  // namespace seamfs::server

@@ -57,6 +57,18 @@ TEST_F(ClientLockTest, RefusedDowngradeIsStillExclusiveAfterAFailover) {
   EXPECT_EQ(get_error_code(files[2].lock(FileLock::SHARED, kRange, false)), EAGAIN);
 }
 
+TEST_F(ClientLockTest, AppendFollowsATruncationBetweenItsSizeAndItsLease) {
+  ASSERT_TRUE(files[0].save(0, "old bytes"));
+  cluster.run_for(std::chrono::seconds(1));
+  const HoldId hold = hold_requests(1, &wire::DataRequest::has_lease);
+  const auto append = files[1].start_append("new");
+  wait_until_held(hold);
+  ASSERT_TRUE(files[0].truncate(0));
+  cluster.get_fabric().release_messages(hold);
+  EXPECT_EQ(append.wait_for_result(), 0);
+  EXPECT_EQ(files[0].read({0, 100}), "new");
+}
+
 TEST_F(ClientLockTest, ConcurrentAppendsDoNotOverlap) {
   std::vector<PendingCall<uint64_t>> appends;
   appends.reserve(12);
