@@ -26,6 +26,7 @@ Array = TypeVar("Array", bound=npt.NDArray[Any])
 _WAIT_SLICE_SECONDS = 1.0
 # The longest that follow() holds back saved records while it waits for the rest of a batch.
 _FOLLOW_BATCH_SECONDS = 0.1
+_READ_ALL_BYTES = 4 << 20
 _FOLLOW_BATCH_BYTES = 8 << 20
 _MAX_FOLLOW_BATCH_RECORDS = 1024
 
@@ -217,7 +218,8 @@ class File(io.RawIOBase):
         return byte_count
 
     def readall(self) -> bytes:
-        return self.read(max(self.stat().st_size - self._position, 0)) or b""
+        # The size omits other nodes' unsaved writes, so only a short read marks the end.
+        return b"".join(iter(lambda: self.read(_READ_ALL_BYTES) or b"", b""))
 
     def write(self, data: Buffer) -> int:
         byte_count = memoryview(data).nbytes

@@ -54,6 +54,14 @@ def test_file_object_works_with_io_and_numpy(client, unique_name):
         assert file.read() == b"tail"
 
 
+def test_read_to_end_includes_unsaved_writes(files):
+    writer, reader = files
+    for length in range(1, 20):
+        writer.write(b"x")
+        reader.seek(0)
+        assert reader.read() == b"x" * length
+
+
 def test_reads_into_numpy_buffers(files):
     writer, reader = files
     expected = np.linspace(0, 1, 5000)
