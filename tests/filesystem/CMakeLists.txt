@@ -1,0 +1,1 @@
+seamfs_add_test(filesystem_test seamfs_filesystem seamfs_simulation_runtime)
