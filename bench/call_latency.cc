@@ -76,6 +76,7 @@ void measure_header_batches(seamfs_file* file) {
   std::vector<char> headers(kBatchSize * kHeaderBytes);
   const auto read_batch = [&](uint64_t batch) {
     std::vector<seamfs_read_request> requests;
+    requests.reserve(kBatchSize);
     for (uint64_t index = 0; index < kBatchSize; ++index) {
       requests.push_back({&headers[index * kHeaderBytes], kHeaderBytes,
                           (batch * kBatchSize + index) * kRecordBytes});

@@ -66,7 +66,7 @@ class BatchReader {
         });
       }
     });
-    static_cast<void>(completion.wait());
+    std::ignore = completion.wait();
     for (Piece& piece : pieces_) copy_piece(piece);
     pieces_.clear();
     round_bytes_ = 0;

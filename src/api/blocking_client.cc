@@ -20,7 +20,7 @@ BlockingClient::BlockingClient(std::unique_ptr<Transport> transport, const Clien
     : transport_(std::move(transport)), client_(*transport_, *transport_, options) {}
 
 BlockingClient::~BlockingClient() {
-  static_cast<void>(disconnect());
+  std::ignore = disconnect();
   transport_->stop();
 }
 

@@ -80,7 +80,7 @@ int seamfs_open(seamfs_client* client, const char* path, int flags, mode_t mode,
 int seamfs_close(seamfs_file* file) {
   return run_c_call({file}, [&] {
     // An unlock fails only when the session or the file has ended, and with it the locks.
-    if (file->has_locks) static_cast<void>(set_lock(file, F_UNLCK, 0, 0, false));
+    if (file->has_locks) std::ignore = set_lock(file, F_UNLCK, 0, 0, false);
     const HandleId handle = file->handle;
     seamfs_client& owner = *file->owner;
     const Status status = owner.client->call(&Client::close, handle);

@@ -53,7 +53,7 @@ Result<HandleId> open_inode(BlockingClient& client, InodeId inode, bool is_trunc
   if (!handle || !is_truncated) return handle;
   const Status truncated = client.call(&Client::truncate_file, *handle, 0);
   if (truncated) return handle;
-  static_cast<void>(client.call(&Client::close, *handle));
+  std::ignore = client.call(&Client::close, *handle);
   return std::unexpected(truncated.error());
 }
 

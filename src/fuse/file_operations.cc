@@ -21,7 +21,7 @@ Status open_and_reply(fuse_req_t request, InodeId inode, bool is_truncated, fuse
   file->fh = *handle;
   // The kernel's page cache writes whole pages, which would overwrite other nodes' bytes (P2).
   file->direct_io = 1;
-  if (send_reply() != 0) static_cast<void>(client.call(&Client::close, *handle));
+  if (send_reply() != 0) std::ignore = client.call(&Client::close, *handle);
   return {};
 }
 

@@ -89,14 +89,14 @@ void release_process_locks(MountState& mount, InodeId inode, const fuse_file_inf
   const auto entry = mount.locks.extract(owner);
   // The closing handle may belong to an expired session, and the lock to the current one.
   if (entry && !unlock_all(mount, owner, file.fh)) {
-    static_cast<void>(unlock_all(mount, owner, entry->handle));
+    std::ignore = unlock_all(mount, owner, entry->handle);
   }
 }
 
 void release_handle_locks(MountState& mount, InodeId inode, HandleId handle) {
   for (const LockOwner& owner : mount.locks.extract_by_handle(inode, handle)) {
     // An unlock fails only when the session or the file has ended, and with it the locks.
-    static_cast<void>(unlock_all(mount, owner, handle));
+    std::ignore = unlock_all(mount, owner, handle);
   }
 }
 
