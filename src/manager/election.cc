@@ -13,6 +13,7 @@ constexpr Duration kPollInterval = 200ms;
 // After an outage of the store, the leader gets this long to commit again.
 constexpr Duration kOutageGracePeriod = 1s;
 constexpr Duration kWarmPeriod = 10s;
+constexpr Duration kErrorLogInterval = 5s;
 
 }  // namespace
 
@@ -60,7 +61,6 @@ void Election::execute(Transaction transaction) {
 void Election::handle_head(const std::string& value) {
   const auto head = parse_head(value);
   if (!head) return retry_after_error(head.error());
-  logged_error_.clear();
   const TimePoint now = runtime_.get_time();
 
   if (!value.empty() && value == claimed_value_) {
@@ -96,9 +96,9 @@ Result<metadata::Head> Election::parse_head(const std::string& value) const {
 }
 
 void Election::retry_after_error(const Error& error) {
-  if (logged_error_.empty() || (error.code != ETIMEDOUT && error.message != logged_error_)) {
+  if (runtime_.get_time() >= next_log_time_) {
     spdlog::warn("manager {} cannot join the election: {}", options_.index, error.message);
-    logged_error_ = error.message;
+    next_log_time_ = runtime_.get_time() + kErrorLogInterval;
   }
   if (newest_sequence_ != 0) {
     claim_time_ = std::max(claim_time_, runtime_.get_time() + kOutageGracePeriod);

@@ -53,7 +53,7 @@ class Election {
   uint64_t newest_sequence_ = 0;
   Revision newest_revision_ = 0;
   std::optional<TimePoint> last_service_time_;
-  std::string logged_error_;
+  TimePoint next_log_time_ = TimePoint::min();
 };
 
 }  // namespace seamfs
