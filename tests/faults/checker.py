@@ -1,0 +1,189 @@
+#!/usr/bin/python3
+"""Checks recorder logs against P1 to P8. Exits with status 1 if there is a violation."""
+
+import argparse
+import collections
+import itertools
+import math
+import sys
+
+from content_check import ContentCheck, get_effect_deadline
+from history import group_calls, parse_history, read_events
+
+# A session that a fault has cut off can still expire this long after the fault ends.
+EXCUSE_GRACE_SECONDS = 10
+
+
+def get_size_range(call):
+    """Returns the least and the greatest file size that the result of `call` is consistent with."""
+    if call.name == "fstat":
+        return call.result, call.result
+    end_offset = call.offset + call.result
+    return end_offset if call.result else 0, end_offset if call.result < call.length else math.inf
+
+
+def check_sizes(calls, tolerance):
+    """P4 for fstat and pread on one file. Also rejects a size that no call can have produced."""
+    sources = [call for call in calls if call.name in ("pwrite", "ftruncate")]
+    sources.sort(key=lambda source: -source.end_offset)
+    all_truncates = [source for source in sources if source.name == "ftruncate"]
+    for call in calls:
+        if call.name not in ("fstat", "pread") or not call.is_successful:
+            continue
+        least_size, greatest_size = get_size_range(call)
+        start_time, end_time = call.start_time - tolerance, call.end_time + tolerance
+        truncates = [truncate for truncate in all_truncates if truncate.start_time <= end_time]
+
+        shrink_time = max(
+            (get_effect_deadline(each) for each in truncates if each.offset <= greatest_size),
+            default=-math.inf,
+        )
+        for source in itertools.takewhile(
+            lambda each, size=greatest_size: each.end_offset > size, sources
+        ):
+            is_own = source.process is call.process and source.intact_until > call.end_time
+            is_required = source.saved_time < start_time or (
+                is_own and source.end_time < call.start_time
+            )
+            if is_required and source.start_time > shrink_time + tolerance:
+                yield "P4", f"{call}\n  implies a size below the end of: {source}"
+                break
+
+        cutoff_time = max(
+            (
+                each.start_time - tolerance
+                for each in truncates
+                if each.offset < least_size and each.saved_time < start_time
+            ),
+            default=-math.inf,
+        )
+        if least_size and not any(
+            source.end_offset >= least_size
+            and source.start_time <= end_time
+            and get_effect_deadline(source) >= cutoff_time
+            for source in sources
+        ):
+            yield "P2/size", f"{call}\n  implies a size that no write or truncate produced"
+
+
+def check_handle(calls):
+    """P7: after fsync has failed, neither fsync nor close succeeds on that handle."""
+    failed_call = None
+    for call in calls:
+        if call.name in ("fsync", "close") and call.is_successful and failed_call:
+            yield "P7", f"{call}\n  succeeded after: {failed_call}"
+        if call.name == "fsync" and call.error:
+            failed_call = call
+
+
+def is_excused(faults, client, error, start_time, end_time):
+    return any(
+        error in fault.get("errors", ())
+        and fault.get("client", client) == client
+        and fault.get("start_time", -math.inf) <= end_time
+        and fault.get("end_time", math.inf) + EXCUSE_GRACE_SECONDS >= start_time
+        for fault in faults
+    )
+
+
+def check_errors(calls, faults, tolerance):
+    """Each error needs a fault that excuses it, between the handle's open and the call's end."""
+    open_times = {call.handle: call.start_time for call in calls if call.name == "open"}
+    for call in calls:
+        is_complete = call.name in ("pwrite", "pread_wait")
+        if call.is_successful and (
+            call.result != call.length if is_complete else call.length and call.result > call.length
+        ):
+            yield "error", f"{call}\n  returned the wrong byte count"
+        if not call.error or (call.name, call.error) == ("pread_wait", "ETIMEDOUT"):
+            continue
+        start_time = open_times.get(call.handle, call.start_time)
+        error = "connect" if call.name == "connect" else call.error
+        if call.process.is_final or not is_excused(
+            faults, call.process.client, error, start_time, call.end_time + tolerance
+        ):
+            yield "error", f"{call}\n  has no excusing fault: {call.message}"
+
+
+def check_completion(processes, calls, faults):
+    """Only killed recorders lack an exit, and the final read covers every file."""
+    for process in processes:
+        if not process.has_exited and (
+            process.is_final
+            or not is_excused(faults, process.client, "killed", process.start_time, math.inf)
+        ):
+            pending = [c for c in calls if c.process is process and c.end_time == math.inf]
+            yield "progress", f"{process} did not exit. Pending: {'; '.join(map(str, pending))}"
+    successful_calls = [call for call in calls if call.is_successful]
+    for path, file_calls in group_calls(successful_calls, "path").items():
+        covered_size, is_at_end = 0, False
+        for call in file_calls:
+            if call.process.is_final and call.name == "pread" and call.offset <= covered_size:
+                covered_size = max(covered_size, call.offset + call.result)
+                is_at_end |= call.result < call.length
+        if not is_at_end:
+            yield "P1", f"the final read did not find or did not finish {path}"
+
+
+def find_violations(processes, calls, faults=(), tolerance=0.0):
+    """Returns (promise, description) pairs. `tolerance` bounds the clock offset, in seconds."""
+    violations = []
+    for file_calls in group_calls(calls, "path").values():
+        violations += ContentCheck(file_calls, tolerance).find_violations()
+        violations += check_sizes(file_calls, tolerance)
+    for handle_calls in group_calls(calls, "handle").values():
+        violations += check_handle(handle_calls)
+    violations += check_errors(calls, faults, tolerance)
+    violations += check_completion(processes, calls, faults)
+    return violations
+
+
+def summarize_calls(calls):
+    """Returns counters that show how much a history exercised."""
+    counters = collections.Counter()
+    for call in calls:
+        outcome = call.error or ("ok" if call.is_successful else "unfinished")
+        counters[f"{call.name} {outcome}"] += 1
+        if call.is_successful and call.name == "pwrite":
+            counters["saved bytes" if call.saved_time < math.inf else "unsaved bytes"] += (
+                call.length
+            )
+        elif call.is_successful and call.runs:
+            counters["read bytes"] += call.result
+    return dict(sorted(counters.items()))
+
+
+def load_history(log_paths):
+    return parse_history(itertools.chain.from_iterable(map(read_events, log_paths)))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("logs", nargs="+", help="all recorder logs, including the final read")
+    parser.add_argument("--tolerance-ms", type=float, default=0, help="bound on clock offsets")
+    parser.add_argument("--faults", help="JSON lines with errors, client, start_time and end_time")
+    parser.add_argument(
+        "--expired-client",
+        type=int,
+        action="append",
+        default=[],
+        help="index of a client that was killed or cut off past its lease; may be repeated",
+    )
+    options = parser.parse_args()
+    faults = list(read_events(options.faults)) if options.faults else []
+    for client in options.expired_client:
+        faults.append({"client": client, "errors": ["EIO", "connect", "killed"]})
+    processes, calls = load_history(options.logs)
+    if not any(call.saved_time < math.inf for call in calls):
+        sys.exit("the logs contain no saved write")
+    violations = find_violations(processes, calls, faults, options.tolerance_ms / 1000)
+    for promise, description in violations[:30]:
+        print(f"VIOLATION {promise}: {description}")
+    print(summarize_calls(calls))
+    counts = collections.Counter(promise for promise, _ in violations)
+    print(f"{len(calls)} calls, {len(violations)} violations {dict(counts)}")
+    sys.exit(bool(violations))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,295 @@
+#!/usr/bin/python3
+"""Runs one client's workload and logs the start and the result of every call as JSON lines."""
+
+import argparse
+import concurrent.futures
+import ctypes
+import errno
+import itertools
+import json
+import os
+import random
+import signal
+import threading
+import time
+
+from backends import LibraryBackend, MountBackend
+from payload import encode_runs, generate_payload
+
+RECORD_SIZE = 47008
+HEADER_SIZE = 3600
+CHUNK_SIZE = 1 << 20
+GENERATION_SECONDS = 15  # All clients move to new files at this interval.
+POISON_BYTE = b"\xa5"
+
+
+class CallLog:
+    """Appends each line with one write(), so that the log survives SIGKILL."""
+
+    def __init__(self, path, client_index, is_final):
+        self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+        self._process_token = random.SystemRandom().randrange(1, 1 << 36)
+        self._call_ids = itertools.count(self._process_token << 28)
+        os.write(self._descriptor, b"\n")  # Terminates a killed predecessor's partial line.
+        self.append_event(event="process", client=client_index, is_final=is_final)
+
+    def append_event(self, **fields):
+        event = {"time": time.time(), "process": self._process_token, **fields}
+        os.write(self._descriptor, json.dumps(event, separators=(",", ":")).encode() + b"\n")
+
+    def allocate_id(self):
+        return next(self._call_ids)
+
+    def record_call(self, name, function, describe_result=None, call_id=None, **fields):
+        """Logs and runs `function`. Returns its result, or raises its OSError."""
+        call_id = call_id or self.allocate_id()
+        self.append_event(event="start", id=call_id, name=name, **fields)
+        try:
+            result = function()
+        except OSError as error:
+            code = errno.errorcode[error.errno]
+            self.append_event(event="end", id=call_id, error=code, message=error.strerror)
+            raise
+        end_time = time.time()
+        details = describe_result(result) if describe_result else {}
+        self.append_event(event="end", id=call_id, time=end_time, **details)
+        return result
+
+
+class RecordedFile:
+    def __init__(self, log, backend, path, flags):
+        self._log, self._backend = log, backend
+        self._identity = {"path": path, "handle": log.allocate_id()}
+        self._file = self._record_call("open", lambda: backend.open(path, flags))
+
+    def _record_call(self, name, function, describe_result=None, **fields):
+        return self._log.record_call(name, function, describe_result, **self._identity, **fields)
+
+    def pwrite(self, offset, length):
+        write_id = self._log.allocate_id()
+        data = generate_payload(write_id, offset, offset + length)
+        self._record_call(
+            "pwrite",
+            lambda: self._backend.pwrite(self._file, data, offset),
+            lambda count: {"result": count},
+            call_id=write_id,
+            offset=offset,
+            length=length,
+        )
+
+    def _read_range(self, name, offset, length, *arguments):
+        buffer = ctypes.create_string_buffer(POISON_BYTE * length, length)
+        return self._record_call(
+            name,
+            lambda: getattr(self._backend, name)(self._file, buffer, offset, *arguments),
+            lambda count: {"result": count, "runs": encode_runs(buffer.raw[:count], offset)},
+            offset=offset,
+            length=length,
+        )
+
+    def pread(self, offset, length):
+        return self._read_range("pread", offset, length)
+
+    def pread_wait(self, offset, length):
+        if not self._backend.has_pread_wait:
+            return self.pread(offset, length)
+        try:
+            return self._read_range("pread_wait", offset, length, 50)
+        except TimeoutError:
+            return 0
+
+    def fsync(self):
+        self._record_call("fsync", lambda: self._backend.fsync(self._file))
+
+    def fstat(self):
+        return self._record_call(
+            "fstat", lambda: self._backend.fstat(self._file), lambda size: {"result": size}
+        )
+
+    def ftruncate(self, size):
+        self._record_call(
+            "ftruncate", lambda: self._backend.ftruncate(self._file, size), offset=size
+        )
+
+    def close(self):
+        self._record_call("close", lambda: self._backend.close(self._file))
+
+
+class Workload:
+    """One thread's calls on one kind of file. Subclasses define `kind` and run_step()."""
+
+    rate_share = 1.0
+
+    def __init__(self, options, log, backend):
+        self.options, self.log, self.backend = options, log, backend
+        self.random = random.Random(f"{options.seed}/{options.client_index}/{self.kind}")
+
+    def run_until_stopped(self, stop_event):
+        first_generation = get_generation()
+        while not stop_event.is_set():
+            generation, step_count = get_generation(), self.random.randint(5, 150)
+            if self.random.random() < 0.2:
+                generation, step_count = self.random.randint(first_generation, generation), 10
+            try:
+                self.use_file(f"{self.options.prefix}{self.kind}-{generation}", step_count)
+            except OSError:  # Logged by record_call().
+                stop_event.wait(0.1)
+
+    def use_file(self, path, step_count):
+        rate = self.options.rate * self.rate_share / (1 + self.options.client_index % 4)
+        file = RecordedFile(self.log, self.backend, path, os.O_RDWR | os.O_CREAT)
+        try:
+            for _ in range(step_count):
+                self.run_step(file, path)
+                if self.random.random() < 0.25:  # Bursts have a mean length of 4 steps.
+                    time.sleep(self.random.expovariate(rate / 4))
+        except OSError:
+            file.fsync()  # P7: after a loss, this call and close must fail too.
+        finally:
+            file.close()
+
+    def choose_call(self, **weights):
+        return self.random.choices(list(weights), list(weights.values()))[0]
+
+
+class SurveyWorkload(Workload):
+    """Interleaved records. A few writes replace another client's record, as a standby does."""
+
+    kind = "survey"
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self._next_rows = {}
+
+    def run_step(self, file, path):
+        row, client_count = self._next_rows.get(path, 0), self.options.client_count
+        slot = max(0, (row + 2) * client_count - int(self.random.expovariate(0.2 / client_count)))
+        offset = HEADER_SIZE + slot * RECORD_SIZE
+        match self.choose_call(write=45, rewrite=1, fsync=14, pread=20, wait=14, fstat=6):
+            case "write":
+                self._next_rows[path] = row + 1
+                own_slot = row * client_count + self.options.client_index
+                file.pwrite(HEADER_SIZE + own_slot * RECORD_SIZE, RECORD_SIZE)
+            case "rewrite":
+                file.pwrite(offset, RECORD_SIZE)
+            case "pread":
+                file.pread(offset, RECORD_SIZE * self.random.choice([1, 1, 2, 5]))
+            case "wait":
+                file.pread_wait(offset, RECORD_SIZE)
+            case "fsync":
+                file.fsync()
+            case "fstat":
+                file.fstat()
+
+
+class OverlapWorkload(Workload):
+    """Unaligned ranges of 1 byte to 128 KiB, most of them around one chunk boundary."""
+
+    kind = "overlap"
+    truncate_weight = 0
+
+    def choose_range(self):
+        length = int(2 ** self.random.uniform(0, 17))
+        if self.random.random() < 0.004:
+            length = CHUNK_SIZE + length
+        if self.random.random() < 0.2:
+            return self.random.randrange(4 * CHUNK_SIZE), length
+        return max(0, int(self.random.gauss(CHUNK_SIZE - length / 2, 30000))), length
+
+    def run_step(self, file, path):
+        offset, length = self.choose_range()
+        weights = {"write": 40, "fsync": 10, "pread": 25, "hot": 10, "wait": 5, "fstat": 8}
+        match self.choose_call(**weights, truncate=self.truncate_weight):
+            case "write":
+                file.pwrite(offset, length)
+            case "pread":
+                file.pread(offset, length)
+            case "hot":  # A repeated range, which the client caches under a read lease.
+                file.pread(CHUNK_SIZE - 20000, 40000)
+            case "wait":
+                file.pread_wait(offset, length)
+            case "fsync":
+                file.fsync()
+            case "fstat":
+                file.fstat()
+            case "truncate":
+                file.ftruncate(offset if self.random.random() < 0.9 else 0)
+
+
+class TruncateWorkload(OverlapWorkload):
+    kind = "truncate"
+    rate_share = 0.5
+    truncate_weight = 4
+
+
+def get_generation():
+    return int(time.time()) // GENERATION_SECONDS
+
+
+def run_workloads(options, log, backend, stop_event):
+    with concurrent.futures.ThreadPoolExecutor(3) as executor:
+        futures = [
+            executor.submit(workload(options, log, backend).run_until_stopped, stop_event)
+            for workload in (SurveyWorkload, OverlapWorkload, TruncateWorkload)
+        ]
+        concurrent.futures.wait(futures, options.duration, concurrent.futures.FIRST_EXCEPTION)
+        stop_event.set()
+        for future in futures:
+            future.result()
+
+
+def read_all_files(options, log, backend):
+    paths = sorted(path for path in backend.list_files() if path.startswith(options.prefix))
+    for path in paths[options.client_index :: options.client_count]:
+        file = RecordedFile(log, backend, path, os.O_RDONLY)
+        for offset in range(0, file.fstat() + 1, CHUNK_SIZE):
+            file.pread(offset, CHUNK_SIZE)
+        file.close()
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--library", help="path of libseamfs.so")
+    parser.add_argument("--cluster-file", help="client.toml, with --library")
+    parser.add_argument("--mount", help="a mount point that no other recorder uses")
+    parser.add_argument("--client-index", type=int, default=0)
+    parser.add_argument("--client-count", type=int, default=1)
+    parser.add_argument("--duration", type=float, default=60, help="seconds; SIGTERM ends it early")
+    parser.add_argument("--rate", type=float, default=100, help="calls/s of the busiest thread")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--prefix", default="history-", help="of file names; unique per history")
+    parser.add_argument("--final-read", action="store_true", help="read all files and exit")
+    parser.add_argument("--output", required=True, help="the log, which is appended to")
+    options = parser.parse_args()
+    if not options.mount and not (options.library and options.cluster_file):
+        parser.error("pass --mount, or both --library and --cluster-file")
+    return options
+
+
+def main():
+    options = parse_options()
+    stop_event = threading.Event()
+    if not options.final_read:
+        signal.signal(signal.SIGTERM, lambda *_: stop_event.set())
+    log = CallLog(options.output, options.client_index, options.final_read)
+    if options.mount:
+        backend = MountBackend(options.mount)
+    else:
+        backend = LibraryBackend(options.library, options.cluster_file)
+    for remaining_attempts in reversed(range(10)):
+        try:
+            log.record_call("connect", backend.connect)
+            break
+        except OSError:
+            if remaining_attempts == 0:
+                raise
+    if options.final_read:
+        read_all_files(options, log, backend)
+    else:
+        run_workloads(options, log, backend, stop_event)
+    backend.disconnect()
+    log.append_event(event="exit")
+
+
+if __name__ == "__main__":
+    main()
