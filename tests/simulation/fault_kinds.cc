@@ -77,10 +77,7 @@ void FaultInjector::inject_split() {
   permit_all_expiries();
   const size_t server = draw_server();
   std::vector<std::string> minority{get_server_name(server)};
-  std::vector<std::string> majority;
-  for (size_t index = 0; index < kManagerCount; ++index) {
-    majority.push_back(get_manager_name(index));
-  }
+  std::vector<std::string> majority = cluster_.get_options().client.manager_addresses;
   const bool is_from_managers_only = random_.draw_boolean(0.5);
   for (size_t index = 0; index < cluster_.get_options().client_count; ++index) {
     if (random_.draw_boolean(0.5)) {

@@ -3,6 +3,7 @@
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 
+#include "common/test_hooks.h"
 #include "simulation/fault_injector.h"
 #include "simulation/replica_checker.h"
 #include "simulation_model/checker.h"
@@ -154,7 +155,7 @@ class Scenario {
   // The managers may refuse to serve (M3). If they serve wrongly, the history shows it.
   Status read_with_old_metadata(SimulatedMetadata::Contents old_metadata) {
     SimulatedMetadata::Contents newest_metadata = faults_.replace_metadata(std::move(old_metadata));
-    static_cast<void>(workload_.read_all_files());
+    if (!workload_.read_all_files()) SEAMFS_COVER("fault.old_metadata_refused");
     faults_.replace_metadata(std::move(newest_metadata));
     return workload_.read_all_files();
   }
