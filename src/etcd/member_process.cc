@@ -136,7 +136,8 @@ std::vector<std::string> MemberProcess::list_arguments(
       fmt::format("--quota-backend-bytes={}", kBackendQuotaBytes),
       "--auto-compaction-mode=periodic", "--auto-compaction-retention=30s", "--snapshot-count=5000",
       "--max-snapshots=2", "--max-wals=2", "--logger=zap", "--log-outputs=stderr",
-      "--log-level=warn"};
+      // At the level "warn", etcd logs the certificate name of every gateway request.
+      "--log-level=error"};
   for (const char* prefix : {"--", "--peer-"}) {
     arguments.push_back(fmt::format("{}client-cert-auth=true", prefix));
     arguments.push_back(
