@@ -1,0 +1,74 @@
+# The simulator: its model and what it found
+
+## The model
+
+The promises allow concurrent calls to take either order, and unsaved writes to vanish, so a plain
+byte array cannot say what a read must return. Three designs were considered, and only the last was
+built.
+
+| Design | Problem |
+|---|---|
+| Check each read when it returns | Whether an unsaved write had to be visible depends on later events: a successful fsync, or another node reading it. |
+| Random content, matched against candidate writes | A byte matches a wrong write with probability 1/255. Over 100,000 seeds that gives false orderings at the edges of runs. |
+| Check the whole history at the end, with byte values that are unique among overlapping writes | At most 255 writes to one byte, and files with appends lose position-dependent content. |
+
+With unique values, linearizability of one byte is a test of pairs (Gibbons and Korach), so there is
+no search. Holes have several possible sources and are checked separately.
+
+## Bugs found
+
+The first 2,000 seeds with faults had 4 failures, all in one file. Seeds are those of the time; they
+shift when the code or the simulator changes.
+
+| Symptom | Seeds, rate | Cause | Fix |
+|---|---|---|---|
+| A read returns zeros that the file never had | 504, 18194; with the next two, 34 in 20,000 | Cached bytes from before a truncate were combined with a hole from after it. A shortcut for single requests skipped the size query. | Every hole is confirmed against the size (214151f). |
+| The same | 3584 | The size was checked before and after the hole, but a truncate and a new write lay between the two checks. | Size replies carry the revision of the last truncate, and the read restarts. |
+| A read returns a hole and, above it, bytes that were written after the hole was filled | 2488 | The hole's writer got its lease after the read's callbacks, and the later writer's flush arrived first. | The hole is read again once the size is known. |
+| A read ends below the client's own unsaved bytes | 16182; 2 in 20,000 | The read flushes the last unsaved byte to get a committed size. That flush failed with `ENOSPC`, and the size hid the other unsaved bytes. | All unsaved bytes above the hole are flushed first (df7612f). |
+| A group never recovers after all servers restart | 7788, 8831; 2 in 20,000 | The newest member had an uncommitted write in a chunk with a corrupt extent. Repair needed a replica with the same chunk version, and there was none. | Repair merges the uncommitted writes, and with three in-sync members the damaged primary resigns (4d953d3). With two it is **not fixed**: an operator must empty the damaged disk (docs/replication.md, Limits). |
+| An append lands at the size from before a concurrent truncate | 12, 153; 29 in 3,000 | The truncate completed between the append's size query and its write lease. | The grant carries the revision of the last truncate (7d6e242). |
+
+The simulator had missed the append bug, which was found outside it: the model took the size query and
+the write of an append as separate steps. The counts above come from the corrected model.
+
+## Errors of the simulator
+
+| Symptom | Cause |
+|---|---|
+| "Error without a cause" after an expiry | An isolated manager expired a session while no server was subscribed, so the observer never saw `EXPIRING`. It now also notices a session that is missing from a snapshot. |
+| "Listed bytes that the session did not write" | A truncate that cropped a write removed all of it from the model. |
+| "No full replication" after a failed disk | Servers that had exited were not restarted in runs without earlier faults. |
+| A failed check in `Client::disconnect` | The simulator called it twice. |
+
+## Which faults matter
+
+Passing seeds said little until each rule was removed in turn. With faults at random times only,
+removing L5, L6, L8 or M3 changed nothing in 1,500 seeds, and only 61 clients noticed an expiry in
+2,000 seeds, because the end of the fault phase cut long faults short. These additions exposed them:
+
+| Rule | Addition | Failures without the rule |
+|---|---|---|
+| L5 | Eviction of a client that still trusts its leases | 17 in 961 seeds with `--faults eviction` |
+| L6 | Faults run to their natural end in 70% of seeds | 2 in 1,500 with `--faults client_isolation` |
+| L8 | A stall of the existing connections only, so that an old one delivers after its replacement | 7 in 1,500 with `--faults stall` |
+| M3 | A restart of the managers on old metadata | 21 in 3,000 |
+| R2 | A server and some clients cut off from the managers, with the server paused | 1 in 10,000 with `--faults split` |
+
+R3 stays hidden in 10,000 such seeds, and M1 and the server's side of L6 in 3,000. The likely reason
+for R2 and R3 is L7: a client with an outdated map has not reported to the new primary, which
+therefore grants nothing until that client expires.
+
+At first every fault ended by itself, so a failover that never happens would have passed. Now 15% of
+the seeds end with a server or manager that stays away. That found no bug.
+
+Three counted paths never run, because each needs a peer that breaks the protocol:
+`client.revoke_before_grant`, `server.flush_without_lease` and `server.protocol_violation`.
+
+## Scale
+
+At 1,040 clients, 300 servers and 2,400 groups, an idle cluster sent 303,580 frames/s, of which
+207,900 were liveness probes between clients and servers and their replies. With probes limited per
+client, a 3 s idle interval has 95,680 frames/s, and a record under load costs 7.50 frames in place of
+8.56. The manager sends 143 MB of map snapshots at the start and after each failover, because a
+subscriber cannot say which revision it already has. That is unchanged.
