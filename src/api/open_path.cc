@@ -45,6 +45,7 @@ Result<HandleId> open_path(BlockingClient& client, std::string_view path, int fl
   if (is_exclusive) return make_error(EEXIST, "{} exists", path);
   if (S_ISDIR(file->inode.mode())) return make_error(EISDIR, "{} is a directory", path);
   SEAMFS_RETURN_IF_ERROR(check_access(file->inode, get_required_access(flags)));
+  if (!is_root_user()) SEAMFS_RETURN_IF_ERROR(clear_set_id_bits(client, file->inode.id(), flags));
   return open_inode(client, file->inode.id(), (flags & O_TRUNC) != 0);
 }
 
@@ -55,6 +56,16 @@ Result<HandleId> open_inode(BlockingClient& client, InodeId inode, bool is_trunc
   if (truncated) return handle;
   std::ignore = client.call(&Client::close, *handle);
   return std::unexpected(truncated.error());
+}
+
+Status clear_set_id_bits(BlockingClient& client, InodeId inode, int flags) {
+  if ((get_required_access(flags) & W_OK) == 0) return {};
+  const auto file = client.call(&Client::get_inode, inode);
+  SEAMFS_RETURN_IF_ERROR(file);
+  if ((file->mode() & (S_ISUID | S_ISGID)) == 0) return {};
+  wire::NamespaceRequest::SetAttributes changes;
+  changes.set_mode(file->mode() & ALLPERMS & ~(S_ISUID | S_ISGID));
+  return client.call(&Client::set_attributes, inode, changes);
 }
 
 }  // namespace seamfs

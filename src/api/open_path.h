@@ -13,4 +13,8 @@ Result<HandleId> open_path(BlockingClient& client, std::string_view path, int fl
 // Opens an existing inode and, for `is_truncated`, empties it.
 Result<HandleId> open_inode(BlockingClient& client, InodeId inode, bool is_truncated);
 
+// Clears the set-user-ID and set-group-ID bits, for an open with `flags` by a user other than
+// root. POSIX does that at the first write, where it would cost a check per write.
+Status clear_set_id_bits(BlockingClient& client, InodeId inode, int flags);
+
 }  // namespace seamfs

@@ -26,6 +26,9 @@ Status open_and_reply(fuse_req_t request, InodeId inode, bool is_truncated, fuse
 }
 
 Status handle_open(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+  if (fuse_req_ctx(request)->uid != 0) {  // The kernel does not do this for direct_io.
+    SEAMFS_RETURN_IF_ERROR(clear_set_id_bits(get_client(request), inode, file->flags));
+  }
   return open_and_reply(request, inode, (file->flags & O_TRUNC) != 0, file,
                         [&] { return fuse_reply_open(request, file); });
 }

@@ -1,11 +1,17 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <thread>
+
 #include "api/posix_types.h"
 #include "fuse/operations.h"
 
 namespace seamfs {
 namespace {
+
+// The kernel reports the last close() only after it has returned. A program that closes a file
+// and then tells another node to lock it must not get EAGAIN, so flock() tries a second time.
+constexpr Duration kReleaseGracePeriod = std::chrono::milliseconds(50);
 
 Status unlock_all(MountState& mount, const LockOwner& owner, HandleId handle) {
   SEAMFS_RETURN_IF_ERROR(
@@ -78,8 +84,11 @@ Status handle_flock(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file, 
   }
   if (mode == LOCK_UN) mount.locks.extract(owner);
   const int type = mode == LOCK_SH ? F_RDLCK : (mode == LOCK_EX ? F_WRLCK : F_UNLCK);
-  return set_lock(request, inode, file->fh, *make_lock_request(owner.kind, owner.id, type, 0, 0),
-                  is_blocking);
+  const auto lock_request = *make_lock_request(owner.kind, owner.id, type, 0, 0);
+  Status status = set_lock(request, inode, file->fh, lock_request, is_blocking);
+  if (status || status.error().code != EAGAIN) return status;
+  std::this_thread::sleep_for(kReleaseGracePeriod);
+  return set_lock(request, inode, file->fh, lock_request, is_blocking);
 }
 
 }  // namespace

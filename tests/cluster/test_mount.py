@@ -200,7 +200,9 @@ def test_permissions_follow_changes_on_other_nodes(directories):
     assert run_as_other_user("cat file") != 0
     assert run_as_other_user("touch new") != 0
     os.chown(first / "file", OTHER_USER, -1)
+    (first / "file").chmod(0o4700)
     assert run_as_other_user("echo more >> file") == 0
+    assert stat.S_IMODE((first / "file").stat().st_mode) == 0o700
 
     (first / "shared").mkdir()
     os.chown(first / "shared", 0, 777)
