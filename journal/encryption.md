@@ -21,3 +21,16 @@ every record size. Processors without VAES and AVX-512 use OpenSSL.
 The secrets come from libssl's key log callback, the only way in which it exports them. The record
 sequence numbers are not exported at all. They are known because session tickets are off and each side
 sends exactly one record, its greeting, through libssl.
+
+## Handshakes
+
+Connecting 440 clients took a third of the CPU time of a short run. My guess was OpenSSL 3.0's slow
+certificate decoder, so I tried Ed25519 certificates: no gain (9.2 ms against 8.6). The profile showed 75%
+in `EC_POINT_mul` for the key exchange. This machine's `openssl.cnf` prefers P-384, for which OpenSSL 3.0 has
+only generic code. The context now names its groups, from among those that the file lists.
+
+| Group | CPU time of one handshake, both ends, two runs of 200 |
+|---|---|
+| P-384 | 9.05 and 8.48 ms |
+| P-256 | 2.22 and 2.36 ms |
+| X25519 | 1.43 and 1.22 ms |

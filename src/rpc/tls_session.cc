@@ -66,8 +66,11 @@ Result<OpensslPointer<SSL_CTX>> create_configured_context() {
   // An application may exit while the transport's threads still use OpenSSL.
   OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);
   OpensslPointer<SSL_CTX> context(SSL_CTX_new(TLS_method()));
+  // X25519 is as strong as the cipher and the certificates. A system default of P-384 would make
+  // a handshake six times as expensive.
   if (!context || SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION) != 1 ||
-      SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256") != 1) {
+      SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256") != 1 ||
+      SSL_CTX_set1_groups_list(context.get(), "X25519:P-256") != 1) {
     return make_error(EINVAL, "cannot configure TLS 1.3: {}", take_openssl_error());
   }
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
