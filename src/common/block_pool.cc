@@ -2,88 +2,101 @@
 
 #include <sys/mman.h>
 
-#include <bit>
-#include <cstdlib>
-
 #include "common/result.h"
 
 namespace seamfs {
 namespace {
 
-// Smaller blocks come from malloc, because a process may have only 65,530 mappings.
-constexpr size_t kMinMappedBytes = 256 * kKiB;
+constexpr size_t kHugePageBytes = 2 * kMiB;
 
-std::byte* allocate_from_system(size_t size) {
-  void* block = size < kMinMappedBytes ? std::aligned_alloc(BlockPool::kAlignment, size)
-                                       : mmap(nullptr, size, PROT_READ | PROT_WRITE,
-                                              MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  SEAMFS_CHECK(block != nullptr && block != MAP_FAILED, "out of memory: size={}", size);
-  return static_cast<std::byte*>(block);
-}
-
-void release_to_system(std::byte* block, size_t size) {
-  if (size < kMinMappedBytes) {
-    std::free(block);
-  } else {
-    munmap(block, size);
-  }
+std::byte* map_region(size_t size, bool uses_huge_pages) {
+  void* mapping = mmap(nullptr, size + kHugePageBytes, PROT_READ | PROT_WRITE,
+                       MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  SEAMFS_CHECK(mapping != MAP_FAILED, "out of memory: size={}", size);
+  const size_t skipped_bytes = -reinterpret_cast<uintptr_t>(mapping) % kHugePageBytes;
+  std::byte* region = static_cast<std::byte*>(mapping) + skipped_bytes;
+  if (skipped_bytes > 0) munmap(mapping, skipped_bytes);
+  munmap(region + size, kHugePageBytes - skipped_bytes);
+  if (uses_huge_pages) madvise(region, size, MADV_HUGEPAGE);
+  return region;
 }
 
 }  // namespace
 
 BlockPool::~BlockPool() {
-  for (const auto& [size, blocks] : free_blocks_) {
-    for (const FreeBlock& block : blocks) release_to_system(block.data, size);
-  }
+  for (const auto& [region, size] : regions_) munmap(region, size);
 }
 
 size_t BlockPool::get_block_size(size_t size) {
-  const size_t step = std::max(std::bit_floor(size) / 8, kAlignment);
-  return std::max((size + step - 1) / step * step, kAlignment);
+  return std::max((size + kAlignment - 1) / kAlignment * kAlignment, kAlignment);
 }
 
 std::byte* BlockPool::allocate_block(size_t size) {
   size = get_block_size(size);
-  std::unique_lock lock(mutex_);
-  used_bytes_ += size;
-  peak_used_bytes_ = std::max(peak_used_bytes_, used_bytes_);
-  if (auto& blocks = free_blocks_[size]; !blocks.empty()) {
-    std::byte* block = blocks.back().data;
-    blocks.pop_back();
-    free_bytes_ -= size;
-    return block;
+  const std::lock_guard lock(mutex_);
+  auto best_fit = free_ranges_by_size_.lower_bound({size, nullptr});
+  if (best_fit == free_ranges_by_size_.end()) {
+    const size_t region_size = std::max(size, kRegionBytes);
+    // The first region has small pages, so that a process with few buffers stays small.
+    std::byte* region = map_region(region_size, /*uses_huge_pages=*/!regions_.empty());
+    regions_.emplace(region, region_size);
+    mapped_bytes_ += region_size;
+    insert_free_range(region, region_size);
+    best_fit = free_ranges_by_size_.find({region_size, region});
   }
-  evict_excess_blocks(lock);
-  lock.unlock();
-  return allocate_from_system(size);
+  const auto [range_size, block] = *best_fit;
+  erase_free_range(block, range_size);
+  if (range_size > size) insert_free_range(block + size, range_size - size);
+  return block;
 }
 
 void BlockPool::release_block(std::byte* block, size_t size) {
   size = get_block_size(size);
   std::unique_lock lock(mutex_);
-  used_bytes_ -= size;
-  free_bytes_ += size;
-  free_blocks_[size].push_back({block, ++release_count_});
-  evict_excess_blocks(lock);
-}
-
-size_t BlockPool::get_free_bytes() const {
-  const std::lock_guard lock(mutex_);
-  return free_bytes_;
-}
-
-void BlockPool::evict_excess_blocks(std::unique_lock<std::mutex>& lock) {
-  while (free_bytes_ > std::min(max_free_bytes_, peak_used_bytes_ - used_bytes_ + slack_bytes_)) {
-    auto& [size, blocks] = *std::ranges::min_element(free_blocks_, {}, [](const auto& entry) {
-      return entry.second.empty() ? UINT64_MAX : entry.second.front().release_index;
-    });
-    std::byte* block = blocks.front().data;
-    blocks.pop_front();
-    free_bytes_ -= size;
-    lock.unlock();
-    release_to_system(block, size);
-    lock.lock();
+  if (const auto next = free_ranges_.find(block + size);
+      next != free_ranges_.end() && !regions_.contains(next->first)) {
+    size += next->second;
+    erase_free_range(next->first, next->second);
   }
+  if (const auto next = free_ranges_.lower_bound(block);
+      next != free_ranges_.begin() && !regions_.contains(block)) {
+    const auto [previous, previous_size] = *std::prev(next);
+    if (previous + previous_size == block) {
+      erase_free_range(previous, previous_size);
+      block = previous;
+      size += previous_size;
+    }
+  }
+  if (!is_whole_region(block, size) || empty_bytes_ + size <= max_empty_bytes_) {
+    return insert_free_range(block, size);
+  }
+  regions_.erase(block);
+  mapped_bytes_ -= size;
+  lock.unlock();
+  munmap(block, size);
+}
+
+size_t BlockPool::get_mapped_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return mapped_bytes_;
+}
+
+void BlockPool::insert_free_range(std::byte* begin, size_t size) {
+  free_ranges_.emplace(begin, size);
+  free_ranges_by_size_.emplace(size, begin);
+  if (is_whole_region(begin, size)) empty_bytes_ += size;
+}
+
+void BlockPool::erase_free_range(std::byte* begin, size_t size) {
+  free_ranges_.erase(begin);
+  free_ranges_by_size_.erase({size, begin});
+  if (is_whole_region(begin, size)) empty_bytes_ -= size;
+}
+
+bool BlockPool::is_whole_region(std::byte* begin, size_t size) const {
+  if (size < kRegionBytes) return false;
+  const auto region = regions_.find(begin);
+  return region != regions_.end() && region->second == size;
 }
 
 }  // namespace seamfs

@@ -11,17 +11,16 @@
 namespace seamfs {
 namespace {
 
+#ifdef __SANITIZE_ADDRESS__
+constexpr size_t kMinPooledBytes = SIZE_MAX;  // The pool would hide a use after free.
+#else
 constexpr size_t kMinPooledBytes = 32 * kKiB;
+#endif
 
 BlockPool& get_block_pool() {
-  constexpr size_t kSlackBytes = 16 * kMiB;
-#ifdef __SANITIZE_ADDRESS__
-  constexpr size_t kMaxFreeBytes = 0;  // Reuse would hide a use after free.
-#else
-  constexpr size_t kMaxFreeBytes = 256 * kMiB;
-#endif
+  constexpr size_t kMaxEmptyBytes = 256 * kMiB;
   // Never destroyed: other threads may release buffers while the process exits.
-  static auto* const pool = new BlockPool(kSlackBytes, kMaxFreeBytes);
+  static auto* const pool = new BlockPool(kMaxEmptyBytes);
   return *pool;
 }
 

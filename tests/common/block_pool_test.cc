@@ -7,19 +7,25 @@
 namespace seamfs {
 namespace {
 
-TEST(BlockPoolTest, ReusesABlockWithinItsSizeClass) {
-  BlockPool pool(kMiB, kMiB);
-  pool.release_block(pool.allocate_block(47008), 47008);
-  EXPECT_EQ(pool.get_free_bytes(), 48 * kKiB);
-  std::byte* block = pool.allocate_block(48000);
-  EXPECT_EQ(pool.get_free_bytes(), 0);
-  pool.release_block(block, 48000);
+TEST(BlockPoolTest, MergesFreedBlocksForALargerOne) {
+  BlockPool pool(BlockPool::kRegionBytes);
+  const std::array blocks{pool.allocate_block(47008), pool.allocate_block(kMiB),
+                          pool.allocate_block(1)};
+  pool.release_block(blocks[0], 47008);
+  pool.release_block(blocks[2], 1);
+  pool.release_block(blocks[1], kMiB);
+  EXPECT_EQ(pool.allocate_block(BlockPool::kRegionBytes), blocks[0]);
+  EXPECT_EQ(pool.get_mapped_bytes(), BlockPool::kRegionBytes);
 }
 
-TEST(BlockPoolTest, StaysWithinItsLimitsAndHandsOutDisjointAlignedBlocks) {
-  constexpr size_t kSlackBytes = kMiB;
-  constexpr size_t kMaxFreeBytes = 8 * kMiB;
-  BlockPool pool(kSlackBytes, kMaxFreeBytes);
+TEST(BlockPoolTest, UnmapsARegionAboveTheLimit) {
+  BlockPool pool(BlockPool::kRegionBytes);
+  pool.release_block(pool.allocate_block(BlockPool::kRegionBytes + 1), BlockPool::kRegionBytes + 1);
+  EXPECT_EQ(pool.get_mapped_bytes(), 0);
+}
+
+TEST(BlockPoolTest, HandsOutDisjointAlignedBlocksWithLittleFragmentation) {
+  BlockPool pool(BlockPool::kRegionBytes);
   std::mt19937 engine(1);
   std::map<std::byte*, size_t> blocks;
   size_t used_bytes = 0;
@@ -32,6 +38,9 @@ TEST(BlockPoolTest, StaysWithinItsLimitsAndHandsOutDisjointAlignedBlocks) {
       ASSERT_EQ(reinterpret_cast<uintptr_t>(block->first) % BlockPool::kAlignment, 0);
       ASSERT_TRUE(std::next(block) == blocks.end() ||
                   block->first + size <= std::next(block)->first);
+      if (block != blocks.begin()) {
+        ASSERT_LE(std::prev(block)->first + std::prev(block)->second, block->first);
+      }
       used_bytes += BlockPool::get_block_size(size);
     } else {
       const auto block = blocks.extract(std::next(blocks.begin(), engine() % blocks.size()));
@@ -39,9 +48,9 @@ TEST(BlockPoolTest, StaysWithinItsLimitsAndHandsOutDisjointAlignedBlocks) {
       used_bytes -= BlockPool::get_block_size(block.mapped());
     }
     peak_bytes = std::max(peak_bytes, used_bytes);
-    ASSERT_LE(pool.get_free_bytes(),
-              std::min(kMaxFreeBytes, peak_bytes + kSlackBytes - used_bytes));
+    ASSERT_LE(pool.get_mapped_bytes(), peak_bytes * 5 / 4 + BlockPool::kRegionBytes);
   }
+  EXPECT_EQ(pool.get_mapped_bytes(), BlockPool::kRegionBytes);
 }
 
 }  // namespace
