@@ -1,0 +1,79 @@
+# The mount, the C API and the Python package
+
+All figures are from one 32-vCPU virtual machine with a load average of 40 to 70 from other builds and
+tests. Ratios within a row are more reliable than absolute values.
+
+## Blocking handlers on one blocking client
+
+The `Client` state machine is asynchronous, and its callbacks run under the runtime lock. A FUSE reply is
+a system call that copies up to 1 MiB, so it must not run there.
+
+1. Reply from callbacks, through a queue and reply threads. One more handoff for every request.
+2. Block the FUSE worker, as the C API blocks the application's thread. libfuse's default of 10 workers
+   would let 10 lock waiters stop the mount, but the limit can be raised since 3.12.
+
+We took option 2 with a limit of 10,000 and did not build option 1. A cached write completes on the
+calling thread, and the mount, the library and the inspection commands share one implementation. The cost
+is that a handler cannot abandon its request, so only lock waits can be interrupted.
+
+16 writers and 2 readers, 2 GB per run, alternating:
+
+| Interface | Saved GB/s | Median `write` | Median write to read |
+|---|---|---|---|
+| 18 mounts | 0.59, 0.72, 0.68 | 66 to 106 µs | 0.7 to 1.1 s |
+| C API | 0.75, 0.76, 0.69 | 8 to 10 µs | 67 to 75 ms |
+
+The disk allows about 0.77. The two readers on mounts fell behind, because each `pread` of a record was
+one round trip. That was before the client read ahead of strided reads.
+
+## Lookups without a size query
+
+With no kernel caching, `stat` and `open` are each a LOOKUP and a GETATTR, and both replies carry a size.
+Size queries of a file are paced, so two of them made `open` through the mount ten times slower than
+through the C API (1,550 against 150 µs), the worst gap in the first latency table.
+
+- Caching attributes in the kernel for even one tick would break P4.
+- Checking permissions in the daemon would remove the GETATTR of `open`, but would replace the kernel's
+  checks with ours. Not built.
+- Chosen: LOOKUP repeats the last reported size unless the file is open on this node. The kernel shows no
+  size without a GETATTR. An open file needs the true size, because a smaller one makes private mappings
+  fault and asynchronous reads end early.
+
+| Median of 500, three alternating runs | Before | After |
+|---|---|---|
+| `stat` | 1,759, 1,868, 1,847 µs | 1,209, 1,088, 1,166 µs |
+| `open` and `close` | 2,165, 1,871, 2,102 µs | 1,612, 1,499, 1,460 µs |
+
+Names are never cached, not even those of directories: after another node swaps two directories by
+rename, a cached name would open the old file.
+
+## fallocate needs its own operation
+
+`stat` followed by a truncate to the larger size erases whatever another node wrote beyond it in between.
+Writing a zero at the new end can overwrite that node's byte. Refusing is no better, because glibc then
+emulates `posix_fallocate` with such writes. So the truncation got a grow-only flag.
+
+## Two nodes create one file
+
+If CREATE finds that another node was first, the kernel has skipped the permission check and `O_TRUNC`,
+because it believes that the file is new. The mount answers `ESTALE`, which makes the kernel repeat the
+whole open, and the second attempt takes the ordinary path.
+
+## ctypes rather than pybind11
+
+ctypes needs no extension module for each Python version, and releases the GIL by itself. It adds about
+5 µs to a call (6.0 against 1.1 µs for a cached 240-byte read). Batches are built as NumPy structured
+arrays, so a gather costs the same as from C (10 against 12 µs per header).
+
+## Faults found by trying
+
+- The daemon reported its parent's process ID, because the cluster file is loaded before `fork`.
+- `close` on one mount followed by a nonblocking `flock` on another failed in 1 of 300 rounds, because
+  RELEASE is asynchronous. With one retry after 50 ms, none of 300 failed. HDF5 locks this way.
+- The kernel does not clear set-ID bits on a `direct_io` write, and libfuse 3.14 hides the flag that asks
+  the daemon to. They are cleared at open instead.
+- Python's `readall` trusted the size, which omits other nodes' unsaved writes.
+- A wrong alarm: two fio jobs on adjacent regions failed verification. `strace` on a local disk showed that
+  fio writes its last block past `--size`.
+- A test deadlocked by starting a subprocess while it held a descriptor on a stopped mount: the child's
+  `close` waits for FLUSH.
