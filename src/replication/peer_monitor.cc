@@ -11,7 +11,8 @@ using namespace std::chrono_literals;
 
 // The holder's share of a lease. The rest covers the difference between the clock rates.
 constexpr Duration kUsableLeaseDuration = kBackupLeaseDuration * 97 / 100;
-constexpr Duration kSilenceTimeout = 1200ms;
+constexpr Duration kSilenceTimeout = 900ms;
+constexpr Duration kLoggedSilence = 300ms;
 constexpr Duration kFirstReplyTimeout = 4s;  // Includes the TLS handshake.
 // Not zero, so that servers that are stopped together do not drop each other from in-sync sets.
 constexpr Duration kRefusalTimeout = 150ms;
@@ -112,7 +113,10 @@ void PeerMonitor::handle_heartbeat(ConnectionId connection, const wire::PeerMess
 void PeerMonitor::handle_reply(ServerId server, const wire::PeerMessage& message) {
   if (!message.has_heartbeat_reply()) return;
   Peer& peer = peers_.at(server);
-  if (peer.is_suspected) spdlog::info("server={} reaches server={} again", self_.server, server);
+  if (peer.is_suspected || (peer.has_replied && peer.silence >= kLoggedSilence)) {
+    spdlog::info("server={} reaches server={} after silence_ms={}", self_.server, server,
+                 peer.silence / 1ms);
+  }
   peer.silence = {};
   peer.has_replied = true;
   peer.is_refusing = false;

@@ -237,10 +237,6 @@ class ReplicatorImplementation final : public Replicator {
     get_primary_role(chunk.group).read(chunk, range, 0, std::move(callback));
   }
 
-  [[nodiscard]] uint64_t get_uncommitted_bytes() const override {
-    return table_ ? table_->get_context().uncommitted_bytes : 0;
-  }
-
   void collect_statistics(wire::ServerStatistics& statistics) const override {
     if (table_) table_->collect_statistics(statistics);
   }

@@ -55,8 +55,6 @@ class Replicator {
   // corrupt bytes from a replica, and fails with EIO if none has them.
   virtual void read(ChunkId chunk, ByteRange range, Callback<ChunkData> callback) = 0;
 
-  // Returns the payload bytes of uncommitted mutations, for backpressure.
-  [[nodiscard]] virtual uint64_t get_uncommitted_bytes() const = 0;
   // Sets the resync, repair and group fields.
   virtual void collect_statistics(wire::ServerStatistics& statistics) const = 0;
 };

@@ -1,0 +1,50 @@
+# Who changes the in-sync set, and how copies catch up
+
+## The manager does not remove members
+
+The first plan had the planner drop a failed server from the in-sync set in the update that marks it
+down. On paper that breaks a cold start with one server missing: in a power loss the manager may
+mark one server down before it stops itself, the set shrinks to two, and if one of those two stays
+away the group is stuck although two complete copies are running. So only a primary that has reached
+the remaining members asks for the change. It costs one more etcd transaction per failover, which
+overlaps the wait for the old lease. It also solves a partition between just two servers, for which
+the manager never gets two reports.
+
+Each accepted request starts a new epoch, so it is a compare-and-swap. The peer protocol is keyed by
+the lease epoch instead, which is why the failure of a backup needs no new seal.
+
+## No pull path
+
+A restarted primary may find that another member is newer. Copying towards the primary would have
+been a second resync mechanism. It hands the group over instead, and balancing moves it back later.
+
+## A version is a lower bound
+
+Marking a member "incomplete" during a resync looked natural, but after a cold start the newest
+member resyncs both others at once, and the loss of its disk would then leave no complete copy,
+although both hold everything that was committed. A resync therefore leaves the version alone and
+clears only an "exact" flag. The member still counts with its old version.
+
+## Corrupt chunks
+
+A repair first demanded a replica with the same chunk version. The simulator found 2 seeds in 20,000
+in which one rotten extent and a restart stopped a group for good: the chunk also had an uncommitted
+write that only the primary held. Now a repair merges the tail, and a restarted primary in that
+position leaves the in-sync set.
+
+With an in-sync set of two the case remains. Bit rot in `tests/replication` reached it within the
+first 200 seeds in each of six runs. Taking the other member's chunk is right unless its disk is
+old, and nothing can prove that it is not, so the group waits for the operator. Matching single
+extents by checksum would make the case rarer, but not cover rot in the uncommitted write itself.
+
+## Do the tests see the rules?
+
+With one rule disabled, the first failing seed of `RandomFaultsTest` (before bit rot was added) was 1
+for R1, 20 for R2, 211 for R3, 1 for R4 and 7 for R5. With all enabled, 9,000 seeds passed.
+
+## Cold start
+
+A cold start compares chunk versions only in groups whose members stopped at different versions. With
+a 2 TB sparse file of 2,002,000 chunks on six servers, and all processes killed in mid-write,
+`seamfs local up` served after 5.5 s with 20 resyncs (one run, load average 50). The chunks had one
+extent of 64 bytes each and the index was in the page cache, so a real survey will be slower.
