@@ -16,6 +16,7 @@ namespace {
 constexpr unsigned kMaxWorkerCount = 10'000;
 constexpr unsigned kMaxIdleWorkerCount = 32;
 constexpr int kLoopEndSignal = SIGUSR1;
+constexpr int kLoopWakeSignal = SIGUSR2;
 
 using FuseSession = std::unique_ptr<fuse_session, decltype(&fuse_session_destroy)>;
 
@@ -102,12 +103,18 @@ Status serve_requests(fuse_session* session, BlockingClient& client, const sigse
   int signal = kLoopEndSignal;
   while (signal == kLoopEndSignal && !has_loop_ended) sigwait(&signals, &signal);
 
-  Status status = client.disconnect();
+  Status status = client.disconnect();  // Also ends the requests that are blocked.
+  fuse_session_exit(session);
+  // libfuse notices the exit when a signal interrupts its wait, which may not have begun yet.
+  struct sigaction interrupt{};
+  interrupt.sa_handler = [](int /*signal*/) {};
+  sigaction(kLoopWakeSignal, &interrupt, nullptr);
+  while (!has_loop_ended) {
+    pthread_kill(loop.native_handle(), kLoopWakeSignal);
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
   fuse_session_unmount(session);
-  if (has_loop_ended) return status;
-  // Open files keep the workers in read(). The end of the process aborts the FUSE connection.
-  if (!status) spdlog::error("{}", status.error().message);
-  std::_Exit(status ? EXIT_SUCCESS : EXIT_FAILURE);
+  return status;
 }
 
 }  // namespace

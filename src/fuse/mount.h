@@ -16,8 +16,8 @@ struct MountOptions {
 };
 
 // Connects, mounts and calls `on_mounted`. Serves until the file system is unmounted. On SIGINT,
-// SIGTERM or SIGHUP it saves the open files, unmounts and ends the process. The process must have
-// no other thread.
+// SIGTERM or SIGHUP it saves the open files, unmounts and returns. The process must have no
+// other thread.
 Status run_mount(const MountOptions& options, const std::function<void()>& on_mounted);
 
 }  // namespace seamfs
