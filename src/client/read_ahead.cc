@@ -8,25 +8,34 @@ constexpr uint64_t kMaxWindowBytes = 64 * kMiB;
 constexpr uint64_t kWindowFactor = 4;
 // Concurrent reads of one stream may arrive out of order by this many read sizes.
 constexpr uint64_t kReorderReadCount = 8;
+constexpr uint64_t kMaxStridedSlotCount = 256;
 
 }  // namespace
 
 void ReadAhead::observe_read(ReadStream& stream, ByteRange range) {
+  advance_sequential(stream.sequential, range);
+  advance_strided(stream.strided, range);
+}
+
+uint64_t ReadAhead::get_max_window_bytes() const {
+  return std::min(kMaxWindowBytes, context_.budget.get_limit_bytes() / 4);
+}
+
+void ReadAhead::advance_sequential(ReadStream::Sequential& stream, ByteRange range) {
   if (range.begin != stream.next_offset) {
     const uint64_t distance =
         std::max(range.begin, stream.next_offset) - std::min(range.begin, stream.next_offset);
     if (range.end > stream.requested_end || distance > kReorderReadCount * range.size() ||
-        stream.sequential_bytes < kReorderReadCount * range.size()) {
+        stream.byte_count < kReorderReadCount * range.size()) {
       stream = {.next_offset = range.end};
       return;
     }
   }
   stream.next_offset = std::max(stream.next_offset, range.end);
-  stream.sequential_bytes += range.size();
-  if (range.overlaps(incomplete_range_)) stream.sequential_bytes = 0;
+  stream.byte_count += range.size();
+  if (range.overlaps(incomplete_range_)) stream.byte_count = 0;
 
-  const uint64_t window_bytes = std::min({stream.sequential_bytes * kWindowFactor, kMaxWindowBytes,
-                                          context_.budget.get_limit_bytes() / 4});
+  const uint64_t window_bytes = std::min(stream.byte_count * kWindowFactor, get_max_window_bytes());
   stream.requested_end = std::max(stream.requested_end, range.end);
   const uint64_t end = std::min(range.end + window_bytes, kMaxFileBytes);
   while (stream.requested_end < end) {
@@ -38,7 +47,30 @@ void ReadAhead::observe_read(ReadStream& stream, ByteRange range) {
   }
 }
 
+void ReadAhead::advance_strided(ReadStream::Strided& stream, ByteRange range) {
+  const ByteRange previous = std::exchange(stream.last_read, range);
+  const bool is_forward = range.size() == previous.size() && range.begin > previous.end;
+  const uint64_t stride = is_forward ? range.begin - previous.begin : 0;
+  if (stride == 0 || stride != stream.stride || range.overlaps(incomplete_range_)) {
+    stream = {.last_read = range, .stride = stride};
+    return;
+  }
+  if (stream.requested_count > 0) --stream.requested_count;
+  const uint64_t slot_count =
+      std::min({++stream.read_count * kWindowFactor, kMaxStridedSlotCount,
+                get_max_window_bytes() / (range.size() + 2 * kExtentOverheadBytes),
+                (kMaxFileBytes - range.end) / stride});
+  // Waiting until half of the slots have been read keeps the batches large.
+  if (stream.requested_count > slot_count / 2) return;
+  while (stream.requested_count < slot_count) {
+    const uint64_t distance = ++stream.requested_count * stride;
+    for_each_piece({range.begin + distance, range.end + distance},
+                   [this](ByteRange piece) { send_request(piece); });
+  }
+}
+
 bool ReadAhead::send_request(ByteRange piece) {
+  if (read_cache_.is_cached(piece)) return true;
   auto charge = context_.budget.try_charge(piece.size());
   if (!charge) return false;
   const auto request = requests_.insert(requests_.end(), {piece, std::move(charge)});

@@ -6,14 +6,27 @@
 
 namespace seamfs::client {
 
-// The position of one handle's sequential reads.
+// The recent reads of one handle.
 struct ReadStream {
-  uint64_t next_offset = UINT64_MAX;
-  uint64_t sequential_bytes = 0;
-  uint64_t requested_end = 0;
+  struct Sequential {
+    uint64_t next_offset = UINT64_MAX;
+    uint64_t byte_count = 0;
+    uint64_t requested_end = 0;
+  };
+  // Reads of one size at a constant distance, such as a scan of trace headers.
+  struct Strided {
+    ByteRange last_read;
+    uint64_t stride = 0;
+    uint64_t read_count = 0;       // Those that the stride predicted.
+    uint64_t requested_count = 0;  // Slots after last_read.
+  };
+
+  Sequential sequential;
+  Strided strided;
 };
 
-// Fills the cache ahead of sequential readers of one file. It never causes a callback (L3).
+// Fills the cache ahead of sequential and strided readers of one file. It never causes a callback
+// (L3).
 class ReadAhead {
  public:
   ReadAhead(const Context& context, ReadCache& read_cache)
@@ -30,6 +43,9 @@ class ReadAhead {
     std::vector<Task> waiters;
   };
 
+  [[nodiscard]] uint64_t get_max_window_bytes() const;
+  void advance_sequential(ReadStream::Sequential& stream, ByteRange range);
+  void advance_strided(ReadStream::Strided& stream, ByteRange range);
   bool send_request(ByteRange piece);
 
   const Context& context_;

@@ -29,6 +29,13 @@ void ReadCache::fetch(ByteRange piece, wire::ReadRequest::Mode mode, Callback<Re
                          });
 }
 
+bool ReadCache::is_cached(ByteRange range) const {
+  RangeSet missing(range);
+  ExtentList extents;
+  cache_.read(missing, extents);
+  return missing.empty();
+}
+
 void ReadCache::invalidate_pending_reads(ByteRange range) {
   if (!SEAMFS_RULE("C4")) return;
   for (PendingRead& read : pending_reads_) {

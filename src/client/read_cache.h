@@ -24,6 +24,7 @@ class ReadCache {
 
   // Reads `piece`, which is in one chunk, and caches what the reply's lease covers.
   void fetch(ByteRange piece, wire::ReadRequest::Mode mode, Callback<Reply> callback);
+  [[nodiscard]] bool is_cached(ByteRange range) const;
   // The bytes were written or revoked, so replies to earlier requests must not cache them.
   void invalidate_pending_reads(ByteRange range);
 

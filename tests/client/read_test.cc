@@ -51,6 +51,21 @@ TEST_F(ClientReadTest, SequentialReadsAreServedByReadAhead) {
   EXPECT_EQ(get_statistics(1).cached_bytes, 0);
 }
 
+TEST_F(ClientReadTest, HeaderScanIsServedByReadAheadAndStaysCoherent) {
+  std::string bytes = generate_bytes(1, 60 * kRecordBytes);
+  ASSERT_TRUE(files[0].save(0, bytes));
+  cluster.run_for(500ms);
+  for (uint64_t index = 0; index < 60; ++index) {
+    const uint64_t offset = index * kRecordBytes;
+    if (index == 30) {
+      bytes[offset] = '\0';
+      ASSERT_TRUE(files[0].write(offset, bytes.substr(offset, 1)));
+    }
+    ASSERT_EQ(files[1].read({offset, offset + 240}), bytes.substr(offset, 240));
+  }
+  EXPECT_EQ(get_statistics(1).cache_hit_bytes, 57 * 240 - 1);
+}
+
 TEST_F(ClientReadTest, SizeIsNeverAnsweredByAnEarlierQuery) {
   ASSERT_TRUE(files[0].write(0, "a"));
   const HoldId hold = hold_responses(1, &wire::DataResponse::has_size);
