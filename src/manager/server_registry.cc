@@ -277,6 +277,10 @@ bool ServerRegistry::is_majority_silent() const {
     ++expected_count;
     if (silence > kIsolationTimeout) ++silent_count;
   }
+  // A leader that stays cut off marks every server as down in the end.
+  if (expected_count == 0) {
+    return !servers_.empty() && state_.get_active_time().time_since_epoch() > kIsolationTimeout;
+  }
   return 2 * silent_count > expected_count;
 }
 

@@ -30,7 +30,7 @@ class ServerRegistry {
   [[nodiscard]] std::optional<ServerId> find_sender(ConnectionId connection) const;
   // True if every server that is up has applied `revision` or has lost its manager lease.
   [[nodiscard]] bool is_revision_applied(Revision revision) const;
-  // True if most servers are silent, which suggests that this manager is cut off.
+  // True if most servers are silent or all are down, which suggests that this manager is cut off.
   [[nodiscard]] bool is_majority_silent() const;
   void fill_capacity(wire::NamespaceReply& reply) const;
   void fill_status(wire::ClusterStatus& status) const;

@@ -115,6 +115,17 @@ TEST_F(ServerTest, LeaderCutOffFromPeersResignsAndAccusesNobody) {
   EXPECT_FALSE(servers[0]->has_lease_lapsed);
 }
 
+TEST_F(ServerTest, LeaderCutOffResignsAlsoAfterItHasMarkedAllServersDown) {
+  auto& fabric = simulation.get_fabric();
+  for (const auto& manager : managers) fabric.isolate_node(manager.node->get_name());
+  simulation.run_for(120s);
+  const uint32_t old_leader = wait_for_leader();
+  fabric.heal_partitions();
+  fabric.isolate_node(managers[old_leader].node->get_name());
+  simulation.run_for(60s);
+  EXPECT_NE(wait_for_leader(), old_leader);
+}
+
 TEST_F(ServerTest, SecondProcessWithSameIdIsRefusedAndReported) {
   TestPeer& duplicate = add_server(3, "duplicate");
   simulation.run_for(10s);
