@@ -33,8 +33,10 @@ struct FileShape {
 FileShape draw_shape(Random& random, uint64_t record_count) {
   FileShape shape{.record_count = record_count};
   shape.record_bytes = random.choose_value<uint64_t>({4, 100, 100, 777, 777, 4096, 5001});
-  if (random.draw_boolean(0.08)) {
-    shape.record_bytes = random.choose_value({kSurveyRecordBytes, kMaxExtentBytes + 4000});
+  // Large records reach the byte thresholds of batching and backpressure, and cost the most time.
+  if (random.draw_boolean(0.12)) {
+    shape.record_bytes = random.choose_value(
+        {kSurveyRecordBytes, kSurveyRecordBytes, kMaxExtentBytes + 4000, 200'001UL});
   }
   // With a large pitch, few bytes reach many chunks and groups.
   const uint64_t sparse_pitch = random.choose_value({100'003UL, kChunkBytes / 2, kChunkBytes});
