@@ -124,6 +124,26 @@ TEST_F(WriteTest, RewriteWaitsForTheFlushInFlightAndStaysDirty) {
   EXPECT_EQ(files[1].read({9, 14}), record.substr(9, 1) + "new" + record.substr(13, 1));
 }
 
+TEST_F(WriteTest, WriteIntoAChunkThatIsAlreadyQueuedIsSaved) {
+  uint64_t last_chunk = 1;
+  while (files[0].get_group(last_chunk * kChunkBytes).primary() !=
+         files[0].get_group(0).primary()) {
+    ++last_chunk;
+  }
+  const uint64_t last_begin = last_chunk * kChunkBytes;
+  const ByteRange range{kChunkBytes / 4, last_begin + 10};
+  cluster.get_client_node(0).get_runtime().run_exclusive([&] {
+    cluster.get_client(0).hint_writes(files[0].get_handle(), StridedRange::from_range(kWholeFile));
+  });
+  cluster.run_for(10ms);
+  const HoldId hold = hold_requests(0, &wire::DataRequest::has_flush);
+  ASSERT_TRUE(files[0].write(0, record));
+  ASSERT_TRUE(files[0].write(last_begin + 100, record));
+  ASSERT_TRUE(files[0].write(range.begin, generate_bytes(2, range.size())));
+  cluster.get_fabric().release_messages(hold);
+  EXPECT_TRUE(files[0].sync());
+}
+
 TEST_F(WriteTest, WriteThatWaitsForItsSecondChunkGivesUpItsFirst) {
   const HoldId hold = hold_requests(0, [](const wire::DataRequest& request) {
     return request.lease().needed().begin() == kChunkBytes;

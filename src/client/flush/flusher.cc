@@ -1,5 +1,7 @@
 #include "client/flush/flusher.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "common/test_hooks.h"
 
 namespace seamfs::client {
@@ -42,6 +44,7 @@ std::vector<ByteRange> list_runs(const ExtentList& extents) {
 
 void Flusher::add_write(FlushSource& source, ByteRange range) {
   const FileLayout& layout = source.get_layout();
+  absl::InlinedVector<ServerQueue*, 2> queues;
   for_each_piece(range, [&](ByteRange piece) {
     const ChunkKey key{layout.inode, get_chunk_index(piece.begin)};
     Chunk& chunk = chunks_[key];
@@ -54,8 +57,10 @@ void Flusher::add_write(FlushSource& source, ByteRange range) {
     if (std::max(chunk.written_bytes, range.size()) < kMinEagerBytes) return;
     ServerQueue& queue = enqueue_chunk(key, chunk);
     queue.queued_bytes += piece.size();
-    drain_queue(queue);
+    queues.push_back(&queue);
   });
+  // A flush takes all that the cache has of a chunk, so every piece must be recorded first.
+  for (ServerQueue* queue : queues) drain_queue(*queue);
   if (!delay_timer_.is_pending()) delay_timer_.start(kMaxDelay, [this] { flush_all(); });
 }
 
@@ -133,6 +138,7 @@ void Flusher::send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue) {
   FlushSource& source = *chunk.source;
   const ExtentList extents = source.begin_flush(key.second);
   if (extents.empty()) {
+    SEAMFS_CHECK(!chunk.in_flight.empty() || !SEAMFS_RULE("C3"), "chunk_index={}", key.second);
     SEAMFS_COVER("client.rewrite_during_flush");
     chunk.is_blocked = true;
     return;
