@@ -53,3 +53,10 @@ Four readers of a restarted cluster, one run, load 80 to 90:
 
 Closing the sequential gap needs the chunks rewritten in file order, which doubles the bytes written
 during a survey. It could run when the disk is idle, and was not built.
+
+## A full disk aborted the server
+
+A fault test that kept refilling the file system hit an assertion in Debian's RocksDB 7.8: its info
+log appends to a file writer that has already failed. The store's own test had kept the disk full for
+one second, less than the log's flush interval. The index now has a logger that writes no file, and
+the test reproduces the abort without it.

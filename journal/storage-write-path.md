@@ -77,3 +77,23 @@ The store writes with `pwritev` straight from the received buffers. Six stores r
 together, with 1, 2 or 8 writes in progress alike, because tmpfs serializes writes to one file. That
 caps six servers near 2.5 GB/s saved. Mapping the segments would lift the cap, but only for tmpfs, and
 was not built.
+
+## The whole system
+
+Commit afc8a76, 400 writers and 40 readers on 6 servers with default settings, 3.5 GB for each run,
+alternating, with other programs running (load 35 to 63):
+
+| fio, MB/s | Survey, saved GB/s | Its steady rate | File per writer, saved GB/s |
+|---|---|---|---|
+| 1259 | 0.84 | 0.75 | 0.81 |
+| 1152 | 0.89 | 0.68 | 0.77 |
+| 1242 | 0.81 | 0.72 | 0.72 |
+
+fio was far below its quiet 2692 MB/s. Against a third of that, the survey reaches 0.90 to 0.99, and
+its steady rate 0.76 to 0.83. The runs last only four seconds.
+
+A short soak wrote and deleted nine surveys of 3 GB, at 0.90, 0.85, 0.91, 0.85, 0.89, 0.75, 0.72, 0.91
+and 0.88 GB/s. Disk use stayed at 9.3 to 9.4 GiB. A server's resident memory was 780 MiB after the second and
+850 MiB after the ninth, of a 2048 MiB budget, and had not stopped growing. In a second soak, 24
+surveys of 0.3 GB on three servers, it grew from 606 to 637 MiB after the cache had filled, and by
+2 MiB over the last eight.

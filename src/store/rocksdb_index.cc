@@ -6,7 +6,9 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
+#include <cstdio>
 
 #include "store/posix_file.h"
 #include "store/worker_pool.h"
@@ -25,6 +27,20 @@ class ManualRecoveryListener final : public rocksdb::EventListener {
   void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*error*/,
                             bool* auto_recovery) override {
     *auto_recovery = false;
+  }
+};
+
+// Replaces RocksDB's log file, whose writer fails an assertion after ENOSPC. Errors that matter
+// also arrive as a status, so these lines are only for debugging.
+class DebugLogger final : public rocksdb::Logger {
+ public:
+  DebugLogger() : Logger(rocksdb::WARN_LEVEL) {}
+
+  using Logger::Logv;
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, 1024> line{};
+    std::vsnprintf(line.data(), line.size(), format, arguments);
+    spdlog::debug("rocksdb: {}", line.data());
   }
 };
 
@@ -48,9 +64,7 @@ rocksdb::Options make_database_options(uint64_t block_cache_bytes) {
   options.skip_stats_update_on_db_open = true;
   options.allow_fallocate = false;
   options.avoid_flush_during_shutdown = true;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.keep_log_file_num = 2;
-  options.max_log_file_size = kMiB;
+  options.info_log = std::make_shared<DebugLogger>();
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   options.listeners.push_back(std::make_shared<ManualRecoveryListener>());

@@ -86,7 +86,17 @@ TEST_F(FullDiskTest, CheckpointWaitsForSpaceWithoutFailing) {
   fill_file_system();
   ASSERT_TRUE(wait_for_space(false));
   subject_->call([](Store& store) { store.delete_files(RangeSet({2, 3})); });
-  std::this_thread::sleep_for(std::chrono::seconds(1));  // Lets the checkpoint meet ENOSPC.
+  // The checkpoint retries while the other user takes all space that it frees. This outlasts the
+  // 5 s after which RocksDB's own logger would flush into the full disk.
+  for (int round = 0; round < 800; ++round) {
+    fill_file_system();
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  // Space returns a page at a time, so that ENOSPC hits each file that the checkpoint writes.
+  for (int round = 0; round < 12; ++round) {
+    fs::resize_file(root_ / "filler", fs::file_size(root_ / "filler") - 4 * kKiB);
+    std::this_thread::sleep_for(std::chrono::milliseconds(300));
+  }
   fs::resize_file(root_ / "filler", fs::file_size(root_ / "filler") - kMiB);
   ASSERT_TRUE(wait_for_space(true));
   ASSERT_NO_FATAL_FAILURE(restart());
