@@ -121,7 +121,7 @@ void Flusher::flush_chunk(ChunkKey key, Chunk& chunk) {
 }
 
 void Flusher::drain_queue(ServerQueue& queue) {
-  if (!queue.is_urgent && queue.queued_bytes < kBatchBytes) return;
+  if (queue.in_flight_bytes > 0 && !queue.is_urgent && queue.queued_bytes < kBatchBytes) return;
   while (!queue.chunks.empty()) {
     if (queue.in_flight_bytes >= kMaxInFlightBytesPerServer) return;
     const auto entry = chunks_.find(queue.chunks.front());
