@@ -1,0 +1,244 @@
+#!/usr/bin/env python3
+"""Measures six servers on one machine against fio and other file systems.
+
+Prints one line for each measurement. docs/performance.md explains them. Needs root, fio, and 40 GB
+in SCRATCH_DIRECTORY.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import Any
+
+Report = dict[str, Any]
+
+SURVEY_NODES = "--writers 400 --readers 40"
+MOUNT_COUNT = 18
+UNTUNED_PATTERNS = [
+    "--random-sizes",
+    "--uneven=20",
+    "--split-writes",
+    "--rewrite-header",
+    "--files=8",
+    "--poll",
+]
+# Name, script and environment.
+PEERS: list[tuple[str, str, dict[str, str]]] = [
+    ("cephfs", "cephfs.sh", {"CEPHFS_OSD_GIB": "4"}),
+    ("cephfs-lazyio", "cephfs.sh", {"CEPHFS_OSD_GIB": "4", "CEPHFS_LAZYIO": "true"}),
+    ("glusterfs", "glusterfs.sh", {}),
+    ("moosefs", "moosefs.sh", {}),
+]
+
+
+def run_command(*arguments: object, environment: dict[str, str] | None = None) -> str:
+    return subprocess.run(
+        [str(argument) for argument in arguments],
+        env=os.environ | (environment or {}),
+        stdout=subprocess.PIPE,
+        text=True,
+        check=True,
+    ).stdout
+
+
+def format_latency(report: Report, name: str) -> str:
+    latency = report[f"{name}_latency_ms"]
+    return f"{name}={latency['p50']:.3g}/{latency['p99']:.3g}"
+
+
+class Benchmark:
+    def __init__(self, binary: Path, directory: Path, gigabytes: float) -> None:
+        self.binary = binary
+        self.directory = directory
+        self.cluster = directory / "cluster"
+        self.size_option = f"--bytes {int(gigabytes * 1e9)}"
+
+    def run_fio(self, options: str) -> Report:
+        common_options = "--name=fio --size=2G --output-format=json --group_reporting"
+        arguments = [f"--directory={self.directory}", *common_options.split(), *options.split()]
+        output = run_command("fio", *arguments)
+        report: Report = json.loads(output)["jobs"][0]
+        return report
+
+    def measure_disk(self) -> None:
+        direct = "--direct=1 --ioengine=io_uring --numjobs=4"
+        rates = [
+            self.run_fio(f"{direct} --rw=write --bs=1M --iodepth=16")["write"],
+            self.run_fio(f"{direct} --rw=read --bs=1M --iodepth=16")["read"],
+            self.run_fio(f"{direct} --rw=randread --bs=48k --iodepth=32 --runtime=3")["read"],
+        ]
+        for path in self.directory.glob("fio.*"):
+            path.unlink()
+        synced = self.run_fio("--rw=write --bs=47008 --fdatasync=1 --runtime=1")["write"]
+        (self.directory / "fio.0.0").unlink()
+        text = "/".join(f"{rate['bw_bytes'] / 1e9:.2f}" for rate in rates)
+        print(f"fio write/read/randread={text} fdatasync={1e3 / synced['iops']:.2f}")
+
+    @contextmanager
+    def start_cluster(self, *options: str) -> Iterator[None]:
+        os.sync()
+        try:
+            run_command(self.binary, "local", "up", self.cluster, *options)
+            yield
+        finally:
+            run_command(self.binary, "local", "down", self.cluster)
+            shutil.rmtree(self.cluster)
+
+    def get_server_cpu_seconds(self) -> float:
+        tick_count = 0
+        for path in self.cluster.glob("server-*/pid"):
+            fields = Path(f"/proc/{path.read_text().strip()}/stat").read_text().split()
+            tick_count += int(fields[13]) + int(fields[14])
+        return tick_count / os.sysconf("SC_CLK_TCK")
+
+    def run_survey(self, options: str) -> Report:
+        """Returns the report, also after wrong bytes or errors, which describe_result() shows."""
+        target = [] if "--mount" in options else [str(self.cluster / "client.toml")]
+        server_seconds = self.get_server_cpu_seconds()
+        result = subprocess.run(
+            [str(self.binary), "bench", "survey", *target, "--json", *options.split()],
+            capture_output=True,
+            text=True,
+            check=False,
+        )
+        if not result.stdout:
+            raise RuntimeError(f"survey {options} failed: {result.stderr[-300:]}")
+        report: Report = json.loads(result.stdout)
+        report["server_cpu_seconds"] = self.get_server_cpu_seconds() - server_seconds
+        return report
+
+    def measure_survey(self, name: str, options: str, details: str = "") -> float:
+        """Prints and returns the saved GB/s. `details` selects further figures by name."""
+        report = self.run_survey(options)
+        rate: float = report["saved_gb_per_second"]
+        saved_gigabytes = max(report["saved_bytes"], 1) / 1e9
+        client_seconds = sum(report["cpu_seconds"].values())
+        figures = {
+            "startup": f"startup={report['startup_seconds']:.1f}",
+            "cpu": f"cpu={client_seconds / saved_gigabytes:.1f}"
+            f"+{report['server_cpu_seconds'] / saved_gigabytes:.1f}",
+        }
+        texts = [figures.get(key) or format_latency(report, key) for key in details.split()]
+        print(name, f"{rate:.3f}", *texts, *describe_result(report))
+        return rate
+
+    def measure_cold_reads(self, file_options: str) -> None:
+        for name, option in [("gather", ""), ("sequential", "--sequential")]:
+            run_command(self.binary, "local", "down", self.cluster)
+            Path("/proc/sys/vm/drop_caches").write_text("1")
+            run_command(self.binary, "local", "up", self.cluster)
+            report = self.run_survey(f"{file_options} --verify --readers 8 {option}")
+            print(f"cold-{name} {report['verified_gb_per_second']:.2f}", *describe_result(report))
+
+    def measure_mounts(self, name: str, mounts: list[str]) -> None:
+        options = "--writers 16 --readers 2 " + " ".join(f"--mount {mount}" for mount in mounts)
+        for interval, seconds in [(32, 10), (1, 5)]:
+            self.measure_survey(
+                f"{name}-fsync{interval}",
+                f"{options} --fsync-interval {interval} --duration {seconds} --timeout 30",
+                "fsync write_to_read",
+            )
+
+    def measure_own_mounts(self) -> None:
+        mounts = [self.directory / f"mount-{index}" for index in range(MOUNT_COUNT)]
+        with self.start_cluster(), ExitStack() as stack:
+            for mount in mounts:
+                mount.mkdir(exist_ok=True)
+                run_command(self.binary, "mount", self.cluster / "client.toml", mount)
+                stack.callback(run_command, "umount", mount)
+            self.measure_mounts("mounts", [str(mount) for mount in mounts])
+
+    def run_survey_suite(self) -> None:
+        self.measure_disk()
+        file_options = f"--writers 400 {self.size_option} --file survey"
+        with self.start_cluster():
+            peak_rate = self.measure_survey(
+                "survey", f"{file_options} --readers 40 --keep", "fsync cpu startup"
+            )
+            self.measure_cold_reads(file_options)
+        with self.start_cluster():
+            self.measure_survey(
+                "idle", "--writers 1 --readers 0 --fsync-interval 1 --bytes 50MB", "write fsync"
+            )
+            self.measure_survey(
+                "70%",
+                f"{SURVEY_NODES} --rate {int(peak_rate * 0.7e9)} --duration 10",
+                "write fsync write_to_read",
+            )
+        for name, options in [
+            ("file-per-writer", "--file-per-writer --writers 40 --readers 4"),
+            ("100-writers", "--writers 100 --readers 40"),
+            ("1000-writers", "--writers 1000 --readers 40"),
+        ]:
+            with self.start_cluster():
+                self.measure_survey(name, f"{options} {self.size_option}", "startup")
+        self.measure_own_mounts()
+
+    def run_pattern_suite(self) -> None:
+        with self.start_cluster():
+            self.measure_survey("new-segments", f"{SURVEY_NODES} {self.size_option}")
+            for option in ["", *UNTUNED_PATTERNS, ""]:
+                self.measure_survey(
+                    option.lstrip("-") or "survey", f"{SURVEY_NODES} {self.size_option} {option}"
+                )
+
+    def run_cpu_suite(self) -> None:
+        for name, options in [("encrypted", []), ("unencrypted", ["--no-payload-encryption"])]:
+            with self.start_cluster(*options):
+                for segments in ["new", "recycled"]:
+                    self.measure_survey(
+                        f"{name}-{segments}", f"{SURVEY_NODES} {self.size_option}", "cpu"
+                    )
+
+    def run_peer_suite(self, script_directory: Path) -> None:
+        self.measure_own_mounts()
+        directory = self.directory / "peer"
+        for name, script_name, environment in PEERS:
+            script = script_directory / script_name
+            try:
+                mounts = run_command(script, "up", directory, MOUNT_COUNT, environment=environment)
+                self.measure_mounts(name, mounts.split())
+            except (RuntimeError, subprocess.CalledProcessError) as error:
+                print(f"{name} failed: {str(error)[-200:]}")
+            finally:
+                run_command(script, "down", directory)
+
+
+def describe_result(report: Report) -> list[str]:
+    return [f"{key}={report[key]}" for key in ["wrong_bytes", "errors"] if report[key]]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("suite", choices=["survey", "patterns", "cpu", "peers"])
+    parser.add_argument("scratch_directory", type=Path, help="for `cpu`, use a tmpfs")
+    parser.add_argument("--binary", type=Path, default=Path("build/release/bin/seamfs"))
+    parser.add_argument("--gigabytes", type=float, default=8, help="size of a survey")
+    parser.add_argument(
+        "--peer-scripts",
+        type=Path,
+        help="has cephfs.sh, glusterfs.sh and moosefs.sh, each with the commands "
+        "`up DIRECTORY MOUNT_COUNT`, which prints the mount points, and `down DIRECTORY`",
+    )
+    arguments = parser.parse_args()
+    if arguments.suite == "peers" and arguments.peer_scripts is None:
+        parser.error("the peers suite needs --peer-scripts")
+    with tempfile.TemporaryDirectory(dir=arguments.scratch_directory) as directory:
+        benchmark = Benchmark(arguments.binary.resolve(), Path(directory), arguments.gigabytes)
+        suites: dict[str, Callable[[], None]] = {
+            "survey": benchmark.run_survey_suite,
+            "patterns": benchmark.run_pattern_suite,
+            "cpu": benchmark.run_cpu_suite,
+            "peers": lambda: benchmark.run_peer_suite(arguments.peer_scripts.resolve()),
+        }
+        suites[arguments.suite]()
+
+
+if __name__ == "__main__":
+    main()
