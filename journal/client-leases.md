@@ -1,0 +1,68 @@
+# Leases for writes with and without a pattern
+
+All figures are from `seamfs bench survey` with 6 servers on one disk of a 32-core machine that other
+work loaded (load average 60 to 110), so only large differences mean something.
+
+## Pattern detection
+
+Two records would give a stride, but any two random writes of one size would too, and a wrong guess
+costs a request to every group and revokes for other writers. So the third record starts the
+speculation. A strided lease costs the same for any slot count, so the first one has 4,096 slots: a
+writer of a 2 TB survey asks four times in all. A sequential pattern needs three equal or eight unequal
+adjacent writes, because a file header, a trace header and samples are adjacent too, and a lease beyond
+them would cover the neighbours' records.
+
+400 writers with 532 records of 4,700 bytes each, header and samples in separate writes: 5 round trips
+per writer (0.0094 per record), none once the pattern was learned, and no revoke.
+
+## Other patterns
+
+64 writers, 6 readers, 1 GB, three alternating runs, sorted. Measured at `e6f5aba`.
+
+| Pattern | Saved GB/s | Median over the survey's |
+|---|---|---|
+| Survey | 0.69, 0.88, 1.19 | 1 |
+| `--split-writes` | 0.70, 0.95, 1.00 | 1.07 |
+| `--files 4` | 0.79, 0.96, 0.98 | 1.09 |
+| `--poll` | 0.90, 0.98, 1.02 | 1.11 |
+| `--rewrite-header` | 0.64, 0.94, 1.01 | 1.06 |
+| `--random-sizes` | 0.31, 0.67, 0.67 | 0.76 |
+
+With `--uneven 20` for 2 s, the steady rate was 0.55 and 0.62 GB/s, against 0.69 and 0.83 for the survey.
+The overall rate was 0.33 and 0.49: the benchmark's slowest writers idle for 19 times their last fsync
+interval, also when the others have finished.
+
+## A header that all nodes rewrite
+
+This first ran at 0.15 GB/s against the survey's 0.61 and 0.58 (one run). Each header write needed the
+lease, and each handover costs a revoke, a flush and its commit, so the writers took turns at about 100
+per second.
+
+| Option | Result |
+|---|---|
+| Hand the lease over once the flush is ordered, before its commit | Not built: unsafe, see below |
+| Send the write with its lease request | Not built: unsafe, see below |
+| Complete a queued write when a concurrent write of the same bytes commits | Chosen: 0.59 against 0.68 and 0.76 in the first run after it. Revokes per record fell from 0.033 to about 0.001 |
+
+The first two share a counterexample. A's bytes are committed, but the reply is lost in a failover. A
+holds no lease to report, so B writes and saves the same bytes. A resends, and readers see A, B, A. A
+resend is harmless only while its sender holds the lease. Ruling this out needs replicated duplicate
+detection per request. Without a pattern, `write` would also still wait one round trip, so the gain
+would be one message per record.
+
+The chosen option has no such case, because the overwritten write is never sent. If its reply is lost,
+it has not returned yet and simply asks again.
+
+## Strided read-ahead
+
+A scan of 240-byte trace headers through the C API, one `seamfs_pread` each, three alternating runs:
+740, 721 and 675 µs per header without it, and 57, 58 and 63 with it.
+
+Cold reads of a 2 GB interleaved survey by 4 readers, two runs, against `fio` with `O_DIRECT`:
+
+| Read | GB/s | `fio`, GB/s | Ratio |
+|---|---|---|---|
+| Sequential, against 1 MiB requests | 1.10, 0.97 | 1.33, 1.37 | 0.83, 0.71 |
+| Batched gathers, against 48 KiB requests | 0.89, 0.76 | 1.21, 1.24 | 0.73, 0.61 |
+
+The servers were restarted once, before the header scans, so their caches may have served part of these.
