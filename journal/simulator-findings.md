@@ -28,6 +28,9 @@ shift when the code or the simulator changes.
 | A read ends below the client's own unsaved bytes | 16182; 2 in 20,000 | The read flushes the last unsaved byte to get a committed size. That flush failed with `ENOSPC`, and the size hid the other unsaved bytes. | All unsaved bytes above the hole are flushed first (df7612f). |
 | A group never recovers after all servers restart | 7788, 8831; 2 in 20,000 | The newest member had an uncommitted write in a chunk with a corrupt extent. Repair needed a replica with the same chunk version, and there was none. | Repair merges the uncommitted writes, and with three in-sync members the damaged primary resigns (4d953d3). With two it is **not fixed**: an operator must empty the damaged disk (docs/replication.md, Limits). |
 | An append lands at the size from before a concurrent truncate | 12, 153; 29 in 3,000 | The truncate completed between the append's size query and its write lease. | The grant carries the revision of the last truncate (7d6e242). |
+| fsync never returns, without any fault | 215579; 1 in 30,000 | A write across a chunk boundary filled the flush queue after its first piece. That flush also took the second piece from the cache, and the second chunk was then marked dirty with nothing to send. | All pieces are queued before any is sent. |
+| The cluster stays down after the leading manager is isolated | 209727; 1 in 30,000 | The leader had resigned within the last 30 s, so it stayed, and marked every server as down. Its test for isolation counted only servers that were up. | A leader with no server up resigns too. |
+| A group never recovers, without any restart | 320731, 327983; 2 in 30,000 | With two in-sync members, the old primary had an uncommitted write in a chunk that was corrupt on the new one. The chunk could be neither copied nor repaired. | The damaged primary hands the group to the other member. |
 
 The simulator had missed the append bug, which was found outside it: the model took the size query and
 the write of an append as separate steps. The counts above come from the corrected model.
@@ -60,7 +63,7 @@ for R2 and R3 is L7: a client with an outdated map has not reported to the new p
 therefore grants nothing until that client expires.
 
 At first every fault ended by itself, so a failover that never happens would have passed. Now 15% of
-the seeds end with a server or manager that stays away. That found no bug.
+the seeds end with a server or manager that stays away. That found the isolated leader above.
 
 Three counted paths never run, because each needs a peer that breaks the protocol:
 `client.revoke_before_grant`, `server.flush_without_lease` and `server.protocol_violation`.

@@ -63,6 +63,7 @@ class Primary : public std::enable_shared_from_this<Primary> {
   void synchronize_follower(Follower& follower);
   void start_stream(Follower& follower, Version version);
   void resign_if_damaged();
+  void hand_over_if_damaged();
   void check_old_leases();
   [[nodiscard]] MemberSet choose_in_sync_set() const;
   void request_in_sync_set();

@@ -38,7 +38,7 @@ void Primary::reconcile() {
     if (follower.state == Follower::State::kAttached) synchronize_follower(follower);
     if (follower.resync) follower.resync->set_conditions(is_urgent, follower.is_full);
   }
-  if (is_urgent && !in_sync_.contains(context_.self)) resign_if_damaged();
+  if (is_urgent) in_sync_.contains(context_.self) ? hand_over_if_damaged() : resign_if_damaged();
   request_in_sync_set();
   advance_commit();
 }
@@ -156,6 +156,19 @@ void Primary::resign_if_damaged() {
   if (others.size() < kMinInSyncCount) return;
   SEAMFS_COVER("replication.damaged_primary_resigns");
   send_in_sync_request(others, successor);
+}
+
+// An in-sync member may have a corrupt local chunk only in a version with an uncommitted write,
+// which cannot repair it. Nothing commits while that member is in a resync, so it has every
+// committed mutation, and as the primary it overwrites the corrupt chunk.
+void Primary::hand_over_if_damaged() {
+  for (const auto& [server, follower] : followers_) {
+    if (in_sync_.contains(follower.member) && follower.resync &&
+        follower.resync->has_failed_repair()) {
+      SEAMFS_COVER("replication.damaged_primary_hands_over");
+      return send_in_sync_request(in_sync_, follower.member);
+    }
+  }
 }
 
 // An earlier primary served only under this server's lease, because this server is in sync (R3).
