@@ -23,7 +23,7 @@ is that a handler cannot abandon its request, so only lock waits can be interrup
 | 18 mounts | 0.59, 0.72, 0.68 | 66 to 106 µs | 0.7 to 1.1 s |
 | C API | 0.75, 0.76, 0.69 | 8 to 10 µs | 67 to 75 ms |
 
-The disk allows about 0.77. The two readers on mounts fell behind, because each `pread` of a record was
+A second series gave 0.67, 0.78 and 0.82 against 0.81, 0.78 and 0.94. The two readers on mounts fell behind, because each `pread` of a record was
 one round trip. That was before the client read ahead of strided reads.
 
 ## Lookups without a size query
@@ -46,6 +46,14 @@ through the C API (1,550 against 150 µs), the worst gap in the first latency ta
 
 Names are never cached, not even those of directories: after another node swaps two directories by
 rename, a cached name would open the old file.
+
+The next gap was the header scan, at one round trip for each 240 bytes. Strided read-ahead in the client
+took its median from 291 to 2.0 µs through the C API, and from 390 to 92 µs through the mount, which is
+the cost of a cached read through FUSE in that run.
+
+Creating a file takes 11 ms or more, nearly all in etcd, also on tmpfs. `GOMAXPROCS=2 GOGC=400` for etcd
+gave 10.9, 9.9 and 10.5 ms against 12.4, 10.8 and 11.7, and no higher rate for concurrent creates, at a
+load average of 100. That was too little to adopt.
 
 ## fallocate needs its own operation
 
