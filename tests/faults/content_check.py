@@ -7,6 +7,7 @@ before its time. Completed writes, truncates and reads establish cutoffs.
 
 import bisect
 import collections
+import itertools
 import math
 from typing import NamedTuple
 
@@ -168,13 +169,12 @@ class ContentCheck:
     def _list_constraints(self, read, run):
         """Yields (promise, begin, end, cutoff) for the bytes of `run`."""
         is_coherent = read.name == "pread"
-        yield "P2/P8" if is_coherent else "P2/P8/pread_wait", run.begin, run.end, NO_CUTOFF
         cutoff_maps = [("P1/P3/P5", self._saved)]
         if is_coherent:
             cutoff_maps += [("P6", self._returned), ("P6", self._returned_by_process[read.process])]
         for promise, cutoff_map in [*cutoff_maps, ("P5/P6", self._observed)]:
             for begin, end, cutoff in cutoff_map.list_pieces(run.begin, run.end):
-                if cutoff is not NO_CUTOFF:
+                if cutoff is not NO_CUTOFF or cutoff_map is self._saved:
                     yield promise, begin, end, cutoff
         for write in self._unsaved_writes if is_coherent else ():
             begin, end = max(run.begin, write.offset), min(run.end, write.end_offset)
@@ -189,8 +189,11 @@ class ContentCheck:
                     continue
                 origin = self._writes.get(run.content) or run.get_bytes(offset, end)[:32].hex()
                 description = f"{read}\n  has in [{offset}, {end}): {origin}"
-                if cutoff is not NO_CUTOFF:
+                if self._find_invalid_offset(read, run, begin, end, NO_CUTOFF) is None:
                     description += f"\n  which is obsolete after: {cutoff.call}"
+                else:
+                    promise = "P2/P8"
+                    description += "\n  which no call had written there"
                 self._violations.append((promise, description))
                 return
 
@@ -214,9 +217,12 @@ class ContentCheck:
 
     def _find_invalid_offset(self, read, run, begin, end, cutoff):
         """Returns the first offset in [begin, end) whose byte has no valid source, or None."""
-        if cutoff.observed_run and isinstance(run.content, int):  # noqa: SIM102
-            if cutoff.observed_run.content == run.content:
-                return None
+        if (
+            cutoff.observed_run
+            and cutoff.observed_run.content == run.content
+            and (isinstance(run.content, int) or cutoff.observed_run == run)
+        ):
+            return None
         if run.content == ZERO_ID:
             for truncate in self._truncates:
                 if truncate.offset < end and self._is_valid_source(truncate, read, cutoff):
@@ -241,7 +247,8 @@ class ContentCheck:
     def _list_valid_runs(self, read, begin, end, cutoff):
         if cutoff.observed_run:
             yield cutoff.observed_run
-        for write in self._list_writes(begin, end, cutoff.time):
+        likely_writes = [cutoff.call] if cutoff.call.name == "pwrite" else []
+        for write in itertools.chain(likely_writes, self._list_writes(begin, end, cutoff.time)):
             if self._is_valid_source(write, read, cutoff):
                 yield Run(write.offset, write.end_offset, write.id)
         for truncate in self._truncates:
@@ -253,5 +260,8 @@ def list_equal_offsets(first_run, second_run, begin, end):
     begin, end = max(begin, second_run.begin), min(end, second_run.end)
     if begin >= end:
         return set()
-    pairs = zip(first_run.get_bytes(begin, end), second_run.get_bytes(begin, end), strict=True)
+    first_bytes, second_bytes = first_run.get_bytes(begin, end), second_run.get_bytes(begin, end)
+    if first_bytes == second_bytes:
+        return set(range(begin, end))
+    pairs = zip(first_bytes, second_bytes, strict=True)
     return {offset for offset, (first, second) in enumerate(pairs, begin) if first == second}

@@ -1,0 +1,114 @@
+#!/usr/bin/python3
+"""Runs one cluster per seed under load and faults, and checks each history. Needs root."""
+
+import argparse
+import bisect
+import collections
+import json
+import os
+import shutil
+import subprocess
+import sys
+import time
+import traceback
+from pathlib import Path
+
+from checker import find_violations, load_history, summarize_calls
+from fault_driver import FaultDriver
+from namespace_cluster import NamespaceCluster
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BUILD_DIRECTORY = Path(os.environ.get("SEAMFS_BUILD_DIRECTORY", REPOSITORY / "build" / "test"))
+# The shell is the PID namespace's init and reaps orphans. Its exit ends every process, mount and
+# network namespace of the run.
+ISOLATION_PREFIX = ["unshare", "--net", "--mount-proc", "--pid", "--kill-child"]
+ISOLATION_PREFIX += ["bash", "-c", '"$@"; exit $?', "init"]
+
+
+def count_faults_under_load(faults, calls):
+    """Counts the faults that started at most 1 s after a write was confirmed as saved."""
+    saved_times = sorted(call.saved_time for call in calls if call.name == "pwrite")
+    return sum(
+        bisect.bisect(saved_times, fault["start_time"] - 1)
+        < bisect.bisect(saved_times, fault["start_time"])
+        for fault in faults
+    )
+
+
+def run_seed(options):
+    """Runs inside the namespaces, and writes result.json."""
+    seed = options.isolated_seed
+    directory = options.output_directory / f"seed-{seed}"
+    directory.mkdir()
+    cluster = NamespaceCluster(options.output_directory / "bin", directory, seed, options.rate)
+    driver = FaultDriver(cluster, seed)
+    try:
+        cluster.start_cluster()
+        driver.inject_faults(-(-options.faults // len(options.seeds)))
+        cluster.stop_clients()
+        cluster.wait_until_healthy()
+        cluster.run_final_read()
+    except Exception:
+        cluster.problems.append(f"at {time.time():.3f}: {traceback.format_exc()}")
+        (directory / "status.json").write_text(json.dumps(cluster.get_status(), indent=2))
+    for log_path in cluster.state_directory.glob("manager-*/disk/log"):
+        shutil.copy(log_path, directory / f"{log_path.parents[1].name}-etcd.log")
+    processes, calls = load_history(directory.glob("history-*.jsonl"))
+    violations = [("cluster", problem) for problem in cluster.problems]
+    violations += find_violations(processes, calls, driver.records)
+    result = {
+        "violations": violations,
+        "faults": collections.Counter(fault["kind"] for fault in driver.records),
+        "calls": summarize_calls(calls),
+        "coverage": {
+            "faults under load": count_faults_under_load(driver.records, calls),
+            "repaired chunks": sum(fault.get("repaired_chunks", 0) for fault in driver.records),
+            "disks emptied after corruption": cluster.emptied_disk_count,
+        },
+    }
+    (directory / "result.json").write_text(json.dumps(result, indent=2))
+
+
+def run_campaign(options):
+    """Runs all seeds in parallel, prints the totals and returns the number of violations."""
+    binary_directory = options.output_directory / "bin"
+    binary_directory.mkdir(parents=True)
+    for path in ("bin/seamfs", "lib/libseamfs.so"):  # A concurrent build must not affect the run.
+        shutil.copy(BUILD_DIRECTORY / path, binary_directory)
+    command = [*ISOLATION_PREFIX, sys.executable, *sys.argv, "--isolated-seed"]
+    runs = [subprocess.Popen([*command, str(seed)]) for seed in options.seeds]
+    for run in runs:
+        run.wait()
+    shutil.rmtree(binary_directory)
+    totals = collections.defaultdict(collections.Counter)
+    violation_count = 0
+    for seed in options.seeds:
+        result = json.loads((options.output_directory / f"seed-{seed}/result.json").read_text())
+        violations = result.pop("violations")
+        violation_count += len(violations)
+        for promise, description in violations[:10]:
+            print(f"VIOLATION seed {seed} {promise}: {description}")
+        for section, counters in result.items():
+            totals[section].update(counters)
+    print(json.dumps(totals, indent=2, sort_keys=True))
+    print(f"{totals['faults'].total()} faults, {violation_count} violations")
+    return violation_count
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=lambda path: Path(path).resolve(), help="new")
+    parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
+    parser.add_argument("--faults", type=int, default=300, help="minimum total over all seeds")
+    parser.add_argument("--rate", type=float, default=50, help="see recorder.py")
+    parser.add_argument("--isolated-seed", type=int, help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    if options.isolated_seed is None:
+        sys.exit(run_campaign(options) > 0)
+    if os.getppid() != 1 or os.getpid() != 2:
+        parser.error("--isolated-seed is internal, and needs private namespaces")
+    run_seed(options)
+
+
+if __name__ == "__main__":
+    main()

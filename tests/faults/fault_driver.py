@@ -1,0 +1,290 @@
+"""Injects seeded faults, within the documented fault model, into a NamespaceCluster.
+
+A round starts from a healthy cluster and runs a sequence of server faults beside a sequence of
+control-plane faults. Only the first fault of a sequence may damage a disk. Client faults run
+independently of the rounds.
+"""
+
+import concurrent.futures
+import contextlib
+import errno
+import functools
+import itertools
+import json
+import os
+import random
+import shutil
+import signal
+import threading
+import time
+
+from namespace_cluster import (
+    CLIENTS,
+    DISK_SIZE,
+    HOSTS,
+    MANAGERS,
+    SERVERS,
+    partition_host,
+    run_command,
+    wait_until,
+)
+
+ETCD_MEMBERS = [manager.replace("manager", "etcd") for manager in MANAGERS]
+EXPIRY_SECONDS = 12  # Above the default session timeout of 10 s.
+PROCESS_FAULTS = ["kill", "pause", "partition", "one_way_partition"]
+SERVER_DISK_FAULTS = ["old_disk", "empty_disk", "segment_corruption", "index_corruption"]
+SERVER_DISK_FAULTS += ["full_disk"]
+CLIENT_FAULTS = [(kind, False) for kind in PROCESS_FAULTS]
+CLIENT_FAULTS += [(kind, True) for kind in PROCESS_FAULTS[1:]]
+
+
+def draw_without_replacement(generator, items):
+    """Yields shuffled copies of `items` without end, so that short runs cover every item."""
+    while True:
+        yield from generator.sample(items, len(items))
+
+
+def list_manager_processes(host):
+    return [host, host.replace("manager", "etcd")] if host in MANAGERS else [host]
+
+
+def corrupt_file(path, generator, damage_count):
+    """Flips a bit or overwrites a sector at `damage_count` offsets in the written part."""
+    with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
+        written_size = len(file.read().rstrip(b"\0"))
+        for _ in range(damage_count if written_size else 0):
+            offset = generator.randrange(written_size)
+            if generator.random() < 0.5:
+                damage = bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1])
+            else:
+                offset -= offset % 512
+                damage = generator.randbytes(min(512, written_size - offset))
+            os.pwrite(file.fileno(), damage, offset)
+
+
+class Fault:
+    """One fault on `host`. Each inject_KIND() method returns once the fault has been removed."""
+
+    def __init__(self, cluster, kind, host, seed, is_expiring=False):
+        self.cluster, self.kind, self.host = cluster, kind, host
+        self.random = random.Random(seed)
+        self.duration = EXPIRY_SECONDS if is_expiring else self.random.choice([0.1, 0.6, 1.5, 2.5])
+        self.record = {"kind": f"{host.split('-')[0]} {kind}", "host": host}
+        if host in CLIENTS:
+            self.record["client"] = CLIENTS.index(host)
+        if is_expiring:
+            self.record.update(kind=f"client {kind} past lease", errors=["EIO", "connect"])
+
+    def inject_kill(self):
+        self.cluster.kill_nodes([self.host])
+        time.sleep(self.duration)
+        if self.host in CLIENTS:
+            self.record["errors"] = ["killed"]
+            self.cluster.start_client(self.host)
+        elif self.host not in ETCD_MEMBERS:  # The manager restarts its etcd member.
+            self.cluster.start_node(self.host)
+
+    def inject_double_kill(self):
+        hosts = self.random.sample(SERVERS if self.host in SERVERS else MANAGERS, 2)
+        self._restart_hosts(hosts)
+
+    def _restart_hosts(self, hosts, missing_host=None):
+        self.record["host"] = hosts
+        self.cluster.kill_nodes([name for host in hosts for name in list_manager_processes(host)])
+        time.sleep(self.duration)
+        for host in self.random.sample(hosts, len(hosts)):
+            if host != missing_host:
+                self.cluster.start_node(host)
+                time.sleep(self.random.uniform(0, 0.1))
+
+    def inject_full_restart(self):
+        self._restart_hosts(SERVERS + MANAGERS)
+
+    def inject_full_restart_without_server(self):
+        missing_host = self.record["missing_host"] = self.random.choice(SERVERS)
+        self._restart_hosts(SERVERS + MANAGERS, missing_host)
+        self._wait_for_status("serving", missing_host)
+        time.sleep(1)
+        self.cluster.start_node(missing_host)
+
+    def _wait_for_status(self, field, missing_host):
+        def has_status():
+            status = self.cluster.get_status()
+            return (
+                status.get(field)
+                and status["servers"][SERVERS.index(missing_host)]["state"] != "up"
+            )
+
+        wait_until(has_status, f"the cluster is {field} without {missing_host}")
+
+    def inject_replacement(self):
+        self.cluster.kill_nodes([self.host])
+        self._wait_for_status("fully_replicated", self.host)
+        self.cluster.start_node(self.host)
+
+    @contextlib.contextmanager
+    def _pause_processes(self, names):
+        self.cluster.send_signal(names, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self.cluster.send_signal(names, signal.SIGCONT)
+
+    def inject_pause(self):
+        with self._pause_processes([self.host]):
+            time.sleep(self.duration)
+
+    def inject_partition(self, directions=("input", "output")):
+        others = [host for host in SERVERS if host != self.host]
+        choices = [HOSTS, HOSTS, SERVERS, MANAGERS, SERVERS + MANAGERS]
+        choices.append([self.random.choice(others)])
+        if self.host not in CLIENTS:
+            choices.append(CLIENTS)
+        peers = self.random.choice(choices)
+        self.record.update(peers=peers, directions=directions)
+        with partition_host(self.host, peers, directions):
+            time.sleep(self.duration)
+
+    def inject_one_way_partition(self):
+        self.inject_partition([self.random.choice(["input", "output"])])
+
+    def inject_empty_disk(self):
+        self.cluster.kill_nodes(list_manager_processes(self.host))
+        self.cluster.empty_disk(self.host)
+        self.cluster.start_node(self.host)
+
+    def inject_old_disk(self):
+        """Restores a crash-consistent copy after the node has acknowledged further writes."""
+        directory = self.cluster.get_data_directory(self.host)
+        copy = directory.with_name("copy")
+        with self._pause_processes(list_manager_processes(self.host)):
+            time.sleep(0.05)
+            run_command("cp", "-a", directory, copy)
+        time.sleep(2 + self.duration)
+        self.cluster.kill_nodes(list_manager_processes(self.host))
+        shutil.rmtree(directory)
+        copy.rename(directory)
+        self.cluster.start_node(self.host)
+
+    def _corrupt_files(self, patterns, damage_count):
+        is_restarted = self.record["is_restarted"] = self.random.random() < 0.6
+        if is_restarted:
+            self.cluster.kill_nodes([self.host])
+        self.cluster.corrupted_servers.add(self.host)
+        directory = self.cluster.get_data_directory(self.host)
+        paths = sorted(path for pattern in patterns for path in directory.glob(pattern))
+        for path in self.random.sample(paths, min(4, len(paths))):
+            corrupt_file(path, self.random, damage_count)
+        if is_restarted:
+            self.cluster.start_node(self.host)
+        time.sleep(1 + self.duration)
+        # The status cannot show undetected damage, so the next disk fault waits for a scrub.
+        self.cluster.wait_until_healthy()
+        admin_file = self.cluster.client_file.with_name("admin.toml")
+        wait_until(
+            lambda: self.cluster.run_seamfs("scrub", admin_file).returncode == 0,
+            "`seamfs scrub` succeeds",
+        )
+        statistics = self.cluster.get_status().get("servers", [])[SERVERS.index(self.host) :][:1]
+        for server in statistics:
+            repaired_count = server.get("statistics", {}).get("repaired_chunks_total", 0)
+            self.record["repaired_chunks"] = repaired_count
+
+    def inject_segment_corruption(self):
+        self._corrupt_files(["segments/*.segment"], 30)
+
+    def inject_index_corruption(self):
+        self._corrupt_files(["index/*.sst", "index/MANIFEST-*"][: self.random.randint(1, 2)], 1)
+
+    def inject_full_disk(self):
+        """Shrinks the file system to a little above its usage, and fills the remainder."""
+        self.record["errors"] = ["ENOSPC"]
+        disk = self.cluster.get_data_directory(self.host).parent
+        size = shutil.disk_usage(disk).used + (128 << 20)
+        run_command("mount", "-o", f"remount,size={size}", disk)
+        deadline = time.monotonic() + 1.5 + self.duration
+        with open(disk / "filler", "wb", buffering=0) as filler:
+            while time.monotonic() < deadline:
+                try:
+                    filler.write(bytes(1 << 20))
+                except OSError as error:
+                    if error.errno != errno.ENOSPC:
+                        raise
+                    time.sleep(0.02)
+        (disk / "filler").unlink()
+        run_command("mount", "-o", f"remount,size={DISK_SIZE}", disk)
+
+
+class FaultDriver:
+    def __init__(self, cluster, seed):
+        self._cluster, self._seed = cluster, seed
+        self._stop_event = threading.Event()
+        self.records = []
+
+    def _inject_fault(self, fault):
+        fault.record["start_time"] = time.time()
+        self.records.append(fault.record)
+        try:
+            getattr(fault, f"inject_{fault.kind}")()
+        finally:
+            fault.record["end_time"] = time.time()
+            with open(self._cluster.output_directory / "faults.jsonl", "a") as log_file:
+                log_file.write(json.dumps(fault.record) + "\n")
+
+    def _inject_sequence(self, faults):
+        for fault in faults:
+            time.sleep(fault.random.uniform(0, 0.7))
+            self._inject_fault(fault)
+
+    def _generate_rounds(self):
+        """Yields lists of fault sequences that run concurrently."""
+        generator = random.Random(self._seed)
+        draw_items = functools.partial(draw_without_replacement, generator)
+        restarts = ["full_restart", "full_restart_without_server"]
+        first_kinds = draw_items([*SERVER_DISK_FAULTS, *restarts, "double_kill", "replacement"])
+        server_kinds = draw_items(PROCESS_FAULTS)
+        control_disk_kinds = draw_items(["old_disk", "empty_disk", "double_kill", "kill"])
+        control_kinds = draw_items(
+            [(kind, MANAGERS) for kind in PROCESS_FAULTS]
+            + [(kind, ETCD_MEMBERS) for kind in PROCESS_FAULTS[:2]]
+        )
+
+        def create_fault(kind, hosts):
+            fault = Fault(self._cluster, kind, generator.choice(hosts), generator.random())
+            if hosts is MANAGERS and kind.endswith("_disk"):
+                fault.record["kind"] = f"etcd {kind}"
+            return fault
+
+        for kind in first_kinds:
+            server_faults = [create_fault(kind, SERVERS)]
+            server_faults += [create_fault(next(server_kinds), SERVERS) for _ in range(2)]
+            if kind in restarts:
+                server_faults[0].record["kind"] = f"cluster {kind}"
+                yield [server_faults]
+                continue
+            control_faults = [create_fault(next(control_disk_kinds), MANAGERS)]
+            control_faults += [create_fault(*next(control_kinds)) for _ in range(2)]
+            yield [server_faults, control_faults]
+
+    def _inject_client_faults(self):
+        generator = random.Random(f"{self._seed}/clients")
+        for kind, is_expiring in draw_without_replacement(generator, CLIENT_FAULTS):
+            if self._stop_event.wait(generator.uniform(2, 6)):
+                return
+            host = generator.choice(CLIENTS)
+            self._inject_fault(Fault(self._cluster, kind, host, generator.random(), is_expiring))
+
+    def inject_faults(self, fault_count):
+        """Runs rounds until at least `fault_count` faults have started."""
+        rounds = itertools.takewhile(
+            lambda _: len(self.records) < fault_count, self._generate_rounds()
+        )
+        with concurrent.futures.ThreadPoolExecutor(3) as executor:
+            client_future = executor.submit(self._inject_client_faults)
+            try:
+                for sequences in rounds:
+                    list(executor.map(self._inject_sequence, sequences))
+                    self._cluster.wait_until_healthy()
+            finally:
+                self._stop_event.set()
+            client_future.result()

@@ -1,0 +1,273 @@
+"""A cluster in which every node has its own network namespace and its own tmpfs.
+
+The caller must be root in private network, mount and PID namespaces: see campaign.py.
+"""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import ssl
+import subprocess
+import sys
+import threading
+import time
+import urllib.request
+from pathlib import Path
+
+SERVERS = [f"server-{index}" for index in range(5)]
+MANAGERS = [f"manager-{index}" for index in range(3)]
+CLIENTS = [f"client-{index}" for index in range(5)]
+MOUNT_CLIENTS = CLIENTS[1:3]
+HOSTS = SERVERS + MANAGERS + CLIENTS
+ADDRESSES = {host: f"10.77.0.{index + 10}" for index, host in enumerate(HOSTS)}
+DISK_SIZE = "4g"
+ETCD_CLIENT_PORT = 7402
+PROGRESS_TIMEOUT_SECONDS = 90
+RECORDER = Path(__file__).with_name("recorder.py")
+
+
+class ProgressError(Exception):
+    """The cluster did not reach an expected state by itself."""
+
+
+def run_command(*arguments, **options):
+    return subprocess.run(list(map(str, arguments)), check=True, text=True, **options)
+
+
+def wait_until(condition, description):
+    deadline = time.monotonic() + PROGRESS_TIMEOUT_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            raise ProgressError(f"timeout after {PROGRESS_TIMEOUT_SECONDS} s: {description}")
+        time.sleep(0.15)
+
+
+def get_network_prefix(host):
+    return ["nsenter", f"--net=/run/netns/{host}"]
+
+
+def create_network():
+    os.makedirs("/run/netns", exist_ok=True)
+    run_command("mount", "-t", "tmpfs", "tmpfs", "/run/netns")
+    commands = ["link set lo up", "link add bridge0 type bridge", "link set bridge0 up"]
+    commands.append("address add 10.77.0.1/24 dev bridge0")
+    for host in HOSTS:
+        commands.append(f"netns add {host}")
+        commands.append(f"link add {host} type veth peer name eth0 netns {host}")
+        commands.append(f"link set {host} master bridge0 up")
+    run_command("ip", "-batch", "-", input="\n".join(commands))
+    for host, address in ADDRESSES.items():
+        script = f"link set lo up\nlink set eth0 up\naddress add {address}/24 dev eth0"
+        run_command(*get_network_prefix(host), "ip", "-batch", "-", input=script)
+
+
+@contextlib.contextmanager
+def partition_host(host, peers, directions):
+    """Drops the packets between `host` and `peers`. `directions` has "input", "output" or both."""
+    table = f"partition_{threading.get_native_id()}"
+    addresses = ", ".join(ADDRESSES[peer] for peer in peers if peer != host)
+    chains = "".join(
+        f"chain {direction} {{ type filter hook {direction} priority 0; "
+        f"ip {'saddr' if direction == 'input' else 'daddr'} {{ {addresses} }} drop; }}\n"
+        for direction in directions
+    )
+    nft = [*get_network_prefix(host), "nft"]
+    run_command(*nft, "-f", "-", input=f"table ip {table} {{\n{chains}}}\n")
+    try:
+        yield
+    finally:
+        run_command(*nft, "delete", "table", "ip", table)
+
+
+class NamespaceCluster:
+    def __init__(self, binary_directory, output_directory, seed, rate):
+        self.output_directory = output_directory
+        self.state_directory = output_directory / "state"
+        self.client_file = self.state_directory / "client.toml"
+        self.problems = []
+        self.corrupted_servers = set()  # They may stop; the operator then empties the disk.
+        self.emptied_disk_count = 0
+        self._seamfs = binary_directory / "seamfs"
+        self._library = binary_directory / "libseamfs.so"
+        self._seed, self._rate = seed, rate
+        self._processes = {}
+        self._lock = threading.RLock()
+
+    def start_cluster(self):
+        create_network()
+        self.state_directory.mkdir()
+        run_command("mount", "-t", "tmpfs", "tmpfs", self.state_directory)
+        lines = ["replacement_timeout_s = 8"]
+        for host in MANAGERS:
+            lines += ["[[manager]]", f'host = "{ADDRESSES[host]}"', 'etcd_directory = "disk"']
+        for index, host in enumerate(SERVERS):
+            lines += ["[[server]]", f"id = {index}", f'host = "{ADDRESSES[host]}"']
+            lines += ['data_directories = ["disk/data"]', "network_threads = 2", "memory_mib = 256"]
+        description = self.state_directory / "cluster.toml"
+        description.write_text("\n".join(lines))
+        self.run_seamfs("init", description, self.state_directory).check_returncode()
+        for host in MANAGERS + SERVERS:
+            disk = self.get_data_directory(host).parent
+            disk.mkdir()
+            run_command("mount", "-t", "tmpfs", "-o", f"size={DISK_SIZE}", "tmpfs", disk)
+            self.start_node(host)
+        threading.Thread(target=self._supervise_nodes, daemon=True).start()
+        self.wait_until_healthy()
+        for host in CLIENTS:
+            self.start_client(host)
+
+    def run_seamfs(self, *arguments):
+        return subprocess.run(
+            [self._seamfs, *arguments],
+            capture_output=True,
+            text=True,
+            timeout=PROGRESS_TIMEOUT_SECONDS,
+            check=False,
+        )
+
+    def get_data_directory(self, host):
+        return self.state_directory / host / "disk" / "data"
+
+    def empty_disk(self, host):
+        shutil.rmtree(self.get_data_directory(host))
+        self.corrupted_servers.discard(host)
+
+    def _spawn_process(self, name, host, *arguments):
+        with open(self.output_directory / f"{name}.log", "a") as log_file:
+            print(f"--- started at {time.time():.3f}", file=log_file, flush=True)
+            command = [*get_network_prefix(host), *map(str, arguments)]
+            self._processes[name] = subprocess.Popen(command, stdout=log_file, stderr=log_file)
+        return self._processes[name]
+
+    def start_node(self, host):
+        node_file = self.state_directory / host / "node.toml"
+        self._spawn_process(host, host, self._seamfs, host.split("-")[0], node_file)
+
+    def _supervise_nodes(self):
+        """Restarts the daemons that exit by themselves, as systemd does, and reports them."""
+        while True:
+            time.sleep(0.1)
+            with self._lock:
+                for host in SERVERS + MANAGERS:
+                    if host in self._processes and self._processes[host].poll() is not None:
+                        self._restart_exited_node(host, self._processes[host].returncode)
+
+    def _restart_exited_node(self, host, exit_status):
+        if host in self.corrupted_servers and exit_status > 0:
+            self.empty_disk(host)
+            self.emptied_disk_count += 1
+        else:
+            self.problems.append(f"{host} exited with status {exit_status} at {time.time():.3f}")
+            time.sleep(1)
+        self.start_node(host)
+
+    def _start_mount(self, host):
+        mount_point = self.state_directory / f"{host}-mount-{time.monotonic_ns()}"
+        mount_point.mkdir()
+        arguments = [self._seamfs, "mount", "--foreground", self.client_file, mount_point]
+        self._spawn_process(f"{host}-mount", host, *arguments)
+
+        def is_mounted():
+            if self._processes[f"{host}-mount"].poll() is not None:  # Its connect timed out.
+                self._spawn_process(f"{host}-mount", host, *arguments)
+            return str(mount_point) in Path("/proc/self/mounts").read_text()
+
+        wait_until(is_mounted, f"{host} mounts the file system")
+        return mount_point
+
+    def _spawn_recorder(self, name, host, *arguments):
+        common = ["--library", self._library, "--cluster-file", self.client_file]
+        common += ["--output", self.output_directory / f"history-{name}.jsonl"]
+        return self._spawn_process(name, host, sys.executable, RECORDER, *common, *arguments)
+
+    def start_client(self, host):
+        arguments = ["--client-index", CLIENTS.index(host), "--client-count", len(CLIENTS)]
+        arguments += ["--seed", self._seed, "--rate", self._rate, "--duration", 86400]
+        if host in MOUNT_CLIENTS:
+            arguments += ["--mount", self._start_mount(host)]
+        self._spawn_recorder(host, host, *arguments)
+
+    def stop_clients(self):
+        recorders = [self._processes[host] for host in CLIENTS if host in self._processes]
+        for recorder in recorders:
+            recorder.terminate()
+        wait_until(lambda: None not in [each.poll() for each in recorders], "the recorders exit")
+
+    def run_final_read(self):
+        recorder = self._spawn_recorder("final", CLIENTS[0], "--final-read")
+        wait_until(lambda: recorder.poll() is not None, "the final read completes")
+
+    def _list_process_ids(self, name):
+        """`name` is a host, or etcd-N for the etcd member of manager-N."""
+        if name.startswith("etcd"):
+            pid_file = self.get_data_directory(name.replace("etcd", "manager")).with_name("pid")
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError, ValueError):
+                process_id = int(pid_file.read_text())
+                if Path(f"/proc/{process_id}/comm").read_text() == "etcd\n":
+                    return [process_id]
+            return []
+        names = [name, f"{name}-mount"]
+        return [self._processes[each].pid for each in names if each in self._processes]
+
+    def send_signal(self, names, signal_number):
+        """Returns the IDs of the processes that received the signal."""
+        process_ids = []
+        for name in names:
+            for process_id in self._list_process_ids(name):
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(process_id, signal_number)
+                    process_ids.append(process_id)
+        return process_ids
+
+    def kill_nodes(self, names):
+        """Stops all processes before it kills any, so that none reacts to another's exit."""
+        with self._lock:
+            self.send_signal(names, signal.SIGSTOP)
+            process_ids = self.send_signal(names, signal.SIGKILL)
+            processes = [
+                self._processes.pop(name)
+                for name, process in list(self._processes.items())
+                if process.pid in process_ids
+            ]
+        for process in processes:
+            process.wait()
+        wait_until(
+            lambda: not any(os.path.exists(f"/proc/{each}/exe") for each in process_ids),
+            f"{names} exit after SIGKILL",
+        )
+
+    def get_status(self):
+        result = self.run_seamfs("status", self.client_file, "--json")
+        status = json.loads(result.stdout) if result.stdout.startswith("{") else {}
+        return {**status, "is_healthy": result.returncode == 0}
+
+    def is_etcd_healthy(self):
+        """Returns whether three voting members each answer a linearizable read."""
+        directory = self.state_directory / MANAGERS[0]
+        context = ssl.create_default_context(cafile=directory / "etcd-authority.pem")
+        context.load_cert_chain(directory / "etcd.pem", directory / "etcd.key")
+        handlers = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+        opener = urllib.request.build_opener(*handlers)
+        try:
+            for host in MANAGERS:
+                url = f"https://{ADDRESSES[host]}:{ETCD_CLIENT_PORT}/v3"
+                opener.open(f"{url}/kv/range", b'{"key": "AA=="}', timeout=2).close()
+                with opener.open(f"{url}/cluster/member/list", b"{}", timeout=2) as response:
+                    members = json.load(response)["members"]
+                if sum(not member.get("isLearner") for member in members) != len(MANAGERS):
+                    return False
+        except OSError:
+            return False
+        return True
+
+    def wait_until_healthy(self):
+        def is_healthy():
+            status = self.get_status()
+            return status["is_healthy"] and all(
+                server["state"] == "up" for server in status["servers"]
+            )
+
+        wait_until(self.is_etcd_healthy, "etcd has three voting members")
+        wait_until(is_healthy, "`seamfs status` is healthy and every server is up")

@@ -1,0 +1,19 @@
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces and mounts need root")
+def test_short_campaign_has_no_violation(tmp_path):
+    output_directory = tmp_path / "campaign"
+    command = [sys.executable, Path(__file__).with_name("campaign.py"), output_directory]
+    subprocess.run([*command, "--seeds", "1", "--faults", "30", "--rate", "30"], check=True)
+    result = json.loads((output_directory / "seed-1" / "result.json").read_text())
+    assert result["violations"] == []
+    assert sum(result["faults"].values()) >= 30
+    for name in ("pwrite", "fsync", "pread", "pread_wait", "fstat", "ftruncate", "close"):
+        assert result["calls"][f"{name} ok"] > 0

@@ -1,0 +1,255 @@
+"""The checker accepts legal histories and rejects forged ones."""
+
+import random
+import zlib
+
+import pytest
+from checker import find_violations
+from history import parse_history
+from payload import encode_runs, generate_payload
+
+FINAL_CLIENT = 3
+SESSION_EXPIRY = {"client": 0, "errors": ["EIO", "killed"]}
+
+
+class ForgedHistory:
+    """Sequential calls of four clients on one file, one second apart."""
+
+    def __init__(self):
+        self.events, self.time = [], 0
+        self.crashed_clients = set()
+        for client in range(FINAL_CLIENT + 1):
+            self.add_event(client, "process", client=client, is_final=client == FINAL_CLIENT)
+
+    def add_event(self, process, event, **fields):
+        self.time += 0.5
+        self.events.append({"event": event, "process": process, "time": self.time, **fields})
+
+    def start_call(self, client, name, **fields):
+        call_id = len(self.events)
+        self.add_event(
+            client, "start", id=call_id, name=name, path="f", handle=client + 1, **fields
+        )
+        return call_id
+
+    def add_call(self, client, name, offset=0, length=0, **outcome):
+        call_id = self.start_call(client, name, offset=offset, length=length)
+        self.add_event(client, "end", id=call_id, **outcome)
+        return call_id
+
+    def add_write(self, client, offset=0, length=1000, is_saved=True):
+        write_id = self.add_call(client, "pwrite", offset, length, result=length)
+        if is_saved:
+            self.add_call(client, "fsync")
+        return generate_payload(write_id, offset, offset + length)
+
+    def add_read(self, client, data, offset=0, length=None, name="pread"):
+        runs = encode_runs(data, offset)
+        self.add_call(client, name, offset, length or len(data), result=len(data), runs=runs)
+
+    def list_violated_promises(self, final_data, faults=(), tolerance=0):
+        if final_data is not None:
+            self.add_read(FINAL_CLIENT, final_data, length=len(final_data) + 1)
+        for client in set(range(FINAL_CLIENT + 1)) - self.crashed_clients:
+            self.add_event(client, "exit")
+        violations = find_violations(*parse_history(self.events), faults, tolerance)
+        return {promise for promise, _ in violations}
+
+
+@pytest.fixture
+def history():
+    return ForgedHistory()
+
+
+def test_payload_is_incompressible():
+    data = generate_payload(0x9E3779B970000001, 13, 100013)
+    assert len(zlib.compress(data, 9)) >= len(data) == 100000
+
+
+def test_run_encoding_is_lossless():
+    data = generate_payload(7, 5, 5001) + bytes(99) + b"\xa5" * 70 + generate_payload(8, 5170, 9000)
+    decoded = b""
+    for length, content in encode_runs(data, 5):
+        offset = 5 + len(decoded)
+        if isinstance(content, str):
+            decoded += bytes.fromhex(content)
+        else:
+            decoded += generate_payload(content, offset, offset + length)
+    assert decoded == data
+
+
+@pytest.mark.parametrize("is_forged", [False, True])
+@pytest.mark.parametrize("seed", range(30))
+def test_random_history_is_rejected_only_with_one_wrong_byte(history, seed, is_forged):
+    generator, model = random.Random(seed), bytearray()
+    for _ in range(80):
+        client, offset = generator.randrange(3), generator.randrange(20000)
+        length = int(2 ** generator.uniform(0, 14))
+        if generator.random() < 0.1:
+            history.add_call(client, "ftruncate", offset)
+            model = model[:offset].ljust(offset, b"\0")
+        else:
+            model = model.ljust(offset, b"\0")
+            model[offset : offset + length] = history.add_write(client, offset, length)
+        offset = generator.randrange(20000)
+        history.add_read(generator.randrange(3), bytes(model[offset:][:9000]), offset, 9000)
+        history.add_call(client, "fstat", result=len(model))
+    if is_forged:
+        model[generator.randrange(len(model))] ^= 1 << generator.randrange(8)
+    assert bool(history.list_violated_promises(bytes(model))) == is_forged
+
+
+@pytest.mark.parametrize("name", ["pread", "pread_wait"])
+def test_rejects_stale_bytes(history, name):
+    old_data, new_data = history.add_write(0), history.add_write(1)
+    history.add_read(2, old_data, name=name)
+    assert "P1/P3/P5" in history.list_violated_promises(new_data)
+
+
+@pytest.mark.parametrize(("name", "expected"), [("pread", {"P6"}), ("pread_wait", set())])
+def test_only_pread_must_see_an_unsaved_write(history, name, expected):
+    old_data, new_data = history.add_write(0), history.add_write(1, is_saved=False)
+    history.add_read(2, old_data, name=name)
+    history.add_call(1, "close")
+    assert history.list_violated_promises(new_data) - {"P5/P6"} == expected
+
+
+def test_rejects_stale_read_while_a_writer_that_crashes_later_is_alive(history):
+    old_data = history.add_write(0)
+    history.add_write(0, is_saved=False)
+    history.add_read(1, old_data)
+    history.add_write(0, is_saved=False)
+    assert history.list_violated_promises(old_data) == {"P6"}
+
+
+def test_rejects_zeroed_neighbour(history):
+    first_data, second_data = history.add_write(0), history.add_write(1, 1000)
+    final_data = first_data[:-7] + bytes(7) + second_data
+    assert history.list_violated_promises(final_data) == {"P1/P3/P5"}
+
+
+@pytest.mark.parametrize("kind", ["poison", "shifted", "padding"])
+def test_rejects_bytes_that_nobody_wrote(history, kind):
+    write_id = history.add_call(0, "pwrite", 64, 960, result=960)
+    history.add_call(0, "fsync")
+    final_data = {
+        "poison": b"\xa5" * 64 + generate_payload(write_id, 64, 1024),
+        "shifted": bytes(64) + generate_payload(write_id, 96, 1056),
+        "padding": generate_payload(write_id, 0, 1024),
+    }[kind]
+    assert history.list_violated_promises(final_data) == {"P2/P8"}
+
+
+def test_rejects_hole_from_pread_wait(history):
+    data = history.add_write(0, 1000)
+    history.add_read(1, bytes(1000), name="pread_wait")
+    assert history.list_violated_promises(bytes(1000) + data) == {"P2/P8"}
+
+
+def test_rejects_late_write_over_a_standby(history):
+    late_data = history.add_write(0, is_saved=False)
+    history.add_write(1)
+    history.add_call(0, "fsync", error="EIO")
+    assert history.list_violated_promises(late_data, [SESSION_EXPIRY]) == {"P1/P3/P5"}
+
+
+def test_rejects_late_write_after_a_read_missed_it(history):
+    old_data, late_data = history.add_write(1), history.add_write(0, is_saved=False)
+    history.add_read(2, old_data)
+    assert history.list_violated_promises(late_data) == {"P5/P6"}
+
+
+@pytest.mark.parametrize("surviving_length", [0, 500, 1000])
+def test_accepts_loss_of_unsaved_bytes(history, surviving_length):
+    old_data, new_data = history.add_write(1), history.add_write(0, is_saved=False)
+    history.add_read(0, new_data)
+    history.crashed_clients.add(0)
+    final_data = new_data[:surviving_length] + old_data[surviving_length:]
+    assert not history.list_violated_promises(final_data, [SESSION_EXPIRY])
+
+
+@pytest.mark.parametrize("name", ["pread", "pread_wait"])
+def test_rejects_loss_of_bytes_that_another_client_read(history, name):
+    old_data, new_data = history.add_write(1), history.add_write(0, is_saved=False)
+    history.add_read(2, new_data, name=name)
+    assert history.list_violated_promises(old_data) == {"P5/P6"}
+
+
+@pytest.mark.parametrize(
+    ("indexes", "expected"), [((0, 0), set()), ((1, 1), set()), ((0, 1), {"P5/P6"})]
+)
+def test_concurrent_writes_have_one_order(history, indexes, expected):
+    write_ids = [history.start_call(client, "pwrite", offset=0, length=99) for client in (0, 1)]
+    for client, write_id in enumerate(write_ids):
+        history.add_event(client, "end", id=write_id, result=99)
+        history.add_call(client, "fsync")
+    first_data, final_data = (generate_payload(write_ids[index], 0, 99) for index in indexes)
+    history.add_read(2, first_data)
+    assert history.list_violated_promises(final_data) == expected
+
+
+def test_rejects_fsync_success_after_loss(history):
+    old_data = history.add_write(1)
+    history.add_write(0)
+    assert history.list_violated_promises(old_data, [SESSION_EXPIRY]) == {"P1/P3/P5"}
+
+
+@pytest.mark.parametrize("name", ["fsync", "close"])
+def test_rejects_success_after_failed_fsync(history, name):
+    data = history.add_write(0)
+    history.add_call(0, "fsync", error="EIO")
+    history.add_call(0, name)
+    assert history.list_violated_promises(data, [SESSION_EXPIRY]) == {"P7"}
+
+
+@pytest.mark.parametrize(("size", "expected"), [(999, {"P4"}), (1000, set()), (1001, {"P2/size"})])
+def test_checks_size(history, size, expected):
+    data = history.add_write(0)
+    history.add_call(1, "fstat", result=size)
+    assert history.list_violated_promises(data) == expected
+
+
+def test_rejects_lost_tail(history):
+    assert history.list_violated_promises(history.add_write(0)[:900]) == {"P1/P3/P5", "P4"}
+
+
+def test_rejects_undone_truncate(history):
+    data = history.add_write(0)
+    history.add_call(1, "ftruncate", 500)
+    assert history.list_violated_promises(data) == {"P1/P3/P5", "P2/size"}
+
+
+def test_rejects_missing_final_read(history):
+    history.add_write(0)
+    assert history.list_violated_promises(None) == {"P1"}
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        {"client": 1, "errors": ["EIO"]},
+        {"errors": ["ENOSPC"]},
+        {"errors": ["EIO"], "start_time": 99},
+    ],
+)
+def test_rejects_error_without_matching_fault(history, fault):
+    data = history.add_write(0)
+    history.add_call(0, "pread", 0, 10, error="EIO")
+    assert history.list_violated_promises(data, [fault]) == {"error"}
+
+
+def test_rejects_call_that_never_returns(history):
+    data = history.add_write(0)
+    history.start_call(0, "fsync")
+    history.crashed_clients.add(0)
+    assert history.list_violated_promises(data) == {"progress"}
+
+
+@pytest.mark.parametrize(("reader", "is_rejected"), [(2, False), (1, True)])
+def test_clock_tolerance_applies_between_processes_only(history, reader, is_rejected):
+    old_data = history.add_write(0)
+    history.time += 10
+    new_data = history.add_write(1)
+    history.add_read(reader, old_data)
+    history.time += 10
+    assert bool(history.list_violated_promises(new_data, tolerance=2)) == is_rejected
