@@ -56,13 +56,16 @@ def run_seed(options):
     processes, calls = load_history(directory.glob("history-*.jsonl"))
     violations = [("cluster", problem) for problem in cluster.problems]
     violations += find_violations(processes, calls, driver.records)
+    server_logs = "".join(
+        path.read_text(errors="replace") for path in directory.glob("server-*.log")
+    )
     result = {
         "violations": violations,
         "faults": collections.Counter(fault["kind"] for fault in driver.records),
         "calls": summarize_calls(calls),
         "coverage": {
             "faults under load": count_faults_under_load(driver.records, calls),
-            "repaired chunks": sum(fault.get("repaired_chunks", 0) for fault in driver.records),
+            "repaired chunks": server_logs.count("repaired inode="),
             "disks emptied after corruption": cluster.emptied_disk_count,
         },
     }

@@ -34,6 +34,8 @@ EXPIRY_SECONDS = 12  # Above the default session timeout of 10 s.
 PROCESS_FAULTS = ["kill", "pause", "partition", "one_way_partition"]
 SERVER_DISK_FAULTS = ["old_disk", "empty_disk", "segment_corruption", "index_corruption"]
 SERVER_DISK_FAULTS += ["full_disk"]
+CLUSTER_FAULTS = ["full_restart", "full_restart_without_server"]
+CLUSTER_FAULTS += ["full_restart_with_old_disks", "full_restart_with_empty_disks"]
 CLIENT_FAULTS = [(kind, False) for kind in PROCESS_FAULTS]
 CLIENT_FAULTS += [(kind, True) for kind in PROCESS_FAULTS[1:]]
 
@@ -88,21 +90,27 @@ class Fault:
         hosts = self.random.sample(SERVERS if self.host in SERVERS else MANAGERS, 2)
         self._restart_hosts(hosts)
 
-    def _restart_hosts(self, hosts, missing_host=None):
+    def _restart_hosts(self, hosts, damage_disks=lambda: None, missing_host=None):
         self.record["host"] = hosts
         self.cluster.kill_nodes([name for host in hosts for name in list_manager_processes(host)])
+        damage_disks()
         time.sleep(self.duration)
         for host in self.random.sample(hosts, len(hosts)):
             if host != missing_host:
                 self.cluster.start_node(host)
                 time.sleep(self.random.uniform(0, 0.1))
 
+    def inject_long_quorum_loss(self):
+        """Calls must wait, and not fail, although the outage exceeds the session timeout."""
+        self.duration = EXPIRY_SECONDS
+        self.inject_double_kill()
+
     def inject_full_restart(self):
         self._restart_hosts(SERVERS + MANAGERS)
 
     def inject_full_restart_without_server(self):
         missing_host = self.record["missing_host"] = self.random.choice(SERVERS)
-        self._restart_hosts(SERVERS + MANAGERS, missing_host)
+        self._restart_hosts(SERVERS + MANAGERS, missing_host=missing_host)
         self._wait_for_status("serving", missing_host)
         time.sleep(1)
         self.cluster.start_node(missing_host)
@@ -153,18 +161,36 @@ class Fault:
         self.cluster.empty_disk(self.host)
         self.cluster.start_node(self.host)
 
-    def inject_old_disk(self):
-        """Restores a crash-consistent copy after the node has acknowledged further writes."""
-        directory = self.cluster.get_data_directory(self.host)
-        copy = directory.with_name("copy")
-        with self._pause_processes(list_manager_processes(self.host)):
+    def _copy_disk(self, host):
+        """Takes a crash-consistent copy of the data directory."""
+        directory = self.cluster.get_data_directory(host)
+        with self._pause_processes(list_manager_processes(host)):
             time.sleep(0.05)
-            run_command("cp", "-a", directory, copy)
+            run_command("cp", "-a", directory, directory.with_name("copy"))
+
+    def _restore_disk(self, host):
+        directory = self.cluster.get_data_directory(host)
+        shutil.rmtree(directory)
+        directory.with_name("copy").rename(directory)
+
+    def inject_old_disk(self):
+        self._copy_disk(self.host)
         time.sleep(2 + self.duration)
         self.cluster.kill_nodes(list_manager_processes(self.host))
-        shutil.rmtree(directory)
-        copy.rename(directory)
+        self._restore_disk(self.host)
         self.cluster.start_node(self.host)
+
+    def inject_full_restart_with_old_disks(self):
+        hosts = self.record["damaged_hosts"] = [self.host, self.random.choice(MANAGERS)]
+        for host in hosts:
+            self._copy_disk(host)
+        time.sleep(3)
+        self.cluster.wait_until_healthy()
+        self._restart_hosts(SERVERS + MANAGERS, lambda: list(map(self._restore_disk, hosts)))
+
+    def inject_full_restart_with_empty_disks(self):
+        hosts = self.record["damaged_hosts"] = [self.host, self.random.choice(MANAGERS)]
+        self._restart_hosts(SERVERS + MANAGERS, lambda: list(map(self.cluster.empty_disk, hosts)))
 
     def _corrupt_files(self, patterns, damage_count):
         is_restarted = self.record["is_restarted"] = self.random.random() < 0.6
@@ -185,10 +211,14 @@ class Fault:
             lambda: self.cluster.run_seamfs("scrub", admin_file).returncode == 0,
             "`seamfs scrub` succeeds",
         )
-        statistics = self.cluster.get_status().get("servers", [])[SERVERS.index(self.host) :][:1]
-        for server in statistics:
-            repaired_count = server.get("statistics", {}).get("repaired_chunks_total", 0)
-            self.record["repaired_chunks"] = repaired_count
+        time.sleep(1.5)  # The request and the statistics travel with heartbeats.
+        wait_until(self._is_scrub_finished, "the scrub finishes")
+
+    def _is_scrub_finished(self):
+        status = self.cluster.get_status()
+        return status["is_healthy"] and not any(
+            server.get("statistics", {}).get("scrubs_running", 1) for server in status["servers"]
+        )
 
     def inject_segment_corruption(self):
         self._corrupt_files(["segments/*.segment"], 30)
@@ -240,10 +270,13 @@ class FaultDriver:
         """Yields lists of fault sequences that run concurrently."""
         generator = random.Random(self._seed)
         draw_items = functools.partial(draw_without_replacement, generator)
-        restarts = ["full_restart", "full_restart_without_server"]
-        first_kinds = draw_items([*SERVER_DISK_FAULTS, *restarts, "double_kill", "replacement"])
+        first_kinds = draw_items(
+            [*SERVER_DISK_FAULTS, *CLUSTER_FAULTS, "double_kill", "replacement"]
+        )
         server_kinds = draw_items(PROCESS_FAULTS)
-        control_disk_kinds = draw_items(["old_disk", "empty_disk", "double_kill", "kill"])
+        control_disk_kinds = draw_items(
+            ["old_disk", "empty_disk"] * 2 + ["double_kill", "long_quorum_loss"]
+        )
         control_kinds = draw_items(
             [(kind, MANAGERS) for kind in PROCESS_FAULTS]
             + [(kind, ETCD_MEMBERS) for kind in PROCESS_FAULTS[:2]]
@@ -258,7 +291,7 @@ class FaultDriver:
         for kind in first_kinds:
             server_faults = [create_fault(kind, SERVERS)]
             server_faults += [create_fault(next(server_kinds), SERVERS) for _ in range(2)]
-            if kind in restarts:
+            if kind in CLUSTER_FAULTS:
                 server_faults[0].record["kind"] = f"cluster {kind}"
                 yield [server_faults]
                 continue
