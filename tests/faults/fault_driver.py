@@ -1,21 +1,19 @@
 """Injects seeded faults, within the documented fault model, into a NamespaceCluster.
 
-A round starts from a healthy cluster and runs a sequence of server faults beside a sequence of
-control-plane faults. Only the first fault of a sequence may damage a disk. Client faults run
-independently of the rounds.
+A round starts from a healthy cluster in which every client makes progress. It runs a sequence of
+server faults, a sequence of control-plane faults and one client fault concurrently. Only the first
+fault of a sequence may damage a disk.
 """
 
 import concurrent.futures
 import contextlib
 import errno
 import functools
-import itertools
 import json
 import os
 import random
 import shutil
 import signal
-import threading
 import time
 
 from namespace_cluster import (
@@ -36,8 +34,10 @@ SERVER_DISK_FAULTS = ["old_disk", "empty_disk", "segment_corruption", "index_cor
 SERVER_DISK_FAULTS += ["full_disk"]
 CLUSTER_FAULTS = ["full_restart", "full_restart_without_server"]
 CLUSTER_FAULTS += ["full_restart_with_old_disks", "full_restart_with_empty_disks"]
-CLIENT_FAULTS = [(kind, False) for kind in PROCESS_FAULTS]
-CLIENT_FAULTS += [(kind, True) for kind in PROCESS_FAULTS[1:]]
+CLIENT_FAULTS = [("kill", False)]
+CLIENT_FAULTS += [
+    (kind, is_expiring) for kind in PROCESS_FAULTS[1:] for is_expiring in (False, False, True)
+]
 
 
 def draw_without_replacement(generator, items):
@@ -92,6 +92,8 @@ class Fault:
 
     def _restart_hosts(self, hosts, damage_disks=lambda: None, missing_host=None):
         self.record["host"] = hosts
+        if set(hosts) & set(MANAGERS):  # A new session needs a quorum within its connect timeout.
+            self.record["errors"] = ["connect"]
         self.cluster.kill_nodes([name for host in hosts for name in list_manager_processes(host)])
         damage_disks()
         time.sleep(self.duration)
@@ -248,7 +250,6 @@ class Fault:
 class FaultDriver:
     def __init__(self, cluster, seed):
         self._cluster, self._seed = cluster, seed
-        self._stop_event = threading.Event()
         self.records = []
 
     def _inject_fault(self, fault):
@@ -263,7 +264,7 @@ class FaultDriver:
 
     def _inject_sequence(self, faults):
         for fault in faults:
-            time.sleep(fault.random.uniform(0, 0.7))
+            time.sleep(fault.random.uniform(0, 3 if fault.host in CLIENTS else 0.7))
             self._inject_fault(fault)
 
     def _generate_rounds(self):
@@ -282,8 +283,11 @@ class FaultDriver:
             + [(kind, ETCD_MEMBERS) for kind in PROCESS_FAULTS[:2]]
         )
 
-        def create_fault(kind, hosts):
-            fault = Fault(self._cluster, kind, generator.choice(hosts), generator.random())
+        client_kinds = draw_items(CLIENT_FAULTS)
+
+        def create_fault(kind, hosts, is_expiring=False):
+            host = generator.choice(hosts)
+            fault = Fault(self._cluster, kind, host, generator.random(), is_expiring)
             if hosts is MANAGERS and kind.endswith("_disk"):
                 fault.record["kind"] = f"etcd {kind}"
             return fault
@@ -291,33 +295,21 @@ class FaultDriver:
         for kind in first_kinds:
             server_faults = [create_fault(kind, SERVERS)]
             server_faults += [create_fault(next(server_kinds), SERVERS) for _ in range(2)]
+            client_kind, is_expiring = next(client_kinds)
+            client_faults = [create_fault(client_kind, CLIENTS, is_expiring)]
             if kind in CLUSTER_FAULTS:
                 server_faults[0].record["kind"] = f"cluster {kind}"
-                yield [server_faults]
+                yield [server_faults, client_faults]
                 continue
             control_faults = [create_fault(next(control_disk_kinds), MANAGERS)]
             control_faults += [create_fault(*next(control_kinds)) for _ in range(2)]
-            yield [server_faults, control_faults]
-
-    def _inject_client_faults(self):
-        generator = random.Random(f"{self._seed}/clients")
-        for kind, is_expiring in draw_without_replacement(generator, CLIENT_FAULTS):
-            if self._stop_event.wait(generator.uniform(2, 6)):
-                return
-            host = generator.choice(CLIENTS)
-            self._inject_fault(Fault(self._cluster, kind, host, generator.random(), is_expiring))
+            yield [server_faults, control_faults, client_faults]
 
     def inject_faults(self, fault_count):
-        """Runs rounds until at least `fault_count` faults have started."""
-        rounds = itertools.takewhile(
-            lambda _: len(self.records) < fault_count, self._generate_rounds()
-        )
+        """Runs rounds until at least `fault_count` faults have been injected."""
+        rounds = self._generate_rounds()
         with concurrent.futures.ThreadPoolExecutor(3) as executor:
-            client_future = executor.submit(self._inject_client_faults)
-            try:
-                for sequences in rounds:
-                    list(executor.map(self._inject_sequence, sequences))
-                    self._cluster.wait_until_healthy()
-            finally:
-                self._stop_event.set()
-            client_future.result()
+            while len(self.records) < fault_count:
+                self._cluster.wait_for_client_progress()
+                list(executor.map(self._inject_sequence, next(rounds)))
+                self._cluster.wait_until_healthy()

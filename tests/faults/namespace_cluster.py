@@ -4,6 +4,7 @@ The caller must be root in private network, mount and PID namespaces: see campai
 """
 
 import contextlib
+import functools
 import json
 import os
 import shutil
@@ -15,6 +16,8 @@ import threading
 import time
 import urllib.request
 from pathlib import Path
+
+from recorder import WORKLOADS
 
 SERVERS = [f"server-{index}" for index in range(5)]
 MANAGERS = [f"manager-{index}" for index in range(3)]
@@ -42,6 +45,13 @@ def wait_until(condition, description):
         if time.monotonic() > deadline:
             raise ProgressError(f"timeout after {PROGRESS_TIMEOUT_SECONDS} s: {description}")
         time.sleep(0.15)
+
+
+def has_calls_of_all_workloads(log_path, offset):
+    with open(log_path, "a+") as log_file:
+        log_file.seek(offset)
+        text = log_file.read()
+    return all(f"-{workload.kind}-" in text for workload in WORKLOADS)
 
 
 def get_network_prefix(host):
@@ -188,6 +198,14 @@ class NamespaceCluster:
         if host in MOUNT_CLIENTS:
             arguments += ["--mount", self._start_mount(host)]
         self._spawn_recorder(host, host, *arguments)
+
+    def wait_for_client_progress(self):
+        """Waits until each thread of each recorder has started another call."""
+        paths = [self.output_directory / f"history-{host}.jsonl" for host in CLIENTS]
+        offsets = {path: path.stat().st_size if path.exists() else 0 for path in paths}
+        for path, offset in offsets.items():
+            condition = functools.partial(has_calls_of_all_workloads, path, offset)
+            wait_until(condition, f"every thread in {path.name} makes progress")
 
     def stop_clients(self):
         recorders = [self._processes[host] for host in CLIENTS if host in self._processes]

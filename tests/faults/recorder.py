@@ -222,15 +222,18 @@ class TruncateWorkload(OverlapWorkload):
     truncate_weight = 4
 
 
+WORKLOADS = [SurveyWorkload, OverlapWorkload, TruncateWorkload]
+
+
 def get_generation():
     return int(time.time()) // GENERATION_SECONDS
 
 
 def run_workloads(options, log, backend, stop_event):
-    with concurrent.futures.ThreadPoolExecutor(3) as executor:
+    with concurrent.futures.ThreadPoolExecutor(len(WORKLOADS)) as executor:
         futures = [
             executor.submit(workload(options, log, backend).run_until_stopped, stop_event)
-            for workload in (SurveyWorkload, OverlapWorkload, TruncateWorkload)
+            for workload in WORKLOADS
         ]
         concurrent.futures.wait(futures, options.duration, concurrent.futures.FIRST_EXCEPTION)
         stop_event.set()
