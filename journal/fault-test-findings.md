@@ -1,0 +1,60 @@
+# Fault tests on real processes: design and findings
+
+The simulator shares its authors' assumptions and replaces sockets, RocksDB, etcd and FUSE.
+`tests/faults` was written from the documentation alone and runs the real ones.
+[docs/fault-tests.md](../docs/fault-tests.md) is the manual.
+
+## Design
+
+**What the log holds.** A hash of each read cannot be checked when several writes are legal for a
+byte, and raw bytes would be 2.4 GB per campaign. Every aligned 32-byte cell therefore identifies its
+write, and a read is logged as runs of (length, write ID), with literal bytes for the remainder. The
+checker falls back to comparing values, because a one-byte write equals its predecessor once in 256.
+
+**No linearizability search.** Writes are not atomic, so the promises are per byte. The checker keeps,
+for each offset, the time before which writes are obsolete. Testing each literal against all writes
+took 1.7 s for 3,330 calls; trying the write that set the cutoff first and dropping a redundant pass
+gave 1.0 s.
+
+**Sensitivity.** Besides the forged histories in `test_checker.py`, one run of the final read in a
+real history was replaced by zeros or by an older write, 58 times. All 58 were rejected.
+
+**Keeping the load running.** At first, client faults ran independently of the rounds. Only 129 of 316
+and 99 of 303 faults began within 1 s of a saved write, because a dead client stalls everybody after a
+failover (below). Rounds now wait for progress in every client thread: 236 of 304, with three times
+the calls, in 283 s instead of 212 s.
+
+**tmpfs.** The disk was shared with benchmarks, and a full disk is one remount. The cost is that the
+campaign cannot lose unsynced writes.
+
+## Campaigns
+
+All ran on a loaded machine. None found a wrong byte, a wrong size or a false fsync success.
+
+| Commit | Seeds | Faults | Violations |
+|---|---|---|---|
+| 2e0d9e4 | 1 to 3 | 57 | None |
+| 2e0d9e4 | 1 to 3 | 316 | 5 manager exits |
+| 2ae46b2 | 4 to 6 | 303 | 2 manager exits, 1 server abort, 1 false alarm |
+| 50a1b8a | 1 to 3 | 304 | 2 manager exits, 1 server abort |
+| c0bd3c8 | 1 to 3 | 304 | 2 manager exits |
+
+## Findings
+
+1. **A manager exits with `Address already in use`** when it starts right after SIGKILL of itself and
+   its etcd member. The first guess, sockets in TIME-WAIT, was wrong: four restarts with such sockets
+   succeeded. Measured instead: etcd's `/proc/PID/exe` vanishes 9 to 15 ms before its port is free.
+   The driver still restarts at once, as an operator's script would. Open at c0bd3c8.
+2. **A server aborts on a full disk**, in an assertion of Debian's RocksDB, when another program also
+   takes the space of `index/reserve`. The cause was RocksDB's info log. Fixed in 7ef8bea.
+3. **`seamfs status` reported a healthy cluster** 8 s after a manager and its etcd member were killed
+   (2e0d9e4). The driver therefore asks etcd itself before the next etcd disk fault.
+4. **`seamfs scrub` returned silently before the scrub began** (2e0d9e4). The driver had taken its exit
+   as completion, and now waits for `scrubs_running` to be zero.
+5. **A dead client can stall all others for longer than the session timeout.** After a failover the
+   grace period waits for every session, and each new leading manager restarts the session timers.
+   With leader changes less than 10 s apart and further client faults, calls waited 51 s and 73 s.
+   This is documented behaviour, and it ended without an operator.
+
+The false alarm was a connect that timed out during a 12 s loss of the manager quorum. The
+documentation allows that, so the driver now records it as an excuse. No other check was relaxed.
