@@ -96,7 +96,10 @@ Result<int> remove_server(AdminConnection& admin, const Arguments& arguments) {
 Result<int> start_scrub(AdminConnection& admin, const Arguments& /*arguments*/) {
   wire::ManagerRequest request;
   request.mutable_start_scrub();
-  return send_request(admin, request);
+  SEAMFS_RETURN_IF_ERROR(admin.call(request));
+  fmt::print(
+      "The scrub starts. `seamfs status` marks each server as scrubbing until it is done.\n");
+  return 0;
 }
 
 }  // namespace
@@ -138,7 +141,7 @@ void add_admin_commands(CLI::App& app) {
   add_command("remove-server", "ADMIN_FILE", "Rebuild a stopped server's data now", remove_server)
       ->add_option("SERVER_ID", arguments->server)
       ->required();
-  add_command("scrub", "ADMIN_FILE", "Verify and repair all stored data", start_scrub);
+  add_command("scrub", "ADMIN_FILE", "Start to verify and repair all stored data", start_scrub);
 }
 
 }  // namespace seamfs
