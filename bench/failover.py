@@ -15,6 +15,13 @@ from typing import Any
 SERVER_COUNT = 6
 STARTUP_SECONDS = 6
 HEALTH_TIMEOUT_SECONDS = 300
+REPORT_KEYS = (
+    "saved_gb_per_second",
+    "write_latency_ms",
+    "fsync_latency_ms",
+    "wrong_bytes",
+    "errors",
+)
 
 
 class Cluster:
@@ -82,7 +89,7 @@ def measure_fault(cluster: Cluster, options: argparse.Namespace) -> dict[str, An
                 result["seconds_to_redundancy"] = time.time() - start_time - options.fault_time
         output.seek(0)
         report = json.load(output)
-    for key in ("saved_gb_per_second", "fsync_latency_ms", "wrong_bytes", "errors"):
+    for key in REPORT_KEYS:
         result[key] = report[key]
     result["saved_bytes_by_second"] = report["raw"]["saved_bytes_by_second"]
     status = cluster.get_status()

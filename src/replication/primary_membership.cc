@@ -158,9 +158,9 @@ void Primary::resign_if_damaged() {
   send_in_sync_request(others, successor);
 }
 
-// An in-sync member may have a corrupt local chunk only in a version with an uncommitted write,
-// which cannot repair it. Nothing commits while that member is in a resync, so it has every
-// committed mutation, and as the primary it overwrites the corrupt chunk.
+// A chunk may be corrupt here while the other in-sync member has it in a different version, which
+// cannot repair it. Nothing commits while that member is in a resync, so it has every committed
+// mutation, and as the primary it overwrites the corrupt chunk.
 void Primary::hand_over_if_damaged() {
   for (const auto& [server, follower] : followers_) {
     if (in_sync_.contains(follower.member) && follower.resync &&
