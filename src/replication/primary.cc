@@ -7,6 +7,7 @@ namespace seamfs::replication {
 namespace {
 
 constexpr int kMaxRepairsPerRead = 3;
+constexpr Duration kIgnoredInterruption = std::chrono::seconds(2);
 
 Error make_step_down_error(GroupId group) {
   return {ECANCELED, fmt::format("this server is no longer the primary of group={}", group)};
@@ -39,10 +40,15 @@ bool Primary::is_serving() {
   });
   if (has_leases && old_leases_.empty() &&
       commit_queue_.get_committed_version() >= marker_version_) {
+    last_serving_time_ = now;
     return true;
   }
   is_serving_notified_ = false;
   return false;
+}
+
+bool Primary::has_served_recently() {
+  return is_serving() || context_.runtime.get_time() < last_serving_time_ + kIgnoredInterruption;
 }
 
 void Primary::notify_if_serving() {

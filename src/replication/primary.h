@@ -29,6 +29,9 @@ class Primary : public std::enable_shared_from_this<Primary> {
   Status handle_reply(ServerId server, const Route& route, const wire::GroupMessage& reply,
                       MessagePayload payload);
 
+  // As is_serving(), but ignores an interruption of less than two seconds. For statistics.
+  [[nodiscard]] bool has_served_recently();
+
   // See Replicator.
   [[nodiscard]] bool is_serving();
   void submit(Mutation mutation, Callback<void> callback);
@@ -92,6 +95,7 @@ class Primary : public std::enable_shared_from_this<Primary> {
   MemberSet required_;
   MemberSet last_requested_;
   TimePoint next_request_time_ = TimePoint::min();
+  TimePoint last_serving_time_ = TimePoint::min();
   Version durable_version_;
   Version announced_version_;
   Version truncate_version_;  // Of the last truncate.

@@ -84,7 +84,7 @@ class ReplicaTable {
     uint64_t inactive_count = 0;
     for (auto& [group, replica] : replicas_) {
       if (Primary* primary = replica.get_primary_role()) {
-        ++(primary->is_serving() ? serving_count : inactive_count);
+        ++(primary->has_served_recently() ? serving_count : inactive_count);
       }
     }
     statistics.set_serving_groups(serving_count);

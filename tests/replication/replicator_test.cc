@@ -314,6 +314,22 @@ TEST_F(ReplicatorTest, HungDiskTakesServerOutUntilItRecovers) {
   expect_equal_replicas();
 }
 
+TEST_F(ReplicatorTest, StatisticsIgnoreOnlyShortInterruptions) {
+  const auto count_serving_groups = [&] {
+    wire::ServerStatistics statistics;
+    cluster.run_on_server(
+        0, [&](auto& process) { process.replicator->collect_statistics(statistics); });
+    return statistics.serving_groups();
+  };
+  cluster.set_paused(1, true);
+  cluster.set_paused(2, true);
+  cluster.simulation.run_for(700ms);
+  EXPECT_THAT(cluster.list_serving(0), IsEmpty());
+  EXPECT_EQ(count_serving_groups(), 1);
+  cluster.simulation.run_for(2s);
+  EXPECT_EQ(count_serving_groups(), 0);
+}
+
 TEST_F(ReplicatorTest, PauseOfAllServersCausesNoFailover) {
   const uint64_t epoch = get_group().epoch();
   const PendingStatus write = start_write(0, 7);
