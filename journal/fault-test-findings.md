@@ -38,6 +38,7 @@ All ran on a loaded machine. None found a wrong byte, a wrong size or a false fs
 | 2ae46b2 | 4 to 6 | 303 | 2 manager exits, 1 server abort, 1 false alarm |
 | 50a1b8a | 1 to 3 | 304 | 2 manager exits, 1 server abort |
 | c0bd3c8 | 1 to 3 | 304 | 2 manager exits |
+| 00c04d7 | 1, through pytest | 35 | 1 manager exit |
 
 ## Findings
 

@@ -131,15 +131,18 @@ class Workload:
             if self.random.random() < 0.2:
                 generation, step_count = self.random.randint(first_generation, generation), 10
             try:
-                self.use_file(f"{self.options.prefix}{self.kind}-{generation}", step_count)
+                path = f"{self.options.prefix}{self.kind}-{generation}"
+                self.use_file(path, step_count, stop_event)
             except OSError:  # Logged by record_call().
                 stop_event.wait(0.1)
 
-    def use_file(self, path, step_count):
+    def use_file(self, path, step_count, stop_event):
         rate = self.options.rate * self.rate_share / (1 + self.options.client_index % 4)
         file = RecordedFile(self.log, self.backend, path, os.O_RDWR | os.O_CREAT)
         try:
             for _ in range(step_count):
+                if stop_event.is_set():
+                    break
                 self.run_step(file, path)
                 if self.random.random() < 0.25:  # Bursts have a mean length of 4 steps.
                     time.sleep(self.random.expovariate(rate / 4))
