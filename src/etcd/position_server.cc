@@ -92,7 +92,9 @@ Result<std::unique_ptr<PositionServer>> PositionServer::start(const EtcdOptions&
                                                               LogPosition position) try {
   return std::make_unique<AsioPositionServer>(options, position);
 } catch (const std::exception& error) {
-  return make_error(EADDRINUSE, "cannot serve on etcd's client address {}: {}",
+  const auto* system_error = dynamic_cast<const std::system_error*>(&error);
+  const bool is_in_use = system_error && system_error->code() == asio::error::address_in_use;
+  return make_error(is_in_use ? EADDRINUSE : EINVAL, "cannot serve on etcd's client address {}: {}",
                     options.get_local_member().client_address, error.what());
 }
 

@@ -13,7 +13,8 @@ inline constexpr std::string_view kPositionPath = "/seamfs/v1/log-position";
 
 class PositionServer {
  public:
-  // Fails if the address is in use. Serves on a thread of its own until it is destroyed.
+  // Fails with EADDRINUSE if the address is in use. Serves on a thread of its own until it is
+  // destroyed.
   static Result<std::unique_ptr<PositionServer>> start(const EtcdOptions& options,
                                                        LogPosition position);
   virtual ~PositionServer() = default;

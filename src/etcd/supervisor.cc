@@ -50,7 +50,9 @@ class ThreadedSupervisor : public EtcdSupervisor {
   // Reports a wrong address or certificate before the thread starts.
   Status start_thread() {
     if (!process_.is_running()) {
-      SEAMFS_RETURN_IF_ERROR(PositionServer::start(options_, read_own_position()));
+      // A killed member holds its address for a moment after its command line has disappeared.
+      const auto server = PositionServer::start(options_, read_own_position());
+      if (!server && server.error().code != EADDRINUSE) return std::unexpected(server.error());
     }
     thread_ = std::jthread([this](std::stop_token stop) {
       stop_ = std::move(stop);

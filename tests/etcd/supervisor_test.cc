@@ -2,6 +2,7 @@
 
 #include "etcd/etcd_fixture.h"
 #include "etcd/member_process.h"
+#include "etcd/position_server.h"
 
 namespace seamfs {
 namespace {
@@ -38,6 +39,15 @@ TEST_F(SupervisorTest, MemberWithEmptyDiskRejoins) {
   wait_for_all_voters();
   stop_supervisor(0);
   increment_counter();
+}
+
+TEST_F(SupervisorTest, WaitsWhileAddressIsInUse) {
+  stop_supervisor(1);
+  auto previous_listener = PositionServer::start(options[1], {});
+  ASSERT_TRUE(previous_listener);
+  ASSERT_NO_FATAL_FAILURE(start_supervisor(1));
+  previous_listener->reset();
+  wait_for_all_voters();
 }
 
 TEST_F(SupervisorTest, AdoptsRunningMember) {
