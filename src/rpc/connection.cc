@@ -44,7 +44,7 @@ void Connection::start(Result<AuthenticatedSocket> socket) {
   if (is_closed_) return;
   if (!socket) return fail(socket.error());
   std::error_code error;
-  socket_.assign(socket->socket.get(), error);
+  std::ignore = socket_.assign(socket->socket.get(), error);
   if (error) return fail({error.value(), error.message()});
   socket->socket.release();
   peer_role_ = socket->parameters.peer_role;
@@ -58,7 +58,7 @@ void Connection::start(Result<AuthenticatedSocket> socket) {
 void Connection::close_socket() {
   is_closed_ = true;
   std::error_code ignored;
-  socket_.close(ignored);
+  std::ignore = socket_.close(ignored);
 }
 
 void Connection::process_requests() {

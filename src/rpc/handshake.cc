@@ -42,7 +42,7 @@ void Handshake::cancel() {
   resolver_.cancel();
   timeout_.cancel();
   std::error_code ignored;
-  socket_.close(ignored);
+  std::ignore = socket_.close(ignored);
 }
 
 void Handshake::start_timeout() {
@@ -78,8 +78,8 @@ void Handshake::connect_to_next_endpoint(Error last_error) {
 Status Handshake::watch_socket(Result<FileDescriptor> socket) {
   SEAMFS_RETURN_IF_ERROR(socket);
   std::error_code error;
-  socket_.close(error);
-  socket_.assign(socket->get(), error);
+  std::ignore = socket_.close(error);
+  std::ignore = socket_.assign(socket->get(), error);
   if (error) return make_error(error.value(), "{}", error.message());
   socket->release();
   return {};

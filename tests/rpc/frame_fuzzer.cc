@@ -34,7 +34,7 @@ void read_all_extents(const google::protobuf::Message& message, PayloadReader& r
 void parse_stream(std::span<const std::byte> first, std::span<const std::byte> second) {
   FrameParser parser;
   std::vector<Frame> frames;
-  if (parser.parse_bytes(first, frames)) static_cast<void>(parser.parse_bytes(second, frames));
+  if (parser.parse_bytes(first, frames)) std::ignore = parser.parse_bytes(second, frames);
   for (const Frame& frame : frames) {
     PayloadReader reader(frame.payload);
     read_all_extents(frame.header, reader);

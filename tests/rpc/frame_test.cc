@@ -40,21 +40,21 @@ TEST(FrameTest, DeliversNoFrameWithAFlippedBitInItsPrefixOrHeader) {
     stream[bit / 8] ^= std::byte{1} << bit % 8;
     stream.resize(4096);
     std::vector<Frame> frames;
-    static_cast<void>(FrameParser().parse_bytes(stream, frames));
+    std::ignore = FrameParser().parse_bytes(stream, frames);
     EXPECT_TRUE(frames.empty()) << "bit=" << bit;
   }
 }
 
 TEST(FrameTest, RefusesOversizedFramesFromThePrefixAlone) {
   EXPECT_THAT(parse_prefix({.header_size = kMaxHeaderBytes + 1}).error(),
-              IsError(EPROTO, "oversized"));
+              is_error(EPROTO, "oversized"));
   EXPECT_THAT(parse_prefix({.payload_size = kMaxPayloadBytes + 1}).error(),
-              IsError(EPROTO, "oversized"));
+              is_error(EPROTO, "oversized"));
 }
 
 TEST(FrameTest, RefusesAnotherVersion) {
   EXPECT_THAT(parse_prefix({.magic = {'S', 'F', 'R', kProtocolVersion + 1}}).error(),
-              IsError(EPROTO, "magic"));
+              is_error(EPROTO, "magic"));
 }
 
 TEST(FrameTest, RefusesAHeaderThatIsNotAnEnvelope) {
@@ -66,7 +66,7 @@ TEST(FrameTest, RefusesAHeaderThatIsNotAnEnvelope) {
   std::vector<Frame> frames;
   ASSERT_TRUE(parser.parse_bytes(prefix_bytes, frames));
   EXPECT_THAT(parser.parse_bytes(header, frames).error(),
-              IsError(EPROTO, "malformed frame header"));
+              is_error(EPROTO, "malformed frame header"));
 }
 
 }  // namespace

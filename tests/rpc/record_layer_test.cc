@@ -72,7 +72,7 @@ TEST(RecordLayerTest, RefusesARepeatedRecord) {
   RecordDecryptor decryptor(kSecret);
   const std::vector<std::byte> record = encrypt_text(encryptor, "samples");
   EXPECT_EQ(decrypt_text(decryptor, record).value(), "samples");
-  EXPECT_THAT(decrypt_text(decryptor, record).error(), IsError(EPROTO, "authentication"));
+  EXPECT_THAT(decrypt_text(decryptor, record).error(), is_error(EPROTO, "authentication"));
 }
 
 }  // namespace

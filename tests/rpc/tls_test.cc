@@ -106,9 +106,9 @@ TEST_F(TlsTest, AcceptsPlaintextOnlyIfBothEndsDisableEncryption) {
     ASSERT_GT(write(SSL_get_fd(peer.get_session()), header.data(), header.size()), 0);
   };
   send_plaintext(server, false);
-  EXPECT_THAT(server.close_reasons.pop_value(), IsError(EPROTO, "malformed TLS record"));
+  EXPECT_THAT(server.close_reasons.pop_value(), is_error(EPROTO, "malformed TLS record"));
   send_plaintext(trusting_server, true);
-  EXPECT_THAT(trusting_server.close_reasons.pop_value(), IsError(EPROTO, "malformed TLS record"));
+  EXPECT_THAT(trusting_server.close_reasons.pop_value(), is_error(EPROTO, "malformed TLS record"));
   send_plaintext(trusting_server, false);
   EXPECT_EQ(get_request_id(trusting_server.messages.pop_value().header), 9);
   EXPECT_TRUE(server.messages.empty());
@@ -120,7 +120,7 @@ TEST_F(TlsTest, ClosesOnAnOversizedFrameAfterDeliveringEarlierOnes) {
   const FramePrefix oversized{.payload_size = UINT32_MAX};
   peer.write_bytes(header.get_bytes());
   peer.write_bytes(std::as_bytes(std::span(&oversized, 1)));
-  EXPECT_THAT(server.close_reasons.pop_value(), IsError(EPROTO, "oversized frame"));
+  EXPECT_THAT(server.close_reasons.pop_value(), is_error(EPROTO, "oversized frame"));
   EXPECT_EQ(get_request_id(server.messages.pop_value().header), 9);
   EXPECT_FALSE(peer.read_bytes(1));
 }
@@ -146,15 +146,16 @@ TEST_F(TlsTest, NamesTheFaultOfTheOwnFiles) {
   const auto& [own_authority, certificate, key] = client_files;
   const TlsFiles foreign = issue_files(make_authority("other"), {.name = "foreign"});
   EXPECT_THAT(get_error({own_authority, directory / "absent.pem", key}),
-              IsError(ENOENT, "absent.pem"));
-  EXPECT_THAT(get_error({own_authority, key, key}), IsError(EINVAL, "not a PEM certificate"));
+              is_error(ENOENT, "absent.pem"));
+  EXPECT_THAT(get_error({own_authority, key, key}), is_error(EINVAL, "not a PEM certificate"));
   EXPECT_THAT(get_error({own_authority, certificate, foreign.key}),
-              IsError(EINVAL, "does not match"));
-  EXPECT_THAT(get_error({foreign.authority, certificate, key}), IsError(EACCES, "another cluster"));
+              is_error(EINVAL, "does not match"));
+  EXPECT_THAT(get_error({foreign.authority, certificate, key}),
+              is_error(EACCES, "another cluster"));
   EXPECT_THAT(get_error({own_authority, authority.certificate, authority.key}),
-              IsError(EACCES, "no valid role"));
+              is_error(EACCES, "no valid role"));
   EXPECT_THAT(get_error(issue_files(authority, {.name = "expired", .validity_days = -1})),
-              IsError(EACCES, "has expired"));
+              is_error(EACCES, "has expired"));
 }
 
 TEST_F(TlsTest, IssuesPrivateKeysAndHostNames) {
@@ -166,7 +167,7 @@ TEST_F(TlsTest, IssuesPrivateKeysAndHostNames) {
   EXPECT_EQ(X509_check_host(certificate.get(), "localhost", 0, 0, nullptr), 1);
   EXPECT_EQ(X509_check_ip_asc(certificate.get(), "::1", 0), 1);
   EXPECT_THAT(issue_certificate(authority, {.name = "node", .hosts = {"a,DNS:b"}}, files).error(),
-              IsError(EINVAL, "not a host name"));
+              is_error(EINVAL, "not a host name"));
 }
 
 }  // namespace

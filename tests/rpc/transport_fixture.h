@@ -118,7 +118,7 @@ inline Buffer generate_bytes(size_t size, uint64_t seed) {
   return buffer;
 }
 
-MATCHER_P2(IsError, code, text, "") {
+MATCHER_P2(is_error, code, text, "") {
   *result_listener << "code=" << arg.code << " message=" << arg.message;
   return arg.code == code && arg.message.find(text) != std::string::npos;
 }

@@ -145,29 +145,29 @@ TEST_F(TransportTest, ResolvesHostNames) {
 
 TEST_F(TransportTest, OversizedSendClosesTheConnection) {
   client.send_message(client.connect_to(address), {}, {Buffer::allocate(kMaxPayloadBytes + 1)});
-  EXPECT_THAT(client.close_reasons.pop_value(), IsError(EMSGSIZE, "oversized frame"));
+  EXPECT_THAT(client.close_reasons.pop_value(), is_error(EMSGSIZE, "oversized frame"));
 }
 
 TEST_F(TransportTest, NamesAddressErrors) {
-  EXPECT_THAT(client.listen_on(address).error(), IsError(EADDRINUSE, address));
+  EXPECT_THAT(client.listen_on(address).error(), is_error(EADDRINUSE, address));
   client.connect_to(client.reserve_address());
-  EXPECT_THAT(client.close_reasons.pop_value(), IsError(ECONNREFUSED, "refused"));
+  EXPECT_THAT(client.close_reasons.pop_value(), is_error(ECONNREFUSED, "refused"));
   for (const char* invalid : {"", "127.0.0.1", ":80", "127.0.0.1:65536", "127.0.0.1:8x"}) {
     client.connect_to(invalid);
-    EXPECT_THAT(client.close_reasons.pop_value(), IsError(EINVAL, "expected HOST:PORT"));
+    EXPECT_THAT(client.close_reasons.pop_value(), is_error(EINVAL, "expected HOST:PORT"));
   }
 }
 
 TEST_F(TransportTest, RefusesAPeerWithTheWrongRole) {
   client.send_message(client.connect_to(address, Role::kManager), make_header(1));
-  EXPECT_THAT(client.close_reasons.pop_value(), IsError(EACCES, "role server, expected manager"));
+  EXPECT_THAT(client.close_reasons.pop_value(), is_error(EACCES, "role server, expected manager"));
   EXPECT_TRUE(server.accepted.empty());
 }
 
 TEST_F(TransportTest, RefusesAServerOfAnotherCluster) {
   TestNode foreign({issue_files(make_authority("other"), {.name = "node", .role = Role::kServer})});
   client.connect_to(foreign.start_listening());
-  EXPECT_THAT(client.close_reasons.pop_value(), IsError(EACCES, "another cluster's authority"));
+  EXPECT_THAT(client.close_reasons.pop_value(), is_error(EACCES, "another cluster's authority"));
 }
 
 TEST_F(TransportTest, RunsTimersInDeadlineOrderUnlessCancelled) {
