@@ -34,8 +34,11 @@ class Runtime {
   virtual void defer(Task task) = 0;
 
   // Takes the runtime lock, runs `task` and the tasks that it defers, and releases the lock.
-  // The only method that may be called without the lock, and it must not be called with it.
+  // This method and the next are the only ones for callers without the lock, and only for them.
   virtual void run_exclusive(Task task) = 0;
+  // As run_exclusive(), but while the lock is busy it may return at once and leave `task` to
+  // another thread. The tasks that one thread submits run in order.
+  virtual void submit_exclusive(Task task) { run_exclusive(std::move(task)); }
 };
 
 // A restartable one-shot timer that is cancelled on destruction.

@@ -55,6 +55,32 @@ void encode_extents(const ExtentList& extents, WireExtents* output, BufferList& 
   }
 }
 
+std::vector<VerifiedSlice> verify_slices(const wire::Envelope& header, const Buffer& payload) {
+  std::vector<VerifiedSlice> slices;
+  uint64_t position = 0;
+  const auto verify_extents = [&](const WireExtents& extents) {
+    for (const wire::Extent& extent : extents) {
+      if (position + extent.length() <= payload.size() && extent.length() > 0 &&
+          compute_crc32c(payload.get_bytes().subspan(position, extent.length())) ==
+              extent.checksum()) {
+        slices.push_back({position, extent.length(), extent.checksum()});
+      }
+      position += extent.length();
+    }
+  };
+  for (const auto& request : header.client_batch().requests())
+    verify_extents(request.flush().extents());
+  for (const auto& message : header.peer_message().batch().messages())
+    verify_extents(message.extents());
+  return slices;
+}
+
+bool PayloadReader::is_verified(const VerifiedSlice& slice) const {
+  const auto entry =
+      std::ranges::lower_bound(verified_slices_, slice.position, {}, &VerifiedSlice::position);
+  return entry != verified_slices_.end() && *entry == slice;
+}
+
 Result<ExtentList> PayloadReader::read_extents(const WireExtents& descriptions) {
   uint64_t position = position_;
   for (const auto& description : descriptions) position_ += description.length();
@@ -76,7 +102,8 @@ Result<ExtentList> PayloadReader::read_extents(const WireExtents& descriptions) 
     }
     extents.push_back(
         {range.begin, payload_.slice(position, range.size()), description.checksum()});
-    if (!extents.back().has_valid_checksum()) {
+    if (!is_verified({position, range.size(), description.checksum()}) &&
+        !extents.back().has_valid_checksum()) {
       return make_error(EBADMSG, "checksum mismatch: offset={} length={}", range.begin,
                         range.size());
     }

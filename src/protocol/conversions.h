@@ -5,6 +5,7 @@
 #include "common/strided_range.h"
 #include "protocol/common.pb.h"
 #include "protocol/data.pb.h"
+#include "protocol/network.h"
 
 namespace seamfs {
 
@@ -26,10 +27,15 @@ void encode_region(const LeaseRegion& region, wire::Lease* output);
 // Appends the descriptions of `extents` to `output` and their bytes to `payload`.
 void encode_extents(const ExtentList& extents, WireExtents* output, BufferList& payload);
 
+// Returns the extents of a flush or replication frame whose checksums are valid.
+std::vector<VerifiedSlice> verify_slices(const wire::Envelope& header, const Buffer& payload);
+
 // Cuts the payload of a received frame into extents, without copying.
 class PayloadReader {
  public:
-  explicit PayloadReader(Buffer payload) : payload_(std::move(payload)) {}
+  // The checksums of `verified_slices` are not computed again.
+  explicit PayloadReader(Buffer payload, std::vector<VerifiedSlice> verified_slices = {})
+      : payload_(std::move(payload)), verified_slices_(std::move(verified_slices)) {}
 
   // Consumes the bytes of `descriptions`, also on failure. Fails with EINVAL unless they are
   // present, ascending, disjoint, of valid size and in one chunk, and with EBADMSG on a checksum
@@ -37,7 +43,10 @@ class PayloadReader {
   Result<ExtentList> read_extents(const WireExtents& descriptions);
 
  private:
+  [[nodiscard]] bool is_verified(const VerifiedSlice& slice) const;
+
   Buffer payload_;
+  std::vector<VerifiedSlice> verified_slices_;
   uint64_t position_ = 0;
 };
 

@@ -20,11 +20,22 @@ enum class Role { kClient, kServer, kManager, kAdmin };
 // Control connections carry no payload and are not delayed by the work of data connections.
 enum class TrafficClass { kControl, kData };
 
+// Bytes of a payload that are known to have the CRC32C `checksum`.
+struct VerifiedSlice {
+  uint64_t position = 0;
+  uint64_t length = 0;
+  uint32_t checksum = 0;
+
+  bool operator==(const VerifiedSlice&) const = default;
+};
+
 struct ReceivedMessage {
   ConnectionId connection = 0;
   Role peer_role = Role::kClient;
   wire::Envelope header;
   Buffer payload;
+  // Checked outside the runtime lock, in ascending order. May be incomplete.
+  std::vector<VerifiedSlice> verified_slices;
 };
 
 // Called under the runtime lock, never from within a call to Network.

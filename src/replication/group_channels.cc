@@ -70,7 +70,7 @@ Status GroupChannels::dispatch_batch(ServerId sender, ReceivedMessage message,
   if (batch.seen_revision() > store_.get_seen_revision()) {
     store_.raise_seen_revision(batch.seen_revision());
   }
-  PayloadReader reader(std::move(message.payload));
+  PayloadReader reader(std::move(message.payload), std::move(message.verified_slices));
   const auto dispatch_message = [&](const wire::GroupMessage& item) -> Status {
     auto extents = reader.read_extents(item.extents());
     SEAMFS_RETURN_IF_ERROR(extents);

@@ -17,7 +17,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
    public:
     virtual ~Observer() = default;
     virtual void handle_frames(ConnectionId connection, Role peer_role,
-                               std::span<Frame> frames) = 0;
+                               std::vector<Frame> frames) = 0;
     virtual void handle_failure(ConnectionId connection, const Error& reason) = 0;
   };
 

@@ -22,6 +22,7 @@ struct FramePrefix {
 struct Frame {
   wire::Envelope header;
   Buffer payload;
+  std::vector<VerifiedSlice> verified_slices;
 };
 
 // Returns the prefix and the header of a frame. Fails with EMSGSIZE above kMaxHeaderBytes or

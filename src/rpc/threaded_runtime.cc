@@ -7,6 +7,12 @@ namespace seamfs::rpc {
 namespace {
 
 constexpr Duration kMaxDelay = std::chrono::years(100);
+// At this length of the queue, a thread that submits a task waits for the lock.
+constexpr size_t kMaxSubmittedTaskCount = 64;
+// After a batch of this many tasks, all tasks go to the task loop for kBusyPeriod, because its core
+// has the state machines in its cache.
+constexpr size_t kMinBusyTaskCount = 3;
+constexpr Duration kBusyPeriod = std::chrono::milliseconds(2);
 
 std::mt19937_64 create_random_engine() {
   std::random_device device;
@@ -16,8 +22,9 @@ std::mt19937_64 create_random_engine() {
 
 }  // namespace
 
-ThreadedRuntime::ThreadedRuntime(EventLoop& timer_loop)
+ThreadedRuntime::ThreadedRuntime(EventLoop& timer_loop, EventLoop* task_loop)
     : random_engine_(create_random_engine()),
+      task_loop_(task_loop),
       timer_descriptor_(timer_loop.get_context(),
                         timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)) {
   wait_for_deadline();
@@ -57,18 +64,58 @@ void ThreadedRuntime::defer(Task task) {
 void ThreadedRuntime::run_exclusive(Task task) {
   SEAMFS_CHECK(lock_owner_.load(std::memory_order_relaxed) != std::this_thread::get_id(),
                "run_exclusive() was called under the runtime lock");
-  absl::InlinedVector<Task, 8> after_unlock_tasks;
-  {
-    const std::lock_guard lock(mutex_);
-    if (is_stopped_) return;
-    lock_owner_.store(std::this_thread::get_id(), std::memory_order_relaxed);
-    // The task's captures may belong to a state machine, so they are destroyed under the lock.
-    std::exchange(task, nullptr)();
-    run_deferred_tasks();
-    lock_owner_.store({}, std::memory_order_relaxed);
-    std::ranges::move(after_unlock_tasks_, std::back_inserter(after_unlock_tasks));
-    after_unlock_tasks_.clear();
+  std::unique_lock<std::mutex> waiter_lock(waiter_mutex_, std::defer_lock);
+  if (task_loop_ != nullptr) waiter_lock.lock();
+  std::unique_lock lock(mutex_);
+  if (waiter_lock) waiter_lock.unlock();
+  run_and_unlock(std::move(lock), std::move(task));
+}
+
+void ThreadedRuntime::submit_exclusive(Task task) {
+  if (task_loop_ == nullptr) return run_exclusive(std::move(task));
+  if (!has_submitted_tasks_ && get_time() >= busy_until_.load()) {
+    if (std::unique_lock lock(mutex_, std::try_to_lock); lock) {
+      return run_and_unlock(std::move(lock), std::move(task));
+    }
   }
+  std::unique_lock submitted_lock(submitted_mutex_);
+  if (is_stopped_) return;
+  submitted_tasks_.push_back(std::move(task));
+  has_submitted_tasks_ = true;
+  const size_t task_count = submitted_tasks_.size();
+  submitted_lock.unlock();
+  if (task_count == 1) {
+    task_loop_->post_task([this] { run_submitted_tasks(); });
+  } else if (task_count >= kMaxSubmittedTaskCount) {
+    run_submitted_tasks();
+  }
+}
+
+void ThreadedRuntime::run_submitted_tasks() {
+  run_exclusive([this] {
+    std::unique_lock submitted_lock(submitted_mutex_);
+    std::vector<Task> tasks = std::exchange(submitted_tasks_, {});
+    has_submitted_tasks_ = false;
+    submitted_lock.unlock();
+    if (tasks.size() >= kMinBusyTaskCount) busy_until_ = get_time() + kBusyPeriod;
+    for (Task& task : tasks) {
+      std::exchange(task, nullptr)();
+      run_deferred_tasks();
+    }
+  });
+}
+
+void ThreadedRuntime::run_and_unlock(std::unique_lock<std::mutex> lock, Task task) {
+  if (is_stopped_) return;
+  lock_owner_.store(std::this_thread::get_id(), std::memory_order_relaxed);
+  // The task's captures may belong to a state machine, so they are destroyed under the lock.
+  std::exchange(task, nullptr)();
+  run_deferred_tasks();
+  lock_owner_.store({}, std::memory_order_relaxed);
+  absl::InlinedVector<Task, 8> after_unlock_tasks;
+  std::ranges::move(after_unlock_tasks_, std::back_inserter(after_unlock_tasks));
+  after_unlock_tasks_.clear();
+  lock.unlock();
   for (Task& after_unlock_task : after_unlock_tasks) after_unlock_task();
 }
 
@@ -90,6 +137,8 @@ void ThreadedRuntime::stop() {
   is_stopped_ = true;
   timer_deadlines_.clear();
   const auto abandoned_timers = std::exchange(timers_, {});
+  const std::lock_guard submitted_lock(submitted_mutex_);
+  submitted_tasks_.clear();
 }
 
 void ThreadedRuntime::check_lock_is_held() const {

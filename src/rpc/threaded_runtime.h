@@ -16,8 +16,9 @@ namespace seamfs::rpc {
 // The runtime lock, with timers on CLOCK_BOOTTIME that run on `timer_loop`.
 class ThreadedRuntime final : public Runtime {
  public:
-  // `timer_loop` must be stopped before this object is destroyed.
-  explicit ThreadedRuntime(EventLoop& timer_loop);
+  // `task_loop` runs the submitted tasks that found the lock busy; if it is null, their threads
+  // wait. Both loops must be stopped before this object is destroyed.
+  ThreadedRuntime(EventLoop& timer_loop, EventLoop* task_loop);
 
   [[nodiscard]] TimePoint get_time() const override;
   [[nodiscard]] int64_t get_wall_time_ns() const override;
@@ -26,6 +27,7 @@ class ThreadedRuntime final : public Runtime {
   void cancel(TimerId timer) override;
   void defer(Task task) override;
   void run_exclusive(Task task) override;
+  void submit_exclusive(Task task) override;
 
   // Runs `task` on this thread once it has released the lock, which it must hold. For system calls.
   void run_after_unlock(Task task);
@@ -37,6 +39,8 @@ class ThreadedRuntime final : public Runtime {
  private:
   using TimerKey = std::pair<TimePoint, TimerId>;
 
+  void run_and_unlock(std::unique_lock<std::mutex> lock, Task task);
+  void run_submitted_tasks();
   void check_lock_is_held() const;
   void wait_for_deadline();
   void run_due_timers();
@@ -44,11 +48,19 @@ class ThreadedRuntime final : public Runtime {
   void arm_timer_descriptor();
 
   std::mutex mutex_;
+  // Held while waiting for `mutex_`, so that its holder cannot take it again first.
+  std::mutex waiter_mutex_;
   std::atomic<std::thread::id> lock_owner_;
   std::atomic<bool> is_stopped_ = false;
   std::vector<Task> deferred_tasks_;
   std::vector<Task> after_unlock_tasks_;
   std::mt19937_64 random_engine_;
+
+  EventLoop* task_loop_;
+  std::mutex submitted_mutex_;
+  std::vector<Task> submitted_tasks_;
+  std::atomic<bool> has_submitted_tasks_ = false;  // Cleared under the runtime lock.
+  std::atomic<TimePoint> busy_until_ = TimePoint::min();
 
   TimerId last_timer_id_ = 0;
   absl::btree_map<TimerKey, Task> timers_;

@@ -2,12 +2,16 @@
 
 #include <sys/resource.h>
 
+#include "protocol/conversions.h"
 #include "rpc/connection.h"
 #include "rpc/listener.h"
 #include "rpc/threaded_runtime.h"
 
 namespace seamfs::rpc {
 namespace {
+
+// With fewer data threads the lock is rarely contended, and a handoff only adds a wake-up.
+constexpr unsigned kMinThreadsForTaskLoop = 4;
 
 ConnectionId allocate_connection_id() {
   static std::atomic<ConnectionId> last_id = 0;
@@ -25,7 +29,11 @@ void raise_descriptor_limit() {
 class TcpTransport final : public Transport, private Connection::Observer {
  public:
   TcpTransport(const TransportOptions& options, OpensslPointer<SSL_CTX> tls_context)
-      : encrypt_payload_(options.encrypt_payload), tls_context_(std::move(tls_context)) {
+      : encrypt_payload_(options.encrypt_payload),
+        tls_context_(std::move(tls_context)),
+        task_loop_(options.data_thread_count >= kMinThreadsForTaskLoop
+                       ? std::make_unique<EventLoop>("seamfs-tasks")
+                       : nullptr) {
     for (unsigned index = 0; index < options.data_thread_count; ++index) {
       data_loops_.push_back(std::make_unique<EventLoop>(fmt::format("seamfs-data-{}", index)));
     }
@@ -41,12 +49,14 @@ class TcpTransport final : public Transport, private Connection::Observer {
   void cancel(TimerId timer) override { runtime_.cancel(timer); }
   void defer(Task task) override { runtime_.defer(std::move(task)); }
   void run_exclusive(Task task) override { runtime_.run_exclusive(std::move(task)); }
+  void submit_exclusive(Task task) override { runtime_.submit_exclusive(std::move(task)); }
 
   void stop() override {
     runtime_.stop();
     handshake_loop_.stop();
     control_loop_.stop();
     for (const auto& loop : data_loops_) loop->stop();
+    if (task_loop_) task_loop_->stop();
     listeners_.clear();
     for (const auto& [id, entry] : connections_) {
       entry.connection->close_socket();
@@ -127,20 +137,24 @@ class TcpTransport final : public Transport, private Connection::Observer {
     std::weak_ptr<Handshake> handshake;
   };
 
-  void handle_frames(ConnectionId id, Role peer_role, std::span<Frame> frames) override {
-    run_exclusive([&] {
+  void handle_frames(ConnectionId id, Role peer_role, std::vector<Frame> frames) override {
+    for (Frame& frame : frames) {
+      frame.verified_slices = verify_slices(frame.header, frame.payload);
+    }
+    submit_exclusive([this, id, peer_role, frames = std::move(frames)]() mutable {
       for (Frame& frame : frames) {
         const Entry* entry = find_entry(id);
         if (entry == nullptr) return;
-        entry->handler->handle_message(
-            {id, peer_role, std::move(frame.header), std::move(frame.payload)});
+        entry->handler->handle_message({id, peer_role, std::move(frame.header),
+                                        std::move(frame.payload),
+                                        std::move(frame.verified_slices)});
         runtime_.run_deferred_tasks();
       }
     });
   }
 
   void handle_failure(ConnectionId id, const Error& reason) override {
-    run_exclusive([&] {
+    submit_exclusive([this, id, reason] {
       const Entry* entry = find_entry(id);
       if (entry == nullptr) return;
       ConnectionHandler& handler = *entry->handler;
@@ -195,7 +209,8 @@ class TcpTransport final : public Transport, private Connection::Observer {
   EventLoop control_loop_{"seamfs-control"};
   std::vector<std::unique_ptr<EventLoop>> data_loops_;
   EventLoop handshake_loop_{"seamfs-connect"};
-  ThreadedRuntime runtime_{control_loop_};
+  std::unique_ptr<EventLoop> task_loop_;
+  ThreadedRuntime runtime_{control_loop_, task_loop_.get()};
 
   // Guarded by the runtime lock.
   std::vector<std::unique_ptr<Listener>> listeners_;

@@ -80,7 +80,7 @@ void ClientTable::handle_message(ReceivedMessage message) {
     activate_if_ready(*connection);
   }
   if (batch.is_probe() && is_usable(*connection)) connection->answer_probe();
-  PayloadReader payload(std::move(message.payload));
+  PayloadReader payload(std::move(message.payload), std::move(message.verified_slices));
   for (wire::DataRequest& request : *batch.mutable_requests()) {
     if (!is_usable(*connection)) return;
     admit_request({.connection = connection, .message = std::move(request)}, payload);

@@ -103,9 +103,10 @@ class FileDevice final : public SegmentDevice {
  private:
   template <typename T>
   void complete_operation(Callback<T> callback, Result<T> result) {
-    runtime_.run_exclusive([callback = std::move(callback), result = std::move(result)]() mutable {
-      callback(std::move(result));
-    });
+    runtime_.submit_exclusive(
+        [callback = std::move(callback), result = std::move(result)]() mutable {
+          callback(std::move(result));
+        });
   }
 
   Status write_bytes(SegmentId segment, uint64_t offset, const BufferList& data) {

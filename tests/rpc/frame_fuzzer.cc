@@ -36,7 +36,7 @@ void parse_stream(std::span<const std::byte> first, std::span<const std::byte> s
   std::vector<Frame> frames;
   if (parser.parse_bytes(first, frames)) std::ignore = parser.parse_bytes(second, frames);
   for (const Frame& frame : frames) {
-    PayloadReader reader(frame.payload);
+    PayloadReader reader(frame.payload, verify_slices(frame.header, frame.payload));
     read_all_extents(frame.header, reader);
   }
 }

@@ -148,7 +148,7 @@ class CertificateFixture : public testing::Test {
 
   TransportOptions make_options(Role role, bool encrypt_payload = true) {
     return {issue_files(authority, {.name = "node", .role = role}), encrypt_payload,
-            role == Role::kServer ? 2U : 0U};
+            role == Role::kServer ? 4U : 0U};
   }
 
   std::filesystem::path directory;

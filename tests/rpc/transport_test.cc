@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "protocol/conversions.h"
 #include "rpc/transport_fixture.h"
 
 namespace seamfs {
@@ -135,6 +136,42 @@ TEST_F(TransportTest, StopsWithHandshakesInProgressAndReleasesThePort) {
   server.transport->stop();
   client.transport->stop();
   EXPECT_TRUE(TestNode(make_options(Role::kServer)).listen_on(address));
+}
+
+TEST_F(TransportTest, PreverifiesOnlyExtentsWithValidChecksums) {
+  ExtentList extents = copy_to_extents(0, generate_bytes(3 * kMaxExtentBytes, 1).get_bytes());
+  extents[1].checksum ^= 1;
+  wire::Envelope header;
+  BufferList payload;
+  for (const Extent& extent : extents) {
+    auto* flush = header.mutable_client_batch()->add_requests()->mutable_flush();
+    encode_extents({extent}, flush->mutable_extents(), payload);
+  }
+  client.send_message(client.connect_to(address), header, payload);
+  const ReceivedMessage message = server.messages.pop_value();
+  EXPECT_EQ(message.verified_slices.size(), 2);
+  PayloadReader reader(message.payload, message.verified_slices);
+  const auto& requests = message.header.client_batch().requests();
+  EXPECT_TRUE(reader.read_extents(requests[0].flush().extents()));
+  EXPECT_EQ(reader.read_extents(requests[1].flush().extents()).error().code, EBADMSG);
+  EXPECT_TRUE(reader.read_extents(requests[2].flush().extents()));
+}
+
+TEST_F(TransportTest, RunsTheSubmittedTasksOfEachThreadInOrder) {
+  constexpr int kTaskCount = 20'000;
+  std::array<int, 8> next_indexes{};
+  BlockingQueue<bool> finished;
+  std::vector<std::jthread> threads;
+  threads.reserve(next_indexes.size());
+  for (int& next_index : next_indexes) {
+    threads.emplace_back([&] {
+      for (int index = 0; index < kTaskCount; ++index) {
+        server.transport->submit_exclusive([&, index] { EXPECT_EQ(next_index++, index); });
+      }
+      server.transport->submit_exclusive([&] { finished.push_value(next_index == kTaskCount); });
+    });
+  }
+  for (size_t count = 0; count < threads.size(); ++count) EXPECT_TRUE(finished.pop_value());
 }
 
 TEST_F(TransportTest, ResolvesHostNames) {
