@@ -5,7 +5,8 @@ set -euo pipefail
 
 declare -A package_sets=(
   [build]="ccache cmake etcd-server fuse3 g++ libabsl-dev libasio-dev libcli11-dev
-    libcurl4-openssl-dev libfuse3-dev libisal-dev libprotobuf-dev librocksdb-dev libspdlog-dev
+    libcurl4-openssl-dev libfuse3-dev libisal-dev libjemalloc-dev
+    libprotobuf-dev librocksdb-dev libspdlog-dev
     libssl-dev libtomlplusplus-dev liburing-dev mold ninja-build nlohmann-json3-dev pkg-config
     prometheus-cpp-dev protobuf-compiler zlib1g-dev"
   [test]="etcd-client fio iproute2 libgmock-dev libgtest-dev nftables openssl python3-numpy
