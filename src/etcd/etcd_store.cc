@@ -1,13 +1,15 @@
 #include "etcd/etcd_store.h"
 
-#include <absl/strings/escaping.h>
+#include <arpa/inet.h>
 
 #include <condition_variable>
+#include <cstring>
 #include <deque>
 #include <mutex>
 #include <thread>
 
-#include "etcd/json_client.h"
+#include "etcd/http_client.h"
+#include "protocol/etcd.pb.h"
 
 namespace seamfs {
 namespace {
@@ -18,74 +20,66 @@ using namespace std::chrono_literals;
 constexpr Duration kBaseTimeout = 700ms;
 constexpr Duration kTimeoutPerKey = 250us;
 constexpr size_t kMaxTimeoutFactor = 4;
+// A gRPC message follows a compression flag and its length, in 32 big-endian bits.
+constexpr size_t kMessagePrefixBytes = 5;
 
-Json encode_operation(const char* type, Json fields) {
-  return Json::object({{type, std::move(fields)}});
+void encode_guard(const KeyValue& guard, etcd::Comparison& comparison) {
+  comparison.set_key(guard.key);
+  if (guard.value.empty()) return comparison.set_version(0);
+  comparison.set_target(etcd::Comparison::VALUE);
+  comparison.set_value(guard.value);
 }
 
-Json encode_key(const std::string& key) { return Json::object({{"key", absl::Base64Escape(key)}}); }
-
-Json encode_guard(const KeyValue& guard) {
-  Json comparison = encode_key(guard.key);
-  if (guard.value.empty()) {
-    comparison["target"] = "VERSION";
-    comparison["version"] = "0";
-  } else {
-    comparison["target"] = "VALUE";
-    comparison["value"] = absl::Base64Escape(guard.value);
+void encode_reads(const std::vector<RangeRead>& reads,
+                  google::protobuf::RepeatedPtrField<etcd::Operation>& operations) {
+  for (const RangeRead& read : reads) {
+    etcd::Operation::Range& range = *operations.Add()->mutable_range();
+    range.set_key(read.begin);
+    range.set_range_end(read.end);
+    range.set_limit(read.max_count);
   }
-  return comparison;
 }
 
-Json encode_transaction(const Transaction& transaction) {
-  Json reads = Json::array();
-  for (const RangeRead& read : transaction.reads) {
-    Json range = encode_key(read.begin);
-    if (!read.end.empty()) {
-      range["range_end"] = absl::Base64Escape(read.end);
-      range["limit"] = read.max_count;
-    }
-    reads.push_back(encode_operation("request_range", std::move(range)));
-  }
-  if (transaction.is_read_only()) return Json::object({{"success", std::move(reads)}});
-
-  Json operations = Json::array();
+std::string encode_transaction(const Transaction& transaction) {
+  etcd::TransactionRequest request;
   for (const auto& [key, value] : transaction.puts) {
-    Json put = encode_key(key);
-    put["value"] = absl::Base64Escape(value);
-    operations.push_back(encode_operation("request_put", std::move(put)));
+    etcd::Operation::Put& put = *request.add_success()->mutable_put();
+    put.set_key(key);
+    put.set_value(value);
   }
   for (const std::string& key : transaction.deletes) {
-    operations.push_back(encode_operation("request_delete_range", encode_key(key)));
+    request.add_success()->mutable_delete_range()->set_key(key);
   }
-  operations.insert(operations.end(), reads.begin(), reads.end());
-  return Json::object({{"compare", Json::array({encode_guard(transaction.guard)})},
-                       {"success", std::move(operations)},
-                       {"failure", std::move(reads)}});
+  encode_reads(transaction.reads, *request.mutable_success());
+  if (!transaction.is_read_only()) {
+    encode_guard(transaction.guard, *request.add_comparisons());
+    encode_reads(transaction.reads, *request.mutable_failure());
+  }
+  std::string body(kMessagePrefixBytes, '\0');
+  request.AppendToString(&body);
+  const uint32_t length = htonl(body.size() - kMessagePrefixBytes);
+  std::memcpy(&body[1], &length, sizeof(length));
+  return body;
 }
 
-Result<ReadResults> decode_results(const Json& response, size_t read_count) try {
+Result<ReadResults> decode_results(const std::string& body, size_t read_count) {
+  etcd::TransactionResponse response;
+  if (body.size() < kMessagePrefixBytes ||
+      !response.ParseFromArray(&body[kMessagePrefixBytes], body.size() - kMessagePrefixBytes)) {
+    return make_error(EIO, "etcd returned a malformed response: size={}", body.size());
+  }
   ReadResults results;
-  if (read_count == 0) return results;
-  for (const Json& operation : response.at("responses")) {
-    const auto range = operation.find("response_range");
-    if (range == operation.end()) continue;
+  for (etcd::OperationResult& result : *response.mutable_results()) {
+    if (!result.has_range()) continue;
     std::vector<KeyValue>& records = results.emplace_back();
-    if (!range->contains("kvs")) continue;
-    for (const Json& stored : range->at("kvs")) {
-      KeyValue& record = records.emplace_back();
-      if (!absl::Base64Unescape(stored.at("key").get_ref<const std::string&>(), &record.key) ||
-          !absl::Base64Unescape(stored.value("value", ""), &record.value)) {
-        return make_error(EIO, "etcd returned invalid base64");
-      }
+    for (etcd::Pair& pair : *result.mutable_range()->mutable_pairs()) {
+      records.push_back({std::move(*pair.mutable_key()), std::move(*pair.mutable_value())});
     }
   }
   if (results.size() != read_count) {
     return make_error(EIO, "etcd returned {} ranges, expected {}", results.size(), read_count);
   }
   return results;
-} catch (const Json::exception& error) {
-  return make_error(EIO, "etcd returned a malformed response: {}", error.what());
 }
 
 class EtcdStore : public MetadataStore {
@@ -93,7 +87,7 @@ class EtcdStore : public MetadataStore {
   EtcdStore(Runtime& runtime, const EtcdOptions& options)
       : runtime_(runtime),
         members_(options.members),
-        client_(options.tls),
+        tls_(options.tls),
         member_index_(options.member_index),
         thread_([this](const std::stop_token& stop) { run_calls(stop); }) {}
 
@@ -124,16 +118,28 @@ class EtcdStore : public MetadataStore {
   }
 
   Result<ReadResults> send_transaction(const Transaction& transaction) {
-    const auto response =
-        client_.send_request(members_[member_index_].client_address, "/v3/kv/txn",
-                             encode_transaction(transaction), compute_timeout(transaction));
+    const auto response = call_member(members_[member_index_].client_address, transaction);
     if (!response) {
+      // libcurl keeps an HTTP/2 connection after a timeout, even if its peer is gone.
+      if (response.error().code == ETIMEDOUT) client_ = {tls_, HttpClient::Protocol::kGrpc};
       member_index_ = (member_index_ + 1) % members_.size();
       if (response.error().code == ETIMEDOUT) ++timeout_count_;
       return std::unexpected(response.error());
     }
     timeout_count_ = 0;
     return decode_results(*response, transaction.reads.size());
+  }
+
+  Result<std::string> call_member(const std::string& address, const Transaction& transaction) {
+    auto response =
+        client_.send_request(address, "/etcdserverpb.KV/Txn", encode_transaction(transaction),
+                             compute_timeout(transaction));
+    SEAMFS_RETURN_IF_ERROR(response);
+    if (const std::string status = client_.get_response_field("grpc-status"); status != "0") {
+      return make_error(EIO, "{}: grpc-status={} grpc-message={}", address, status,
+                        client_.get_response_field("grpc-message"));
+    }
+    return response;
   }
 
   // Grows once every member has timed out, in case all of them are merely slow.
@@ -146,7 +152,8 @@ class EtcdStore : public MetadataStore {
 
   Runtime& runtime_;
   const std::vector<EtcdMember> members_;
-  JsonClient client_;
+  const TlsFiles tls_;
+  HttpClient client_{tls_, HttpClient::Protocol::kGrpc};
   size_t member_index_;
   size_t timeout_count_ = 0;  // Since the last success.
 
