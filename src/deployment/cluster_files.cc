@@ -1,10 +1,10 @@
 #include "deployment/cluster_files.h"
 
-#include <cstring>
-#include <fstream>
 #include <random>
 #include <regex>
+#include <sstream>
 
+#include "common/durable_file.h"
 #include "config/settings_reader.h"
 #include "rpc/certificates.h"
 
@@ -59,7 +59,7 @@ class ClusterFileWriter {
     }
     std::random_device random;
     cluster_id_ = fmt::format("{:08x}{:08x}", random(), random());
-    fs::create_directories(path.parent_path());
+    SEAMFS_RETURN_IF_ERROR(create_synced_directories(path.parent_path()));
     fs::permissions(path.parent_path(), fs::perms::owner_all);
     SEAMFS_RETURN_IF_ERROR(create_authority("seamfs " + cluster_id_, get_authority("seamfs")));
     SEAMFS_RETURN_IF_ERROR(create_authority("seamfs etcd " + cluster_id_, get_authority("etcd")));
@@ -74,7 +74,6 @@ class ClusterFileWriter {
     const TlsFiles files{output / (authority + "-authority.pem"), output / (authority + ".pem"),
                          output / (authority + ".key")};
     if (options_.renews_certificates || !fs::exists(files.certificate)) {
-      fs::create_directories(output);
       request.validity_days = static_cast<int>(spec_.certificate_days);
       SEAMFS_RETURN_IF_ERROR(issue_certificate(get_authority(authority), request, files));
     }
@@ -157,13 +156,9 @@ Status write_cluster_files(const ClusterSpec& spec, const fs::path& directory,
 }
 
 Status write_toml_file(const fs::path& path, const toml::table& table) {
-  const fs::path temporary_path = path.string() + ".tmp";
-  std::ofstream stream(temporary_path);
-  stream << toml::toml_formatter(table, toml::format_flags::none) << '\n';
-  stream.close();
-  if (!stream) return make_error(errno, "cannot write {}: {}", path.string(), std::strerror(errno));
-  fs::rename(temporary_path, path);
-  return {};
+  std::ostringstream text;
+  text << toml::toml_formatter(table, toml::format_flags::none) << '\n';
+  return replace_file(path, text.view(), 0644);
 }
 
 }  // namespace seamfs

@@ -12,6 +12,7 @@
 #include <fstream>
 #include <thread>
 
+#include "common/durable_file.h"
 #include "common/types.h"
 #include "manager/metadata_store.h"
 
@@ -83,8 +84,9 @@ Status MemberProcess::check_executable(const EtcdOptions& options) {
 }
 
 Status MemberProcess::start(const std::vector<EtcdMember>& initial_members, bool is_new_cluster) {
+  // etcd syncs only the directory of its log, so it would lose the entries above it.
+  SEAMFS_RETURN_IF_ERROR(create_synced_directories(options_.data_directory / "member"));
   std::error_code error;
-  fs::create_directories(options_.data_directory, error);
   fs::permissions(options_.data_directory, fs::perms::owner_all, error);
   if (fs::file_size(options_.log_file, error) > kMaxLogFileBytes && !error) {
     fs::rename(options_.log_file, options_.log_file.string() + ".previous", error);

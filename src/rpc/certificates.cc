@@ -1,14 +1,10 @@
 #include "rpc/certificates.h"
 
 #include <arpa/inet.h>
-#include <fcntl.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
-#include <sys/stat.h>
 
-#include <cstring>
-
-#include "rpc/file_descriptor.h"
+#include "common/durable_file.h"
 #include "rpc/openssl_support.h"
 
 namespace seamfs {
@@ -28,27 +24,16 @@ struct Identity {
 
 using ExtensionList = std::vector<std::pair<int, std::string>>;
 
-Status replace_file(const std::filesystem::path& path, BIO& contents, mode_t mode) {
-  std::error_code ignored;  // mkostemp() reports the cause.
-  std::filesystem::create_directories(path.parent_path(), ignored);
+Status write_pem_file(const std::filesystem::path& path, BIO& contents, mode_t mode) {
   char* data = nullptr;
-  const ssize_t size = BIO_get_mem_data(&contents, &data);
-  std::string temporary_path = path.string() + ".XXXXXX";
-  const rpc::FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
-  errno = file.is_open() ? ENOSPC : errno;  // A short write sets no errno.
-  if (file.is_open() && fchmod(file.get(), mode) == 0 && write(file.get(), data, size) == size &&
-      fsync(file.get()) == 0 && rename(temporary_path.c_str(), path.c_str()) == 0) {
-    return {};
-  }
-  const int code = errno;
-  if (file.is_open()) unlink(temporary_path.c_str());
-  return make_error(code, "cannot write {}: {}", path.string(), std::strerror(code));
+  const size_t size = BIO_get_mem_data(&contents, &data);
+  return replace_file(path, {data, size}, mode);
 }
 
 Status write_certificate(const X509& certificate, const std::filesystem::path& path) {
   const OpensslPointer<BIO> pem(BIO_new(BIO_s_mem()));
   SEAMFS_CHECK(PEM_write_bio_X509(pem.get(), &certificate) == 1);
-  return replace_file(path, *pem, 0644);
+  return write_pem_file(path, *pem, 0644);
 }
 
 Status write_identity(const Identity& identity, const std::filesystem::path& certificate_path,
@@ -56,7 +41,7 @@ Status write_identity(const Identity& identity, const std::filesystem::path& cer
   const OpensslPointer<BIO> pem(BIO_new(BIO_s_secmem()));
   SEAMFS_CHECK(PEM_write_bio_PrivateKey(pem.get(), identity.key.get(), nullptr, nullptr, 0, nullptr,
                                         nullptr) == 1);
-  SEAMFS_RETURN_IF_ERROR(replace_file(key_path, *pem, 0600));
+  SEAMFS_RETURN_IF_ERROR(write_pem_file(key_path, *pem, 0600));
   return write_certificate(*identity.certificate, certificate_path);
 }
 

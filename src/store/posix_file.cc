@@ -6,6 +6,8 @@
 
 #include <climits>
 
+#include "common/durable_file.h"
+
 namespace seamfs::store {
 
 namespace fs = std::filesystem;
@@ -100,13 +102,7 @@ Result<DiskSpace> PosixFile::get_disk_space() const {
 }
 
 Result<PosixFile> create_directory_durably(const fs::path& path) {
-  std::error_code error;
-  if (fs::create_directories(path, error)) {
-    const Result<PosixFile> parent = PosixFile::open(path / "..", O_RDONLY | O_DIRECTORY);
-    SEAMFS_RETURN_IF_ERROR(parent);
-    SEAMFS_RETURN_IF_ERROR(parent->sync());
-  }
-  if (error) return make_file_error(error.value(), "create directory", path);
+  SEAMFS_RETURN_IF_ERROR(create_synced_directories(path));
   return PosixFile::open(path, O_RDONLY | O_DIRECTORY);
 }
 

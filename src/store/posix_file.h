@@ -51,7 +51,7 @@ class PosixFile {
   std::filesystem::path path_;
 };
 
-// Creates the directory and its parents if they are missing, syncs its parent, and opens it.
+// Creates the directory and its parents durably if they are missing, and opens it.
 Result<PosixFile> create_directory_durably(const std::filesystem::path& path);
 Status rename_file(const std::filesystem::path& source, const std::filesystem::path& target);
 Result<std::vector<std::filesystem::path>> list_directory(const std::filesystem::path& path);

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string_view>
+
+#include "common/result.h"
+
+// What these functions have written survives a power loss once they return. They block.
+
+namespace seamfs {
+
+// Creates the directory `path` and its missing ancestors.
+Status create_synced_directories(const std::filesystem::path& path);
+// Replaces or creates the file `path` atomically, and creates its missing directories.
+Status replace_file(const std::filesystem::path& path, std::string_view contents, mode_t mode);
+
+}  // namespace seamfs
