@@ -78,6 +78,8 @@ Result<OpensslPointer<SSL_CTX>> create_configured_context() {
   SSL_CTX_set_num_tickets(context.get(), 0);
   SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(context.get(), SSL_MODE_NO_AUTO_CHAIN);
+  // openssl.cnf may enable kernel TLS, which would protect each record a second time.
+  SSL_CTX_clear_options(context.get(), SSL_OP_ENABLE_KTLS);
   SSL_CTX_set_keylog_callback(context.get(), capture_secret);
   return context;
 }
