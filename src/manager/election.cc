@@ -13,7 +13,7 @@ constexpr Duration kPollInterval = 200ms;
 // After an outage of the store, the leader gets this long to commit again.
 constexpr Duration kOutageGracePeriod = 1s;
 constexpr Duration kWarmPeriod = 10s;
-constexpr Duration kErrorLogInterval = 5s;
+constexpr Duration kErrorLogInterval = 10s;
 
 }  // namespace
 
@@ -97,8 +97,12 @@ Result<metadata::Head> Election::parse_head(const std::string& value) const {
 
 void Election::retry_after_error(const Error& error) {
   if (runtime_.get_time() >= next_log_time_) {
-    spdlog::warn("manager {} cannot join the election: {}", options_.index, error.message);
+    logged_error_codes_.clear();
     next_log_time_ = runtime_.get_time() + kErrorLogInterval;
+  }
+  // Consecutive requests go to different members, so their errors may alternate.
+  if (logged_error_codes_.insert(error.code).second) {
+    spdlog::warn("manager {} cannot join the election: {}", options_.index, error.message);
   }
   if (newest_sequence_ != 0) {
     claim_time_ = std::max(claim_time_, runtime_.get_time() + kOutageGracePeriod);

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 
 #include "common/runtime.h"
 #include "manager/metadata_store.h"
@@ -54,6 +55,7 @@ class Election {
   Revision newest_revision_ = 0;
   std::optional<TimePoint> last_service_time_;
   TimePoint next_log_time_ = TimePoint::min();
+  std::set<int> logged_error_codes_;  // In the interval that ends at next_log_time_.
 };
 
 }  // namespace seamfs
