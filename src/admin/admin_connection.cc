@@ -15,6 +15,7 @@ Result<std::unique_ptr<AdminConnection>> AdminConnection::create(
 
 AdminConnection::AdminConnection(std::unique_ptr<Transport> transport, const ClientOptions& options)
     : transport_(std::move(transport)),
+      manager_addresses_(options.manager_addresses),
       link_(*transport_, *transport_, options.manager_addresses, *this),
       default_timeout_(options.connect_timeout) {
   transport_->run_exclusive([this] { link_.start(); });

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "admin/manager_probe.h"
 #include "cluster/manager_link.h"
 #include "config/client_config.h"
 #include "rpc/transport.h"
@@ -22,12 +23,17 @@ class AdminConnection : private ManagerLink::Listener {
   Result<wire::ManagerResponse> call(wire::ManagerRequest request,
                                      std::optional<Duration> timeout = {});
   Result<wire::ClusterStatus> get_status(std::optional<Duration> timeout = {});
+  // Returns a warning for each manager that refuses connections.
+  std::vector<std::string> list_manager_warnings() {
+    return probe_managers(*transport_, manager_addresses_);
+  }
 
  private:
   void handle_manager_connect() override;
   void handle_manager_response(wire::ManagerResponse response) override;
 
   std::unique_ptr<Transport> transport_;
+  std::vector<std::string> manager_addresses_;
   ManagerLink link_;
   Duration default_timeout_;
   uint64_t last_request_id_ = 0;

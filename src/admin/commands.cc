@@ -24,8 +24,9 @@ struct Arguments {
 };
 
 Result<int> print_status(AdminConnection& admin, const Arguments& arguments) {
-  const auto status = admin.get_status();
+  auto status = admin.get_status();
   SEAMFS_RETURN_IF_ERROR(status);
+  for (const std::string& warning : admin.list_manager_warnings()) status->add_warnings(warning);
   fmt::print("{}",
              arguments.prints_json ? format_status_json(*status) : format_status_text(*status));
   const Health health = assess_health(*status);

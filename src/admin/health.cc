@@ -47,6 +47,7 @@ Health assess_health(const wire::ClusterStatus& status) {
   map.apply_update(status.map());
   Health health{.group_count = map.groups.size()};
   health.problems.assign(status.problems().begin(), status.problems().end());
+  health.warnings.assign(status.warnings().begin(), status.warnings().end());
 
   uint64_t serving_count = 0;
   uint64_t pending_chunk_count = 0;

@@ -6,8 +6,10 @@
 
 #include <csignal>
 
+#include "common/durable_file.h"
 #include "daemon/node_config.h"
 #include "etcd/etcd_store.h"
+#include "etcd/member_monitor.h"
 #include "etcd/supervisor.h"
 #include "manager/manager.h"
 #include "metrics/exporter.h"
@@ -87,7 +89,10 @@ Result<int> run_manager(const std::string& config_path) {
   Transport& transport = **created_transport;
   const auto store = create_etcd_store(transport, config->etcd);
   SEAMFS_RETURN_IF_ERROR(store);
-  Manager manager(transport, transport, **store, config->manager);
+  const MemberMonitor monitor(config->etcd);
+  ManagerOptions options = config->manager;
+  options.list_store_warnings = [&monitor] { return monitor.list_warnings(); };
+  Manager manager(transport, transport, **store, std::move(options));
   const absl::Cleanup stop_transport = [&] { transport.stop(); };
 
   const auto exporter =
@@ -96,7 +101,7 @@ Result<int> run_manager(const std::string& config_path) {
   Status started;
   transport.run_exclusive([&] { started = manager.start(); });
   SEAMFS_RETURN_IF_ERROR(started);
-  std::filesystem::create_directories(config->etcd.pid_file.parent_path());
+  SEAMFS_RETURN_IF_ERROR(create_synced_directories(config->etcd.pid_file.parent_path()));
   const auto supervisor = EtcdSupervisor::start(config->etcd);
   SEAMFS_RETURN_IF_ERROR(supervisor);
   signals.wait_for_signal();

@@ -28,7 +28,7 @@ Leader::Leader(const ManagerContext& context, const ElectionResult& election,
       revision_check_(election.is_warm),
       tick_timer_(context.runtime) {
   refuse_service(RevisionCheck::compare_revisions("this manager", election.newest_seen_revision,
-                                                  election.head.revision()));
+                                                  election.head));
   load_page(std::string(keys::kState));
 }
 
@@ -121,6 +121,10 @@ void Leader::run_step() {
 void Leader::update_service_state() {
   if (!refusal_ && !state_.head.is_serving() && !find_reason_to_wait()) {
     spdlog::info("serving: term={} revision={}", state_.head.term(), state_.head.revision());
+    if (!revision_check_.is_warm() && state_.head.revision() != 0) {
+      RevisionCheck::skip_revisions(state_.head, context_.runtime.generate_random());
+      state_.mark_changed();
+    }
     state_.head.set_is_serving(true);
     service_.start();
   }
@@ -148,9 +152,10 @@ void Leader::execute_request(Request request) {
 
 void Leader::check_heartbeat(const wire::ServerHeartbeat& heartbeat) {
   // A newer leader also explains a higher revision. Then the next transaction ends this term.
-  refuse_service(RevisionCheck::compare_revisions(fmt::format("server {}", heartbeat.server()),
-                                                  heartbeat.newest_seen_revision(),
-                                                  state_.head.revision()));
+  const std::string witness = fmt::format("server {}", heartbeat.server());
+  for (const Revision seen : {heartbeat.newest_seen_revision(), heartbeat.applied_revision()}) {
+    refuse_service(RevisionCheck::compare_revisions(witness, seen, state_.head));
+  }
   if (!state_.head.is_serving() && state_.map.servers.contains(heartbeat.server())) {
     revision_check_.record_server(heartbeat.server());
   }
@@ -169,6 +174,11 @@ void Leader::respond_with_status(Caller caller) {
   *status.mutable_map() = state_.map.make_client_snapshot();
   *status.mutable_manager_statistics() = get_statistics();
   status.set_leader_index(context_.options.index);
+  if (context_.options.list_store_warnings) {
+    for (std::string& warning : context_.options.list_store_warnings()) {
+      status.add_warnings(std::move(warning));
+    }
+  }
   if (refusal_) {
     status.add_problems(refusal_->message);
   } else if (state_.head.is_serving()) {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <string>
+#include <vector>
 
 #include "common/types.h"
 
@@ -17,6 +19,8 @@ struct ManagerOptions {
   // A server that has been down for this long is replaced from the remaining ones.
   Duration replacement_timeout = std::chrono::seconds(60);
   uint64_t cache_bytes = 64 * kMiB;  // For inodes and directory entries.
+  // Optional. Returns the conditions of the metadata store for a status report, without blocking.
+  std::function<std::vector<std::string>()> list_store_warnings;
 };
 
 }  // namespace seamfs

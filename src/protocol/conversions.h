@@ -50,4 +50,11 @@ class PayloadReader {
   uint64_t position_ = 0;
 };
 
+inline bool contains_value(const google::protobuf::RepeatedPtrField<wire::Range>& ranges,
+                           uint64_t value) {
+  return std::ranges::any_of(ranges, [value](const wire::Range& range) {
+    return range.begin() <= value && value < range.end();
+  });
+}
+
 }  // namespace seamfs

@@ -26,7 +26,9 @@ LeaseService::LeaseService(GroupContext& group, CallbackTracker& callbacks)
 void LeaseService::handle_request(Request request) {
   wire::ServerStatistics& counters = group_.server.counters;
   counters.set_lease_requests_total(counters.lease_requests_total() + 1);
-  group_.server.store.raise_seen_revision(request.message.lease().creation_revision());
+  const Status recorded =
+      group_.server.manager.record_creation_revision(request.message.lease().creation_revision());
+  if (!recorded) return request.fail(recorded.error());
   const InodeId inode = request.get_inode();
   const ByteRange needed = get_needed(request);
   if (group_.can_grant(inode) && !is_needed_by_queue(inode, needed) &&

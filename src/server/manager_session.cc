@@ -12,6 +12,8 @@ constexpr size_t kMaxUnansweredHeartbeats = 64;
 constexpr int kResponsiveHeartbeatCount = 4;
 // Clock rates differ by at most 1%.
 constexpr int kUsableLeasePercent = 98;
+// More than the manager commits during one manager lease.
+constexpr Revision kMaxRevisionLead = 100'000;
 
 MapChange describe_update(const wire::MapUpdate& update) {
   MapChange change{.is_snapshot = update.is_snapshot(),
@@ -79,7 +81,22 @@ bool ManagerSession::is_manager_responsive() const {
   return runtime_.get_time() < responsive_until_;
 }
 
+Status ManagerSession::record_creation_revision(Revision revision) {
+  if (contains_value(last_grant_.skipped_revisions(), revision)) {
+    SEAMFS_COVER("server.lost_file_refused");
+    return make_error(ESTALE, "etcd has lost the creation of the file: creation_revision={}",
+                      revision);
+  }
+  // The manager refuses to serve until it has reached a persisted revision.
+  if (revision <= std::max(map_.revision, last_grant_.revision()) + kMaxRevisionLead) {
+    store_.raise_seen_revision(revision);
+  }
+  return {};
+}
+
 void ManagerSession::handle_manager_connect() {
+  min_snapshot_revision_ = store_.get_seen_revision();
+  is_manager_outdated_ = false;
   unanswered_heartbeats_.clear();
   send_heartbeat();
 }
@@ -87,6 +104,8 @@ void ManagerSession::handle_manager_connect() {
 void ManagerSession::handle_manager_response(wire::ManagerResponse response) {
   if (response.has_error()) {
     handle_heartbeat_error(decode_error(response.error()));
+  } else if (is_manager_outdated_) {
+    SEAMFS_COVER("server.outdated_manager_ignored");
   } else if (response.has_map_update()) {
     apply_map_update(response.map_update());
   } else if (response.has_server()) {
@@ -113,6 +132,7 @@ void ManagerSession::handle_grant(uint64_t request_id, const wire::ServerGrant& 
       heartbeat->send_time + kResponsiveHeartbeatCount * options_.heartbeat_interval;
   unanswered_heartbeats_.erase(unanswered_heartbeats_.begin(), std::next(heartbeat));
   last_logged_error_.clear();
+  last_grant_ = grant;
 
   if (scrub_generation_ && grant.scrub_generation() > *scrub_generation_) store_.start_scrub();
   scrub_generation_ = grant.scrub_generation();
@@ -120,8 +140,13 @@ void ManagerSession::handle_grant(uint64_t request_id, const wire::ServerGrant& 
 }
 
 void ManagerSession::apply_map_update(const wire::MapUpdate& update) {
-  // A deposed manager may be behind the one that sent the previous update.
-  if (update.revision() < map_.revision) return;
+  // The manager is deposed, or its etcd has lost changes (M3).
+  if (update.revision() < std::max(map_.revision, min_snapshot_revision_) && SEAMFS_RULE("M3")) {
+    spdlog::warn("ignoring a manager with an old map: revision={} seen_revision={}",
+                 update.revision(), store_.get_seen_revision());
+    is_manager_outdated_ = true;
+    return;
+  }
   MapChange change = describe_update(update);
   std::map<SessionId, wire::Session> previous_sessions;
   if (update.is_snapshot()) previous_sessions = std::move(map_.sessions);

@@ -52,6 +52,10 @@ class ManagerSession : private ManagerLink::Listener {
   // True if a recent heartbeat was answered, so that clients can be expected to have the map.
   [[nodiscard]] bool is_manager_responsive() const;
 
+  // Persists the creation revision that a client states for its file, unless the manager cannot
+  // have reached it. Fails with ESTALE if it belongs to a history that etcd has lost (M3).
+  Status record_creation_revision(Revision revision);
+
  private:
   struct SentHeartbeat {
     uint64_t request_id = 0;
@@ -78,6 +82,10 @@ class ManagerSession : private ManagerLink::Listener {
   TimePoint responsive_until_ = TimePoint::min();
   std::optional<uint64_t> scrub_generation_;
   std::string last_logged_error_;
+  wire::ServerGrant last_grant_;
+  // Of the current connection.
+  Revision min_snapshot_revision_ = 0;
+  bool is_manager_outdated_ = false;
 };
 
 }  // namespace seamfs::server

@@ -161,7 +161,9 @@ void PrimaryGroup::submit_flush(Request request) {
     }
     byte_count += extent.data.size();
   }
-  server.store.raise_seen_revision(request.message.flush().creation_revision());
+  const Status recorded =
+      server.manager.record_creation_revision(request.message.flush().creation_revision());
+  if (!recorded) return request.fail(recorded.error());
 
   std::vector<Request> overwritten = leases_.take_overwritten_requests(request);
   const ByteRange bounds{request.extents.front().offset, request.extents.back().get_range().end};

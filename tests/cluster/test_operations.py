@@ -54,6 +54,18 @@ def test_status_names_a_dead_server_until_it_has_caught_up(private_cluster):
     run_survey(private_cluster, *KEPT_SURVEY, "--verify")
 
 
+def test_status_warns_of_a_dead_manager_and_etcd_member(private_cluster):
+    def list_warned_nodes():
+        return sorted(warning.split()[0] for warning in private_cluster.get_status()["warnings"])
+
+    private_cluster.start("--servers", 3)
+    wait_until(lambda: not list_warned_nodes())
+    private_cluster.kill_nodes("manager-0", "etcd-0")
+    wait_until(lambda: list_warned_nodes() == ["etcd-0", "manager-0"])
+    private_cluster.start_node("manager-0")
+    wait_until(lambda: not list_warned_nodes())
+
+
 def test_survey_continues_while_a_server_is_added_and_another_drained(private_cluster):
     private_cluster.start("--servers", 4)
     run_survey(private_cluster, *KEPT_SURVEY, "--keep")

@@ -6,6 +6,9 @@ namespace {
 
 class FailoverTest : public ManagerTest {
  protected:
+  Revision create_file_and_get_revision(const std::string& name) {
+    return call_namespace(make_create(kRootInode, name)).inode().creation_revision();
+  }
   // Restarts all managers on `contents`, and all servers but the last `missing_count`.
   void start_cold(SimulatedMetadata::Contents contents, uint32_t missing_count) {
     for (uint32_t index = 0; index < managers.size(); ++index) crash_manager(index);
@@ -58,6 +61,33 @@ TEST_F(FailoverTest, RefusesStateOlderThanServersHaveSeen) {
   SimulatedMetadata::Contents contents = metadata.get_contents();
   contents[keys::kHead] = old_contents.at(keys::kHead);
   EXPECT_EQ(contents, old_contents);
+}
+
+TEST_F(FailoverTest, LateReportOfLostRevisionEndsService) {
+  const SimulatedMetadata::Contents old_contents = metadata.get_contents();
+  const Revision lost_revision = create_file_and_get_revision("lost");
+  start_cold(old_contents, 1);
+  for (int index = 0; index < 10; ++index) create_inode(kRootInode, std::to_string(index));
+  ASSERT_GT(create_file_and_get_revision("last"), lost_revision);
+  restart_leader();
+  create_inode(kRootInode, "after-takeover");
+
+  TestPeer& late_server = add_server(servers.size() - 1);
+  late_server.heartbeat->set_newest_seen_revision(lost_revision);
+  simulation.run_for(5s);
+  EXPECT_EQ(get_error_code(make_create(kRootInode, "new")), ENOTRECOVERABLE);
+  EXPECT_EQ(late_server.map.revision, 0);
+}
+
+TEST_F(FailoverTest, LateReportOfKeptRevisionIsAccepted) {
+  const Revision kept_revision = create_file_and_get_revision("kept");
+  start_cold(metadata.get_contents(), 1);
+  create_inode(kRootInode, "first");
+  TestPeer& late_server = add_server(servers.size() - 1);
+  late_server.heartbeat->set_newest_seen_revision(kept_revision);
+  simulation.run_for(5s);
+  EXPECT_EQ(get_error_code(make_create(kRootInode, "second")), 0);
+  EXPECT_GT(late_server.map.revision, kept_revision);
 }
 
 TEST_F(FailoverTest, RefusesEmptyStoreUnderRunningManagers) {

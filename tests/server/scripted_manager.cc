@@ -1,6 +1,7 @@
 #include "server/scripted_manager.h"
 
 #include "placement/group_planner.h"
+#include "protocol/conversions.h"
 
 namespace seamfs::server {
 
@@ -80,6 +81,7 @@ void ScriptedManager::handle_heartbeat(ConnectionId connection,
   response.mutable_server()->set_incarnation(1);
   response.mutable_server()->set_timeout_ms(kManagerLeaseTimeout / std::chrono::milliseconds(1));
   response.mutable_server()->set_scrub_generation(scrub_generation);
+  encode_range(skipped_revisions, response.mutable_server()->add_skipped_revisions());
   send(connection, std::move(response));
 }
 

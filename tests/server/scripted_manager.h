@@ -25,6 +25,7 @@ class ScriptedManager : private ConnectionHandler {
 
   bool is_answering_heartbeats = true;
   uint64_t scrub_generation = 0;
+  ByteRange skipped_revisions;
   std::map<ServerId, wire::ServerHeartbeat> last_heartbeats;
   std::set<SessionId> unresponsive_sessions;
   std::map<wire::Truncation::Phase, std::set<GroupId>> truncation_progress;

@@ -154,6 +154,40 @@ TEST_F(SessionTest, HeartbeatCarriesCreationRevisionOfLeasedFile) {
   EXPECT_EQ(manager.last_heartbeats[get_primary()].newest_seen_revision(), 5000);
 }
 
+TEST_F(SessionTest, DoesNotPersistImplausibleCreationRevision) {
+  wire::DataRequest request = make_lease_request({0, 3});
+  request.mutable_lease()->set_creation_revision(UINT64_MAX);
+  first.send(request);
+  simulation.run_for(1s);
+  EXPECT_EQ(manager.last_heartbeats[get_primary()].newest_seen_revision(),
+            manager.get_map().revision);
+}
+
+TEST_F(SessionTest, RefusesFileWhoseCreationWasLost) {
+  manager.skipped_revisions = {4000, 6000};
+  simulation.run_for(1s);
+  wire::DataRequest request = make_lease_request({0, 3});
+  request.mutable_lease()->set_creation_revision(5000);
+  EXPECT_EQ(first.get_error(first.send(request)), ESTALE);
+}
+
+TEST_F(SessionTest, IgnoresManagerWhoseMapIsOlderThanPersistedRevision) {
+  first.save(0, "abc");
+  const Revision applied_revision = manager.get_map().revision;
+  for (ServerProcess& process : servers) {
+    process.node->get_runtime().run_exclusive([&] { process.store->raise_seen_revision(5000); });
+  }
+  simulation.get_fabric().reset_connections("manager");
+  simulation.run_for(2s);
+  wire::MapUpdate deletion;
+  encode_range({kInode, kInode + 1}, deletion.add_deleted_inodes());
+  manager.publish(deletion);
+  simulation.run_for(2s);
+
+  EXPECT_EQ(manager.last_heartbeats[get_primary()].applied_revision(), applied_revision);
+  EXPECT_EQ(second.get_error(second.read({0, 3})), 0);
+}
+
 TEST_F(SessionTest, NewScrubGenerationStartsScrub) {
   first.save(0, std::string(kMaxExtentBytes, 'a'));
   const auto get_scrubbed_bytes = [this] {
