@@ -130,6 +130,18 @@ def test_data_directory_of_another_cluster_is_named(tmp_path, private_cluster):
     assert_one_line_error(result, str(data_directory), "cluster")
 
 
+def test_newer_disk_format_is_named(tmp_path):
+    run_init(tmp_path, make_spec())
+    data_directory = tmp_path / "server-0" / "data"
+    data_directory.mkdir()
+    identity_file = data_directory / "identity.toml"
+    identity_file.write_text("format_version = 999\n")
+    result = run_seamfs("server", tmp_path / "server-0" / "node.toml", check=False)
+    assert_one_line_error(result, str(data_directory), "disk format 999, newer than")
+    assert list(data_directory.iterdir()) == [identity_file]
+    assert identity_file.read_text() == "format_version = 999\n"
+
+
 def test_client_certificate_is_refused_for_admin_commands(cluster):
     assert_one_line_error(run_seamfs("drain", cluster.client_file, 0, check=False), "admin")
     assert cluster.get_status()["servers"][0]["state"] == "up"
