@@ -105,7 +105,7 @@ Status check_listed_extents(const FileHistory& file, const Operation& listing) {
     RangeSet written;
     for (const Update& update : file.updates) {
       if (!update.is_hole() && update.operation->session == writer &&
-          update.start < listing.finish) {
+          update.start < listing.finish && update.range.overlaps(range)) {
         written.insert(update.range.intersect({0, file.get_surviving_size(update, listing.start)}));
       }
     }
