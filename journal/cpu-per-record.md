@@ -49,6 +49,7 @@ its largest entries are lookups and allocations, which suggests cache misses.
 | Other jobs mostly quiet | 1.82 | 2.2, 1.8, 7.1 | 7, 478, 872 |
 | Other jobs on half of the cores | 0.90, 0.96 | 2.2, 1.5, 6.8 | 15, 940, 3,360 |
 | The same, encrypted | 0.90 | 2.2, 1.5, 7.5 | 15, 1,110, 3,490 |
+| The same, encrypted, second run | 0.45 | 2.8, 2.1, 10.7 | 62, 2,080, 6,850 |
 
 These runs were unpaced, so their latencies are queueing, and the p99 of `write` includes each writer's first
 leases; its median is 7 µs. Latency at 70% of the peak has not been measured on a quiet machine.
