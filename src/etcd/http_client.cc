@@ -58,7 +58,7 @@ HttpClient::HttpClient(const TlsFiles& tls, Protocol protocol)
 }
 
 Result<std::string> HttpClient::send_request(const std::string& address, std::string_view path,
-                                             std::string_view body, Duration timeout) {
+                                             const std::string& body, Duration timeout) {
   CURL* handle = handle_.get();
   const std::string url = fmt::format("https://{}{}", address, path);
   std::string response;

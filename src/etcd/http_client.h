@@ -20,7 +20,7 @@ class HttpClient {
   // Sends a POST, or a GET if `body` is empty, and returns the body of a response with status 200.
   // Fails with ECONNREFUSED, ETIMEDOUT, EACCES for a TLS failure, or EIO.
   Result<std::string> send_request(const std::string& address, std::string_view path,
-                                   std::string_view body, Duration timeout);
+                                   const std::string& body, Duration timeout);
   // Returns a header or trailer field of the last response, or "" if it has none of this name.
   [[nodiscard]] std::string get_response_field(const char* name) const;
 
