@@ -11,8 +11,6 @@
 
 namespace seamfs {
 
-inline constexpr uint64_t kMinCacheBytes = 8 * kMiB;
-
 // The value type of the Callback that is the last parameter of a Client method.
 template <typename Method>
 struct CallbackValue;

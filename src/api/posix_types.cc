@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "common/arithmetic.h"
 #include "protocol/conversions.h"
 
 namespace seamfs {
@@ -30,7 +31,7 @@ struct stat make_stat(const FileAttributes& attributes) {
   result.st_size = attributes.size;
   // stdio and Python read st_blksize bytes for each small read, so it stays small.
   result.st_blksize = kMaxExtentBytes;
-  result.st_blocks = (attributes.size + kStatBlockBytes - 1) / kStatBlockBytes;
+  result.st_blocks = divide_rounding_up(attributes.size, kStatBlockBytes);
   result.st_atim = convert_to_timespec(inode.access_time_ns());
   result.st_mtim = convert_to_timespec(inode.modification_time_ns());
   result.st_ctim = convert_to_timespec(inode.change_time_ns());

@@ -4,9 +4,9 @@
 #include <optional>
 #include <vector>
 
-#include "client/file_layout.h"
 #include "client/options.h"
-#include "client/session_view.h"
+#include "client/routing/file_layout.h"
+#include "client/routing/session_view.h"
 #include "common/buffer.h"
 #include "common/runtime.h"
 #include "common/strided_range.h"

@@ -164,7 +164,7 @@ void FileWriter::commit_write(Write& write) {
 }
 
 void FileWriter::revoke(GroupId group, ByteRange range, Task task) {
-  rewrites_.forget_range(range);
+  rewrites_.erase_range(range);
   speculator_.handle_revoke(range);
   // A truncation revokes the whole file and grants nothing until that has completed.
   if (get_first_piece(range) != range && SEAMFS_RULE("C6")) unpin_writes(range);

@@ -1,5 +1,7 @@
 #include "client/open_file.h"
 
+#include "common/arithmetic.h"
+
 namespace seamfs::client {
 namespace {
 
@@ -102,7 +104,7 @@ void OpenFile::pad_flush_to_page(uint64_t chunk_index) {
   cache_.for_each_unsaved_range(get_chunk_range(chunk_index),
                                 [&](ByteRange range) { unsaved.insert(range); });
   for (const ByteRange run : unsaved.list_ranges()) {
-    const uint64_t page_end = (run.end + kPageBytes - 1) / kPageBytes * kPageBytes;
+    const uint64_t page_end = round_up(run.end, kPageBytes);
     for (const ByteRange gap :
          unsaved.list_gaps({run.end, std::min(page_end, cache_.get_unsaved_end())})) {
       const std::vector<std::byte> zeros(gap.size());

@@ -27,7 +27,7 @@ class RewriteTracker {
     return oldest;
   }
   // Another node writes `range` too, so keeping it would only cause revokes.
-  void forget_range(ByteRange range) {
+  void erase_range(ByteRange range) {
     written_.erase(range);
     kept_.erase(range);
   }

@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include "common/arithmetic.h"
 #include "common/result.h"
 
 namespace seamfs {
@@ -28,7 +29,7 @@ BlockPool::~BlockPool() {
 }
 
 size_t BlockPool::get_block_size(size_t size) {
-  return std::max((size + kAlignment - 1) / kAlignment * kAlignment, kAlignment);
+  return std::max(round_up(size, kAlignment), kAlignment);
 }
 
 std::byte* BlockPool::allocate_block(size_t size) {

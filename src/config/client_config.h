@@ -8,6 +8,8 @@
 
 namespace seamfs {
 
+inline constexpr uint64_t kMinCacheBytes = 8 * kMiB;
+
 // The contents of a cluster file (client.toml or admin.toml).
 struct ClientConfig {
   ClientOptions client;

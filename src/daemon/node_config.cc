@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "config/setting_bounds.h"
 #include "config/transport_settings.h"
 
 namespace seamfs {
@@ -11,7 +12,7 @@ constexpr int64_t kDefaultServerMemoryMiB = 2048;
 
 void read_server_config(SettingsReader& settings, ServerConfig& config) {
   ServerOptions& server = config.server;
-  server.id = settings.get_integer("id", {0, 65535});
+  server.id = settings.get_integer("id", setting_bounds::kServerId);
   server.listen_address = settings.get_address("listen_address");
   server.advertised_address = settings.get_address("address");
   server.host = settings.get_string("failure_domain");
@@ -21,13 +22,15 @@ void read_server_config(SettingsReader& settings, ServerConfig& config) {
   store.data_directories = settings.get_paths("data_directories");
   store.cluster_id = settings.get_string("cluster_id");
   store.server_id = server.id;
-  const int64_t capacity_mib = settings.get_integer("capacity_mib", {256, int64_t{1} << 40}, 0);
+  const int64_t capacity_mib =
+      settings.get_integer("capacity_mib", setting_bounds::kCapacityMiB, 0);
   if (capacity_mib != 0) store.capacity_limit_bytes = capacity_mib * kMiB;
 
   // An eighth of the budget admits requests as a primary. The rest of the half that the store
   // does not get covers mutations as a backup, connections and allocator overhead.
   const uint64_t memory_bytes =
-      settings.get_integer("memory_mib", {128, 1 << 22}, kDefaultServerMemoryMiB) * kMiB;
+      settings.get_integer("memory_mib", setting_bounds::kMemoryMiB, kDefaultServerMemoryMiB) *
+      kMiB;
   store.memory_budget_bytes = memory_bytes / 2;
   server.max_pending_bytes = memory_bytes / 8;
 
@@ -60,11 +63,11 @@ void read_manager_config(SettingsReader& settings, ManagerConfig& config) {
   manager.listen_address = settings.get_address("listen_address");
   manager.cluster_id = settings.get_string("cluster_id");
   manager.initial_server_count = settings.get_integer("initial_server_count", {3, 65536});
-  manager.group_count = settings.get_integer("group_count", {1, 8192});
-  manager.session_timeout =
-      std::chrono::seconds(settings.get_integer("session_timeout_s", {2, 600}));
-  manager.replacement_timeout =
-      std::chrono::seconds(settings.get_integer("replacement_timeout_s", {1, 86400}));
+  manager.group_count = settings.get_integer("group_count", setting_bounds::kGroupCount);
+  manager.session_timeout = std::chrono::seconds(
+      settings.get_integer("session_timeout_s", setting_bounds::kSessionTimeoutSeconds));
+  manager.replacement_timeout = std::chrono::seconds(
+      settings.get_integer("replacement_timeout_s", setting_bounds::kReplacementTimeoutSeconds));
 
   read_etcd_options(settings, config.etcd);
   config.etcd.member_index = manager.index;

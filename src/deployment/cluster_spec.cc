@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cluster/cluster_map.h"
+#include "config/setting_bounds.h"
 #include "config/settings_reader.h"
 #include "manager/options.h"
 
@@ -21,15 +22,17 @@ class SpecParser {
     constexpr auto kSecond = std::chrono::seconds(1);
     spec_.encrypt_payload = settings.get_boolean("encrypt_payload", true);
     spec_.session_timeout_s =
-        settings.get_integer("session_timeout_s", {2, 600}, defaults.session_timeout / kSecond);
-    spec_.replacement_timeout_s = settings.get_integer("replacement_timeout_s", {1, 86400},
-                                                       defaults.replacement_timeout / kSecond);
+        settings.get_integer("session_timeout_s", setting_bounds::kSessionTimeoutSeconds,
+                             defaults.session_timeout / kSecond);
+    spec_.replacement_timeout_s =
+        settings.get_integer("replacement_timeout_s", setting_bounds::kReplacementTimeoutSeconds,
+                             defaults.replacement_timeout / kSecond);
     spec_.certificate_days = settings.get_integer("certificate_days", {1, 3650}, 3650);
     listen_host_ = settings.get_string("listen_host", "0.0.0.0");
     settings.read_tables("manager", [this](SettingsReader& table) { read_manager(table); });
     settings.read_tables("server", [this](SettingsReader& table) { read_server(table); });
     spec_.group_count = settings.get_integer(
-        "group_count", {1, 8192},
+        "group_count", setting_bounds::kGroupCount,
         std::max<int64_t>(defaults.group_count, kGroupsPerServer * std::ssize(spec_.servers)));
 
     if (spec_.managers.size() != kManagerCount) {
@@ -82,7 +85,7 @@ class SpecParser {
 
   void read_server(SettingsReader& table) {
     ServerSpec server;
-    server.id = table.get_integer("id", {0, 65535});
+    server.id = table.get_integer("id", setting_bounds::kServerId);
     server.name = fmt::format("server-{}", server.id);
     if (!server_ids_.insert(server.id).second) {
       table.reject("id", fmt::format("is {}, which another server has", server.id));
@@ -92,8 +95,8 @@ class SpecParser {
     failure_domains_.insert(server.failure_domain);
     server.data_directories =
         table.get_strings("data_directories", std::vector{"/var/lib/seamfs/" + server.name});
-    server.memory_mib = table.get_integer("memory_mib", {128, 1 << 22}, 0);
-    server.capacity_mib = table.get_integer("capacity_mib", {256, int64_t{1} << 40}, 0);
+    server.memory_mib = table.get_integer("memory_mib", setting_bounds::kMemoryMiB, 0);
+    server.capacity_mib = table.get_integer("capacity_mib", setting_bounds::kCapacityMiB, 0);
     server.network_threads = table.get_integer("network_threads", {1, 64}, 0);
     spec_.servers.push_back(server);
   }

@@ -1,5 +1,6 @@
 #include "deployment/commands.h"
 
+#include "config/setting_bounds.h"
 #include "deployment/cluster_files.h"
 #include "deployment/local_cluster.h"
 
@@ -54,7 +55,8 @@ void add_local_command(CLI::App& app) {
   up.add_flag("!--no-payload-encryption", arguments->options.encrypt_payload,
               "For a new cluster: authenticate data connections without encrypting them");
   up.add_option("--capacity-mib", arguments->options.capacity_mib, "Disk space of each new server")
-      ->check(CLI::Range(int64_t{256}, int64_t{1} << 40));
+      ->check(
+          CLI::Range(setting_bounds::kCapacityMiB.minimum, setting_bounds::kCapacityMiB.maximum));
   set_action(up, [arguments]() -> Result<int> {
     SEAMFS_RETURN_IF_ERROR(start_local_cluster(arguments->directory, arguments->options));
     fmt::print("The cluster serves. Cluster file: {}\n",

@@ -1,13 +1,11 @@
 #include "inspect/survey_audit.h"
 
+#include "common/arithmetic.h"
+
 namespace seamfs {
 namespace {
 
 constexpr uint64_t kMaxCellCount = 256;
-
-uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) {
-  return (dividend + divisor - 1) / divisor;
-}
 
 }  // namespace
 

@@ -62,6 +62,4 @@ MetricsExporter::MetricsExporter(const std::string& address, Collector collect)
 
 MetricsExporter::~MetricsExporter() = default;
 
-int MetricsExporter::get_port() const { return exposer_->GetListeningPorts().front(); }
-
 }  // namespace seamfs

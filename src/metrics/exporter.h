@@ -33,13 +33,11 @@ class MetricsExporter {
  public:
   using Collector = std::function<std::vector<Metric>()>;
 
-  // `address` is HOST:PORT; port 0 selects a free one. `collect` runs on the exporter's thread.
+  // `address` is HOST:PORT. `collect` runs on the exporter's thread.
   static Result<std::unique_ptr<MetricsExporter>> start(const std::string& address,
                                                         Collector collect);
   MetricsExporter(const std::string& address, Collector collect);
   ~MetricsExporter();
-
-  [[nodiscard]] int get_port() const;
 
  private:
   std::shared_ptr<prometheus::Collectable> collectable_;

@@ -88,19 +88,19 @@ Status Primary::roll_forward(const wire::LogEntry& header, MessagePayload payloa
 
 // Establishes that the local copy has every committed mutation (R4), and begins the lease epoch.
 void Primary::recover_group() {
-  size_t heard_count = 1;
+  size_t attached_count = 1;
   const Follower* newest = nullptr;
   for (const MemberId member : in_sync_) {
     if (member.server == context_.self.server || !is_reachable(member.server)) continue;
     const auto found = followers_.find(member.server);
     if (found == followers_.end() || found->second.state == Follower::State::kAttaching) return;
-    ++heard_count;
+    ++attached_count;
     if (found->second.attach_version > (newest ? newest->attach_version : log_.get_version())) {
       newest = &found->second;
     }
   }
   if (!in_sync_.contains(context_.self) && SEAMFS_RULE("R4")) {
-    if (heard_count < kMinInSyncCount) return;
+    if (attached_count < kMinInSyncCount) return;
     if (newest != nullptr) {
       SEAMFS_COVER("replication.handover_to_newest");
       return send_in_sync_request(in_sync_, newest->member);

@@ -8,7 +8,7 @@ bool ReplyTimeout::count_interval(const ServerContext& server, SessionId session
   if (!server.manager.is_manager_responsive()) {
     // The client may lack the map or a valid session, and a new manager restarts all timers.
     waited_time_ = {};
-  } else if (!server.clients.is_delay_excused(session)) {
+  } else if (!server.clients.was_congested(session)) {
     waited_time_ += server.options.heartbeat_interval;
   }
   return waited_time_ > server.options.callback_timeout;
@@ -66,7 +66,8 @@ void CallbackTracker::collect_unresponsive(std::set<SessionId>& sessions) {
     if (!pending.receipt_time) {
       if (pending.timeout.count_interval(server, holder)) sessions.insert(holder);
     } else if (now - *pending.receipt_time > server.options.callback_timeout / 2) {
-      // A new receipt tells a busy holder from one that was cut off after the first receipt.
+      // A new receipt distinguishes a busy holder from one that was cut off after the first
+      // receipt.
       SEAMFS_COVER("server.callback_repeated");
       transmit(holder, pending);
     }

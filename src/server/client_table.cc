@@ -70,7 +70,7 @@ void ClientTable::handle_message(ReceivedMessage message) {
     reject(message.connection, status.error());
     return;
   }
-  if (!message.payload.empty()) client->second.has_current_excuse = true;
+  if (!message.payload.empty()) client->second.is_congested = true;
   connection->set_read_budget(
       std::clamp(options_.max_pending_bytes / clients_.size(), kMinReadBudget, kMaxReadBudget));
 
@@ -133,8 +133,8 @@ void ClientTable::check_timeouts() {
     const uint64_t unsent_bytes = client.connection->get_unsent_bytes();
     const bool is_draining = unsent_bytes < client.previous_unsent_bytes;
     client.previous_unsent_bytes = unsent_bytes;
-    client.had_excuse = client.has_current_excuse || is_draining;
-    client.has_current_excuse = false;
+    client.was_congested = client.is_congested || is_draining;
+    client.is_congested = false;
 
     client.inactive_time += options_.heartbeat_interval;
     if (client.connection->is_active() && client.awaiting_map_count == 0) client.inactive_time = {};
@@ -151,9 +151,9 @@ ClientConnection* ClientTable::find_connection(SessionId session) const {
   return client == nullptr ? nullptr : client->connection.get();
 }
 
-bool ClientTable::is_delay_excused(SessionId session) const {
+bool ClientTable::was_congested(SessionId session) const {
   const Client* client = find_client(session);
-  return client != nullptr && client->had_excuse;
+  return client != nullptr && client->was_congested;
 }
 
 const ClientTable::Client* ClientTable::find_client(SessionId session) const {
@@ -270,7 +270,7 @@ void ClientTable::resume_paused_clients() {
     const auto entry = clients_.find(id);
     if (entry == clients_.end()) return true;
     Client& client = entry->second;
-    if (is_overloaded(*client.connection)) client.has_current_excuse = true;
+    if (is_overloaded(*client.connection)) client.is_congested = true;
     if (needs_pause(*client.connection)) return false;
     client.is_paused = false;
     network_.set_receive_paused(id, false);

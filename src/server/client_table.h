@@ -43,8 +43,8 @@ class ClientTable {
   // Returns the session's active connection, or null.
   [[nodiscard]] ClientConnection* find_connection(SessionId session) const;
   // True if, in the last interval, this server had paused the session's connection or bulk data
-  // was moving on it. A reply may then be late through no fault of the client.
-  [[nodiscard]] bool is_delay_excused(SessionId session) const;
+  // was moving on it. Such an interval does not count toward a timeout.
+  [[nodiscard]] bool was_congested(SessionId session) const;
   [[nodiscard]] size_t get_connection_count() const { return clients_.size(); }
 
  private:
@@ -53,8 +53,8 @@ class ClientTable {
     Duration inactive_time{};  // Spent without being active, or with a request awaiting a map.
     size_t awaiting_map_count = 0;
     bool is_paused = false;
-    bool has_current_excuse = false;
-    bool had_excuse = false;
+    bool is_congested = false;
+    bool was_congested = false;
     uint64_t previous_unsent_bytes = 0;
   };
   struct SessionState {

@@ -9,7 +9,7 @@
 
 namespace seamfs::server {
 
-// What a session wants to do to a file. Other sessions' write leases conflict with it, and
+// The access that a session requests to a file. Other sessions' write leases conflict with it, and
 // their read leases too if `is_write`.
 struct Access {
   SessionId session = 0;

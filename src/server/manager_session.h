@@ -40,7 +40,7 @@ class ManagerSession : private ManagerLink::Listener {
 
   // Requires an open store.
   void start();
-  // Also gives up the lease.
+  // Also releases the lease.
   void stop();
   void send_heartbeat();
   // May lose the request.

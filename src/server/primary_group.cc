@@ -53,7 +53,7 @@ void PrimaryGroup::handle_disconnect(ConnectionId connection) {
 }
 
 void PrimaryGroup::handle_map_change(const MapChange& change) {
-  truncations_.forget_finished_phases();
+  truncations_.reset_finished_phases();
   if (!change.deleted_inodes.empty()) {
     leases_.erase_files(change.deleted_inodes);
     locks_.erase_files(change.deleted_inodes);

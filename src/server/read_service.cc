@@ -62,11 +62,11 @@ void ReadService::advance() {
 }
 
 void ReadService::handle_flush(InodeId inode, ByteRange range) {
-  auto entry = parked_.lower_bound({inode, range.begin, {}});
-  for (; entry != parked_.end() && *entry < std::tuple(inode, range.end, Key{});
-       entry = parked_.erase(entry)) {
+  auto entry = waiting_reads_.lower_bound({inode, range.begin, {}});
+  for (; entry != waiting_reads_.end() && *entry < std::tuple(inode, range.end, Key{});
+       entry = waiting_reads_.erase(entry)) {
     const Key& key = std::get<Key>(*entry);
-    reads_.at(key).parked_offset.reset();
+    reads_.at(key).awaited_offset.reset();
     ready_.insert(key);
     group_.schedule_advance();
   }
@@ -141,7 +141,7 @@ void ReadService::continue_read(Read& read) {
   } else if (group_.is_frozen(request.get_inode()) ||
              (read.needs_flush && group_.is_in_grace_period())) {
     blocked_.insert(make_reference(read).key);
-  } else if (!flush_holders(read) || park_if_incomplete(read)) {
+  } else if (!flush_holders(read) || suspend_if_incomplete(read)) {
     return;
   } else if (!request.connection->has_read_budget()) {
     request.connection->wait_for_read_budget(make_continuation(read));
@@ -184,12 +184,13 @@ bool ReadService::flush_holders(Read& read) {
   return holders.empty();
 }
 
-bool ReadService::park_if_incomplete(Read& read) {
+bool ReadService::suspend_if_incomplete(Read& read) {
   const Request& request = read.request;
   if (!has_mode(request, wire::ReadRequest::WAIT)) return false;
-  read.parked_offset = find_first_hole(group_.server.store, get_chunk(request), get_range(request));
-  if (!read.parked_offset) return false;
-  parked_.insert({request.get_inode(), *read.parked_offset, make_reference(read).key});
+  read.awaited_offset =
+      find_first_hole(group_.server.store, get_chunk(request), get_range(request));
+  if (!read.awaited_offset) return false;
+  waiting_reads_.insert({request.get_inode(), *read.awaited_offset, make_reference(read).key});
   return true;
 }
 
@@ -264,7 +265,9 @@ ReadService::Read* ReadService::check_result(Reference reference, const Status& 
 
 void ReadService::erase(const Read& read) {
   const Key key = make_reference(read).key;
-  if (read.parked_offset) parked_.erase({read.request.get_inode(), *read.parked_offset, key});
+  if (read.awaited_offset) {
+    waiting_reads_.erase({read.request.get_inode(), *read.awaited_offset, key});
+  }
   blocked_.erase(key);
   ready_.erase(key);
   reads_.erase(key);

@@ -34,11 +34,11 @@ class ReadService {
   using Key = std::pair<ConnectionId, uint64_t>;  // With the request ID.
   struct Read {
     Request request;
-    uint64_t serial_number = 0;  // Tells this read from a cancelled one with the same key.
+    uint64_t serial_number = 0;  // Distinguishes this read from a cancelled one with the same key.
     bool needs_flush = false;
     bool is_paced = false;
     size_t awaited_holder_count = 0;
-    std::optional<uint64_t> parked_offset;  // The first hole of a WAIT read.
+    std::optional<uint64_t> awaited_offset;  // The first hole of a WAIT read.
   };
   struct Reference {
     Key key;
@@ -53,7 +53,7 @@ class ReadService {
   void continue_read(Read& read);
   // Returns true if no holder has to flush.
   bool flush_holders(Read& read);
-  bool park_if_incomplete(Read& read);
+  bool suspend_if_incomplete(Read& read);
   void start_store_read(Read& read);
   void finish_store_read(Read& read, Version version, ExtentList extents);
   void start_listing(Read& read);
@@ -68,7 +68,7 @@ class ReadService {
   uint64_t last_serial_number_ = 0;
   std::set<Key> blocked_;  // By the grace period or a truncation.
   std::set<Key> ready_;    // Waiting for can_serve().
-  absl::btree_set<std::tuple<InodeId, uint64_t, Key>> parked_;
+  absl::btree_set<std::tuple<InodeId, uint64_t, Key>> waiting_reads_;
 };
 
 }  // namespace seamfs::server

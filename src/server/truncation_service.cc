@@ -34,7 +34,7 @@ void TruncationService::repeat_progress() {
   }
 }
 
-void TruncationService::forget_finished_phases() {
+void TruncationService::reset_finished_phases() {
   const auto& truncations = group_.server.map.truncations;
   std::erase_if(started_phases_, [&](const auto& entry) {
     const auto current = truncations.find(entry.first);

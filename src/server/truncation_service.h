@@ -8,7 +8,7 @@
 namespace seamfs::server {
 
 // Carries out one group's part of the truncations in the map. Each phase can be repeated, by
-// this primary or the next, because nobody can write to a frozen file.
+// this primary or the next, because no session can write to a frozen file.
 class TruncationService {
  public:
   // Called when the group has completed a phase, and again until the map shows the next one.
@@ -19,7 +19,7 @@ class TruncationService {
   // Requires can_serve().
   void advance();
   void repeat_progress();
-  void forget_finished_phases();
+  void reset_finished_phases();
 
  private:
   struct Phase {

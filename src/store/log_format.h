@@ -8,6 +8,7 @@
 #include <tuple>
 #include <vector>
 
+#include "common/arithmetic.h"
 #include "store/segment_device.h"
 #include "store/store.h"
 
@@ -26,9 +27,6 @@ constexpr LogAddress make_address(SegmentId segment, uint64_t offset) {
 }
 constexpr SegmentId get_segment(LogAddress address) { return address >> kSegmentOffsetBits; }
 constexpr uint64_t get_segment_offset(LogAddress address) { return address % kMaxSegmentBytes; }
-constexpr uint64_t round_up(uint64_t value, uint64_t unit) {
-  return (value + unit - 1) / unit * unit;
-}
 
 // Where the frame with number `sequence` begins, or else at the start of the next segment.
 struct LogPosition {

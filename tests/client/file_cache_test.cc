@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-#include "client/file_layout.h"
+#include "client/routing/file_layout.h"
 #include "simulation_runtime/simulation.h"
 
 namespace seamfs::client {

@@ -10,7 +10,7 @@ namespace {
 
 class PageCacheFaultTest : public ScenarioFixture {
  protected:
-  // A's write of record 3 extends its idea of the size while the end of record 0 is dirty. A
+  // A's write of record 3 extends its cached size while the end of record 0 is dirty. A
   // page cache then flushes that whole page, with zeros in place of B's saved bytes.
   Status run_size_race() {
     SEAMFS_RETURN_IF_ERROR(save_range(file_b, get_record_range(1)));

@@ -10,15 +10,15 @@ using enum Operation::Kind;
 constexpr uint64_t kSurveyRecordBytes = 47'008;
 constexpr uint64_t kChunksIn2Terabytes = 2 * kMiB;
 
-// The part of a file that its actors use: `record_count` records, `pitch` bytes apart.
+// The part of a file that its actors use: `record_count` records, `stride` bytes apart.
 struct FileShape {
   uint64_t base = 0;
   uint64_t record_bytes = 0;
-  uint64_t pitch = 0;
+  uint64_t stride = 0;
   uint64_t record_count = 0;
 
   [[nodiscard]] ByteRange get_record(uint64_t index) const {
-    const uint64_t offset = base + index % record_count * pitch;
+    const uint64_t offset = base + index % record_count * stride;
     return {offset, offset + record_bytes};
   }
   // Returns a record, or a range that begins inside one.
@@ -38,13 +38,13 @@ FileShape draw_shape(Random& random, uint64_t record_count) {
     shape.record_bytes = random.choose_value(
         {kSurveyRecordBytes, kSurveyRecordBytes, kMaxExtentBytes + 4000, 200'001UL});
   }
-  // With a large pitch, few bytes reach many chunks and groups.
-  const uint64_t sparse_pitch = random.choose_value({100'003UL, kChunkBytes / 2, kChunkBytes});
-  shape.pitch = random.draw_boolean(0.6) ? shape.record_bytes : sparse_pitch;
+  // With a large stride, few bytes reach many chunks and groups.
+  const uint64_t sparse_stride = random.choose_value({100'003UL, kChunkBytes / 2, kChunkBytes});
+  shape.stride = random.draw_boolean(0.6) ? shape.record_bytes : sparse_stride;
   if (random.draw_boolean(0.8)) {
     // One record crosses a chunk boundary.
     const uint64_t lead_bytes =
-        random.draw_index(std::min(record_count, 20UL)) * shape.pitch + shape.record_bytes / 2;
+        random.draw_index(std::min(record_count, 20UL)) * shape.stride + shape.record_bytes / 2;
     const uint64_t chunk_index = random.choose_value({1UL, 1UL, kChunksIn2Terabytes + 3});
     shape.base = (chunk_index + get_chunk_index(lead_bytes)) * kChunkBytes - lead_bytes;
   }
@@ -65,7 +65,7 @@ AccessPattern create_strided_writer(Random& random, FileShape shape, uint64_t sl
     if (header_bytes > 0) steps.push_back({kWrite, {record.begin, record.begin + header_bytes}});
     steps.push_back({kWrite, {record.begin + header_bytes, record.end}});
     if (has_hint && index == slot) {
-      steps.front().hint = {record.begin, record.size(), shape.pitch * slot_count, 50};
+      steps.front().hint = {record.begin, record.size(), shape.stride * slot_count, 50};
     }
     if (random.draw_boolean(sync_probability)) steps.push_back({kSync});
     if (!random.draw_boolean(rewrite_probability)) index += slot_count;
@@ -118,7 +118,8 @@ AccessPattern create_record_follower(Random& random, FileShape shape) {
 
 // Reads contiguous blocks, so that the client reads ahead.
 AccessPattern create_sequential_reader(Random& random, FileShape shape) {
-  const uint64_t block_bytes = random.choose_value({shape.pitch / 2, shape.pitch, 3 * shape.pitch});
+  const uint64_t block_bytes =
+      random.choose_value({shape.stride / 2, shape.stride, 3 * shape.stride});
   const uint64_t block_count = random.draw_integer(4, 30);
   return [=, index = 0UL](Random& /*random*/) mutable {
     const uint64_t offset = shape.base + index++ % block_count * block_bytes;

@@ -73,7 +73,6 @@ class SimulatedCluster : public Simulation {
   SimulatedNode& get_server_node(size_t index) { return *servers_.at(index).node; }
   SimulatedNode& get_client_node(size_t index) { return *clients_.at(index).node; }
   // These require a running process, and calls to the result require its runtime lock.
-  Manager& get_manager(size_t index) { return *managers_.at(index).manager; }
   StorageServer& get_server(size_t index) { return *servers_.at(index).server; }
   Store& get_store(size_t index) { return *servers_.at(index).store; }
   Client& get_client(size_t index) { return *clients_.at(index).client; }

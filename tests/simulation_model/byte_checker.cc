@@ -90,7 +90,7 @@ class SegmentChecker {
         return {};
       }
     }
-    return report("bytes that nobody wrote", "\n  returned by " + observation.read->describe());
+    return report("bytes that no client wrote", "\n  returned by " + observation.read->describe());
   }
 
   [[nodiscard]] Status check_order() const {

@@ -68,7 +68,7 @@ TEST(ContentCodecTest, DecodesEachByteToItsTag) {
 TEST_F(CheckerTest, RejectsBytesThatNobodyWrote) {
   save_range(kWriter, 1);
   read_record(2);
-  EXPECT_THAT(get_violation(), HasSubstr("nobody wrote"));
+  EXPECT_THAT(get_violation(), HasSubstr("no client wrote"));
 }
 
 TEST_F(CheckerTest, OnlyReadWhenSavedMayMissAnUnsavedWrite) {

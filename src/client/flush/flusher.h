@@ -5,7 +5,7 @@
 #include <map>
 #include <optional>
 
-#include "client/file_layout.h"
+#include "client/routing/file_layout.h"
 #include "client/routing/router.h"
 
 namespace seamfs::client {

@@ -7,7 +7,7 @@
 namespace seamfs::client {
 namespace {
 
-// Half of the server's limit of unanswered requests, so that reads cannot crowd out flushes.
+// Half of the server's limit of unanswered requests, so that reads cannot starve flushes.
 constexpr size_t kMaxActiveReadCount = 32768;
 constexpr int kMaxChecksumRetryCount = 2;
 // With more servers, the next flush to the same server, which carries the release, is later.

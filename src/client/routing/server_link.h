@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "client/routing/coalesced_task.h"
-#include "client/session_view.h"
+#include "client/routing/session_view.h"
 #include "protocol/network.h"
 
 namespace seamfs::client {
