@@ -189,7 +189,11 @@ class Benchmark:
                 )
 
     def run_cpu_suite(self) -> None:
-        for name, options in [("encrypted", []), ("unencrypted", ["--no-payload-encryption"])]:
+        variants: dict[str, list[str]] = {
+            "encrypted": [],
+            "unencrypted": ["--no-payload-encryption"],
+        }
+        for name, options in variants.items():
             with self.start_cluster(*options):
                 for segments in ["new", "recycled"]:
                     self.measure_survey(

@@ -6,4 +6,4 @@ cd "$(dirname "$0")/.."
 scripts/install-packages.sh build test lint
 cmake --preset fuzz --log-level WARNING
 cmake --build build/fuzz --parallel "$(nproc)" --target fuzzers
-ctest --test-dir build/fuzz --parallel "$(nproc)" --output-on-failure --no-tests=error -R '_fuzzer$'
+scripts/isolate.sh ctest --preset fuzz --parallel "$(nproc)"

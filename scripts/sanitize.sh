@@ -1,9 +1,14 @@
 #!/usr/bin/env bash
-# Runs the tests under ASan with UBSan, and under TSan.
+# Usage: sanitize.sh [PRESET...]
+# Runs the C++ tests and the cluster tests under ASan with UBSan (`asan`), and under TSan (`tsan`).
 set -euo pipefail
 cd "$(dirname "$0")/.."
+(($# > 0)) || set -- asan tsan
 
-for preset in asan tsan; do
+for preset in "$@"; do
   scripts/build.sh "$preset"
-  ctest --test-dir "build/$preset" --parallel "$(nproc)" --output-on-failure --no-tests=error
+  scripts/isolate.sh ctest --preset "$preset" --parallel "$(nproc)"
+  # The Python interpreter cannot load an instrumented libseamfs.so.
+  SEAMFS_BUILD_DIRECTORY=$PWD/build/$preset \
+    scripts/isolate.sh /usr/bin/python3 -m pytest tests/cluster -m 'not loads_library'
 done

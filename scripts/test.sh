@@ -4,5 +4,5 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 scripts/build.sh test
-ctest --test-dir build/test --parallel "$(nproc)" --output-on-failure --no-tests=error
-/usr/bin/python3 -m pytest
+scripts/isolate.sh ctest --preset test --parallel "$(nproc)"
+scripts/isolate.sh /usr/bin/python3 -m pytest

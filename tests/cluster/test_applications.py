@@ -97,6 +97,7 @@ def test_nodes_write_one_segy_file(directories, tmp_path):
     assert paths[2].read_bytes() == local_path.read_bytes()
 
 
+@pytest.mark.loads_library
 def test_c_and_python_examples(cluster, unique_name):
     examples = BUILD_DIRECTORY / "examples"
     survey = [cluster.client_file, unique_name, 300]

@@ -28,6 +28,8 @@ from local_cluster import LIBRARY, RECORD_SIZE, run_seamfs, wait_until
 MIB = 1 << 20
 OTHER_USER = 54321
 
+pytestmark = pytest.mark.loads_library
+
 
 @pytest.fixture
 def client(cluster):

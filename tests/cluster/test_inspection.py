@@ -9,6 +9,8 @@ from local_cluster import RECORD_SIZE, run_seamfs
 
 HEADER_SIZE = 3600
 
+pytestmark = pytest.mark.loads_library
+
 
 def get_offset(index):
     return HEADER_SIZE + index * RECORD_SIZE

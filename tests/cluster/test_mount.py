@@ -125,6 +125,7 @@ def test_directories(directories):
     assert os.listdir(second / "c") == []
 
 
+@pytest.mark.loads_library
 def test_listing_spans_pages_and_names_are_bytes(cluster, directories):
     names = {f"file-{index}".encode() for index in range(2500)} | {b"\xff\xfe \n\\", b"n" * 255}
     parent = os.fsencode(directories[0].name)

@@ -114,7 +114,7 @@ def test_lock_ends_with_its_process(directories, descriptors, function):
 
 
 @pytest.mark.parametrize("function", LOCK_FUNCTIONS)
-def test_blocked_locks_are_interruptible_and_starve_nobody(directories, descriptors, function):
+def test_blocked_locks_are_interruptible_and_allow_other_calls(directories, descriptors, function):
     set_lock = getattr(fcntl, function)
     set_lock(descriptors[0], fcntl.LOCK_EX)
     waiters = [start_locker(function, directories[1] / "file") for _ in range(16)]

@@ -9,6 +9,8 @@ import pytest
 import seamfs
 from local_cluster import RECORD_SIZE, expect_errno
 
+pytestmark = pytest.mark.loads_library
+
 
 @pytest.fixture
 def client(cluster):

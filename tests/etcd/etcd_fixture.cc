@@ -16,16 +16,19 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Returns a free port below the ephemeral range, which no outgoing connection can take.
+// Returns a free port below the ephemeral range, which no outgoing connection can take. Its
+// socket stays bound, so that a concurrent test cannot select the port while no member listens.
 std::string allocate_address() {
   static uint16_t port = 10000 + std::random_device()() % 9000;
   while (true) {
     const sockaddr_in address{AF_INET, htons(++port), {htonl(INADDR_LOOPBACK)}};
     const int descriptor = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
-    const int result =
-        bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address));
+    if (bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0) {
+      const int enabled = 1;
+      setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
+      return fmt::format("127.0.0.1:{}", port);
+    }
     close(descriptor);
-    if (result == 0) return fmt::format("127.0.0.1:{}", port);
   }
 }
 
