@@ -6,8 +6,6 @@
 
 namespace seamfs::simulation {
 
-inline constexpr uint64_t kRecordBytes = 47008;
-
 // Three clients with one handle each on one file of a simulated cluster.
 class ClientClusterTest : public testing::Test {
  protected:
@@ -45,12 +43,6 @@ class ClientClusterTest : public testing::Test {
   SimulatedCluster cluster;
   std::vector<ScriptedFile> files;
 };
-
-// Returns 0 on success.
-template <typename T>
-int get_error_code(const Result<T>& result) {
-  return result ? 0 : result.error().code;
-}
 
 inline std::string generate_bytes(uint64_t seed, size_t size) {
   Random random(seed);

@@ -16,8 +16,6 @@ namespace seamfs::simulation {
 
 using namespace std::chrono_literals;
 
-inline constexpr uint64_t kRecordBytes = 47'008;
-
 constexpr ByteRange get_record_range(uint64_t index) {
   return {index * kRecordBytes, (index + 1) * kRecordBytes};
 }
@@ -53,9 +51,7 @@ inline Status verify_range(ScriptedFile& file, ByteRange range, uint64_t version
   return verify_bytes(file, range.begin, make_bytes(range, version));
 }
 
-inline int get_error_code(const Status& status) { return status ? 0 : status.error().code; }
-
-// Puts a fault back for its lifetime.
+// Makes SEAMFS_RULE(name) false while this object exists.
 class DisabledRule {
  public:
   explicit DisabledRule(std::string name) { test_hooks::disabled_rule = std::move(name); }

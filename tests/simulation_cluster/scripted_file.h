@@ -8,6 +8,14 @@
 
 namespace seamfs::simulation {
 
+inline constexpr uint64_t kRecordBytes = 47'008;
+
+// Returns 0 on success.
+template <typename T>
+int get_error_code(const Result<T>& result) {
+  return result ? 0 : result.error().code;
+}
+
 // The result of a call that has been started.
 template <typename T>
 class PendingCall {
