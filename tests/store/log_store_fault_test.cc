@@ -35,7 +35,7 @@ class LogStoreFaultTest : public testing::Test, protected SimulatedStore {
 
   // Returns the offset of a frame of the first write_records() in the first segment.
   static uint64_t get_frame_offset(uint64_t frame_index) {
-    return frame_index * store::round_up(kRecordBytes + 100, 512);
+    return frame_index * round_up(kRecordBytes + 100, 512);
   }
 
   void damage_first_segment(uint64_t offset) {
