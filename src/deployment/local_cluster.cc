@@ -42,8 +42,8 @@ class PortAllocator {
       const int first_port = kPortsPerNode * block_distribution_(random_);
       asio::error_code error;
       for (int port = first_port; port < first_port + kPortsPerNode && !error; ++port) {
-        sockets_.emplace_back(context_, asio::ip::tcp::v4())
-            .bind({asio::ip::address_v4::loopback(), static_cast<uint16_t>(port)}, error);
+        auto& socket = sockets_.emplace_back(context_, asio::ip::tcp::v4());
+        error = socket.bind({asio::ip::address_v4::loopback(), static_cast<uint16_t>(port)}, error);
       }
       if (!error) return first_port;
     }
