@@ -24,7 +24,7 @@ MANAGERS = [f"manager-{index}" for index in range(3)]
 CLIENTS = [f"client-{index}" for index in range(5)]
 MOUNT_CLIENTS = CLIENTS[1:3]
 HOSTS = SERVERS + MANAGERS + CLIENTS
-ADDRESSES = {host: f"10.77.0.{index + 10}" for index, host in enumerate(HOSTS)}
+ADDRESSES = {host: f"10.213.0.{index + 10}" for index, host in enumerate(HOSTS)}
 DISK_SIZE = "4g"
 ETCD_CLIENT_PORT = 7402
 PROGRESS_TIMEOUT_SECONDS = 90
@@ -62,7 +62,7 @@ def create_network():
     os.makedirs("/run/netns", exist_ok=True)
     run_command("mount", "-t", "tmpfs", "tmpfs", "/run/netns")
     commands = ["link set lo up", "link add bridge0 type bridge", "link set bridge0 up"]
-    commands.append("address add 10.77.0.1/24 dev bridge0")
+    commands.append("address add 10.213.0.1/24 dev bridge0")
     for host in HOSTS:
         commands.append(f"netns add {host}")
         commands.append(f"link add {host} type veth peer name eth0 netns {host}")
