@@ -11,6 +11,7 @@ import os
 import shutil
 import subprocess
 import tempfile
+import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -30,8 +31,8 @@ UNTUNED_PATTERNS = [
 ]
 # Name, script and environment.
 PEERS: list[tuple[str, str, dict[str, str]]] = [
-    ("cephfs", "cephfs.sh", {"CEPHFS_OSD_GIB": "4"}),
-    ("cephfs-lazyio", "cephfs.sh", {"CEPHFS_OSD_GIB": "4", "CEPHFS_LAZYIO": "true"}),
+    ("cephfs", "cephfs.sh", {"CEPHFS_OSD_GIB": "3"}),
+    ("cephfs-lazyio", "cephfs.sh", {"CEPHFS_OSD_GIB": "3", "CEPHFS_LAZYIO": "true"}),
     ("glusterfs", "glusterfs.sh", {}),
     ("moosefs", "moosefs.sh", {}),
 ]
@@ -57,7 +58,8 @@ class Benchmark:
         self.binary = binary
         self.directory = directory
         self.cluster = directory / "cluster"
-        self.size_option = f"--bytes {int(gigabytes * 1e9)}"
+        self.survey_bytes = int(gigabytes * 1e9)
+        self.size_option = f"--bytes {self.survey_bytes}"
 
     def run_fio(self, options: str) -> Report:
         common_options = "--name=fio --size=2G --output-format=json --group_reporting"
@@ -68,9 +70,13 @@ class Benchmark:
 
     def measure_disk(self) -> None:
         direct = "--direct=1 --ioengine=io_uring --numjobs=4"
+        # As many bytes as the survey's three replicas, and durable, so that no cache hides the disk.
+        direct += f" --size={self.survey_bytes * 3 // 4 // 2**20}M"
+        start_time = time.monotonic()
+        written = self.run_fio(f"{direct} --rw=write --bs=1M --iodepth=16 --end_fsync=1")["write"]
         rates = [
-            self.run_fio(f"{direct} --rw=write --bs=1M --iodepth=16")["write"],
-            self.run_fio(f"{direct} --rw=read --bs=1M --iodepth=16")["read"],
+            {"bw_bytes": written["io_bytes"] / (time.monotonic() - start_time)},
+            self.run_fio(f"{direct} --rw=read --bs=1M --iodepth=16 --runtime=3")["read"],
             self.run_fio(f"{direct} --rw=randread --bs=48k --iodepth=32 --runtime=3")["read"],
         ]
         for path in self.directory.glob("fio.*"):
@@ -120,6 +126,7 @@ class Benchmark:
         saved_gigabytes = max(report["saved_bytes"], 1) / 1e9
         client_seconds = sum(report["cpu_seconds"].values())
         figures = {
+            "worst": f"worst={report['worst_second_gb']:.2f}",
             "startup": f"startup={report['startup_seconds']:.1f}",
             "cpu": f"cpu={client_seconds / saved_gigabytes:.1f}"
             f"+{report['server_cpu_seconds'] / saved_gigabytes:.1f}",
@@ -138,7 +145,7 @@ class Benchmark:
 
     def measure_mounts(self, name: str, mounts: list[str]) -> None:
         options = "--writers 16 --readers 2 " + " ".join(f"--mount {mount}" for mount in mounts)
-        for interval, seconds in [(32, 10), (1, 5)]:
+        for interval, seconds in [(32, 8), (1, 4)]:
             self.measure_survey(
                 f"{name}-fsync{interval}",
                 f"{options} --fsync-interval {interval} --duration {seconds} --timeout 30",
@@ -154,14 +161,19 @@ class Benchmark:
                 stack.callback(run_command, "umount", mount)
             self.measure_mounts("mounts", [str(mount) for mount in mounts])
 
-    def run_survey_suite(self) -> None:
+    def run_disk_suite(self) -> float:
+        """Returns the saved GB/s of the survey."""
         self.measure_disk()
         file_options = f"--writers 400 {self.size_option} --file survey"
         with self.start_cluster():
             peak_rate = self.measure_survey(
-                "survey", f"{file_options} --readers 40 --keep", "fsync cpu startup"
+                "survey", f"{file_options} --readers 40 --keep", "worst fsync cpu startup"
             )
             self.measure_cold_reads(file_options)
+        return peak_rate
+
+    def run_survey_suite(self) -> None:
+        peak_rate = self.run_disk_suite()
         with self.start_cluster():
             self.measure_survey(
                 "idle", "--writers 1 --readers 0 --fsync-interval 1 --bytes 50MB", "write fsync"
@@ -220,7 +232,7 @@ def describe_result(report: Report) -> list[str]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("suite", choices=["survey", "patterns", "cpu", "peers"])
+    parser.add_argument("suite", choices=["disk", "survey", "patterns", "cpu", "peers"])
     parser.add_argument("scratch_directory", type=Path, help="for `cpu`, use a tmpfs")
     parser.add_argument("--binary", type=Path, default=Path("build/release/bin/seamfs"))
     parser.add_argument("--gigabytes", type=float, default=8, help="size of a survey")
@@ -235,7 +247,8 @@ def main() -> None:
         parser.error("the peers suite needs --peer-scripts")
     with tempfile.TemporaryDirectory(dir=arguments.scratch_directory) as directory:
         benchmark = Benchmark(arguments.binary.resolve(), Path(directory), arguments.gigabytes)
-        suites: dict[str, Callable[[], None]] = {
+        suites: dict[str, Callable[[], object]] = {
+            "disk": benchmark.run_disk_suite,
             "survey": benchmark.run_survey_suite,
             "patterns": benchmark.run_pattern_suite,
             "cpu": benchmark.run_cpu_suite,
