@@ -4,5 +4,5 @@ foreach(example write_survey read_survey)
   set_target_properties(${example} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 endforeach()
 
-install(DIRECTORY ./ DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples
+install(DIRECTORY ./ DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples USE_SOURCE_PERMISSIONS
         FILES_MATCHING PATTERN *.c PATTERN *.py PATTERN __pycache__ EXCLUDE)

@@ -80,11 +80,6 @@ Health assess_health(const wire::ClusterStatus& status) {
   const uint64_t inactive_count = map.groups.size() - std::min(serving_count, map.groups.size());
   health.is_serving = !map.groups.empty() && inactive_count == 0;
   health.is_fully_replicated = !map.groups.empty() && health.degraded_group_count == 0;
-  if (map.groups.empty()) {
-    health.problems.push_back(
-        fmt::format("No groups exist yet: {} servers have registered. Start the remaining ones.",
-                    map.servers.size()));
-  }
   if (inactive_count > 0) {
     health.problems.push_back(fmt::format(
         "{} groups do not serve, so reads and writes wait. They recover once two of their "

@@ -14,6 +14,8 @@ namespace {
 
 // Every blocked request occupies a worker, so this is the limit of concurrent system calls.
 constexpr unsigned kMaxWorkerCount = 10'000;
+constexpr auto kMetricsPortTimeout = std::chrono::seconds(10);
+constexpr auto kMetricsPortRetryDelay = std::chrono::milliseconds(100);
 constexpr unsigned kMaxIdleWorkerCount = 32;
 constexpr int kLoopEndSignal = SIGUSR1;
 constexpr int kLoopWakeSignal = SIGUSR2;
@@ -80,6 +82,18 @@ std::vector<Metric> collect_metrics(BlockingClient& client) {
           {"seamfs_client_dirty_bytes", statistics.dirty_bytes}};
 }
 
+// Retries, because the process of a previous mount keeps the port for a moment after umount
+// returns.
+Result<std::unique_ptr<MetricsExporter>> start_exporter(const std::string& address,
+                                                        BlockingClient& client) {
+  const auto deadline = std::chrono::steady_clock::now() + kMetricsPortTimeout;
+  while (true) {
+    auto exporter = MetricsExporter::start(address, [&client] { return collect_metrics(client); });
+    if (exporter || std::chrono::steady_clock::now() > deadline) return exporter;
+    std::this_thread::sleep_for(kMetricsPortRetryDelay);
+  }
+}
+
 // Threads that start later inherit the mask, so only sigwait() receives these signals.
 sigset_t block_stop_signals() {
   sigset_t signals;
@@ -129,8 +143,7 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
 
   Result<std::unique_ptr<MetricsExporter>> exporter;
   if (!options.metrics_address.empty()) {
-    exporter =
-        MetricsExporter::start(options.metrics_address, [&] { return collect_metrics(**client); });
+    exporter = start_exporter(options.metrics_address, **client);
     SEAMFS_RETURN_IF_ERROR(exporter);
   }
   MountState state{.client = **client};

@@ -1,6 +1,5 @@
 import contextlib
 import os
-import shutil
 import uuid
 
 import pytest
@@ -16,8 +15,7 @@ def manage_cluster(tmp_path_factory):
         yield cluster
     finally:
         cluster.stop()
-        for data_directory in cluster.directory.glob("*/data"):
-            shutil.rmtree(data_directory)
+        cluster.remove_data()
 
 
 @pytest.fixture(scope="session")

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -62,6 +63,11 @@ class LocalCluster:
     def stop(self):
         self.unmount_all()
         run_seamfs("local", "down", self.directory)
+
+    def remove_data(self):
+        """Deletes the data directories of all servers and etcd members, which must be stopped."""
+        for data_directory in self.directory.glob("*/data"):
+            shutil.rmtree(data_directory)
 
     def start_node(self, node):
         run_seamfs("local", "start", self.directory, node)

@@ -9,7 +9,6 @@ manifest.json, an etcd snapshot and the data directories of three servers, and n
 import hashlib
 import json
 import os
-import shutil
 import stat
 import subprocess
 import sys
@@ -143,8 +142,7 @@ def restore_archive(archive, cluster):
     """Starts `cluster` on the state in `archive`, with new ports and keys. Returns the manifest."""
     cluster.start("--servers", len(SERVERS))
     cluster.stop()
-    for data_directory in cluster.directory.glob("*/data"):
-        shutil.rmtree(data_directory)
+    cluster.remove_data()
     with tarfile.open(archive) as members:
         members.extractall(cluster.directory)
     urls = list_etcd_urls(cluster.directory / "manager-0", "etcd_peer_addresses")

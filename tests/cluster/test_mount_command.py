@@ -50,6 +50,17 @@ def test_accepts_arguments_of_mount_helper(cluster):
         (mount / "file").touch()
 
 
+def test_remount_reuses_the_metrics_port(cluster, tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+    for _ in range(2):
+        run_seamfs("mount", cluster.client_file, tmp_path, "--metrics-address", f"127.0.0.1:{port}")
+        try:
+            assert read_metrics(port)["seamfs_client_written_bytes_total"] == 0
+        finally:
+            subprocess.run(["fusermount3", "-u", tmp_path], check=True)
+
+
 @pytest.mark.parametrize("flag", [os.O_SYNC, os.O_DSYNC])
 def test_synchronous_write_is_saved_when_it_returns(cluster, unique_name, flag):
     with socket.create_server(("127.0.0.1", 0)) as listener:

@@ -40,6 +40,20 @@ def test_survey_verifies_after_every_process_is_killed(private_cluster):
     run_survey(private_cluster, *KEPT_SURVEY, "--verify")
 
 
+def test_status_has_one_problem_until_all_initial_servers_have_registered(private_cluster):
+    private_cluster.start("--servers", 3)
+    private_cluster.stop()
+    private_cluster.remove_data()
+    for node in ("manager-0", "manager-1", "manager-2", "server-0"):
+        private_cluster.start_node(node)
+
+    def get_status_lines():
+        return run_seamfs("status", private_cluster.client_file, check=False).stdout.splitlines()
+
+    wait_until(lambda: any("no groups yet, 1 servers" in line for line in get_status_lines()))
+    assert sum("have registered" in line for line in get_status_lines()) == 1
+
+
 def test_status_names_a_dead_server_until_it_has_caught_up(private_cluster):
     private_cluster.start("--servers", 3)
     private_cluster.kill_nodes("server-1")
