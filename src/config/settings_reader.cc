@@ -2,9 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
 #include <cstring>
 #include <fstream>
+
+#include "common/address.h"
 
 namespace seamfs {
 
@@ -96,13 +97,7 @@ std::vector<std::string> SettingsReader::get_strings(
 }
 
 void SettingsReader::check_address(const std::string& key, const std::string& address) {
-  const size_t colon = address.rfind(':');
-  const char* end = address.data() + address.size();
-  uint16_t port = 0;
-  if (colon == std::string::npos || colon == 0 ||
-      std::from_chars(address.data() + colon + 1, end, port).ptr != end || port == 0) {
-    reject(key, fmt::format("has {:?}; expected HOST:PORT", address));
-  }
+  if (!parse_address(address)) reject(key, fmt::format("has {:?}; expected HOST:PORT", address));
 }
 
 std::string SettingsReader::get_address(const std::string& key,

@@ -66,17 +66,17 @@ bool Membership::has_quorum(const EtcdMember& member) {
       .has_value();
 }
 
-Result<std::vector<EtcdMember>> Membership::replace_with_learner(const EtcdMember& helper) {
-  const auto entries = list_members(helper);
+Result<std::vector<EtcdMember>> Membership::replace_with_learner(const EtcdMember& voter) {
+  const auto entries = list_members(voter);
   SEAMFS_RETURN_IF_ERROR(entries);
   const EtcdMember& local = options_.get_local_member();
   if (const Entry* entry = find_entry(*entries, local)) {
-    SEAMFS_RETURN_IF_ERROR(client_.send_request(helper.client_address, "/v3/cluster/member/remove",
+    SEAMFS_RETURN_IF_ERROR(client_.send_request(voter.client_address, "/v3/cluster/member/remove",
                                                 encode_member_id(entry->id), kChangeTimeout));
   }
   const Json learner =
       Json::object({{"peerURLs", Json::array({get_peer_url(local)})}, {"isLearner", true}});
-  SEAMFS_RETURN_IF_ERROR(client_.send_request(helper.client_address, "/v3/cluster/member/add",
+  SEAMFS_RETURN_IF_ERROR(client_.send_request(voter.client_address, "/v3/cluster/member/add",
                                               learner, kChangeTimeout));
   std::vector<EtcdMember> members;
   for (const EtcdMember& member : options_.members) {
@@ -87,15 +87,15 @@ Result<std::vector<EtcdMember>> Membership::replace_with_learner(const EtcdMembe
 
 bool Membership::promote_local_member() {
   const EtcdMember& local = options_.get_local_member();
-  for (const EtcdMember& helper : options_.members) {
+  for (const EtcdMember& voter : options_.members) {
     // A learner's own list shows it as a voter until it has replayed the log.
-    if (&helper == &local) continue;
-    const auto entries = list_members(helper);
+    if (&voter == &local) continue;
+    const auto entries = list_members(voter);
     const Entry* entry = entries ? find_entry(*entries, local) : nullptr;
     if (entry == nullptr) continue;
     if (!entry->is_learner) return true;
     if (entry->has_joined &&
-        client_.send_request(helper.client_address, "/v3/cluster/member/promote",
+        client_.send_request(voter.client_address, "/v3/cluster/member/promote",
                              encode_member_id(entry->id), kChangeTimeout)) {
       spdlog::info("{} has caught up and votes again", local.name);
       return true;

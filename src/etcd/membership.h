@@ -26,8 +26,8 @@ class Membership {
   bool has_quorum(const EtcdMember& member);
 
   // Replaces the local member by a new learner, and returns the resulting members. Requires that
-  // it is stopped and that `helper` has a quorum.
-  Result<std::vector<EtcdMember>> replace_with_learner(const EtcdMember& helper);
+  // it is stopped and that `voter` has a quorum.
+  Result<std::vector<EtcdMember>> replace_with_learner(const EtcdMember& voter);
   // Gives the local member a vote if it is a learner that has caught up. Returns false if it is
   // not known to have one.
   bool promote_local_member();

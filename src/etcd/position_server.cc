@@ -4,6 +4,8 @@
 #include <asio/ssl.hpp>
 #include <thread>
 
+#include "common/address.h"
+
 namespace seamfs {
 namespace {
 
@@ -19,19 +21,12 @@ std::string format_response(std::string_view status, std::string_view body) {
                      body.size(), body);
 }
 
-tcp::endpoint parse_endpoint(const std::string& address) {
-  const size_t colon = address.rfind(':');
-  std::string host = address.substr(0, colon);
-  std::erase_if(host, [](char character) { return character == '[' || character == ']'; });
-  return {asio::ip::make_address(host),
-          static_cast<uint16_t>(std::stoi(address.substr(colon + 1)))};
-}
-
 class AsioPositionServer : public PositionServer {
  public:
-  AsioPositionServer(const EtcdOptions& options, LogPosition position)
+  AsioPositionServer(const EtcdOptions& options, const tcp::endpoint& endpoint,
+                     LogPosition position)
       : body_(fmt::format(R"({{"term":{},"index":{}}})", position.term, position.index)),
-        acceptor_(context_, parse_endpoint(options.get_local_member().client_address)) {
+        acceptor_(context_, endpoint) {
     tls_.load_verify_file(options.tls.authority);
     tls_.use_certificate_chain_file(options.tls.certificate);
     tls_.use_private_key_file(options.tls.key, asio::ssl::context::pem);
@@ -90,7 +85,10 @@ class AsioPositionServer : public PositionServer {
 
 Result<std::unique_ptr<PositionServer>> PositionServer::start(const EtcdOptions& options,
                                                               LogPosition position) try {
-  return std::make_unique<AsioPositionServer>(options, position);
+  const auto address = parse_address(options.get_local_member().client_address);
+  SEAMFS_RETURN_IF_ERROR(address);
+  const tcp::endpoint endpoint(asio::ip::make_address(address->host), address->port);
+  return std::make_unique<AsioPositionServer>(options, endpoint, position);
 } catch (const std::exception& error) {
   const auto* system_error = dynamic_cast<const std::system_error*>(&error);
   const bool is_in_use = system_error && system_error->code() == asio::error::address_in_use;

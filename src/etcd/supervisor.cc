@@ -64,7 +64,7 @@ class ThreadedSupervisor : public EtcdSupervisor {
  private:
   struct StartPlan {
     StartDecision decision = StartDecision::kWait;
-    const EtcdMember* helper = nullptr;  // Has a quorum. Overrides `decision`.
+    const EtcdMember* voter = nullptr;  // Has a quorum. Overrides `decision`.
   };
 
   void supervise_member() {
@@ -106,9 +106,9 @@ class ThreadedSupervisor : public EtcdSupervisor {
     if (stop_.stop_requested()) return {};
 
     std::vector<EtcdMember> members = options_.members;
-    if (plan.helper != nullptr) {
-      spdlog::info("{} rejoins as a learner through {}", get_name(), plan.helper->name);
-      const auto current_members = membership_.replace_with_learner(*plan.helper);
+    if (plan.voter != nullptr) {
+      spdlog::info("{} rejoins as a learner through {}", get_name(), plan.voter->name);
+      const auto current_members = membership_.replace_with_learner(*plan.voter);
       SEAMFS_RETURN_IF_ERROR(current_members);
       members = *current_members;
     } else if (read_own_position() != position) {
@@ -137,7 +137,7 @@ class ThreadedSupervisor : public EtcdSupervisor {
         const EtcdMember& member = options_.members[index];
         states[index] = membership_.probe_member(member);
         const Kind kind = states[index].kind;
-        if (kind == Kind::kVoter && membership_.has_quorum(member)) return {.helper = &member};
+        if (kind == Kind::kVoter && membership_.has_quorum(member)) return {.voter = &member};
         if (kind != Kind::kUnreachable) contact_times[index] = Clock::now();
         states[index].unreachable_duration = Clock::now() - contact_times[index];
       }

@@ -24,7 +24,7 @@ void ConnectionTable::close(ConnectionId connection) {
   if (connections_.erase(connection) != 0) network_.close(connection);
 }
 
-void ConnectionTable::greet_connections() {
+void ConnectionTable::announce_leadership() {
   for (auto& [id, connection] : connections_) {
     if (connection.greeting_sequence != 0) continue;
     connection.greeting_sequence = ++last_greeting_sequence_;

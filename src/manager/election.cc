@@ -18,11 +18,11 @@ constexpr Duration kErrorLogInterval = 10s;
 }  // namespace
 
 Election::Election(Runtime& runtime, MetadataStore& store, const ManagerOptions& options,
-                   std::function<void(ElectionResult)> handle_victory)
+                   std::function<void(ElectionResult)> handle_elected)
     : runtime_(runtime),
       store_(store),
       options_(options),
-      handle_victory_(std::move(handle_victory)),
+      handle_elected_(std::move(handle_elected)),
       timer_(runtime) {}
 
 void Election::start(Duration delay) {
@@ -65,7 +65,7 @@ void Election::handle_head(const std::string& value) {
 
   if (!value.empty() && value == claimed_value_) {
     const bool is_warm = last_service_time_ && now - *last_service_time_ < kWarmPeriod;
-    return handle_victory_({*head, newest_revision_, is_warm});
+    return handle_elected_({*head, newest_revision_, is_warm});
   }
   if (value != observed_value_) {
     if (observed_value_ && head->is_serving() && head->sequence() > newest_sequence_) {

@@ -27,7 +27,7 @@ struct ElectionResult {
 class Election {
  public:
   Election(Runtime& runtime, MetadataStore& store, const ManagerOptions& options,
-           std::function<void(ElectionResult)> handle_victory);
+           std::function<void(ElectionResult)> handle_elected);
 
   // Polls, after `delay`, until a claim succeeds.
   void start(Duration delay);
@@ -45,7 +45,7 @@ class Election {
   Runtime& runtime_;
   MetadataStore& store_;
   const ManagerOptions& options_;
-  std::function<void(ElectionResult)> handle_victory_;
+  std::function<void(ElectionResult)> handle_elected_;
   Timer timer_;
 
   std::optional<std::string> observed_value_;

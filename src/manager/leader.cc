@@ -98,7 +98,7 @@ void Leader::run_step() {
   state_.advance_active_time();
   // Without the lease a greeting could draw peers away from a newer leader.
   if (committer_.has_lease() && std::exchange(has_ungreeted_connections_, false)) {
-    context_.connections.greet_connections();
+    context_.connections.announce_leadership();
   }
   execute_queue(control_queue_);
   update_service_state();

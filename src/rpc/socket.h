@@ -3,6 +3,7 @@
 #include <asio/ip/tcp.hpp>
 #include <string>
 
+#include "common/address.h"
 #include "common/result.h"
 #include "rpc/file_descriptor.h"
 
@@ -12,13 +13,6 @@ namespace seamfs::rpc {
 
 using Endpoint = asio::ip::tcp::endpoint;
 
-struct HostAndPort {
-  std::string host;
-  uint16_t port = 0;
-};
-
-// Parses "host:port" or "[IPv6 address]:port".
-Result<HostAndPort> parse_address(std::string_view address);
 std::string format_endpoint(const Endpoint& endpoint);
 
 // Blocks while it resolves a host name.

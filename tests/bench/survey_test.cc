@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "bench/saved_log.h"
+#include "common/temporary_directory.h"
 
 namespace seamfs::bench {
 namespace {
@@ -18,8 +19,6 @@ constexpr uint64_t kTotalBytes = 3 * kRecordsPerWriter * kRecordBytes;
 class SurveyTest : public testing::Test {
  protected:
   SurveyTest() {
-    std::string pattern = testing::TempDir() + "seamfs-bench-XXXXXX";
-    directory = mkdtemp(pattern.data());
     options = {.mount_points = {directory},
                .file_name = "survey",
                .writer_count = 3,
@@ -44,7 +43,7 @@ class SurveyTest : public testing::Test {
     std::filesystem::resize_file(directory / "survey", size);
   }
 
-  std::filesystem::path directory;
+  std::filesystem::path directory = create_temporary_directory();
   SurveyOptions options;
 };
 

@@ -1,9 +1,10 @@
 #include "common/durable_file.h"
 
 #include <gtest/gtest.h>
-#include <unistd.h>
 
 #include <fstream>
+
+#include "common/temporary_directory.h"
 
 namespace seamfs {
 namespace {
@@ -14,7 +15,7 @@ class DurableFileTest : public testing::Test {
  protected:
   void TearDown() override { fs::remove_all(directory); }
 
-  const fs::path directory = fs::path(testing::TempDir()) / fmt::format("durable-{}", getpid());
+  const fs::path directory = create_temporary_directory();
 };
 
 TEST_F(DurableFileTest, ReplacesFileInMissingDirectories) {

@@ -9,6 +9,7 @@
 #include <random>
 #include <thread>
 
+#include "common/temporary_directory.h"
 #include "rpc/certificates.h"
 
 namespace seamfs {
@@ -37,9 +38,7 @@ std::string format_counter(int counter) { return counter == 0 ? "" : std::to_str
 }  // namespace
 
 void EtcdTest::SetUp() {
-  std::string path = testing::TempDir() + "seamfs-etcd-XXXXXX";
-  ASSERT_NE(mkdtemp(path.data()), nullptr);
-  directory = path;
+  directory = create_temporary_directory();
   const AuthorityFiles authority{directory / "authority.pem", directory / "authority.key"};
   const TlsFiles tls{directory / "trusted.pem", directory / "member.pem", directory / "member.key"};
   ASSERT_TRUE(create_authority("etcd test", authority));

@@ -11,7 +11,7 @@ from content_check import ContentCheck, get_effect_deadline
 from history import group_calls, parse_history, read_events
 
 # A session that a fault has cut off can still expire this long after the fault ends.
-EXCUSE_GRACE_SECONDS = 10
+FAULT_GRACE_SECONDS = 10
 
 
 def get_size_range(call):
@@ -76,18 +76,18 @@ def check_handle(calls):
             failed_call = call
 
 
-def is_excused(faults, client, error, start_time, end_time):
+def is_explained_by_fault(faults, client, error, start_time, end_time):
     return any(
         error in fault.get("errors", ())
         and fault.get("client", client) == client
         and fault.get("start_time", -math.inf) <= end_time
-        and fault.get("end_time", math.inf) + EXCUSE_GRACE_SECONDS >= start_time
+        and fault.get("end_time", math.inf) + FAULT_GRACE_SECONDS >= start_time
         for fault in faults
     )
 
 
 def check_errors(calls, faults, tolerance):
-    """Each error needs a fault that excuses it, between the handle's open and the call's end."""
+    """Each error needs a fault that explains it, between the handle's open and the call's end."""
     open_times = {call.handle: call.start_time for call in calls if call.name == "open"}
     for call in calls:
         is_complete = call.name in ("pwrite", "pread_wait")
@@ -99,7 +99,7 @@ def check_errors(calls, faults, tolerance):
             continue
         start_time = open_times.get(call.handle, call.start_time)
         error = "connect" if call.name == "connect" else call.error
-        if call.process.is_final or not is_excused(
+        if call.process.is_final or not is_explained_by_fault(
             faults, call.process.client, error, start_time, call.end_time + tolerance
         ):
             yield "error", f"{call}\n  has no excusing fault: {call.message}"
@@ -110,7 +110,9 @@ def check_completion(processes, calls, faults):
     for process in processes:
         if not process.has_exited and (
             process.is_final
-            or not is_excused(faults, process.client, "killed", process.start_time, math.inf)
+            or not is_explained_by_fault(
+                faults, process.client, "killed", process.start_time, math.inf
+            )
         ):
             pending = [c for c in calls if c.process is process and c.end_time == math.inf]
             yield "progress", f"{process} did not exit. Pending: {'; '.join(map(str, pending))}"

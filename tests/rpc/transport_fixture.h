@@ -7,6 +7,7 @@
 #include <deque>
 #include <random>
 
+#include "common/temporary_directory.h"
 #include "rpc/certificates.h"
 #include "rpc/file_descriptor.h"
 #include "rpc/transport.h"
@@ -126,11 +127,6 @@ MATCHER_P2(is_error, code, text, "") {
 // Provides certificates in a temporary directory.
 class CertificateFixture : public testing::Test {
  protected:
-  CertificateFixture() {
-    std::string pattern = testing::TempDir() + "seamfs-rpc-XXXXXX";
-    directory = mkdtemp(pattern.data());
-    authority = make_authority("cluster");
-  }
   ~CertificateFixture() override { std::filesystem::remove_all(directory); }
 
   AuthorityFiles make_authority(const std::string& name) {
@@ -151,8 +147,8 @@ class CertificateFixture : public testing::Test {
             role == Role::kServer ? 4U : 0U};
   }
 
-  std::filesystem::path directory;
-  AuthorityFiles authority;
+  std::filesystem::path directory = create_temporary_directory();
+  AuthorityFiles authority = make_authority("cluster");
   int certificate_count = 0;
 };
 

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "common/temporary_directory.h"
 #include "store/real_store.h"
 #include "store/simulated_store.h"
 
@@ -20,9 +21,7 @@ const bool kHasPrivateMounts =
 class FullDiskTest : public testing::Test {
  protected:
   void SetUp() override {
-    std::string pattern = fs::temp_directory_path() / "seamfs-full-XXXXXX";
-    ASSERT_NE(mkdtemp(pattern.data()), nullptr);
-    root_ = pattern;
+    root_ = create_temporary_directory();
     if (!kHasPrivateMounts || mount("tmpfs", root_.c_str(), "tmpfs", 0, "size=512m") != 0) {
       GTEST_SKIP() << "needs CAP_SYS_ADMIN";
     }

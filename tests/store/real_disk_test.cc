@@ -3,6 +3,7 @@
 
 #include <fstream>
 
+#include "common/temporary_directory.h"
 #include "store/real_store.h"
 #include "store/simulated_store.h"
 
@@ -17,9 +18,7 @@ class RealDiskTest : public testing::TestWithParam<std::string> {
  protected:
   void SetUp() override {
     if (fs::space(GetParam()).available < kGiB) GTEST_SKIP() << "needs 1 GiB in " << GetParam();
-    std::string pattern = fs::path(GetParam()) / "seamfs-store-XXXXXX";
-    ASSERT_NE(mkdtemp(pattern.data()), nullptr);
-    root_ = pattern;
+    root_ = create_temporary_directory(GetParam());
     options_ = {.data_directories = {root_ / "disk-0"}, .cluster_id = "cluster-a", .server_id = 3};
   }
 
