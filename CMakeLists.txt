@@ -37,6 +37,13 @@ find_package(Protobuf REQUIRED)
 find_package(absl REQUIRED)
 find_package(spdlog REQUIRED)
 
+# Every target that includes Asio must link this. Asio 1.22 detects aligned_alloc only if a standard
+# header precedes it, so translation units would disagree on its allocator. It also does not detect
+# the coroutine support of Clang 19.
+add_library(seamfs_asio INTERFACE)
+target_compile_definitions(seamfs_asio INTERFACE ASIO_DISABLE_STD_ALIGNED_ALLOC ASIO_HAS_CO_AWAIT=1
+                           ASIO_HAS_STD_COROUTINE=1)
+
 seamfs_add_subdirectories(src)
 add_subdirectory(bench)
 add_subdirectory(examples)

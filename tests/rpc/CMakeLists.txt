@@ -1,2 +1,2 @@
-seamfs_add_test(rpc_test seamfs_rpc)
+seamfs_add_test(rpc_test seamfs_rpc seamfs_asio)
 seamfs_add_fuzzer(frame_fuzzer seamfs_rpc)
