@@ -1,6 +1,7 @@
 #include "fuse/background.h"
 
 #include <fcntl.h>
+#include <spdlog/sinks/dist_sink.h>
 #include <spdlog/sinks/syslog_sink.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -22,8 +23,17 @@ void send_report(std::string_view message) {
   close(kReportDescriptor);
 }
 
-void detach_from_terminal() {
-  spdlog::set_default_logger(spdlog::syslog_logger_mt("syslog", "seamfs", LOG_PID, LOG_DAEMON));
+// The default logger cannot be replaced while other threads log, but this sink's outputs can.
+std::shared_ptr<spdlog::sinks::dist_sink_mt> install_switchable_sink() {
+  auto& sinks = spdlog::default_logger()->sinks();
+  auto sink = std::make_shared<spdlog::sinks::dist_sink_mt>(sinks);
+  sinks = {sink};
+  return sink;
+}
+
+void detach_from_terminal(spdlog::sinks::dist_sink_mt& log_sink) {
+  log_sink.set_sinks({std::make_shared<spdlog::sinks::syslog_sink_mt>(
+      "seamfs", LOG_PID, LOG_DAEMON, /*enable_formatting=*/false)});
   const int null_device = open("/dev/null", O_RDWR | O_CLOEXEC);
   for (int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(null_device, descriptor);
   close(null_device);
@@ -34,10 +44,11 @@ void detach_from_terminal() {
   setsid();
   dup3(report_pipe, kReportDescriptor, O_CLOEXEC);
   closefrom(kReportDescriptor + 1);
+  const auto log_sink = install_switchable_sink();
   bool is_ready = false;
   const Status status = service([&] {
     is_ready = true;
-    detach_from_terminal();
+    detach_from_terminal(*log_sink);
     send_report(kReadyMessage);
   });
   if (!status && is_ready) spdlog::error("{}", status.error().message);
