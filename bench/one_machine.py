@@ -70,7 +70,7 @@ class Benchmark:
 
     def measure_disk(self) -> None:
         direct = "--direct=1 --ioengine=io_uring --numjobs=4"
-        # As many bytes as the survey's three replicas, and durable, so that no cache hides the disk.
+        # As many bytes as the survey's three replicas, and durable, so no cache hides the disk.
         direct += f" --size={self.survey_bytes * 3 // 4 // 2**20}M"
         start_time = time.monotonic()
         written = self.run_fio(f"{direct} --rw=write --bs=1M --iodepth=16 --end_fsync=1")["write"]
