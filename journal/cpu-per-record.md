@@ -57,3 +57,9 @@ leases; its median is 7 µs. Latency at 70% of the peak has not been measured on
 The largest remaining cost is `sendmsg` apart from its copy, 11% of the machine, mostly wake-ups and TCP
 processing. Allocation, mostly of Protobuf messages, comes next. The lock is held for about half of the time
 at 2 GB/s, so 6 GB/s also needs several locks, or more server processes, per machine.
+
+## The tail of `write`
+
+The p99 of `write` is several times its goal of 100 µs. One guess was that the network thread, which `write` wakes,
+preempts the caller. `SCHED_BATCH` on that thread changed nothing: p99 0.43, 0.45 and 0.42 ms against 0.38, 0.52
+and 0.48 ms, alternately, with 100 writers on six 4-vCPU machines.

@@ -40,3 +40,20 @@ likely cause is that most groups write four replicas to the one disk while they 
 are not throttled, only copies. Moving fewer groups at a time would lower that cost, but each
 waiting group has more to copy; I did not try it. Both runs finished only after the writers had
 stopped. The six remaining servers ended within 9% of each other in stored bytes.
+
+## Ten tries on separate machines
+
+Four tries on one busy machine (commit dd3980b) had given a longest fsync of 0.24 to 0.40 s for a kill and 1.01
+to 1.34 s for a pause. `docs/replication.md` has the series of ten. The first attempt at it, on six servers, was
+worse and is not the one reported there:
+
+- After the ten kills the cluster no longer held the paced 215 MB/s: it saved 196, then 140 MB/s. We did not find
+  out whether a slower host or the deletion of the previous 20 GB file was the cause.
+- Saturated, the returning server had not caught up a minute after the third pause, so only three pauses ran. The
+  longest fsync took 1.85 s.
+- The ten cuts ran on a fixed schedule, 11 s apart, against a different server each time. With resyncs that slow
+  they presumably hit groups that had only two members, and the longest fsync took 8.2 s.
+
+The repeat on 24 fresh servers recorded the number of degraded groups every second. It was back at zero before
+18 of the 19 later faults. No byte was wrong in either attempt. The lesson is that a resync has no minimum share
+of a saturated cluster.
