@@ -50,6 +50,8 @@ def run_command(*arguments: object, environment: dict[str, str] | None = None) -
 
 def format_latency(report: Report, name: str) -> str:
     latency = report[f"{name}_latency_ms"]
+    if latency["p50"] is None:
+        return f"{name}=none"
     return f"{name}={latency['p50']:.3g}/{latency['p99']:.3g}"
 
 
@@ -144,7 +146,9 @@ class Benchmark:
             print(f"cold-{name} {report['verified_gb_per_second']:.2f}", *describe_result(report))
 
     def measure_mounts(self, name: str, mounts: list[str]) -> None:
-        options = "--writers 16 --readers 2 " + " ".join(f"--mount {mount}" for mount in mounts)
+        # LazyIO can give readers wrong bytes, which would end the run.
+        options = f"--writers 16 --readers {0 if 'lazyio' in name else 2} "
+        options += " ".join(f"--mount {mount}" for mount in mounts)
         for interval, seconds in [(32, 8), (1, 4)]:
             self.measure_survey(
                 f"{name}-fsync{interval}",
