@@ -39,13 +39,14 @@ All ran on a loaded machine. None found a wrong byte, a wrong size or a false fs
 | 50a1b8a | 1 to 3 | 304 | 2 manager exits, 1 server abort |
 | c0bd3c8 | 1 to 3 | 304 | 2 manager exits |
 | 00c04d7 | 1, through pytest | 35 | 1 manager exit |
+| 9fb687c | 1 to 3 | 304 | None |
 
 ## Findings
 
 1. **A manager exits with `Address already in use`** when it starts right after SIGKILL of itself and
    its etcd member. The first guess, sockets in TIME-WAIT, was wrong: four restarts with such sockets
    succeeded. Measured instead: etcd's `/proc/PID/exe` vanishes 9 to 15 ms before its port is free.
-   The driver still restarts at once, as an operator's script would. Open at c0bd3c8.
+   The driver still restarts at once, as an operator's script would. Fixed in 9d7ebec.
 2. **A server aborts on a full disk**, in an assertion of Debian's RocksDB, when another program also
    takes the space of `index/reserve`. The cause was RocksDB's info log. Fixed in 7ef8bea.
 3. **`seamfs status` reported a healthy cluster** 8 s after a manager and its etcd member were killed
