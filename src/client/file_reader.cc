@@ -13,6 +13,9 @@ void FileReader::read(ReadStream& stream, ByteRange range, Callback<ReadResult> 
                                           .is_cacheable = record_read(range),
                                           .missing = RangeSet(range)});
   read_ahead_.wait_for_requests(range, [this, read] { start_round(read); });
+  // Concurrent reads, as in a batch, already name their slots, which read-ahead would duplicate.
+  if (!stream.previous_read.expired()) stream.strided = {};
+  stream.previous_read = read;
   read_ahead_.observe_read(stream, range);
 }
 

@@ -23,6 +23,7 @@ struct ReadStream {
 
   Sequential sequential;
   Strided strided;
+  std::weak_ptr<const void> previous_read;  // Expires when that read has finished.
 };
 
 // Fills the cache ahead of sequential and strided readers of one file. It never causes a callback
