@@ -66,6 +66,22 @@ TEST_F(ClientReadTest, HeaderScanIsServedByReadAheadAndStaysCoherent) {
   EXPECT_EQ(get_statistics(1).cache_hit_bytes, 57 * 240 - 1);
 }
 
+TEST_F(ClientReadTest, ConcurrentStridedReadsCauseNoReadAhead) {
+  const std::string bytes = generate_bytes(1, 60 * kRecordBytes);
+  ASSERT_TRUE(files[0].save(0, bytes));
+  cluster.run_for(500ms);
+  std::vector<PendingCall<std::string>> reads;
+  reads.reserve(10);
+  for (uint64_t index = 0; index < 10; ++index) {
+    reads.push_back(files[1].start_read({index * kRecordBytes, index * kRecordBytes + 240}));
+  }
+  for (uint64_t index = 0; index < reads.size(); ++index) {
+    ASSERT_EQ(reads[index].wait_for_result(), bytes.substr(index * kRecordBytes, 240));
+  }
+  cluster.run_for(100ms);
+  EXPECT_EQ(get_statistics(1).cached_bytes, 0);
+}
+
 TEST_F(ClientReadTest, SizeIsNeverAnsweredByAnEarlierQuery) {
   ASSERT_TRUE(files[0].write(0, "a"));
   const HoldId hold = hold_responses(1, &wire::DataResponse::has_size);
