@@ -128,7 +128,7 @@ class Benchmark:
         saved_gigabytes = max(report["saved_bytes"], 1) / 1e9
         client_seconds = sum(report["cpu_seconds"].values())
         figures = {
-            "worst": f"worst={report['worst_second_gb']:.2f}",
+            "worst": f"worst={report['worst_second_gb']}",
             "startup": f"startup={report['startup_seconds']:.1f}",
             "cpu": f"cpu={client_seconds / saved_gigabytes:.1f}"
             f"+{report['server_cpu_seconds'] / saved_gigabytes:.1f}",

@@ -44,6 +44,8 @@ runs of a few GB.
 |---|---|---|
 | 0.85 of fio ÷ 3 | 0.87 to 1.00 | Met |
 | 0.9 of a file per writer | 0.81 to 0.87 | Missed |
+| 2 times CephFS with LazyIO, 5 times the coherent peers | 2.4, and 7.1 or more | Met |
+| With an fsync after every record, 3 times the fastest peer | 2.0, 3.1 and 3.6 times LazyIO | Met in two runs of three |
 | tmpfs: 6 GB/s, and 3 encrypted | 1.8 to 2.0, and 1.5 to 1.7 | Missed |
 | p99 of `write` under 100 µs | 840 to 930 µs, in runs so short that 3% of the writes wait for a first lease | Missed |
 | p99 of fsync under 50 ms, and from write to read under 250 ms | 10 to 24, and 10 to 13 ms | Met |
