@@ -25,9 +25,11 @@ startup and tail latency. Each change's own gain is in [cpu-per-record.md](cpu-p
 [storage-write-path.md](storage-write-path.md), [write-back.md](write-back.md) and
 [encryption.md](encryption.md).
 
-**Cold gathers regressed** to about half, and were still at 1.27 to 1.35 GB/s at `1660e6e`. The cause is
-not known. The buffer pool moved to huge pages in between, and this run is the first to touch that memory
-after a restart, which is the first thing to test.
+**Cold gathers regressed** to about half, and were still at 1.27 to 1.35 GB/s at `1660e6e`. The first
+guess, the buffer pool's move to huge pages, was wrong: strided read-ahead fired inside batches and made
+2.6 times the requests. Commit `9f4c205` fixes it. On a busy machine, alternating, the rate went from
+1.38, 1.29 and 1.24 to 1.92, 1.73 and 1.54 GB/s. It was not measured again on the idle machine, so the
+table of targets has the figures from before the fix.
 
 ## A wrong reference
 
