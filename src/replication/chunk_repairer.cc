@@ -43,13 +43,14 @@ MessagePayload apply_mutation(const MessagePayload& chunk, const Mutation& mutat
 
 ChunkRepairer::ChunkRepairer(Runtime& runtime, Store& store, const ClusterMap& map,
                              GroupChannels& channels, const PeerMonitor& monitor,
-                             TailReader read_tail)
+                             TailReader read_tail, VersionFilter can_adopt_version)
     : runtime_(runtime),
       store_(store),
       map_(map),
       channels_(channels),
       monitor_(monitor),
-      read_tail_(std::move(read_tail)) {}
+      read_tail_(std::move(read_tail)),
+      can_adopt_version_(std::move(can_adopt_version)) {}
 
 void ChunkRepairer::repair_chunk(ChunkId chunk, Callback<void> callback) {
   if (!callback && waiting_.size() >= kMaxWaitingCount) return;
@@ -138,12 +139,15 @@ Status ChunkRepairer::handle_fetch_reply(const Route& route, Version version,
     payload = apply_mutation(payload, entry.mutation);
     version = payload.extents.empty() ? Version{} : entry.mutation.version;
   }
-  if (payload.extents.empty() || version != store_.get_chunk_version(chunk)) {
+  const Version local_version = store_.get_chunk_version(chunk);
+  const bool is_adopted = version > local_version && can_adopt_version_(chunk.group, version);
+  if (payload.extents.empty() || (version != local_version && !is_adopted)) {
     repair.route.reset();
     repair.retry_time = runtime_.get_time() + (repair.attempt_count > 2 ? kRetryDelay : 0ms);
     return {};
   }
   SEAMFS_COVER("replication.chunk_repaired");
+  if (is_adopted) SEAMFS_COVER("replication.repair_adopted_newer_version");
   if (!map_.is_deleted(chunk.inode)) {
     store_.append(make_chunk_replacement(chunk, version, std::move(payload)), [] {});
   }

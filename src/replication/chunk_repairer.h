@@ -18,9 +18,11 @@ class ChunkRepairer {
  public:
   // Returns the entries of the chunk that other holders may lack, because they are not committed.
   using TailReader = std::function<std::vector<LogEntry>(ChunkId)>;
+  // True if a chunk of the group may be replaced by this version, although it is not the local one.
+  using VersionFilter = std::function<bool(GroupId, Version)>;
 
   ChunkRepairer(Runtime& runtime, Store& store, const ClusterMap& map, GroupChannels& channels,
-                const PeerMonitor& monitor, TailReader read_tail);
+                const PeerMonitor& monitor, TailReader read_tail, VersionFilter can_adopt_version);
 
   // `callback` may be empty. EIO: no holder returned the chunk.
   void repair_chunk(ChunkId chunk, Callback<void> callback);
@@ -52,6 +54,7 @@ class ChunkRepairer {
   GroupChannels& channels_;
   const PeerMonitor& monitor_;
   const TailReader read_tail_;
+  const VersionFilter can_adopt_version_;
   std::map<ChunkId, std::vector<Callback<void>>> callbacks_;  // Of running and waiting repairs.
   std::deque<ChunkId> waiting_;
   std::map<ChunkId, Repair> running_;

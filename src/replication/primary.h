@@ -34,6 +34,10 @@ class Primary : public std::enable_shared_from_this<Primary> {
 
   // See Replicator.
   [[nodiscard]] bool is_serving();
+  // True if `version` continues the log that this primary recovered, and nothing is committed in
+  // its lease epoch yet. No client has then seen that the mutation is absent, so a corrupt chunk
+  // may be replaced by one that includes it, as if it had been rolled forward.
+  [[nodiscard]] bool can_adopt_version(Version version) const;
   void submit(Mutation mutation, Callback<void> callback);
   void wait_for_commit(Callback<void> callback);
   void read(ChunkId chunk, ByteRange range, int repair_count, Callback<ChunkData> callback);
@@ -100,6 +104,7 @@ class Primary : public std::enable_shared_from_this<Primary> {
   Version announced_version_;
   Version truncate_version_;  // Of the last truncate.
   bool is_recovered_ = false;
+  std::optional<Version> recovered_version_;  // Of an exact copy, before the marker.
   bool is_serving_notified_ = false;
 };
 

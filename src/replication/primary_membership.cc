@@ -109,6 +109,7 @@ void Primary::recover_group() {
   }
   is_recovered_ = true;
   if (log_.is_exact()) {
+    recovered_version_ = log_.get_version();
     append_entry({.kind = Mutation::Kind::kSetGroupMetadata,
                   .group = group_.id(),
                   .version = marker_version_});
@@ -116,6 +117,11 @@ void Primary::recover_group() {
     SEAMFS_COVER("replication.inexact_authority");
     log_.mark_exact(marker_version_, make_durability_recorder(marker_version_));
   }
+}
+
+bool Primary::can_adopt_version(Version version) const {
+  return recovered_version_ && version.epoch == recovered_version_->epoch &&
+         version > *recovered_version_ && commit_queue_.get_committed_version() < marker_version_;
 }
 
 void Primary::synchronize_follower(Follower& follower) {

@@ -27,7 +27,8 @@ class ReplicaTable {
                    .handle_reply = std::bind_front(&ReplicaTable::handle_reply, this),
                    .handle_disconnect = [this](ServerId server) { detach_backups(server); }}),
         repairer_(dependencies.runtime, dependencies.store, dependencies.map, channels_, monitor_,
-                  std::bind_front(&ReplicaTable::list_tail_entries, this)),
+                  std::bind_front(&ReplicaTable::list_tail_entries, this),
+                  std::bind_front(&ReplicaTable::can_adopt_version, this)),
         resync_scheduler_(dependencies.runtime),
         context_{
             std::move(dependencies), self, accepted_connections_, monitor_, channels_, repairer_,
@@ -103,6 +104,13 @@ class ReplicaTable {
     const auto replica = replicas_.find(chunk.group);
     if (replica == replicas_.end()) return {};
     return replica->second.get_log().list_tail_entries(chunk);
+  }
+
+  bool can_adopt_version(GroupId group, Version version) {
+    const auto replica = replicas_.find(group);
+    const Primary* primary =
+        replica == replicas_.end() ? nullptr : replica->second.get_primary_role();
+    return primary != nullptr && primary->can_adopt_version(version);
   }
 
   void delete_if_surplus(GroupId group) {
