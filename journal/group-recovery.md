@@ -48,3 +48,13 @@ A cold start compares chunk versions only in groups whose members stopped at dif
 a 2 TB sparse file of 2,002,000 chunks on six servers, and all processes killed in mid-write,
 `seamfs local up` served after 5.5 s with 20 resyncs (one run, load average 50). The chunks had one
 extent of 64 bytes each and the index was in the page cache, so a real survey will be slower.
+
+## A corrupt chunk on a primary that stayed up
+
+Seed 2001181 was the only failure in the third sweep of 100,000 seeds. The in-sync set was {A, B}. A wrote a
+chunk without committing and lost power. B took over with rot in that chunk. B could not copy the chunk to A,
+and could not repair it, because A's version was newer. It could not hand over either: A had restarted, and B's
+epoch marker made B the newest.
+
+B now accepts A's chunk if its version continues B's recovered log in the same epoch and nothing is committed
+in B's lease epoch. That is a roll-forward of one chunk. Handing over to A was rejected: A would hand back.
