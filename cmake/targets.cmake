@@ -20,7 +20,7 @@ endfunction()
 # arguments are its dependencies.
 function(seamfs_add_test name)
   file(GLOB sources CONFIGURE_DEPENDS *_test.cc)
-  add_executable(${name} ${sources})
+  add_executable(${name} ${sources} ${PROJECT_SOURCE_DIR}/tests/common/logger_setup.cc)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name} PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
