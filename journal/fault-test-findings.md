@@ -40,6 +40,8 @@ All ran on a loaded machine. None found a wrong byte, a wrong size or a false fs
 | c0bd3c8 | 1 to 3 | 304 | 2 manager exits |
 | 00c04d7 | 1, through pytest | 35 | 1 manager exit |
 | 9fb687c | 1 to 3 | 304 | None |
+| 9f4c205 | 1 to 3 | 304 | None |
+| 0377e0e | 1 to 3 | 304 | None |
 
 ## Findings
 
