@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-
 #include "common/test_hooks.h"
 
 namespace seamfs::store {
@@ -11,7 +9,8 @@ namespace {
 
 // Reading a gap of this size costs about as much as a further request.
 constexpr uint64_t kMaxMergedGapBytes = 16 * kKiB;
-constexpr uint64_t kMaxMergedReadBytes = 2 * kMiB;
+// A disk read extends this far in each direction from the oldest queued extent.
+constexpr uint64_t kMaxMergeDistanceBytes = kMiB;
 
 }  // namespace
 
@@ -26,21 +25,29 @@ void ExtentReader::read_extents(std::vector<ExtentLocation> locations, Mode mode
                                 PayloadHandler handler) {
   auto request = std::make_shared<Request>();
   request->payloads.resize(locations.size());
-  for (size_t index = 0; index < locations.size(); ++index) {
-    if (const Buffer* payload = find_in_memory(locations[index].address, mode)) {
-      request->payloads[index] = *payload;
-    } else {
-      request->disk_indexes.push_back(index);
-    }
-  }
   request->locations = std::move(locations);
   request->mode = mode;
   request->handler = std::move(handler);
-  if (request->disk_indexes.empty()) {
-    context_.runtime.defer(context_.guard_callback(
-        [this, request = std::move(request)] { finish_request(*request); }));
-  } else {
-    start_disk_reads(request);
+  for (size_t index = 0; index < request->locations.size(); ++index) {
+    const LogAddress address = request->locations[index].address;
+    if (const Buffer* payload = find_in_memory(address, mode)) {
+      request->payloads[index] = *payload;
+    } else {
+      segments_.pin_segment(get_segment(address));
+      ++request->unread_count;
+      queued_extents_.emplace(address, RequestedExtent{request, index});
+      arrival_order_.push_back(address);
+    }
+  }
+  if (request->unread_count == 0) {
+    context_.runtime.defer(
+        context_.guard_callback([request = std::move(request)] { request->run_handler(); }));
+  } else if (!std::exchange(is_start_deferred_, true)) {
+    // Deferred, so that the requests of one batch merge on an idle disk too.
+    context_.runtime.defer(context_.guard_callback([this] {
+      is_start_deferred_ = false;
+      start_disk_reads();
+    }));
   }
 }
 
@@ -52,67 +59,73 @@ const Buffer* ExtentReader::find_in_memory(LogAddress address, Mode mode) const 
   return writer_.find_pending_payload(address);
 }
 
-void ExtentReader::start_disk_reads(const std::shared_ptr<Request>& request) {
-  const std::vector<ExtentLocation>& locations = request->locations;
-  std::ranges::stable_sort(request->disk_indexes, {},
-                           [&](size_t index) { return locations[index].address; });
-  for (std::span<const size_t> rest = request->disk_indexes; !rest.empty();) {
-    const LogAddress begin = locations[rest.front()].address;
-    LogAddress end = begin;
-    size_t merged_count = 0;
-    for (; merged_count < rest.size(); ++merged_count) {
-      const ExtentLocation& next = locations[rest[merged_count]];
-      if (get_segment(next.address) != get_segment(begin) ||
-          next.address > end + kMaxMergedGapBytes || next.address > begin + kMaxMergedReadBytes) {
-        break;
-      }
-      end = next.address + next.stored_bytes;
-    }
-    const uint64_t block_bytes = context_.options.block_bytes;
-    start_disk_read(request, rest.first(merged_count), begin / block_bytes * block_bytes,
-                    round_up(end, block_bytes));
-    rest = rest.subspan(merged_count);
+void ExtentReader::start_disk_reads() {
+  while (!arrival_order_.empty() && read_count_ < context_.options.max_read_count) {
+    const auto oldest = queued_extents_.find(arrival_order_.front());
+    arrival_order_.pop_front();
+    if (oldest != queued_extents_.end()) start_disk_read(dequeue_with_neighbors(oldest));
   }
 }
 
-void ExtentReader::start_disk_read(const std::shared_ptr<Request>& request,
-                                   std::span<const size_t> indexes, LogAddress begin,
-                                   LogAddress end) {
+ExtentReader::ExtentBatch ExtentReader::dequeue_with_neighbors(ExtentQueue::iterator entry) {
+  const auto can_merge = [origin = entry->first](const auto& lower, const auto& upper) {
+    return get_segment(lower.first) == get_segment(upper.first) &&
+           upper.first <= lower.second.get_end_address() + kMaxMergedGapBytes &&
+           origin <= lower.first + kMaxMergeDistanceBytes &&
+           upper.first <= origin + kMaxMergeDistanceBytes;
+  };
+  auto first = entry;
+  while (first != queued_extents_.begin() && can_merge(*std::prev(first), *first)) --first;
+  auto last = std::next(entry);
+  while (last != queued_extents_.end() && can_merge(*std::prev(last), *last)) ++last;
+  ExtentBatch batch;
+  for (entry = first; entry != last; ++entry) batch.push_back(std::move(entry->second));
+  queued_extents_.erase(first, last);
+  return batch;
+}
+
+void ExtentReader::start_disk_read(ExtentBatch extents) {
+  const uint64_t block_bytes = context_.options.block_bytes;
+  const LogAddress begin = extents.front().get_location().address / block_bytes * block_bytes;
+  const LogAddress end = round_up(extents.back().get_end_address(), block_bytes);
+  const auto batch = std::make_shared<const ExtentBatch>(std::move(extents));
   // Runs without the runtime lock. Each read fills its own elements of `payloads`.
-  auto verify_extents = [request, indexes, begin](const Buffer& bytes) {
-    for (const size_t index : indexes) {
-      const ExtentLocation& location = request->locations[index];
+  auto verify_extents = [batch, begin](const Buffer& bytes) {
+    for (const RequestedExtent& extent : *batch) {
+      const ExtentLocation& location = extent.get_location();
       Buffer payload = bytes.slice(location.address - begin, location.stored_bytes);
       if (compute_crc32c(payload.get_bytes()) == location.checksum || !SEAMFS_RULE("P8")) {
-        request->payloads[index] = std::move(payload);
+        extent.request->payloads[extent.index] = std::move(payload);
       }
     }
   };
-  const SegmentId segment = get_segment(begin);
-  auto finish_read = [this, request, segment](const Result<Buffer>& bytes) {
+  auto finish_read = [this, batch](const Result<Buffer>& bytes) {
     if (!bytes) spdlog::warn("{}", bytes.error().message);
-    segments_.unpin_segment(segment);
     --read_count_;
     progress_time_ = context_.runtime.get_time();
-    if (--request->read_count == 0) finish_request(*request);
+    start_disk_reads();
+    for (const RequestedExtent& extent : *batch) finish_extent(extent);
   };
-  segments_.pin_segment(segment);
-  ++request->read_count;
   if (read_count_++ == 0) progress_time_ = context_.runtime.get_time();
-  context_.device.read(segment, get_segment_offset(begin), end - begin, std::move(verify_extents),
-                       context_.guard_callback(std::move(finish_read)));
+  context_.device.read(get_segment(begin), get_segment_offset(begin), end - begin,
+                       std::move(verify_extents), context_.guard_callback(std::move(finish_read)));
 }
 
-void ExtentReader::finish_request(Request& request) {
-  for (const size_t index : request.disk_indexes) {
-    if (request.payloads[index].empty()) {
-      SEAMFS_COVER("store.corrupt_extent");
-    } else if (request.mode == Mode::kCached) {
-      read_cache_.insert(request.locations[index].address, request.payloads[index]);
-    }
+void ExtentReader::finish_extent(const RequestedExtent& extent) {
+  Request& request = *extent.request;
+  const LogAddress address = extent.get_location().address;
+  segments_.unpin_segment(get_segment(address));
+  if (request.payloads[extent.index].empty()) {
+    SEAMFS_COVER("store.corrupt_extent");
+  } else if (request.mode == Mode::kCached) {
+    read_cache_.insert(address, request.payloads[extent.index]);
   }
+  if (--request.unread_count == 0 && !context_.has_failed) request.run_handler();
+}
+
+void ExtentReader::Request::run_handler() {
   // Moved out, so that the handler is destroyed under the runtime lock.
-  std::exchange(request.handler, nullptr)(request.locations, std::move(request.payloads));
+  std::exchange(handler, nullptr)(locations, std::move(payloads));
 }
 
 Duration ExtentReader::get_stall_time() const {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -10,6 +13,8 @@
 namespace seamfs::store {
 
 // Fetches extents from memory or disk. Verifies every extent that it reads from disk.
+// Disk reads start in arrival order, and each includes the queued extents of all requests that are
+// its neighbors in the log.
 class ExtentReader {
  public:
   enum class Mode {
@@ -38,22 +43,36 @@ class ExtentReader {
     Payloads payloads;
     Mode mode = Mode::kCached;
     PayloadHandler handler;
-    std::vector<size_t> disk_indexes;  // Of the locations to read from disk, by address.
-    size_t read_count = 0;             // Disk reads in progress.
+    size_t unread_count = 0;  // Extents that are queued or in a disk read.
+
+    void run_handler();
   };
+  struct RequestedExtent {
+    std::shared_ptr<Request> request;
+    size_t index = 0;
+
+    [[nodiscard]] const ExtentLocation& get_location() const { return request->locations[index]; }
+    [[nodiscard]] LogAddress get_end_address() const {
+      return get_location().address + get_location().stored_bytes;
+    }
+  };
+  using ExtentQueue = absl::btree_multimap<LogAddress, RequestedExtent>;
+  using ExtentBatch = std::vector<RequestedExtent>;  // Ascending, in one segment.
 
   [[nodiscard]] const Buffer* find_in_memory(LogAddress address, Mode mode) const;
-  void start_disk_reads(const std::shared_ptr<Request>& request);
-  // Reads the log range [begin, end), which contains the locations with these indexes.
-  void start_disk_read(const std::shared_ptr<Request>& request, std::span<const size_t> indexes,
-                       LogAddress begin, LogAddress end);
-  void finish_request(Request& request);
+  void start_disk_reads();
+  ExtentBatch dequeue_with_neighbors(ExtentQueue::iterator entry);
+  void start_disk_read(ExtentBatch extents);
+  void finish_extent(const RequestedExtent& extent);
 
   StoreContext& context_;
   SegmentTable& segments_;
   const LogWriter& writer_;
   PayloadCache appended_cache_;
   PayloadCache read_cache_;
+  ExtentQueue queued_extents_;
+  std::deque<LogAddress> arrival_order_;  // Also has addresses that were dequeued as neighbors.
+  bool is_start_deferred_ = false;
   size_t read_count_ = 0;
   TimePoint progress_time_;
 };

@@ -21,6 +21,8 @@ struct LogStoreOptions {
   // A frame that is not full is written only while fewer writes than this are in progress.
   size_t eager_write_count = 2;
   size_t max_write_count = 8;
+  // Further disk reads are queued, and merge with their neighbors in the meantime.
+  size_t max_read_count = 32;
   // After this much idle time, an empty frame records that the frames before it were durable.
   Duration marker_delay = std::chrono::milliseconds(100);
 

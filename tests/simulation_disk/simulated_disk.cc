@@ -13,6 +13,7 @@ store::LogStoreOptions get_simulated_store_options() {
           .frame_bytes = 128 * kKiB,
           .eager_write_count = 2,
           .max_write_count = 4,
+          .max_read_count = 4,
           .marker_delay = 20ms,
           .checkpoint_bytes = 512 * kKiB,
           .checkpoint_change_count = 64,

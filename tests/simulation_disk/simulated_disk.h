@@ -58,6 +58,7 @@ class SimulatedDisk {
   // Store::has_space() is false once less than the reserve (by default 2 MiB) is free.
   void set_capacity(uint64_t capacity_bytes) { options_.capacity_bytes = capacity_bytes; }
   [[nodiscard]] uint64_t get_used_bytes() const;
+  [[nodiscard]] uint64_t get_operation_count() const { return next_operation_id_; }
 
  private:
   class Device;

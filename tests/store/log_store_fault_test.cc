@@ -109,6 +109,23 @@ TEST_F(LogStoreFaultTest, ScrubFindsCorruptionBehindCache) {
   EXPECT_THAT(corrupt_chunks, ElementsAre(ChunkId{0, kInode, 4}));
 }
 
+TEST_F(LogStoreFaultTest, MergesReadsOfNeighboringChunksAndFailsOnlyTheCorruptOne) {
+  write_records(3);
+  damage_first_segment(get_frame_offset(1) + kRecordBytes / 2);
+  ASSERT_TRUE(restart());
+  const uint64_t initial_operation_count = disk.get_operation_count();
+  std::map<uint64_t, Result<ChunkData>> results;
+  for (const uint64_t index : {1, 2, 0}) {
+    store->read({0, kInode, index}, kWholeFile,
+                [&, index](Result<ChunkData> data) { results.emplace(index, std::move(data)); });
+  }
+  ASSERT_TRUE(simulation.run_until([&] { return results.size() == 3; }));
+  EXPECT_EQ(disk.get_operation_count() - initial_operation_count, 1);
+  EXPECT_EQ(concatenate_extents(results.at(0).value()), generate_bytes(0, kRecordBytes));
+  EXPECT_FALSE(results.at(1));
+  EXPECT_EQ(concatenate_extents(results.at(2).value()), generate_bytes(2, kRecordBytes));
+}
+
 TEST_F(LogStoreFaultTest, CompactionDoesNotLegitimizeCorruptBytes) {
   write_records(2);
   write_records(40, kInode + 1);
