@@ -5,6 +5,7 @@
 #include "client/data_client.h"
 #include "client/flush/flusher.h"
 #include "client/memory_budget.h"
+#include "client/read_stream_counter.h"
 #include "client/routing/router.h"
 #include "common/test_hooks.h"
 
@@ -42,6 +43,7 @@ struct Context {
   MemoryBudget& budget;
   SessionGate& gate;
   ClientStatistics& statistics;
+  ReadStreamCounter& read_streams;
 };
 
 }  // namespace seamfs::client

@@ -100,7 +100,7 @@ class SessionDataClient : public DataClient {
     if (range.empty()) {
       callback(ReadResult{});
     } else {
-      handle->get_file().get_reader().read(handle->read_stream, range, std::move(callback));
+      handle->get_file().get_reader().read(range, std::move(callback));
     }
   }
 
@@ -161,7 +161,6 @@ class SessionDataClient : public DataClient {
   struct Handle {
     DataPath::FileEntry* entry = nullptr;
     uint64_t loss_count = 0;  // The file's, when the handle was opened.
-    ReadStream read_stream;
 
     [[nodiscard]] OpenFile& get_file() const { return *entry->file; }
     [[nodiscard]] const FileLayout& get_layout() const { return entry->file->get_layout(); }

@@ -53,6 +53,7 @@ class DataPath : private Router::Listener {
   Flusher flusher_;
   MemoryBudget budget_;
   SessionGate gate_;
+  ReadStreamCounter read_streams_;
   Context context_;
   RequestScope scope_;
   SizeQueries sizes_;

@@ -7,16 +7,13 @@ constexpr size_t kMaxRecentReadCount = 4096;
 
 }  // namespace
 
-void FileReader::read(ReadStream& stream, ByteRange range, Callback<ReadResult> callback) {
+void FileReader::read(ByteRange range, Callback<ReadResult> callback) {
   auto read = std::make_shared<Read>(Read{.range = range,
                                           .callback = std::move(callback),
                                           .is_cacheable = record_read(range),
                                           .missing = RangeSet(range)});
   read_ahead_.wait_for_requests(range, [this, read] { start_round(read); });
-  // Concurrent reads, as in a batch, already name their slots, which read-ahead would duplicate.
-  if (!stream.previous_read.expired()) stream.strided = {};
-  stream.previous_read = read;
-  read_ahead_.observe_read(stream, range);
+  read_ahead_.observe_read({range, read}, read->request_count > 0);
 }
 
 void FileReader::get_size(Callback<FileSize> callback) {

@@ -17,8 +17,8 @@ class FileReader {
         sizes_(sizes),
         read_ahead_(context, read_cache) {}
 
-  // As DataClient::read(). `stream` is not used after the call returns.
-  void read(ReadStream& stream, ByteRange range, Callback<ReadResult> callback);
+  // As DataClient::read().
+  void read(ByteRange range, Callback<ReadResult> callback);
   // Includes this client's unsaved writes.
   void get_size(Callback<FileSize> callback);
   // Saves this client's writes from `offset` on, then queries the size. Unlike the result of

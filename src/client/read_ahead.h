@@ -1,59 +1,58 @@
 #pragma once
 
-#include <map>
+#include <list>
 
 #include "client/read_cache.h"
 
 namespace seamfs::client {
 
-// The recent reads of one handle.
-struct ReadStream {
-  struct Sequential {
-    uint64_t next_offset = UINT64_MAX;
-    uint64_t byte_count = 0;
-    uint64_t requested_end = 0;
-  };
-  // Reads of one size at a constant distance, such as a scan of trace headers.
-  struct Strided {
-    ByteRange last_read;
-    uint64_t stride = 0;
-    uint64_t read_count = 0;       // Those that the stride predicted.
-    uint64_t requested_count = 0;  // Slots after last_read.
-  };
-
-  Sequential sequential;
-  Strided strided;
-  std::weak_ptr<const void> previous_read;  // Expires when that read has finished.
-};
-
-// Fills the cache ahead of sequential and strided readers of one file. It never causes a callback
-// (L3).
+// Fills the cache ahead of the sequential and strided read streams of one file. Streams are
+// recognized by their offsets, so concurrent threads may share a handle. It never causes a
+// callback (L3).
 class ReadAhead {
  public:
+  struct ObservedRead {
+    ByteRange range;
+    std::weak_ptr<const void> operation;  // Expires when the read has finished.
+  };
+
   ReadAhead(const Context& context, ReadCache& read_cache)
       : context_(context), read_cache_(read_cache) {}
 
-  void observe_read(ReadStream& stream, ByteRange range);
+  // `is_cache_miss` is true if the read had to send requests of its own.
+  void observe_read(ObservedRead read, bool is_cache_miss);
   // Runs `task` once the requests that now overlap `range` are answered, possibly at once.
   void wait_for_requests(ByteRange range, Task task);
 
  private:
+  struct Stream {
+    ObservedRead last_read;
+    uint64_t stride = 0;           // 0 for a sequential stream.
+    uint64_t predicted_bytes = 0;  // Read since the stream began or its read-ahead last failed.
+    uint64_t requested_end = 0;
+    ReadStreamCounter::Token token;
+
+    [[nodiscard]] bool predicts_range(ByteRange range) const;
+  };
   struct Request {
     ByteRange range;
     MemoryBudget::Charge charge;
     std::vector<Task> waiters;
   };
 
-  [[nodiscard]] uint64_t get_max_window_bytes() const;
-  void advance_sequential(ReadStream::Sequential& stream, ByteRange range);
-  void advance_strided(ReadStream::Strided& stream, ByteRange range);
+  void detect_stream(ObservedRead read);
+  // Returns the unmatched read that is adjacent to `range`, or midway between it and another one.
+  [[nodiscard]] const ObservedRead* find_predecessor(ByteRange range) const;
+  void advance_stream(Stream& stream, ObservedRead read, bool is_cache_miss);
+  void request_window(Stream& stream, uint64_t max_window_bytes);
+  void request_slots(Stream& stream, uint64_t max_window_bytes);
   bool send_request(ByteRange piece);
 
   const Context& context_;
   ReadCache& read_cache_;
+  std::list<Stream> streams_;                  // The most recently used first.
+  std::vector<ObservedRead> unmatched_reads_;  // The oldest first.
   std::list<Request> requests_;
-  // The last request that was not answered in full: the end of the file, a hole or a write lease.
-  ByteRange incomplete_range_;
 };
 
 }  // namespace seamfs::client

@@ -1,4 +1,5 @@
 #include "client/cluster_fixture.h"
+#include "client/read_stream_counter.h"
 
 namespace seamfs::simulation {
 namespace {
@@ -80,6 +81,49 @@ TEST_F(ClientReadTest, ConcurrentStridedReadsCauseNoReadAhead) {
   }
   cluster.run_for(100ms);
   EXPECT_EQ(get_statistics(1).cached_bytes, 0);
+}
+
+TEST_F(ClientReadTest, InterleavedStreamsOfOneHandleAreServedByReadAhead) {
+  const std::string bytes = generate_bytes(1, 4 * kMiB);
+  ASSERT_TRUE(files[0].save(0, bytes));
+  cluster.run_for(500ms);
+  // The slots of the first two patterns are adjacent.
+  const std::array<StridedRange, 4> patterns{{{0, 1000, 1000, 50},
+                                              {kMiB, 1000, 1000, 50},
+                                              {2 * kMiB, 1000, 7000, 50},
+                                              {3 * kMiB + 1, 1000, 9000, 50}}};
+  for (uint64_t index = 0; index < 50; ++index) {
+    for (const StridedRange& pattern : patterns) {
+      const uint64_t offset = pattern.offset + index * pattern.stride;
+      ASSERT_EQ(files[1].read({offset, offset + 1000}), bytes.substr(offset, 1000));
+    }
+  }
+  EXPECT_GE(get_statistics(1).cache_hit_bytes, patterns.size() * (50 - 4) * 1000);
+}
+
+TEST_F(ClientReadTest, HeaderAndSamplesOfScatteredRecordsCauseNoReadAhead) {
+  const std::string bytes = generate_bytes(1, 60 * kRecordBytes);
+  ASSERT_TRUE(files[0].save(0, bytes));
+  cluster.run_for(500ms);
+  for (const uint64_t index : {40, 3, 22, 9, 51}) {
+    const uint64_t offset = index * kRecordBytes;
+    ASSERT_EQ(files[1].read({offset, offset + 240}), bytes.substr(offset, 240));
+    ASSERT_EQ(files[1].read({offset + 240, offset + kRecordBytes}),
+              bytes.substr(offset + 240, kRecordBytes - 240));
+  }
+  cluster.run_for(100ms);
+  EXPECT_EQ(get_statistics(1).cached_bytes, 0);
+}
+
+TEST(ReadStreamCounterTest, CountsStreamsUntilTheyEndOrStayIdle) {
+  client::ReadStreamCounter counter;
+  std::array<client::ReadStreamCounter::Token, 3> tokens;
+  EXPECT_EQ(counter.renew_token(tokens[0], TimePoint(10s)), 1);
+  EXPECT_EQ(counter.renew_token(tokens[1], TimePoint(10s)), 2);
+  EXPECT_EQ(counter.renew_token(tokens[2], TimePoint(11s)), 3);
+  tokens[0].reset();
+  EXPECT_EQ(counter.renew_token(tokens[2], TimePoint(11s)), 2);
+  EXPECT_EQ(counter.renew_token(tokens[2], TimePoint(12s)), 1);
 }
 
 TEST_F(ClientReadTest, SizeIsNeverAnsweredByAnEarlierQuery) {
