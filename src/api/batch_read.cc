@@ -17,6 +17,18 @@ struct Piece {
   seamfs_read_request* request = nullptr;
   ByteRange range;
   Result<ReadResult> result;
+  bool is_copied = false;
+
+  // Copies a successful result to the request's buffer, once, and frees its extents.
+  void copy_result() {
+    if (!result || std::exchange(is_copied, true)) return;
+    auto* position = static_cast<std::byte*>(request->buffer) + (range.begin - request->offset);
+    visit_read_result(*result, range.begin, [&](std::span<const std::byte> bytes) {
+      std::memcpy(position, bytes.data(), bytes.size());
+      position += bytes.size();
+    });
+    result->extents.clear();
+  }
 };
 
 class BatchReader {
@@ -62,12 +74,15 @@ class BatchReader {
       for (Piece& piece : pieces_) {
         start_read(client, piece.range, [&](Result<ReadResult> result) {
           piece.result = std::move(result);
-          if (--pending_count == 0) completion.complete({});
+          if (--pending_count == 0) return completion.complete({});
+          // The other pieces may wait long for their writers. Freeing the frame now lets the next
+          // one reuse its memory, which is still in the CPU cache.
+          if (timeout_) piece.copy_result();
         });
       }
     });
     std::ignore = completion.wait();
-    for (Piece& piece : pieces_) copy_piece(piece);
+    for (Piece& piece : pieces_) finish_piece(piece);
     pieces_.clear();
     round_bytes_ = 0;
     if (timeout_) {
@@ -81,15 +96,12 @@ class BatchReader {
     client.read(handle_, range, std::move(callback));
   }
 
-  void copy_piece(Piece& piece) {
+  void finish_piece(Piece& piece) {
     seamfs_read_request& request = *piece.request;
     if (!is_next_piece(request, piece.range)) return;
     if (!piece.result) return fail_request(request, std::move(piece.result.error()));
-    visit_read_result(*piece.result, piece.range.begin, [&](std::span<const std::byte> bytes) {
-      std::memcpy(static_cast<std::byte*>(request.buffer) + request.result, bytes.data(),
-                  bytes.size());
-      request.result += static_cast<ssize_t>(bytes.size());
-    });
+    piece.copy_result();
+    request.result += static_cast<ssize_t>(piece.result->length);
   }
 
   void fail_request(seamfs_read_request& request, Error error) {
