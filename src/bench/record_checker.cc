@@ -5,7 +5,7 @@
 namespace seamfs::bench {
 namespace {
 
-constexpr int kPoisonByte = 0xa5;
+void poison_bytes(std::span<std::byte> bytes) { std::memset(bytes.data(), 0xa5, bytes.size()); }
 
 size_t get_total_size(std::span<const ByteRange> ranges) {
   size_t size = 0;
@@ -26,7 +26,8 @@ void add_unread_bytes(ByteRange range, std::span<const ByteRange> unread_ranges,
 
 Result<std::vector<Verification>> RecordChecker::read_records(
     std::span<const ByteRange> ranges, std::optional<uint32_t> wait_timeout_ms) {
-  std::byte* position = poison_buffer(get_total_size(ranges)).data();
+  const std::span<std::byte> buffer = reserve_buffer(get_total_size(ranges));
+  std::byte* position = buffer.data();
   std::vector<seamfs_read_request> requests;
   requests.reserve(ranges.size());
   for (const ByteRange range : ranges) {
@@ -35,24 +36,27 @@ Result<std::vector<Verification>> RecordChecker::read_records(
   }
   const auto count = read_requests(requests, wait_timeout_ms);
   SEAMFS_RETURN_IF_ERROR(count);
-  return verify_buffer(ranges.first(*count));
+  const size_t completed_size = get_total_size(ranges.first(*count));
+  poison_bytes(buffer.subspan(completed_size));
+  return verify_and_poison_buffer(ranges.first(*count));
 }
 
 Result<std::vector<Verification>> RecordChecker::read_adjacent_records(
     std::span<const ByteRange> ranges) {
-  const std::span<std::byte> bytes = poison_buffer(get_total_size(ranges));
+  const std::span<std::byte> bytes = reserve_buffer(get_total_size(ranges));
   seamfs_read_request request{bytes.data(), bytes.size(), ranges.front().begin, -EIO};
   SEAMFS_RETURN_IF_ERROR(read_requests({&request, 1}, std::nullopt));
-  return verify_buffer(ranges);
+  return verify_and_poison_buffer(ranges);
 }
 
 Status RecordChecker::verify_file_header() {
   const ByteRange range{0, context_.options.file_header_bytes};
   if (range.empty()) return {};
-  const std::span<std::byte> bytes = poison_buffer(range.size());
+  const std::span<std::byte> bytes = reserve_buffer(range.size());
   seamfs_read_request request{bytes.data(), bytes.size(), 0, -EIO};
   SEAMFS_RETURN_IF_ERROR(read_requests({&request, 1}, std::nullopt));
   Verification verification = verify_bytes(context_.layout.get_file_key(file_index_), 0, bytes);
+  poison_bytes(bytes);
   add_unread_bytes(range, unread_ranges_, verification);
   count_bytes(range, verification);
   return {};
@@ -66,15 +70,14 @@ void RecordChecker::count_record(ByteRange range, const Verification& verificati
   count_bytes(range, verification);
 }
 
-std::span<std::byte> RecordChecker::poison_buffer(size_t size) {
+std::span<std::byte> RecordChecker::reserve_buffer(size_t size) {
   if (buffer_.size() < size) {
     const SurveyLayout& layout = context_.layout;
     buffer_ = Buffer::allocate(
         std::max(size, layout.get_batch_records() * layout.get_max_record_bytes()));
+    poison_bytes(buffer_.get_mutable_bytes());
   }
-  const std::span<std::byte> bytes = buffer_.get_mutable_bytes().first(size);
-  std::memset(bytes.data(), kPoisonByte, size);
-  return bytes;
+  return buffer_.get_mutable_bytes().first(size);
 }
 
 Result<size_t> RecordChecker::read_requests(std::span<seamfs_read_request> requests,
@@ -97,14 +100,16 @@ Result<size_t> RecordChecker::read_requests(std::span<seamfs_read_request> reque
   return count;
 }
 
-std::vector<Verification> RecordChecker::verify_buffer(std::span<const ByteRange> ranges) const {
+std::vector<Verification> RecordChecker::verify_and_poison_buffer(
+    std::span<const ByteRange> ranges) {
   const uint64_t key = context_.layout.get_file_key(file_index_);
   std::vector<Verification> verifications;
   verifications.reserve(ranges.size());
-  const std::byte* position = buffer_.data();
+  std::byte* position = buffer_.get_mutable_bytes().data();
   for (const ByteRange range : ranges) {
     verifications.push_back(verify_record(key, range.begin, {position, range.size()}));
     add_unread_bytes(range, unread_ranges_, verifications.back());
+    poison_bytes({position, range.size()});
     position += range.size();
   }
   return verifications;

@@ -24,13 +24,15 @@ class RecordChecker {
 
   // Adds the final verdict on a record to the measurements.
   void count_record(ByteRange range, const Verification& verification) const;
+  // Returns `size` poisoned bytes. The first call allocates enough for a whole batch.
+  std::span<std::byte> reserve_buffer(size_t size);
 
  private:
-  std::span<std::byte> poison_buffer(size_t size);
   // Returns how many requests completed. The bytes that a short read left out become zeros.
   Result<size_t> read_requests(std::span<seamfs_read_request> requests,
                                std::optional<uint32_t> wait_timeout_ms);
-  [[nodiscard]] std::vector<Verification> verify_buffer(std::span<const ByteRange> ranges) const;
+  // Poisons each record for the next read while it is in the CPU cache.
+  std::vector<Verification> verify_and_poison_buffer(std::span<const ByteRange> ranges);
   void count_bytes(ByteRange range, const Verification& verification) const;
 
   const SurveyContext& context_;

@@ -15,6 +15,8 @@ namespace seamfs::bench {
 namespace {
 
 constexpr size_t kBlockBytes = 2048;
+constexpr size_t kPrefetchBytes = 2 * kBlockBytes;
+constexpr size_t kCacheLineBytes = 64;
 using Block = std::array<std::byte, kBlockBytes>;
 using StampWords = std::array<uint64_t, 2>;
 
@@ -63,7 +65,13 @@ void generate_bytes(uint64_t key, uint64_t offset, std::span<std::byte> output) 
 
 Verification verify_bytes(uint64_t key, uint64_t offset, std::span<const std::byte> bytes) {
   Verification result;
+  size_t prefetched_size = 0;
   visit_blocks(offset, bytes.size(), [&](size_t position, size_t size) {
+    // The hardware prefetcher stops while the expected block is generated.
+    const size_t prefetch_end = std::min(bytes.size(), position + size + kPrefetchBytes);
+    for (; prefetched_size < prefetch_end; prefetched_size += kCacheLineBytes) {
+      __builtin_prefetch(&bytes[prefetched_size]);
+    }
     alignas(64) Block block;
     generate_block(key, (offset + position) / kBlockBytes, block.data());
     const std::byte* expected = &block[(offset + position) % kBlockBytes];

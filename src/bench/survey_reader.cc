@@ -9,10 +9,10 @@
 namespace seamfs::bench {
 namespace {
 
-using ReadJob = std::function<Status()>;
+using ReadJob = std::move_only_function<Status()>;
 
 // Returns the first error, after all threads have ended.
-Status run_jobs(const std::vector<ReadJob>& jobs, size_t thread_count) {
+Status run_jobs(std::vector<ReadJob>& jobs, size_t thread_count) {
   std::vector<Status> results(jobs.size());
   std::atomic<size_t> next_index = 0;
   std::vector<std::jthread> threads(std::min(thread_count, jobs.size()));
@@ -66,8 +66,9 @@ class SurveyReader final : public SurveyNode {
          writer += options_.reader_count) {
       const auto file = get_file(layout_.get_file_index(writer));
       SEAMFS_RETURN_IF_ERROR(file);
-      jobs_.emplace_back([this, file = *file, writer] {
-        return WriterFollower(context_, *file, writer).verify_records();
+      jobs_.emplace_back([follower = WriterFollower(context_, **file, writer)]() mutable {
+        // Moved, so that its buffer is freed when the job ends.
+        return WriterFollower(std::move(follower)).verify_records();
       });
     }
     return {};

@@ -17,7 +17,10 @@ WriterFollower::WriterFollower(const SurveyContext& context, SurveyFile& file, u
                   (options_.is_polling || !options_.mount_points.empty())),
       checker_(context, file, context.layout.get_file_index(writer)),
       record_count_(context.saved_counts.empty() ? context.layout.get_record_count(writer)
-                                                 : context.saved_counts[writer]) {}
+                                                 : context.saved_counts[writer]) {
+  // Live followers all run at once, so they take their page faults before the start.
+  if (!options_.is_verify_only) checker_.reserve_buffer(options_.record_bytes);
+}
 
 Status WriterFollower::verify_records() {
   uint64_t progress_time = get_wall_time_ns();
