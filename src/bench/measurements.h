@@ -76,6 +76,7 @@ struct Measurements {
   Counter reader_peak_rss_bytes;
 
   Histogram write_latency;
+  Histogram steady_write_latency;  // Of the steady_records.
   Histogram fsync_latency;
   Histogram write_to_read_latency;
   Timeline saved_timeline;

@@ -41,6 +41,7 @@ const std::vector<Field<Counter>> kCounters{
 
 const std::vector<Field<Histogram>> kHistograms{
     {"write_latency", &Measurements::write_latency},
+    {"steady_write_latency", &Measurements::steady_write_latency},
     {"fsync_latency", &Measurements::fsync_latency},
     {"write_to_read_latency", &Measurements::write_to_read_latency}};
 

@@ -127,6 +127,9 @@ class SurveyWriter final : public SurveyNode {
     const ssize_t result = file_->write_bytes(bytes, offset);
     const uint64_t duration_ns = std::max(get_wall_time_ns(), start_time) - start_time;
     measurements_.write_latency.record_duration(duration_ns);
+    if (written_count_ >= kLearningRecordCount) {
+      measurements_.steady_write_latency.record_duration(duration_ns);
+    }
     total_write_ns_ += duration_ns;
     if (result == std::ssize(bytes)) return {};
     const std::string call = fmt::format("write at offset={} length={}", offset, bytes.size());
