@@ -1,9 +1,17 @@
 #include "api/blocking_client.h"
 
+#include <cstring>
+
 namespace seamfs {
 namespace {
 
 constexpr uint64_t kMaxWriteBytes = 4 * kMiB;  // The limit of DataClient::write().
+
+// Touches the start of the buffer pool, so that the first writes take no page faults.
+void prefault_buffer_pool() {
+  constexpr size_t kPrefaultBytes = 2 * kMiB;
+  std::memset(Buffer::allocate(kPrefaultBytes).get_mutable_bytes().data(), 0, kPrefaultBytes);
+}
 
 }  // namespace
 
@@ -13,6 +21,7 @@ Result<std::unique_ptr<BlockingClient>> BlockingClient::connect(const ClientConf
   auto client = std::make_unique<BlockingClient>(std::move(*transport), config.client);
   SEAMFS_RETURN_IF_ERROR(client->call(&Client::connect));
   client->is_connected_ = true;
+  prefault_buffer_pool();
   return client;
 }
 

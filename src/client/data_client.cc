@@ -55,7 +55,7 @@ class SessionDataClient : public DataClient {
   }
 
   void write(HandleId id, ExtentList extents, Callback<void> callback) override {
-    const Handle* handle = start_operation(id, callback);
+    const Handle* handle = find_handle(id, callback);
     if (handle == nullptr) return;
     if (const Status status = handle->check_no_loss(); !status || extents.empty()) {
       callback(status);
@@ -63,8 +63,11 @@ class SessionDataClient : public DataClient {
                extents.back().get_range().end > kMaxFileBytes) {
       callback(make_error(EFBIG, "write beyond the maximum file size: offset={}",
                           extents.front().offset));
+    } else if (FileWriter& writer = handle->get_file().get_writer(); writer.try_write(extents)) {
+      callback({});
     } else {
-      handle->get_file().get_writer().write(std::move(extents), std::nullopt, std::move(callback));
+      writer.write(std::move(extents), std::nullopt,
+                   track_callback(handle->entry, std::move(callback)));
     }
   }
 
@@ -181,17 +184,24 @@ class SessionDataClient : public DataClient {
     Callback<T> callback;
   };
 
-  // Returns the handle and replaces `callback` with a tracked one, or fails it and returns null.
+  // Returns the handle, or fails `callback` and returns null.
   template <typename T>
-  Handle* start_operation(HandleId id, Callback<T>& callback) {
+  Handle* find_handle(HandleId id, Callback<T>& callback) {
     const auto handle = handles_.find(id);
     if (handle == handles_.end()) {
       callback(std::unexpected(path_ ? Error{EBADF, fmt::format("handle={} is not open", id)}
                                      : make_session_error()));
       return nullptr;
     }
-    callback = track_callback(handle->second.entry, std::move(callback));
     return &handle->second;
+  }
+
+  // As find_handle(), and replaces `callback` with a tracked one.
+  template <typename T>
+  Handle* start_operation(HandleId id, Callback<T>& callback) {
+    Handle* handle = find_handle(id, callback);
+    if (handle != nullptr) callback = track_callback(handle->entry, std::move(callback));
+    return handle;
   }
 
   // Keeps the file of `entry`, which may be null, open until the result has been delivered.

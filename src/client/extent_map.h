@@ -21,6 +21,8 @@ struct CachedExtent {
 // Disjoint extents, ordered by offset.
 class ExtentMap {
  public:
+  explicit ExtentMap(std::pmr::memory_resource& node_pool) : entries_by_end_(&node_pool) {}
+
   // Replaces the bytes that `entry` overlaps.
   void insert(CachedExtent entry);
   void erase(ByteRange range);
@@ -47,7 +49,8 @@ class ExtentMap {
  private:
   void add_entry(CachedExtent entry);
 
-  absl::btree_map<uint64_t, CachedExtent> entries_by_end_;
+  using Allocator = std::pmr::polymorphic_allocator<std::pair<const uint64_t, CachedExtent>>;
+  absl::btree_map<uint64_t, CachedExtent, std::less<>, Allocator> entries_by_end_;
   uint64_t byte_count_ = 0;
 };
 

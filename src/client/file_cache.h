@@ -43,9 +43,9 @@ class FileCache {
   void merge_with_predecessor(CachedExtent& entry);
 
   MemoryBudget& budget_;
-  ExtentMap dirty_;
-  ExtentMap in_flight_;
-  ExtentMap clean_;
+  ExtentMap dirty_{budget_.get_node_pool()};
+  ExtentMap in_flight_{budget_.get_node_pool()};
+  ExtentMap clean_{budget_.get_node_pool()};
 };
 
 // Appends the parts of `extent` that are in `missing` to `output`, without checksums, and erases

@@ -19,6 +19,17 @@ uint64_t get_memory_bytes(const Extent& extent) {
   return extent.data.get_allocation_size() + kExtentOverheadBytes;
 }
 
+uint64_t get_memory_bytes(const ExtentList& extents) {
+  uint64_t byte_count = 0;
+  for (const Extent& extent : extents) byte_count += get_memory_bytes(extent);
+  return byte_count;
+}
+
+CachedExtent charge_extent(MemoryBudget& budget, Extent extent) {
+  auto charge = budget.make_charge(get_memory_bytes(extent));
+  return {std::move(extent), std::move(charge)};
+}
+
 ByteRange get_written_range(const std::vector<CachedExtent>& extents) {
   return {extents.front().extent.offset, extents.back().extent.get_range().end};
 }
@@ -36,17 +47,27 @@ FileWriter::FileWriter(const Context& context, const FileLayout& layout, FileCac
       speculator_(context, layout, leases, *this),
       advance_task_(context.runtime, [this] { advance_waiters(); }) {}
 
+bool FileWriter::try_write(ExtentList& extents) {
+  const ByteRange range{extents.front().offset, extents.back().get_range().end};
+  if (!are_leases_byte_exact() || find_usable_end(range) != range.end || !context_.gate.is_open() ||
+      !context_.budget.make_space(get_memory_bytes(extents))) {
+    return false;
+  }
+  speculator_.observe_write(range, true);
+  for (Extent& extent : extents) cache_.write(charge_extent(context_.budget, std::move(extent)));
+  record_write(range);
+  return true;
+}
+
 void FileWriter::write(ExtentList extents, std::optional<Revision> size_revision,
                        Callback<void> callback) {
-  uint64_t byte_count = 0;
-  for (const Extent& extent : extents) byte_count += get_memory_bytes(extent);
+  const uint64_t byte_count = get_memory_bytes(extents);
   context_.budget.wait_for_space(byte_count, [this, size_revision, extents = std::move(extents),
                                               callback = std::move(callback)]() mutable {
     Write write{.callback = std::move(callback), .size_revision = size_revision};
     write.extents.reserve(extents.size());
     for (Extent& extent : extents) {
-      auto charge = context_.budget.make_charge(get_memory_bytes(extent));
-      write.extents.push_back({std::move(extent), std::move(charge)});
+      write.extents.push_back(charge_extent(context_.budget, std::move(extent)));
     }
     start_write(std::move(write));
   });
@@ -79,16 +100,18 @@ bool FileWriter::is_being_revoked(ByteRange piece) const {
   });
 }
 
-bool FileWriter::is_usable(ByteRange piece) const {
-  return !is_being_revoked(piece) && leases_.is_writable(piece);
+// Returns the end of the prefix of `range` that is leased and not being revoked.
+uint64_t FileWriter::find_usable_end(ByteRange range) const {
+  while (!range.empty()) {
+    const ByteRange piece = get_first_piece(range);
+    if (is_being_revoked(piece) || !leases_.is_writable(piece)) break;
+    range.begin = piece.end;
+  }
+  return range.begin;
 }
 
 void FileWriter::pin_prefix(Write& write) const {
-  while (write.pinned_end < write.leased_range.end) {
-    const ByteRange piece = get_first_piece({write.pinned_end, write.leased_range.end});
-    if (!is_usable(piece)) return;
-    write.pinned_end = piece.end;
-  }
+  write.pinned_end = find_usable_end({write.pinned_end, write.leased_range.end});
 }
 
 void FileWriter::request_missing_leases(Write& write, ByteRange range) {
@@ -156,11 +179,15 @@ void FileWriter::commit_write(Write& write) {
     return;
   }
   for (CachedExtent& extent : write.extents) cache_.write(std::move(extent));
+  record_write(range);
+  write.callback({});
+}
+
+void FileWriter::record_write(ByteRange range) {
   read_cache_.invalidate_pending_reads(range);
   last_write_time_ns_ = context_.runtime.get_wall_time_ns();
   context_.statistics.written_bytes += range.size();
   context_.flusher.add_write(flush_source_, range);
-  write.callback({});
 }
 
 void FileWriter::revoke(GroupId group, ByteRange range, Task task) {

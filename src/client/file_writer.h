@@ -23,6 +23,9 @@ class FileWriter : private Speculator::Listener {
   // `extents` are contiguous and not empty. An append passes the revision of the size that gave its
   // offset, and fails with EAGAIN if a truncation may have come between that and its leases.
   void write(ExtentList extents, std::optional<Revision> size_revision, Callback<void> callback);
+  // As write(), if that would not have to wait. Otherwise returns false and leaves `extents`
+  // intact.
+  [[nodiscard]] bool try_write(ExtentList& extents);
   void add_hint(const StridedRange& pattern) { speculator_.add_hint(pattern); }
   // Flushes `range` in `group`, releases every lease on it and runs `task`.
   void revoke(GroupId group, ByteRange range, Task task);
@@ -58,11 +61,12 @@ class FileWriter : private Speculator::Listener {
 
   void start_write(Write write);
   [[nodiscard]] bool is_being_revoked(ByteRange piece) const;
-  [[nodiscard]] bool is_usable(ByteRange piece) const;
+  [[nodiscard]] uint64_t find_usable_end(ByteRange range) const;
   void pin_prefix(Write& write) const;
   void request_missing_leases(Write& write, ByteRange range);
   void handle_grant(uint64_t write_id, ByteRange piece, const Result<Reply>& reply);
   void commit_write(Write& write);
+  void record_write(ByteRange range);
 
   void advance_revoke(std::list<Revoke>::iterator revoke);
   void unpin_writes(ByteRange range);

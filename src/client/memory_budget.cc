@@ -17,7 +17,7 @@ MemoryBudget::MemoryBudget(Runtime& runtime, uint64_t limit_bytes, Task flush_al
 
 void MemoryBudget::wait_for_space(uint64_t byte_count, Task task) {
   byte_count = std::min(byte_count, limit_bytes_);
-  if (waiters_.empty() && evict_until_fit(byte_count)) {
+  if (make_space(byte_count)) {
     task();
     return;
   }
@@ -26,17 +26,22 @@ void MemoryBudget::wait_for_space(uint64_t byte_count, Task task) {
   if (waiters_.size() == 1) flush_all_();
 }
 
+bool MemoryBudget::make_space(uint64_t byte_count) {
+  return waiters_.empty() && byte_count <= limit_bytes_ && evict_until_fit(byte_count);
+}
+
 MemoryBudget::Charge MemoryBudget::try_charge(uint64_t byte_count) {
-  if (!waiters_.empty() || byte_count > limit_bytes_ || !evict_until_fit(byte_count)) return {};
-  return make_charge(byte_count);
+  return make_space(byte_count) ? make_charge(byte_count) : Charge{};
 }
 
 MemoryBudget::Charge MemoryBudget::make_charge(uint64_t byte_count) {
   used_bytes_ += byte_count;
-  return {this, [byte_count](MemoryBudget* budget) {
+  return {this,
+          [byte_count](MemoryBudget* budget) {
             budget->used_bytes_ -= byte_count;
             if (!budget->waiters_.empty()) budget->admission_task_.request();
-          }};
+          },
+          std::pmr::polymorphic_allocator<>(&node_pool_)};
 }
 
 MemoryBudget::EvictionId MemoryBudget::add_evictable(Task evict) {

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <memory_resource>
 
 #include "client/routing/coalesced_task.h"
 
@@ -22,7 +23,9 @@ class MemoryBudget {
   // Runs `task` once `byte_count` bytes fit, in FIFO order, possibly at once. `task` then calls
   // make_charge(). More than the limit fits when nothing else is charged.
   void wait_for_space(uint64_t byte_count, Task task);
-  // Returns null if the bytes do not fit after eviction, or if a write is waiting.
+  // Returns false if the bytes do not fit after eviction, or if a write is waiting.
+  [[nodiscard]] bool make_space(uint64_t byte_count);
+  // Returns null if make_space() fails.
   Charge try_charge(uint64_t byte_count);
   // Charges without regard to the limit.
   Charge make_charge(uint64_t byte_count);
@@ -33,6 +36,9 @@ class MemoryBudget {
   // Drops the waiting tasks and the evictables, before their owners are destroyed.
   void stop();
 
+  // For the bookkeeping of cached bytes, which the writing thread allocates and the network thread
+  // frees. With a per-thread allocator cache, the writing thread would keep touching new pages.
+  std::pmr::memory_resource& get_node_pool() { return node_pool_; }
   [[nodiscard]] uint64_t get_used_bytes() const { return used_bytes_; }
   [[nodiscard]] uint64_t get_limit_bytes() const { return limit_bytes_; }
 
@@ -46,6 +52,7 @@ class MemoryBudget {
   void evict_oldest();
   void admit_waiters();
 
+  std::pmr::unsynchronized_pool_resource node_pool_;
   uint64_t limit_bytes_;
   uint64_t used_bytes_ = 0;
   Task flush_all_;

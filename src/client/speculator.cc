@@ -70,8 +70,8 @@ std::optional<StridedRange> Speculator::Stream::get_slots(ByteRange window) cons
 }
 
 bool Speculator::observe_write(ByteRange range, bool is_leased) {
-  detector_.record_write(range);
   Stream* stream = find_stream(range);
+  if (stream == nullptr || stream->pattern.is_sequential()) detector_.record_write(range);
   if (!is_leased) stream = detect_stream(stream);
   if (stream == nullptr) return false;
   if (!is_leased) repair_leases(*stream);

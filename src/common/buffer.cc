@@ -68,11 +68,15 @@ Extent Extent::crop(ByteRange range) const {
 }
 
 ExtentList copy_to_extents(uint64_t offset, std::span<const std::byte> bytes) {
+  // The pool also serves the short ends of a large write: their sizes vary, so the C library would
+  // often take them from pages that were never touched.
+  const bool is_pooled = bytes.size() >= kMinPooledBytes;
   ExtentList extents;
   while (!bytes.empty()) {
     const size_t size =
         std::min({bytes.size(), kMaxExtentBytes, kChunkBytes - offset % kChunkBytes});
-    Buffer data = Buffer::copy_from(bytes.first(size));
+    Buffer data = is_pooled ? Buffer::allocate_aligned(size) : Buffer::allocate(size);
+    std::memcpy(data.get_mutable_bytes().data(), bytes.data(), size);
     const uint32_t checksum = compute_crc32c(data.get_bytes());
     extents.push_back({offset, std::move(data), checksum});
     offset += size;

@@ -74,6 +74,38 @@ TEST_F(WriteTest, HeaderAndSamplesAreFlushedAsOneExtent) {
   EXPECT_EQ(files[1].read({0, kRecordBytes}), record);
 }
 
+TEST_F(WriteTest, RecordsBeforeAnFsyncShareOneMessagePerServer) {
+  for (uint64_t index = 0; index < 3; ++index) ASSERT_TRUE(files[0].save(index * kMiB, record));
+  cluster.run_for(10ms);
+  std::map<std::string, int> message_counts;
+  cluster.add_message_observer([&](const MessageView& message) {
+    const auto& requests = message.header.client_batch().requests();
+    if (std::ranges::any_of(requests, &wire::DataRequest::has_flush)) {
+      ++message_counts[std::string(message.destination)];
+    }
+  });
+  for (uint64_t index = 3; index < 35; ++index) ASSERT_TRUE(files[0].write(index * kMiB, record));
+  ASSERT_TRUE(files[0].sync());
+  EXPECT_FALSE(message_counts.empty());
+  for (const auto& [server, count] : message_counts) EXPECT_EQ(count, 1) << server;
+}
+
+TEST_F(WriteTest, WriteBackStartsWithoutSyncAfterAPauseOfAnyLength) {
+  uint64_t byte_count = 0;
+  for (const Duration pause : {0ms, 30ms, 900ms, 1000ms, 5000ms}) {
+    cluster.run_for(pause);
+    ASSERT_TRUE(files[0].write(byte_count, "abc"));
+    byte_count += 3;
+    cluster.run_for(100ms);
+    EXPECT_EQ(get_statistics(0).saved_bytes, byte_count);
+  }
+}
+
+TEST_F(WriteTest, FullBatchIsSentWithoutDelay) {
+  ASSERT_TRUE(files[0].write(0, generate_bytes(2, kChunkBytes)));
+  EXPECT_EQ(get_statistics(0).flush_requests, 1);
+}
+
 TEST_F(WriteTest, SmallWriteIsSavedReleasedAndDroppedWithoutSync) {
   ASSERT_TRUE(files[0].write(0, "abc"));
   cluster.run_for(500ms);

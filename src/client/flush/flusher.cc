@@ -1,18 +1,20 @@
 #include "client/flush/flusher.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include "common/test_hooks.h"
 
 namespace seamfs::client {
 namespace {
 
 constexpr uint64_t kMaxInFlightBytesPerServer = 4 * kMiB;
-// A queue of this size is sent although other flushes to the server are in flight.
-constexpr uint64_t kBatchBytes = 512 * kKiB;
-// Less than this waits for adjacent writes, as a header waits for its samples.
-constexpr uint64_t kMinEagerBytes = 16 * kKiB;
-constexpr Duration kMaxDelay = std::chrono::milliseconds(50);
+// After this many written bytes one chunk, or all of them, are sent without waiting for the timer.
+constexpr uint64_t kChunkBatchBytes = 512 * kKiB;
+constexpr uint64_t kTotalBatchBytes = 4 * kMiB;
+// Lets the first write after a pause merge with adjacent ones, as a header with its samples.
+constexpr Duration kIdleDelay = std::chrono::milliseconds(1);
+// The timer keeps running for kMaxIdlePeriodCount periods after a write, so that the next write
+// needs no system call to start it.
+constexpr Duration kPeriod = std::chrono::milliseconds(25);
+constexpr int kMaxIdlePeriodCount = 40;
 
 // Adjacent extents become one wire extent. Their buffers stay separate, so nothing is copied.
 void encode_merged_extents(const ExtentList& extents, WireExtents& output, BufferList& payload) {
@@ -44,24 +46,29 @@ std::vector<ByteRange> list_runs(const ExtentList& extents) {
 
 void Flusher::add_write(FlushSource& source, ByteRange range) {
   const FileLayout& layout = source.get_layout();
-  absl::InlinedVector<ServerQueue*, 2> queues;
+  bool has_full_chunk = false;
   for_each_piece(range, [&](ByteRange piece) {
-    const ChunkKey key{layout.inode, get_chunk_index(piece.begin)};
-    Chunk& chunk = chunks_[key];
+    Chunk& chunk = chunks_[{layout.inode, get_chunk_index(piece.begin)}];
     chunk.source = &source;
     chunk.group = layout.get_group(piece.begin);
     if (!chunk.dirty) chunk.dirty = Batch{piece};
     ByteRange& bounds = chunk.dirty->bounds;
     bounds = {std::min(bounds.begin, piece.begin), std::max(bounds.end, piece.end)};
     chunk.written_bytes += piece.size();
-    if (std::max(chunk.written_bytes, range.size()) < kMinEagerBytes) return;
-    ServerQueue& queue = enqueue_chunk(key, chunk);
-    queue.queued_bytes += piece.size();
-    queues.push_back(&queue);
+    has_full_chunk |= chunk.written_bytes >= kChunkBatchBytes;
   });
   // A flush takes all that the cache has of a chunk, so every piece must be recorded first.
-  for (ServerQueue* queue : queues) drain_queue(*queue);
-  if (!delay_timer_.is_pending()) delay_timer_.start(kMaxDelay, [this] { flush_all(); });
+  unqueued_bytes_ += range.size();
+  if (unqueued_bytes_ >= kTotalBatchBytes) {
+    flush_all();
+  } else if (has_full_chunk) {
+    for_each_piece(range, [&](ByteRange piece) {
+      auto& [key, chunk] = *chunks_.find({layout.inode, get_chunk_index(piece.begin)});
+      if (chunk.written_bytes >= kChunkBatchBytes) flush_chunk(key, chunk);
+    });
+  }
+  idle_period_count_ = 0;
+  if (!timer_.is_pending()) start_timer(kIdleDelay);
 }
 
 void Flusher::flush_range(InodeId inode, ByteRange range, std::optional<GroupId> group, Task task) {
@@ -103,25 +110,28 @@ bool Flusher::has_unsaved_bytes(InodeId inode) const {
   return entry != chunks_.end() && entry->first.first == inode;
 }
 
+void Flusher::start_timer(Duration delay) {
+  timer_.start(delay, [this] {
+    flush_all();
+    // While the application waits for a slow fsync, the timer pauses until finish_batch().
+    const bool is_waiting = idle_period_count_ > 0 && !chunks_.empty();
+    if (++idle_period_count_ <= kMaxIdlePeriodCount && !is_waiting) start_timer(kPeriod);
+  });
+}
+
 Flusher::ServerQueue& Flusher::get_queue(GroupId group) {
   const Route route = router_.get_route(group);
   return queues_[route.lease_epoch != 0 ? std::optional(route.primary) : std::nullopt];
 }
 
-Flusher::ServerQueue& Flusher::enqueue_chunk(ChunkKey key, Chunk& chunk) {
+void Flusher::flush_chunk(ChunkKey key, Chunk& chunk) {
   ServerQueue& queue = get_queue(chunk.group);
   if (!std::exchange(chunk.is_queued, true)) queue.chunks.push_back(key);
-  return queue;
-}
-
-void Flusher::flush_chunk(ChunkKey key, Chunk& chunk) {
-  ServerQueue& queue = enqueue_chunk(key, chunk);
-  queue.is_urgent = true;
+  unqueued_bytes_ -= std::exchange(chunk.written_bytes, 0);
   drain_queue(queue);
 }
 
 void Flusher::drain_queue(ServerQueue& queue) {
-  if (queue.in_flight_bytes > 0 && !queue.is_urgent && queue.queued_bytes < kBatchBytes) return;
   while (!queue.chunks.empty()) {
     if (queue.in_flight_bytes >= kMaxInFlightBytesPerServer) return;
     const auto entry = chunks_.find(queue.chunks.front());
@@ -130,8 +140,6 @@ void Flusher::drain_queue(ServerQueue& queue) {
     entry->second.is_queued = false;
     if (entry->second.dirty) send_flush(entry->first, entry->second, queue);
   }
-  queue.queued_bytes = 0;
-  queue.is_urgent = false;
 }
 
 void Flusher::send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue) {
@@ -145,7 +153,7 @@ void Flusher::send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue) {
   }
   const auto batch = chunk.in_flight.insert(chunk.in_flight.end(), *std::move(chunk.dirty));
   chunk.dirty.reset();
-  chunk.written_bytes = 0;
+  unqueued_bytes_ -= std::exchange(chunk.written_bytes, 0);
 
   wire::DataRequest request = make_request(chunk.group, key.first);
   request.mutable_flush()->set_creation_revision(source.get_layout().creation_revision);
@@ -174,6 +182,7 @@ void Flusher::finish_batch(ChunkKey key, std::list<Batch>::iterator batch, Serve
     flush_chunk(key, chunk);
   } else if (!chunk.dirty && chunk.in_flight.empty()) {
     chunks_.erase(entry);
+    if (chunks_.empty() && !timer_.is_pending()) start_timer(kPeriod);
   }
   drain_queue(queue);
   for (const auto& barrier : barriers) {

@@ -3,6 +3,7 @@
 #include <deque>
 #include <list>
 #include <map>
+#include <memory_resource>
 #include <optional>
 
 #include "client/routing/file_layout.h"
@@ -23,11 +24,11 @@ class FlushSource {
   virtual void finish_flush(const std::vector<ByteRange>& ranges, const Status& status) = 0;
 };
 
-// Decides when dirty chunks are written back (C5): at once if nothing is in flight to their
-// server, otherwise in a batch. A source must live until its flushes have finished.
+// Decides when dirty chunks are written back (C5): on demand, when a batch is full, or on a
+// periodic timer. A source must live until its flushes have finished.
 class Flusher {
  public:
-  Flusher(Runtime& runtime, Router& router) : router_(router), delay_timer_(runtime) {}
+  Flusher(Runtime& runtime, Router& router) : router_(router), timer_(runtime) {}
 
   // Records that the bytes of `range` have become dirty.
   void add_write(FlushSource& source, ByteRange range);
@@ -55,20 +56,18 @@ class Flusher {
     FlushSource* source = nullptr;
     GroupId group = 0;
     std::optional<Batch> dirty;
-    uint64_t written_bytes = 0;  // Since the last flush began.
+    uint64_t written_bytes = 0;  // Since flush_chunk().
     bool is_queued = false;
     bool is_blocked = false;  // A dirty byte overlaps a byte in flight.
     std::list<Batch> in_flight;
   };
   struct ServerQueue {
     std::deque<ChunkKey> chunks;
-    uint64_t queued_bytes = 0;
     uint64_t in_flight_bytes = 0;
-    bool is_urgent = false;  // Until `chunks` is empty.
   };
 
+  void start_timer(Duration delay);
   ServerQueue& get_queue(GroupId group);
-  ServerQueue& enqueue_chunk(ChunkKey key, Chunk& chunk);
   void flush_chunk(ChunkKey key, Chunk& chunk);
   void drain_queue(ServerQueue& queue);
   void send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue);
@@ -76,9 +75,12 @@ class Flusher {
 
   Router& router_;
   RequestScope scope_;
-  std::map<ChunkKey, Chunk> chunks_;  // Those with unsaved bytes.
+  std::pmr::unsynchronized_pool_resource node_pool_;
+  std::pmr::map<ChunkKey, Chunk> chunks_{&node_pool_};  // Those with unsaved bytes.
   std::map<std::optional<ServerId>, ServerQueue> queues_;
-  Timer delay_timer_;
+  uint64_t unqueued_bytes_ = 0;  // The sum of Chunk::written_bytes.
+  Timer timer_;
+  int idle_period_count_ = 0;
   uint64_t request_count_ = 0;
 };
 

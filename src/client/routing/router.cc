@@ -12,7 +12,7 @@ constexpr size_t kMaxActiveReadCount = 32768;
 constexpr int kMaxChecksumRetryCount = 2;
 // With more servers, the next flush to the same server, which carries the release, is later.
 constexpr Duration kLazyDelayPerServer = std::chrono::milliseconds(5);
-constexpr Duration kMinLazyDelay = std::chrono::milliseconds(50);
+constexpr Duration kMinLazyDelay = std::chrono::milliseconds(250);
 constexpr Duration kMaxLazyDelay = std::chrono::milliseconds(1500);
 // In units of ServerLink::kLivenessInterval. The idle delay grows with the number of servers.
 constexpr int kBusyProbeDelay = 2;
