@@ -8,10 +8,12 @@ in SCRATCH_DIRECTORY.
 import argparse
 import json
 import os
+import re
 import shutil
 import subprocess
 import tempfile
 import time
+from collections import Counter, deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -20,6 +22,7 @@ from typing import Any
 Report = dict[str, Any]
 
 SURVEY_NODES = "--writers 400 --readers 40"
+FILE_PER_WRITER_NODES = "--file-per-writer --writers 40 --readers 4"
 MOUNT_COUNT = 18
 UNTUNED_PATTERNS = [
     "--random-sizes",
@@ -55,6 +58,32 @@ def format_latency(report: Report, name: str) -> str:
     return f"{name}={latency['p50']:.3g}/{latency['p99']:.3g}"
 
 
+def read_device_counters(directory: Path) -> Counter[str]:
+    """Returns the totals of the block device under `directory`, or none for a tmpfs."""
+    device = directory.stat().st_dev
+    path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+    if not path.exists():
+        return Counter()
+    fields = [int(field) for field in path.read_text().split()]
+    return Counter(
+        read_bytes=fields[2] * 512,
+        write_requests=fields[4] - fields[15],  # The kernel also counts a flush as a write.
+        written_bytes=fields[6] * 512,
+        flushes=fields[15],
+    )
+
+
+def format_device_load(report: Report) -> str:
+    """Returns bytes written/read per saved byte, and writes/flushes per saved MB."""
+    counters, saved_bytes = report["device_counters"], max(report["saved_bytes"], 1)
+    return (
+        f"device-bytes={counters['written_bytes'] / saved_bytes:.3f}"
+        f"/{counters['read_bytes'] / saved_bytes:.3f}"
+        f" device-requests={counters['write_requests'] / saved_bytes * 1e6:.1f}"
+        f"/{counters['flushes'] / saved_bytes * 1e6:.1f}"
+    )
+
+
 class Benchmark:
     def __init__(self, binary: Path, directory: Path, gigabytes: float) -> None:
         self.binary = binary
@@ -70,7 +99,9 @@ class Benchmark:
         report: Report = json.loads(output)["jobs"][0]
         return report
 
-    def measure_disk(self) -> None:
+    def measure_disk(self) -> float:
+        """Returns the write rate in GB/s."""
+        os.sync()
         direct = "--direct=1 --ioengine=io_uring --numjobs=4"
         # As many bytes as the survey's three replicas, and durable, so no cache hides the disk.
         direct += f" --size={self.survey_bytes * 3 // 4 // 2**20}M"
@@ -87,6 +118,7 @@ class Benchmark:
         (self.directory / "fio.0.0").unlink()
         text = "/".join(f"{rate['bw_bytes'] / 1e9:.2f}" for rate in rates)
         print(f"fio write/read/randread={text} fdatasync={1e3 / synced['iops']:.2f}")
+        return float(rates[0]["bw_bytes"] / 1e9)
 
     @contextmanager
     def start_cluster(self, *options: str) -> Iterator[None]:
@@ -109,6 +141,7 @@ class Benchmark:
         """Returns the report, also after wrong bytes or errors, which describe_result() shows."""
         target = [] if "--mount" in options else [str(self.cluster / "client.toml")]
         server_seconds = self.get_server_cpu_seconds()
+        device_counters = read_device_counters(self.directory)
         result = subprocess.run(
             [str(self.binary), "bench", "survey", *target, "--json", *options.split()],
             capture_output=True,
@@ -119,6 +152,8 @@ class Benchmark:
             raise RuntimeError(f"survey {options} failed: {result.stderr[-300:]}")
         report: Report = json.loads(result.stdout)
         report["server_cpu_seconds"] = self.get_server_cpu_seconds() - server_seconds
+        report["device_counters"] = read_device_counters(self.directory) - device_counters
+        report["problems"] = re.findall(r"^seamfs: (.*)", result.stderr, re.MULTILINE)
         return report
 
     def measure_survey(self, name: str, options: str, details: str = "") -> float:
@@ -129,6 +164,7 @@ class Benchmark:
         client_seconds = sum(report["cpu_seconds"].values())
         figures = {
             "worst": f"worst={report['worst_second_gb']}",
+            "device": format_device_load(report),
             "startup": f"startup={report['startup_seconds']:.1f}",
             "cpu": f"cpu={client_seconds / saved_gigabytes:.1f}"
             f"+{report['server_cpu_seconds'] / saved_gigabytes:.1f}",
@@ -165,19 +201,42 @@ class Benchmark:
                 stack.callback(run_command, "umount", mount)
             self.measure_mounts("mounts", [str(mount) for mount in mounts])
 
-    def run_disk_suite(self) -> float:
-        """Returns the saved GB/s of the survey."""
-        self.measure_disk()
+    def measure_interleaved_file(self) -> float:
         file_options = f"--writers 400 {self.size_option} --file survey"
         with self.start_cluster():
-            peak_rate = self.measure_survey(
-                "survey", f"{file_options} --readers 40 --keep", "worst fsync cpu startup"
+            rate = self.measure_survey(
+                "survey", f"{file_options} --readers 40 --keep", "worst fsync cpu startup device"
             )
             self.measure_cold_reads(file_options)
-        return peak_rate
+        return rate
 
-    def run_survey_suite(self) -> None:
-        peak_rate = self.run_disk_suite()
+    def measure_file_per_writer(self) -> float:
+        with self.start_cluster():
+            options = f"{FILE_PER_WRITER_NODES} {self.size_option} --keep"
+            return self.measure_survey("file-per-writer", options, "device")
+
+    def run_disk_suite(self, rotation: int) -> float:
+        """Returns the saved GB/s of the survey.
+
+        Each measurement writes new files, after those of the previous one were deleted and synced.
+        """
+        measurements = deque(
+            [
+                ("fio", self.measure_disk),
+                ("survey", self.measure_interleaved_file),
+                ("file-per-writer", self.measure_file_per_writer),
+            ]
+        )
+        measurements.rotate(-rotation)
+        rates = {name: measure() for name, measure in measurements}
+        print(
+            f"survey/(fio/3)={3 * rates['survey'] / rates['fio']:.2f}",
+            f"survey/file-per-writer={rates['survey'] / rates['file-per-writer']:.2f}",
+        )
+        return rates["survey"]
+
+    def run_survey_suite(self, rotation: int) -> None:
+        peak_rate = self.run_disk_suite(rotation)
         with self.start_cluster():
             self.measure_survey(
                 "idle", "--writers 1 --readers 0 --fsync-interval 1 --bytes 50MB", "write fsync"
@@ -188,7 +247,6 @@ class Benchmark:
                 "write fsync write_to_read",
             )
         for name, options in [
-            ("file-per-writer", "--file-per-writer --writers 40 --readers 4"),
             ("100-writers", "--writers 100 --readers 40"),
             ("1000-writers", "--writers 1000 --readers 40"),
         ]:
@@ -231,7 +289,8 @@ class Benchmark:
 
 
 def describe_result(report: Report) -> list[str]:
-    return [f"{key}={report[key]}" for key in ["wrong_bytes", "errors"] if report[key]]
+    counts = [f"{key}={report[key]}" for key in ["wrong_bytes", "errors"] if report[key]]
+    return counts + [f"({problem})" for problem in report["problems"][:1]]
 
 
 def main() -> None:
@@ -240,6 +299,12 @@ def main() -> None:
     parser.add_argument("scratch_directory", type=Path, help="for `cpu`, use a tmpfs")
     parser.add_argument("--binary", type=Path, default=Path("build/release/bin/seamfs"))
     parser.add_argument("--gigabytes", type=float, default=8, help="size of a survey")
+    parser.add_argument(
+        "--rotation",
+        type=int,
+        default=0,
+        help="rotates the order of the compared measurements; use 0, 1 and 2 for three runs",
+    )
     parser.add_argument(
         "--peer-scripts",
         type=Path,
@@ -252,8 +317,8 @@ def main() -> None:
     with tempfile.TemporaryDirectory(dir=arguments.scratch_directory) as directory:
         benchmark = Benchmark(arguments.binary.resolve(), Path(directory), arguments.gigabytes)
         suites: dict[str, Callable[[], object]] = {
-            "disk": benchmark.run_disk_suite,
-            "survey": benchmark.run_survey_suite,
+            "disk": lambda: benchmark.run_disk_suite(arguments.rotation),
+            "survey": lambda: benchmark.run_survey_suite(arguments.rotation),
             "patterns": benchmark.run_pattern_suite,
             "cpu": benchmark.run_cpu_suite,
             "peers": lambda: benchmark.run_peer_suite(arguments.peer_scripts.resolve()),
