@@ -10,6 +10,7 @@ import json
 import os
 import re
 import shutil
+import statistics
 import subprocess
 import tempfile
 import time
@@ -255,12 +256,22 @@ class Benchmark:
         self.measure_own_mounts()
 
     def run_pattern_suite(self) -> None:
+        """Prints each pattern's rate and its ratio to the mean of the surveys before and after.
+
+        The runs are timed: a run of fixed size with uneven writers ends with the slowest idling.
+        """
         with self.start_cluster():
             self.measure_survey("new-segments", f"{SURVEY_NODES} {self.size_option}")
-            for option in ["", *UNTUNED_PATTERNS, ""]:
-                self.measure_survey(
-                    option.lstrip("-") or "survey", f"{SURVEY_NODES} {self.size_option} {option}"
-                )
+            rate = self.measure_survey("recycled-segments", f"{SURVEY_NODES} {self.size_option}")
+            options = f"{SURVEY_NODES} --duration {self.survey_bytes / (rate * 1e9):.1f}"
+            survey_rates = [self.measure_survey("survey", options)]
+            rates = {
+                pattern: self.measure_survey(pattern.lstrip("-"), f"{options} {pattern}")
+                for pattern in UNTUNED_PATTERNS
+            }
+            survey_rates.append(self.measure_survey("survey", options))
+        survey_rate = statistics.mean(survey_rates)
+        print(*(f"{name.lstrip('-')}:{rate / survey_rate:.2f}" for name, rate in rates.items()))
 
     def run_cpu_suite(self) -> None:
         variants: dict[str, list[str]] = {

@@ -71,9 +71,12 @@ class SurveyWriter final : public SurveyNode {
 
   [[nodiscard]] bool is_last_record(uint64_t index) const {
     if (options_.duration_seconds == 0) return index + 1 >= record_count_;
-    return (index + 1) % layout_.get_batch_records() == 0 &&
-           get_wall_time_ns() >= measurements_.start_time.get() +
-                                     static_cast<uint64_t>(options_.duration_seconds * 1e9);
+    return (index + 1) % layout_.get_batch_records() == 0 && get_wall_time_ns() >= get_end_time();
+  }
+
+  [[nodiscard]] uint64_t get_end_time() const {
+    if (options_.duration_seconds == 0) return UINT64_MAX;
+    return measurements_.start_time.get() + static_cast<uint64_t>(options_.duration_seconds * 1e9);
   }
 
   // A paced writer keeps to its schedule, and catches up after a stall.
@@ -85,12 +88,13 @@ class SurveyWriter final : public SurveyNode {
     sleep_until(begin_time_ + static_cast<uint64_t>((written_count_ + phase) * interval_ns));
   }
 
-  // An unpaced slow writer idles in proportion to the time that its last fsync interval took.
+  // An unpaced slow writer idles in proportion to the time that its last fsync interval took,
+  // but not beyond the end of a timed run.
   void slow_down() {
     if (options_.bytes_per_second != 0 || options_.speed_ratio == 1) return;
     const uint64_t busy_ns = get_wall_time_ns() - interval_begin_time_;
-    sleep_until(interval_begin_time_ +
-                static_cast<uint64_t>(busy_ns / layout_.get_relative_speed(writer_)));
+    const auto interval_ns = static_cast<uint64_t>(busy_ns / layout_.get_relative_speed(writer_));
+    sleep_until(std::min(interval_begin_time_ + interval_ns, get_end_time()));
     interval_begin_time_ = get_wall_time_ns();
   }
 
