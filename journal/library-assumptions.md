@@ -26,7 +26,7 @@ io_uring is not used.
 | `direct_io` gives exact ranges, and refuses shared mappings | Kernel study | Holds |
 | No FSYNC follows an `O_DSYNC` write | Kernel study | Holds; the write handler syncs |
 | The offset of an `O_APPEND` write is stale | Kernel study | Holds; the handler ignores it |
-| Every append carries `O_APPEND` | `fuse_write_flags`, recalled | **Wrong for `RWF_APPEND`**, which the daemon cannot detect. Documented in docs/mount.md |
+| Every append carries `O_APPEND` | `fuse_write_flags`, recalled | **Wrong for `RWF_APPEND`**. Fixed where `/proc` shows the call: see mount-appends.md |
 | Errors of FLUSH reach `close`; those of RELEASE are lost | Kernel study | Holds |
 | `O_TRUNC` arrives in OPEN | `fuse_common.h` | Holds |
 | Without `HANDLE_KILLPRIV` the daemon need not clear set-ID bits | `fuse_common.h` | Not so under `direct_io`; the open handler already clears them |

@@ -8,8 +8,8 @@ declare -A package_sets=(
     libcurl4-openssl-dev libfuse3-dev libisal-dev libjemalloc-dev libprotobuf-dev librocksdb-dev
     libspdlog-dev libssl-dev libtomlplusplus-dev mold ninja-build nlohmann-json3-dev pkg-config
     prometheus-cpp-dev protobuf-compiler zlib1g-dev"
-  [test]="etcd-client fio iproute2 libgmock-dev libgtest-dev nftables openssl python3-numpy
-    python3-pytest python3-pytest-timeout python3-segyio rsync"
+  [test]="etcd-client fio iproute2 libaio1 libgmock-dev libgtest-dev nftables openssl
+    python3-numpy python3-pytest python3-pytest-timeout python3-segyio rsync"
   [lint]="clang-19 clang-format-19 clang-tidy-19 git libclang-rt-19-dev mypy"
   [package]="dpkg-dev file"
 )

@@ -111,8 +111,9 @@ ssize_t seamfs_append(seamfs_file* file, const void* buffer, size_t length, uint
     SEAMFS_RETURN_IF_ERROR(check_writable(file));
     SEAMFS_RETURN_IF_ERROR(check_buffer(buffer, length));
     if (length == 0 && offset == nullptr) return 0;
-    const auto position = get_client(file).call(&Client::append, file->handle,
-                                                Buffer::copy_from(make_span(buffer, length)));
+    const auto position =
+        get_client(file).call(&Client::append, file->handle,
+                              Buffer::copy_from(make_span(buffer, length)), /*is_lock_held=*/false);
     SEAMFS_RETURN_IF_ERROR(position);
     if (offset != nullptr) *offset = *position;
     return length;

@@ -71,14 +71,15 @@ class SessionDataClient : public DataClient {
     }
   }
 
-  void append(HandleId id, Buffer data, Callback<uint64_t> callback) override {
+  void append(HandleId id, Buffer data, bool is_lock_held, Callback<uint64_t> callback) override {
     const Handle* handle = start_operation(id, callback);
     if (handle == nullptr) return;
-    handle->get_file().append(std::move(data), [handle = *handle, callback = std::move(callback)](
-                                                   Result<uint64_t> offset) mutable {
-      const Status status = handle.check_no_loss();
-      callback(status ? std::move(offset) : std::unexpected(status.error()));
-    });
+    handle->get_file().append(
+        std::move(data), is_lock_held,
+        [handle = *handle, callback = std::move(callback)](Result<uint64_t> offset) mutable {
+          const Status status = handle.check_no_loss();
+          callback(status ? std::move(offset) : std::unexpected(status.error()));
+        });
   }
 
   void sync(HandleId id, Callback<void> callback) override {

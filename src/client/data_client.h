@@ -75,7 +75,9 @@ class DataClient {
   // they are cached under write leases.
   virtual void write(HandleId handle, ExtentList extents, Callback<void> callback) = 0;
   // Writes `data` at the end of the file, atomically across nodes, saves it and returns its offset.
-  virtual void append(HandleId handle, Buffer data, Callback<uint64_t> callback) = 0;
+  // With `is_lock_held` the caller has the file's APPEND lock, which keeps several calls adjacent.
+  virtual void append(HandleId handle, Buffer data, bool is_lock_held,
+                      Callback<uint64_t> callback) = 0;
   // Succeeds once every earlier write of this client to the file is saved. If accepted bytes of
   // the file were lost while the handle was open, it fails, now and on every later call (P7).
   virtual void sync(HandleId handle, Callback<void> callback) = 0;

@@ -29,7 +29,8 @@ OpenFile::OpenFile(const Context& context, const FileLayout& layout, SizeQueries
       writer_(context, layout_, cache_, leases_, read_cache_, *this),
       reader_(context, layout_, cache_, read_cache_, sizes) {}
 
-void OpenFile::append(Buffer data, Callback<uint64_t> callback) {
+void OpenFile::append(Buffer data, bool is_lock_held, Callback<uint64_t> callback) {
+  if (is_lock_held) return write_at_end(std::move(data), std::move(callback));
   const uint64_t owner = context_.runtime.generate_random();
   auto unlock = [this, owner, callback = std::move(callback)](Result<uint64_t> offset) mutable {
     locks_.request_lock(layout_, make_append_lock_request(owner, wire::FileLock::UNLOCKED),

@@ -19,7 +19,7 @@ class OpenFile : private FlushSource {
   [[nodiscard]] uint64_t get_unsaved_byte_count() const { return cache_.get_unsaved_byte_count(); }
 
   // Runs `callback` with the offset once `data` is saved or lost.
-  void append(Buffer data, Callback<uint64_t> callback);
+  void append(Buffer data, bool is_lock_held, Callback<uint64_t> callback);
   void get_size(Callback<FileSize> callback);
 
   // Counts the flushes that failed.

@@ -132,8 +132,8 @@ void Client::write(HandleId handle, ExtentList extents, Callback<void> callback)
   run_on_handle(handle, std::move(callback), &DataClient::write, std::move(extents));
 }
 
-void Client::append(HandleId handle, Buffer data, Callback<uint64_t> callback) {
-  run_on_handle(handle, std::move(callback), &DataClient::append, std::move(data));
+void Client::append(HandleId handle, Buffer data, bool is_lock_held, Callback<uint64_t> callback) {
+  run_on_handle(handle, std::move(callback), &DataClient::append, std::move(data), is_lock_held);
 }
 
 void Client::sync(HandleId handle, Callback<void> callback) {

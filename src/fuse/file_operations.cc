@@ -6,6 +6,7 @@
 #include "api/batch_read.h"
 #include "api/open_path.h"
 #include "api/seek.h"
+#include "fuse/caller.h"
 #include "fuse/operations.h"
 
 namespace seamfs {
@@ -18,6 +19,7 @@ Status open_and_reply(fuse_req_t request, InodeId inode, bool is_truncated, fuse
   BlockingClient& client = get_client(request);
   const auto handle = open_inode(client, inode, is_truncated);
   SEAMFS_RETURN_IF_ERROR(handle);
+  if (is_truncated) get_mount(request).inodes.record_size(inode, 0);
   file->fh = *handle;
   // The kernel's page cache writes whole pages, which would overwrite other nodes' bytes (P2).
   file->direct_io = 1;
@@ -41,17 +43,19 @@ Status handle_create(fuse_req_t request, fuse_ino_t parent, const char* name, mo
     return make_error(ESTALE, "another node has created {}", name);
   }
   SEAMFS_RETURN_IF_ERROR(created);
-  const fuse_entry_param entry = make_entry(*created);
+  const fuse_entry_param entry = register_entry(get_mount(request), *created);
   return open_and_reply(request, entry.ino, false, file,
                         [&] { return fuse_reply_create(request, &entry, file); });
 }
 
-Status handle_read(fuse_req_t request, fuse_ino_t /*inode*/, size_t size, off_t offset,
+Status handle_read(fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
                    fuse_file_info* file) {
   const ByteRange range = get_read_range(offset, size);
   const auto result =
       range.empty() ? ReadResult{} : get_client(request).call(&Client::read, file->fh, range);
   SEAMFS_RETURN_IF_ERROR(result);
+  // A short read into the page cache, for a private mapping, lowers the cached size.
+  if (result->length < size) get_mount(request).inodes.record_size(inode, offset + result->length);
   std::vector<iovec> parts;
   visit_read_result(*result, range.begin, [&](std::span<const std::byte> bytes) {
     parts.push_back({const_cast<std::byte*>(bytes.data()), bytes.size()});
@@ -66,20 +70,42 @@ Status handle_read(fuse_req_t request, fuse_ino_t /*inode*/, size_t size, off_t 
   return {};
 }
 
-Status handle_write(fuse_req_t request, fuse_ino_t /*inode*/, const char* data, size_t size,
-                    off_t offset, fuse_file_info* file) {
-  if (file->writepage) return make_error(EIO, "whole pages of a shared mapping are refused");
-  BlockingClient& client = get_client(request);
-  const auto bytes = std::as_bytes(std::span(data, size));
-  if ((file->flags & O_APPEND) != 0) {
-    // `offset` is the size that this node saw last.
-    SEAMFS_RETURN_IF_ERROR(client.call(&Client::append, file->fh, Buffer::copy_from(bytes)));
-  } else {
-    SEAMFS_RETURN_IF_ERROR(client.write(file->fh, offset, bytes));
-    // No FSYNC request follows a write with O_DSYNC, or with O_SYNC, which includes that bit.
-    if ((file->flags & O_DSYNC) != 0) SEAMFS_RETURN_IF_ERROR(client.call(&Client::sync, file->fh));
+// Returns whether the bytes were appended.
+Result<bool> write_or_append(MountState& mount, InodeId inode, pid_t thread_id, uint64_t offset,
+                             std::span<const std::byte> bytes, const fuse_file_info& file) {
+  if (file.writepage) return make_error(EIO, "whole pages of a shared mapping are refused");
+  // An append arrives at the kernel's cached size, and RWF_APPEND leaves no other sign.
+  const bool has_append_flag = (file.flags & O_APPEND) != 0;
+  if (has_append_flag || mount.inodes.is_possible_size(inode, offset)) {
+    const auto call = inspect_write_call(thread_id, offset, has_append_flag);
+    SEAMFS_RETURN_IF_ERROR(call);
+    if (call->is_append) {
+      SEAMFS_RETURN_IF_ERROR(mount.appender.append_piece(
+          {inode, file.fh, thread_id, offset, call->byte_count, bytes}));
+      return true;
+    }
   }
+  SEAMFS_RETURN_IF_ERROR(mount.client.write(file.fh, offset, bytes));
+  // No FSYNC request follows a write with O_DSYNC, or with O_SYNC, which includes that bit.
+  if ((file.flags & O_DSYNC) != 0) {
+    SEAMFS_RETURN_IF_ERROR(mount.client.call(&Client::sync, file.fh));
+  }
+  return false;
+}
+
+Status handle_write(fuse_req_t request, fuse_ino_t inode, const char* data, size_t size,
+                    off_t offset, fuse_file_info* file) {
+  MountState& mount = get_mount(request);
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  const auto is_appended =
+      write_or_append(mount, inode, thread_id, offset, std::as_bytes(std::span(data, size)), *file);
+  if (!is_appended) {
+    mount.inodes.record_failed_write(inode, thread_id);
+    return std::unexpected(is_appended.error());
+  }
+  mount.inodes.record_growth(inode, offset + size);
   fuse_reply_write(request, size);
+  if (*is_appended) mount.appender.wait_for_next_piece(inode);
   return {};
 }
 
@@ -98,21 +124,26 @@ Status handle_flush(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) 
 
 Status handle_release(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
   MountState& mount = get_mount(request);
+  mount.appender.release_handle(inode, file->fh);
   release_handle_locks(mount, inode, file->fh);
   return reply_empty(request, mount.client.call(&Client::close, file->fh));
 }
 
 // The store is a log, so no space can be reserved.
-Status handle_fallocate(fuse_req_t request, fuse_ino_t /*inode*/, int mode, off_t offset,
-                        off_t length, fuse_file_info* file) {
+Status handle_fallocate(fuse_req_t request, fuse_ino_t inode, int mode, off_t offset, off_t length,
+                        fuse_file_info* file) {
   if (mode == FALLOC_FL_KEEP_SIZE) return reply_empty(request, Status{});
   if (mode != 0) return make_error(EOPNOTSUPP, "fallocate mode {:#x}", mode);
   BlockingClient& client = get_client(request);
   const uint64_t end = offset + length;
   const auto attributes = client.call(&Client::get_file_attributes, file->fh);
+  SEAMFS_RETURN_IF_ERROR(attributes);
   // Extending freezes the file on all nodes, so it is skipped when it would change nothing.
-  if (!attributes || attributes->size >= end) return reply_empty(request, attributes);
-  return reply_empty(request, client.call(&Client::extend_file, file->fh, end));
+  if (attributes->size < end) {
+    SEAMFS_RETURN_IF_ERROR(client.call(&Client::extend_file, file->fh, end));
+  }
+  get_mount(request).inodes.record_growth(inode, end);
+  return reply_empty(request, Status{});
 }
 
 Status handle_lseek(fuse_req_t request, fuse_ino_t /*inode*/, off_t offset, int whence,

@@ -33,11 +33,19 @@ void record_fuse_message(fuse_log_level /*level*/, const char* format, va_list a
   spdlog::debug("{}", last_fuse_message);
 }
 
-void negotiate_capabilities(void* /*state*/, fuse_conn_info* connection) {
+void negotiate_capabilities(void* state, fuse_conn_info* connection) {
   connection->want &= ~(FUSE_CAP_WRITEBACK_CACHE | FUSE_CAP_HANDLE_KILLPRIV);
   // With this flag, each read of a private mapping would be preceded by a size query.
   connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
+  // With this flag, the pieces of an asynchronous append would arrive in any order, and the caller
+  // of a request could be in a later system call. It gives asynchronous reads their queue depth.
+  if (!static_cast<MountState*>(state)->is_read_only) connection->want &= ~FUSE_CAP_ASYNC_DIO;
   connection->max_write = kChunkBytes;
+}
+
+bool is_read_only(const MountOptions& options) {
+  return std::ranges::count(options.fuse_options, "ro") > 0 &&
+         std::ranges::count(options.fuse_options, "rw") == 0;
 }
 
 Result<FuseSession> create_session(const MountOptions& options, MountState& state) {
@@ -146,7 +154,7 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
     exporter = start_exporter(options.metrics_address, **client);
     SEAMFS_RETURN_IF_ERROR(exporter);
   }
-  MountState state{.client = **client};
+  MountState state{.client = **client, .is_read_only = is_read_only(options)};
   const auto session = create_session(options, state);
   SEAMFS_RETURN_IF_ERROR(session);
   on_mounted();

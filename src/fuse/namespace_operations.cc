@@ -1,7 +1,9 @@
 #include <linux/fs.h>
+#include <sys/syscall.h>
 
 #include "api/directory_reader.h"
 #include "api/posix_types.h"
+#include "fuse/caller.h"
 #include "fuse/operations.h"
 
 namespace seamfs {
@@ -18,15 +20,9 @@ double get_attribute_timeout(const FileAttributes& attributes) {
 
 Status reply_entry(fuse_req_t request, const Result<FileAttributes>& attributes) {
   SEAMFS_RETURN_IF_ERROR(attributes);
-  const fuse_entry_param entry = make_entry(*attributes);
+  const fuse_entry_param entry = register_entry(get_mount(request), *attributes);
   fuse_reply_entry(request, &entry);
   return {};
-}
-
-Result<FileAttributes> query_attributes(MountState& mount, InodeId inode) {
-  auto attributes = mount.client.call(&Client::get_attributes, inode);
-  if (attributes) mount.sizes.set_size(inode, attributes->size);
-  return attributes;
 }
 
 // The kernel sends GETATTR before it shows a size or opens a file, so a lookup need not ask the
@@ -34,8 +30,9 @@ Result<FileAttributes> query_attributes(MountState& mount, InodeId inode) {
 Result<FileAttributes> get_lookup_attributes(MountState& mount, const wire::Inode& inode) {
   bool is_open = false;
   mount.client.run_exclusive([&](Client& client) { is_open = client.is_open(inode.id()); });
-  if (is_open || !S_ISREG(inode.mode())) return query_attributes(mount, inode.id());
-  return FileAttributes{inode, mount.sizes.get_size(inode.id())};
+  if (is_open || !S_ISREG(inode.mode()))
+    return mount.client.call(&Client::get_attributes, inode.id());
+  return FileAttributes{inode, mount.inodes.get_last_size(inode.id())};
 }
 
 Status handle_lookup(fuse_req_t request, fuse_ino_t parent, const char* name) {
@@ -49,9 +46,15 @@ Status handle_lookup(fuse_req_t request, fuse_ino_t parent, const char* name) {
   }
 }
 
+void handle_forget(fuse_req_t request, fuse_ino_t inode, uint64_t lookup_count) {
+  get_mount(request).inodes.forget_lookups(inode, lookup_count);
+  fuse_reply_none(request);
+}
+
 Status handle_getattr(fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*file*/) {
-  const auto attributes = query_attributes(get_mount(request), inode);
+  const auto attributes = get_client(request).call(&Client::get_attributes, inode);
   SEAMFS_RETURN_IF_ERROR(attributes);
+  get_mount(request).inodes.record_size(inode, attributes->size);
   const struct stat result = make_stat(*attributes);
   fuse_reply_attr(request, &result, get_attribute_timeout(*attributes));
   return {};
@@ -76,10 +79,24 @@ wire::NamespaceRequest::SetAttributes make_changes(const struct stat& values, in
   return changes;
 }
 
+// After a failed asynchronous write, the kernel truncates the file to its cached size, which would
+// erase other nodes' bytes. The request equals that of ftruncate(), and its error is ignored.
+bool is_write_rollback(MountState& mount, InodeId inode, pid_t thread_id, uint64_t size) {
+  const bool follows_failed_write = mount.inodes.take_failed_write(inode, thread_id);
+  if (!mount.inodes.is_possible_size(inode, size)) return false;
+  const auto call = read_system_call(thread_id);
+  if (!call) return follows_failed_write;
+  return call->number == SYS_io_submit || call->number == SYS_io_uring_enter;
+}
+
 Status handle_setattr(fuse_req_t request, fuse_ino_t inode, struct stat* values, int fields,
                       fuse_file_info* file) {
   BlockingClient& client = get_client(request);
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
+    if (file != nullptr &&
+        is_write_rollback(get_mount(request), inode, fuse_req_ctx(request)->pid, values->st_size)) {
+      return make_error(EOPNOTSUPP, "asynchronous truncation of inode={} is refused", inode);
+    }
     SEAMFS_RETURN_IF_ERROR(file != nullptr
                                ? client.call(&Client::truncate_file, file->fh, values->st_size)
                                : client.call(&Client::truncate, inode, values->st_size));
@@ -191,7 +208,8 @@ Status handle_readdir(fuse_req_t request, fuse_ino_t inode, size_t size, off_t o
 
 }  // namespace
 
-fuse_entry_param make_entry(const FileAttributes& attributes) {
+fuse_entry_param register_entry(MountState& mount, const FileAttributes& attributes) {
+  mount.inodes.add_lookup(attributes.inode.id(), attributes.size);
   // The kernel caches no names, so every path resolution sees other nodes' renames (P3).
   return {.ino = attributes.inode.id(),
           .attr = make_stat(attributes),
@@ -214,6 +232,7 @@ Result<FileAttributes> create_entry(fuse_req_t request, InodeId parent, const ch
 
 void add_namespace_operations(fuse_lowlevel_ops& operations) {
   operations.lookup = run_handler<handle_lookup>;
+  operations.forget = handle_forget;
   operations.getattr = run_handler<handle_getattr>;
   operations.setattr = run_handler<handle_setattr>;
   operations.readlink = run_handler<handle_readlink>;

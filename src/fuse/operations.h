@@ -3,8 +3,9 @@
 #include <fuse_lowlevel.h>
 
 #include "api/blocking_client.h"
+#include "fuse/appender.h"
+#include "fuse/kernel_inodes.h"
 #include "fuse/lock_registry.h"
-#include "fuse/reported_sizes.h"
 
 // The FUSE request handlers. Each blocks its worker thread, and libfuse starts another worker when
 // all are busy. FUSE node IDs are inode numbers and file handles are the Client's, so the mount
@@ -15,8 +16,10 @@ namespace seamfs {
 // The user data of the FUSE session.
 struct MountState {
   BlockingClient& client;
+  bool is_read_only = false;
   LockRegistry locks;
-  ReportedSizes sizes;
+  KernelInodes inodes;
+  Appender appender{client};
 };
 
 inline MountState& get_mount(fuse_req_t request) {
@@ -42,7 +45,8 @@ Status reply_empty(fuse_req_t request, const Result<T>& result) {
   return {};
 }
 
-fuse_entry_param make_entry(const FileAttributes& attributes);
+// Returns the entry for a reply, and counts the reference that the kernel takes with it.
+fuse_entry_param register_entry(MountState& mount, const FileAttributes& attributes);
 // Creates `name` for the request's user. Fails with EEXIST.
 Result<FileAttributes> create_entry(fuse_req_t request, InodeId parent, const char* name,
                                     mode_t mode, const char* symlink_target = "");

@@ -176,7 +176,7 @@ void RecordingClient::start_write(Operation& operation, const Handle& handle,
   const auto record_offset = [&operation](uint64_t offset) {
     operation.range = {offset, offset + operation.range.size()};
   };
-  client_.append(handle.id, Buffer::copy_from(bytes),
+  client_.append(handle.id, Buffer::copy_from(bytes), /*is_lock_held=*/false,
                  make_callback<uint64_t>(operation, std::move(completion), record_offset));
 }
 

@@ -70,7 +70,7 @@ PendingCall<void> ScriptedFile::start_write(uint64_t offset, std::string bytes) 
 PendingCall<uint64_t> ScriptedFile::start_append(std::string bytes) {
   const Buffer data = Buffer::copy_from(std::as_bytes(std::span(bytes)));
   return start_call<uint64_t>([data](Client& client, HandleId handle, auto callback) {
-    client.append(handle, data, std::move(callback));
+    client.append(handle, data, /*is_lock_held=*/false, std::move(callback));
   });
 }
 

@@ -1,0 +1,132 @@
+"""Writes for which the kernel uses its cached file size, which other nodes make stale."""
+
+import ctypes
+import errno
+import fcntl
+import mmap
+import os
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from linux_aio import write_with_aio
+from local_cluster import RECORD_SIZE, expect_errno
+
+MIB = 1 << 20
+RWF_NOAPPEND = 0x20
+PROT_NONE = 0
+
+
+def write_with_pwritev2(descriptor, data, offset, flags):
+    return os.pwritev(descriptor, [data], offset, flags)
+
+
+def append_with_write(descriptor, data):
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+    return os.write(descriptor, data)
+
+
+def append_with_writev(descriptor, data):
+    """The kernel splits a write after 256 segments, however short they are."""
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+    step = len(data) // 1000
+    return os.writev(
+        descriptor, [data[start : start + step] for start in range(0, len(data), step)]
+    )
+
+
+def append_with_pwritev2(descriptor, data):
+    return write_with_pwritev2(descriptor, data, 0, os.RWF_APPEND)
+
+
+def append_with_aio(descriptor, data):
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+    return write_with_aio(descriptor, data, 0, os.RWF_APPEND)
+
+
+@pytest.mark.parametrize("write", [write_with_pwritev2, write_with_aio])
+@pytest.mark.parametrize(
+    ("flags", "expected"), [(os.RWF_APPEND, b"0123saved+"), (os.RWF_DSYNC, b"0123+aved")]
+)
+@pytest.mark.parametrize("size_source", ["write", "fstat", "fallocate", "ftruncate"])
+def test_write_at_stale_size_follows_its_flags(descriptors, write, flags, expected, size_source):
+    stale, other, reader = descriptors
+    if size_source == "write":
+        os.pwrite(stale, b"0123", 0)
+    elif size_source == "fstat":
+        os.ftruncate(other, 4)
+        os.fstat(stale)
+    elif size_source == "fallocate":
+        os.posix_fallocate(stale, 0, 4)
+    else:
+        os.pwrite(stale, b"x", 100)
+        os.ftruncate(stale, 4)
+    os.pwrite(other, b"0123saved", 0)
+    os.fsync(other)
+    assert write(stale, b"+", 4, flags) == 1
+    assert os.pread(reader, 100, 0) == expected
+
+
+def test_rwf_append_after_reopening_with_o_trunc(directories, descriptors):
+    stale, other, reader = descriptors
+    os.pwrite(stale, b"old", 0)
+    os.close(os.open(directories[0] / "file", os.O_WRONLY | os.O_TRUNC))
+    os.pwrite(other, b"saved", 0)
+    os.fsync(other)
+    append_with_pwritev2(stale, b"+")
+    assert os.pread(reader, 100, 0) == b"saved+"
+
+
+def test_rwf_noappend_overrides_o_append(descriptors):
+    writer, _, reader = descriptors
+    append_with_write(writer, b"0123")
+    try:
+        os.pwritev(writer, [b"+"], 1, RWF_NOAPPEND)
+    except OSError as error:
+        assert error.errno == errno.EOPNOTSUPP
+        pytest.skip("RWF_NOAPPEND needs Linux 6.9")
+    assert os.pread(reader, 100, 0) == b"0+23"
+
+
+@pytest.mark.parametrize(
+    "append", [append_with_write, append_with_writev, append_with_pwritev2, append_with_aio]
+)
+@pytest.mark.parametrize("record_size", [RECORD_SIZE, MIB, 3 * MIB + 5])
+def test_concurrent_appends_stay_contiguous(descriptors, append, record_size):
+    records = [random.randbytes(record_size) for _ in range(12)]
+
+    def append_records(node):
+        for record in records[node :: len(descriptors)]:
+            assert append(descriptors[node], record) == record_size
+
+    with ThreadPoolExecutor(len(descriptors)) as pool:
+        list(pool.map(append_records, range(len(descriptors))))
+    content = os.pread(descriptors[0], (len(records) + 1) * record_size, 0)
+    actual = [content[start : start + record_size] for start in range(0, len(content), record_size)]
+    assert sorted(map(hash, actual)) == sorted(map(hash, records))
+
+
+def test_append_that_ends_at_a_bad_address_releases_the_lock(descriptors):
+    first, second, reader = descriptors
+    with mmap.mmap(-1, 3 * MIB) as buffer:
+        address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+        assert ctypes.CDLL(None).mprotect(ctypes.c_void_p(address + MIB), MIB, PROT_NONE) == 0
+        assert append_with_write(first, buffer) == MIB
+    append_with_write(second, b"second")
+    append_with_write(first, b"first")
+    assert os.pread(reader, 100, MIB) == b"secondfirst"
+
+
+@pytest.mark.parametrize(
+    ("data", "offset", "code"), [(b"x", 1 << 62, errno.EFBIG), (None, 0, errno.EFAULT)]
+)
+def test_failed_asynchronous_write_keeps_other_nodes_bytes(descriptors, data, offset, code):
+    stale, other, reader = descriptors
+    os.pwrite(other, b"saved", 0)
+    os.fsync(other)
+    fcntl.fcntl(stale, fcntl.F_SETFL, os.O_DIRECT)
+    with expect_errno(code):
+        write_with_aio(stale, data, offset)
+    assert os.pread(reader, 100, 0) == b"saved"
+    os.ftruncate(stale, 0)
+    assert os.pread(reader, 100, 0) == b""
