@@ -92,50 +92,6 @@ void FileWriter::start_write(Write write) {
   ++context_.statistics.lease_waits;
   if (const auto expired = rewrites_.record_unleased_write(range)) release_unused_range(*expired);
   request_missing_leases(waiting, {waiting.pinned_end, range.end});
-  if (is_predictable) send_early_flush(waiting);
-}
-
-// The primary accepts this flush only if it has granted the preceding lease request at once, so a
-// refusal arrives before the grant. Until the grant arrives the client has no lease to report, and
-// a resend could overwrite newer bytes.
-void FileWriter::send_early_flush(Write& write) {
-  const ByteRange range = write.leased_range;
-  bool has_unsaved_bytes = false;
-  cache_.for_each_unsaved_range(range, [&](ByteRange /*unsaved*/) { has_unsaved_bytes = true; });
-  if (write.is_in_stream || write.requested_offsets.empty() || get_first_piece(range) != range ||
-      writes_.size() > 1 || has_unsaved_bytes || !context_.gate.is_open() ||
-      !context_.router.is_connected(layout_.get_group(range.begin))) {
-    return;
-  }
-  ExtentList extents;
-  for (const CachedExtent& cached : write.extents) extents.push_back(cached.extent);
-  write.early_flush = context_.flusher.send_early_flush(
-      layout_, extents,
-      [this, id = write.id](const Result<Reply>& reply) { handle_early_flush_reply(id, reply); });
-}
-
-// Runs only if the reply precedes the grant.
-void FileWriter::handle_early_flush_reply(uint64_t write_id, const Result<Reply>& reply) {
-  const auto write = std::ranges::find(writes_, write_id, &Write::id);
-  write->early_flush = 0;
-  if (reply) {
-    finish_write(write, {});
-  } else if (reply.error().code == ECANCELED) {
-    finish_write(write, make_error(EIO, "the reply was lost; offset={} may or may not be written",
-                                   write->leased_range.begin));
-  }
-  advance_waiters();
-}
-
-// Ends a write that does not enter the cache.
-void FileWriter::finish_write(std::list<Write>::iterator write, const Status& status) {
-  Write dropped = std::move(*write);
-  writes_.erase(write);
-  context_.router.abandon(dropped.early_flush);
-  cache_.erase_clean(dropped.leased_range);
-  read_cache_.invalidate_pending_reads(dropped.leased_range);
-  release_unused_range(dropped.leased_range);
-  dropped.callback(status);
 }
 
 bool FileWriter::is_being_revoked(ByteRange piece) const {
@@ -189,7 +145,10 @@ void FileWriter::handle_grant(uint64_t write_id, ByteRange piece, const Result<R
   } else if (reply && !reply->response->is_overwritten()) {
     write->requested_offsets.erase(piece.begin);
   } else {
-    finish_write(write, reply ? Status{} : std::unexpected(reply.error()));
+    Write dropped = std::move(*write);
+    writes_.erase(write);
+    release_unused_range(dropped.leased_range);
+    dropped.callback(reply ? Status{} : std::unexpected(reply.error()));
   }
   // The grant is used before the next response, which may revoke it.
   advance_waiters();
@@ -205,10 +164,6 @@ void FileWriter::advance_waiters() {
       Write ready = std::move(*write);
       writes_.erase(write);
       commit_write(ready);
-    } else if (write->early_flush != 0) {
-      finish_write(write,
-                   make_error(EIO, "the session is not valid; offset={} may or may not be written",
-                              write->leased_range.begin));
     }
   }
   for (auto next = revokes_.begin(); next != revokes_.end();) advance_revoke(next++);
@@ -224,19 +179,15 @@ void FileWriter::commit_write(Write& write) {
     return;
   }
   for (CachedExtent& extent : write.extents) cache_.write(std::move(extent));
-  record_write(range, write.early_flush);
+  record_write(range);
   write.callback({});
 }
 
-void FileWriter::record_write(ByteRange range, RequestId early_flush) {
+void FileWriter::record_write(ByteRange range) {
   read_cache_.invalidate_pending_reads(range);
   last_write_time_ns_ = context_.runtime.get_wall_time_ns();
   context_.statistics.written_bytes += range.size();
-  if (early_flush != 0) {
-    context_.flusher.adopt_early_flush(flush_source_, range, early_flush);
-  } else {
-    context_.flusher.add_write(flush_source_, range);
-  }
+  context_.flusher.add_write(flush_source_, range);
 }
 
 void FileWriter::revoke(GroupId group, ByteRange range, Task task) {

@@ -46,7 +46,6 @@ class FileWriter : private Speculator::Listener {
     uint64_t pinned_end = 0;
     int unpin_count = 0;
     uint64_t id = 0;
-    RequestId early_flush = 0;  // Follows the lease request, and is unanswered.
     absl::btree_set<uint64_t> requested_offsets;
   };
   struct Revoke {
@@ -66,11 +65,8 @@ class FileWriter : private Speculator::Listener {
   void pin_prefix(Write& write) const;
   void request_missing_leases(Write& write, ByteRange range);
   void handle_grant(uint64_t write_id, ByteRange piece, const Result<Reply>& reply);
-  void send_early_flush(Write& write);
-  void handle_early_flush_reply(uint64_t write_id, const Result<Reply>& reply);
-  void finish_write(std::list<Write>::iterator write, const Status& status);
   void commit_write(Write& write);
-  void record_write(ByteRange range, RequestId early_flush = 0);
+  void record_write(ByteRange range);
 
   void advance_revoke(std::list<Revoke>::iterator revoke);
   void unpin_writes(ByteRange range);

@@ -71,26 +71,6 @@ void Flusher::add_write(FlushSource& source, ByteRange range) {
   if (!timer_.is_pending()) start_timer(kIdleDelay);
 }
 
-RequestId Flusher::send_early_flush(const FileLayout& layout, const ExtentList& extents,
-                                    Callback<Reply> callback) {
-  const RequestId request = submit_flush(layout, extents, std::move(callback));
-  router_.forbid_resend(request);
-  return request;
-}
-
-void Flusher::adopt_early_flush(FlushSource& source, ByteRange range, RequestId request) {
-  const FileLayout& layout = source.get_layout();
-  const ChunkKey key{layout.inode, get_chunk_index(range.begin)};
-  if (chunks_.contains(key)) {
-    // The bytes are sent again with the others of their chunk, behind the early flush.
-    router_.abandon(request);
-    add_write(source, range);
-    return;
-  }
-  Chunk& chunk = chunks_[key] = {&source, layout.get_group(range.begin), Batch{range}};
-  send_flush(key, chunk, get_queue(chunk.group), request);
-}
-
 void Flusher::flush_range(InodeId inode, ByteRange range, std::optional<GroupId> group, Task task) {
   const auto barrier = std::make_shared<Barrier>(Barrier{0, std::move(task)});
   const auto attach_barrier = [&](Batch& batch) {
@@ -162,7 +142,7 @@ void Flusher::drain_queue(ServerQueue& queue) {
   }
 }
 
-void Flusher::send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue, RequestId early_flush) {
+void Flusher::send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue) {
   FlushSource& source = *chunk.source;
   const ExtentList extents = source.begin_flush(key.second);
   if (extents.empty()) {
@@ -175,31 +155,22 @@ void Flusher::send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue, Request
   chunk.dirty.reset();
   unqueued_bytes_ -= std::exchange(chunk.written_bytes, 0);
 
+  wire::DataRequest request = make_request(chunk.group, key.first);
+  request.mutable_flush()->set_creation_revision(source.get_layout().creation_revision);
+  BufferList payload;
+  encode_merged_extents(extents, *request.mutable_flush()->mutable_extents(), payload);
   // The minimum per request also bounds the number of requests in flight.
   uint64_t byte_count = kKiB;
   for (const Extent& extent : extents) byte_count += extent.data.size();
   queue.in_flight_bytes += byte_count;
+  ++request_count_;
   auto handle_reply = [this, key, batch, byte_count, &queue, &source,
                        runs = list_runs(extents)](const Result<Reply>& reply) {
     queue.in_flight_bytes -= byte_count;
     source.finish_flush(runs, reply ? Status{} : std::unexpected(reply.error()));
     finish_batch(key, batch, queue);
   };
-  if (early_flush != 0) {
-    router_.transfer_request(early_flush, scope_, std::move(handle_reply));
-  } else {
-    submit_flush(source.get_layout(), extents, std::move(handle_reply));
-  }
-}
-
-RequestId Flusher::submit_flush(const FileLayout& layout, const ExtentList& extents,
-                                Callback<Reply> callback) {
-  wire::DataRequest request = make_request(layout.get_group(extents.front().offset), layout.inode);
-  request.mutable_flush()->set_creation_revision(layout.creation_revision);
-  BufferList payload;
-  encode_merged_extents(extents, *request.mutable_flush()->mutable_extents(), payload);
-  ++request_count_;
-  return router_.submit(scope_, std::move(request), std::move(callback), std::move(payload));
+  router_.submit(scope_, std::move(request), std::move(handle_reply), std::move(payload));
 }
 
 void Flusher::finish_batch(ChunkKey key, std::list<Batch>::iterator batch, ServerQueue& queue) {

@@ -32,11 +32,6 @@ class Flusher {
 
   // Records that the bytes of `range` have become dirty.
   void add_write(FlushSource& source, ByteRange range);
-  // Sends `extents`, which are in one chunk and not in the cache, once and at once.
-  RequestId send_early_flush(const FileLayout& layout, const ExtentList& extents,
-                             Callback<Reply> callback);
-  // As add_write(), for the bytes of the unanswered early flush `request`.
-  void adopt_early_flush(FlushSource& source, ByteRange range, RequestId request);
   // Flushes the bytes of `range` (in `group`, if given) that are unsaved now, and runs `task` when
   // each has been acknowledged or lost, which may be at once.
   void flush_range(InodeId inode, ByteRange range, std::optional<GroupId> group, Task task);
@@ -75,9 +70,7 @@ class Flusher {
   ServerQueue& get_queue(GroupId group);
   void flush_chunk(ChunkKey key, Chunk& chunk);
   void drain_queue(ServerQueue& queue);
-  void send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue, RequestId early_flush = 0);
-  RequestId submit_flush(const FileLayout& layout, const ExtentList& extents,
-                         Callback<Reply> callback);
+  void send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue);
   void finish_batch(ChunkKey key, std::list<Batch>::iterator batch, ServerQueue& queue);
 
   Router& router_;

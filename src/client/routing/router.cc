@@ -112,18 +112,6 @@ RequestId Router::submit(const RequestScope& scope, wire::DataRequest request,
   return id;
 }
 
-void Router::transfer_request(RequestId id, const RequestScope& scope, Callback<Reply> callback) {
-  PendingRequest& pending = pending_.at(id);
-  pending.scope = scope.get_token();
-  pending.callback = std::move(callback);
-  pending.is_cancelled = false;
-}
-
-bool Router::is_connected(GroupId group) const {
-  const Route route = get_route(group);
-  return route.lease_epoch != 0 && links_.at(route.primary).is_connected();
-}
-
 void Router::cancel(RequestId id) {
   const auto entry = pending_.find(id);
   if (entry == pending_.end()) return;

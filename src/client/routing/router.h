@@ -65,11 +65,6 @@ class Router : private ServerLink::Listener {
   // Sets the request's ID and lease epoch. Never runs `callback` before it returns.
   RequestId submit(const RequestScope& scope, wire::DataRequest request, Callback<Reply> callback,
                    BufferList payload = {});
-  // Makes the request fail with ECANCELED instead of being resent on a new route.
-  void forbid_resend(RequestId id) { pending_.at(id).is_cancelled = true; }
-  // Gives an unanswered request to a new owner, and allows resends again.
-  void transfer_request(RequestId id, const RequestScope& scope, Callback<Reply> callback);
-  [[nodiscard]] bool is_connected(GroupId group) const;
   [[nodiscard]] bool is_pending(RequestId id) const { return pending_.contains(id); }
   // Makes a waiting request fail with ECANCELED, unless it is answered first.
   void cancel(RequestId id);
