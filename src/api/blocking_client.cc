@@ -44,7 +44,13 @@ Status BlockingClient::write(HandleId handle, uint64_t offset, std::span<const s
   }
   while (!bytes.empty()) {
     const auto piece = bytes.first(std::min(bytes.size(), kMaxWriteBytes));
-    SEAMFS_RETURN_IF_ERROR(call(&Client::write, handle, copy_to_extents(offset, piece)));
+    // Unlike call(), this leaves the sending to the network thread, because a write rarely waits.
+    ExtentList extents = copy_to_extents(offset, piece);
+    Completion<void> completion;
+    run_exclusive([&](Client& client) {
+      client.write(handle, std::move(extents), completion.make_callback());
+    });
+    SEAMFS_RETURN_IF_ERROR(completion.wait());
     offset += piece.size();
     bytes = bytes.subspan(piece.size());
   }

@@ -38,8 +38,8 @@ class BlockingClient {
   template <typename Method, typename... Arguments>
   auto call(Method method, Arguments&&... arguments) {
     Completion<typename CallbackValue<Method>::Type> completion;
-    run_exclusive([&](Client& client) {
-      (client.*method)(std::forward<Arguments>(arguments)..., completion.make_callback());
+    transport_->run_exclusive_and_send([&] {
+      (client_.*method)(std::forward<Arguments>(arguments)..., completion.make_callback());
     });
     return completion.wait();
   }

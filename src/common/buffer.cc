@@ -52,6 +52,12 @@ Buffer Buffer::slice(size_t offset, size_t size) const {
   return {std::shared_ptr<std::byte>(data_, data_.get() + offset), size, allocation_size_};
 }
 
+size_t count_bytes(const BufferList& buffers) {
+  size_t byte_count = 0;
+  for (const Buffer& buffer : buffers) byte_count += buffer.size();
+  return byte_count;
+}
+
 uint32_t compute_crc32c(std::span<const std::byte> bytes) { return extend_crc32c(0, bytes); }
 
 uint32_t extend_crc32c(uint32_t checksum, std::span<const std::byte> bytes) {

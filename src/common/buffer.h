@@ -47,6 +47,8 @@ class Buffer {
 
 using BufferList = std::vector<Buffer>;
 
+size_t count_bytes(const BufferList& buffers);
+
 uint32_t compute_crc32c(std::span<const std::byte> bytes);
 // Returns the CRC32C of the concatenation of the bytes that gave `checksum` and `bytes`.
 uint32_t extend_crc32c(uint32_t checksum, std::span<const std::byte> bytes);

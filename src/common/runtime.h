@@ -32,6 +32,12 @@ class Runtime {
   // Runs `task` after the current event, in FIFO order, before the lock is released. For
   // batching and for avoiding reentrancy.
   virtual void defer(Task task) = 0;
+  // As defer(), but further events that are ready may run first. For sending and writing the
+  // output of several events together.
+  virtual void defer_output(Task task) { defer(std::move(task)); }
+  // Runs `task`, which must not use the state machines, once the lock is released. For system
+  // calls. The tasks of different events may run in any order.
+  virtual void run_after_unlock(Task task) { task(); }
 
   // Takes the runtime lock, runs `task` and the tasks that it defers, and releases the lock.
   // This method and the next are the only ones for callers without the lock, and only for them.

@@ -55,7 +55,15 @@ void encode_extents(const ExtentList& extents, WireExtents* output, BufferList& 
   }
 }
 
-std::vector<VerifiedSlice> verify_slices(const wire::Envelope& header, const Buffer& payload) {
+std::vector<VerifiedSlice> verify_slices(std::span<const std::byte> encoded_header,
+                                         const Buffer& payload) {
+  if (payload.empty()) return {};
+  alignas(std::max_align_t) std::array<char, 16 * kKiB> arena_block;
+  google::protobuf::Arena arena(arena_block.data(), arena_block.size());
+  auto& header = *google::protobuf::Arena::CreateMessage<wire::Envelope>(&arena);
+  if (!header.ParseFromArray(encoded_header.data(), static_cast<int>(encoded_header.size())))
+    return {};
+
   std::vector<VerifiedSlice> slices;
   uint64_t position = 0;
   const auto verify_extents = [&](const WireExtents& extents) {

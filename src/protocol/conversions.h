@@ -28,7 +28,8 @@ void encode_region(const LeaseRegion& region, wire::Lease* output);
 void encode_extents(const ExtentList& extents, WireExtents* output, BufferList& payload);
 
 // Returns the extents of a flush or replication frame whose checksums are valid.
-std::vector<VerifiedSlice> verify_slices(const wire::Envelope& header, const Buffer& payload);
+std::vector<VerifiedSlice> verify_slices(std::span<const std::byte> encoded_header,
+                                         const Buffer& payload);
 
 // Cuts the payload of a received frame into extents, without copying.
 class PayloadReader {

@@ -116,7 +116,7 @@ wire::GroupMessage& GroupChannels::add_message(const Route& route, const ExtentL
 
 GroupChannels::Batch& GroupChannels::get_batch(ConnectionId connection) {
   if (batches_.empty()) {
-    runtime_.defer([this] {
+    runtime_.defer_output([this] {
       for (auto& [destination, batch] : std::exchange(batches_, {})) {
         send_batch(destination, std::move(batch));
       }

@@ -5,58 +5,66 @@ namespace {
 
 // The last defense against a peer that does not read. Users apply backpressure far below it.
 constexpr size_t kMaxQueuedBytes = kGiB;
-// Counts for a header in get_queued_bytes() until it is encoded, outside the runtime lock.
-constexpr size_t kEstimatedHeaderBytes = 128;
 // After this many system calls in one direction, other connections get their turn.
 constexpr int kMaxTransfersPerTurn = 4;
 
 }  // namespace
 
-bool Connection::request_send(wire::Envelope header, BufferList payload) {
-  size_t size = kEstimatedHeaderBytes;
-  for (const Buffer& part : payload) size += part.size();
-  queued_bytes_ += size;
+bool Connection::request_send(const wire::Envelope& header, BufferList payload) {
+  const size_t payload_size = count_bytes(payload);
+  Result<Buffer> encoded = encode_frame_header(header, payload_size);
+  if (encoded) queued_bytes_ += encoded->size() + payload_size;
   {
     const std::lock_guard lock(outbox_mutex_);
-    outbox_.push_back({std::move(header), std::move(payload)});
+    outbox_.push_back({std::move(encoded), std::move(payload)});
   }
-  return !is_wake_pending_.exchange(true);
+  return !is_send_pending_.exchange(true);
 }
 
 bool Connection::request_pause(bool is_paused) {
   const bool was_paused = is_paused_.exchange(is_paused);
-  return was_paused && !is_paused && !is_wake_pending_.exchange(true);
-}
-
-bool Connection::request_close() {
-  is_close_requested_ = true;
-  return !is_wake_pending_.exchange(true);
+  return was_paused && !is_paused;
 }
 
 void Connection::wake_loop() {
   loop_.post_task([self = shared_from_this()] {
-    self->is_wake_pending_ = false;
+    self->is_send_pending_ = false;
     self->process_requests();
   });
+}
+
+void Connection::write_directly() {
+  {
+    const std::unique_lock lock(write_mutex_, std::try_to_lock);
+    if (lock) {
+      is_send_pending_ = false;
+      if (write_outbox()) return;
+    }
+  }
+  wake_loop();
 }
 
 void Connection::start(Result<AuthenticatedSocket> socket) {
   if (is_closed_) return;
   if (!socket) return fail(socket.error());
   std::error_code error;
-  std::ignore = socket_.assign(socket->socket.get(), error);
+  {
+    const std::lock_guard lock(write_mutex_);
+    std::ignore = socket_.assign(socket->socket.get(), error);
+    if (const auto& secrets = socket->parameters.secrets) {
+      writer_.enable_encryption(secrets->send);
+      reader_.enable_encryption(secrets->receive);
+    }
+  }
   if (error) return fail({error.value(), error.message()});
   socket->socket.release();
   peer_role_ = socket->parameters.peer_role;
-  if (const auto& secrets = socket->parameters.secrets) {
-    writer_.enable_encryption(secrets->send);
-    reader_.enable_encryption(secrets->receive);
-  }
   process_requests();
 }
 
 void Connection::close_socket() {
   is_closed_ = true;
+  const std::lock_guard lock(write_mutex_);
   std::error_code ignored;
   std::ignore = socket_.close(ignored);
 }
@@ -65,41 +73,49 @@ void Connection::process_requests() {
   if (is_closed_) return;
   // Read before the outbox, so that frames sent before close() get one attempt.
   const bool is_close_requested = is_close_requested_;
-  if (const Status status = encode_frames(); !status) return fail(status.error());
-  if (socket_.is_open()) write_frames();
+  write_frames();
   if (is_close_requested) return close_socket();
   wait_until_readable();
 }
 
-Status Connection::encode_frames() {
+bool Connection::write_outbox() {
   std::vector<OutgoingFrame> frames;
   {
     const std::lock_guard lock(outbox_mutex_);
     frames.swap(outbox_);
   }
   for (OutgoingFrame& frame : frames) {
-    const auto header_size = writer_.append_frame(frame.header, std::move(frame.payload));
-    SEAMFS_RETURN_IF_ERROR(header_size);
-    queued_bytes_ += *header_size - kEstimatedHeaderBytes;
+    if (!frame.header) write_status_ = std::unexpected(frame.header.error());
+    if (write_status_) writer_.append_frame(std::move(*frame.header), std::move(frame.payload));
   }
   if (queued_bytes_ > kMaxQueuedBytes) {
-    return make_error(ENOBUFS, "the peer does not read: queued_bytes={}", queued_bytes_.load());
+    write_status_ =
+        make_error(ENOBUFS, "the peer does not read: queued_bytes={}", queued_bytes_.load());
   }
-  return {};
-}
-
-void Connection::write_frames() {
-  if (is_waiting_to_write_) return;
+  if (!write_status_) return false;
+  if (is_waiting_to_write_ || !socket_.is_open()) return true;
   for (int count = 0; count < kMaxTransfersPerTurn && !writer_.empty(); ++count) {
     const Result<bool> has_space = writer_.write_to_socket(socket_.native_handle());
     queued_bytes_ -= writer_.take_consumed_size();
-    if (!has_space) return fail(has_space.error());
-    if (!*has_space) break;
+    if (!has_space) write_status_ = std::unexpected(has_space.error());
+    if (!has_space || !*has_space) return false;
   }
-  if (writer_.empty()) return;
+  return writer_.empty();
+}
+
+void Connection::write_frames() {
+  std::unique_lock lock(write_mutex_);
+  if (write_outbox()) return;
+  if (const Status status = write_status_; !status) {
+    lock.unlock();
+    return fail(status.error());
+  }
   is_waiting_to_write_ = true;
   socket_.async_wait(DescriptorWatcher::wait_write, [self = shared_from_this()](std::error_code) {
-    self->is_waiting_to_write_ = false;
+    {
+      const std::lock_guard lock(self->write_mutex_);
+      self->is_waiting_to_write_ = false;
+    }
     if (!self->is_closed_) self->write_frames();
   });
 }
@@ -119,7 +135,7 @@ void Connection::read_frames() {
   std::vector<Frame> frames;
   for (int count = 0; count < kMaxTransfersPerTurn && !is_closed_ && !is_paused_; ++count) {
     const Result<bool> has_more = reader_.read_from_socket(socket_.native_handle(), frames);
-    if (!frames.empty()) observer_.handle_frames(id_, peer_role_, std::exchange(frames, {}));
+    if (!frames.empty()) observer_.handle_frames(id_, peer_role_, std::exchange(frames, {}), loop_);
     if (!has_more) return fail(has_more.error());
     if (!*has_more) return;
   }
@@ -127,7 +143,7 @@ void Connection::read_frames() {
 
 void Connection::fail(const Error& reason) {
   close_socket();
-  observer_.handle_failure(id_, reason);
+  observer_.handle_failure(id_, reason, loop_);
 }
 
 }  // namespace seamfs::rpc

@@ -9,27 +9,30 @@
 
 namespace seamfs::rpc {
 
-// The socket I/O of one connection, all of which runs on one event loop.
+// The socket I/O of one connection. It reads on one event loop, and any thread may write.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   // Called on the loop's thread.
   class Observer {
    public:
     virtual ~Observer() = default;
-    virtual void handle_frames(ConnectionId connection, Role peer_role,
-                               std::vector<Frame> frames) = 0;
-    virtual void handle_failure(ConnectionId connection, const Error& reason) = 0;
+    virtual void handle_frames(ConnectionId connection, Role peer_role, std::vector<Frame> frames,
+                               EventLoop& loop) = 0;
+    virtual void handle_failure(ConnectionId connection, const Error& reason, EventLoop& loop) = 0;
   };
 
   Connection(ConnectionId id, EventLoop& loop, Observer& observer)
       : id_(id), loop_(loop), observer_(observer), socket_(loop.get_context()) {}
 
-  // These record a request and are thread-safe. If one returns true, the caller must call
-  // wake_loop(), which may make a system call.
-  [[nodiscard]] bool request_send(wire::Envelope header, BufferList payload);
+  // These are thread-safe. A request makes no system call. If it returns true, and after
+  // request_close(), the caller must call wake_loop(). After a send, write_directly() also
+  // suffices.
+  [[nodiscard]] bool request_send(const wire::Envelope& header, BufferList payload);
   [[nodiscard]] bool request_pause(bool is_paused);
-  [[nodiscard]] bool request_close();
+  void request_close() { is_close_requested_ = true; }
   void wake_loop();
+  // Writes on the calling thread what the socket takes at once, and leaves the rest to the loop.
+  void write_directly();
   [[nodiscard]] size_t get_queued_bytes() const { return queued_bytes_; }
 
   // These run on the loop's thread, or after it has stopped.
@@ -38,12 +41,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   struct OutgoingFrame {
-    wire::Envelope header;
+    Result<Buffer> header;
     BufferList payload;
   };
 
   void process_requests();
-  Status encode_frames();
+  // Requires `write_mutex_`. Returns false if the loop must continue or fail the connection.
+  bool write_outbox();
   void write_frames();
   void wait_until_readable();
   void read_frames();
@@ -56,18 +60,23 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::mutex outbox_mutex_;
   std::vector<OutgoingFrame> outbox_;
   std::atomic<size_t> queued_bytes_ = 0;
-  std::atomic<bool> is_wake_pending_ = false;
+  std::atomic<bool> is_send_pending_ = false;
   std::atomic<bool> is_paused_ = false;
   std::atomic<bool> is_close_requested_ = false;
 
-  // Only for the loop's thread.
-  DescriptorWatcher socket_;
-  Role peer_role_ = Role::kClient;
+  std::mutex write_mutex_;
   FrameWriter writer_;
+  Status write_status_;
+
+  // Only the loop's thread changes these, and it holds `write_mutex_` then.
+  DescriptorWatcher socket_;
+  bool is_waiting_to_write_ = false;
+
+  // Only for the loop's thread.
+  Role peer_role_ = Role::kClient;
   FrameReader reader_;
   bool is_closed_ = false;
   bool is_waiting_to_read_ = false;
-  bool is_waiting_to_write_ = false;
 };
 
 }  // namespace seamfs::rpc

@@ -22,6 +22,9 @@ class EventLoop {
   void stop();
   // Runs `task` on the loop's thread. Thread-safe.
   void post_task(Task task);
+  [[nodiscard]] bool is_current_thread() {
+    return context_.get_executor().running_in_this_thread();
+  }
   asio::io_context& get_context() { return context_; }
 
  private:

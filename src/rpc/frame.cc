@@ -37,6 +37,11 @@ Result<Buffer> encode_frame_header(const wire::Envelope& header, size_t payload_
   return buffer;
 }
 
+Status decode_frame_header(const Buffer& header, wire::Envelope& output) {
+  if (output.ParseFromArray(header.data(), static_cast<int>(header.size()))) return {};
+  return make_error(EPROTO, "malformed frame header: header_size={}", header.size());
+}
+
 Status FrameParser::parse_bytes(std::span<const std::byte> bytes, std::vector<Frame>& frames) {
   while (!bytes.empty()) {
     const std::span<std::byte> destination = get_destination();
@@ -67,7 +72,7 @@ Status FrameParser::commit_bytes(size_t size, std::vector<Frame>& frames) {
         SEAMFS_RETURN_IF_ERROR(finish_header());
         break;
       case Part::kPayload:
-        frames.push_back({std::move(header_), std::exchange(buffer_, {})});
+        frames.push_back({std::exchange(header_, {}), std::exchange(buffer_, {})});
         part_ = Part::kPrefix;
         break;
     }
@@ -90,10 +95,7 @@ Status FrameParser::finish_header() {
   if (compute_checksum(prefix_, buffer_.get_bytes()) != prefix_.checksum) {
     return make_error(EPROTO, "frame checksum mismatch: header_size={}", buffer_.size());
   }
-  if (!header_.ParseFromArray(buffer_.data(), static_cast<int>(buffer_.size()))) {
-    return make_error(EPROTO, "malformed frame header: header_size={}", buffer_.size());
-  }
-  buffer_ = allocate_unless_empty(prefix_.payload_size);
+  header_ = std::exchange(buffer_, allocate_unless_empty(prefix_.payload_size));
   part_ = Part::kPayload;
   return {};
 }

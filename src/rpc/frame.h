@@ -20,14 +20,15 @@ struct FramePrefix {
 };
 
 struct Frame {
-  wire::Envelope header;
+  Buffer header;  // Encoded. Its checksum is valid.
   Buffer payload;
-  std::vector<VerifiedSlice> verified_slices;
 };
 
 // Returns the prefix and the header of a frame. Fails with EMSGSIZE above kMaxHeaderBytes or
 // kMaxPayloadBytes.
 Result<Buffer> encode_frame_header(const wire::Envelope& header, size_t payload_size);
+// Parses the header of a Frame. Fails with EPROTO.
+Status decode_frame_header(const Buffer& header, wire::Envelope& output);
 
 // Cuts a byte stream into frames. Holds no memory between frames. Every failure is EPROTO, and
 // the parser must not be used afterwards.
@@ -51,7 +52,7 @@ class FrameParser {
   size_t filled_size_ = 0;  // Of the current part.
   FramePrefix prefix_;
   Buffer buffer_;  // The header or the payload.
-  wire::Envelope header_;
+  Buffer header_;
 };
 
 }  // namespace seamfs::rpc

@@ -50,19 +50,13 @@ Result<size_t> receive_parts(int socket, std::span<iovec> parts) {
 
 }  // namespace
 
-Result<size_t> FrameWriter::append_frame(const wire::Envelope& header, BufferList payload) {
-  size_t payload_size = 0;
-  for (const Buffer& part : payload) payload_size += part.size();
-  auto encoded = encode_frame_header(header, payload_size);
-  SEAMFS_RETURN_IF_ERROR(encoded);
-  const size_t encoded_size = encoded->size();
-  const bool is_separate = encryptor_ && payload_size >= kMinSeparatePayloadBytes;
-  segments_.push_back({std::move(*encoded), is_separate});
+void FrameWriter::append_frame(Buffer header, BufferList payload) {
+  const bool is_separate = encryptor_ && count_bytes(payload) >= kMinSeparatePayloadBytes;
+  segments_.push_back({std::move(header), is_separate});
   for (Buffer& part : payload) {
     if (!part.empty()) segments_.push_back({std::move(part)});
   }
   segments_.back().ends_record = is_separate;
-  return encoded_size;
 }
 
 Result<bool> FrameWriter::write_to_socket(int socket) {

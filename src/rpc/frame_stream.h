@@ -15,8 +15,8 @@ class FrameWriter {
  public:
   void enable_encryption(const TrafficSecret& secret) { encryptor_.emplace(secret); }
 
-  // Returns the size of the frame's prefix and header. Fails with EMSGSIZE.
-  Result<size_t> append_frame(const wire::Envelope& header, BufferList payload);
+  // `header` is the result of encode_frame_header().
+  void append_frame(Buffer header, BufferList payload);
   // Makes one system call, and returns false if the socket is full.
   Result<bool> write_to_socket(int socket);
 

@@ -61,21 +61,26 @@ void ThreadedRuntime::defer(Task task) {
   deferred_tasks_.push_back(std::move(task));
 }
 
-void ThreadedRuntime::run_exclusive(Task task) {
+void ThreadedRuntime::defer_output(Task task) {
+  check_lock_is_held();
+  output_tasks_.push_back(std::move(task));
+}
+
+void ThreadedRuntime::run_exclusive(Task task, Output output) {
   SEAMFS_CHECK(lock_owner_.load(std::memory_order_relaxed) != std::this_thread::get_id(),
                "run_exclusive() was called under the runtime lock");
   std::unique_lock<std::mutex> waiter_lock(waiter_mutex_, std::defer_lock);
   if (task_loop_ != nullptr) waiter_lock.lock();
   std::unique_lock lock(mutex_);
   if (waiter_lock) waiter_lock.unlock();
-  run_and_unlock(std::move(lock), std::move(task));
+  run_and_unlock(std::move(lock), std::move(task), output);
 }
 
 void ThreadedRuntime::submit_exclusive(Task task) {
-  if (task_loop_ == nullptr) return run_exclusive(std::move(task));
+  if (task_loop_ == nullptr) return run_exclusive(std::move(task), Output::kDirect);
   if (!has_submitted_tasks_ && get_time() >= busy_until_.load()) {
     if (std::unique_lock lock(mutex_, std::try_to_lock); lock) {
-      return run_and_unlock(std::move(lock), std::move(task));
+      return run_and_unlock(std::move(lock), std::move(task), Output::kDirect);
     }
   }
   std::unique_lock submitted_lock(submitted_mutex_);
@@ -105,13 +110,20 @@ void ThreadedRuntime::run_submitted_tasks() {
   });
 }
 
-void ThreadedRuntime::run_and_unlock(std::unique_lock<std::mutex> lock, Task task) {
+void ThreadedRuntime::run_and_unlock(std::unique_lock<std::mutex> lock, Task task, Output output) {
   if (is_stopped_) return;
+  output_mode_ = output;
   lock_owner_.store(std::this_thread::get_id(), std::memory_order_relaxed);
   // The task's captures may belong to a state machine, so they are destroyed under the lock.
   std::exchange(task, nullptr)();
   run_deferred_tasks();
+  for (; !output_tasks_.empty(); output_tasks_.pop_front()) {
+    std::exchange(output_tasks_.front(), nullptr)();
+    run_deferred_tasks();
+  }
   lock_owner_.store({}, std::memory_order_relaxed);
+  if (after_unlock_tasks_.empty()) return;
+  const std::shared_lock after_unlock_lock(after_unlock_mutex_);
   absl::InlinedVector<Task, 8> after_unlock_tasks;
   std::ranges::move(after_unlock_tasks_, std::back_inserter(after_unlock_tasks));
   after_unlock_tasks_.clear();
@@ -135,6 +147,7 @@ void ThreadedRuntime::run_deferred_tasks() {
 void ThreadedRuntime::stop() {
   const std::lock_guard lock(mutex_);
   is_stopped_ = true;
+  const std::lock_guard after_unlock_lock(after_unlock_mutex_);
   timer_deadlines_.clear();
   const auto abandoned_timers = std::exchange(timers_, {});
   const std::lock_guard submitted_lock(submitted_mutex_);

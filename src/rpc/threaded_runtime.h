@@ -4,8 +4,10 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
+#include <deque>
 #include <mutex>
 #include <random>
+#include <shared_mutex>
 #include <vector>
 
 #include "common/runtime.h"
@@ -16,6 +18,10 @@ namespace seamfs::rpc {
 // The runtime lock, with timers on CLOCK_BOOTTIME that run on `timer_loop`.
 class ThreadedRuntime final : public Runtime {
  public:
+  // Who writes the messages of an event to their sockets: the connections' loops, or the thread
+  // that ran the event, which saves a wake-up and has the bytes in its cache.
+  enum class Output { kHandedOver, kDirect };
+
   // `task_loop` runs the submitted tasks that found the lock busy; if it is null, their threads
   // wait. Both loops must be stopped before this object is destroyed.
   ThreadedRuntime(EventLoop& timer_loop, EventLoop* task_loop);
@@ -26,11 +32,14 @@ class ThreadedRuntime final : public Runtime {
   TimerId schedule(Duration delay, Task task) override;
   void cancel(TimerId timer) override;
   void defer(Task task) override;
-  void run_exclusive(Task task) override;
+  void defer_output(Task task) override;
+  void run_after_unlock(Task task) override;
+  void run_exclusive(Task task) override { run_exclusive(std::move(task), Output::kHandedOver); }
+  void run_exclusive(Task task, Output output);
   void submit_exclusive(Task task) override;
 
-  // Runs `task` on this thread once it has released the lock, which it must hold. For system calls.
-  void run_after_unlock(Task task);
+  // Returns the choice of the thread that holds the lock.
+  [[nodiscard]] Output get_output_mode() const { return output_mode_; }
   // Ends an event, for a task that handles several under one acquisition of the lock.
   void run_deferred_tasks();
   // Waits for the running task. No task runs afterwards.
@@ -39,7 +48,7 @@ class ThreadedRuntime final : public Runtime {
  private:
   using TimerKey = std::pair<TimePoint, TimerId>;
 
-  void run_and_unlock(std::unique_lock<std::mutex> lock, Task task);
+  void run_and_unlock(std::unique_lock<std::mutex> lock, Task task, Output output);
   void run_submitted_tasks();
   void check_lock_is_held() const;
   void wait_for_deadline();
@@ -53,7 +62,10 @@ class ThreadedRuntime final : public Runtime {
   std::atomic<std::thread::id> lock_owner_;
   std::atomic<bool> is_stopped_ = false;
   std::vector<Task> deferred_tasks_;
+  std::deque<Task> output_tasks_;
+  Output output_mode_ = Output::kHandedOver;
   std::vector<Task> after_unlock_tasks_;
+  std::shared_mutex after_unlock_mutex_;  // Shared while those tasks run, so that stop() can wait.
   std::mt19937_64 random_engine_;
 
   EventLoop* task_loop_;

@@ -2,6 +2,8 @@
 
 #include <sys/resource.h>
 
+#include <map>
+
 #include "protocol/conversions.h"
 #include "rpc/connection.h"
 #include "rpc/listener.h"
@@ -12,6 +14,11 @@ namespace {
 
 // With fewer data threads the lock is rarely contended, and a handoff only adds a wake-up.
 constexpr unsigned kMinThreadsForTaskLoop = 4;
+
+// A loop submits its frames early at this size, while they are still in its cache.
+constexpr size_t kMaxInboxBytes = kMiB;
+
+using Output = ThreadedRuntime::Output;
 
 ConnectionId allocate_connection_id() {
   static std::atomic<ConnectionId> last_id = 0;
@@ -36,7 +43,9 @@ class TcpTransport final : public Transport, private Connection::Observer {
                        : nullptr) {
     for (unsigned index = 0; index < options.data_thread_count; ++index) {
       data_loops_.push_back(std::make_unique<EventLoop>(fmt::format("seamfs-data-{}", index)));
+      inboxes_[data_loops_.back().get()];
     }
+    inboxes_[&control_loop_];
   }
   ~TcpTransport() override { TcpTransport::stop(); }
 
@@ -48,7 +57,12 @@ class TcpTransport final : public Transport, private Connection::Observer {
   }
   void cancel(TimerId timer) override { runtime_.cancel(timer); }
   void defer(Task task) override { runtime_.defer(std::move(task)); }
+  void defer_output(Task task) override { runtime_.defer_output(std::move(task)); }
+  void run_after_unlock(Task task) override { runtime_.run_after_unlock(std::move(task)); }
   void run_exclusive(Task task) override { runtime_.run_exclusive(std::move(task)); }
+  void run_exclusive_and_send(Task task) override {
+    runtime_.run_exclusive(std::move(task), Output::kDirect);
+  }
   void submit_exclusive(Task task) override { runtime_.submit_exclusive(std::move(task)); }
 
   void stop() override {
@@ -102,17 +116,21 @@ class TcpTransport final : public Transport, private Connection::Observer {
 
   void send(ConnectionId id, wire::Envelope header, BufferList payload) override {
     const Entry* entry = find_entry(id);
-    if (entry != nullptr &&
-        entry->connection->request_send(std::move(header), std::move(payload))) {
-      wake_after_unlock(entry->connection);
+    if (entry == nullptr || !entry->connection->request_send(header, std::move(payload))) return;
+    // Payloads must not delay the heartbeats of the control loop.
+    if (runtime_.get_output_mode() == Output::kHandedOver ||
+        (!data_loops_.empty() && control_loop_.is_current_thread())) {
+      return wake_after_unlock(entry->connection);
     }
+    runtime_.run_after_unlock([connection = entry->connection] { connection->write_directly(); });
   }
 
   void close(ConnectionId id) override {
     auto node = connections_.extract(id);
     if (node.empty()) return;
     Entry& entry = node.mapped();
-    if (entry.connection->request_close()) wake_after_unlock(std::move(entry.connection));
+    entry.connection->request_close();
+    wake_after_unlock(std::move(entry.connection));
     if (auto handshake = entry.handshake.lock()) {
       post_to_handshake_loop([handshake = std::move(handshake)] { handshake->cancel(); });
     }
@@ -137,30 +155,69 @@ class TcpTransport final : public Transport, private Connection::Observer {
     std::weak_ptr<Handshake> handshake;
   };
 
-  void handle_frames(ConnectionId id, Role peer_role, std::vector<Frame> frames) override {
+  struct ReceivedFrame {
+    ConnectionId connection = 0;
+    Role peer_role = Role::kClient;
+    Frame frame;
+    std::vector<VerifiedSlice> verified_slices;
+  };
+
+  // The frames that one loop has read and not yet submitted.
+  struct alignas(64) Inbox {
+    std::vector<ReceivedFrame> frames;
+    size_t payload_bytes = 0;
+  };
+
+  // Collects the frames of all sockets that are ready, so that they share one acquisition of the
+  // lock, and their output shares frames and disk writes.
+  void handle_frames(ConnectionId id, Role peer_role, std::vector<Frame> frames,
+                     EventLoop& loop) override {
+    Inbox& inbox = inboxes_.at(&loop);
+    if (inbox.frames.empty()) loop.post_task([this, &inbox] { submit_frames(inbox); });
     for (Frame& frame : frames) {
-      frame.verified_slices = verify_slices(frame.header, frame.payload);
+      inbox.payload_bytes += frame.payload.size();
+      auto verified_slices = verify_slices(frame.header.get_bytes(), frame.payload);
+      inbox.frames.push_back({id, peer_role, std::move(frame), std::move(verified_slices)});
     }
-    submit_exclusive([this, id, peer_role, frames = std::move(frames)]() mutable {
-      for (Frame& frame : frames) {
-        const Entry* entry = find_entry(id);
-        if (entry == nullptr) return;
-        entry->handler->handle_message({id, peer_role, std::move(frame.header),
-                                        std::move(frame.payload),
-                                        std::move(frame.verified_slices)});
+    if (inbox.payload_bytes >= kMaxInboxBytes) submit_frames(inbox);
+  }
+
+  void submit_frames(Inbox& inbox) {
+    if (inbox.frames.empty()) return;
+    inbox.payload_bytes = 0;
+    submit_exclusive([this, frames = std::exchange(inbox.frames, {})]() mutable {
+      for (ReceivedFrame& frame : frames) {
+        dispatch_frame(std::move(frame));
         runtime_.run_deferred_tasks();
       }
     });
   }
 
-  void handle_failure(ConnectionId id, const Error& reason) override {
-    submit_exclusive([this, id, reason] {
-      const Entry* entry = find_entry(id);
-      if (entry == nullptr) return;
-      ConnectionHandler& handler = *entry->handler;
-      close(id);
-      handler.handle_close(id, reason);
-    });
+  // The header is parsed here, because its many small objects would be cache misses on another core
+  // than the one that allocated them.
+  void dispatch_frame(ReceivedFrame received) {
+    const Entry* entry = find_entry(received.connection);
+    if (entry == nullptr) return;
+    ReceivedMessage message{.connection = received.connection,
+                            .peer_role = received.peer_role,
+                            .payload = std::move(received.frame.payload),
+                            .verified_slices = std::move(received.verified_slices)};
+    const Status status = decode_frame_header(received.frame.header, message.header);
+    if (!status) return dispatch_failure(received.connection, status.error());
+    entry->handler->handle_message(std::move(message));
+  }
+
+  void handle_failure(ConnectionId id, const Error& reason, EventLoop& loop) override {
+    submit_frames(inboxes_.at(&loop));
+    submit_exclusive([this, id, reason] { dispatch_failure(id, reason); });
+  }
+
+  void dispatch_failure(ConnectionId id, const Error& reason) {
+    const Entry* entry = find_entry(id);
+    if (entry == nullptr) return;
+    ConnectionHandler& handler = *entry->handler;
+    close(id);
+    handler.handle_close(id, reason);
   }
 
   [[nodiscard]] const Entry* find_entry(ConnectionId id) const {
@@ -205,6 +262,7 @@ class TcpTransport final : public Transport, private Connection::Observer {
 
   const bool encrypt_payload_;
   OpensslPointer<SSL_CTX> tls_context_;
+  std::map<const EventLoop*, Inbox> inboxes_;  // Each only for the thread of its loop.
   // The handshake loop is destroyed first: its pending tasks own connections of the other loops.
   EventLoop control_loop_{"seamfs-control"};
   std::vector<std::unique_ptr<EventLoop>> data_loops_;

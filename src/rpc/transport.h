@@ -9,11 +9,15 @@
 namespace seamfs {
 
 // The production Runtime and Network of one node: threads, TCP and mutual TLS 1.3. Socket I/O,
-// encryption and header coding happen outside the runtime lock.
+// encryption and checksums happen outside the runtime lock.
 class Transport : public Runtime, public Network {
  public:
   // Starts the threads. Fails if a certificate is missing, expired or does not match its key.
   static Result<std::unique_ptr<Transport>> create(const TransportOptions& options);
+
+  // As run_exclusive(), but this thread also writes the task's messages to their sockets, which
+  // saves a wake-up. For a caller that waits for a reply afterwards.
+  virtual void run_exclusive_and_send(Task task) = 0;
 
   // Joins the threads. No task or handler runs afterwards, not even through run_exclusive().
   // Must be called, without the runtime lock, before the state machines are destroyed.

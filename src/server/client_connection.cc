@@ -58,7 +58,7 @@ void ClientConnection::answer_probe() {
 
 void ClientConnection::defer_send() {
   if (std::exchange(is_send_deferred_, true)) return;
-  runtime_.defer([self = shared_from_this()] {
+  runtime_.defer_output([self = shared_from_this()] {
     self->is_send_deferred_ = false;
     self->send_batch();
     self->resume_reads();

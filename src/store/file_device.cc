@@ -82,16 +82,16 @@ class FileDevice final : public SegmentDevice {
 
   void write(SegmentId segment, uint64_t offset, BufferList data,
              Callback<void> callback) override {
-    writers_.submit(
-        [this, segment, offset, data = std::move(data), callback = std::move(callback)]() mutable {
-          complete_operation(std::move(callback), write_bytes(segment, offset, data));
-        });
+    start_operation(writers_, [this, segment, offset, data = std::move(data),
+                               callback = std::move(callback)]() mutable {
+      complete_operation(std::move(callback), write_bytes(segment, offset, data));
+    });
   }
 
   void read(SegmentId segment, uint64_t offset, uint64_t size, Inspector inspector,
             Callback<Buffer> callback) override {
-    readers_.submit([this, segment, offset, size, inspector = std::move(inspector),
-                     callback = std::move(callback)]() mutable {
+    start_operation(readers_, [this, segment, offset, size, inspector = std::move(inspector),
+                               callback = std::move(callback)]() mutable {
       Result<Buffer> bytes = read_bytes(segment, offset, size);
       if (bytes && inspector) inspector(*bytes);
       complete_operation(std::move(callback), std::move(bytes));
@@ -101,6 +101,12 @@ class FileDevice final : public SegmentDevice {
   [[nodiscard]] DiskSpace get_space() const override { return files_.get_space(); }
 
  private:
+  // Waking a worker is a system call.
+  void start_operation(WorkerPool& pool, Task operation) {
+    runtime_.run_after_unlock(
+        [&pool, operation = std::move(operation)]() mutable { pool.submit(std::move(operation)); });
+  }
+
   template <typename T>
   void complete_operation(Callback<T> callback, Result<T> result) {
     runtime_.submit_exclusive(

@@ -104,8 +104,7 @@ uint64_t LogRecord::get_payload_bytes() const {
 BufferList encode_frame(FrameHeader header, const BufferList& payloads, std::string_view records,
                         uint64_t block_bytes) {
   const auto record_bytes = std::as_bytes(std::span(records));
-  header.payload_bytes = 0;
-  for (const Buffer& payload : payloads) header.payload_bytes += payload.size();
+  header.payload_bytes = count_bytes(payloads);
   header.record_bytes = records.size();
   header.record_checksum = compute_crc32c(record_bytes);
   header.header_checksum = compute_header_checksum(header);

@@ -91,7 +91,7 @@ void LogWriter::set_paused(bool is_paused) {
 
 void LogWriter::schedule_writes() {
   if (std::exchange(is_write_scheduled_, true)) return;
-  context_.runtime.defer(context_.guard_callback([this] {
+  context_.runtime.defer_output(context_.guard_callback([this] {
     is_write_scheduled_ = false;
     start_writes();
   }));
@@ -143,7 +143,7 @@ void LogWriter::finish_write(uint64_t sequence, const Status& status) {
       if (context_.has_failed) return;
     }
   }
-  start_writes();
+  schedule_writes();
   schedule_marker();
 }
 

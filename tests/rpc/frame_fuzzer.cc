@@ -36,8 +36,9 @@ void parse_stream(std::span<const std::byte> first, std::span<const std::byte> s
   std::vector<Frame> frames;
   if (parser.parse_bytes(first, frames)) std::ignore = parser.parse_bytes(second, frames);
   for (const Frame& frame : frames) {
-    PayloadReader reader(frame.payload, verify_slices(frame.header, frame.payload));
-    read_all_extents(frame.header, reader);
+    PayloadReader reader(frame.payload, verify_slices(frame.header.get_bytes(), frame.payload));
+    wire::Envelope header;
+    if (decode_frame_header(frame.header, header)) read_all_extents(header, reader);
   }
 }
 

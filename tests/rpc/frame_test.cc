@@ -28,7 +28,9 @@ TEST(FrameTest, ParsesAStreamThatIsSplitAtAnyOffset) {
     ASSERT_TRUE(parser.parse_bytes(std::span(stream).subspan(split), frames));
     ASSERT_EQ(frames.size(), 2);
     EXPECT_TRUE(std::ranges::equal(frames[0].payload.get_bytes(), payload.get_bytes()));
-    EXPECT_EQ(get_request_id(frames[1].header), 2);
+    wire::Envelope header;
+    ASSERT_TRUE(decode_frame_header(frames[1].header, header));
+    EXPECT_EQ(get_request_id(header), 2);
     EXPECT_TRUE(frames[1].payload.empty());
   }
 }
@@ -65,7 +67,9 @@ TEST(FrameTest, RefusesAHeaderThatIsNotAnEnvelope) {
   FrameParser parser;
   std::vector<Frame> frames;
   ASSERT_TRUE(parser.parse_bytes(prefix_bytes, frames));
-  EXPECT_THAT(parser.parse_bytes(header, frames).error(),
+  ASSERT_TRUE(parser.parse_bytes(header, frames));
+  wire::Envelope envelope;
+  EXPECT_THAT(decode_frame_header(frames.at(0).header, envelope).error(),
               is_error(EPROTO, "malformed frame header"));
 }
 

@@ -47,6 +47,33 @@ TEST_P(TransferTest, DeliversPayloadsOfAllSizesInOrderInBothDirections) {
   transfer(server, server.accepted.pop_value(), client, Role::kServer);
 }
 
+TEST_P(TransferTest, KeepsTheOrderOfDirectAndHandedOverWrites) {
+  constexpr uint64_t kThreadCount = 4;
+  constexpr uint64_t kMessageCount = 200;
+  const Buffer bytes = generate_bytes(kMiB, 3);
+  const auto get_payload = [&](uint64_t index) { return bytes.slice(0, index * 7919 % kMiB); };
+  uint64_t sent_count = 0;
+  const auto send_next_message = [&] {
+    client.transport->send(connection, make_header(sent_count), {get_payload(sent_count)});
+    ++sent_count;
+  };
+  std::vector<std::jthread> threads(kThreadCount);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (uint64_t index = 0; index < kMessageCount; index += 2) {
+        client.transport->run_exclusive_and_send(send_next_message);
+        client.transport->run_exclusive(send_next_message);
+      }
+    });
+  }
+  for (uint64_t index = 0; index < kThreadCount * kMessageCount; ++index) {
+    const ReceivedMessage message = server.messages.pop_value();
+    ASSERT_EQ(get_request_id(message.header), index);
+    ASSERT_EQ(compute_crc32c(message.payload.get_bytes()),
+              compute_crc32c(get_payload(index).get_bytes()));
+  }
+}
+
 TEST_P(TransferTest, PausedReceiverBuildsUpTheQueueOfTheSender) {
   constexpr size_t kMessageCount = 128;
   const ConnectionId accepted = server.accepted.pop_value();
@@ -224,6 +251,21 @@ TEST_F(TransportTest, RunsTimersInDeadlineOrderUnlessCancelled) {
     });
   });
   for (int expected = 1; expected <= 4; ++expected) EXPECT_EQ(events.pop_value(), expected);
+}
+
+TEST_F(TransportTest, RunsOutputTasksAfterDeferredTasksAndBeforeUnlockTasks) {
+  Transport& runtime = *client.transport;
+  std::string order;
+  runtime.run_exclusive([&] {
+    runtime.run_after_unlock([&] { order += 'e'; });
+    runtime.defer_output([&] {
+      order += 'b';
+      runtime.defer_output([&] { order += 'd'; });
+      runtime.defer([&] { order += 'c'; });
+    });
+    runtime.defer([&] { order += 'a'; });
+  });
+  EXPECT_EQ(order, "abcde");
 }
 
 TEST_F(TransportTest, RunsDeferredTasksInOrderAndNothingAfterStop) {

@@ -46,6 +46,7 @@ ClusterOptions draw_cluster_options(Random& random) {
   options.server_count = random.choose_value({3, 3, 4, 4, 5});
   options.client_count = random.draw_integer(2, 4);
   options.max_drift_ppm = random.choose_value({0, 4900});
+  options.max_output_delay = std::chrono::microseconds(random.choose_value({0, 50, 2000}));
   options.network.min_latency = random.choose_value<Duration>({10us, 100us, 500us});
   options.network.max_latency = options.network.min_latency * random.choose_value({2, 10});
   options.network.stall_probability = random.choose_value({0.0, 0.02, 0.1});

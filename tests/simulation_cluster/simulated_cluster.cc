@@ -73,7 +73,8 @@ SimulatedNode& SimulatedCluster::add_process_node(std::string name, Role role) {
   const int64_t max_drift_ppm = options_.max_drift_ppm;
   const ClockOptions clock{
       .offset = random.draw_duration(std::chrono::seconds(1), std::chrono::hours(1000)),
-      .drift_ppm = random.choose_value({-max_drift_ppm, int64_t{0}, max_drift_ppm})};
+      .drift_ppm = random.choose_value({-max_drift_ppm, int64_t{0}, max_drift_ppm}),
+      .max_output_delay = options_.max_output_delay};
   return add_node(std::move(name), role, clock);
 }
 

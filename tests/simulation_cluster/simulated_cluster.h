@@ -22,6 +22,7 @@ struct ClusterOptions {
   size_t server_count = 3;
   size_t client_count = 3;
   int64_t max_drift_ppm = 0;
+  Duration max_output_delay{};
   NetworkOptions network;
   ManagerOptions manager{.group_count = 4};
   ServerOptions server;

@@ -42,6 +42,11 @@ void SimulatedRuntime::defer(Task task) {
   if (!is_locked_) schedule(Duration(0), [] {});
 }
 
+void SimulatedRuntime::defer_output(Task task) {
+  if (clock_.max_output_delay == Duration::zero()) return defer(std::move(task));
+  schedule(Duration(generate_random() % clock_.max_output_delay.count()), std::move(task));
+}
+
 void SimulatedRuntime::run_exclusive(Task task) {
   if (is_stopped_ || is_paused()) {
     schedule(Duration(0), std::move(task));

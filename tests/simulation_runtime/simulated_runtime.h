@@ -10,6 +10,7 @@ namespace seamfs::simulation {
 struct ClockOptions {
   Duration offset = std::chrono::hours(1);  // The monotonic clock's value at simulated time 0.
   int64_t drift_ppm = 0;                    // Within +-5000, so that rates differ by at most 1%.
+  Duration max_output_delay{};  // Other events may run for this long before a defer_output() task.
 };
 
 // The Runtime of one simulated process.
@@ -24,6 +25,7 @@ class SimulatedRuntime : public Runtime {
   void cancel(TimerId timer) override { loop_.cancel(timer); }
   // Outside an event, the task runs at the start of the next EventLoop::run_*() call.
   void defer(Task task) override;
+  void defer_output(Task task) override;
   // Runs `task` at once, or after resume() if the runtime is paused, or never if it is stopped.
   void run_exclusive(Task task) override;
 
