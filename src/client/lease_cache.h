@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <span>
 
 #include "client/routing/file_layout.h"
 #include "client/routing/router.h"
@@ -42,16 +43,19 @@ class LeaseCache {
   void fill_report(GroupId group, wire::LeaseReport& report) const;
 
  private:
-  // A group, and the index of the lease's only chunk or kManyChunks.
-  using Key = std::pair<GroupId, uint64_t>;
-  static constexpr uint64_t kManyChunks = UINT64_MAX;
+  using ChunkKey = std::pair<GroupId, uint64_t>;  // A group and a chunk index.
 
-  void release_between(Key first, Key last, bool is_lazy, ReleaseSelector select);
+  [[nodiscard]] std::span<const Lease> get_wide_leases(GroupId group) const;
+  void release_chunk_leases(ChunkKey first, ChunkKey last, bool is_lazy, ReleaseSelector select);
+  void release_wide_leases(GroupId group, bool is_lazy, ReleaseSelector select);
+  // Returns true if the releases have left the lease empty.
+  bool release_selected(GroupId group, Lease& lease, bool is_lazy, ReleaseSelector select);
 
   Router& router_;
   const FileLayout& layout_;
-  absl::btree_multimap<Key, Lease> leases_;
-  std::map<uint64_t, RangeSet> early_revokes_;  // By lease ID.
+  absl::btree_multimap<ChunkKey, Lease> chunk_leases_;  // Those within one chunk.
+  std::vector<std::vector<Lease>> wide_leases_;         // The others, by group. Grows on demand.
+  std::map<uint64_t, RangeSet> early_revokes_;          // By lease ID.
   Revision thaw_revision_ = 0;
 };
 

@@ -112,9 +112,9 @@ bool Flusher::has_unsaved_bytes(InodeId inode) const {
 
 void Flusher::start_timer(Duration delay) {
   timer_.start(delay, [this] {
-    flush_all();
     // While the application waits for a slow fsync, the timer pauses until finish_batch().
-    const bool is_waiting = idle_period_count_ > 0 && !chunks_.empty();
+    const bool is_waiting = unqueued_bytes_ == 0 && !chunks_.empty();
+    flush_all();
     if (++idle_period_count_ <= kMaxIdlePeriodCount && !is_waiting) start_timer(kPeriod);
   });
 }
