@@ -44,11 +44,14 @@ Status BlockingClient::write(HandleId handle, uint64_t offset, std::span<const s
   }
   while (!bytes.empty()) {
     const auto piece = bytes.first(std::min(bytes.size(), kMaxWriteBytes));
-    // Unlike call(), this leaves the sending to the network thread, because a write rarely waits.
     ExtentList extents = copy_to_extents(offset, piece);
     Completion<void> completion;
     run_exclusive([&](Client& client) {
       client.write(handle, std::move(extents), completion.make_callback());
+      // Only a write that has to wait anyway does the sending for the network thread.
+      transport_->defer([this, &completion] {
+        if (!completion.is_complete()) transport_->send_directly();
+      });
     });
     SEAMFS_RETURN_IF_ERROR(completion.wait());
     offset += piece.size();

@@ -24,6 +24,11 @@ class Completion {
     condition_.notify_one();
   }
 
+  [[nodiscard]] bool is_complete() {
+    const std::lock_guard lock(mutex_);
+    return result_.has_value();
+  }
+
   Result<T> wait() {
     std::unique_lock lock(mutex_);
     condition_.wait(lock, [this] { return result_.has_value(); });

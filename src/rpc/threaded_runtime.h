@@ -40,6 +40,7 @@ class ThreadedRuntime final : public Runtime {
 
   // Returns the choice of the thread that holds the lock.
   [[nodiscard]] Output get_output_mode() const { return output_mode_; }
+  void set_output_mode(Output output) { output_mode_ = output; }
   // Ends an event, for a task that handles several under one acquisition of the lock.
   void run_deferred_tasks();
   // Waits for the running task. No task runs afterwards.

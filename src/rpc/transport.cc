@@ -63,6 +63,7 @@ class TcpTransport final : public Transport, private Connection::Observer {
   void run_exclusive_and_send(Task task) override {
     runtime_.run_exclusive(std::move(task), Output::kDirect);
   }
+  void send_directly() override { runtime_.set_output_mode(Output::kDirect); }
   void submit_exclusive(Task task) override { runtime_.submit_exclusive(std::move(task)); }
 
   void stop() override {

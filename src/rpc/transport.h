@@ -18,6 +18,8 @@ class Transport : public Runtime, public Network {
   // As run_exclusive(), but this thread also writes the task's messages to their sockets, which
   // saves a wake-up. For a caller that waits for a reply afterwards.
   virtual void run_exclusive_and_send(Task task) = 0;
+  // Has the same effect on the later messages of the current run_exclusive(). Requires the lock.
+  virtual void send_directly() = 0;
 
   // Joins the threads. No task or handler runs afterwards, not even through run_exclusive().
   // Must be called, without the runtime lock, before the state machines are destroyed.

@@ -10,12 +10,14 @@ namespace seamfs::client {
 // run after this object is destroyed.
 class CoalescedTask {
  public:
-  CoalescedTask(Runtime& runtime, Task task)
-      : runtime_(runtime), state_(std::make_shared<State>(State{std::move(task)})) {}
+  using DeferMethod = void (Runtime::*)(Task);
+
+  CoalescedTask(Runtime& runtime, Task task, DeferMethod defer = &Runtime::defer)
+      : runtime_(runtime), defer_(defer), state_(std::make_shared<State>(State{std::move(task)})) {}
 
   void request() {
     if (std::exchange(state_->is_requested, true)) return;
-    runtime_.defer([weak_state = std::weak_ptr(state_)] {
+    (runtime_.*defer_)([weak_state = std::weak_ptr(state_)] {
       if (const auto state = weak_state.lock()) {
         state->is_requested = false;
         state->task();
@@ -30,6 +32,7 @@ class CoalescedTask {
   };
 
   Runtime& runtime_;
+  DeferMethod defer_;
   std::shared_ptr<State> state_;
 };
 

@@ -24,7 +24,8 @@ ServerLink::ServerLink(Runtime& runtime, Network& network, SessionView& session,
       session_(session),
       listener_(listener),
       server_(server),
-      send_task_(runtime, [this] { send_batch(); }),
+      send_task_(
+          runtime, [this] { send_batch(); }, &Runtime::defer_output),
       reconnect_timer_(runtime) {}
 
 void ServerLink::connect() {
