@@ -41,7 +41,7 @@ per second.
 | Option | Result |
 |---|---|
 | Hand the lease over once the flush is ordered, before its commit | Not built: unsafe, see below |
-| Send the write with its lease request | Not built: unsafe, see below |
+| Send the write with its lease request, and resend both after a failover | Not built: unsafe, see below |
 | Complete a queued write when a concurrent write of the same bytes commits | Chosen: 0.59 against 0.68 and 0.76 in the first run after it. Revokes per record fell from 0.033 to about 0.001 |
 
 The first two share a counterexample. A's bytes are committed, but the reply is lost in a failover. A
@@ -52,6 +52,34 @@ would be one message per record.
 
 The chosen option has no such case, because the overwritten write is never sent. If its reply is lost,
 it has not returned yet and simply asks again.
+
+## Sending a patternless write with its lease request
+
+Commit `4cdf717` has a safe form, and the next commit removes it. The flush follows the lease request in the same
+message. The primary accepts it only if it has granted the lease at once; otherwise the client takes the ordinary path.
+`write` returns with the grant, and only from then on may the flush be resent. If the route changes before the grant
+arrives, `write` fails with `EIO`, and its bytes may or may not be written.
+
+`--random-sizes`, three alternating runs, saved GB/s:
+
+| Workload | Lease first | With the lease request | Ratio of the medians |
+|---|---|---|---|
+| 400 writers on tmpfs, unencrypted, fsync after every record | 1.11, 1.19, 1.21 | 1.30, 1.38, 1.34 | 1.13 |
+| The same, fsync every 32 records | 1.70, 1.68, 1.76 | 1.74, 1.77, 1.62 | 1.02 |
+| The same, no fsync until the end | 1.66, 1.78, 1.47 | 1.60, 1.65, 1.56 | 0.97 |
+| 2 writers on disk, fsync after every record | 0.041, 0.037, 0.037 | 0.042, 0.043, 0.041 | 1.14 |
+| The same, no fsync until the end | 0.217, 0.256, 0.251 | 0.151, 0.157, 0.164 | 0.63 |
+
+With 2 writers, the median `write` rose from 0.25 to 0.46 ms, because the grant waits behind the payload, and
+without fsync the servers' CPU time more than doubled, because each record became its own commit. The simulator
+found no wrong byte, but 37 of the seeds that ran failed because a fault turned a write into an error. The lease
+comes first, as before. A longer round trip than the loopback's would favor the other side for writers that sync
+every record; that was not measured.
+
+| Other attempts for patternless writes | Result |
+|---|---|
+| A write that waits for its lease sends the request from its own thread | Kept. 2 writers: 0.29, 0.32, 0.32 against 0.26, 0.25, 0.27 GB/s. 400 writers: 1.87, 1.88, 1.84 against 1.82, 1.81, 1.84 |
+| Earlier dirty chunks travel with the next lease request to their server | 1.68, 1.61 against 1.61, 1.80 GB/s. Not committed |
 
 ## Strided read-ahead
 

@@ -62,4 +62,4 @@ at 2 GB/s, so 6 GB/s also needs several locks, or more server processes, per mac
 
 The p99 of `write` is several times its goal of 100 µs. One guess was that the network thread, which `write` wakes,
 preempts the caller. `SCHED_BATCH` on that thread changed nothing: p99 0.43, 0.45 and 0.42 ms against 0.38, 0.52
-and 0.48 ms, alternately, with 100 writers on six 4-vCPU machines.
+and 0.48 ms, alternately, with 100 writers on six 4-vCPU machines. [write-latency.md](write-latency.md) has the causes.
