@@ -263,7 +263,8 @@ class Benchmark:
         with self.start_cluster():
             self.measure_survey("new-segments", f"{SURVEY_NODES} {self.size_option}")
             rate = self.measure_survey("recycled-segments", f"{SURVEY_NODES} {self.size_option}")
-            options = f"{SURVEY_NODES} --duration {self.survey_bytes / (rate * 1e9):.1f}"
+            # Writers finish their batch after the end, and that must fit in the recycled segments.
+            options = f"{SURVEY_NODES} --duration {0.7 * self.survey_bytes / (rate * 1e9):.1f}"
             survey_rates = [self.measure_survey("survey", options)]
             rates = {
                 pattern: self.measure_survey(pattern.lstrip("-"), f"{options} {pattern}")

@@ -28,8 +28,8 @@ machine many such faults take over 100 µs.
 
 Waiting for the runtime lock was a wrong guess: at this rate, 0.01% of the writes exceeded 100 µs because of it.
 
-Huge pages for the pool's first region were reverted. The first write then spent 5 ms in one fault, and the CPU time
-of a 4 GB survey's writers rose from 1.87 to 2.08 core-seconds per GB. A client now touches 2 MiB of small pages
+Huge pages for the pool's first region were reverted. The first write then spent 5 ms in one fault, which cost a
+4 GB survey's writers more CPU time than all the other changes saved. A client now touches 2 MiB of small pages
 when it connects.
 
 ## Result
