@@ -4,9 +4,8 @@ namespace seamfs::replication {
 
 void CommitQueue::add_waiter(Version version, uint64_t byte_count, Callback<void> callback) {
   context_.uncommitted_bytes += byte_count;
-  waiters_.insert(std::ranges::upper_bound(waiters_, version, {}, &Waiter::version),
-                  {version, byte_count, std::move(callback)});
-  release_waiters(committed_version_, {});
+  waiters_.insert(waiters_.end(), {version, Waiter{byte_count, std::move(callback)}});
+  if (version <= committed_version_) release_waiters(committed_version_, {});
 }
 
 void CommitQueue::advance_commit(Version version) {
@@ -20,10 +19,12 @@ void CommitQueue::cancel_waiters(const Error& error) {
 
 void CommitQueue::release_waiters(Version limit, const Status& status) {
   std::vector<Callback<void>> callbacks;
-  for (; !waiters_.empty() && waiters_.front().version <= limit; waiters_.pop_front()) {
-    context_.uncommitted_bytes -= waiters_.front().byte_count;
-    callbacks.push_back(std::move(waiters_.front().callback));
+  auto entry = waiters_.begin();
+  for (; entry != waiters_.end() && entry->first <= limit; ++entry) {
+    context_.uncommitted_bytes -= entry->second.byte_count;
+    callbacks.push_back(std::move(entry->second.callback));
   }
+  waiters_.erase(waiters_.begin(), entry);
   if (callbacks.empty()) return;
   context_.runtime.defer([callbacks = std::move(callbacks), status]() mutable {
     for (Callback<void>& callback : callbacks) callback(status);

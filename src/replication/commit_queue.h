@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <absl/container/btree_map.h>
 
 #include "replication/context.h"
 
@@ -20,7 +20,6 @@ class CommitQueue {
 
  private:
   struct Waiter {
-    Version version;
     uint64_t byte_count = 0;
     Callback<void> callback;
   };
@@ -29,7 +28,7 @@ class CommitQueue {
 
   ReplicationContext& context_;
   Version committed_version_;
-  std::deque<Waiter> waiters_;
+  absl::btree_multimap<Version, Waiter> waiters_;
 };
 
 }  // namespace seamfs::replication

@@ -42,6 +42,10 @@ void LeaseIndex::erase(const Lease& lease) {
   if (intervals->second.empty()) by_stride_.erase(intervals);
 }
 
+bool LeaseIndex::depends_on_windows(const Lease& lease) {
+  return is_contiguous(lease.region.pattern);
+}
+
 void LeaseIndex::visit_candidates(const StridedRange& pattern, ByteRange window,
                                   Visitor visitor) const {
   window = window.intersect(pattern.get_bounds());

@@ -29,9 +29,11 @@ class LeaseIndex {
  public:
   using Visitor = absl::FunctionRef<void(const Lease&)>;
 
-  // The lease must not move or change until it is erased.
+  // The lease must not move, and only its windows may change, until it is erased.
   void insert(const Lease& lease);
   void erase(const Lease& lease);
+  // If true, the lease must be erased before its windows change.
+  [[nodiscard]] static bool depends_on_windows(const Lease& lease);
   [[nodiscard]] bool empty() const { return by_bounds_.empty() && by_stride_.empty(); }
 
   // Visits every lease that shares a byte with `pattern` in `window`, and possibly others. A

@@ -9,27 +9,35 @@ void LeaseTable::insert(Lease lease) {
   const LeaseKey key = lease.key;
   const auto [entry, is_new] = leases_.emplace(key, std::move(lease));
   SEAMFS_CHECK(is_new, "session={} lease_id={}", key.session, key.id);
-  add_to_indexes(entry->second);
+  const Lease& inserted = entry->second;
+  files_[inserted.inode].select(inserted).insert(inserted);
+  sessions_[key.session].window_count += inserted.region.windows.get_range_count();
 }
 
 void LeaseTable::release(LeaseKey key, ByteRange range) {
-  const auto entry = leases_.find(key);
-  if (entry == leases_.end()) return;
-  Lease& lease = entry->second;
-  remove_from_indexes(lease);
-  lease.region.windows.erase(range);
-  if (lease.region.empty()) {
-    erase_if_unused(lease.inode);
-    leases_.erase(entry);
-  } else {
-    add_to_indexes(lease);
+  auto* lease = const_cast<Lease*>(find(key));
+  if (lease == nullptr) return;
+  SessionState& session = sessions_.at(key.session);
+  LeaseIndex& index = files_.at(lease->inode).select(*lease);
+  const bool is_reindexed = LeaseIndex::depends_on_windows(*lease);
+  if (is_reindexed) index.erase(*lease);
+  session.window_count -= lease->region.windows.get_range_count();
+  lease->region.windows.erase(range);
+  if (!lease->region.empty()) {
+    session.window_count += lease->region.windows.get_range_count();
+    if (is_reindexed) index.insert(*lease);
+    return;
   }
+  if (!is_reindexed) index.erase(*lease);
+  if (session.flushed_lease == lease) session.flushed_lease = nullptr;
+  erase_if_unused(lease->inode);
+  leases_.erase(key);
 }
 
 void LeaseTable::erase_session(SessionId session) {
   auto entry = leases_.lower_bound({session, 0});
   while (entry != leases_.end() && entry->first.session == session) erase((entry++)->first);
-  window_counts_.erase(session);
+  sessions_.erase(session);
 }
 
 void LeaseTable::erase_files(const RangeSet& inodes) {
@@ -43,18 +51,26 @@ void LeaseTable::erase_files(const RangeSet& inodes) {
 }
 
 const Lease* LeaseTable::find(LeaseKey key) const {
+  const auto session = sessions_.find(key.session);
+  if (session == sessions_.end()) return nullptr;
+  const Lease* flushed = session->second.flushed_lease;
+  if (flushed != nullptr && flushed->key == key) return flushed;
   const auto entry = leases_.find(key);
   return entry == leases_.end() ? nullptr : &entry->second;
 }
 
 size_t LeaseTable::get_window_count(SessionId session) const {
-  const auto entry = window_counts_.find(session);
-  return entry == window_counts_.end() ? 0 : entry->second;
+  const auto entry = sessions_.find(session);
+  return entry == sessions_.end() ? 0 : entry->second.window_count;
 }
 
 bool LeaseTable::is_writable(SessionId session, InodeId inode, ByteRange range) const {
+  const auto state = sessions_.find(session);
   const auto file = files_.find(inode);
-  if (file == files_.end()) return false;
+  if (state == sessions_.end() || file == files_.end()) return false;
+  const Lease*& flushed = state->second.flushed_lease;
+  if (flushed != nullptr && flushed->inode == inode && flushed->region.contains(range)) return true;
+
   bool is_in_one_lease = false;
   RangeSet covered;
   file->second.write_leases.visit_candidates(
@@ -62,6 +78,7 @@ bool LeaseTable::is_writable(SessionId session, InodeId inode, ByteRange range) 
         if (is_in_one_lease || lease.key.session != session) return;
         auto run = lease.region.find_first(range);
         is_in_one_lease = run == range;
+        if (is_in_one_lease) flushed = &lease;
         for (; run && !is_in_one_lease; run = lease.region.find_first({run->end, range.end})) {
           covered.insert(*run);
         }
@@ -89,16 +106,6 @@ std::optional<uint64_t> LeaseTable::find_first_conflict(Access access, const Str
     if (const auto common = lease.region.find_first_common(pattern, remaining)) first = common;
   });
   return first;
-}
-
-void LeaseTable::add_to_indexes(const Lease& lease) {
-  files_[lease.inode].select(lease).insert(lease);
-  window_counts_[lease.key.session] += lease.region.windows.get_range_count();
-}
-
-void LeaseTable::remove_from_indexes(const Lease& lease) {
-  files_.at(lease.inode).select(lease).erase(lease);
-  window_counts_[lease.key.session] -= lease.region.windows.get_range_count();
 }
 
 void LeaseTable::erase_if_unused(InodeId inode) {

@@ -49,8 +49,12 @@ class LeaseTable {
     LeaseIndex& select(const Lease& lease) { return lease.is_write ? write_leases : read_leases; }
   };
 
-  void add_to_indexes(const Lease& lease);
-  void remove_from_indexes(const Lease& lease);
+  struct SessionState {
+    size_t window_count = 0;
+    // The lease of the last flush. It spares the next flush and release the trees' cache misses.
+    mutable const Lease* flushed_lease = nullptr;
+  };
+
   void erase_if_unused(InodeId inode);
   void erase(LeaseKey key);
   void visit_conflict_candidates(Access access, const StridedRange& pattern, ByteRange window,
@@ -58,7 +62,7 @@ class LeaseTable {
 
   std::map<LeaseKey, Lease> leases_;
   std::map<InodeId, FileIndex> files_;
-  absl::flat_hash_map<SessionId, size_t> window_counts_;
+  absl::flat_hash_map<SessionId, SessionState> sessions_;
 };
 
 }  // namespace seamfs::server
