@@ -83,7 +83,7 @@ Status write_spec_file(const fs::path& path, const LocalClusterOptions& options)
                       path.parent_path().string(), servers.size());
   }
   const int network_threads =
-      std::clamp<int>(static_cast<int>(std::thread::hardware_concurrency()) / server_count, 1, 4);
+      std::clamp<int>(static_cast<int>(std::thread::hardware_concurrency()) / server_count, 1, 8);
   for (int64_t id = std::ssize(servers); id < server_count; ++id) {
     toml::table server{{"id", id},
                        {"host", "127.0.0.1"},
