@@ -27,6 +27,9 @@ class Charge {
     if (counter_) *counter_ -= amount_;
   }
 
+  // Returns the sum of all charges on the counter.
+  [[nodiscard]] uint64_t get_total() const { return *counter_; }
+
  private:
   SharedCounter counter_;
   uint64_t amount_ = 0;

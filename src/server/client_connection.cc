@@ -41,6 +41,20 @@ void ClientConnection::close() {
 
 void ClientConnection::send(wire::DataResponse response, BufferList payload) {
   if (!is_active()) return;
+  add_response(std::move(response), std::move(payload));
+  defer_send();
+}
+
+void ClientConnection::send_lazily(wire::DataResponse response) {
+  if (!is_active()) return;
+  if (delayed_send_ == 0) {
+    delayed_send_ =
+        runtime_.schedule(kMaxResponseDelay, [self = shared_from_this()] { self->send_batch(); });
+  }
+  add_response(std::move(response), {});
+}
+
+void ClientConnection::add_response(wire::DataResponse response, BufferList payload) {
   batch_bytes_ += kEstimatedEntryBytes * (1 + response.extent_list().entries_size());
   for (Buffer& buffer : payload) {
     batch_bytes_ += kEstimatedEntryBytes + buffer.size();
@@ -48,7 +62,6 @@ void ClientConnection::send(wire::DataResponse response, BufferList payload) {
   }
   *batch_.mutable_server_batch()->add_responses() = std::move(response);
   if (batch_bytes_ >= kMaxBatchBytes) send_batch();
-  defer_send();
 }
 
 void ClientConnection::answer_probe() {
@@ -105,6 +118,7 @@ void ClientConnection::discard_output() {
 }
 
 void ClientConnection::send_batch() {
+  runtime_.cancel(std::exchange(delayed_send_, 0));
   if (!batch_.has_server_batch()) return;
   batch_bytes_ = 0;
   network_.send(id_, std::exchange(batch_, {}), std::exchange(batch_payload_, {}));

@@ -13,6 +13,7 @@ namespace seamfs::server {
 
 // How often a limit that has no completion event, such as a socket's backlog, is checked.
 inline constexpr Duration kBackpressurePollInterval = std::chrono::milliseconds(2);
+inline constexpr Duration kMaxResponseDelay = std::chrono::milliseconds(50);
 
 // One connection from a client: its batch of outgoing responses and its share of the server's
 // resources. Requests in progress keep the object alive after the connection has closed.
@@ -42,6 +43,8 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
 
   // Sends `response` with the others of the current event. `payload` holds its extents' bytes.
   void send(wire::DataResponse response, BufferList payload = {});
+  // As send(), but the response may wait for the next one, for at most kMaxResponseDelay.
+  void send_lazily(wire::DataResponse response);
   void answer_probe();
 
   [[nodiscard]] bool has_reported(GroupId group, uint64_t lease_epoch) const;
@@ -64,6 +67,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   [[nodiscard]] uint64_t get_unsent_bytes() const { return network_.get_queued_bytes(id_); }
 
  private:
+  void add_response(wire::DataResponse response, BufferList payload);
   void schedule_budget_poll();
   void discard_output();
   void defer_send();
@@ -81,6 +85,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   BufferList batch_payload_;
   uint64_t batch_bytes_ = 0;
   bool is_send_deferred_ = false;
+  TimerId delayed_send_ = 0;
 
   TimePoint callbacks_paid_until_ = TimePoint::min();
   uint64_t read_budget_ = 0;

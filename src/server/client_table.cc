@@ -81,9 +81,14 @@ void ClientTable::handle_message(ReceivedMessage message) {
   }
   if (batch.is_probe() && is_usable(*connection)) connection->answer_probe();
   PayloadReader payload(std::move(message.payload), std::move(message.verified_slices));
+  const SharedCounter flush_count = std::make_shared<uint64_t>();
   for (wire::DataRequest& request : *batch.mutable_requests()) {
     if (!is_usable(*connection)) return;
-    admit_request({.connection = connection, .message = std::move(request)}, payload);
+    Charge sibling_charge = request.has_flush() ? Charge(flush_count, 1) : Charge();
+    admit_request({.connection = connection,
+                   .message = std::move(request),
+                   .sibling_charge = std::move(sibling_charge)},
+                  payload);
   }
   pause_if_needed(message.connection);
 }

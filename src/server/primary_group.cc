@@ -176,7 +176,7 @@ void PrimaryGroup::submit_flush(Request request) {
   mutation.writers.assign(mutation.extents.size(), session);
   auto finish = [&server = server, request = std::move(request), byte_count,
                  overwritten = std::move(overwritten),
-                 start_time = server.runtime.get_time()](const Status& status) {
+                 start_time = server.runtime.get_time()](const Status& status) mutable {
     for (const Request& lease_request : overwritten) {
       SEAMFS_COVER("server.write_overwritten");
       wire::DataResponse response;
@@ -193,7 +193,7 @@ void PrimaryGroup::submit_flush(Request request) {
     counters.set_flushes_total(counters.flushes_total() + 1);
     counters.set_saved_bytes_total(counters.saved_bytes_total() + byte_count);
     counters.set_flush_microseconds_total(counters.flush_microseconds_total() + elapsed);
-    request.respond();
+    request.acknowledge_flush();
   };
   server.replicator.submit(std::move(mutation), std::move(finish));
   reads_.handle_flush(inode, bounds);

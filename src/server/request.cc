@@ -86,6 +86,14 @@ Status validate_header(const wire::DataRequest& message) {
   return {};
 }
 
+wire::DataResponse add_header(const wire::DataRequest& request, wire::DataResponse response) {
+  response.set_request_id(request.request_id());
+  response.set_group(request.group());
+  response.set_lease_epoch(request.lease_epoch());
+  response.set_inode(request.inode());
+  return response;
+}
+
 }  // namespace
 
 Revision Request::get_required_revision() const {
@@ -95,11 +103,12 @@ Revision Request::get_required_revision() const {
 }
 
 void Request::respond(wire::DataResponse response, BufferList payload) const {
-  response.set_request_id(message.request_id());
-  response.set_group(message.group());
-  response.set_lease_epoch(message.lease_epoch());
-  response.set_inode(message.inode());
-  connection->send(std::move(response), std::move(payload));
+  connection->send(add_header(message, std::move(response)), std::move(payload));
+}
+
+void Request::acknowledge_flush() {
+  if (std::exchange(sibling_charge, {}).get_total() == 1) return respond();
+  connection->send_lazily(add_header(message, {}));
 }
 
 void Request::fail(const Error& error) const {

@@ -13,6 +13,7 @@ struct Request {
   // Backpressure counts a request while it is queued, and a flush until it is committed.
   Charge connection_bytes_charge;
   Charge server_bytes_charge;
+  Charge sibling_charge;  // Of a flush: counts the unanswered flushes that arrived in its frame.
   // Of a queued lease request: a session whose bytes in `needed` are all newer than the request.
   SessionId overwriting_session = 0;
 
@@ -25,6 +26,9 @@ struct Request {
 
   // Fills in the header of `response` and sends it.
   void respond(wire::DataResponse response = {}, BufferList payload = {}) const;
+  // Acknowledges a flush. The acknowledgement waits for those of its siblings, because an fsync
+  // needs them all and each message wakes the client.
+  void acknowledge_flush();
   void fail(const Error& error) const;
   void release_byte_charges() {
     connection_bytes_charge = {};

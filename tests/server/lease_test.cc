@@ -15,6 +15,30 @@ TEST_F(LeaseTest, InterleavedPatternsDoNotConflict) {
   EXPECT_TRUE(first.callbacks.empty());
 }
 
+TEST_F(LeaseTest, HoldsAFlushAcknowledgementForItsSiblingForALimitedTime) {
+  constexpr uint64_t kCommittedId = 1000;
+  constexpr uint64_t kWaitingId = 1001;
+  first.acquire({0, 100});
+  wire::Envelope envelope;
+  BufferList payload;
+  const auto add_flush = [&](uint64_t request_id, uint64_t lease_epoch) {
+    wire::DataRequest& request = *envelope.mutable_client_batch()->add_requests();
+    request.set_request_id(request_id);
+    request.set_lease_epoch(lease_epoch);
+    request.set_inode(kInode);
+    encode_extents(copy_to_extents(0, std::as_bytes(std::span("data"))),
+                   request.mutable_flush()->mutable_extents(), payload);
+  };
+  add_flush(kCommittedId, manager.get_map().groups.at(0).lease_epoch());
+  add_flush(kWaitingId, manager.get_map().revision + 1000);
+  first.send_envelope(std::move(envelope), std::move(payload));
+  EXPECT_EQ(first.get_error(kCommittedId), kPending);
+  EXPECT_EQ(second.get_bytes(second.send(make_read_request({0, 4}, wire::ReadRequest::WAIT))),
+            "data");
+  EXPECT_EQ(first.get_error(kCommittedId), 0);
+  EXPECT_EQ(first.get_error(kWaitingId), kPending);
+}
+
 TEST_F(LeaseTest, CropsSpeculationWithoutRevoking) {
   first.acquire({10, 20});
   first.acquire({450, 460});
