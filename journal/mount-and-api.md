@@ -16,6 +16,12 @@ We took option 2 with a limit of 10,000 and did not build option 1. A cached wri
 calling thread, and the mount, the library and the inspection commands share one implementation. The cost
 is that a handler cannot abandon its request, so only lock waits can be interrupted.
 
+A killed caller is released differently: a thread answers its request with `EINTR`, and the handler runs
+on. FUSE interrupts do not suffice. The kernel sends one for the first signal of any kind, none for a later
+SIGKILL, and none for the FLUSH of the dying process. So the thread reads `/proc/TID/status` for requests
+older than 0.5 s. The reply also frees the kernel's inode lock, so later changes of that inode wait in the
+daemon; otherwise a killed truncate could erase a newer write.
+
 16 writers and 2 readers, 2 GB per run, alternating:
 
 | Interface | Saved GB/s | Median `write` | Median write to read |

@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <climits>
+#include <csignal>
 #include <filesystem>
 #include <thread>
 #include <vector>
@@ -40,6 +41,13 @@ std::string read_proc_file(pid_t thread_id, std::string_view name) {
   std::array<char, 4096> buffer;
   const ssize_t byte_count = read(file.get(), buffer.data(), buffer.size());
   return {buffer.data(), static_cast<size_t>(std::max<ssize_t>(0, byte_count))};
+}
+
+// Returns a hexadecimal field of /proc/TID/status, or 0.
+uint64_t parse_signal_set(const std::string& status, std::string_view field) {
+  const size_t position = status.find(fmt::format("\n{}:", field));
+  if (position == std::string::npos) return 0;
+  return std::strtoull(&status[position + field.size() + 2], nullptr, 16);
 }
 
 // Copies `count` values from the thread's memory. Returns none on failure.
@@ -149,6 +157,16 @@ Result<WriteCall> inspect_write_call(pid_t thread_id, uint64_t offset, bool has_
     default:
       return WriteCall{.is_append = has_append_flag};
   }
+}
+
+bool is_thread_killed(pid_t thread_id) {
+  const std::string status = read_proc_file(thread_id, "status");
+  const auto get_set = std::bind_front(parse_signal_set, std::cref(status));
+  const uint64_t pending = get_set("SigPnd") | get_set("ShdPnd");
+  // Any fatal signal makes SIGKILL pending. The thread takes that one and frees its memory before
+  // it closes its files, and then only the original signal is left.
+  if (status.contains("\nVmSize:")) return (pending >> (SIGKILL - 1) & 1) != 0;
+  return (pending & ~(get_set("SigBlk") | get_set("SigIgn") | get_set("SigCgt"))) != 0;
 }
 
 }  // namespace seamfs

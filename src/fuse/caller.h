@@ -30,4 +30,7 @@ struct WriteCall {
 // visible, `has_append_flag`, the descriptor's O_APPEND, decides.
 Result<WriteCall> inspect_write_call(pid_t thread_id, uint64_t offset, bool has_append_flag);
 
+// True if a fatal signal is ending the thread, which then ignores the reply. Needs no permission.
+bool is_thread_killed(pid_t thread_id);
+
 }  // namespace seamfs

@@ -20,22 +20,18 @@ Status unlock_all(MountState& mount, const LockOwner& owner, HandleId handle) {
 }
 
 // A signal to the calling process ends a blocked request with EINTR.
-Status set_lock(fuse_req_t request, InodeId inode, HandleId handle, wire::LockRequest lock_request,
+Status set_lock(Request& request, InodeId inode, HandleId handle, wire::LockRequest lock_request,
                 bool is_blocking) {
   lock_request.set_is_blocking(is_blocking);
   const wire::FileLock lock = lock_request.lock();
-  MountState& mount = get_mount(request);
-  std::stop_source interruption;
-  const auto interrupt = [](fuse_req_t /*request*/, void* source) {
-    static_cast<std::stop_source*>(source)->request_stop();
-  };
-  if (is_blocking) fuse_req_interrupt_func(request, interrupt, &interruption);
-  const auto result = mount.client.lock(handle, std::move(lock_request), interruption.get_token());
-  fuse_req_interrupt_func(request, nullptr, nullptr);  // Waits for a running `interrupt`.
-  if (result && lock.mode() != wire::FileLock::UNLOCKED) {
+  MountState& mount = request.mount;
+  SEAMFS_RETURN_IF_ERROR(
+      mount.client.lock(handle, std::move(lock_request),
+                        is_blocking ? request.watch_interrupts() : std::stop_token()));
+  if (lock.mode() != wire::FileLock::UNLOCKED) {
     mount.locks.insert({inode, lock.kind(), lock.owner()}, {handle, lock.mode()});
   }
-  return reply_empty(request, result);
+  return {};
 }
 
 Result<wire::LockRequest> convert_lock(const fuse_file_info& file, const struct flock& lock) {
@@ -45,19 +41,19 @@ Result<wire::LockRequest> convert_lock(const fuse_file_info& file, const struct 
   return request;
 }
 
-Status handle_setlk(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file, struct flock* lock,
+Status handle_setlk(Request& request, fuse_ino_t inode, fuse_file_info* file, struct flock* lock,
                     int is_blocking) {
   auto lock_request = convert_lock(*file, *lock);
   SEAMFS_RETURN_IF_ERROR(lock_request);
   return set_lock(request, inode, file->fh, std::move(*lock_request), is_blocking != 0);
 }
 
-Status handle_getlk(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* file,
+Status handle_getlk(Request& request, fuse_ino_t /*inode*/, fuse_file_info* file,
                     struct flock* lock) {
   auto lock_request = convert_lock(*file, *lock);
   SEAMFS_RETURN_IF_ERROR(lock_request);
   lock_request->set_is_test(true);
-  const auto conflict = get_client(request).lock(file->fh, std::move(*lock_request));
+  const auto conflict = request.mount.client.lock(file->fh, std::move(*lock_request));
   SEAMFS_RETURN_IF_ERROR(conflict);
   lock->l_type = F_UNLCK;
   if (conflict->has_value()) {
@@ -68,12 +64,12 @@ Status handle_getlk(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* fi
     lock->l_len = range.end() >= kMaxFileBytes ? 0 : range.end() - range.begin();
     lock->l_pid = held.process_id();
   }
-  fuse_reply_lock(request, lock);
+  request.reply(fuse_reply_lock, lock);
   return {};
 }
 
-Status handle_flock(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file, int operation) {
-  MountState& mount = get_mount(request);
+Status handle_flock(Request& request, fuse_ino_t inode, fuse_file_info* file, int operation) {
+  MountState& mount = request.mount;
   const LockOwner owner{inode, wire::FileLock::FLOCK, file->lock_owner};
   const bool is_blocking = (operation & LOCK_NB) == 0;
   const int mode = operation & ~LOCK_NB;
@@ -111,7 +107,7 @@ void release_handle_locks(MountState& mount, InodeId inode, HandleId handle) {
 
 void add_lock_operations(fuse_lowlevel_ops& operations) {
   operations.setlk = run_handler<handle_setlk>;
-  operations.getlk = run_handler<handle_getlk>;
+  operations.getlk = run_handler<handle_getlk, HandlerKind::kQuery>;
   operations.flock = run_handler<handle_flock>;
 }
 

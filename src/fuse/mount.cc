@@ -6,16 +6,14 @@
 #include <csignal>
 #include <thread>
 
+#include "fuse/client_metrics.h"
 #include "fuse/operations.h"
-#include "metrics/exporter.h"
 
 namespace seamfs {
 namespace {
 
 // Every blocked request occupies a worker, so this is the limit of concurrent system calls.
 constexpr unsigned kMaxWorkerCount = 10'000;
-constexpr auto kMetricsPortTimeout = std::chrono::seconds(10);
-constexpr auto kMetricsPortRetryDelay = std::chrono::milliseconds(100);
 constexpr unsigned kMaxIdleWorkerCount = 32;
 constexpr int kLoopEndSignal = SIGUSR1;
 constexpr int kLoopWakeSignal = SIGUSR2;
@@ -51,6 +49,8 @@ bool is_read_only(const MountOptions& options) {
 Result<FuseSession> create_session(const MountOptions& options, MountState& state) {
   fuse_lowlevel_ops operations{.init = negotiate_capabilities};
   add_namespace_operations(operations);
+  add_attribute_operations(operations);
+  add_listing_operations(operations);
   add_file_operations(operations);
   add_lock_operations(operations);
 
@@ -73,33 +73,6 @@ Result<FuseSession> create_session(const MountOptions& options, MountState& stat
                       last_fuse_message.empty() ? "fusermount3 failed" : last_fuse_message);
   }
   return session;
-}
-
-std::vector<Metric> collect_metrics(BlockingClient& client) {
-  const ClientStatistics statistics = client.get_statistics();
-  return {{"seamfs_client_written_bytes_total", statistics.written_bytes},
-          {"seamfs_client_saved_bytes_total", statistics.saved_bytes},
-          {"seamfs_client_read_bytes_total", statistics.read_bytes},
-          {"seamfs_client_cache_hit_bytes_total", statistics.cache_hit_bytes},
-          {"seamfs_client_flush_requests_total", statistics.flush_requests},
-          {"seamfs_client_lease_round_trips_total", statistics.lease_round_trips},
-          {"seamfs_client_lease_waits_total", statistics.lease_waits},
-          {"seamfs_client_revokes_total", statistics.revokes},
-          {"seamfs_client_callbacks_total", statistics.callbacks},
-          {"seamfs_client_cached_bytes", statistics.cached_bytes},
-          {"seamfs_client_dirty_bytes", statistics.dirty_bytes}};
-}
-
-// Retries, because the process of a previous mount keeps the port for a moment after umount
-// returns.
-Result<std::unique_ptr<MetricsExporter>> start_exporter(const std::string& address,
-                                                        BlockingClient& client) {
-  const auto deadline = std::chrono::steady_clock::now() + kMetricsPortTimeout;
-  while (true) {
-    auto exporter = MetricsExporter::start(address, [&client] { return collect_metrics(client); });
-    if (exporter || std::chrono::steady_clock::now() > deadline) return exporter;
-    std::this_thread::sleep_for(kMetricsPortRetryDelay);
-  }
 }
 
 // Threads that start later inherit the mask, so only sigwait() receives these signals.
@@ -151,7 +124,7 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
 
   Result<std::unique_ptr<MetricsExporter>> exporter;
   if (!options.metrics_address.empty()) {
-    exporter = start_exporter(options.metrics_address, **client);
+    exporter = export_client_metrics(options.metrics_address, **client);
     SEAMFS_RETURN_IF_ERROR(exporter);
   }
   MountState state{.client = **client, .is_read_only = is_read_only(options)};

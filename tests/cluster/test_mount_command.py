@@ -9,6 +9,8 @@ import random
 import signal
 import socket
 import subprocess
+import sys
+import time
 
 import pytest
 from local_cluster import RECORD_SIZE, SEAMFS, expect_errno, run_seamfs, wait_until
@@ -125,3 +127,45 @@ def test_open_file_works_without_managers(private_cluster):
         private_cluster.start()
         (mount / "file").rename(mount / "renamed")
         assert os.pread(file.fileno(), 10, 0) == b"data"
+
+
+def start_blocked_process(script, path):
+    """Runs Python code with `path` open as `file`, from the time of the next line on stdin."""
+    prologue = "import fcntl, os, sys; file = os.open(sys.argv[1], os.O_RDWR); print(); input()\n"
+    command = [sys.executable, "-u", "-c", prologue + script, path]
+    process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    process.stdout.readline()
+    return process
+
+
+def test_fatal_signal_ends_call_while_servers_are_down(private_cluster):
+    private_cluster.start("--servers", 3)
+    mount = private_cluster.mount()
+    cases = {
+        "read": ("os.read(file, 1)", signal.SIGKILL),
+        "write": ("os.write(file, b'killed')", signal.SIGTERM),
+        "lock": ("fcntl.lockf(file, fcntl.LOCK_EX)", signal.SIGKILL),
+        "truncate": ("os.ftruncate(file, 0)", signal.SIGKILL),
+        "handled": ("import signal; signal.signal(10, print); os.fstat(file)", signal.SIGUSR1),
+    }
+    for name in cases:
+        (mount / name).write_bytes(b"old")
+    processes = {name: start_blocked_process(cases[name][0], mount / name) for name in cases}
+    private_cluster.kill_nodes(*(f"server-{index}" for index in range(3)))
+    for process in processes.values():
+        process.stdin.write(b"\n")
+    time.sleep(2)
+    for name, process in processes.items():
+        process.send_signal(cases[name][1])
+    survivor = processes.pop("handled")
+    for name, process in processes.items():
+        assert process.wait(30) == -cases[name][1], name
+    assert survivor.poll() is None
+
+    private_cluster.start()
+    assert survivor.wait(120) == 0
+    for name in processes:
+        with open(mount / name, "r+b") as file:
+            fcntl.lockf(file, fcntl.LOCK_EX)
+            file.write(b"newest")
+        assert (mount / name).read_bytes() == b"newest"
