@@ -58,7 +58,8 @@ All ran on a loaded machine. None found a wrong byte, a wrong size or a false fs
 5. **A dead client can stall all others for longer than the session timeout.** After a failover the
    grace period waits for every session, and each new leading manager restarts the session timers.
    With leader changes less than 10 s apart and further client faults, calls waited 51 s and 73 s.
-   This is documented behaviour, and it ended without an operator.
+   Leaders now record each session's silence, so the terms add up. In a simulated test with terms of
+   6 s, the session was still active after four terms before, and has ended now. The campaign was not repeated.
 
 The false alarm was a connect that timed out during a 12 s loss of the manager quorum. The
 documentation allows that, so the driver now records it as an excuse. No other check was relaxed.

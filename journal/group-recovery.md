@@ -58,3 +58,19 @@ epoch marker made B the newest.
 
 B now accepts A's chunk if its version continues B's recovered log in the same epoch and nothing is committed
 in B's lease epoch. That is a roll-forward of one chunk. Handing over to A was rejected: A would hand back.
+
+## Bit rot that looks like a torn write
+
+Replay drops a damaged frame above the last watermark, and all later ones. The server then has a prefix of its
+log, which is exactly an old disk. A committed write is on every in-sync member, and recovery takes the newest of
+at least two, so the write is lost only if the other member is damaged too.
+`BitRotInLastFrameLosesNothingWhicheverTwoServersRestart` cuts the power right after a commit, for each damaged
+server, each partner, and both payload and header. It checks that the replica has lost the write and does not
+serve alone, and that the pair returns the write. No change was needed.
+
+## A minimum share for resyncs
+
+The window of 8 copies, each followed by a pause, is a fixed number of bytes per round trip, so its share fell
+as the clients' queue grew. With 192 MiB of writes in flight in the simulator, 31 copies took 937 writes of
+1 MiB (3%). Every 8 MiB of writes now entitle the resync to one step beyond the window, and the same copies take at
+most 256 writes. Steps within the window use up the entitlement, so a lightly loaded cluster behaves as before.

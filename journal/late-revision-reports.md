@@ -17,5 +17,6 @@ After a skip, a lost file's creation revision is no longer above the manager's. 
 ranges, and a server refuses such a file with `ESTALE`.
 
 A client could also state any creation revision, which a server persisted and the manager could never reach.
-Servers now ignore values more than 100,000 ahead. A wrong value within that bound still ends the service;
-closing that gap needs creation revisions that the manager authenticates.
+A bound of 100,000 ahead of the manager only made that rarer. Asking the manager before the first write would
+stop a new file when the managers fail. So the manager signs each creation revision, and servers persist only
+signed ones. They compute the HMAC only for a revision that is newer than any they have seen.

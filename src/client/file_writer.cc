@@ -127,6 +127,7 @@ void FileWriter::request_missing_leases(Write& write, ByteRange range) {
     encode_range(piece, lease->mutable_needed());
     lease->set_is_whole_write(piece == write.leased_range && !write.size_revision);
     lease->set_creation_revision(layout_.creation_revision);
+    lease->set_creation_signature(layout_.creation_signature);
     context_.router.submit(scope_, std::move(request),
                            [this, id = write.id, piece](const Result<Reply>& reply) {
                              handle_grant(id, piece, reply);

@@ -200,6 +200,7 @@ void Speculator::send_requests(StreamId stream, const StridedRange& slots,
     wire::DataRequest request = make_request(group, layout_.inode);
     encode_pattern(slots, request.mutable_lease()->mutable_pattern());
     request.mutable_lease()->set_creation_revision(layout_.creation_revision);
+    request.mutable_lease()->set_creation_signature(layout_.creation_signature);
     ++pending_counts_[group];
     context_.router.submit(
         scope_, std::move(request),

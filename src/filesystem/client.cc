@@ -15,7 +15,7 @@ constexpr Duration kDisconnectTimeout = std::chrono::seconds(30);
 }  // namespace
 
 FileLayout get_file_layout(const wire::Inode& inode) {
-  return {inode.id(), inode.group_count(), inode.creation_revision()};
+  return {inode.id(), inode.group_count(), inode.creation_revision(), inode.creation_signature()};
 }
 
 Client::Client(Runtime& runtime, Network& network, ClientOptions options)

@@ -96,6 +96,11 @@ Status ControlService::load_record(const KeyValue& record) {
   return make_error(EIO, "corrupt metadata: unknown key={}", key);
 }
 
+void ControlService::start(bool is_warm) {
+  inodes_.create_root_if_absent();
+  if (is_warm) sessions_.resume_timers();
+}
+
 Status ControlService::execute_request(const Request& request) {
   const ManagerRequest& message = request.message;
   wire::ManagerResponse response;

@@ -16,7 +16,8 @@ class ControlService {
 
   // Takes one record of the keys that a leader loads at the start.
   Status load_record(const KeyValue& record);
-  void start() { inodes_.create_root_if_absent(); }
+  // `is_warm`: the state is known to include the previous leader's last commit.
+  void start(bool is_warm);
 
   // Responds, now or later, unless it fails. May fail with kCacheMiss.
   Status execute_request(const Request& request);

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "cluster/revision_signature.h"
 #include "common/test_hooks.h"
 #include "manager/keys.h"
 #include "protocol/conversions.h"
@@ -46,6 +47,8 @@ metadata::InodeRecord InodeTable::allocate_inode(uint32_t mode) {
   inode.set_modification_time_ns(now_ns);
   inode.set_change_time_ns(now_ns);
   inode.set_creation_revision(state_.get_next_revision());
+  inode.set_creation_signature(
+      sign_revision(state_.head.revision_key(), inode.creation_revision()));
   if (S_ISREG(mode)) inode.set_group_count(state_.map.groups.size());
   return record;
 }

@@ -126,7 +126,10 @@ void Leader::update_service_state() {
       state_.mark_changed();
     }
     state_.head.set_is_serving(true);
-    service_.start();
+    if (state_.head.revision_key() == 0) {
+      state_.head.set_revision_key(context_.runtime.generate_random());
+    }
+    service_.start(revision_check_.is_warm());
   }
   if (held_queue_.empty() || (!refusal_ && !state_.head.is_serving())) return;
   while (!control_queue_.empty()) held_queue_.push_back(control_queue_.pop_front());

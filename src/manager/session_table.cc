@@ -14,6 +14,10 @@ constexpr size_t kMaxSessionCount = 20'000;
 constexpr uint64_t kSessionHistoryLength = 1'000'000;
 constexpr size_t kMaxNodeNameBytes = 255;
 constexpr int kMaxListedSessions = 2000;
+// Longer than the interval of a live client's renewals, which therefore cause no write.
+constexpr Duration kMinSavedSilence = 2s;
+// A new leader gives a client at least this long to find it.
+constexpr Duration kMinReconnectTimeout = 2s;
 
 void add_list_entry(const metadata::SessionRecord& record, wire::SessionList& list) {
   wire::SessionList::Entry& entry = *list.add_entries();
@@ -29,6 +33,15 @@ void SessionTable::load_session(const metadata::SessionRecord& record) {
   sessions_[id] = {.record = record, .expiring_revision = state_.head.revision()};
   if (record.open_nonce() != 0) session_by_nonce_[record.open_nonce()] = id;
   state_.map.sessions[id] = record.session();
+}
+
+void SessionTable::resume_timers() {
+  for (auto& [id, session] : sessions_) {
+    const Duration timeout = session.record.timeout_ms() * 1ms;
+    const Duration max_silence = is_active(id) ? timeout - kMinReconnectTimeout : timeout;
+    session.grant_time -= std::max(
+        Duration::zero(), std::min<Duration>(session.record.silence_ms() * 1ms, max_silence));
+  }
 }
 
 Status SessionTable::open_session(const Request& request) {
@@ -133,6 +146,7 @@ bool SessionTable::is_active(SessionId id) const {
 void SessionTable::check_timeouts() {
   for (auto next = sessions_.begin(); next != sessions_.end() && !state_.is_batch_full();) {
     auto& [id, session] = *next++;  // close_session() erases it.
+    save_silence(session);
     const Duration timeout = add_drift_margin(session.record.timeout_ms() * 1ms);
     const bool has_run_out = state_.get_active_time() - session.grant_time > timeout;
     if (session.record.session().state() == wire::Session::ACTIVE) {
@@ -147,6 +161,7 @@ void SessionTable::check_timeouts() {
 
 void SessionTable::grant_session(Session& session, const Request& request, bool is_urgent) {
   session.grant_time = state_.get_active_time();
+  save_silence(session);  // Commits before the grant is sent.
   session.connection_sequence = std::max(session.connection_sequence, request.connection_sequence);
   wire::ManagerResponse response;
   wire::SessionGrant& grant = *response.mutable_session();
@@ -164,6 +179,17 @@ void SessionTable::start_expiry(Session& session, std::string_view reason) {
   save_session(session, wire::Session::EXPIRING);
   wire::ManagerStatistics& statistics = state_.context.statistics;
   statistics.set_expired_sessions_total(statistics.expired_sessions_total() + 1);
+}
+
+// Rounds down to seconds, which bounds the rate of writes.
+void SessionTable::save_silence(Session& session) {
+  const Duration silence = std::min<Duration>(state_.get_active_time() - session.grant_time,
+                                              session.record.timeout_ms() * 1ms);
+  const uint32_t silence_ms =
+      silence < kMinSavedSilence ? 0 : std::chrono::floor<std::chrono::seconds>(silence) / 1ms;
+  if (silence_ms == session.record.silence_ms()) return;
+  session.record.set_silence_ms(silence_ms);
+  state_.put_record(keys::make_key(keys::kSession, session.record.session().id()), session.record);
 }
 
 void SessionTable::save_session(Session& session, wire::Session::State state) {

@@ -14,6 +14,8 @@ class SessionTable {
       : state_(state), servers_(servers) {}
 
   void load_session(const metadata::SessionRecord& record);
+  // Counts the silence that earlier leaders have recorded. Otherwise the timers start anew.
+  void resume_timers();
 
   Status open_session(const Request& request);
   Status renew_session(const Request& request);
@@ -33,13 +35,14 @@ class SessionTable {
  private:
   struct Session {
     metadata::SessionRecord record;
-    TimePoint grant_time;  // Active time. A new leader starts it at the start of its term.
+    TimePoint grant_time;  // Active time. Negative if earlier terms count.
     Revision expiring_revision = 0;
     uint64_t connection_sequence = 0;
   };
 
   void grant_session(Session& session, const Request& request, bool is_urgent);
   void start_expiry(Session& session, std::string_view reason);
+  void save_silence(Session& session);
   void save_session(Session& session, wire::Session::State state);
 
   ControlState& state_;

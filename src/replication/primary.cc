@@ -77,7 +77,8 @@ void Primary::submit(Mutation mutation, Callback<void> callback) {
   mutation.sets_group_version = true;
   if (mutation.kind == Mutation::Kind::kTruncate) truncate_version_ = mutation.version;
   commit_queue_.add_waiter(mutation.version, get_payload_bytes(mutation), std::move(callback));
-  context_.resync_scheduler.record_client_write(context_.uncommitted_bytes);
+  context_.resync_scheduler.record_client_write(get_payload_bytes(mutation),
+                                                context_.uncommitted_bytes);
   append_entry(std::move(mutation));
 }
 

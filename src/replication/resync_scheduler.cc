@@ -9,6 +9,8 @@ using namespace std::chrono_literals;
 
 constexpr size_t kMaxWindow = 8;
 constexpr uint64_t kUncommittedBytesPerStep = 8 * kMiB;
+constexpr uint64_t kMaxWriteBytesPerStep = 8 * kChunkBytes;
+constexpr size_t kMaxRunningCount = 32;
 constexpr uint64_t kAverageWeight = 64;
 constexpr Duration kClientLoadTimeout = 500ms;
 constexpr Duration kMaxPause = 1s;
@@ -33,11 +35,14 @@ void ResyncScheduler::pause_after_copy(Duration copy_duration) {
   });
 }
 
-void ResyncScheduler::record_client_write(uint64_t uncommitted_bytes) {
+void ResyncScheduler::record_client_write(uint64_t byte_count, uint64_t uncommitted_bytes) {
   if (resyncs_.empty()) return;
   average_uncommitted_bytes_ =
       ((kAverageWeight - 1) * average_uncommitted_bytes_ + uncommitted_bytes) / kAverageWeight;
   client_load_end_ = runtime_.get_time() + kClientLoadTimeout;
+  unmatched_write_bytes_ =
+      std::min(unmatched_write_bytes_ + byte_count, kMaxWindow * kMaxWriteBytesPerStep);
+  if (unmatched_write_bytes_ >= kMaxWriteBytesPerStep) schedule_steps();
 }
 
 uint64_t ResyncScheduler::get_pending_chunk_count() const {
@@ -58,12 +63,19 @@ void ResyncScheduler::start_steps() {
     size_t window = kMaxWindow;
     if (!is_urgent && has_client_load()) {
       window = std::clamp<size_t>(average_uncommitted_bytes_ / kUncommittedBytesPerStep, 1, window);
-      running_count += paused_count_;
+      window -= std::min(window, paused_count_);
     }
+    const auto can_start_step = [&] {
+      return running_count <
+             (unmatched_write_bytes_ >= kMaxWriteBytesPerStep ? kMaxRunningCount : window);
+    };
     for (const auto& weak : resyncs_) {
       const auto resync = weak.lock();
       if (resync->is_urgent() != is_urgent) continue;
-      while (running_count < window && resync->start_step()) ++running_count;
+      while (can_start_step() && resync->start_step()) {
+        ++running_count;
+        unmatched_write_bytes_ -= std::min(unmatched_write_bytes_, kMaxWriteBytesPerStep);
+      }
     }
   }
 }

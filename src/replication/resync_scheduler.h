@@ -14,6 +14,7 @@ class Resync;
 //
 // While clients write, the window is a small part of their bytes in flight, and a copy is followed
 // by a pause as long as it took. A resync therefore slows down when a disk or link has a queue.
+// Its minimum is one step for every 8 MiB that clients write, which may exceed the window.
 class ResyncScheduler {
  public:
   explicit ResyncScheduler(Runtime& runtime) : runtime_(runtime) {}
@@ -22,7 +23,7 @@ class ResyncScheduler {
   // Starts what the window allows, after the current event.
   void schedule_steps();
   void pause_after_copy(Duration copy_duration);
-  void record_client_write(uint64_t uncommitted_bytes);
+  void record_client_write(uint64_t byte_count, uint64_t uncommitted_bytes);
 
   [[nodiscard]] uint64_t get_pending_chunk_count() const;
 
@@ -35,6 +36,7 @@ class ResyncScheduler {
   bool is_scheduled_ = false;
   size_t paused_count_ = 0;
   uint64_t average_uncommitted_bytes_ = 0;
+  uint64_t unmatched_write_bytes_ = 0;  // Of client writes for which no step has started.
   TimePoint client_load_end_ = TimePoint::min();
 };
 

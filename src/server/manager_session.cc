@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/revision_signature.h"
 #include "common/test_hooks.h"
 #include "protocol/conversions.h"
 
@@ -12,8 +13,6 @@ constexpr size_t kMaxUnansweredHeartbeats = 64;
 constexpr int kResponsiveHeartbeatCount = 4;
 // Clock rates differ by at most 1%.
 constexpr int kUsableLeasePercent = 98;
-// More than the manager commits during one manager lease.
-constexpr Revision kMaxRevisionLead = 100'000;
 
 MapChange describe_update(const wire::MapUpdate& update) {
   MapChange change{.is_snapshot = update.is_snapshot(),
@@ -81,14 +80,15 @@ bool ManagerSession::is_manager_responsive() const {
   return runtime_.get_time() < responsive_until_;
 }
 
-Status ManagerSession::record_creation_revision(Revision revision) {
+Status ManagerSession::record_creation_revision(Revision revision, uint64_t signature) {
   if (contains_value(last_grant_.skipped_revisions(), revision)) {
     SEAMFS_COVER("server.lost_file_refused");
     return make_error(ESTALE, "etcd has lost the creation of the file: creation_revision={}",
                       revision);
   }
   // The manager refuses to serve until it has reached a persisted revision.
-  if (revision <= std::max(map_.revision, last_grant_.revision()) + kMaxRevisionLead) {
+  if (revision > store_.get_seen_revision() &&
+      signature == sign_revision(last_grant_.revision_key(), revision)) {
     store_.raise_seen_revision(revision);
   }
   return {};

@@ -52,9 +52,9 @@ class ManagerSession : private ManagerLink::Listener {
   // True if a recent heartbeat was answered, so that clients can be expected to have the map.
   [[nodiscard]] bool is_manager_responsive() const;
 
-  // Persists the creation revision that a client states for its file, unless the manager cannot
-  // have reached it. Fails with ESTALE if it belongs to a history that etcd has lost (M3).
-  Status record_creation_revision(Revision revision);
+  // Persists the creation revision that a client states for its file, if the manager has
+  // signed it. Fails with ESTALE if it belongs to a history that etcd has lost (M3).
+  Status record_creation_revision(Revision revision, uint64_t signature);
 
  private:
   struct SentHeartbeat {

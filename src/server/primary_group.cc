@@ -161,8 +161,8 @@ void PrimaryGroup::submit_flush(Request request) {
     }
     byte_count += extent.data.size();
   }
-  const Status recorded =
-      server.manager.record_creation_revision(request.message.flush().creation_revision());
+  const Status recorded = server.manager.record_creation_revision(
+      request.message.flush().creation_revision(), request.message.flush().creation_signature());
   if (!recorded) return request.fail(recorded.error());
 
   std::vector<Request> overwritten = leases_.take_overwritten_requests(request);

@@ -1,3 +1,4 @@
+#include "cluster/revision_signature.h"
 #include "manager/keys.h"
 #include "manager/manager_fixture.h"
 
@@ -36,6 +37,15 @@ TEST_F(FailoverTest, LeasesOutlastLossOfLeader) {
 
   for (const TestPeer& peer : peers) EXPECT_FALSE(peer.has_lease_lapsed) << peer.node.get_name();
   EXPECT_EQ(get_status().manager_statistics().term(), 3);
+}
+
+TEST_F(FailoverTest, ServersCanVerifyCreationSignatureAfterColdStart) {
+  const wire::Inode file = call_namespace(make_create(kRootInode, "file")).inode();
+  start_cold(metadata.get_contents(), 0);
+  simulation.run_for(5s);
+  const uint64_t key = servers[0]->server_grant.revision_key();
+  EXPECT_NE(key, 0);
+  EXPECT_EQ(file.creation_signature(), sign_revision(key, file.creation_revision()));
 }
 
 TEST_F(FailoverTest, ColdStartDoesNotWaitForMissingServer) {

@@ -46,6 +46,30 @@ TEST_F(SessionTest, UnresponsiveSessionOutlastsItsLastRenewalAcrossFailover) {
   EXPECT_EQ(client->last_error_code, ESHUTDOWN);
 }
 
+TEST_F(SessionTest, DeadClientExpiresAlthoughEveryTermIsShort) {
+  TestPeer& live_client = add_client("live");
+  client->node.crash();
+  for (int term = 0; term < 4; ++term) {
+    simulation.run_for(6s);
+    restart_leader();
+    simulation.run_for(1500ms);
+  }
+  EXPECT_EQ(get_session_state(), wire::Session::ENDED);
+  EXPECT_EQ(servers[0]->map.sessions.at(live_client.session).state(), wire::Session::ACTIVE);
+}
+
+TEST_F(SessionTest, RenewalAfterLongSilenceHoldsAcrossFailover) {
+  simulation.get_fabric().isolate_node("client");
+  simulation.run_for(7s);
+  const TimePoint old_lease_end = client->lease_end;
+  simulation.get_fabric().heal_partitions();
+  ASSERT_TRUE(simulation.run_until([&] { return client->lease_end > old_lease_end + 5s; }));
+  simulation.get_fabric().isolate_node("client");
+  restart_leader();
+  ASSERT_TRUE(wait_for_state(wire::Session::EXPIRING));
+  EXPECT_FALSE(is_client_lease_valid());
+}
+
 TEST_F(SessionTest, SurvivesLongStoreOutage) {
   metadata.set_outage(true);
   simulation.run_for(60s);

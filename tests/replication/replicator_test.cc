@@ -83,6 +83,19 @@ class ReplicatorTest : public ::testing::Test {
     for (ServerId server = 0; server < 3; ++server) cluster.stop_server(server, true);
   }
 
+  void corrupt_frame(ServerId server, uint64_t written_value, bool is_payload) {
+    DiskImage image = cluster.get_server(server).disk.get_image();
+    for (auto& [id, segment] : image.segments) {
+      for (const auto& [offset, piece] : segment.get_pieces()) {
+        if (!piece.is_payload ||
+            get_first_value({.extents = {{.data = piece.bytes}}}) != written_value)
+          continue;
+        segment.invert_byte(is_payload ? offset : offset - 1);  // The header precedes the payload.
+        return cluster.get_server(server).disk.restore_image(std::move(image));
+      }
+    }
+  }
+
   void expect_equal_replicas() {
     wait_until_converged();
     const std::string expected = cluster.dump_group(0, 0);
@@ -202,6 +215,53 @@ TEST_F(ReplicatorTest, ColdStartTakesNewestOfTwoAndNeverTrustsOne) {
   EXPECT_EQ(get_group().primary(), 1);
   cluster.start_server(2);
   expect_equal_replicas();
+}
+
+// Replay cannot tell this damage from a torn write, so the server silently loses a committed write.
+TEST_F(ReplicatorTest, BitRotInLastFrameLosesNothingWhicheverTwoServersRestart) {
+  uint64_t value = 0;
+  for (ServerId damaged = 0; damaged < 3; ++damaged) {
+    for (const ServerId distance : {1, 2}) {
+      for (const bool is_payload : {true, false}) {
+        cluster.simulation.run_for(1s);
+        commit_write(0, ++value);
+        stop_all_servers();
+        corrupt_frame(damaged, value, is_payload);
+        cluster.start_server(damaged);
+        cluster.simulation.run_for(10s);
+        EXPECT_THAT(cluster.list_serving(0), IsEmpty());
+        EXPECT_THAT(cluster.dump_group(damaged, 0),
+                    Not(HasSubstr(fmt::format("time={}\n", value))));
+
+        cluster.start_server((damaged + distance) % 3);
+        EXPECT_EQ(read_value(0), value);
+        cluster.start_server((damaged + 3 - distance) % 3);
+        expect_equal_replicas();
+      }
+    }
+  }
+}
+
+TEST_F(ReplicatorTest, ResyncKeepsItsShareBesideDeepQueueOfWrites) {
+  constexpr uint64_t kChunkCount = 32;
+  cluster.stop_server(2);
+  for (uint64_t index = 1; index <= kChunkCount; ++index) commit_write(index, 1);
+  fabric.get_options() = {.min_latency = 100ms, .max_latency = 100ms, .socket_buffer_bytes = kGiB};
+  const Mutation write = make_write({0, kInode, 0}, 0, kChunkBytes, 2);
+  std::deque<PendingStatus> writes;
+  const auto count_writes_until_copy = [&](uint64_t copy_count) {
+    uint64_t write_count = 0;
+    for (; test_hooks::path_counts["replication.resync_copy"] < copy_count; ++write_count) {
+      writes.push_back(start_mutation(write));
+      if (writes.size() < 192) continue;
+      EXPECT_EQ(wait_for_error_code(writes.front()), 0);
+      writes.pop_front();
+    }
+    return write_count;
+  };
+  cluster.start_server(2);
+  count_writes_until_copy(1);
+  EXPECT_LE(count_writes_until_copy(kChunkCount), 8 * kChunkCount);
 }
 
 TEST_F(ReplicatorTest, ResyncCopiesOnlyChunksThatDiffer) {

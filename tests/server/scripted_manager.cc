@@ -81,6 +81,7 @@ void ScriptedManager::handle_heartbeat(ConnectionId connection,
   response.mutable_server()->set_incarnation(1);
   response.mutable_server()->set_timeout_ms(kManagerLeaseTimeout / std::chrono::milliseconds(1));
   response.mutable_server()->set_scrub_generation(scrub_generation);
+  response.mutable_server()->set_revision_key(kRevisionKey);
   encode_range(skipped_revisions, response.mutable_server()->add_skipped_revisions());
   send(connection, std::move(response));
 }

@@ -9,6 +9,7 @@
 namespace seamfs::server {
 
 inline constexpr auto kManagerLeaseTimeout = std::chrono::seconds(10);
+inline constexpr uint64_t kRevisionKey = 0x5eaf;
 
 // A manager that registers servers and places groups. Every other change of the map is made by
 // the test, so nothing expires and no truncation advances by itself.

@@ -1,3 +1,4 @@
+#include "cluster/revision_signature.h"
 #include "server/server_fixture.h"
 
 namespace seamfs::server {
@@ -149,6 +150,7 @@ TEST_F(SessionTest, ReportedLockSurvivesFailover) {
 TEST_F(SessionTest, HeartbeatCarriesCreationRevisionOfLeasedFile) {
   wire::DataRequest request = make_lease_request({0, 3});
   request.mutable_lease()->set_creation_revision(5000);
+  request.mutable_lease()->set_creation_signature(sign_revision(kRevisionKey, 5000));
   first.send(request);
   simulation.run_for(1s);
   EXPECT_EQ(manager.last_heartbeats[get_primary()].newest_seen_revision(), 5000);
@@ -157,6 +159,16 @@ TEST_F(SessionTest, HeartbeatCarriesCreationRevisionOfLeasedFile) {
 TEST_F(SessionTest, DoesNotPersistImplausibleCreationRevision) {
   wire::DataRequest request = make_lease_request({0, 3});
   request.mutable_lease()->set_creation_revision(UINT64_MAX);
+  first.send(request);
+  simulation.run_for(1s);
+  EXPECT_EQ(manager.last_heartbeats[get_primary()].newest_seen_revision(),
+            manager.get_map().revision);
+}
+
+TEST_F(SessionTest, DoesNotPersistWrongCreationRevisionJustAheadOfManager) {
+  wire::DataRequest request = make_lease_request({0, 3});
+  request.mutable_lease()->set_creation_revision(manager.get_map().revision + 1);
+  request.mutable_lease()->set_creation_signature(sign_revision(kRevisionKey, 1));
   first.send(request);
   simulation.run_for(1s);
   EXPECT_EQ(manager.last_heartbeats[get_primary()].newest_seen_revision(),

@@ -9,6 +9,7 @@ struct FileLayout {
   InodeId inode = 0;
   uint32_t group_count = 0;
   Revision creation_revision = 0;
+  uint64_t creation_signature = 0;
 
   // Returns the group of the byte at `offset`.
   [[nodiscard]] GroupId get_group(uint64_t offset) const {
