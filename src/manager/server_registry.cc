@@ -40,6 +40,10 @@ Status validate_heartbeat(const wire::ServerHeartbeat& heartbeat) {
   return {};
 }
 
+bool was_replaced(const metadata::ServerRecord& record, const wire::ServerHeartbeat& heartbeat) {
+  return std::ranges::count(record.replaced_nonces(), heartbeat.process_nonce()) != 0;
+}
+
 }  // namespace
 
 void ServerRegistry::load_server(const metadata::ServerRecord& record) {
@@ -57,7 +61,9 @@ Status ServerRegistry::handle_heartbeat(const Request& request) {
   Server& server = servers_[id];
   const bool is_new_process =
       !server.record.has_server() || server.record.process_nonce() != heartbeat.process_nonce();
-  if (request.connection_sequence < server.connection_sequence) {
+  // A replaced process must get EEXIST, also on a connection that is older than its successor's.
+  if (request.connection_sequence < server.connection_sequence &&
+      !was_replaced(server.record, heartbeat)) {
     return make_error(EAGAIN, "server={} has a newer connection to the manager", id);
   }
   if (is_new_process) SEAMFS_RETURN_IF_ERROR(start_incarnation(server, heartbeat));
@@ -92,12 +98,12 @@ Status ServerRegistry::handle_heartbeat(const Request& request) {
 Status ServerRegistry::start_incarnation(Server& server, const wire::ServerHeartbeat& heartbeat) {
   metadata::ServerRecord& record = server.record;
   auto& replaced_nonces = *record.mutable_replaced_nonces();
-  const bool was_replaced = std::ranges::count(replaced_nonces, heartbeat.process_nonce()) != 0;
-  if (was_replaced || (server.connection != 0 && !is_unresponsive(server))) {
+  const bool is_replaced = was_replaced(record, heartbeat);
+  if (is_replaced || (server.connection != 0 && !is_unresponsive(server))) {
     SEAMFS_COVER("manager.duplicate_server");
     server.conflict_time = state_.get_active_time();
     server.conflict_address = heartbeat.address();
-    return make_error(was_replaced ? EEXIST : EAGAIN, "server={} is in use by the process at {}",
+    return make_error(is_replaced ? EEXIST : EAGAIN, "server={} is in use by the process at {}",
                       heartbeat.server(), record.server().address());
   }
   if (record.has_server()) replaced_nonces.Add(record.process_nonce());
