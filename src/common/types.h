@@ -23,7 +23,7 @@ inline constexpr uint64_t kMiB = 1024 * kKiB;
 inline constexpr uint64_t kGiB = 1024 * kMiB;
 
 inline constexpr InodeId kRootInode = 1;
-inline constexpr uint64_t kChunkBytes = 4 * kMiB;
+inline constexpr uint64_t kChunkBytes = kMiB;
 inline constexpr uint64_t kMaxExtentBytes = 64 * kKiB;  // The unit that one checksum covers.
 inline constexpr uint64_t kMaxFileBytes = uint64_t{1} << 62;
 

@@ -38,7 +38,7 @@ void negotiate_capabilities(void* state, fuse_conn_info* connection) {
   // With this flag, the pieces of an asynchronous append would arrive in any order, and the caller
   // of a request could be in a later system call. It gives asynchronous reads their queue depth.
   if (!static_cast<MountState*>(state)->is_read_only) connection->want &= ~FUSE_CAP_ASYNC_DIO;
-  connection->max_write = kMiB;
+  connection->max_write = kChunkBytes;
 }
 
 bool is_read_only(const MountOptions& options) {
