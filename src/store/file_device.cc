@@ -5,15 +5,12 @@
 #include <cstring>
 
 #include "store/segment_files.h"
-#include "store/store_context.h"
 #include "store/worker_pool.h"
 
 namespace seamfs::store {
 namespace {
 
 constexpr size_t kWriteThreadCount = 8;
-// While the log grows by fewer bytes per second, its latency matters more than writing it twice.
-constexpr uint64_t kMaxZeroingRate = 32 * kMiB;
 constexpr size_t kReadThreadCount = 32;
 constexpr Duration kHousekeepingInterval = std::chrono::milliseconds(200);
 constexpr size_t kHugePageBytes = 2 * kMiB;
@@ -74,12 +71,8 @@ class FileDevice final : public SegmentDevice {
   std::vector<SegmentInfo> list_segments() override { return initial_segments_; }
 
   void allocate(SegmentId segment, uint64_t size, Callback<void> callback) override {
-    const TimePoint now = runtime_.get_time();
-    const bool is_zeroed =
-        compute_transfer_time(std::exchange(written_bytes_, 0), kMaxZeroingRate) <=
-        now - std::exchange(allocation_time_, now);
-    allocator_.submit([this, segment, size, is_zeroed, callback = std::move(callback)]() mutable {
-      complete_operation(std::move(callback), files_.allocate_segment(segment, size, is_zeroed));
+    allocator_.submit([this, segment, size, callback = std::move(callback)]() mutable {
+      complete_operation(std::move(callback), files_.allocate_segment(segment, size));
     });
   }
 
@@ -89,7 +82,6 @@ class FileDevice final : public SegmentDevice {
 
   void write(SegmentId segment, uint64_t offset, BufferList data,
              Callback<void> callback) override {
-    written_bytes_ += count_bytes(data);
     start_operation(writers_, [this, segment, offset, data = std::move(data),
                                callback = std::move(callback)]() mutable {
       complete_operation(std::move(callback), write_bytes(segment, offset, data));
@@ -154,8 +146,6 @@ class FileDevice final : public SegmentDevice {
   PosixFile lock_;
   SegmentFiles files_;
   std::vector<SegmentInfo> initial_segments_;
-  TimePoint allocation_time_;   // Of the last allocate().
-  uint64_t written_bytes_ = 0;  // Since then.
   WorkerPool allocator_{"store-allocate", 1};
   WorkerPool writers_{"store-write", kWriteThreadCount};
   WorkerPool readers_{"store-read", kReadThreadCount};

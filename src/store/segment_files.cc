@@ -31,19 +31,6 @@ std::optional<SegmentId> parse_segment_id(const std::string& text) {
                                                                   : std::nullopt;
 }
 
-Status write_zeros(const fs::path& path, uint64_t size) {
-  constexpr uint64_t kStepBytes = 256 * kKiB;  // Small, so that the log's writes pass in between.
-  const Result<PosixFile> file = PosixFile::open(path, O_WRONLY | O_DIRECT | O_DSYNC);
-  SEAMFS_RETURN_IF_ERROR(file);
-  Buffer zeros = Buffer::allocate_aligned(kStepBytes);
-  std::ranges::fill(zeros.get_mutable_bytes(), std::byte{0});
-  for (uint64_t offset = 0; offset < size; offset += kStepBytes) {
-    SEAMFS_RETURN_IF_ERROR(
-        file->write(offset, zeros.get_bytes().first(std::min(kStepBytes, size - offset))));
-  }
-  return {};
-}
-
 }  // namespace
 
 Result<std::vector<SegmentDevice::SegmentInfo>> SegmentFiles::load_segments() {
@@ -86,12 +73,10 @@ fs::path SegmentFiles::get_path(SegmentId segment, std::string_view suffix) cons
   return directory_.get_path() / fmt::format("{:012}{}", segment, suffix);
 }
 
-Status SegmentFiles::allocate_segment(SegmentId segment, uint64_t size, bool is_zeroed) {
+Status SegmentFiles::allocate_segment(SegmentId segment, uint64_t size) {
   const Result<fs::path> path = take_free_file(segment, size);
   SEAMFS_RETURN_IF_ERROR(path);
-  const bool is_new = access(path->c_str(), F_OK) != 0;
-  Status status = PosixFile::preallocate(*path, size);
-  if (status && is_new && is_zeroed && is_direct_) status = write_zeros(*path, size);
+  const Status status = PosixFile::preallocate(*path, size);
   if (!status) unlink(path->c_str());
   measure_space();
   SEAMFS_RETURN_IF_ERROR(status);

@@ -22,9 +22,7 @@ class SegmentFiles {
   // the previous process may have been writing.
   Result<std::vector<SegmentDevice::SegmentInfo>> load_segments();
 
-  // With `is_zeroed`, a new file is written once, so that a durable write to it changes no
-  // metadata.
-  Status allocate_segment(SegmentId segment, uint64_t size, bool is_zeroed);
+  Status allocate_segment(SegmentId segment, uint64_t size);
   // Keeps the file for reuse, because overwriting is faster than filling unwritten extents.
   void remove_segment(SegmentId segment);
   // Returns the file, opened with O_DSYNC, and with O_DIRECT if is_direct().
