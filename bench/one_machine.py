@@ -14,7 +14,7 @@ import statistics
 import subprocess
 import tempfile
 import time
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -33,13 +33,15 @@ UNTUNED_PATTERNS = [
     "--files=8",
     "--poll",
 ]
-# Name, script and environment.
-PEERS: list[tuple[str, str, dict[str, str]]] = [
-    ("cephfs", "cephfs.sh", {"CEPHFS_OSD_GIB": "3"}),
-    ("cephfs-lazyio", "cephfs.sh", {"CEPHFS_OSD_GIB": "3", "CEPHFS_LAZYIO": "true"}),
-    ("glusterfs", "glusterfs.sh", {}),
-    ("moosefs", "moosefs.sh", {}),
-]
+# Script and environment.
+PEERS: dict[str, tuple[str, dict[str, str]]] = {
+    # With the kernel's page cache, readers that poll get stale zeros and wrong bytes.
+    "cephfs": ("cephfs.sh", {"CEPHFS_OSD_GIB": "2", "CEPH_ARGS": "--fuse_disable_pagecache=true"}),
+    "cephfs-lazyio": ("cephfs.sh", {"CEPHFS_OSD_GIB": "3", "CEPHFS_LAZYIO": "true"}),
+    "glusterfs": ("glusterfs.sh", {}),
+    "moosefs": ("moosefs.sh", {}),
+}
+THROTTLE_TIMEOUT_SECONDS = 60
 
 
 def run_command(*arguments: object, environment: dict[str, str] | None = None) -> str:
@@ -50,6 +52,11 @@ def run_command(*arguments: object, environment: dict[str, str] | None = None) -
         text=True,
         check=True,
     ).stdout
+
+
+def rotate_names(names: list[str], rotation: int) -> list[str]:
+    start = rotation % len(names)
+    return names[start:] + names[:start]
 
 
 def format_latency(report: Report, name: str) -> str:
@@ -92,6 +99,7 @@ class Benchmark:
         self.cluster = directory / "cluster"
         self.survey_bytes = int(gigabytes * 1e9)
         self.size_option = f"--bytes {self.survey_bytes}"
+        self.peak_probe_rate = 0.0
 
     def run_fio(self, options: str) -> Report:
         common_options = "--name=fio --size=2G --output-format=json --group_reporting"
@@ -100,9 +108,26 @@ class Benchmark:
         report: Report = json.loads(output)["jobs"][0]
         return report
 
+    def probe_write_rate(self) -> float:
+        """Returns the GB/s of a 1 GiB write to new blocks."""
+        options = "--direct=1 --ioengine=io_uring --rw=write --bs=1M --iodepth=16 --size=1G"
+        rate: float = self.run_fio(f"{options} --unlink=1")["write"]["bw_bytes"] / 1e9
+        self.peak_probe_rate = max(self.peak_probe_rate, rate)
+        os.sync()
+        return rate
+
+    def wait_until_unthrottled(self) -> None:
+        """A virtual disk can stay slow after the previous measurement or a peer's setup."""
+        os.sync()
+        deadline = time.monotonic() + THROTTLE_TIMEOUT_SECONDS
+        while (rate := self.probe_write_rate()) < self.peak_probe_rate / 2:
+            if time.monotonic() > deadline:
+                print(f"disk still throttled: {rate:.2f} of {self.peak_probe_rate:.2f} GB/s")
+                return
+            time.sleep(8)
+
     def measure_disk(self) -> float:
         """Returns the write rate in GB/s."""
-        os.sync()
         direct = "--direct=1 --ioengine=io_uring --numjobs=4"
         # As many bytes as the survey's three replicas, and durable, so no cache hides the disk.
         direct += f" --size={self.survey_bytes * 3 // 4 // 2**20}M"
@@ -186,10 +211,13 @@ class Benchmark:
         # LazyIO can give readers wrong bytes, which would end the run.
         options = f"--writers 16 --readers {0 if 'lazyio' in name else 2} "
         options += " ".join(f"--mount {mount}" for mount in mounts)
-        for interval, seconds in [(32, 8), (1, 4)]:
+        # The first run is the smaller one. The timeout exceeds both, so that a reader with stale
+        # cached pages cannot stop the writers early.
+        for interval, seconds in [(1, 4), (32, 8)]:
+            self.wait_until_unthrottled()
             self.measure_survey(
                 f"{name}-fsync{interval}",
-                f"{options} --fsync-interval {interval} --duration {seconds} --timeout 30",
+                f"{options} --fsync-interval {interval} --duration {seconds} --timeout 12",
                 "fsync write_to_read",
             )
 
@@ -217,19 +245,16 @@ class Benchmark:
             return self.measure_survey("file-per-writer", options, "device")
 
     def run_disk_suite(self, rotation: int) -> float:
-        """Returns the saved GB/s of the survey.
-
-        Each measurement writes new files, after those of the previous one were deleted and synced.
-        """
-        measurements = deque(
-            [
-                ("fio", self.measure_disk),
-                ("survey", self.measure_interleaved_file),
-                ("file-per-writer", self.measure_file_per_writer),
-            ]
-        )
-        measurements.rotate(-rotation)
-        rates = {name: measure() for name, measure in measurements}
+        """Returns the saved GB/s of the survey."""
+        measurements = {
+            "fio": self.measure_disk,
+            "survey": self.measure_interleaved_file,
+            "file-per-writer": self.measure_file_per_writer,
+        }
+        rates = {}
+        for name in rotate_names(list(measurements), rotation):
+            self.wait_until_unthrottled()
+            rates[name] = measurements[name]()
         print(
             f"survey/(fio/3)={3 * rates['survey'] / rates['fio']:.2f}",
             f"survey/file-per-writer={rates['survey'] / rates['file-per-writer']:.2f}",
@@ -286,18 +311,24 @@ class Benchmark:
                         f"{name}-{segments}", f"{SURVEY_NODES} {self.size_option}", "cpu"
                     )
 
-    def run_peer_suite(self, script_directory: Path) -> None:
-        self.measure_own_mounts()
-        directory = self.directory / "peer"
-        for name, script_name, environment in PEERS:
-            script = script_directory / script_name
-            try:
-                mounts = run_command(script, "up", directory, MOUNT_COUNT, environment=environment)
-                self.measure_mounts(name, mounts.split())
-            except (RuntimeError, subprocess.CalledProcessError) as error:
-                print(f"{name} failed: {str(error)[-200:]}")
-            finally:
-                run_command(script, "down", directory)
+    def measure_peer(self, name: str, script_directory: Path) -> None:
+        script_name, environment = PEERS[name]
+        script, directory = script_directory / script_name, self.directory / "peer"
+        try:
+            mounts = run_command(script, "up", directory, MOUNT_COUNT, environment=environment)
+            self.measure_mounts(name, mounts.split())
+        except (RuntimeError, subprocess.CalledProcessError) as error:
+            print(f"{name} failed: {str(error)[-200:]}")
+        finally:
+            run_command(script, "down", directory)
+
+    def run_peer_suite(self, peers: list[str], script_directory: Path, rotation: int) -> None:
+        self.probe_write_rate()  # The reference, before a peer's setup can throttle the disk.
+        for name in rotate_names(["seamfs", *peers], rotation):
+            if name == "seamfs":
+                self.measure_own_mounts()
+            else:
+                self.measure_peer(name, script_directory)
 
 
 def describe_result(report: Report) -> list[str]:
@@ -317,6 +348,7 @@ def main() -> None:
         default=0,
         help="rotates the order of the compared measurements; use 0, 1 and 2 for three runs",
     )
+    parser.add_argument("--peers", nargs="+", choices=list(PEERS), default=list(PEERS))
     parser.add_argument(
         "--peer-scripts",
         type=Path,
@@ -333,7 +365,9 @@ def main() -> None:
             "survey": lambda: benchmark.run_survey_suite(arguments.rotation),
             "patterns": benchmark.run_pattern_suite,
             "cpu": benchmark.run_cpu_suite,
-            "peers": lambda: benchmark.run_peer_suite(arguments.peer_scripts.resolve()),
+            "peers": lambda: benchmark.run_peer_suite(
+                arguments.peers, arguments.peer_scripts.resolve(), arguments.rotation
+            ),
         }
         suites[arguments.suite]()
 
