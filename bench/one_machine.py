@@ -104,7 +104,9 @@ class Benchmark:
     def run_fio(self, options: str) -> Report:
         common_options = "--name=fio --size=2G --output-format=json --group_reporting"
         arguments = [f"--directory={self.directory}", *common_options.split(), *options.split()]
-        output = run_command("fio", *arguments)
+        # Buffers in huge pages, so that the block layer does not split fio's requests.
+        environment = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
+        output = run_command("fio", *arguments, environment=environment)
         report: Report = json.loads(output)["jobs"][0]
         return report
 
@@ -131,10 +133,8 @@ class Benchmark:
         direct = "--direct=1 --ioengine=io_uring --numjobs=4"
         # As many bytes as the survey's three replicas, and durable, so no cache hides the disk.
         direct += f" --size={self.survey_bytes * 3 // 4 // 2**20}M"
-        start_time = time.monotonic()
-        written = self.run_fio(f"{direct} --rw=write --bs=1M --iodepth=16 --end_fsync=1")["write"]
         rates = [
-            {"bw_bytes": written["io_bytes"] / (time.monotonic() - start_time)},
+            self.run_fio(f"{direct} --rw=write --bs=1M --iodepth=16 --end_fsync=1")["write"],
             self.run_fio(f"{direct} --rw=read --bs=1M --iodepth=16 --runtime=3")["read"],
             self.run_fio(f"{direct} --rw=randread --bs=48k --iodepth=32 --runtime=3")["read"],
         ]
