@@ -130,6 +130,7 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
   MountState state{.client = **client, .is_read_only = is_read_only(options)};
   const auto session = create_session(options, state);
   SEAMFS_RETURN_IF_ERROR(session);
+  state.poller.set_device(fuse_session_fd(session->get()));
   on_mounted();
   return serve_requests(session->get(), **client, signals);
 }

@@ -5,6 +5,7 @@
 #include "fuse/kernel_inodes.h"
 #include "fuse/lock_registry.h"
 #include "fuse/request.h"
+#include "fuse/request_poller.h"
 
 // The FUSE request handlers. Each blocks its worker thread, and libfuse starts another worker when
 // all are busy. FUSE node IDs are inode numbers and file handles are the Client's.
@@ -19,6 +20,7 @@ struct MountState {
   KernelInodes inodes;
   Appender appender{client};
   RequestTable requests;
+  RequestPoller poller;
 };
 
 // A query changes nothing, so it needs no order with abandoned requests.
@@ -28,12 +30,14 @@ enum class HandlerKind { kChange, kQuery };
 template <auto kHandler, HandlerKind kKind = HandlerKind::kChange, typename... Arguments>
 void run_handler(fuse_req_t fuse_request, fuse_ino_t inode, Arguments... arguments) {
   Request request(fuse_request);
+  const bool is_back_to_back = request.mount.poller.is_back_to_back();
   RequestTable& requests = request.mount.requests;
   const uint64_t id =
       requests.insert(request, kKind == HandlerKind::kChange ? std::optional(inode) : std::nullopt);
   const Status status = kHandler(request, inode, arguments...);
   request.reply(fuse_reply_err, status ? 0 : status.error().code);
   requests.erase(id);
+  request.mount.poller.finish_request(is_back_to_back);
 }
 
 // The size of a regular file changes without notice, so the kernel must not cache it (P4).
