@@ -32,6 +32,31 @@ With `--uneven 20` for 2 s, the steady rate was 0.55 and 0.62 GB/s, against 0.69
 The overall rate was 0.33 and 0.49: the benchmark's slowest writers idle for 19 times their last fsync
 interval, also when the others have finished.
 
+## The patterns on a quiet machine
+
+The low rate with uneven writers came from the workload. A 4 GB run on tmpfs saved 2.33, 1.60, 0.06, 0.02 and 0.00 GB in
+its five seconds, while the survey saved 2.4 to 2.6 GB/s. So the system ran at nearly the survey's rate, and then waited for
+a few slow writers that had multiplied one long fsync by 20. The patterns are now compared in timed runs, and a slow
+writer's pause ends with the run. A run with `--bytes` still has that tail.
+
+`bench/one_machine.py patterns DIRECTORY --gigabytes N` at `30d5a84`: 400 writers, 40 readers, encrypted, three rounds.
+Ratios are to the mean of the surveys before and after the patterns. Each run lasts 1 to 2 s, so the disk's figures are
+within its burst, far above its sustained rate.
+
+| | tmpfs, N = 5 | Disk, N = 3 |
+|---|---|---|
+| Survey before, GB/s | 3.27, 2.96, 3.15 | 1.30, 1.34, 1.45 |
+| Survey after, GB/s | 3.33, 2.32, 3.09 | 1.47, 1.42, 1.52 |
+| `--random-sizes` | 0.54, 0.63, 0.60 | 0.96, 0.96, 0.88 |
+| `--uneven 20` | 0.89, 0.92, 0.86 | 0.99, 0.86, 0.96 |
+| `--split-writes` | 0.96, 1.09, 0.98 | 1.04, 1.03, 0.97 |
+| `--rewrite-header` | 0.97, 1.01, 1.00 | 0.93, 0.96, 0.94 |
+| `--files 8` | 0.95, 1.05, 1.02 | 0.96, 0.90, 1.10 |
+| `--poll` | 0.97, 1.14, 1.05 | 0.94, 0.96, 0.95 |
+
+The slow second survey of the second tmpfs round raises that round's ratios by 12%. Random sizes cost a lease round trip
+per record, which triples the writers' CPU time.
+
 ## A header that all nodes rewrite
 
 This first ran at 0.15 GB/s against the survey's 0.61 and 0.58 (one run). Each header write needed the

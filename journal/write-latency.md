@@ -47,3 +47,19 @@ Default settings on disk, 0.19 GB/s for 6 s, three alternating runs of `b76886c`
 
 The remaining 32 µs are cache misses, spread over about 50 functions. The same call takes 6 µs in a writer that
 writes without pause.
+
+## Longer and faster runs
+
+**The target is at the edge on disk and missed at higher rates.** Single runs of `30d5a84`, encrypted, in µs. The
+tmpfs runs used the instrumented build.
+
+| Run | Records per writer, about | Steady p50 | Steady p99 | p99 of all | Preempted and above 100 µs |
+|---|---|---|---|---|---|
+| Disk, 0.19 GB/s, 36 s | 360 | 34 | 106 | 270 | Not measured |
+| tmpfs, 0.5 GB/s | 130 | 33 | 117 | 885 | 0.7% |
+| tmpfs, 1 GB/s | 210 | 31 | 401 | 1,802 | 3.6% |
+| tmpfs, 2 GB/s, two thirds of the peak | 210 | 28 | 606 | 2,949 | 3.2% |
+
+The servers, the readers and the 400 writers share 32 cores, and from 1 GB/s on most slow writes are ones that the kernel
+preempted. At 2 GB/s, 0.4% slept on the runtime lock and 0.4% were slow with neither a fault nor a context switch.
+Writers on machines of their own were not measured.
