@@ -1,8 +1,9 @@
 /* The SeamFS client library.
  *
  * Each call returns 0 or a byte count, or a negative errno. All are thread-safe. One client is
- * one node's cache. A client does not survive fork(). Paths are relative to the root of the file
- * system, and calls without a comment behave as their POSIX namesakes. */
+ * one node's cache. After fork(), the child's calls on inherited objects fail with EBADF. Paths are
+ * relative to the root of the file system, and calls without a comment behave as their POSIX
+ * namesakes. */
 #ifndef SEAMFS_SEAMFS_H
 #define SEAMFS_SEAMFS_H
 

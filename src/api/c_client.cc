@@ -1,10 +1,13 @@
 // The C API: connection, errors and statistics.
 #include "api/c_objects.h"
+#include "common/thread_instance.h"
 
 namespace seamfs {
 namespace {
 
-thread_local std::string last_error_message;
+struct LastError {
+  std::string message;
+};
 
 Status apply_options(const seamfs_options& options, ClientOptions& output) {
   if (options.cache_bytes != 0 && options.cache_bytes < kMinCacheBytes) {
@@ -22,7 +25,7 @@ Status apply_options(const seamfs_options& options, ClientOptions& output) {
 }  // namespace
 
 int report_error(const Error& error) {
-  last_error_message = error.message;
+  get_thread_instance<LastError>().message = error.message;
   return -error.code;
 }
 
@@ -43,9 +46,11 @@ int seamfs_connect(const char* cluster_file, const seamfs_options* options,
   });
 }
 
-void seamfs_disconnect(seamfs_client* client) { delete client; }
+void seamfs_disconnect(seamfs_client* client) {
+  if (client != nullptr && !client->fork_detector.is_inherited()) delete client;
+}
 
-const char* seamfs_get_error_message() { return last_error_message.c_str(); }
+const char* seamfs_get_error_message() { return get_thread_instance<LastError>().message.c_str(); }
 
 int seamfs_get_statistics(seamfs_client* client, seamfs_statistics* statistics) {
   return run_c_call({client, statistics}, [&]() -> Status {

@@ -12,6 +12,7 @@ using namespace seamfs;
 struct seamfs_directory {  // NOLINT(readability-identifier-naming)
   DirectoryReader reader;
   uint64_t next_index = 0;
+  ForkDetector fork_detector;
 };
 
 namespace {

@@ -33,6 +33,10 @@ class BlockPool {
   void release_block(std::byte* block, size_t size);
   [[nodiscard]] size_t get_mapped_bytes() const;
 
+  // Block and unblock the other methods, for the duration of a fork().
+  void lock() { mutex_.lock(); }
+  void unlock() { mutex_.unlock(); }
+
  private:
   using SizeByAddress = absl::btree_map<std::byte*, size_t>;
 

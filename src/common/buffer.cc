@@ -1,6 +1,7 @@
 #include "common/buffer.h"
 
 #include <isa-l/crc.h>
+#include <pthread.h>
 
 #include <cstdlib>
 #include <cstring>
@@ -20,7 +21,12 @@ constexpr size_t kMinPooledBytes = 32 * kKiB;
 BlockPool& get_block_pool() {
   constexpr size_t kMaxEmptyBytes = 256 * kMiB;
   // Never destroyed: other threads may release buffers while the process exits.
-  static auto* const pool = new BlockPool(kMaxEmptyBytes);
+  static auto* const pool = [] {
+    // The child of a fork() may create its own client, so it must not inherit a locked pool.
+    const auto unlock_pool = [] { get_block_pool().unlock(); };
+    pthread_atfork([] { get_block_pool().lock(); }, unlock_pool, unlock_pool);
+    return new BlockPool(kMaxEmptyBytes);
+  }();
   return *pool;
 }
 

@@ -4,6 +4,8 @@
 
 #include <cstring>
 
+#include "common/thread_instance.h"
+
 namespace seamfs::rpc {
 namespace {
 
@@ -16,8 +18,7 @@ constexpr size_t kMinSeparatePayloadBytes = 4 * kKiB;
 constexpr size_t kMaxGatherParts = 256;
 
 std::span<std::byte> get_scratch_buffer() {
-  thread_local const auto bytes = std::make_unique_for_overwrite<std::byte[]>(kScratchBytes);
-  return {bytes.get(), kScratchBytes};
+  return get_thread_instance<std::array<std::byte, kScratchBytes>>();
 }
 
 Buffer copy_unless_empty(std::span<const std::byte> bytes) {

@@ -8,6 +8,7 @@ import random
 import socket
 import stat
 import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from ctypes import byref
 
@@ -269,3 +270,51 @@ def test_eviction_fails_old_handles_and_spares_new_ones(cluster, client, unique_
     assert call("ftruncate", old_file, 0) == -errno.EIO
     assert call("close", old_file) == -errno.EIO
     assert read(new_file, 10, 0) == b"saved!"
+
+
+def run_program(cluster, path, script):
+    """Runs Python code in a new process that has `client`, and `path` open as `file`."""
+    prologue = """
+import ctypes, errno, os, signal, sys
+from c_library import LIBRARY, call, open_file, write
+client = ctypes.c_void_p()
+assert call("connect", sys.argv[1], None, ctypes.byref(client)) == 0
+file = open_file(client, sys.argv[2])
+write(file, b"first", 0)
+assert call("fsync", file) == 0
+"""
+    command = [sys.executable, "-c", prologue + script, cluster.client_file, path]
+    # With a fixed threshold, free() unmaps large blocks, so a use after free is a crash.
+    variables = {"PYTHONPATH": os.pathsep.join(sys.path), "MALLOC_MMAP_THRESHOLD_": "65536"}
+    subprocess.run(command, env=os.environ | variables, check=True, timeout=120)
+
+
+def test_exit_handler_can_disconnect(cluster, client, unique_name):
+    script = """
+ctypes.CDLL(None).__cxa_atexit(ctypes.CDLL(str(LIBRARY)).seamfs_disconnect, client, None)
+write(file, b" second", 5)
+"""
+    run_program(cluster, unique_name, script)
+    assert read(open_file(client, unique_name), 100, 0) == b"first second"
+
+
+def test_forked_child_cannot_use_or_end_the_parents_session(cluster, client, unique_name):
+    script = """
+directory, entry = ctypes.c_void_p(), ctypes.create_string_buffer(4096)
+assert call("opendir", client, "/", ctypes.byref(directory)) == 0
+if os.fork() == 0:
+    signal.alarm(30)
+    results = {
+        call("pwrite", file, b"child", 5, 0),
+        call("mkdir", client, sys.argv[2] + "-child", 0o755),
+        call("readdir", directory, entry),
+        call("close", file),
+    }
+    call("disconnect", client)
+    os._exit(results != {-errno.EBADF})
+assert os.wait()[1] == 0
+write(file, b" second", 5)
+assert call("close", file) == 0
+"""
+    run_program(cluster, unique_name, script)
+    assert read(open_file(client, unique_name), 100, 0) == b"first second"
