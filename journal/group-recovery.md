@@ -74,3 +74,10 @@ The window of 8 copies, each followed by a pause, is a fixed number of bytes per
 as the clients' queue grew. With 192 MiB of writes in flight in the simulator, 31 copies took 937 writes of
 1 MiB (3%). Every 8 MiB of writes now entitle the resync to one step beyond the window, and the same copies take at
 most 256 writes. Steps within the window use up the entitlement, so a lightly loaded cluster behaves as before.
+
+## Two restarted members and a corrupt chunk, reconsidered
+
+Still left to the operator. If the rot is in the write that only the newer copy has, two histories leave the same
+disks: the write was never committed, or it was and the other disk is old. Rot in that disk's last frame makes it
+old too, so taking its chunk could silently drop an acknowledged write. If the rot is in an older extent, a repair by
+matching checksums would be sound. It needs the store to list stored checksums, and was not built.

@@ -64,7 +64,7 @@ Status create_entry(BlockingClient& client, const char* path, mode_t mode, const
   SEAMFS_RETURN_IF_ERROR(resolved);
   if (resolved->inode) return make_error(EEXIST, "{} exists", path);
   SEAMFS_RETURN_IF_ERROR(check_access(resolved->parent, W_OK));
-  auto request = make_create_request(resolved->parent, mode, geteuid(), getegid());
+  auto request = make_create_request(mode, geteuid(), getegid());
   request.set_symlink_target(target);
   SEAMFS_RETURN_IF_ERROR(
       client.call(&Client::create, resolved->parent.id(), resolved->name, std::move(request)));

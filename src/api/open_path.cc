@@ -19,8 +19,8 @@ int get_required_access(int flags) {
 Result<CreateResult> create_file(BlockingClient& client, const ResolvedPath& path, mode_t mode) {
   if (path.has_trailing_slash) return make_error(EISDIR, "{}/ names a directory", path.name);
   SEAMFS_RETURN_IF_ERROR(check_access(path.parent, W_OK));
-  auto request = make_create_request(path.parent, S_IFREG | (mode & ALLPERMS & ~get_umask()),
-                                     geteuid(), getegid());
+  auto request =
+      make_create_request(S_IFREG | (mode & ALLPERMS & ~get_umask()), geteuid(), getegid());
   request.set_is_exclusive(false);
   return client.call(&Client::create, path.parent.id(), path.name, std::move(request));
 }

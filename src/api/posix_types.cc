@@ -55,13 +55,11 @@ int64_t convert_to_nanoseconds(const timespec& time) {
   return std::clamp(time.tv_sec, -kMaxSeconds, kMaxSeconds) * kNanosecondsPerSecond + time.tv_nsec;
 }
 
-wire::NamespaceRequest::Create make_create_request(const wire::Inode& parent, mode_t mode,
-                                                   uid_t uid, gid_t gid) {
-  const bool inherits_group = (parent.mode() & S_ISGID) != 0;
+wire::NamespaceRequest::Create make_create_request(mode_t mode, uid_t uid, gid_t gid) {
   wire::NamespaceRequest::Create request;
-  request.set_mode(inherits_group && S_ISDIR(mode) ? mode | S_ISGID : mode);
+  request.set_mode(mode);
   request.set_uid(uid);
-  request.set_gid(inherits_group ? parent.gid() : gid);
+  request.set_gid(gid);
   request.set_is_exclusive(true);
   return request;
 }

@@ -15,9 +15,8 @@ struct statvfs make_statvfs(const Capacity& capacity);
 // Saturates outside the years 1678 to 2261. UTIME_NOW is the current time.
 int64_t convert_to_nanoseconds(const timespec& time);
 
-// Applies the inheritance of a set-group-ID `parent`.
-wire::NamespaceRequest::Create make_create_request(const wire::Inode& parent, mode_t mode,
-                                                   uid_t uid, gid_t gid);
+// The manager applies the inheritance of a set-group-ID directory.
+wire::NamespaceRequest::Create make_create_request(mode_t mode, uid_t uid, gid_t gid);
 
 // `type` is F_RDLCK, F_WRLCK or F_UNLCK. A `length` of 0 has no end.
 Result<wire::LockRequest> make_lock_request(wire::FileLock::Kind kind, uint64_t owner, int type,

@@ -96,12 +96,9 @@ fuse_entry_param register_entry(MountState& mount, const FileAttributes& attribu
 
 Result<FileAttributes> create_entry(Request& request, InodeId parent, const char* name, mode_t mode,
                                     const char* symlink_target) {
-  BlockingClient& client = request.mount.client;
-  const auto directory = client.call(&Client::get_inode, parent);
-  SEAMFS_RETURN_IF_ERROR(directory);
-  auto create = make_create_request(*directory, mode, request.caller.uid, request.caller.gid);
+  auto create = make_create_request(mode, request.caller.uid, request.caller.gid);
   create.set_symlink_target(symlink_target);
-  auto created = client.call(&Client::create, parent, name, create);
+  auto created = request.mount.client.call(&Client::create, parent, name, create);
   SEAMFS_RETURN_IF_ERROR(created);
   return FileAttributes{std::move(created->inode), create.symlink_target().size()};
 }

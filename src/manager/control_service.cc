@@ -4,7 +4,6 @@
 
 #include "common/test_hooks.h"
 #include "manager/keys.h"
-#include "protocol/conversions.h"
 
 namespace seamfs {
 namespace {
@@ -12,11 +11,11 @@ namespace {
 using wire::ManagerRequest;
 using wire::NamespaceRequest;
 
-template <typename Record, typename Loader>
-Status parse_and_load(const KeyValue& stored, Loader load) {
+template <typename Table, typename Record>
+Status load_into(Table& table, void (Table::*load)(const Record&), const KeyValue& stored) {
   const auto record = parse_record<Record>(stored.key, stored.value);
   SEAMFS_RETURN_IF_ERROR(record);
-  load(*record);
+  (table.*load)(*record);
   return {};
 }
 
@@ -35,63 +34,28 @@ void apply_attributes(const NamespaceRequest::SetAttributes& attributes, wire::I
 
 }  // namespace
 
-Status check_role(const ManagerRequest& request, Role role) {
-  switch (request.body_case()) {
-    case ManagerRequest::kGetStatus:
-    case ManagerRequest::kListSessions:
-      return {};
-    case ManagerRequest::kOpenSession:
-    case ManagerRequest::kRenewSession:
-    case ManagerRequest::kCloseSession:
-    case ManagerRequest::kNamespaceRequest:
-      if (role == Role::kClient || role == Role::kAdmin) return {};
-      return make_error(EACCES, "this request needs a client certificate (client.toml)");
-    case ManagerRequest::kHeartbeat:
-    case ManagerRequest::kFailureReport:
-    case ManagerRequest::kInSync:
-    case ManagerRequest::kTruncation:
-    case ManagerRequest::kReportUnresponsive:
-      if (role == Role::kServer) return {};
-      return make_error(EACCES, "this request needs a server certificate");
-    default:
-      if (role == Role::kAdmin) return {};
-      return make_error(EACCES, "this request needs the admin certificate (admin.toml)");
-  }
-}
-
 Status ControlService::load_record(const KeyValue& record) {
-  const auto load_group = [this](const wire::Group& group) {
-    state_.map.groups[group.id()] = group;
-  };
-  const auto load_tombstones = [this](const metadata::TombstoneRecord& tombstones) {
-    for (const auto& range : tombstones.inodes()) {
-      state_.map.deleted_inodes.insert(decode_range(range));
-    }
-  };
   const std::string& key = record.key;
-  if (key.starts_with(keys::kGroup)) return parse_and_load<wire::Group>(record, load_group);
-  if (key.starts_with(keys::kTombstone)) {
-    return parse_and_load<metadata::TombstoneRecord>(record, load_tombstones);
+  if (key.starts_with(keys::kGroup)) {
+    return load_into(servers_, &ServerRegistry::load_group, record);
   }
   if (key.starts_with(keys::kOrphan)) {
-    return parse_and_load<metadata::OrphanRecord>(
-        record, std::bind_front(&InodeTable::load_orphan, &inodes_));
+    return load_into(inodes_, &InodeTable::load_orphan, record);
   }
   if (key.starts_with(keys::kResult)) {
-    return parse_and_load<metadata::ResultRecord>(
-        record, std::bind_front(&ResultTable::load_result, &results_));
+    return load_into(results_, &ResultTable::load_result, record);
   }
   if (key.starts_with(keys::kServer)) {
-    return parse_and_load<metadata::ServerRecord>(
-        record, std::bind_front(&ServerRegistry::load_server, &servers_));
+    return load_into(servers_, &ServerRegistry::load_server, record);
   }
   if (key.starts_with(keys::kSession)) {
-    return parse_and_load<metadata::SessionRecord>(
-        record, std::bind_front(&SessionTable::load_session, &sessions_));
+    return load_into(sessions_, &SessionTable::load_session, record);
+  }
+  if (key.starts_with(keys::kTombstone)) {
+    return load_into(inodes_, &InodeTable::load_tombstones, record);
   }
   if (key.starts_with(keys::kTruncation)) {
-    return parse_and_load<metadata::TruncationRecord>(
-        record, std::bind_front(&TruncationTable::load_truncation, &truncations_));
+    return load_into(truncations_, &TruncationTable::load_truncation, record);
   }
   return make_error(EIO, "corrupt metadata: unknown key={}", key);
 }

@@ -5,9 +5,6 @@
 
 namespace seamfs {
 
-// Fails with EACCES unless a peer with `role` may send `request`.
-Status check_role(const wire::ManagerRequest& request, Role role);
-
 // Executes requests against a leader's state. Methods other than the const ones require that no
 // transaction is in flight.
 class ControlService {

@@ -19,6 +19,10 @@ void InodeTable::load_orphan(const metadata::OrphanRecord& record) {
   orphans_[record.session()].insert(record.inode());
 }
 
+void InodeTable::load_tombstones(const metadata::TombstoneRecord& record) {
+  for (const auto& range : record.inodes()) state_.map.deleted_inodes.insert(decode_range(range));
+}
+
 void InodeTable::create_root_if_absent() {
   if (state_.head.last_inode() >= kRootInode) return;
   metadata::InodeRecord root = allocate_inode(kRootMode);

@@ -13,6 +13,7 @@ class InodeTable {
   explicit InodeTable(ControlState& state) : state_(state) {}
 
   void load_orphan(const metadata::OrphanRecord& record);
+  void load_tombstones(const metadata::TombstoneRecord& record);
   void create_root_if_absent();
 
   // Fails with kCacheMiss, or with ESTALE if the inode does not exist.

@@ -4,6 +4,7 @@
 
 #include "common/test_hooks.h"
 #include "manager/leader.h"
+#include "manager/role_check.h"
 #include "protocol/conversions.h"
 
 namespace seamfs {

@@ -14,6 +14,7 @@ class ServerRegistry {
   explicit ServerRegistry(ControlState& state) : state_(state) {}
 
   void load_server(const metadata::ServerRecord& record);
+  void load_group(const wire::Group& group) { state_.map.groups[group.id()] = group; }
 
   Status handle_heartbeat(const Request& request);
   void handle_failure_report(ServerId sender, const wire::FailureReport& report);
@@ -32,6 +33,8 @@ class ServerRegistry {
   [[nodiscard]] bool is_revision_applied(Revision revision) const;
   // True if most servers are silent or all are down, which suggests that this manager is cut off.
   [[nodiscard]] bool is_majority_silent() const;
+
+  // Reports, in server_reports.cc.
   void fill_capacity(wire::NamespaceReply& reply) const;
   void fill_status(wire::ClusterStatus& status) const;
 

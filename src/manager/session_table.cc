@@ -127,7 +127,7 @@ Result<wire::SessionList> SessionTable::list_sessions(const wire::ListSessions& 
 
 Status SessionTable::check_request(const Request& request) {
   const SessionId id = request.message.session();
-  if (!is_active(id)) return make_error(ESHUTDOWN, "session={} has expired or was closed", id);
+  SEAMFS_RETURN_IF_ERROR(check_active(id));
   Session& session = sessions_.at(id);
   if (request.connection_sequence < session.connection_sequence) {
     SEAMFS_COVER("manager.request_on_old_connection");
@@ -135,6 +135,11 @@ Status SessionTable::check_request(const Request& request) {
   }
   session.connection_sequence = request.connection_sequence;
   return {};
+}
+
+Status SessionTable::check_active(SessionId id) const {
+  if (is_active(id)) return {};
+  return make_error(ESHUTDOWN, "session={} has expired or was closed", id);
 }
 
 bool SessionTable::is_active(SessionId id) const {
@@ -149,7 +154,7 @@ void SessionTable::check_timeouts() {
     save_silence(session);
     const Duration timeout = add_drift_margin(session.record.timeout_ms() * 1ms);
     const bool has_run_out = state_.get_active_time() - session.grant_time > timeout;
-    if (session.record.session().state() == wire::Session::ACTIVE) {
+    if (is_active(id)) {
       if (has_run_out) start_expiry(session, "it was not renewed");
     } else if (!SEAMFS_RULE("L5") ||
                (has_run_out && servers_.is_revision_applied(session.expiring_revision))) {

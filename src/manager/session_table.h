@@ -24,10 +24,11 @@ class SessionTable {
   Status evict_session(SessionId id, std::string_view reason);
   Result<wire::SessionList> list_sessions(const wire::ListSessions& request);
 
-  // Fails with ESHUTDOWN unless the request's session is active, and with ECONNRESET if the
-  // client has moved to a newer connection, on which it resends the request.
+  // As check_active(). Also fails with ECONNRESET if the client has moved to a newer connection,
+  // on which it resends the request.
   Status check_request(const Request& request);
-  [[nodiscard]] bool is_active(SessionId id) const;
+  // Fails with ESHUTDOWN unless the session is active.
+  Status check_active(SessionId id) const;
 
   // Performs both steps of expiry. Called periodically.
   void check_timeouts();
@@ -40,6 +41,7 @@ class SessionTable {
     uint64_t connection_sequence = 0;
   };
 
+  [[nodiscard]] bool is_active(SessionId id) const;
   void grant_session(Session& session, const Request& request, bool is_urgent);
   void start_expiry(Session& session, std::string_view reason);
   void save_silence(Session& session);

@@ -97,8 +97,8 @@ void TruncationTable::start_truncation(InodeId inode, File& file) {
     const auto [id, size, is_grow_only] = file.queue.front();
     if (!record) {
       complete_call(id, std::unexpected(record.error()));
-    } else if (!sessions_.is_active(id.first)) {
-      complete_call(id, make_error(ESHUTDOWN, "session={} has expired or was closed", id.first));
+    } else if (const Status status = sessions_.check_active(id.first); !status) {
+      complete_call(id, std::unexpected(status.error()));
     } else if (running.callers().empty() ||
                (size == truncation.size() && is_grow_only == truncation.is_grow_only())) {
       truncation.set_size(size);

@@ -1,9 +1,10 @@
 #include "placement/target_planner.h"
 
 #include <algorithm>
-#include <deque>
 #include <optional>
 #include <tuple>
+
+#include "placement/primary_balancer.h"
 
 namespace seamfs {
 namespace {
@@ -11,16 +12,6 @@ namespace {
 // New groups take their backups within this distance of the primary on a ring of the servers,
 // which limits a server to four times as many peers.
 constexpr size_t kRingRadius = 4;
-
-struct Node {
-  ServerId id = 0;
-  size_t host = 0;
-  bool is_eligible = false;   // May keep its replicas.
-  bool is_available = false;  // May receive replicas.
-  std::vector<GroupId> groups;
-  std::map<size_t, int> shared_group_counts;  // By the index of the peer.
-  int primary_count = 0;
-};
 
 // Works on indexes into `nodes_`.
 class TargetPlanner {
@@ -50,7 +41,7 @@ class TargetPlanner {
     if (std::ranges::all_of(nodes_, [](auto& n) { return n.is_available == n.is_eligible; })) {
       while (move_one_replica()) {
       }
-      balance_primaries();
+      balance_primaries(nodes_, groups_);
     }
     std::vector<Targets> result(groups_.size());
     for (GroupId group = 0; group < groups_.size(); ++group) {
@@ -200,63 +191,8 @@ class TargetPlanner {
     return false;
   }
 
-  // Consecutive groups hold consecutive chunks, so they get different primaries.
-  [[nodiscard]] bool can_lead(GroupId group, size_t node) const {
-    return nodes_[node].is_available && (group == 0 || groups_[group - 1][0] != node) &&
-           (group + 1 == groups_.size() || groups_[group + 1][0] != node);
-  }
-
-  void set_primary(GroupId group, size_t node) {
-    --nodes_[groups_[group][0]].primary_count;
-    ++nodes_[node].primary_count;
-    std::swap(groups_[group][0], *std::ranges::find(groups_[group], node));
-  }
-
-  void balance_primaries() {
-    for (const auto& members : groups_) ++nodes_[members[0]].primary_count;
-    for (bool is_changed = true; is_changed;) {
-      is_changed = false;
-      for (GroupId group = 0; group < groups_.size(); ++group) {
-        if (can_lead(group, groups_[group][0])) continue;
-        const auto successor = std::ranges::find_if(
-            groups_[group], [&](size_t member) { return can_lead(group, member); });
-        if (successor == groups_[group].end()) continue;
-        set_primary(group, *successor);
-        is_changed = true;
-      }
-      for (size_t node = 0; node < nodes_.size(); ++node) is_changed |= acquire_primary(node);
-    }
-  }
-
-  // Searches for the shortest chain of handovers that passes one group to `destination` and takes
-  // one from a node that leads at least two more.
-  bool acquire_primary(size_t destination) {
-    const int min_source_count = nodes_[destination].primary_count + 2;
-    if (std::ranges::none_of(nodes_,
-                             [&](auto& n) { return n.primary_count >= min_source_count; })) {
-      return false;
-    }
-    // For each node that was reached: the group that it gives up, and the node that takes it.
-    std::map<size_t, std::pair<GroupId, size_t>> handovers;
-    std::deque<size_t> queue{destination};
-    for (; !queue.empty(); queue.pop_front()) {
-      for (const GroupId group : nodes_[queue.front()].groups) {
-        size_t source = groups_[group][0];
-        if (source == destination || !can_lead(group, queue.front())) continue;
-        if (!handovers.try_emplace(source, group, queue.front()).second) continue;
-        queue.push_back(source);
-        if (nodes_[source].primary_count < min_source_count) continue;
-        for (; source != destination; source = handovers[source].second) {
-          set_primary(handovers[source].first, handovers[source].second);
-        }
-        return true;
-      }
-    }
-    return false;
-  }
-
-  std::vector<Node> nodes_;
-  std::vector<std::vector<size_t>> groups_;
+  std::vector<PlannedNode> nodes_;
+  std::vector<PlannedGroup> groups_;
 };
 
 }  // namespace
