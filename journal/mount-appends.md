@@ -34,6 +34,9 @@ has been consumed, and the request has no field for the flag. With `saved` writt
 `+` at offset 0 gave `+aved` with and without `RWF_APPEND`. One is right and one is wrong, and any rule
 that protects the append breaks the plain write. The kernel would have to pass `IOCB_APPEND` on.
 
+The truncate is refused if the thread is in `io_submit` or io_uring, or, if it is not visible, if its last
+write has failed. A bad address fails before any request is sent, so from an invisible thread it still truncates.
+
 ## Cost
 
 `FUSE_CAP_ASYNC_DIO` had to go on writable mounts. With it, the pieces of one append reach the workers in

@@ -6,11 +6,12 @@ import fcntl
 import mmap
 import os
 import random
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from linux_aio import write_with_aio
-from local_cluster import RECORD_SIZE, expect_errno
+from local_cluster import RECORD_SIZE, SEAMFS, expect_errno, wait_until
 
 MIB = 1 << 20
 RWF_NOAPPEND = 0x20
@@ -130,3 +131,43 @@ def test_failed_asynchronous_write_keeps_other_nodes_bytes(descriptors, data, of
     assert os.pread(reader, 100, 0) == b"saved"
     os.ftruncate(stale, 0)
     assert os.pread(reader, 100, 0) == b""
+
+
+@pytest.fixture
+def untraced_descriptor(cluster, descriptors, unique_name, tmp_path):
+    """The file of `descriptors`, on a mount whose PID namespace hides the callers."""
+    unshare = ["unshare", "--pid", "--fork"]
+    if subprocess.run([*unshare, "true"], check=False).returncode != 0:
+        pytest.skip("a PID namespace needs root")
+    with subprocess.Popen(
+        [*unshare, SEAMFS, "mount", cluster.client_file, tmp_path, "--foreground"]
+    ):
+        try:
+            wait_until(tmp_path.is_mount)
+            with open(tmp_path / unique_name / "file", "r+b", buffering=0) as file:
+                yield file.fileno()
+        finally:
+            subprocess.run(["fusermount3", "-uz", tmp_path], check=False)
+
+
+def test_large_append_of_untraced_caller_stays_contiguous(descriptors, untraced_descriptor):
+    record_size = 3 * MIB + 5
+
+    def append_records(descriptor, byte):
+        for _ in range(6):
+            assert append_with_write(descriptor, byte * record_size) == record_size
+
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(append_records, [untraced_descriptor, descriptors[0]], [b"a", b"b"]))
+    for index in range(12):
+        record = os.pread(descriptors[1], record_size, index * record_size)
+        assert record.count(record[:1]) == record_size
+
+
+def test_failed_write_of_untraced_caller_keeps_other_nodes_bytes(descriptors, untraced_descriptor):
+    os.pwrite(descriptors[0], b"saved", 0)
+    os.fsync(descriptors[0])
+    fcntl.fcntl(untraced_descriptor, fcntl.F_SETFL, os.O_DIRECT)
+    with expect_errno(errno.EFBIG):
+        write_with_aio(untraced_descriptor, b"x", 1 << 62)
+    assert os.pread(descriptors[1], 100, 0) == b"saved"
