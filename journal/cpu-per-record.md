@@ -56,7 +56,8 @@ leases; its median is 7 µs. Latency at 70% of the peak has not been measured on
 
 The largest remaining cost is `sendmsg` apart from its copy, 11% of the machine, mostly wake-ups and TCP
 processing. Allocation, mostly of Protobuf messages, comes next. The lock is held for about half of the time
-at 2 GB/s, so 6 GB/s also needs several locks, or more server processes, per machine.
+at 2 GB/s, so 6 GB/s seemed to need several locks, or more server processes, per machine.
+[wake-ups-and-cache-misses.md](wake-ups-and-cache-misses.md) tests that guess and continues from here.
 
 ## The tail of `write`
 
