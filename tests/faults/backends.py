@@ -1,21 +1,29 @@
 """The same file calls through libseamfs.so or a mount. Failures raise OSError."""
 
 import ctypes
+import errno
+import fcntl
 import os
+import struct
 from ctypes import POINTER, byref, c_char_p, c_int, c_size_t, c_ssize_t, c_uint32, c_uint64
 from ctypes import c_void_p as c_pointer
 
 STAT_WORD_COUNT = 32
 STAT_SIZE_WORD_INDEX = 6  # st_size on x86-64 and AArch64.
+APPEND_SEGMENT_SIZE = 4000  # 256 segments, at which the kernel splits a write, are below 1 MiB.
 
 SIGNATURES = {
     "connect": (c_int, c_char_p, c_pointer, POINTER(c_pointer)),
     "disconnect": (None, c_pointer),
     "get_error_message": (c_char_p,),
     "open": (c_int, c_pointer, c_char_p, c_int, c_uint32, POINTER(c_pointer)),
-    "pwrite": (c_ssize_t, c_pointer, c_char_p, c_size_t, c_uint64),
+    "pwrite": (c_ssize_t, c_pointer, c_pointer, c_size_t, c_uint64),
+    "append": (c_ssize_t, c_pointer, c_pointer, c_size_t, POINTER(c_uint64)),
     "pread": (c_ssize_t, c_pointer, c_pointer, c_size_t, c_uint64),
     "pread_wait": (c_ssize_t, c_pointer, c_pointer, c_size_t, c_uint64, c_uint32),
+    "pread_batch": (c_ssize_t, c_pointer, c_pointer, c_size_t),
+    "pread_wait_batch": (c_ssize_t, c_pointer, c_pointer, c_size_t, c_uint32),
+    "lock": (c_int, c_pointer, c_int, c_uint64, c_uint64, c_int),
     "fsync": (c_int, c_pointer),
     "fstat": (c_int, c_pointer, c_pointer),
     "ftruncate": (c_int, c_pointer, c_uint64),
@@ -30,8 +38,18 @@ class DirectoryEntry(ctypes.Structure):
     _fields_ = [("inode", c_uint64), ("mode", c_uint32), ("name", ctypes.c_char * 256)]
 
 
+class ReadRequest(ctypes.Structure):
+    _fields_ = [
+        ("buffer", c_pointer),
+        ("length", c_size_t),
+        ("offset", c_uint64),
+        ("result", c_ssize_t),
+    ]
+
+
 class LibraryBackend:
-    has_pread_wait = True
+    is_library = True
+    append_variant = "seamfs_append"
 
     def __init__(self, library_path, cluster_file):
         self._library = ctypes.CDLL(library_path)
@@ -69,6 +87,24 @@ class LibraryBackend:
     def pwrite(self, file, data, offset):
         return self._call_function("pwrite", file, data, len(data), offset)
 
+    def append(self, file, data):
+        """Returns the byte count and the offset."""
+        offset = c_uint64()
+        return self._call_function("append", file, data, len(data), byref(offset)), offset.value
+
+    def read_batch(self, name, file, buffers, offsets, *arguments):
+        """Runs seamfs_NAME_batch. Returns the byte count or negative errno of each request."""
+        requests = (ReadRequest * len(buffers))()
+        for index, (buffer, offset) in enumerate(zip(buffers, offsets, strict=True)):
+            requests[index] = (ctypes.addressof(buffer), len(buffer), offset, -errno.EINPROGRESS)
+        count = self._call_function(f"{name}_batch", file, requests, len(requests), *arguments)
+        results = [request.result for request in requests]
+        assert count == sum(result >= 0 for result in results), f"{count=}, but {results=}"
+        return results
+
+    def lock(self, file, lock_type, offset, length):
+        self._call_function("lock", file, lock_type, offset, length, True)
+
     def pread(self, file, buffer, offset):
         return self._call_function("pread", file, buffer, len(buffer), offset)
 
@@ -91,7 +127,8 @@ class LibraryBackend:
 
 
 class MountBackend:
-    has_pread_wait = False
+    is_library = False
+    append_variant = "RWF_APPEND"
     pwrite = staticmethod(os.pwrite)
     fsync = staticmethod(os.fsync)
     ftruncate = staticmethod(os.ftruncate)
@@ -112,6 +149,15 @@ class MountBackend:
 
     def open(self, path, flags):
         return os.open(os.path.join(self._mount_point, path), flags, 0o644)
+
+    def append(self, file, data):
+        view, size = memoryview(data), APPEND_SEGMENT_SIZE
+        segments = [view[begin : begin + size] for begin in range(0, len(data), size)]
+        return os.pwritev(file, segments, 0, os.RWF_APPEND), None
+
+    def lock(self, file, lock_type, offset, length):
+        request = struct.pack("hhqqi4x", lock_type, os.SEEK_SET, offset, length, 0)
+        fcntl.fcntl(file, fcntl.F_SETLKW, request)
 
     def pread(self, file, buffer, offset):
         return os.preadv(file, [buffer], offset)

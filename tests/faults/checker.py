@@ -7,11 +7,17 @@ import itertools
 import math
 import sys
 
+from append_check import locate_appends
 from content_check import ContentCheck, get_effect_deadline
 from history import group_calls, parse_history, read_events
 
 # A session that a fault has cut off can still expire this long after the fault ends.
 FAULT_GRACE_SECONDS = 10
+# For each error of connect: its documented timeout, and how long after an outage of the managers
+# the call may end. They listen within 1 s, and serve after an etcd cold start (3 s), an election
+# (1.5 s) and the revision check (2 s).
+CONNECT_ERROR_SECONDS = {"ECONNREFUSED": (1, 1), "ETIMEDOUT": (10, 6.5)}
+CONNECT_LATENCY_SECONDS = 1  # A connect that starts earlier before an outage must succeed.
 
 
 def get_size_range(call):
@@ -76,12 +82,45 @@ def check_handle(calls):
             failed_call = call
 
 
+def check_locks(calls, tolerance):
+    """Conflicting locks of one file are never held at the same time.
+
+    A successful read or write under a lock proves that its session was alive when that call began.
+    """
+    intervals = []
+    for handle_calls in group_calls(calls, "handle").values():
+        for lock, call in itertools.pairwise(handle_calls):
+            is_acquired = lock.name == "lock" and lock.variant != "F_UNLCK" and lock.is_successful
+            if is_acquired and call.name in ("pread", "pwrite") and call.is_successful:
+                intervals.append((lock, call.start_time))
+    intervals.sort(key=lambda interval: interval[0].end_time)
+    for index, (holder, held_until) in enumerate(intervals):
+        for lock, lock_held_until in itertools.islice(intervals, index + 1, None):
+            if lock.end_time + tolerance >= held_until:
+                break
+            is_overlapping = lock.offset < holder.end_offset and holder.offset < lock.end_offset
+            is_concurrent = holder.end_time + tolerance < lock_held_until
+            if is_overlapping and is_concurrent and "F_WRLCK" in (lock.variant, holder.variant):
+                yield "lock", f"{lock}\n  conflicts until {held_until:.4f} with: {holder}"
+
+
+def is_connect_error_explained(call, faults, tolerance):
+    """The call waited for its whole timeout, and an outage of the managers covers all of it."""
+    timeout, recovery_time = CONNECT_ERROR_SECONDS.get(call.error, (math.inf, 0))
+    return call.end_time - call.start_time >= timeout and any(
+        call.error in fault.get("connect_errors", ())
+        and fault["outage"][0] - CONNECT_LATENCY_SECONDS - tolerance <= call.start_time
+        and call.end_time <= fault["outage"][1] + recovery_time + tolerance
+        for fault in faults
+    )
+
+
 def is_explained_by_fault(faults, client, error, start_time, end_time):
     return any(
         error in fault.get("errors", ())
         and fault.get("client", client) == client
-        and fault.get("start_time", -math.inf) <= end_time
-        and fault.get("end_time", math.inf) + FAULT_GRACE_SECONDS >= start_time
+        and fault["start_time"] <= end_time
+        and fault["end_time"] + FAULT_GRACE_SECONDS >= start_time
         for fault in faults
     )
 
@@ -95,25 +134,31 @@ def check_errors(calls, faults, tolerance):
             call.result != call.length if is_complete else call.length and call.result > call.length
         ):
             yield "error", f"{call}\n  returned the wrong byte count"
-        if not call.error or (call.name, call.error) == ("pread_wait", "ETIMEDOUT"):
+        if not call.error:
             continue
-        start_time = open_times.get(call.handle, call.start_time)
-        error = "connect" if call.name == "connect" else call.error
-        if call.process.is_final or not is_explained_by_fault(
-            faults, call.process.client, error, start_time, call.end_time + tolerance
-        ):
+        if call.name == "connect":
+            is_explained = is_connect_error_explained(call, faults, tolerance)
+        elif (call.name, call.error) == ("pread_wait", "ETIMEDOUT"):
+            is_explained = call.end_time - call.start_time >= call.timeout_ms / 1000
+        else:
+            start_time = open_times.get(call.handle, call.start_time)
+            is_explained = is_explained_by_fault(
+                faults, call.process.client, call.error, start_time, call.end_time + tolerance
+            )
+        if call.process.is_final or not is_explained:
             yield "error", f"{call}\n  has no excusing fault: {call.message}"
 
 
 def check_completion(processes, calls, faults):
     """Only killed recorders lack an exit, and the final read covers every file."""
     for process in processes:
-        if not process.has_exited and (
-            process.is_final
-            or not is_explained_by_fault(
-                faults, process.client, "killed", process.start_time, math.inf
-            )
-        ):
+        is_killed = not process.is_final and any(
+            "killed" in fault.get("errors", ())
+            and fault["client"] == process.client
+            and process.start_time < fault["start_time"] < process.successor_start_time
+            for fault in faults
+        )
+        if not process.has_exited and not is_killed:
             pending = [c for c in calls if c.process is process and c.end_time == math.inf]
             yield "progress", f"{process} did not exit. Pending: {'; '.join(map(str, pending))}"
     successful_calls = [call for call in calls if call.is_successful]
@@ -129,13 +174,14 @@ def check_completion(processes, calls, faults):
 
 def find_violations(processes, calls, faults=(), tolerance=0.0):
     """Returns (promise, description) pairs. `tolerance` bounds the clock offset, in seconds."""
-    violations = []
+    violations = list(check_errors(calls, faults, tolerance))
     for file_calls in group_calls(calls, "path").values():
+        violations += locate_appends(file_calls, tolerance)
+        violations += check_locks(file_calls, tolerance)
         violations += ContentCheck(file_calls, tolerance).find_violations()
         violations += check_sizes(file_calls, tolerance)
     for handle_calls in group_calls(calls, "handle").values():
         violations += check_handle(handle_calls)
-    violations += check_errors(calls, faults, tolerance)
     violations += check_completion(processes, calls, faults)
     return violations
 
@@ -145,7 +191,7 @@ def summarize_calls(calls):
     counters = collections.Counter()
     for call in calls:
         outcome = call.error or ("ok" if call.is_successful else "unfinished")
-        counters[f"{call.name} {outcome}"] += 1
+        counters[f"{call.label} {outcome}"] += 1
         if call.is_successful and call.name == "pwrite":
             counters["saved bytes" if call.saved_time < math.inf else "unsaved bytes"] += (
                 call.length
@@ -163,18 +209,9 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("logs", nargs="+", help="all recorder logs, including the final read")
     parser.add_argument("--tolerance-ms", type=float, default=0, help="bound on clock offsets")
-    parser.add_argument("--faults", help="JSON lines with errors, client, start_time and end_time")
-    parser.add_argument(
-        "--expired-client",
-        type=int,
-        action="append",
-        default=[],
-        help="index of a client that was killed or cut off past its lease; may be repeated",
-    )
+    parser.add_argument("--faults", help="JSON lines in the format of faults.jsonl")
     options = parser.parse_args()
     faults = list(read_events(options.faults)) if options.faults else []
-    for client in options.expired_client:
-        faults.append({"client": client, "errors": ["EIO", "connect", "killed"]})
     processes, calls = load_history(options.logs)
     if not any(call.saved_time < math.inf for call in calls):
         sys.exit("the logs contain no saved write")

@@ -73,8 +73,10 @@ def get_source_range(source):
 
 
 def get_effect_deadline(source):
-    """A failed truncate may still be applied. A write must be ordered before it returns."""
-    return math.inf if source.name == "ftruncate" and source.error else source.end_time
+    """A failed truncate may still be applied. A write is ordered before it returns or is killed."""
+    if source.name == "ftruncate":
+        return math.inf if source.error else source.end_time
+    return min(source.end_time, source.process.successor_start_time)
 
 
 def list_buckets(begin, end):

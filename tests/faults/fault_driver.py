@@ -75,7 +75,7 @@ class Fault:
         if host in CLIENTS:
             self.record["client"] = CLIENTS.index(host)
         if is_expiring:
-            self.record.update(kind=f"client {kind} past lease", errors=["EIO", "connect"])
+            self.record.update(kind=f"client {kind} past lease", errors=["EIO", "short append"])
 
     def inject_kill(self):
         self.cluster.kill_nodes([self.host])
@@ -92,8 +92,7 @@ class Fault:
 
     def _restart_hosts(self, hosts, damage_disks=lambda: None, missing_host=None):
         self.record["host"] = hosts
-        if set(hosts) & set(MANAGERS):  # A new session needs a quorum within its connect timeout.
-            self.record["errors"] = ["connect"]
+        start_time = time.time()
         self.cluster.kill_nodes([name for host in hosts for name in list_manager_processes(host)])
         damage_disks()
         time.sleep(self.duration)
@@ -101,6 +100,9 @@ class Fault:
             if host != missing_host:
                 self.cluster.start_node(host)
                 time.sleep(self.random.uniform(0, 0.1))
+        if set(hosts) & set(MANAGERS):  # A new session needs two managers.
+            errors = ["ETIMEDOUT", "ECONNREFUSED"] if set(hosts) >= set(MANAGERS) else ["ETIMEDOUT"]
+            self.record.update(connect_errors=errors, outage=[start_time, time.time()])
 
     def inject_long_quorum_loss(self):
         """Calls must wait, and not fail, although the outage exceeds the session timeout."""
@@ -230,7 +232,7 @@ class Fault:
 
     def inject_full_disk(self):
         """Shrinks the file system to a little above its usage, and fills the remainder."""
-        self.record["errors"] = ["ENOSPC"]
+        self.record["errors"] = ["ENOSPC", "short append"]
         disk = self.cluster.get_data_directory(self.host).parent
         size = shutil.disk_usage(disk).used + (128 << 20)
         run_command("mount", "-o", f"remount,size={size}", disk)

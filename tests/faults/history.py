@@ -2,8 +2,11 @@
 
 import collections
 import dataclasses
+import itertools
 import json
 import math
+
+from payload import APPEND_ID_FLAG
 
 
 @dataclasses.dataclass(slots=True, eq=False)
@@ -12,6 +15,7 @@ class Process:
     is_final: bool
     start_time: float
     has_exited: bool = False
+    successor_start_time: float = math.inf  # Of the next process of the same client.
 
 
 @dataclasses.dataclass(slots=True, eq=False)
@@ -21,11 +25,14 @@ class Call:
     process: Process | None
     start_time: float
     end_time: float = math.inf  # Infinite if the call never returned.
+    variant: str = ""  # The kind of append, batch or lock.
     path: str = ""
     handle: int = 0
     offset: int = 0  # For ftruncate, the new size.
     length: int = 0
+    timeout_ms: int = 0
     result: int = 0
+    returned_offset: int | None = None  # Of seamfs_append.
     runs: list | None = None
     error: str = ""
     message: str = ""
@@ -39,6 +46,14 @@ class Call:
         return self.end_time < math.inf and not self.error
 
     @property
+    def is_append(self):
+        return self.name == "pwrite" and bool(self.id & APPEND_ID_FLAG)
+
+    @property
+    def label(self):
+        return f"{self.name}/{self.variant}" if self.variant else self.name
+
+    @property
     def end_offset(self):
         return self.offset + self.length
 
@@ -46,7 +61,7 @@ class Call:
         if self.process is None:
             return "the empty file"
         return (
-            f"client {self.process.client} {self.name}({self.path}, offset={self.offset}, "
+            f"client {self.process.client} {self.label}({self.path}, offset={self.offset}, "
             f"length={self.length}) = {self.error or self.result} id={self.id} "
             f"time={self.start_time:.4f}..{self.end_time:.4f}"
             + (f" saved={self.saved_time:.4f}" if self.name == "pwrite" else "")
@@ -77,7 +92,7 @@ def mark_saved_writes(handle_calls):
             continue
         if call.name in ("fsync", "close"):
             saved_time, intact_until = call.end_time, math.inf
-        elif call.name == "ftruncate":
+        elif call.name == "ftruncate" or call.is_append:
             call.saved_time, call.intact_until = call.end_time, math.inf
         elif call.name == "pwrite":
             call.saved_time, call.intact_until = saved_time, intact_until
@@ -100,6 +115,14 @@ def parse_history(events):
         else:
             for name, value in {**fields, "end_time": time}.items():
                 setattr(calls[event["id"]], name, value)
+    for call in calls.values():
+        if call.is_append and call.is_successful and call.result < call.length:
+            call.error = "short append"
+    recorders = [process for process in processes.values() if not process.is_final]
+    recorders.sort(key=lambda process: (process.client, process.start_time))
+    for process, successor in itertools.pairwise(recorders):
+        if process.client == successor.client:
+            process.successor_start_time = successor.start_time
     for handle_calls in group_calls(calls.values(), "handle").values():
         mark_saved_writes(handle_calls)
     return list(processes.values()), list(calls.values())

@@ -4,6 +4,7 @@ The caller must be root in private network, mount and PID namespaces: see campai
 """
 
 import contextlib
+import errno
 import functools
 import json
 import os
@@ -17,7 +18,8 @@ import time
 import urllib.request
 from pathlib import Path
 
-from recorder import WORKLOADS
+from checker import CONNECT_ERROR_SECONDS
+from recorder import WORKLOADS, CallLog
 
 SERVERS = [f"server-{index}" for index in range(5)]
 MANAGERS = [f"manager-{index}" for index in range(3)]
@@ -177,14 +179,22 @@ class NamespaceCluster:
         mount_point = self.state_directory / f"{host}-mount-{time.monotonic_ns()}"
         mount_point.mkdir()
         arguments = [self._seamfs, "mount", "--foreground", self.client_file, mount_point]
-        self._spawn_process(f"{host}-mount", host, *arguments)
+        log = CallLog(self.output_directory / f"history-{host}.jsonl", CLIENTS.index(host), False)
 
         def is_mounted():
-            if self._processes[f"{host}-mount"].poll() is not None:  # Its connect timed out.
-                self._spawn_process(f"{host}-mount", host, *arguments)
             return str(mount_point) in Path("/proc/self/mounts").read_text()
 
-        wait_until(is_mounted, f"{host} mounts the file system")
+        def run_mount():
+            start_time = time.time()
+            process = self._spawn_process(f"{host}-mount", host, *arguments)
+            wait_until(lambda: is_mounted() or process.poll() is not None, f"{host} mounts")
+            if not is_mounted():  # The command prints no errno, so its duration selects one.
+                is_timeout = time.time() - start_time >= CONNECT_ERROR_SECONDS["ETIMEDOUT"][0]
+                code = errno.ETIMEDOUT if is_timeout else errno.ECONNREFUSED
+                raise OSError(code, f"mount exited with status {process.returncode}")
+
+        log.record_connect(run_mount)
+        log.append_event(event="exit")
         return mount_point
 
     def _spawn_recorder(self, name, host, *arguments):

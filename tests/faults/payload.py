@@ -1,7 +1,8 @@
 """Self-identifying, incompressible file contents.
 
 The byte that a write stores at a file offset depends only on the write's ID and that offset. In
-each aligned 32-byte cell, the XOR of the first two 64-bit words is the ID.
+each aligned 32-byte cell, the XOR of the first two 64-bit words is the ID. An append cannot know
+its offset, so it repeats one cell, and its length is a multiple of the cell size.
 """
 
 import functools
@@ -12,16 +13,19 @@ from array import array
 CELL_SIZE = 32
 BLOCK_SIZE = 4096
 ZERO_ID = 0  # The ID of holes.
+APPEND_ID_FLAG = 1 << 27
 
 
 @functools.lru_cache(maxsize=4096)
 def generate_block(write_id, block_index):
     if write_id == ZERO_ID:
         return bytes(BLOCK_SIZE)
-    seed = struct.pack("<QQ", write_id, block_index)
+    is_append = write_id & APPEND_ID_FLAG
+    seed = struct.pack("<QQ", write_id, 0 if is_append else block_index)
     words = array("Q", hashlib.shake_128(seed).digest(BLOCK_SIZE))
     words[0::4] = array("Q", [word ^ write_id for word in words[1::4]])
-    return words.tobytes()
+    block = words.tobytes()
+    return block[:CELL_SIZE] * (BLOCK_SIZE // CELL_SIZE) if is_append else block
 
 
 def generate_payload(write_id, begin, end):

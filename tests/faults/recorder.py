@@ -3,10 +3,13 @@
 
 import argparse
 import concurrent.futures
+import contextlib
 import ctypes
 import errno
+import fcntl
 import itertools
 import json
+import mmap
 import os
 import random
 import signal
@@ -14,13 +17,15 @@ import threading
 import time
 
 from backends import LibraryBackend, MountBackend
-from payload import encode_runs, generate_payload
+from payload import APPEND_ID_FLAG, CELL_SIZE, ZERO_ID, encode_runs, generate_payload
 
 RECORD_SIZE = 47008
 HEADER_SIZE = 3600
 CHUNK_SIZE = 1 << 20
 GENERATION_SECONDS = 15  # All clients move to new files at this interval.
 POISON_BYTE = b"\xa5"
+WAIT_TIMEOUT_MS = 50
+FINAL_WAIT_TIMEOUT_MS = 30000
 
 
 class CallLog:
@@ -55,10 +60,27 @@ class CallLog:
         self.append_event(event="end", id=call_id, time=end_time, **details)
         return result
 
+    def record_connect(self, function):
+        """Logs and runs `function` until it succeeds, at most 10 times."""
+        for _ in range(9):
+            with contextlib.suppress(OSError):
+                return self.record_call("connect", function)
+        return self.record_call("connect", function)
+
+
+def create_read_buffer(length):
+    return ctypes.create_string_buffer(POISON_BYTE * length, length)
+
+
+def describe_read(buffer, offset, count):
+    if count < 0:
+        return {"error": errno.errorcode[-count]}
+    return {"result": count, "runs": encode_runs(buffer.raw[:count], offset)}
+
 
 class RecordedFile:
     def __init__(self, log, backend, path, flags):
-        self._log, self._backend = log, backend
+        self._log, self._backend, self._flags = log, backend, flags
         self._identity = {"path": path, "handle": log.allocate_id()}
         self._file = self._record_call("open", lambda: backend.open(path, flags))
 
@@ -77,26 +99,84 @@ class RecordedFile:
             length=length,
         )
 
-    def _read_range(self, name, offset, length, *arguments):
-        buffer = ctypes.create_string_buffer(POISON_BYTE * length, length)
-        return self._record_call(
-            name,
-            lambda: getattr(self._backend, name)(self._file, buffer, offset, *arguments),
-            lambda count: {"result": count, "runs": encode_runs(buffer.raw[:count], offset)},
-            offset=offset,
+    def append(self, length):
+        write_id = self._log.allocate_id() | APPEND_ID_FLAG
+        # The kernel splits a write at page boundaries of its buffer, which must be cell boundaries.
+        data = (ctypes.c_char * length).from_buffer(mmap.mmap(-1, CELL_SIZE + length), CELL_SIZE)
+        data.raw = generate_payload(write_id, 0, length)
+        has_flag = self._flags & os.O_APPEND
+
+        def append_data():
+            if has_flag:
+                return self._backend.pwrite(self._file, data, 0), None
+            return self._backend.append(self._file, data)
+
+        self._record_call(
+            "pwrite",
+            append_data,
+            lambda result: {"result": result[0], "returned_offset": result[1]},
+            call_id=write_id,
+            variant="O_APPEND" if has_flag else self._backend.append_variant,
             length=length,
         )
+
+    def _read_range(self, name, offset, length, **arguments):
+        buffer = create_read_buffer(length)
+        count = self._record_call(
+            name,
+            lambda: getattr(self._backend, name)(self._file, buffer, offset, **arguments),
+            lambda count: describe_read(buffer, offset, count),
+            offset=offset,
+            length=length,
+            **arguments,
+        )
+        return buffer.raw[:count]
 
     def pread(self, offset, length):
         return self._read_range("pread", offset, length)
 
     def pread_wait(self, offset, length):
-        if not self._backend.has_pread_wait:
-            return self.pread(offset, length)
+        if not self._backend.is_library:
+            self.pread(offset, length)
+            return
+        with contextlib.suppress(TimeoutError):
+            self._read_range("pread_wait", offset, length, timeout_ms=WAIT_TIMEOUT_MS)
+
+    def read_batch(self, ranges, **arguments):
+        """Logs each (offset, length) as a pread, or as a pread_wait if given `timeout_ms`."""
+        if not self._backend.is_library:
+            for offset, length in ranges:
+                self.pread(offset, length)
+            return
+        name = "pread_wait" if arguments else "pread"
+        offsets = [offset for offset, _ in ranges]
+        buffers = [create_read_buffer(length) for _, length in ranges]
+        call_ids = [self._log.allocate_id() for _ in ranges]
+        fields = {"name": name, "variant": "batch", **self._identity, **arguments}
+        for call_id, (offset, length) in zip(call_ids, ranges, strict=True):
+            self._log.append_event(
+                event="start", id=call_id, offset=offset, length=length, **fields
+            )
         try:
-            return self._read_range("pread_wait", offset, length, 50)
-        except TimeoutError:
-            return 0
+            counts = self._backend.read_batch(
+                name, self._file, buffers, offsets, *arguments.values()
+            )
+        except OSError as error:
+            counts = [-error.errno] * len(ranges)
+        end_time = time.time()
+        for call_id, *outcome in zip(call_ids, buffers, offsets, counts, strict=True):
+            self._log.append_event(
+                event="end", id=call_id, time=end_time, **describe_read(*outcome)
+            )
+
+    def lock(self, type_name, offset, length):
+        self._record_call(
+            "lock",
+            lambda: self._backend.lock(self._file, getattr(fcntl, type_name), offset, length),
+            variant=type_name,
+            offset=offset,
+            length=length,
+        )
 
     def fsync(self):
         self._record_call("fsync", lambda: self._backend.fsync(self._file))
@@ -119,6 +199,7 @@ class Workload:
     """One thread's calls on one kind of file. Subclasses define `kind` and run_step()."""
 
     rate_share = 1.0
+    open_flag_choices = (0,)
 
     def __init__(self, options, log, backend):
         self.options, self.log, self.backend = options, log, backend
@@ -138,7 +219,8 @@ class Workload:
 
     def use_file(self, path, step_count, stop_event):
         rate = self.options.rate * self.rate_share / (1 + self.options.client_index % 4)
-        file = RecordedFile(self.log, self.backend, path, os.O_RDWR | os.O_CREAT)
+        flags = os.O_RDWR | os.O_CREAT | self.random.choice(self.open_flag_choices)
+        file = RecordedFile(self.log, self.backend, path, flags)
         try:
             for _ in range(step_count):
                 if stop_event.is_set():
@@ -150,6 +232,9 @@ class Workload:
             file.fsync()  # P7: after a loss, this call and close must fail too.
         finally:
             file.close()
+
+    def read_batch(self, file, ranges):
+        file.read_batch(ranges, **self.random.choice([{}, {"timeout_ms": WAIT_TIMEOUT_MS}]))
 
     def choose_call(self, **weights):
         return self.random.choices(list(weights), list(weights.values()))[0]
@@ -168,7 +253,7 @@ class SurveyWorkload(Workload):
         row, client_count = self._next_rows.get(path, 0), self.options.client_count
         slot = max(0, (row + 2) * client_count - int(self.random.expovariate(0.2 / client_count)))
         offset = HEADER_SIZE + slot * RECORD_SIZE
-        match self.choose_call(write=45, rewrite=1, fsync=14, pread=20, wait=14, fstat=6):
+        match self.choose_call(write=45, rewrite=1, fsync=14, pread=20, wait=14, batch=4, fstat=6):
             case "write":
                 self._next_rows[path] = row + 1
                 own_slot = row * client_count + self.options.client_index
@@ -179,6 +264,10 @@ class SurveyWorkload(Workload):
                 file.pread(offset, RECORD_SIZE * self.random.choice([1, 1, 2, 5]))
             case "wait":
                 file.pread_wait(offset, RECORD_SIZE)
+            case "batch":  # Adjacent records or their headers, in any order and with repeats.
+                length = self.random.choice([240, RECORD_SIZE])
+                indexes = self.random.choices(range(max(0, slot - 8), slot + 1), k=8)
+                self.read_batch(file, [(HEADER_SIZE + i * RECORD_SIZE, length) for i in indexes])
             case "fsync":
                 file.fsync()
             case "fstat":
@@ -202,7 +291,7 @@ class OverlapWorkload(Workload):
     def run_step(self, file, path):
         offset, length = self.choose_range()
         weights = {"write": 40, "fsync": 10, "pread": 25, "hot": 10, "wait": 5, "fstat": 8}
-        match self.choose_call(**weights, truncate=self.truncate_weight):
+        match self.choose_call(**weights, batch=4, truncate=self.truncate_weight):
             case "write":
                 file.pwrite(offset, length)
             case "pread":
@@ -211,6 +300,8 @@ class OverlapWorkload(Workload):
                 file.pread(CHUNK_SIZE - 20000, 40000)
             case "wait":
                 file.pread_wait(offset, length)
+            case "batch":
+                self.read_batch(file, [self.choose_range() for _ in range(6)])
             case "fsync":
                 file.fsync()
             case "fstat":
@@ -225,7 +316,42 @@ class TruncateWorkload(OverlapWorkload):
     truncate_weight = 4
 
 
-WORKLOADS = [SurveyWorkload, OverlapWorkload, TruncateWorkload]
+class AppendWorkload(Workload):
+    """Appends of 32 bytes to 2.5 MiB, and reads near the end of the file."""
+
+    kind = "append"
+    rate_share = 0.4
+    open_flag_choices = (0, os.O_APPEND)
+
+    def run_step(self, file, path):
+        length = CELL_SIZE * int(2 ** self.random.uniform(0, 11))
+        match self.choose_call(append=60, large_append=4, pread=36):
+            case "append":
+                file.append(length)
+            case "large_append":
+                file.append(length + self.random.randrange(CHUNK_SIZE, 2500000, CELL_SIZE))
+            case "pread":
+                file.pread(max(0, file.fstat() - length), 2 * length)
+
+
+class LockWorkload(Workload):
+    """A read or a write under a blocking fcntl lock, which is held for up to 0.4 s."""
+
+    kind = "lock"
+
+    def run_step(self, file, path):
+        offset, length = self.random.randrange(4000), self.random.randint(1, 2000)
+        is_exclusive = self.random.random() < 0.6
+        file.lock("F_WRLCK" if is_exclusive else "F_RDLCK", offset, length)
+        time.sleep(self.random.choice([0, 0.02, 0.1, 0.4]))
+        (file.pwrite if is_exclusive else file.pread)(offset, length)
+        file.lock("F_UNLCK", offset, length)
+
+    def use_file(self, path, step_count, stop_event):
+        super().use_file(path, 1 + step_count // 10, stop_event)  # Its steps are slow.
+
+
+WORKLOADS = [SurveyWorkload, OverlapWorkload, TruncateWorkload, AppendWorkload, LockWorkload]
 
 
 def get_generation():
@@ -249,7 +375,13 @@ def read_all_files(options, log, backend):
     for path in paths[options.client_index :: options.client_count]:
         file = RecordedFile(log, backend, path, os.O_RDONLY)
         for offset in range(0, file.fstat() + 1, CHUNK_SIZE):
-            file.pread(offset, CHUNK_SIZE)
+            written_ranges, run_offset = [], offset
+            for length, content in encode_runs(file.pread(offset, CHUNK_SIZE), offset):
+                if isinstance(content, int) and content != ZERO_ID:
+                    written_ranges.append((run_offset, CELL_SIZE))
+                run_offset += length
+            if written_ranges:  # These are saved, so a timeout is a violation.
+                file.read_batch(written_ranges, timeout_ms=FINAL_WAIT_TIMEOUT_MS)
         file.close()
 
 
@@ -282,13 +414,7 @@ def main():
         backend = MountBackend(options.mount)
     else:
         backend = LibraryBackend(options.library, options.cluster_file)
-    for remaining_attempts in reversed(range(10)):
-        try:
-            log.record_call("connect", backend.connect)
-            break
-        except OSError:
-            if remaining_attempts == 0:
-                raise
+    log.record_connect(backend.connect)
     if options.final_read:
         read_all_files(options, log, backend)
     else:

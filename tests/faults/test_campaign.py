@@ -15,5 +15,7 @@ def test_short_campaign_has_no_violation(tmp_path):
     result = json.loads((output_directory / "seed-1" / "result.json").read_text())
     assert result["violations"] == []
     assert sum(result["faults"].values()) >= 30
-    for name in ("pwrite", "fsync", "pread", "pread_wait", "fstat", "ftruncate", "close"):
+    names = ["pwrite", "fsync", "pread", "pread_wait", "fstat", "ftruncate", "close"]
+    names += ["pwrite/O_APPEND", "pread/batch", "pread_wait/batch", "lock/F_WRLCK"]
+    for name in names:
         assert result["calls"][f"{name} ok"] > 0

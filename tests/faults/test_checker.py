@@ -6,10 +6,10 @@ import zlib
 import pytest
 from checker import find_violations
 from history import parse_history
-from payload import encode_runs, generate_payload
+from payload import APPEND_ID_FLAG, encode_runs, generate_payload
 
 FINAL_CLIENT = 3
-SESSION_EXPIRY = {"client": 0, "errors": ["EIO", "killed"]}
+SESSION_EXPIRY = {"client": 0, "errors": ["EIO", "killed"], "start_time": 1, "end_time": 999}
 
 
 class ForgedHistory:
@@ -25,8 +25,8 @@ class ForgedHistory:
         self.time += 0.5
         self.events.append({"event": event, "process": process, "time": self.time, **fields})
 
-    def start_call(self, client, name, **fields):
-        call_id = len(self.events)
+    def start_call(self, client, name, id_flag=0, **fields):
+        call_id = len(self.events) | id_flag
         self.add_event(
             client, "start", id=call_id, name=name, path="f", handle=client + 1, **fields
         )
@@ -42,6 +42,11 @@ class ForgedHistory:
         if is_saved:
             self.add_call(client, "fsync")
         return generate_payload(write_id, offset, offset + length)
+
+    def add_append(self, client, length=960, **outcome):
+        append_id = self.start_call(client, "pwrite", APPEND_ID_FLAG, length=length)
+        self.add_event(client, "end", id=append_id, **(outcome or {"result": length}))
+        return generate_payload(append_id, 0, length)
 
     def add_read(self, client, data, offset=0, length=None, name="pread"):
         runs = encode_runs(data, offset)
@@ -227,9 +232,9 @@ def test_rejects_missing_final_read(history):
 @pytest.mark.parametrize(
     "fault",
     [
-        {"client": 1, "errors": ["EIO"]},
-        {"errors": ["ENOSPC"]},
-        {"errors": ["EIO"], "start_time": 99},
+        {**SESSION_EXPIRY, "client": 1},
+        {**SESSION_EXPIRY, "errors": ["ENOSPC"]},
+        {**SESSION_EXPIRY, "start_time": 99},
     ],
 )
 def test_rejects_error_without_matching_fault(history, fault):
@@ -253,3 +258,113 @@ def test_clock_tolerance_applies_between_processes_only(history, reader, is_reje
     history.add_read(reader, old_data)
     history.time += 10
     assert bool(history.list_violated_promises(new_data, tolerance=2)) == is_rejected
+
+
+def test_rejects_late_write_of_a_killed_call(history):
+    write_id = history.start_call(0, "pwrite", offset=0, length=1000)
+    history.crashed_clients.add(0)
+    history.add_event("successor", "process", client=0, is_final=False)
+    history.add_event("successor", "exit")
+    history.add_write(1)
+    late_data = generate_payload(write_id, 0, 1000)
+    assert history.list_violated_promises(late_data, [SESSION_EXPIRY]) == {"P1/P3/P5"}
+
+
+def test_kill_does_not_excuse_the_successor(history):
+    data = history.add_write(0)
+    history.add_event("successor", "process", client=0, is_final=False)
+    assert history.list_violated_promises(data, [SESSION_EXPIRY]) == {"progress"}
+
+
+@pytest.mark.parametrize(
+    ("error", "start_time", "duration", "expected"),
+    [
+        ("ETIMEDOUT", 101, 10, set()),
+        ("ETIMEDOUT", 101, 9, {"error"}),
+        ("ETIMEDOUT", 95, 10, {"error"}),
+        ("ETIMEDOUT", 111, 10, {"error"}),
+        ("ECONNREFUSED", 101, 1, {"error"}),
+        ("EIO", 101, 10, {"error"}),
+    ],
+)
+def test_connect_may_only_time_out_within_an_outage(history, error, start_time, duration, expected):
+    data = history.add_write(0)
+    history.time = start_time
+    call_id = history.start_call(1, "connect")
+    history.time = start_time + duration
+    history.add_event(1, "end", id=call_id, error=error)
+    fault = {"connect_errors": ["ETIMEDOUT"], "outage": [100, 112]}
+    assert history.list_violated_promises(data, [fault]) == expected
+
+
+@pytest.mark.parametrize(
+    ("client", "timeout_ms", "expected"),
+    [(1, 500, set()), (1, 501, {"error"}), (FINAL_CLIENT, 500, {"error"})],
+)
+def test_rejects_early_or_final_timeout_of_pread_wait(history, client, timeout_ms, expected):
+    data = history.add_write(0)
+    history.add_call(client, "pread_wait", 0, 10, error="ETIMEDOUT", timeout_ms=timeout_ms)
+    assert history.list_violated_promises(data) == expected
+
+
+@pytest.mark.parametrize(
+    "kind", ["legal", "lost", "overwritten", "interleaved", "duplicated", "reordered", "hole"]
+)
+def test_appends_are_whole_and_ordered(history, kind):
+    first, second = history.add_append(0), history.add_append(1)
+    final_data = {
+        "legal": first + second,
+        "lost": first,
+        "overwritten": first[:320] + second,
+        "interleaved": first[:320] + second + first[320:],
+        "duplicated": first + first + second,
+        "reordered": second + first,
+        "hole": first + bytes(32) + second,
+    }[kind]
+    promises = history.list_violated_promises(final_data)
+    assert promises == set() if kind == "legal" else "append" in promises
+
+
+@pytest.mark.parametrize(("offset", "expected"), [(960, set()), (0, {"append"})])
+def test_checks_returned_offset_of_append(history, offset, expected):
+    data = history.add_append(0) + history.add_append(1, result=960, returned_offset=offset)
+    assert history.list_violated_promises(data) == expected
+
+
+@pytest.mark.parametrize(("begin", "end"), [(0, 0), (0, 320), (320, 960), (0, 960)])
+def test_accepts_part_of_a_failed_append(history, begin, end):
+    data = bytes(begin) + history.add_append(0, error="EIO")[begin:end] + history.add_append(1)
+    assert not history.list_violated_promises(data, [SESSION_EXPIRY])
+
+
+@pytest.mark.parametrize(
+    ("errors", "saved_length", "expected"),
+    [(["short append"], 320, set()), (["short append"], 288, {"append"}), ([], 320, {"error"})],
+)
+def test_short_append_needs_a_fault_and_saves_its_count(history, errors, saved_length, expected):
+    data = history.add_append(0, result=320)[:saved_length]
+    assert history.list_violated_promises(data, [{**SESSION_EXPIRY, "errors": errors}]) == expected
+
+
+def test_append_is_saved_on_return(history):
+    data = history.add_append(0)
+    history.add_call(1, "fstat", result=0)
+    assert history.list_violated_promises(data) == {"P4"}
+
+
+@pytest.mark.parametrize(
+    ("variants", "offset", "error", "expected"),
+    [
+        (("F_WRLCK", "F_RDLCK"), 9, "", {"lock"}),
+        (("F_RDLCK", "F_RDLCK"), 9, "", set()),
+        (("F_WRLCK", "F_WRLCK"), 10, "", set()),
+        (("F_WRLCK", "F_WRLCK"), 9, "EIO", set()),
+    ],
+)
+def test_locks_of_live_sessions_exclude_each_other(history, variants, offset, error, expected):
+    data = history.add_write(2)
+    history.add_call(0, "lock", 0, 10, variant=variants[0])
+    history.add_call(1, "lock", offset, 10, variant=variants[1])
+    history.add_read(1, data)
+    history.add_call(0, "pread", 0, 1000, result=1000, runs=encode_runs(data, 0), error=error)
+    assert history.list_violated_promises(data, [SESSION_EXPIRY]) == expected
