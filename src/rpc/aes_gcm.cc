@@ -53,7 +53,7 @@ class OpensslAesGcm final : public AesGcm {
 
 #ifdef SEAMFS_HAS_IPSEC_MB
 
-// The GCM functions for this processor. They keep no state outside their arguments.
+// The GCM functions for this processor. Their results depend only on their arguments.
 struct IpsecFunctions {
   aes_gcm_pre_t expand_key = nullptr;
   aes_gcm_init_t begin_message = nullptr;

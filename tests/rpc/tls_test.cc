@@ -1,6 +1,8 @@
+#include <openssl/conf.h>
 #include <sys/stat.h>
 
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "rpc/frame_stream.h"
@@ -139,6 +141,27 @@ TEST_F(TlsTest, RefusesAnotherProtocolVersion) {
   ASSERT_TRUE(peer.exchange_greetings(kProtocolVersion + 1));
   EXPECT_FALSE(peer.read_bytes(1));
   EXPECT_TRUE(server.accepted.empty());
+}
+
+TEST_F(TlsTest, OverridesSystemDefaultsThatWouldBreakTheRecordLayer) {
+  const auto path = directory / "openssl.cnf";
+  std::ofstream(path) << "openssl_conf = modules\n[modules]\nssl_conf = ssl\n"
+                         "[ssl]\nsystem_default = defaults\n[defaults]\n"
+                         "Options = KTLS\nNumTickets = 2\nRecordPadding = 512\n"
+                         "Ciphersuites = TLS_CHACHA20_POLY1305_SHA256\n";
+  ASSERT_EQ(CONF_modules_load_file(path.c_str(), nullptr, 0), 1);
+  const OpensslPointer<SSL_CTX> default_context(SSL_CTX_new(TLS_method()));
+  const auto context = create_tls_context(client_files).value();
+  TestNode receiver(make_options(Role::kServer));
+  TestNode sender(make_options(Role::kClient));
+  CONF_modules_finish();
+
+  EXPECT_NE(SSL_CTX_get_options(default_context.get()) & SSL_OP_ENABLE_KTLS, 0);
+  EXPECT_EQ(SSL_CTX_get_options(context.get()) & SSL_OP_ENABLE_KTLS, 0);
+  sender.send_message(sender.connect_to(receiver.start_listening()), make_header(1));
+  receiver.send_message(receiver.accepted.pop_value(), make_header(2));
+  EXPECT_EQ(get_request_id(receiver.messages.pop_value().header), 1);
+  EXPECT_EQ(get_request_id(sender.messages.pop_value().header), 2);
 }
 
 TEST_F(TlsTest, NamesTheFaultOfTheOwnFiles) {
