@@ -20,7 +20,8 @@ A killed caller is released differently: a thread answers its request with `EINT
 on. FUSE interrupts do not suffice. The kernel sends one for the first signal of any kind, none for a later
 SIGKILL, and none for the FLUSH of the dying process. So the thread reads `/proc/TID/status` for requests
 older than 0.5 s. The reply also frees the kernel's inode lock, so later changes of that inode wait in the
-daemon; otherwise a killed truncate could erase a newer write.
+daemon; otherwise a killed truncate could erase a newer write. The first version then inspected the system call of a
+thread that had exited, and took a waiting `RWF_APPEND` for a plain write. Such a request now has no effect.
 
 16 writers and 2 readers, 2 GB per run, alternating:
 

@@ -56,6 +56,7 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
         is_write_rollback(request.mount, inode, request.caller.pid, values->st_size)) {
       return make_error(EOPNOTSUPP, "asynchronous truncation of inode={} is refused", inode);
     }
+    SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
     SEAMFS_RETURN_IF_ERROR(file != nullptr
                                ? client.call(&Client::truncate_file, file->fh, values->st_size)
                                : client.call(&Client::truncate, inode, values->st_size));

@@ -72,22 +72,25 @@ Status handle_read(Request& request, fuse_ino_t inode, size_t size, off_t offset
 
 // The kernel raises its cached size to `end` only if the request has not been abandoned.
 template <typename Value>
-void reply_with_growth(Request& request, InodeId inode, uint64_t end,
+bool reply_with_growth(Request& request, InodeId inode, uint64_t end,
                        int (*send)(fuse_req_t, Value), Value value) {
-  request.reply([&](fuse_req_t fuse_request) {
+  return request.reply([&](fuse_req_t fuse_request) {
     request.mount.inodes.record_growth(inode, end);
     return send(fuse_request, value);
   });
 }
 
 // Returns whether the bytes were appended.
-Result<bool> write_or_append(MountState& mount, InodeId inode, pid_t thread_id, uint64_t offset,
+Result<bool> write_or_append(Request& request, InodeId inode, uint64_t offset,
                              std::span<const std::byte> bytes, const fuse_file_info& file) {
   if (file.writepage) return make_error(EIO, "whole pages of a shared mapping are refused");
+  MountState& mount = request.mount;
+  const pid_t thread_id = request.caller.pid;
   // An append arrives at the kernel's cached size, and RWF_APPEND leaves no other sign.
   const bool has_append_flag = (file.flags & O_APPEND) != 0;
   if (has_append_flag || mount.inodes.is_possible_size(inode, offset)) {
     const auto call = inspect_write_call(thread_id, offset, has_append_flag);
+    SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
     SEAMFS_RETURN_IF_ERROR(call);
     if (call->is_append) {
       SEAMFS_RETURN_IF_ERROR(mount.appender.append_piece(
@@ -106,14 +109,12 @@ Result<bool> write_or_append(MountState& mount, InodeId inode, pid_t thread_id, 
 Status handle_write(Request& request, fuse_ino_t inode, const char* data, size_t size, off_t offset,
                     fuse_file_info* file) {
   MountState& mount = request.mount;
-  const pid_t thread_id = request.caller.pid;
   const auto is_appended =
-      write_or_append(mount, inode, thread_id, offset, std::as_bytes(std::span(data, size)), *file);
-  if (!is_appended) {
-    mount.inodes.record_failed_write(inode, thread_id);
-    return std::unexpected(is_appended.error());
+      write_or_append(request, inode, offset, std::as_bytes(std::span(data, size)), *file);
+  if (!is_appended || !reply_with_growth(request, inode, offset + size, fuse_reply_write, size)) {
+    mount.inodes.record_failed_write(inode, request.caller.pid);
   }
-  reply_with_growth(request, inode, offset + size, fuse_reply_write, size);
+  SEAMFS_RETURN_IF_ERROR(is_appended);
   if (*is_appended) mount.appender.wait_for_next_piece(inode);
   return {};
 }

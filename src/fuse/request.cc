@@ -16,6 +16,12 @@ Request::Request(fuse_req_t request)
       caller(*fuse_req_ctx(request)),
       request_(request) {}
 
+Status Request::check_unanswered() {
+  const std::lock_guard lock(mutex_);
+  if (request_ != nullptr) return {};
+  return make_error(EINTR, "the request of thread_id={} was abandoned", caller.pid);
+}
+
 std::stop_token Request::watch_interrupts() {
   const auto interrupt = [](fuse_req_t /*request*/, void* source) {
     static_cast<std::stop_source*>(source)->request_stop();

@@ -8,6 +8,7 @@
 #include <optional>
 #include <thread>
 
+#include "common/result.h"
 #include "common/types.h"
 
 namespace seamfs {
@@ -30,6 +31,9 @@ class Request {
     return request != nullptr && send(request, arguments...) == 0;
   }
 
+  // Fails with EINTR if a reply has been sent. The caller may then have left its system call, so
+  // what was read about that call is valid only if this succeeds afterwards.
+  Status check_unanswered();
   // Returns a token that any signal to the caller stops.
   std::stop_token watch_interrupts();
 

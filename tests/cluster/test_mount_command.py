@@ -169,3 +169,20 @@ def test_fatal_signal_ends_call_while_servers_are_down(private_cluster):
             fcntl.lockf(file, fcntl.LOCK_EX)
             file.write(b"newest")
         assert (mount / name).read_bytes() == b"newest"
+
+
+def test_append_that_is_killed_before_it_starts_overwrites_nothing(private_cluster):
+    private_cluster.start("--servers", 3)
+    stale, other = private_cluster.mount() / "file", private_cluster.mount() / "file"
+    stale.touch()
+    scripts = ["os.pwrite(file, b'x', 100)", "os.pwritev(file, [b'+'], 0, os.RWF_APPEND)"]
+    processes = [start_blocked_process(script, stale) for script in scripts]
+    other.write_bytes(b"saved")
+    private_cluster.kill_nodes(*(f"server-{index}" for index in range(3)))
+    for process in processes:
+        process.stdin.write(b"\n")
+        time.sleep(1)
+        process.kill()
+        process.wait(30)
+    private_cluster.start()
+    assert stale.read_bytes().startswith(b"saved")
