@@ -53,6 +53,7 @@ ChunkRepairer::ChunkRepairer(Runtime& runtime, Store& store, const ClusterMap& m
       can_adopt_version_(std::move(can_adopt_version)) {}
 
 void ChunkRepairer::repair_chunk(ChunkId chunk, Callback<void> callback) {
+  if (!callbacks_.contains(chunk)) ++corrupt_count_;
   if (!callback && waiting_.size() >= kMaxWaitingCount) return;
   const auto [entry, is_new] = callbacks_.try_emplace(chunk);
   if (is_new) waiting_.insert(callback ? waiting_.begin() : waiting_.end(), chunk);

@@ -33,6 +33,8 @@ class ChunkRepairer {
   Status handle_fetch(const Route& route, const wire::ChunkAddress& address);
   Status handle_fetch_reply(const Route& route, Version version, MessagePayload payload);
 
+  // A chunk counts again if it is still corrupt after its repair has ended.
+  [[nodiscard]] uint64_t get_corrupt_count() const { return corrupt_count_; }
   [[nodiscard]] uint64_t get_repaired_count() const { return repaired_count_; }
 
  private:
@@ -58,6 +60,7 @@ class ChunkRepairer {
   std::map<ChunkId, std::vector<Callback<void>>> callbacks_;  // Of running and waiting repairs.
   std::deque<ChunkId> waiting_;
   std::map<ChunkId, Repair> running_;
+  uint64_t corrupt_count_ = 0;
   uint64_t repaired_count_ = 0;
 };
 

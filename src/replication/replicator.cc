@@ -92,6 +92,7 @@ class ReplicaTable {
     statistics.set_inactive_groups(inactive_count);
     statistics.set_resync_bytes_total(context_.resync_bytes_total);
     statistics.set_resync_pending_chunks(resync_scheduler_.get_pending_chunk_count());
+    statistics.set_corrupt_chunks_total(repairer_.get_corrupt_count());
     statistics.set_repaired_chunks_total(repairer_.get_repaired_count());
   }
 
@@ -107,9 +108,7 @@ class ReplicaTable {
   }
 
   bool can_adopt_version(GroupId group, Version version) {
-    const auto replica = replicas_.find(group);
-    const Primary* primary =
-        replica == replicas_.end() ? nullptr : replica->second.get_primary_role();
+    const Primary* primary = find_primary(group);
     return primary != nullptr && primary->can_adopt_version(version);
   }
 

@@ -301,6 +301,14 @@ TEST_F(ReplicatorTest, RepairsCorruptionOnPrimaryAndBackup) {
   cluster.run_on_server(1, [](auto& process) { process.store->start_scrub(); });
   cluster.simulation.run_for(5s);
   EXPECT_EQ(test_hooks::path_counts["replication.chunk_repaired"], 2);
+  for (const ServerId server : {0, 1, 2}) {
+    wire::ServerStatistics statistics;
+    cluster.run_on_server(
+        server, [&](auto& process) { process.replicator->collect_statistics(statistics); });
+    const uint64_t expected_count = server == 2 ? 0 : 1;
+    EXPECT_EQ(statistics.corrupt_chunks_total(), expected_count) << "server=" << server;
+    EXPECT_EQ(statistics.repaired_chunks_total(), expected_count) << "server=" << server;
+  }
   expect_equal_replicas();
 }
 
