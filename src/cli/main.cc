@@ -1,32 +1,21 @@
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include "admin/commands.h"
 #include "bench/bench_command.h"
+#include "common/process.h"
 #include "daemon/commands.h"
 #include "deployment/commands.h"
 #include "fuse/mount_command.h"
 #include "inspect/commands.h"
 
-namespace {
-
-// Servers and managers hold one descriptor for each client.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
-}  // namespace
-
 int main(int argument_count, char** arguments) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("seamfs"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e %l %v");
   spdlog::cfg::load_env_levels();
-  raise_descriptor_limit();
+  // A process may have a connection for each client, or run many clients.
+  seamfs::raise_descriptor_limit();
 
   CLI::App app("SeamFS: many machines write one file through byte-exact caches", "seamfs");
   app.set_version_flag("--version", "seamfs " SEAMFS_VERSION);

@@ -23,7 +23,7 @@ struct ClusterMap {
   [[nodiscard]] wire::MapUpdate make_snapshot() const;
 
   [[nodiscard]] bool is_deleted(InodeId inode) const {
-    return deleted_inodes.contains({inode, inode + 1});
+    return deleted_inodes.contains_value(inode);
   }
   // True if the member's server is up and has not restarted since.
   [[nodiscard]] bool is_running(const wire::Member& member) const;

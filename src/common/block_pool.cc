@@ -3,26 +3,9 @@
 #include <sys/mman.h>
 
 #include "common/arithmetic.h"
-#include "common/result.h"
+#include "common/huge_pages.h"
 
 namespace seamfs {
-namespace {
-
-constexpr size_t kHugePageBytes = 2 * kMiB;
-
-std::byte* map_region(size_t size, bool uses_huge_pages) {
-  void* mapping = mmap(nullptr, size + kHugePageBytes, PROT_READ | PROT_WRITE,
-                       MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  SEAMFS_CHECK(mapping != MAP_FAILED, "out of memory: size={}", size);
-  const size_t skipped_bytes = -reinterpret_cast<uintptr_t>(mapping) % kHugePageBytes;
-  std::byte* region = static_cast<std::byte*>(mapping) + skipped_bytes;
-  if (skipped_bytes > 0) munmap(mapping, skipped_bytes);
-  munmap(region + size, kHugePageBytes - skipped_bytes);
-  if (uses_huge_pages) madvise(region, size, MADV_HUGEPAGE);
-  return region;
-}
-
-}  // namespace
 
 BlockPool::~BlockPool() {
   for (const auto& [region, size] : regions_) munmap(region, size);
@@ -39,7 +22,7 @@ std::byte* BlockPool::allocate_block(size_t size) {
   if (best_fit == free_ranges_by_size_.end()) {
     const size_t region_size = std::max(size, kRegionBytes);
     // The first region has small pages, so that a process with few buffers stays small.
-    std::byte* region = map_region(region_size, /*uses_huge_pages=*/!regions_.empty());
+    std::byte* region = map_aligned_region(region_size, /*uses_huge_pages=*/!regions_.empty());
     regions_.emplace(region, region_size);
     mapped_bytes_ += region_size;
     insert_free_range(region, region_size);

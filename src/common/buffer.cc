@@ -79,6 +79,12 @@ Extent Extent::crop(ByteRange range) const {
   return {overlap.begin, std::move(part), part_checksum};
 }
 
+size_t count_bytes(const ExtentList& extents) {
+  size_t byte_count = 0;
+  for (const Extent& extent : extents) byte_count += extent.data.size();
+  return byte_count;
+}
+
 ExtentList copy_to_extents(uint64_t offset, std::span<const std::byte> bytes) {
   // The pool also serves the short ends of a large write: their sizes vary, so the C library would
   // often take them from pages that were never touched.

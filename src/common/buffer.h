@@ -69,6 +69,8 @@ struct Extent {
 
 using ExtentList = std::vector<Extent>;
 
+size_t count_bytes(const ExtentList& extents);
+
 // Copies `bytes`, which belong at file offset `offset`, into extents.
 ExtentList copy_to_extents(uint64_t offset, std::span<const std::byte> bytes);
 

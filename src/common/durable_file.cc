@@ -6,16 +6,19 @@
 
 #include <cstring>
 
+#include "common/file_descriptor.h"
+
 namespace seamfs {
 namespace {
 
 namespace fs = std::filesystem;
 
 Status sync_directory(const fs::path& path) {
-  const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  const int code = descriptor >= 0 && fsync(descriptor) == 0 ? 0 : errno;
-  if (descriptor >= 0) close(descriptor);
-  if (code != 0) return make_error(code, "cannot sync {}: {}", path.string(), std::strerror(code));
+  const FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.is_open() || fsync(directory.get()) != 0) {
+    const int code = errno;
+    return make_error(code, "cannot sync {}: {}", path.string(), std::strerror(code));
+  }
   return {};
 }
 
@@ -41,16 +44,15 @@ Status create_synced_directories(const fs::path& path) {
 Status replace_file(const fs::path& path, std::string_view contents, mode_t mode) {
   SEAMFS_RETURN_IF_ERROR(create_synced_directories(get_parent(path)));
   std::string temporary_path = path.string() + ".XXXXXX";
-  const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);
-  if (descriptor >= 0) errno = ENOSPC;  // A short write sets no errno.
-  const bool is_replaced =
-      descriptor >= 0 && fchmod(descriptor, mode) == 0 &&
-      write(descriptor, contents.data(), contents.size()) == std::ssize(contents) &&
-      fsync(descriptor) == 0 && rename(temporary_path.c_str(), path.c_str()) == 0;
+  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
+  if (file.is_open()) errno = ENOSPC;  // A short write sets no errno.
+  if (file.is_open() && fchmod(file.get(), mode) == 0 &&
+      write(file.get(), contents.data(), contents.size()) == std::ssize(contents) &&
+      fsync(file.get()) == 0 && rename(temporary_path.c_str(), path.c_str()) == 0) {
+    return sync_directory(get_parent(path));
+  }
   const int code = errno;
-  if (descriptor >= 0) close(descriptor);
-  if (is_replaced) return sync_directory(get_parent(path));
-  if (descriptor >= 0) unlink(temporary_path.c_str());
+  if (file.is_open()) unlink(temporary_path.c_str());
   return make_error(code, "cannot write {}: {}", path.string(), std::strerror(code));
 }
 

@@ -23,6 +23,7 @@ class RangeSet {
   // Returns the smallest range that contains the set.
   [[nodiscard]] ByteRange get_bounds() const;
   [[nodiscard]] bool contains(ByteRange range) const;
+  [[nodiscard]] bool contains_value(uint64_t value) const { return contains({value, value + 1}); }
   [[nodiscard]] bool overlaps(ByteRange range) const { return find_first(range).has_value(); }
   // Returns the lowest range of the set that overlaps `window`, cropped to `window`.
   [[nodiscard]] std::optional<ByteRange> find_first(ByteRange window) const;

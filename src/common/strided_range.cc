@@ -1,5 +1,7 @@
 #include "common/strided_range.h"
 
+#include "common/arithmetic.h"
+
 namespace seamfs {
 namespace {
 
@@ -10,7 +12,7 @@ using Wide = unsigned __int128;
 std::optional<uint64_t> find_multiple_in_interval(uint64_t step, uint64_t modulus, uint64_t low,
                                                   uint64_t high) {
   if (step == 0) return std::nullopt;
-  const uint64_t without_wrap = (low + step - 1) / step;
+  const uint64_t without_wrap = divide_rounding_up(low, step);
   if (without_wrap * step <= high) return without_wrap;
   const auto wrap_count =
       find_multiple_in_interval(modulus % step, step, step - high % step, step - low % step);

@@ -56,20 +56,15 @@ Result<std::unique_ptr<MetricsExporter>> export_statistics(const std::string& ad
   _exit(1);
 }
 
-Result<int> run_server(const std::string& config_path) {
-  const TerminationSignals signals;
-  const auto config = load_server_config(config_path);
-  SEAMFS_RETURN_IF_ERROR(config);
-  const auto created_transport = Transport::create(config->transport);
-  SEAMFS_RETURN_IF_ERROR(created_transport);
-  Transport& transport = **created_transport;
-  const auto store = open_store(transport, config->store);
+Status run_server(const ServerConfig& config, Transport& transport,
+                  const TerminationSignals& signals) {
+  const auto store = open_store(transport, config.store);
   SEAMFS_RETURN_IF_ERROR(store);
-  StorageServer server(transport, transport, **store, config->server, exit_on_error);
+  StorageServer server(transport, transport, **store, config.server, exit_on_error);
   const absl::Cleanup stop_transport = [&] { transport.stop(); };
 
   const auto exporter =
-      export_statistics(config->metrics_address, "seamfs_server_", transport, server);
+      export_statistics(config.metrics_address, "seamfs_server_", transport, server);
   SEAMFS_RETURN_IF_ERROR(exporter);
   transport.run_exclusive([&] {
     server.start([](const Status& status) {
@@ -77,49 +72,56 @@ Result<int> run_server(const std::string& config_path) {
     });
   });
   signals.wait_for_signal();
-  return 0;
+  return {};
 }
 
-Result<int> run_manager(const std::string& config_path) {
-  const TerminationSignals signals;
-  const auto config = load_manager_config(config_path);
-  SEAMFS_RETURN_IF_ERROR(config);
-  const auto created_transport = Transport::create(config->transport);
-  SEAMFS_RETURN_IF_ERROR(created_transport);
-  Transport& transport = **created_transport;
-  const auto store = create_etcd_store(transport, config->etcd);
+Status run_manager(const ManagerConfig& config, Transport& transport,
+                   const TerminationSignals& signals) {
+  const auto store = create_etcd_store(transport, config.etcd);
   SEAMFS_RETURN_IF_ERROR(store);
-  const MemberMonitor monitor(config->etcd);
-  ManagerOptions options = config->manager;
+  const MemberMonitor monitor(config.etcd);
+  ManagerOptions options = config.manager;
   options.list_store_warnings = [&monitor] { return monitor.list_warnings(); };
   Manager manager(transport, transport, **store, std::move(options));
   const absl::Cleanup stop_transport = [&] { transport.stop(); };
 
   const auto exporter =
-      export_statistics(config->metrics_address, "seamfs_manager_", transport, manager);
+      export_statistics(config.metrics_address, "seamfs_manager_", transport, manager);
   SEAMFS_RETURN_IF_ERROR(exporter);
   Status started;
   transport.run_exclusive([&] { started = manager.start(); });
   SEAMFS_RETURN_IF_ERROR(started);
-  SEAMFS_RETURN_IF_ERROR(create_synced_directories(config->etcd.pid_file.parent_path()));
-  const auto supervisor = EtcdSupervisor::start(config->etcd);
+  SEAMFS_RETURN_IF_ERROR(create_synced_directories(config.etcd.pid_file.parent_path()));
+  const auto supervisor = EtcdSupervisor::start(config.etcd);
   SEAMFS_RETURN_IF_ERROR(supervisor);
   signals.wait_for_signal();
-  return 0;
+  return {};
+}
+
+template <typename Config>
+void add_node_command(CLI::App& command,
+                      Result<Config> (*load_config)(const std::filesystem::path&),
+                      Status (*run_node)(const Config&, Transport&, const TerminationSignals&)) {
+  auto config_path = std::make_shared<std::string>();
+  command.add_option("NODE_FILE", *config_path, "node.toml, from `seamfs init`")->required();
+  set_action(command, [config_path, load_config, run_node]() -> Result<int> {
+    const TerminationSignals signals;
+    const auto config = load_config(*config_path);
+    SEAMFS_RETURN_IF_ERROR(config);
+    const auto transport = Transport::create(config->transport);
+    SEAMFS_RETURN_IF_ERROR(transport);
+    SEAMFS_RETURN_IF_ERROR(run_node(*config, **transport, signals));
+    return 0;
+  });
 }
 
 }  // namespace
 
 void add_daemon_commands(CLI::App& app) {
-  const auto add_command = [&app](const char* name, const char* description,
-                                  Result<int> (*run)(const std::string&)) {
-    auto config_path = std::make_shared<std::string>();
-    CLI::App& command = *app.add_subcommand(name, description);
-    command.add_option("NODE_FILE", *config_path, "node.toml, from `seamfs init`")->required();
-    set_action(command, [config_path, run] { return run(*config_path); });
-  };
-  add_command("server", "Run a storage server", run_server);
-  add_command("manager", "Run a manager and its etcd member", run_manager);
+  add_node_command(*app.add_subcommand("server", "Run a storage server"), load_server_config,
+                   run_server);
+  add_node_command(*app.add_subcommand("manager", "Run a manager and its etcd member"),
+                   load_manager_config, run_manager);
 }
 
 }  // namespace seamfs

@@ -120,10 +120,12 @@ class EtcdStore : public MetadataStore {
   Result<ReadResults> send_transaction(const Transaction& transaction) {
     const auto response = call_member(members_[member_index_].client_address, transaction);
     if (!response) {
-      // libcurl keeps an HTTP/2 connection after a timeout, even if its peer is gone.
-      if (response.error().code == ETIMEDOUT) client_ = {tls_, HttpClient::Protocol::kGrpc};
+      if (response.error().code == ETIMEDOUT) {
+        ++timeout_count_;
+        // libcurl keeps an HTTP/2 connection after a timeout, even if its peer is gone.
+        client_ = {tls_, HttpClient::Protocol::kGrpc};
+      }
       member_index_ = (member_index_ + 1) % members_.size();
-      if (response.error().code == ETIMEDOUT) ++timeout_count_;
       return std::unexpected(response.error());
     }
     timeout_count_ = 0;

@@ -1,7 +1,6 @@
 #include "etcd/member_monitor.h"
 
-#include <condition_variable>
-
+#include "common/interruptible_sleep.h"
 #include "etcd/membership.h"
 
 namespace seamfs {
@@ -23,7 +22,7 @@ std::vector<std::string> MemberMonitor::list_warnings() const {
 void MemberMonitor::probe_members(const std::stop_token& stop) {
   using Kind = MemberState::Kind;
   Membership membership(options_);
-  while (!stop.stop_requested()) {
+  do {
     std::vector<std::string> warnings;
     for (const EtcdMember& member : options_.members) {
       const Kind kind = membership.probe_member(member).kind;
@@ -33,10 +32,9 @@ void MemberMonitor::probe_members(const std::stop_token& stop) {
           member.peer_address,
           kind == Kind::kUnreachable ? "is unreachable: start its manager" : "is rejoining"));
     }
-    std::unique_lock lock(mutex_);
+    const std::scoped_lock lock(mutex_);
     warnings_ = std::move(warnings);
-    std::condition_variable_any().wait_for(lock, stop, kProbeInterval, [] { return false; });
-  }
+  } while (sleep_unless_stopped(stop, kProbeInterval));
 }
 
 }  // namespace seamfs

@@ -1,18 +1,18 @@
 #include "etcd/member_process.h"
 
 #include <absl/strings/str_split.h>
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstring>
 #include <fstream>
 #include <thread>
 
 #include "common/durable_file.h"
+#include "common/process.h"
 #include "common/types.h"
 #include "manager/metadata_store.h"
 
@@ -23,48 +23,6 @@ namespace fs = std::filesystem;
 
 constexpr uint64_t kMaxLogFileBytes = 16 * kMiB;  // Checked at each start.
 constexpr uint64_t kBackendQuotaBytes = 8 * kGiB;
-
-// etcd would take its ETCD_* variables as further settings.
-std::vector<char*> list_environment() {
-  std::vector<char*> variables;
-  for (char** variable = environ; *variable != nullptr; ++variable) {
-    if (!std::string_view(*variable).starts_with("ETCD_")) variables.push_back(*variable);
-  }
-  variables.push_back(nullptr);
-  return variables;
-}
-
-Result<pid_t> spawn_process(std::vector<std::string> arguments, const fs::path& log_file) {
-  std::vector<char*> pointers;
-  pointers.reserve(arguments.size() + 1);
-  for (std::string& argument : arguments) pointers.push_back(argument.data());
-  pointers.push_back(nullptr);
-
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_file.c_str(),
-                                   O_WRONLY | O_CREAT | O_APPEND, 0600);
-  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  sigset_t no_signals;
-  sigemptyset(&no_signals);
-  posix_spawnattr_setsigmask(&attributes, &no_signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSID);
-
-  pid_t pid = 0;
-  const int error = posix_spawnp(&pid, pointers.front(), &actions, &attributes, pointers.data(),
-                                 list_environment().data());
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) {
-    return make_error(error, "cannot start {} with log_file={}: {}", arguments.front(),
-                      log_file.string(), std::strerror(error));
-  }
-  return pid;
-}
 
 }  // namespace
 
@@ -91,8 +49,10 @@ Status MemberProcess::start(const std::vector<EtcdMember>& initial_members, bool
   if (fs::file_size(options_.log_file, error) > kMaxLogFileBytes && !error) {
     fs::rename(options_.log_file, options_.log_file.string() + ".previous", error);
   }
-  const auto pid =
-      spawn_process(list_arguments(initial_members, is_new_cluster), options_.log_file);
+  // etcd would take its ETCD_* variables as further settings.
+  const auto pid = spawn_daemon({.arguments = list_arguments(initial_members, is_new_cluster),
+                                 .log_file = options_.log_file,
+                                 .excluded_variable_prefix = "ETCD_"});
   SEAMFS_RETURN_IF_ERROR(pid);
   pid_ = *pid;
   is_child_ = true;
@@ -157,13 +117,10 @@ std::string MemberProcess::get_data_argument() const {
 
 // The command line also tells a reused process ID and a zombie from the member.
 bool MemberProcess::is_member_process(pid_t pid) const {
-  std::ifstream command_line(fmt::format("/proc/{}/cmdline", pid));
-  for (std::string argument; std::getline(command_line, argument, '\0');) {
-    if (argument == get_data_argument()) return true;
-  }
-  return false;
+  return std::ranges::count(read_process_arguments(pid), get_data_argument()) > 0;
 }
 
+// Not synced: a supervisor that crashes before the rename leaves a member that nobody can adopt.
 Status MemberProcess::write_pid_file() const {
   const fs::path temporary_path = options_.pid_file.string() + ".new";
   const bool is_written = (std::ofstream(temporary_path) << pid_ << '\n').flush().good();

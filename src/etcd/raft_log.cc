@@ -5,6 +5,7 @@
 #include <fstream>
 #include <set>
 
+#include "common/arithmetic.h"
 #include "common/buffer.h"
 
 namespace seamfs {
@@ -39,7 +40,7 @@ bool read_record(std::istream& file, UnknownFieldSet& record) {
   file.read(reinterpret_cast<char*>(&length), sizeof(length));
   length &= kLengthMask;
   if (!file || length == 0 || length > kMaxRecordBytes) return false;
-  std::string frame((length + 7) / 8 * 8, '\0');
+  std::string frame(round_up(length, 8), '\0');
   return file.read(frame.data(), frame.size()) && record.ParseFromArray(frame.data(), length);
 }
 

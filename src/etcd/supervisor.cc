@@ -2,10 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include <condition_variable>
-#include <mutex>
 #include <thread>
 
+#include "common/interruptible_sleep.h"
 #include "etcd/member_process.h"
 #include "etcd/membership.h"
 #include "etcd/position_server.h"
@@ -80,14 +79,14 @@ class ThreadedSupervisor : public EtcdSupervisor {
       restart_delay = Clock::now() - start_time > kStableRunTime
                           ? kPollInterval
                           : std::min(2 * restart_delay, kMaxRestartDelay);
-      sleep_for(restart_delay);
+      sleep_unless_stopped(stop_, restart_delay);
     }
     process_.stop();
   }
 
   void watch_member() {
     Clock::time_point next_check_time;
-    while (sleep_for(kPollInterval)) {
+    while (sleep_unless_stopped(stop_, kPollInterval)) {
       if (!process_.is_running()) {
         return spdlog::warn("{} has exited; see {}", get_name(), options_.log_file.string());
       }
@@ -150,7 +149,7 @@ class ThreadedSupervisor : public EtcdSupervisor {
         log_wait(states);
         log_time = now;
       }
-    } while (sleep_for(kPollInterval));
+    } while (sleep_unless_stopped(stop_, kPollInterval));
     return {};
   }
 
@@ -166,14 +165,6 @@ class ThreadedSupervisor : public EtcdSupervisor {
 
   [[nodiscard]] LogPosition read_own_position() const {
     return read_log_position(options_.data_directory, options_.members.size());
-  }
-
-  // Returns false if the supervisor is stopping.
-  bool sleep_for(Duration duration) {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any().wait_for(lock, stop_, duration, [] { return false; });
-    return !stop_.stop_requested();
   }
 
   [[nodiscard]] const std::string& get_name() const { return options_.get_local_member().name; }

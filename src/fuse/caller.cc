@@ -14,7 +14,7 @@
 #include <thread>
 #include <vector>
 
-#include "rpc/file_descriptor.h"
+#include "common/file_descriptor.h"
 
 namespace seamfs {
 namespace {
@@ -37,7 +37,7 @@ bool has_own_proc() {
 std::string read_proc_file(pid_t thread_id, std::string_view name) {
   if (!has_own_proc()) return {};
   const std::string path = fmt::format("/proc/{}/{}", thread_id, name);
-  const rpc::FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   std::array<char, 4096> buffer;
   const ssize_t byte_count = read(file.get(), buffer.data(), buffer.size());
   return {buffer.data(), static_cast<size_t>(std::max<ssize_t>(0, byte_count))};

@@ -74,7 +74,7 @@ Status Backup::handle_entry(const wire::LogEntry& header, MessagePayload payload
     return make_error(EPROTO, "log entry out of order: epoch={} sequence={}", version.epoch,
                       version.sequence);
   }
-  Task acknowledger = make_acknowledger(version, get_payload_bytes(entry->mutation));
+  Task acknowledger = make_acknowledger(version, count_bytes(entry->mutation.extents));
   log_.append_entry(std::move(*entry), std::move(acknowledger));
   log_.trim_tail(decode_version(header.committed_version()));
   return {};
@@ -90,10 +90,10 @@ void Backup::apply_during_resync(Mutation mutation, Version previous_chunk_versi
     mutation.version = kIncompleteVersion;
   }
   Task on_durable = [&connections = context_.accepted_connections,
-                     byte_count = get_payload_bytes(mutation)] {
+                     byte_count = count_bytes(mutation.extents)] {
     connections.remove_backlog(byte_count);
   };
-  context_.accepted_connections.add_backlog(get_payload_bytes(mutation));
+  context_.accepted_connections.add_backlog(count_bytes(mutation.extents));
   log_.apply_unordered(std::move(mutation), std::move(on_durable));
 }
 

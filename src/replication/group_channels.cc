@@ -110,7 +110,7 @@ wire::GroupMessage& GroupChannels::add_message(const Route& route, const ExtentL
   message.set_exchange_id(route.exchange_id);
   encode_extents(extents, message.mutable_extents(), batch.payload);
   message.mutable_writers()->Add(writers.begin(), writers.end());
-  for (const Extent& extent : extents) batch.payload_bytes += extent.data.size();
+  batch.payload_bytes += count_bytes(extents);
   return message;
 }
 

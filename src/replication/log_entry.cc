@@ -87,10 +87,4 @@ Status check_payload(ChunkId chunk, const MessagePayload& payload) {
                     payload.extents[0].offset, chunk.index);
 }
 
-uint64_t get_payload_bytes(const Mutation& mutation) {
-  uint64_t byte_count = 0;
-  for (const Extent& extent : mutation.extents) byte_count += extent.data.size();
-  return byte_count;
-}
-
 }  // namespace seamfs::replication

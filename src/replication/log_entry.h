@@ -32,6 +32,5 @@ ChunkId get_affected_chunk(const Mutation& mutation);
 Mutation make_chunk_replacement(ChunkId chunk, Version version, MessagePayload payload);
 // Fails with EINVAL unless the extents lie in `chunk`.
 Status check_payload(ChunkId chunk, const MessagePayload& payload);
-uint64_t get_payload_bytes(const Mutation& mutation);
 
 }  // namespace seamfs::replication

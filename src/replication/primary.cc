@@ -76,8 +76,8 @@ void Primary::submit(Mutation mutation, Callback<void> callback) {
   mutation.version = {marker_version_.epoch, log_.get_version().sequence + 1};
   mutation.sets_group_version = true;
   if (mutation.kind == Mutation::Kind::kTruncate) truncate_version_ = mutation.version;
-  commit_queue_.add_waiter(mutation.version, get_payload_bytes(mutation), std::move(callback));
-  context_.resync_scheduler.record_client_write(get_payload_bytes(mutation),
+  commit_queue_.add_waiter(mutation.version, count_bytes(mutation.extents), std::move(callback));
+  context_.resync_scheduler.record_client_write(count_bytes(mutation.extents),
                                                 context_.uncommitted_bytes);
   append_entry(std::move(mutation));
 }

@@ -135,7 +135,7 @@ void Connection::read_frames() {
   std::vector<Frame> frames;
   for (int count = 0; count < kMaxTransfersPerTurn && !is_closed_ && !is_paused_; ++count) {
     const Result<bool> has_more = reader_.read_from_socket(socket_.native_handle(), frames);
-    if (!frames.empty()) observer_.handle_frames(id_, peer_role_, std::exchange(frames, {}), loop_);
+    if (!frames.empty()) inbox_.add_frames(id_, peer_role_, std::exchange(frames, {}));
     if (!has_more) return fail(has_more.error());
     if (!*has_more) return;
   }
@@ -143,7 +143,7 @@ void Connection::read_frames() {
 
 void Connection::fail(const Error& reason) {
   close_socket();
-  observer_.handle_failure(id_, reason, loop_);
+  inbox_.add_failure(id_, reason);
 }
 
 }  // namespace seamfs::rpc

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "rpc/event_loop.h"
+#include "rpc/frame_inbox.h"
 #include "rpc/frame_stream.h"
 #include "rpc/handshake.h"
 
@@ -12,17 +13,8 @@ namespace seamfs::rpc {
 // The socket I/O of one connection. It reads on one event loop, and any thread may write.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  // Called on the loop's thread.
-  class Observer {
-   public:
-    virtual ~Observer() = default;
-    virtual void handle_frames(ConnectionId connection, Role peer_role, std::vector<Frame> frames,
-                               EventLoop& loop) = 0;
-    virtual void handle_failure(ConnectionId connection, const Error& reason, EventLoop& loop) = 0;
-  };
-
-  Connection(ConnectionId id, EventLoop& loop, Observer& observer)
-      : id_(id), loop_(loop), observer_(observer), socket_(loop.get_context()) {}
+  Connection(ConnectionId id, EventLoop& loop, FrameInbox& inbox)
+      : id_(id), loop_(loop), inbox_(inbox), socket_(loop.get_context()) {}
 
   // These are thread-safe. A request makes no system call. If it returns true, and after
   // request_close(), the caller must call wake_loop(). After a send, write_directly() also
@@ -55,7 +47,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   const ConnectionId id_;
   EventLoop& loop_;
-  Observer& observer_;
+  FrameInbox& inbox_;
 
   std::mutex outbox_mutex_;
   std::vector<OutgoingFrame> outbox_;

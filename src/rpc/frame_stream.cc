@@ -25,12 +25,6 @@ Buffer copy_unless_empty(std::span<const std::byte> bytes) {
   return bytes.empty() ? Buffer() : Buffer::copy_from(bytes);
 }
 
-size_t get_total_size(std::span<const iovec> parts) {
-  size_t size = 0;
-  for (const iovec& part : parts) size += part.iov_len;
-  return size;
-}
-
 // Converts the result of a system call. Returns 0 if the call would have blocked.
 Result<size_t> check_transfer(ssize_t size) {
   if (size > 0) return size;

@@ -71,8 +71,7 @@ size_t RecordEncryptor::encrypt_record(std::span<const iovec> content, std::byte
 
 size_t RecordEncryptor::write_record(std::byte content_type, std::span<const iovec> content,
                                      std::byte* output) {
-  size_t content_size = 0;
-  for (const iovec& part : content) content_size += part.iov_len;
+  const size_t content_size = get_total_size(content);
   SEAMFS_CHECK(content_size <= kMaxRecordContentBytes, "content_size={}", content_size);
   const size_t length = content_size + kRecordOverheadBytes - kRecordHeaderBytes;
   std::byte* position = std::ranges::copy(kRecordHeaderPrefix, output).out;

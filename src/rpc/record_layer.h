@@ -19,6 +19,12 @@ inline constexpr size_t kMaxRecordContentBytes = 16384;
 // RFC 8446, section 5.5, allows 2^24.5 records per AES-GCM key.
 inline constexpr uint64_t kRecordsPerKey = uint64_t{1} << 23;
 
+inline size_t get_total_size(std::span<const iovec> parts) {
+  size_t size = 0;
+  for (const iovec& part : parts) size += part.iov_len;
+  return size;
+}
+
 // The state of one direction of a connection.
 struct TrafficSecret {
   std::array<std::byte, 32> bytes{};

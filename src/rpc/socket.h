@@ -4,8 +4,8 @@
 #include <string>
 
 #include "common/address.h"
+#include "common/file_descriptor.h"
 #include "common/result.h"
-#include "rpc/file_descriptor.h"
 
 // Every socket is non-blocking and closed on exec.
 

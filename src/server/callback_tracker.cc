@@ -53,7 +53,7 @@ void CallbackTracker::complete_session(SessionId holder) { complete(list_keys(ho
 void CallbackTracker::complete_files(const RangeSet& inodes) {
   std::vector<Key> keys;
   for (const auto& [key, pending] : pending_) {
-    if (inodes.contains({pending.inode, pending.inode + 1})) keys.push_back(key);
+    if (inodes.contains_value(pending.inode)) keys.push_back(key);
   }
   complete(keys);
 }

@@ -149,7 +149,7 @@ Status PrimaryGroup::accept_report(const Request& request) {
 void PrimaryGroup::submit_flush(Request request) {
   const SessionId session = request.get_session();
   const InodeId inode = request.get_inode();
-  uint64_t byte_count = 0;
+  const uint64_t byte_count = count_bytes(request.extents);
   for (const Extent& extent : request.extents) {
     if (!leases_.get_table().is_writable(session, inode, extent.get_range()) && SEAMFS_RULE("L4")) {
       SEAMFS_COVER("server.flush_without_lease");
@@ -159,7 +159,6 @@ void PrimaryGroup::submit_flush(Request request) {
                        .error());
       return;
     }
-    byte_count += extent.data.size();
   }
   const Status recorded = server.manager.record_creation_revision(
       request.message.flush().creation_revision(), request.message.flush().creation_signature());

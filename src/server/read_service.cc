@@ -28,12 +28,6 @@ bool needs_lease(const Request& request) {
          has_mode(request, wire::ReadRequest::READ_AHEAD);
 }
 
-uint64_t count_bytes(const ExtentList& extents) {
-  uint64_t byte_count = 0;
-  for (const Extent& extent : extents) byte_count += extent.data.size();
-  return byte_count;
-}
-
 }  // namespace
 
 ReadService::ReadService(GroupContext& group, CallbackTracker& callbacks, LeaseService& leases)
@@ -95,7 +89,7 @@ void ReadService::fail_deleted_files(const RangeSet& inodes) {
   for (auto entry = reads_.begin(); entry != reads_.end();) {
     const Read& read = (entry++)->second;
     const InodeId inode = read.request.get_inode();
-    if (!inodes.contains({inode, inode + 1})) continue;
+    if (!inodes.contains_value(inode)) continue;
     read.request.fail(make_deleted_file_error(inode));
     erase(read);
   }

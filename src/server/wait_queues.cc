@@ -77,7 +77,7 @@ void WaitQueues::drop_abandoned() {
 void WaitQueues::fail_deleted_files(const RangeSet& inodes) {
   std::erase_if(queues_, [&](const auto& entry) {
     const auto& [inode, queue] = entry;
-    if (!inodes.contains({inode, inode + 1})) return false;
+    if (!inodes.contains_value(inode)) return false;
     for (const Request& request : queue) request.fail(make_deleted_file_error(inode));
     return true;
   });

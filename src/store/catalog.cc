@@ -144,7 +144,7 @@ void Catalog::delete_group_files(GroupId group, const RangeSet& inodes) {
     if (rows.empty()) return;
     auto& [key, file] = rows.front();
     window.begin = key.secondary + 1;
-    if (!inodes.contains({key.secondary, key.secondary + 1})) continue;
+    if (!inodes.contains_value(key.secondary)) continue;
     detach_chunks(file);
     files_.erase(key);
   }

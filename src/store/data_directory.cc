@@ -1,10 +1,11 @@
 #include "store/data_directory.h"
 
-#include <fcntl.h>
 #include <sys/file.h>
 #include <toml++/toml.h>
 
 #include <sstream>
+
+#include "common/durable_file.h"
 
 namespace seamfs::store {
 namespace {
@@ -12,22 +13,14 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kIdentityName = "identity.toml";
-constexpr std::string_view kTemporaryName = "identity.tmp";
 
-Status write_identity(const PosixFile& directory, const std::string& cluster_id,
-                      ServerId server_id) {
+Status write_identity(const fs::path& path, const std::string& cluster_id, ServerId server_id) {
   std::ostringstream text;
   text << toml::table{{"format_version", kDiskFormatVersion},
                       {"cluster_id", cluster_id},
                       {"server_id", server_id}}
        << '\n';
-  const auto file =
-      PosixFile::open(directory.get_path() / kTemporaryName, O_WRONLY | O_CREAT | O_TRUNC);
-  SEAMFS_RETURN_IF_ERROR(file);
-  SEAMFS_RETURN_IF_ERROR(file->write(0, std::as_bytes(std::span(text.view()))));
-  SEAMFS_RETURN_IF_ERROR(file->sync());
-  SEAMFS_RETURN_IF_ERROR(rename_file(file->get_path(), directory.get_path() / kIdentityName));
-  return directory.sync();
+  return replace_file(path / kIdentityName, text.view(), 0600);
 }
 
 Status check_identity(const fs::path& path, const std::string& cluster_id, ServerId server_id) {
@@ -73,10 +66,12 @@ Result<PosixFile> claim_data_directory(const fs::path& path, const std::string& 
   auto entries = list_directory(path);
   SEAMFS_RETURN_IF_ERROR(entries);
   std::erase_if(*entries, [](const fs::path& entry) {
-    return entry.filename() == "lost+found" || entry.filename() == kTemporaryName;
+    // A crash in write_identity() leaves a temporary file.
+    const bool is_temporary = entry.stem() == kIdentityName;
+    return entry.filename() == "lost+found" || is_temporary;
   });
   if (entries->empty()) {
-    SEAMFS_RETURN_IF_ERROR(write_identity(*directory, cluster_id, server_id));
+    SEAMFS_RETURN_IF_ERROR(write_identity(path, cluster_id, server_id));
   } else if (std::ranges::count(*entries, path / kIdentityName) == 0) {
     return make_error(ENOTEMPTY, "data directory {} is not empty and has no {}", path.string(),
                       kIdentityName);

@@ -4,6 +4,8 @@
 
 #include <cstring>
 
+#include "common/huge_pages.h"
+#include "common/interruptible_sleep.h"
 #include "store/segment_files.h"
 #include "store/worker_pool.h"
 
@@ -13,23 +15,16 @@ namespace {
 constexpr size_t kWriteThreadCount = 8;
 constexpr size_t kReadThreadCount = 32;
 constexpr Duration kHousekeepingInterval = std::chrono::milliseconds(200);
-constexpr size_t kHugePageBytes = 2 * kMiB;
 
 // Aligned memory for O_DIRECT. As one huge page, it is pinned in one step and is a single
 // scatter-gather element, so that the block layer does not split the write.
 class StagingBuffer {
  public:
   StagingBuffer()
-      : mapping_(mmap(nullptr, kMappedBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS,
-                      -1, 0)) {
-    SEAMFS_CHECK(mapping_ != MAP_FAILED, "out of memory: size={}", kMappedBytes);
-    const size_t skipped_bytes = -reinterpret_cast<uintptr_t>(mapping_) % kHugePageBytes;
-    bytes_ = {static_cast<std::byte*>(mapping_) + skipped_bytes, kHugePageBytes};
-    madvise(bytes_.data(), bytes_.size(), MADV_HUGEPAGE);
-  }
+      : bytes_(map_aligned_region(kHugePageBytes, /*uses_huge_pages=*/true), kHugePageBytes) {}
   StagingBuffer(const StagingBuffer&) = delete;
   StagingBuffer& operator=(const StagingBuffer&) = delete;
-  ~StagingBuffer() { munmap(mapping_, kMappedBytes); }
+  ~StagingBuffer() { munmap(bytes_.data(), bytes_.size()); }
 
   Status copy_and_write(const PosixFile& file, uint64_t offset, const BufferList& data) {
     size_t staged_bytes = 0;
@@ -49,9 +44,6 @@ class StagingBuffer {
   }
 
  private:
-  static constexpr size_t kMappedBytes = 2 * kHugePageBytes;
-
-  void* mapping_;
   std::span<std::byte> bytes_;
 };
 
@@ -132,13 +124,9 @@ class FileDevice final : public SegmentDevice {
   }
 
   void run_housekeeping(const std::stop_token& stop) {
-    std::mutex mutex;
-    std::condition_variable_any stop_requested;
-    std::unique_lock lock(mutex);
     while (!stop.stop_requested()) {
       files_.measure_space();
-      if (files_.delete_unused_file()) continue;
-      stop_requested.wait_for(lock, stop, kHousekeepingInterval, [] { return false; });
+      if (!files_.delete_unused_file()) sleep_unless_stopped(stop, kHousekeepingInterval);
     }
   }
 

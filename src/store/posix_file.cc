@@ -36,18 +36,15 @@ Status PosixFile::preallocate(const fs::path& path, uint64_t size) {
   const Result<PosixFile> file = open(path, O_RDWR | O_CREAT);
   SEAMFS_RETURN_IF_ERROR(file);
   int code = EINTR;
-  while (code == EINTR) code = posix_fallocate(file->descriptor_, 0, static_cast<off_t>(size));
+  while (code == EINTR)
+    code = posix_fallocate(file->descriptor_.get(), 0, static_cast<off_t>(size));
   if (code != 0) return make_file_error(code, "allocate", path);
   return file->sync();
 }
 
-PosixFile::~PosixFile() {
-  if (descriptor_ >= 0) close(descriptor_);
-}
-
 Status PosixFile::read(uint64_t offset, std::span<std::byte> output) const {
   while (!output.empty()) {
-    const ssize_t byte_count = pread(descriptor_, output.data(), output.size(), offset);
+    const ssize_t byte_count = pread(descriptor_.get(), output.data(), output.size(), offset);
     if (byte_count < 0 && errno == EINTR) continue;
     if (byte_count <= 0) return make_file_error(byte_count < 0 ? errno : EIO, "read", path_);
     output = output.subspan(byte_count);
@@ -73,7 +70,7 @@ Status PosixFile::write(uint64_t offset, const BufferList& data) const {
 Status PosixFile::write_vectors(uint64_t offset, std::span<iovec> vectors) const {
   for (std::span<iovec> rest = vectors; !rest.empty();) {
     ssize_t byte_count =
-        pwritev(descriptor_, rest.data(), std::min<size_t>(rest.size(), IOV_MAX), offset);
+        pwritev(descriptor_.get(), rest.data(), std::min<size_t>(rest.size(), IOV_MAX), offset);
     if (byte_count < 0 && errno == EINTR) continue;
     if (byte_count <= 0) return make_file_error(byte_count < 0 ? errno : EIO, "write", path_);
     offset += byte_count;
@@ -90,13 +87,14 @@ Status PosixFile::write_vectors(uint64_t offset, std::span<iovec> vectors) const
 }
 
 Status PosixFile::sync() const {
-  if (fsync(descriptor_) != 0) return make_file_error(errno, "sync", path_);
+  if (fsync(descriptor_.get()) != 0) return make_file_error(errno, "sync", path_);
   return {};
 }
 
 Result<DiskSpace> PosixFile::get_disk_space() const {
   struct statvfs statistics{};
-  if (fstatvfs(descriptor_, &statistics) != 0) return make_file_error(errno, "measure", path_);
+  if (fstatvfs(descriptor_.get(), &statistics) != 0)
+    return make_file_error(errno, "measure", path_);
   return DiskSpace{statistics.f_blocks * statistics.f_frsize,
                    statistics.f_bavail * statistics.f_frsize};
 }

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "common/buffer.h"
+#include "common/file_descriptor.h"
 #include "common/result.h"
 #include "store/segment_device.h"
 
@@ -24,11 +25,6 @@ class PosixFile {
   // Creates the file if it is missing, and reserves and syncs its first `size` bytes.
   static Status preallocate(const std::filesystem::path& path, uint64_t size);
 
-  PosixFile(PosixFile&& other) noexcept
-      : descriptor_(std::exchange(other.descriptor_, -1)), path_(std::move(other.path_)) {}
-  PosixFile& operator=(PosixFile&&) = delete;
-  ~PosixFile();
-
   // Fails with EIO if the file ends before `output` is full.
   [[nodiscard]] Status read(uint64_t offset, std::span<std::byte> output) const;
   [[nodiscard]] Status write(uint64_t offset, std::span<const std::byte> bytes) const;
@@ -38,7 +34,7 @@ class PosixFile {
   // Returns the size of the file system, and the part that an unprivileged user may allocate.
   [[nodiscard]] Result<DiskSpace> get_disk_space() const;
 
-  [[nodiscard]] int get_descriptor() const { return descriptor_; }
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
 
  private:
@@ -47,7 +43,7 @@ class PosixFile {
 
   [[nodiscard]] Status write_vectors(uint64_t offset, std::span<iovec> vectors) const;
 
-  int descriptor_;
+  FileDescriptor descriptor_;
   std::filesystem::path path_;
 };
 

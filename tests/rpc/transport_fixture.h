@@ -7,9 +7,9 @@
 #include <deque>
 #include <random>
 
+#include "common/file_descriptor.h"
 #include "common/temporary_directory.h"
 #include "rpc/certificates.h"
-#include "rpc/file_descriptor.h"
 #include "rpc/transport.h"
 
 namespace seamfs {
@@ -60,7 +60,7 @@ struct TestNode : ConnectionHandler {
 
   // Returns a loopback address whose port stays reserved, with no listener, while the node lives.
   std::string reserve_address() {
-    reserved_socket = rpc::FileDescriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    reserved_socket = FileDescriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
     const int enabled = 1;
     setsockopt(reserved_socket.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
     sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
@@ -98,7 +98,7 @@ struct TestNode : ConnectionHandler {
   BlockingQueue<ConnectionId> accepted;
   BlockingQueue<ReceivedMessage> messages;
   BlockingQueue<Error> close_reasons;
-  rpc::FileDescriptor reserved_socket;
+  FileDescriptor reserved_socket;
   std::unique_ptr<Transport> transport;
 };
 

@@ -4,7 +4,7 @@
 
 #include <utility>
 
-namespace seamfs::rpc {
+namespace seamfs {
 
 // Owns a file descriptor. A negative value means none.
 class FileDescriptor {
@@ -27,4 +27,4 @@ class FileDescriptor {
   int descriptor_;
 };
 
-}  // namespace seamfs::rpc
+}  // namespace seamfs
