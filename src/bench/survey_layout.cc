@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "bench/record_data.h"
+#include "common/arithmetic.h"
 
 namespace seamfs::bench {
 
@@ -24,7 +25,7 @@ uint64_t SurveyLayout::get_file_key(uint32_t file_index) const {
 }
 
 uint32_t SurveyLayout::get_writer_count(uint32_t file_index) const {
-  return (options_.writer_count - file_index + options_.file_count - 1) / options_.file_count;
+  return divide_rounding_up(options_.writer_count - file_index, options_.file_count);
 }
 
 uint64_t SurveyLayout::get_slot_offset(uint32_t file_index, uint64_t slot) const {

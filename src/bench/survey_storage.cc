@@ -5,6 +5,8 @@
 
 #include <cstring>
 
+#include "common/file_descriptor.h"
+
 namespace seamfs::bench {
 namespace {
 
@@ -69,26 +71,25 @@ class ApiStorage final : public SurveyStorage {
 class MountFile final : public SurveyFile {
  public:
   explicit MountFile(int descriptor) : descriptor_(descriptor) {}
-  ~MountFile() override { close(descriptor_); }
 
   ssize_t write_bytes(std::span<const std::byte> bytes, uint64_t offset) override {
-    return convert_errno(pwrite(descriptor_, bytes.data(), bytes.size(), offset));
+    return convert_errno(pwrite(descriptor_.get(), bytes.data(), bytes.size(), offset));
   }
-  int sync_data() override { return convert_errno(fsync(descriptor_)); }
+  int sync_data() override { return convert_errno(fsync(descriptor_.get())); }
   int64_t get_size() override {
     struct stat attributes{};
-    return fstat(descriptor_, &attributes) < 0 ? -errno : attributes.st_size;
+    return fstat(descriptor_.get(), &attributes) < 0 ? -errno : attributes.st_size;
   }
   void read_batch(std::span<seamfs_read_request> requests,
                   std::optional<uint32_t> /*wait_timeout_ms*/) override {
     for (seamfs_read_request& request : requests) {
       request.result =
-          convert_errno(pread(descriptor_, request.buffer, request.length, request.offset));
+          convert_errno(pread(descriptor_.get(), request.buffer, request.length, request.offset));
     }
   }
 
  private:
-  int descriptor_;
+  FileDescriptor descriptor_;
 };
 
 class MountStorage final : public SurveyStorage {

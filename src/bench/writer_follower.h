@@ -9,7 +9,7 @@ class WriterFollower {
  public:
   WriterFollower(const SurveyContext& context, SurveyFile& file, uint32_t writer);
 
-  // Fails if a read fails or the next record stays away for the timeout.
+  // Fails if a read fails or the next record does not arrive within the timeout.
   Status verify_records();
 
  private:

@@ -1,7 +1,5 @@
 #include "client/extent_listing.h"
 
-#include "client/speculator.h"
-
 namespace seamfs::client {
 namespace {
 

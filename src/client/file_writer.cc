@@ -7,6 +7,7 @@ namespace {
 constexpr Duration kMinPinTimeout = std::chrono::milliseconds(20);
 constexpr int kMaxPinTimeoutDoublings = 7;
 
+// False only in the simulator, which shows that page-sized leases lose data.
 bool are_leases_byte_exact() { return SEAMFS_RULE("L1") && SEAMFS_RULE("C2"); }
 
 ByteRange get_leased_range(ByteRange range) {
@@ -121,13 +122,10 @@ void FileWriter::request_missing_leases(Write& write, ByteRange range) {
     if (is_being_revoked(piece) || leases_.is_writable(piece)) return;
     if (write.is_in_stream && speculator_.has_pending_request(group)) return;
     if (!write.requested_offsets.insert(piece.begin).second) return;
-    wire::DataRequest request = make_request(group, layout_.inode);
-    wire::LeaseRequest* lease = request.mutable_lease();
-    encode_pattern(StridedRange::from_range(piece), lease->mutable_pattern());
-    encode_range(piece, lease->mutable_needed());
-    lease->set_is_whole_write(piece == write.leased_range && !write.size_revision);
-    lease->set_creation_revision(layout_.creation_revision);
-    lease->set_creation_signature(layout_.creation_signature);
+    wire::DataRequest request = make_lease_request(layout_, group, StridedRange::from_range(piece));
+    encode_range(piece, request.mutable_lease()->mutable_needed());
+    request.mutable_lease()->set_is_whole_write(piece == write.leased_range &&
+                                                !write.size_revision);
     context_.router.submit(scope_, std::move(request),
                            [this, id = write.id, piece](const Result<Reply>& reply) {
                              handle_grant(id, piece, reply);

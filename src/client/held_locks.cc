@@ -38,19 +38,19 @@ void HeldLocks::cancel_request(OperationId operation) {
 
 void HeldLocks::fill_report(GroupId group, wire::LeaseReport& report) {
   for (const auto& [id, operation] : operations_) {
-    if (operation.request_id != 0 && std::get<0>(operation.owner) == group) {
+    if (operation.request_id != 0 && operation.owner.group == group) {
       apply_reduction(operation);
     }
   }
-  for (auto entry = holdings_.lower_bound({group, 0, wire::FileLock::POSIX, 0});
-       entry != holdings_.end() && std::get<0>(entry->first) == group; ++entry) {
+  for (auto entry = holdings_.lower_bound({.group = group});
+       entry != holdings_.end() && entry->first.group == group; ++entry) {
     const Holding& holding = entry->second;
     for (const RangeSet* ranges : {&holding.shared, &holding.exclusive}) {
       for (const ByteRange range : ranges->list_ranges()) {
         wire::FileLock* lock = report.add_locks();
-        lock->set_inode(std::get<1>(entry->first));
-        lock->set_kind(std::get<2>(entry->first));
-        lock->set_owner(std::get<3>(entry->first));
+        lock->set_inode(entry->first.inode);
+        lock->set_kind(entry->first.kind);
+        lock->set_owner(entry->first.id);
         lock->set_mode(ranges == &holding.shared ? wire::FileLock::SHARED
                                                  : wire::FileLock::EXCLUSIVE);
         lock->set_process_id(holding.process_id);
@@ -74,7 +74,7 @@ void HeldLocks::send_requests(const OwnerKey& owner) {
   for (auto& [id, operation] : operations_) {
     if (operation.owner != owner || operation.request_id != 0) continue;
     if (operation.is_flushing) return;
-    wire::DataRequest request = make_request(std::get<0>(owner), std::get<1>(owner));
+    wire::DataRequest request = make_request(owner.group, owner.inode);
     *request.mutable_lock() = operation.request;
     operation.request_id =
         router_.submit(scope_, std::move(request),

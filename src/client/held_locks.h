@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <tuple>
 
 #include "client/context.h"
 
@@ -22,10 +21,17 @@ class HeldLocks {
                            LockCallback callback);
   void cancel_request(OperationId operation);
   void fill_report(GroupId group, wire::LeaseReport& report);
-  [[nodiscard]] bool empty() const { return holdings_.empty(); }
 
  private:
-  using OwnerKey = std::tuple<GroupId, InodeId, wire::FileLock::Kind, uint64_t>;
+  struct OwnerKey {
+    GroupId group = 0;
+    InodeId inode = 0;
+    wire::FileLock::Kind kind = wire::FileLock::POSIX;
+    uint64_t id = 0;
+
+    auto operator<=>(const OwnerKey&) const = default;
+  };
+
   struct Holding {
     RangeSet shared;
     RangeSet exclusive;

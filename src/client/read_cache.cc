@@ -2,14 +2,6 @@
 
 namespace seamfs::client {
 
-wire::DataRequest make_read_request(const FileLayout& layout, ByteRange piece,
-                                    wire::ReadRequest::Mode mode) {
-  wire::DataRequest request = make_request(layout.get_group(piece.begin), layout.inode);
-  encode_range(piece, request.mutable_read()->mutable_range());
-  request.mutable_read()->set_mode(mode);
-  return request;
-}
-
 ReadCache::~ReadCache() {
   for (const auto id : eviction_ids_) context_.budget.remove_evictable(id);
 }

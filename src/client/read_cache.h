@@ -10,9 +10,6 @@
 
 namespace seamfs::client {
 
-wire::DataRequest make_read_request(const FileLayout& layout, ByteRange piece,
-                                    wire::ReadRequest::Mode mode);
-
 // Fills the clean layer of one file's cache under read leases, and evicts from it (C4).
 class ReadCache {
  public:

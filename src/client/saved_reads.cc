@@ -1,7 +1,5 @@
 #include "client/saved_reads.h"
 
-#include "client/read_cache.h"
-
 namespace seamfs::client {
 namespace {
 

@@ -1,7 +1,6 @@
 #include "client/speculator.h"
 
 #include <bit>
-#include <numeric>
 
 namespace seamfs::client {
 namespace {
@@ -23,22 +22,6 @@ uint64_t scale_horizon(uint64_t byte_count, uint64_t factor) {
 }
 
 }  // namespace
-
-std::vector<GroupId> list_groups(const FileLayout& layout, const StridedRange& slots) {
-  std::vector<GroupId> groups;
-  ByteRange window = slots.get_bounds();
-  while (const auto run = slots.find_first(window)) {
-    if (groups.size() == layout.group_count) {
-      std::iota(groups.begin(), groups.end(), 0);
-      return groups;
-    }
-    groups.push_back(layout.get_group(run->begin));
-    window.begin = get_chunk_range(get_chunk_index(run->begin)).end;
-  }
-  std::ranges::sort(groups);
-  groups.erase(std::unique(groups.begin(), groups.end()), groups.end());
-  return groups;
-}
 
 uint64_t Speculator::Stream::get_reorder_bytes() const {
   return scale_horizon(pattern.stride, kReorderSlotCount);
@@ -197,13 +180,9 @@ void Speculator::send_requests(StreamId stream, const StridedRange& slots,
                                const std::vector<GroupId>& groups) {
   ++context_.statistics.lease_round_trips;
   for (const GroupId group : groups) {
-    wire::DataRequest request = make_request(group, layout_.inode);
-    encode_pattern(slots, request.mutable_lease()->mutable_pattern());
-    request.mutable_lease()->set_creation_revision(layout_.creation_revision);
-    request.mutable_lease()->set_creation_signature(layout_.creation_signature);
     ++pending_counts_[group];
     context_.router.submit(
-        scope_, std::move(request),
+        scope_, make_lease_request(layout_, group, slots),
         [this, stream, group, end = slots.get_bounds().end](const Result<Reply>& reply) {
           handle_reply(stream, group, end, reply);
         });

@@ -79,7 +79,4 @@ class Speculator {
   uint64_t backoff_write_count_ = 0;  // No stream starts during this many unleased writes.
 };
 
-// Returns the groups that hold a byte of `slots`, ascending. For many slots, it returns all.
-std::vector<GroupId> list_groups(const FileLayout& layout, const StridedRange& slots);
-
 }  // namespace seamfs::client

@@ -10,7 +10,7 @@
 namespace seamfs {
 namespace {
 
-constexpr Duration kDisconnectTimeout = std::chrono::seconds(30);
+constexpr std::chrono::seconds kDisconnectTimeout{30};
 
 }  // namespace
 
@@ -34,7 +34,7 @@ void Client::disconnect(Callback<void> callback) {
   disconnect_callback_ = std::move(callback);
   disconnect_timer_.start(kDisconnectTimeout, [this] {
     disconnect_status_ = make_error(ETIMEDOUT, "{} open files were not saved within {} s",
-                                    open_files_.size(), kDisconnectTimeout.count() / 1'000'000'000);
+                                    open_files_.size(), kDisconnectTimeout.count());
     finish_disconnect();
   });
   while (!handles_.empty()) {
@@ -168,7 +168,6 @@ OperationId Client::lock(HandleId handle, wire::LockRequest request,
     callback(std::unexpected(found.error()));
     return 0;
   }
-  request.mutable_lock()->set_inode(found->inode);
   return get_data_client().lock(found->data_handle, std::move(request), std::move(callback));
 }
 

@@ -10,7 +10,8 @@
 
 namespace seamfs::server {
 
-// Requests that wait in one FIFO queue per file, and the files whose queues need another look.
+// Requests that wait in one FIFO queue per file, and the files whose queues must be processed
+// again.
 class WaitQueues {
  public:
   using Queue = std::list<Request>;

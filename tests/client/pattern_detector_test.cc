@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "client/speculator.h"
+#include "client/routing/file_layout.h"
 #include "simulation_runtime/random.h"
 
 namespace seamfs::client {

@@ -161,8 +161,7 @@ void Flusher::send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue) {
   BufferList payload;
   encode_merged_extents(extents, *request.mutable_flush()->mutable_extents(), payload);
   // The minimum per request also bounds the number of requests in flight.
-  uint64_t byte_count = kKiB;
-  for (const Extent& extent : extents) byte_count += extent.data.size();
+  const uint64_t byte_count = kKiB + count_bytes(extents);
   queue.in_flight_bytes += byte_count;
   ++request_count_;
   auto handle_reply = [this, key, batch, byte_count, &queue, &source,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/cluster_map.h"
+#include "common/strided_range.h"
 
 namespace seamfs {
 
@@ -16,6 +17,9 @@ struct FileLayout {
     return get_chunk_group(inode, group_count, get_chunk_index(offset));
   }
 };
+
+// Returns the groups that hold a byte of `slots`, ascending. For many slots, it returns all.
+std::vector<GroupId> list_groups(const FileLayout& layout, const StridedRange& slots);
 
 // Returns the part of `range` that is in the chunk of range.begin.
 constexpr ByteRange get_first_piece(ByteRange range) {

@@ -26,13 +26,6 @@ const wire::Lease* find_granted_lease(const wire::DataResponse& response) {
 
 }  // namespace
 
-wire::DataRequest make_request(GroupId group, InodeId inode) {
-  wire::DataRequest request;
-  request.set_group(group);
-  request.set_inode(inode);
-  return request;
-}
-
 Router::Router(Runtime& runtime, Network& network, SessionView& session, Router::Listener& listener)
     : runtime_(runtime),
       network_(network),

@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "client/routing/requests.h"
 #include "client/routing/server_link.h"
 #include "protocol/conversions.h"
 
@@ -123,7 +124,5 @@ class Router : private ServerLink::Listener {
   Timer liveness_timer_;
   CoalescedTask refusal_task_;
 };
-
-wire::DataRequest make_request(GroupId group, InodeId inode);
 
 }  // namespace seamfs::client
