@@ -34,6 +34,8 @@ study of the kernel's `fs/fuse`, or a test. We do not use io_uring, but programs
 | The kernel serializes the writes to an inode, and sends a call's pieces in order | `fuse_dio_wr_exclusive_lock`, `fuse_direct_io` | Holds without `FOPEN_PARALLEL_DIRECT_WRITES` and `FUSE_CAP_ASYNC_DIO` |
 | A write only raises the cached size | `fuse_write_update_attr` | Holds |
 | `/proc/TID/syscall` shows consistent registers, or "running" | `task_current_syscall` in `lib/syscall.c` | Holds |
+| The caller is still in its call when we read `/proc` | Code, then reproduced | **Fixed** in 95d84c4: not after we have answered for a killed caller. Its `RWF_APPEND` became a plain write |
+| A piece with the expected thread, offset and call length continues an append | `fuse_direct_io` reports no early end | **Open**: after a short append, that thread's next append of the same length is taken for its rest. It fails once with `ETIMEDOUT` if 3 s have passed, and may otherwise lose its lock early. From reading |
 | Errors of FLUSH reach `close`; those of RELEASE are lost | Kernel study | Holds |
 | `O_TRUNC` arrives in OPEN | `fuse_common.h` | Holds |
 | Without `HANDLE_KILLPRIV` the daemon need not clear set-ID bits | `fuse_common.h` | Not so under `direct_io`; the open handler already clears them |
