@@ -60,8 +60,8 @@ def rotate_names(names: list[str], rotation: int) -> list[str]:
 
 
 def format_latency(report: Report, name: str) -> str:
-    latency = report[f"{name}_latency_ms"]
-    if latency["p50"] is None:
+    latency = report.get(f"{name}_latency_ms")  # An older binary may lack it.
+    if latency is None or latency["p50"] is None:
         return f"{name}=none"
     return f"{name}={latency['p50']:.3g}/{latency['p99']:.3g}"
 
@@ -244,8 +244,7 @@ class Benchmark:
             options = f"{FILE_PER_WRITER_NODES} {self.size_option} --keep"
             return self.measure_survey("file-per-writer", options, "device")
 
-    def run_disk_suite(self, rotation: int) -> float:
-        """Returns the saved GB/s of the survey."""
+    def run_disk_suite(self, rotation: int) -> None:
         measurements = {
             "fio": self.measure_disk,
             "survey": self.measure_interleaved_file,
@@ -259,26 +258,41 @@ class Benchmark:
             f"survey/(fio/3)={3 * rates['survey'] / rates['fio']:.2f}",
             f"survey/file-per-writer={rates['survey'] / rates['file-per-writer']:.2f}",
         )
-        return rates["survey"]
 
-    def run_survey_suite(self, rotation: int) -> None:
-        peak_rate = self.run_disk_suite(rotation)
+    def measure_paced_survey(self, peak_rate: float) -> None:
+        options = f"{SURVEY_NODES} {self.size_option} --rate {int(peak_rate * 0.7e9)}"
+        self.measure_survey("70%", options, "write steady_write fsync write_to_read")
+
+    def measure_local_sync(self) -> None:
+        """Prints the median ms of a record's write and fdatasync into preallocated space."""
+        record, record_count, durations = os.urandom(47_008), 1000, []
+        with tempfile.TemporaryFile(dir=self.directory, buffering=0) as file:
+            os.posix_fallocate(file.fileno(), 0, len(record) * record_count)
+            for _ in range(record_count):
+                start_time = time.perf_counter()
+                file.write(record)
+                os.fdatasync(file.fileno())
+                durations.append(time.perf_counter() - start_time)
+        print(f"local write+fdatasync={statistics.median(durations) * 1e3:.3g}")
+
+    def run_latency_suite(self) -> None:
+        self.wait_until_unthrottled()
         with self.start_cluster():
-            self.measure_survey(
-                "idle", "--writers 1 --readers 0 --fsync-interval 1 --bytes 50MB", "write fsync"
-            )
-            self.measure_survey(
-                "70%",
-                f"{SURVEY_NODES} --rate {int(peak_rate * 0.7e9)} --duration 10",
-                "write fsync write_to_read",
-            )
-        for name, options in [
-            ("100-writers", "--writers 100 --readers 40"),
-            ("1000-writers", "--writers 1000 --readers 40"),
-        ]:
+            for _ in range(2):
+                self.measure_local_sync()
+                options = "--writers 1 --readers 0 --fsync-interval 1 --bytes 50MB --keep"
+                self.measure_survey("idle", options, "write fsync")
+            peak_rate = self.measure_survey("survey", f"{SURVEY_NODES} {self.size_option} --keep")
+        self.wait_until_unthrottled()
+        with self.start_cluster():
+            self.measure_paced_survey(peak_rate)
+
+    def run_writer_count_suite(self, rotation: int) -> None:
+        for count in rotate_names(["100", "1000"], rotation):
+            self.wait_until_unthrottled()
             with self.start_cluster():
-                self.measure_survey(name, f"{options} {self.size_option}", "startup")
-        self.measure_own_mounts()
+                options = f"--writers {count} --readers 40 {self.size_option} --keep"
+                self.measure_survey(f"{count}-writers", options, "startup")
 
     def run_pattern_suite(self) -> None:
         """Prints each pattern's rate and its ratio to the mean of the surveys before and after.
@@ -307,9 +321,12 @@ class Benchmark:
         for name, options in variants.items():
             with self.start_cluster(*options):
                 for segments in ["new", "recycled"]:
-                    self.measure_survey(
+                    rate = self.measure_survey(
                         f"{name}-{segments}", f"{SURVEY_NODES} {self.size_option}", "cpu"
                     )
+                if name == "encrypted":
+                    self.measure_paced_survey(rate)
+        print(run_command(self.binary.with_name("byte_roofline"), self.directory), end="")
 
     def measure_peer(self, name: str, script_directory: Path) -> None:
         script_name, environment = PEERS[name]
@@ -338,7 +355,7 @@ def describe_result(report: Report) -> list[str]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("suite", choices=["disk", "survey", "patterns", "cpu", "peers"])
+    parser.add_argument("suite", choices=["disk", "latency", "writers", "patterns", "cpu", "peers"])
     parser.add_argument("scratch_directory", type=Path, help="for `cpu`, use a tmpfs")
     parser.add_argument("--binary", type=Path, default=Path("build/release/bin/seamfs"))
     parser.add_argument("--gigabytes", type=float, default=8, help="size of a survey")
@@ -362,7 +379,8 @@ def main() -> None:
         benchmark = Benchmark(arguments.binary.resolve(), Path(directory), arguments.gigabytes)
         suites: dict[str, Callable[[], object]] = {
             "disk": lambda: benchmark.run_disk_suite(arguments.rotation),
-            "survey": lambda: benchmark.run_survey_suite(arguments.rotation),
+            "latency": benchmark.run_latency_suite,
+            "writers": lambda: benchmark.run_writer_count_suite(arguments.rotation),
             "patterns": benchmark.run_pattern_suite,
             "cpu": benchmark.run_cpu_suite,
             "peers": lambda: benchmark.run_peer_suite(
