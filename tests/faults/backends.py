@@ -28,6 +28,9 @@ SIGNATURES = {
     "fstat": (c_int, c_pointer, c_pointer),
     "ftruncate": (c_int, c_pointer, c_uint64),
     "close": (c_int, c_pointer),
+    "mkdir": (c_int, c_pointer, c_char_p, c_uint32),
+    "rename": (c_int, c_pointer, c_char_p, c_char_p),
+    "rmdir": (c_int, c_pointer, c_char_p),
     "opendir": (c_int, c_pointer, c_char_p, POINTER(c_pointer)),
     "readdir": (c_int, c_pointer, c_pointer),
     "closedir": (None, c_pointer),
@@ -78,6 +81,10 @@ class LibraryBackend:
             names.append(entry.name.decode())
         self._call_function("closedir", directory)
         return names
+
+    def change_namespace(self, name, *paths):
+        mode = [0o755] if name == "mkdir" else []
+        self._call_function(name, self._client, *(path.encode() for path in paths), *mode)
 
     def open(self, path, flags):
         file = c_pointer()
@@ -146,6 +153,9 @@ class MountBackend:
 
     def list_files(self):
         return os.listdir(self._mount_point)
+
+    def change_namespace(self, name, *paths):
+        getattr(os, name)(*(os.path.join(self._mount_point, path) for path in paths))
 
     def open(self, path, flags):
         return os.open(os.path.join(self._mount_point, path), flags, 0o644)

@@ -27,6 +27,7 @@ class Call:
     end_time: float = math.inf  # Infinite if the call never returned.
     variant: str = ""  # The kind of append, batch or lock.
     path: str = ""
+    entry_paths: list | None = None  # Of mkdir, rename or rmdir.
     handle: int = 0
     offset: int = 0  # For ftruncate, the new size.
     length: int = 0
@@ -61,8 +62,9 @@ class Call:
         if self.process is None:
             return "the empty file"
         return (
-            f"client {self.process.client} {self.label}({self.path}, offset={self.offset}, "
-            f"length={self.length}) = {self.error or self.result} id={self.id} "
+            f"client {self.process.client} {self.label}({self.entry_paths or self.path}, "
+            f"offset={self.offset}, length={self.length}) = "
+            f"{self.error or self.result} id={self.id} "
             f"time={self.start_time:.4f}..{self.end_time:.4f}"
             + (f" saved={self.saved_time:.4f}" if self.name == "pwrite" else "")
         )

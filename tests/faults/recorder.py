@@ -7,6 +7,7 @@ import contextlib
 import ctypes
 import errno
 import fcntl
+import functools
 import itertools
 import json
 import mmap
@@ -351,7 +352,25 @@ class LockWorkload(Workload):
         super().use_file(path, 1 + step_count // 10, stop_event)  # Its steps are slow.
 
 
-WORKLOADS = [SurveyWorkload, OverlapWorkload, TruncateWorkload, AppendWorkload, LockWorkload]
+class NamespaceWorkload(Workload):
+    """Creates, renames and removes a private directory.
+
+    Each call depends on the last, so a lost or repeated change causes ENOENT or EEXIST.
+    """
+
+    kind = "namespace"
+
+    def use_file(self, path, step_count, stop_event):
+        paths = [f"directory-{path}-{self.log.allocate_id()}" for _ in range(1 + step_count // 10)]
+        steps = [("mkdir", paths[0]), *(("rename", *pair) for pair in itertools.pairwise(paths))]
+        for name, *entry_paths in [*steps, ("rmdir", paths[-1])]:
+            function = functools.partial(self.backend.change_namespace, name, *entry_paths)
+            self.log.record_call(name, function, entry_paths=entry_paths)
+            stop_event.wait(self.random.expovariate(self.options.rate / 5))
+
+
+WORKLOADS = [SurveyWorkload, OverlapWorkload, TruncateWorkload]
+WORKLOADS += [AppendWorkload, LockWorkload, NamespaceWorkload]
 
 
 def get_generation():

@@ -243,6 +243,12 @@ def test_rejects_error_without_matching_fault(history, fault):
     assert history.list_violated_promises(data, [fault]) == {"error"}
 
 
+def test_rejects_rename_of_a_lost_entry(history):
+    data = history.add_write(0)
+    history.add_call(0, "rename", error="ENOENT")
+    assert history.list_violated_promises(data, [SESSION_EXPIRY]) == {"error"}
+
+
 def test_rejects_call_that_never_returns(history):
     data = history.add_write(0)
     history.start_call(0, "fsync")
