@@ -42,6 +42,8 @@ All ran on a loaded machine. None found a wrong byte, a wrong size or a false fs
 | 9fb687c | 1 to 3 | 304 | None |
 | 9f4c205 | 1 to 3 | 304 | None |
 | 0377e0e | 1 to 3 | 304 | None |
+| f739165, with appends, batch reads and locks | 1 to 3 | 304 | None |
+| 4d2becc, with directory changes too | 4 to 6 | 303 | 1 false alarm |
 
 ## Findings
 
@@ -61,5 +63,29 @@ All ran on a loaded machine. None found a wrong byte, a wrong size or a false fs
    Leaders now record each session's silence, so the terms add up. In a simulated test with terms of
    6 s, the session was still active after four terms before, and has ended now. The campaign was not repeated.
 
-The false alarm was a connect that timed out during a 12 s loss of the manager quorum. The
-documentation allows that, so the driver now records it as an excuse. No other check was relaxed.
+## False alarms
+
+The first was a connect that timed out during a 12 s loss of the manager quorum. The documentation
+allows that, so the driver recorded it as an excuse, but too broad a one (below).
+
+The second came from a new check: the final read asks `pread_wait` for bytes that it has just read, and
+one such call timed out. The write began at offset 1,143,041, and its payload for the preceding offset
+happened to be zero, so the cell matched although its first byte was a hole. The timeout was right. The
+final read now omits zeros at the ends of a run, and asks for the whole run instead of its first cell.
+
+## Review of the checker
+
+A second reading, also from the documentation alone, found these holes. All are closed.
+
+| Hole | Now |
+|---|---|
+| Any error of connect, after any time, was excused by a 0.1 s kill of two managers up to 10 s earlier | Only the documented errno, after the documented timeout, within the outage and its recovery |
+| A mount that exited at startup was restarted without a record | It is logged and checked as a connect |
+| A kill also excused the restarted recorder from exiting | It excuses the process that it hit |
+| A write that was pending at a kill could appear at any later time | It precedes the writes that begin after the restart |
+| `pread_wait` could time out early, or always | Not before its timeout, and not in the final read |
+| `--expired-client` excused `EIO` for a whole run | Each excuse has its interval |
+
+**Appends** reuse the byte checks: their payload repeats one cell, so it is the same at any multiple of
+32, and the final read gives each its offset. The cost is that pieces of one append could be reordered
+unnoticed. In a real history, 60 appends were replaced by zeros or by another ID. All 60 were rejected.

@@ -71,3 +71,14 @@ def encode_runs(data, offset):
             runs.append([length, content])
         position += length
     return runs
+
+
+def list_written_ranges(data, offset):
+    """Yields (offset, length) for the runs in `data` that cannot contain a hole."""
+    position = 0
+    for length, content in encode_runs(data, offset):
+        # A zero at either end can be a hole that equals the adjacent write's payload.
+        suffix = data[position : position + length].lstrip(b"\0")
+        position += length
+        if suffix and isinstance(content, int):
+            yield offset + position - len(suffix), len(suffix.rstrip(b"\0"))

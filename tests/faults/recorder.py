@@ -18,7 +18,7 @@ import threading
 import time
 
 from backends import LibraryBackend, MountBackend
-from payload import APPEND_ID_FLAG, CELL_SIZE, ZERO_ID, encode_runs, generate_payload
+from payload import APPEND_ID_FLAG, CELL_SIZE, encode_runs, generate_payload, list_written_ranges
 
 RECORD_SIZE = 47008
 HEADER_SIZE = 3600
@@ -394,11 +394,7 @@ def read_all_files(options, log, backend):
     for path in paths[options.client_index :: options.client_count]:
         file = RecordedFile(log, backend, path, os.O_RDONLY)
         for offset in range(0, file.fstat() + 1, CHUNK_SIZE):
-            written_ranges, run_offset = [], offset
-            for length, content in encode_runs(file.pread(offset, CHUNK_SIZE), offset):
-                if isinstance(content, int) and content != ZERO_ID:
-                    written_ranges.append((run_offset, CELL_SIZE))
-                run_offset += length
+            written_ranges = list(list_written_ranges(file.pread(offset, CHUNK_SIZE), offset))
             if written_ranges:  # These are saved, so a timeout is a violation.
                 file.read_batch(written_ranges, timeout_ms=FINAL_WAIT_TIMEOUT_MS)
         file.close()

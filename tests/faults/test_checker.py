@@ -6,7 +6,7 @@ import zlib
 import pytest
 from checker import find_violations
 from history import parse_history
-from payload import APPEND_ID_FLAG, encode_runs, generate_payload
+from payload import APPEND_ID_FLAG, encode_runs, generate_payload, list_written_ranges
 
 FINAL_CLIENT = 3
 SESSION_EXPIRY = {"client": 0, "errors": ["EIO", "killed"], "start_time": 1, "end_time": 999}
@@ -81,6 +81,12 @@ def test_run_encoding_is_lossless():
         else:
             decoded += generate_payload(content, offset, offset + length)
     assert decoded == data
+
+
+def test_written_range_omits_a_hole_that_equals_the_payload():
+    write_id = next(each for each in range(1, 9999) if generate_payload(each, 64, 65) == b"\0")
+    data = bytes(33) + generate_payload(write_id, 65, 128)
+    assert list(list_written_ranges(data, 32)) == [(65, 63)]
 
 
 @pytest.mark.parametrize("is_forged", [False, True])
