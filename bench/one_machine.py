@@ -185,7 +185,7 @@ class Benchmark:
     def measure_survey(self, name: str, options: str, details: str = "") -> float:
         """Prints and returns the saved GB/s. `details` selects further figures by name."""
         report = self.run_survey(options)
-        rate: float = report["saved_gb_per_second"]
+        rate: float = report["saved_gb_per_second"] or 0.0  # Null if nothing was saved.
         saved_gigabytes = max(report["saved_bytes"], 1) / 1e9
         client_seconds = sum(report["cpu_seconds"].values())
         figures = {
