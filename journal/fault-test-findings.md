@@ -44,6 +44,10 @@ All ran on a loaded machine. None found a wrong byte, a wrong size or a false fs
 | 0377e0e | 1 to 3 | 304 | None |
 | f739165, with appends, batch reads and locks | 1 to 3 | 304 | None |
 | 4d2becc, with directory changes too | 4 to 6 | 303 | 1 false alarm |
+| 505b7a7 | 1 to 3 | 304 | None |
+
+On separate machines, with real power loss, 0377e0e (20 faults, 56,154 calls), f739165 (30 faults, 115,413
+calls) and 505b7a7 (the same 30 faults, 145,784 calls) had no violation.
 
 ## Findings
 
@@ -61,7 +65,9 @@ All ran on a loaded machine. None found a wrong byte, a wrong size or a false fs
    grace period waits for every session, and each new leading manager restarts the session timers.
    With leader changes less than 10 s apart and further client faults, calls waited 51 s and 73 s.
    Leaders now record each session's silence, so the terms add up. In a simulated test with terms of
-   6 s, the session was still active after four terms before, and has ended now. The campaign was not repeated.
+   6 s, the session was still active after four terms before, and has ended now. A cold start
+   still restarts the timers: on separate machines, two dead clients and a power loss of all managers
+   stalled calls for 28 s (f739165) and 27 s (505b7a7).
 
 ## False alarms
 
