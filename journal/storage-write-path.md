@@ -97,3 +97,5 @@ and 0.88 GB/s. Disk use stayed at 9.3 to 9.4 GiB. A server's resident memory was
 850 MiB after the ninth, of a 2048 MiB budget, and had not stopped growing. In a second soak, 24
 surveys of 0.3 GB on three servers, it grew from 606 to 637 MiB after the cache had filled, and by
 2 MiB over the last eight.
+
+The number of eager writes later went from 2 to 1 ([disk-throttle.md](disk-throttle.md#an-fsync-after-every-record)).
