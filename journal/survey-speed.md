@@ -64,7 +64,7 @@ At `e20c8de`, except for the last two rows (`c0bd3c8`).
 | 0.9 of a file per writer | 1.22, 0.85 and 0.76 over 8 GB; 1.01 to 1.13 before the throttle | Missed over 8 GB in two runs of three, met before the throttle |
 | 2 times CephFS with LazyIO, 5 times the coherent peers | 2.3 to 2.9, and 6.1 or more | Met; 1.6 to 2.5 on a contended host |
 | With an fsync after every record, 3 times the fastest peer | 3.3, 3.4 and 3.0 times LazyIO | Narrowly met; 1.7 to 4.6 on a contended host |
-| tmpfs: 6 GB/s, and 3 encrypted | 2.2 to 2.3, and 2.1 | Missed |
+| tmpfs: 6 GB/s, and 3 encrypted | 2.2 to 2.3, and 2.1; on a faster guest 3.6 to 3.8, and 3.4 to 3.5 | 6 missed; 3 met on the faster guest only |
 | p99 of `write` under 100 µs | 319 to 336 µs, or 180 to 184 without the first records, at 0.098 GB/s | Missed |
 | p99 of fsync under 50 ms, and from write to read under 250 ms | 7 and 28 ms at 70% of the throttled rate; 33 to 39 and 105 to 115 on tmpfs | Met; seconds at 70% of the mean over 8 GB, which overloads the throttled disk |
 | Idle write and fsync at most 3 times local | 3.6 to 4.0, medians. The earlier 3.0 to 3.2 divided a median by a mean. | Missed |

@@ -18,8 +18,7 @@ record in the servers, but each touches one of 2,640 cold sockets.
 
 400 writers and 40 readers, 10 GB, six servers on a tmpfs whose segment files were already in memory. Old and
 new alternate. Compilers were paused during a run, other tests were not, and the host took up to 12% of the CPU
-time, so only differences within a row mean anything. [docs/performance.md](../docs/performance.md) has the total
-gain on an idle machine.
+time, so only differences within a row mean anything. [The total gain](#total-gain) is from idle machines.
 
 ## Changes
 
@@ -35,6 +34,17 @@ The parts of the first and third rows were not measured apart. The clients' chan
 
 An idle write and fsync on tmpfs went from 0.97, 1.08 and 0.99 ms to 0.80, 0.85 and 0.81 ms with all of these.
 What remains is six wake-ups in series.
+
+## Total gain
+
+`bench/one_machine.py cpu`, `756ec11` against the final code, alternately, with the clients' changes. Saved GB/s:
+
+| Guest | Encrypted: before | After | Unencrypted: before | After |
+|---|---|---|---|---|
+| The one above, 8 GB | 2.58, 2.65, 2.68 | 3.42, 3.38, 3.51 | 2.99, 2.96, 3.14 | 3.58, 3.78, 3.69 |
+| Another, with Linux 6.18 and a roofline of 7 GB/s, 16 GB | 1.29, 1.83, 1.85 | 2.09, 2.12, 2.14 | 2.06, 2.07, 2.12 | 2.22, 2.23, 2.34 |
+
+Unencrypted, both reach about 0.3 of their roofline. The second guest was not profiled, and gained less.
 
 ## Failures and wrong guesses
 
