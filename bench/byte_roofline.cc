@@ -15,8 +15,8 @@
 #include <ctime>
 #include <thread>
 
-#include "common/buffer.h"
-#include "common/result.h"
+#include "shared/common/buffer.h"
+#include "shared/common/result.h"
 
 namespace seamfs {
 namespace {

@@ -1,6 +1,6 @@
-# Adds every subdirectory of `parent` that has a CMakeLists.txt.
+# Adds every directory below `parent` that has a CMakeLists.txt.
 function(seamfs_add_subdirectories parent)
-  file(GLOB list_files CONFIGURE_DEPENDS ${parent}/*/CMakeLists.txt)
+  file(GLOB_RECURSE list_files CONFIGURE_DEPENDS ${parent}/CMakeLists.txt)
   foreach(list_file ${list_files})
     get_filename_component(directory ${list_file} DIRECTORY)
     add_subdirectory(${directory})
@@ -20,7 +20,7 @@ endfunction()
 # arguments are its dependencies.
 function(seamfs_add_test name)
   file(GLOB sources CONFIGURE_DEPENDS *_test.cc)
-  add_executable(${name} ${sources} ${PROJECT_SOURCE_DIR}/tests/common/logger_setup.cc)
+  add_executable(${name} ${sources} ${PROJECT_SOURCE_DIR}/tests/shared/common/logger_setup.cc)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name} PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)

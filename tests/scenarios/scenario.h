@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "common/test_hooks.h"
-#include "simulation_cluster/scripted_file.h"
+#include "shared/common/test_hooks.h"
+#include "simulation/cluster/scripted_file.h"
 
 // Fails the test with the error's message unless the Result or Status is a success.
 #define ASSERT_OK(expression)                                                    \

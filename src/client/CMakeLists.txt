@@ -1,3 +1,0 @@
-add_subdirectory(routing)
-add_subdirectory(flush)
-seamfs_add_library(seamfs_client seamfs_client_flush)

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <span>
+#include <stop_token>
+#include <tuple>
+
+#include "client/api/completion.h"
+#include "client/filesystem/client.h"
+#include "shared/config/client_config.h"
+#include "shared/rpc/transport.h"
+
+namespace seamfs {
+
+// The value type of the Callback that is the last parameter of a Client method.
+template <typename Method>
+struct CallbackValue;
+template <typename T>
+struct CallbackValue<Callback<T>> {
+  using Type = T;
+};
+template <typename... Parameters>
+struct CallbackValue<void (Client::*)(Parameters...)>
+    : CallbackValue<std::tuple_element_t<sizeof...(Parameters) - 1, std::tuple<Parameters...>>> {};
+
+// A Client with its own Transport, for application threads. Thread-safe. Copies and checksums
+// run on the calling thread, outside the runtime lock.
+class BlockingClient {
+ public:
+  static Result<std::unique_ptr<BlockingClient>> connect(const ClientConfig& config);
+  BlockingClient(std::unique_ptr<Transport> transport, const ClientOptions& options);
+  // Disconnects, unless disconnect() has been called. No call may be in progress.
+  ~BlockingClient();
+
+  // As Client::disconnect(). Calls in progress on other threads fail.
+  Status disconnect();
+
+  // Calls a Client method and waits for its callback: call(&Client::lookup, parent, name).
+  template <typename Method, typename... Arguments>
+  auto call(Method method, Arguments&&... arguments) {
+    Completion<typename CallbackValue<Method>::Type> completion;
+    transport_->run_exclusive_and_send([&] {
+      (client_.*method)(std::forward<Arguments>(arguments)..., completion.make_callback());
+    });
+    return completion.wait();
+  }
+
+  // Runs `function(client)` under the runtime lock.
+  template <typename Function>
+  void run_exclusive(Function function) {
+    transport_->run_exclusive([this, &function] { function(client_); });
+  }
+
+  Status write(HandleId handle, uint64_t offset, std::span<const std::byte> bytes);
+  // A stop request makes a blocked call fail with EINTR.
+  Result<std::optional<wire::FileLock>> lock(HandleId handle, wire::LockRequest request,
+                                             const std::stop_token& stop_token = {});
+  ClientStatistics get_statistics();
+
+ private:
+  std::unique_ptr<Transport> transport_;
+  Client client_;
+  bool is_connected_ = false;
+};
+
+}  // namespace seamfs

@@ -1,0 +1,221 @@
+// The C API: calls on paths and directories.
+#include <unistd.h>
+
+#include "client/api/c_objects.h"
+#include "client/api/directory_reader.h"
+#include "client/api/path_resolver.h"
+#include "client/api/permissions.h"
+#include "client/api/posix_types.h"
+
+using namespace seamfs;
+
+struct seamfs_directory {  // NOLINT(readability-identifier-naming)
+  DirectoryReader reader;
+  uint64_t next_index = 0;
+  ForkDetector fork_detector;
+};
+
+namespace {
+
+using AttributeChanges = wire::NamespaceRequest::SetAttributes;
+
+// Runs `body(resolved_path)` as a C call, if `path` exists.
+template <typename Body>
+int64_t run_on_path(seamfs_client* client, const char* path, FinalSymlink final_symlink,
+                    Body body) {
+  return run_c_call({client, path}, [&]() -> std::invoke_result_t<Body, const ResolvedPath&> {
+    const auto resolved = resolve_existing_path(*client->client, path, final_symlink);
+    SEAMFS_RETURN_IF_ERROR(resolved);
+    return body(*resolved);
+  });
+}
+
+Status check_output(const void* output) {
+  if (output != nullptr) return {};
+  return make_error(EINVAL, "the output argument is NULL");
+}
+
+int stat_path(seamfs_client* client, const char* path, FinalSymlink final_symlink,
+              struct stat* output) {
+  return run_on_path(client, path, final_symlink, [&](const ResolvedPath& resolved) -> Status {
+    SEAMFS_RETURN_IF_ERROR(check_output(output));
+    const auto attributes = client->client->call(&Client::get_attributes, resolved.inode->id());
+    SEAMFS_RETURN_IF_ERROR(attributes);
+    *output = make_stat(*attributes);
+    return {};
+  });
+}
+
+Status check_removable(const ResolvedPath& resolved) {
+  if (resolved.name.empty()) return make_error(EINVAL, "the path is the root or ends in . or ..");
+  if (resolved.inode) return check_removal(resolved.parent, *resolved.inode);
+  return check_access(resolved.parent, W_OK);
+}
+
+int remove_path(seamfs_client* client, const char* path, bool is_directory) {
+  return run_on_path(client, path, FinalSymlink::kKeep, [&](const ResolvedPath& entry) -> Status {
+    SEAMFS_RETURN_IF_ERROR(check_removable(entry));
+    return client->client->call(&Client::remove, entry.parent.id(), entry.name, is_directory);
+  });
+}
+
+Status create_entry(BlockingClient& client, const char* path, mode_t mode, const char* target) {
+  const auto resolved = resolve_path(client, path, FinalSymlink::kKeep);
+  SEAMFS_RETURN_IF_ERROR(resolved);
+  if (resolved->inode) return make_error(EEXIST, "{} exists", path);
+  SEAMFS_RETURN_IF_ERROR(check_access(resolved->parent, W_OK));
+  auto request = make_create_request(mode, geteuid(), getegid());
+  request.set_symlink_target(target);
+  SEAMFS_RETURN_IF_ERROR(
+      client.call(&Client::create, resolved->parent.id(), resolved->name, std::move(request)));
+  return {};
+}
+
+// `prepare(inode, changes)` checks the permission and fills in the changes.
+template <typename Prepare>
+int change_attributes(seamfs_client* client, const char* path, Prepare prepare) {
+  return run_on_path(client, path, FinalSymlink::kFollow, [&](const ResolvedPath& file) -> Status {
+    AttributeChanges changes;
+    SEAMFS_RETURN_IF_ERROR(prepare(*file.inode, changes));
+    return client->client->call(&Client::set_attributes, file.inode->id(), std::move(changes));
+  });
+}
+
+Status validate_time(const timespec& time) {
+  const bool is_special = time.tv_nsec == UTIME_NOW || time.tv_nsec == UTIME_OMIT;
+  if (is_special || (time.tv_nsec >= 0 && time.tv_nsec < 1'000'000'000)) return {};
+  return make_error(EINVAL, "invalid tv_nsec={}", time.tv_nsec);
+}
+
+}  // namespace
+
+int seamfs_stat(seamfs_client* client, const char* path, struct stat* attributes) {
+  return stat_path(client, path, FinalSymlink::kFollow, attributes);
+}
+
+int seamfs_lstat(seamfs_client* client, const char* path, struct stat* attributes) {
+  return stat_path(client, path, FinalSymlink::kKeep, attributes);
+}
+
+int seamfs_statvfs(seamfs_client* client, struct statvfs* attributes) {
+  return run_c_call({client, attributes}, [&]() -> Status {
+    const auto capacity = client->client->call(&Client::get_capacity);
+    SEAMFS_RETURN_IF_ERROR(capacity);
+    *attributes = make_statvfs(*capacity);
+    return {};
+  });
+}
+
+int seamfs_unlink(seamfs_client* client, const char* path) {
+  return remove_path(client, path, false);
+}
+
+int seamfs_rmdir(seamfs_client* client, const char* path) {
+  return remove_path(client, path, true);
+}
+
+int seamfs_mkdir(seamfs_client* client, const char* path, mode_t mode) {
+  return run_c_call({client, path}, [&] {
+    const mode_t permissions = mode & (ACCESSPERMS | S_ISVTX) & ~get_umask();
+    return create_entry(*client->client, path, S_IFDIR | permissions, "");
+  });
+}
+
+int seamfs_symlink(seamfs_client* client, const char* target, const char* path) {
+  return run_c_call({client, target, path}, [&]() -> Status {
+    if (*target == '\0') return make_error(ENOENT, "the link target is empty");
+    return create_entry(*client->client, path, S_IFLNK | ACCESSPERMS, target);
+  });
+}
+
+ssize_t seamfs_readlink(seamfs_client* client, const char* path, char* buffer, size_t length) {
+  return run_on_path(client, path, FinalSymlink::kKeep, [&](const auto& link) -> Result<size_t> {
+    SEAMFS_RETURN_IF_ERROR(check_output(buffer));
+    if (!S_ISLNK(link.inode->mode())) return make_error(EINVAL, "{} is not a symbolic link", path);
+    return link.inode->symlink_target().copy(buffer, length);
+  });
+}
+
+int seamfs_rename(seamfs_client* client, const char* old_path, const char* new_path) {
+  if (new_path == nullptr) return report_error({EINVAL, "new_path is NULL"});
+  return run_on_path(client, old_path, FinalSymlink::kKeep, [&](const auto& source) -> Status {
+    const auto target = resolve_path(*client->client, new_path, FinalSymlink::kKeep);
+    SEAMFS_RETURN_IF_ERROR(target);
+    SEAMFS_RETURN_IF_ERROR(check_removable(source));
+    SEAMFS_RETURN_IF_ERROR(check_removable(*target));
+    if (!S_ISDIR(source.inode->mode())) {
+      if (target->has_trailing_slash) return make_error(ENOTDIR, "{} is not a directory", old_path);
+    } else if (source.parent.id() != target->parent.id()) {
+      SEAMFS_RETURN_IF_ERROR(check_access(*source.inode, W_OK));  // Its ".." changes.
+    }
+    wire::NamespaceRequest::Rename request;
+    request.set_new_parent(target->parent.id());
+    request.set_new_name(target->name);
+    return client->client->call(&Client::rename, source.parent.id(), source.name,
+                                std::move(request));
+  });
+}
+
+int seamfs_chmod(seamfs_client* client, const char* path, mode_t mode) {
+  return change_attributes(client, path, [&](const wire::Inode& inode, AttributeChanges& changes) {
+    const bool may_set_group_id = is_root_user() || is_group_member(inode.gid());
+    changes.set_mode(mode & ALLPERMS & (may_set_group_id ? ALLPERMS : ~S_ISGID));
+    return check_ownership(inode);
+  });
+}
+
+int seamfs_chown(seamfs_client* client, const char* path, uid_t uid, gid_t gid) {
+  return change_attributes(client, path, [&](const auto& inode, auto& changes) -> Status {
+    changes.set_uid(uid == static_cast<uid_t>(-1) ? inode.uid() : uid);
+    changes.set_gid(gid == static_cast<gid_t>(-1) ? inode.gid() : gid);
+    if (S_ISREG(inode.mode())) changes.set_mode(inode.mode() & ALLPERMS & ~(S_ISUID | S_ISGID));
+    const bool is_own_group = changes.gid() == inode.gid() || is_group_member(changes.gid());
+    if (!is_root_user() && (changes.uid() != inode.uid() || !is_own_group)) {
+      return make_error(EPERM, "only root may set uid={} gid={}", changes.uid(), changes.gid());
+    }
+    return check_ownership(inode);
+  });
+}
+
+int seamfs_utimens(seamfs_client* client, const char* path, const timespec times[2]) {
+  const timespec now{.tv_nsec = UTIME_NOW};
+  const timespec access_time = times != nullptr ? times[0] : now;
+  const timespec modification_time = times != nullptr ? times[1] : now;
+  return change_attributes(client, path, [&](const auto& inode, auto& changes) -> Status {
+    SEAMFS_RETURN_IF_ERROR(validate_time(access_time));
+    SEAMFS_RETURN_IF_ERROR(validate_time(modification_time));
+    if (access_time.tv_nsec != UTIME_OMIT) {
+      changes.set_access_time_ns(convert_to_nanoseconds(access_time));
+    }
+    if (modification_time.tv_nsec != UTIME_OMIT) {
+      changes.set_modification_time_ns(convert_to_nanoseconds(modification_time));
+    }
+    const bool is_touch =
+        access_time.tv_nsec == UTIME_NOW && modification_time.tv_nsec == UTIME_NOW;
+    return is_touch && !check_ownership(inode) ? check_access(inode, W_OK) : check_ownership(inode);
+  });
+}
+
+int seamfs_opendir(seamfs_client* client, const char* path, seamfs_directory** directory) {
+  return run_on_path(client, path, FinalSymlink::kFollow, [&](const auto& resolved) -> Status {
+    SEAMFS_RETURN_IF_ERROR(check_output(static_cast<void*>(directory)));
+    if (!S_ISDIR(resolved.inode->mode())) return make_error(ENOTDIR, "{} is not a directory", path);
+    SEAMFS_RETURN_IF_ERROR(check_access(*resolved.inode, R_OK));
+    *directory = new seamfs_directory{DirectoryReader(*client->client, resolved.inode->id())};
+    return {};
+  });
+}
+
+int seamfs_readdir(seamfs_directory* directory, seamfs_directory_entry* entry) {
+  return run_c_call({directory, entry}, [&]() -> Result<int> {
+    const auto next = directory->reader.get_entry(directory->next_index);
+    SEAMFS_RETURN_IF_ERROR(next);
+    if (*next == nullptr) return 0;
+    ++directory->next_index;
+    *entry = {.inode = (*next)->inode(), .mode = (*next)->mode() & S_IFMT};
+    (*next)->name().copy(entry->name, kMaxNameBytes);
+    return 1;
+  });
+}
+
+void seamfs_closedir(seamfs_directory* directory) { delete directory; }

@@ -1,0 +1,71 @@
+#include "client/api/open_path.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "client/api/path_resolver.h"
+#include "client/api/permissions.h"
+#include "client/api/posix_types.h"
+
+namespace seamfs {
+namespace {
+
+int get_required_access(int flags) {
+  const int access_mode = flags & O_ACCMODE;
+  const bool is_written = access_mode != O_RDONLY || (flags & O_TRUNC) != 0;
+  return (access_mode != O_WRONLY ? R_OK : 0) | (is_written ? W_OK : 0);
+}
+
+Result<CreateResult> create_file(BlockingClient& client, const ResolvedPath& path, mode_t mode) {
+  if (path.has_trailing_slash) return make_error(EISDIR, "{}/ names a directory", path.name);
+  SEAMFS_RETURN_IF_ERROR(check_access(path.parent, W_OK));
+  auto request =
+      make_create_request(S_IFREG | (mode & ALLPERMS & ~get_umask()), geteuid(), getegid());
+  request.set_is_exclusive(false);
+  return client.call(&Client::create, path.parent.id(), path.name, std::move(request));
+}
+
+}  // namespace
+
+Result<HandleId> open_path(BlockingClient& client, std::string_view path, int flags, mode_t mode) {
+  if ((flags & O_ACCMODE) == O_ACCMODE || (flags & (O_DIRECTORY | O_PATH)) != 0) {
+    return make_error(EINVAL, "unsupported open flags {:#o}", flags);
+  }
+  const bool is_exclusive = (flags & O_CREAT) != 0 && (flags & O_EXCL) != 0;
+  const bool keeps_symlink = is_exclusive || (flags & O_NOFOLLOW) != 0;
+  const auto resolve = (flags & O_CREAT) != 0 ? resolve_path : resolve_existing_path;
+  const auto resolved =
+      resolve(client, path, keeps_symlink ? FinalSymlink::kKeep : FinalSymlink::kFollow);
+  SEAMFS_RETURN_IF_ERROR(resolved);
+
+  const Result<CreateResult> file =
+      resolved->inode ? CreateResult{*resolved->inode} : create_file(client, *resolved, mode);
+  SEAMFS_RETURN_IF_ERROR(file);
+  if (file->is_created) return open_inode(client, file->inode.id(), false);
+  if (is_exclusive) return make_error(EEXIST, "{} exists", path);
+  if (S_ISDIR(file->inode.mode())) return make_error(EISDIR, "{} is a directory", path);
+  SEAMFS_RETURN_IF_ERROR(check_access(file->inode, get_required_access(flags)));
+  if (!is_root_user()) SEAMFS_RETURN_IF_ERROR(clear_set_id_bits(client, file->inode.id(), flags));
+  return open_inode(client, file->inode.id(), (flags & O_TRUNC) != 0);
+}
+
+Result<HandleId> open_inode(BlockingClient& client, InodeId inode, bool is_truncated) {
+  auto handle = client.call(&Client::open, inode);
+  if (!handle || !is_truncated) return handle;
+  const Status truncated = client.call(&Client::truncate_file, *handle, 0);
+  if (truncated) return handle;
+  std::ignore = client.call(&Client::close, *handle);
+  return std::unexpected(truncated.error());
+}
+
+Status clear_set_id_bits(BlockingClient& client, InodeId inode, int flags) {
+  if ((get_required_access(flags) & W_OK) == 0) return {};
+  const auto file = client.call(&Client::get_inode, inode);
+  SEAMFS_RETURN_IF_ERROR(file);
+  if ((file->mode() & (S_ISUID | S_ISGID)) == 0) return {};
+  wire::NamespaceRequest::SetAttributes changes;
+  changes.set_mode(file->mode() & ALLPERMS & ~(S_ISUID | S_ISGID));
+  return client.call(&Client::set_attributes, inode, changes);
+}
+
+}  // namespace seamfs

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string_view>
+
+#include "client/api/blocking_client.h"
+
+namespace seamfs {
+
+// As open(2) for a regular file, with the process's credentials and umask. The caller implements
+// the access mode, O_APPEND and O_SYNC.
+Result<HandleId> open_path(BlockingClient& client, std::string_view path, int flags, mode_t mode);
+
+// Opens an existing inode and, for `is_truncated`, empties it.
+Result<HandleId> open_inode(BlockingClient& client, InodeId inode, bool is_truncated);
+
+// Clears the set-user-ID and set-group-ID bits, for an open with `flags` by a user other than
+// root. POSIX does that at the first write, where it would cost a check per write.
+Status clear_set_id_bits(BlockingClient& client, InodeId inode, int flags);
+
+}  // namespace seamfs

@@ -1,0 +1,1 @@
+seamfs_add_library(seamfs_client seamfs_client_flush)

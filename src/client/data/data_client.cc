@@ -1,0 +1,237 @@
+#include "client/data/data_client.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <list>
+
+#include "client/data/data_path.h"
+#include "client/data/extent_listing.h"
+
+namespace seamfs {
+namespace client {
+namespace {
+
+Error make_session_error() { return {EIO, "the session has ended; unsaved writes were lost"}; }
+
+// Adds handles to DataPath, and holds the callbacks of the running operations, so that the end
+// of the session can fail them and destroy everything else.
+class SessionDataClient : public DataClient {
+ public:
+  SessionDataClient(Runtime& runtime, Network& network, SessionView& session,
+                    const ClientOptions& options)
+      : path_(std::make_unique<DataPath>(runtime, network, session, options, statistics_)) {
+    path_->handle_map_change();
+  }
+
+  void handle_map_change() override {
+    if (path_) path_->handle_map_change();
+  }
+
+  void handle_session_renewal() override {
+    if (path_) path_->handle_session_renewal();
+  }
+
+  void handle_session_end() override {
+    if (!path_) return;
+    statistics_.flush_requests = path_->get_statistics().flush_requests;
+    path_->close_connections();
+    path_.reset();
+    handles_.clear();
+    for (const auto& operation : std::exchange(operations_, {})) operation->fail();
+  }
+
+  HandleId open(const FileLayout& layout) override {
+    const HandleId id = next_handle_id_++;
+    if (path_ && layout.group_count > 0) {
+      DataPath::FileEntry& entry = path_->acquire_file(layout);
+      handles_[id] = {&entry, entry.file->get_loss_count()};
+    }
+    return id;
+  }
+
+  void close(HandleId id, Callback<void> callback) override {
+    sync(id, std::move(callback));
+    if (const auto handle = handles_.extract(id)) path_->release_file(*handle.mapped().entry);
+  }
+
+  void write(HandleId id, ExtentList extents, Callback<void> callback) override {
+    const Handle* handle = find_handle(id, callback);
+    if (handle == nullptr) return;
+    if (const Status status = handle->check_no_loss(); !status || extents.empty()) {
+      callback(status);
+    } else if (extents.front().offset >= kMaxFileBytes ||
+               extents.back().get_range().end > kMaxFileBytes) {
+      callback(make_error(EFBIG, "write beyond the maximum file size: offset={}",
+                          extents.front().offset));
+    } else if (FileWriter& writer = handle->get_file().get_writer(); writer.try_write(extents)) {
+      callback({});
+    } else {
+      writer.write(std::move(extents), std::nullopt,
+                   track_callback(handle->entry, std::move(callback)));
+    }
+  }
+
+  void append(HandleId id, Buffer data, bool is_lock_held, Callback<uint64_t> callback) override {
+    const Handle* handle = start_operation(id, callback);
+    if (handle == nullptr) return;
+    handle->get_file().append(
+        std::move(data), is_lock_held,
+        [handle = *handle, callback = std::move(callback)](Result<uint64_t> offset) mutable {
+          const Status status = handle.check_no_loss();
+          callback(status ? std::move(offset) : std::unexpected(status.error()));
+        });
+  }
+
+  void sync(HandleId id, Callback<void> callback) override {
+    const Handle* handle = start_operation(id, callback);
+    if (handle == nullptr) return;
+    path_->get_context().flusher.flush_range(
+        handle->get_layout().inode, kWholeFile, std::nullopt,
+        [handle = *handle, callback = std::move(callback)]() mutable {
+          callback(handle.check_no_loss());
+        });
+  }
+
+  void hint_writes(HandleId id, const StridedRange& pattern) override {
+    const auto handle = handles_.find(id);
+    if (handle != handles_.end()) handle->second.get_file().get_writer().add_hint(pattern);
+  }
+
+  void read(HandleId id, ByteRange range, Callback<ReadResult> callback) override {
+    Handle* handle = start_operation(id, callback);
+    if (handle == nullptr) return;
+    range = range.intersect(kWholeFile);
+    if (range.empty()) {
+      callback(ReadResult{});
+    } else {
+      handle->get_file().get_reader().read(range, std::move(callback));
+    }
+  }
+
+  void read_when_saved(HandleId id, ByteRange range, Duration timeout,
+                       Callback<ReadResult> callback) override {
+    const Handle* handle = start_operation(id, callback);
+    if (handle == nullptr) return;
+    if (range.begin > range.end || range.end > kMaxFileBytes) {
+      callback(make_error(EINVAL, "read beyond the maximum file size: offset={}", range.begin));
+    } else {
+      path_->get_saved_reads().read(handle->get_layout(), range, timeout, std::move(callback));
+    }
+  }
+
+  void get_size(const FileLayout& layout, Callback<FileSize> callback) override {
+    if (!path_) {
+      callback(std::unexpected(make_session_error()));
+    } else if (layout.group_count == 0) {
+      callback(make_error(EINVAL, "inode={} has group_count=0", layout.inode));
+    } else if (DataPath::FileEntry* entry = path_->find_file(layout.inode)) {
+      entry->file->get_size(track_callback(entry, std::move(callback)));
+    } else {
+      path_->get_sizes().query_size(layout, track_callback(nullptr, std::move(callback)));
+    }
+  }
+
+  void list_extents(HandleId id, ByteRange range, bool is_coherent,
+                    Callback<ExtentListing> callback) override {
+    const Handle* handle = start_operation(id, callback);
+    if (handle == nullptr) return;
+    const FileLayout& layout = handle->get_layout();
+    range = range.intersect(kWholeFile);
+    path_->get_context().flusher.flush_range(
+        layout.inode, range, std::nullopt,
+        [this, layout, range, is_coherent, callback = std::move(callback)]() mutable {
+          list_file_extents(path_->get_context().router, path_->get_scope(), layout, range,
+                            is_coherent, std::move(callback));
+        });
+  }
+
+  OperationId lock(HandleId id, wire::LockRequest request,
+                   Callback<std::optional<wire::FileLock>> callback) override {
+    const Handle* handle = start_operation(id, callback);
+    if (handle == nullptr) return 0;
+    return path_->get_locks().request_lock(handle->get_layout(), std::move(request),
+                                           std::move(callback));
+  }
+
+  void cancel_lock(OperationId operation) override {
+    if (path_) path_->get_locks().cancel_request(operation);
+  }
+
+  [[nodiscard]] ClientStatistics get_statistics() const override {
+    return path_ ? path_->get_statistics() : statistics_;
+  }
+
+ private:
+  struct Handle {
+    DataPath::FileEntry* entry = nullptr;
+    uint64_t loss_count = 0;  // The file's, when the handle was opened.
+
+    [[nodiscard]] OpenFile& get_file() const { return *entry->file; }
+    [[nodiscard]] const FileLayout& get_layout() const { return entry->file->get_layout(); }
+    [[nodiscard]] Status check_no_loss() const {
+      return entry->file->check_no_loss_since(loss_count);
+    }
+  };
+
+  struct Operation {
+    virtual ~Operation() = default;
+    virtual void fail() = 0;
+  };
+
+  template <typename T>
+  struct TypedOperation : Operation {
+    explicit TypedOperation(Callback<T> user_callback) : callback(std::move(user_callback)) {}
+    void fail() override { callback(std::unexpected(make_session_error())); }
+    Callback<T> callback;
+  };
+
+  // Returns the handle, or fails `callback` and returns null.
+  template <typename T>
+  Handle* find_handle(HandleId id, Callback<T>& callback) {
+    const auto handle = handles_.find(id);
+    if (handle == handles_.end()) {
+      callback(std::unexpected(path_ ? Error{EBADF, fmt::format("handle={} is not open", id)}
+                                     : make_session_error()));
+      return nullptr;
+    }
+    return &handle->second;
+  }
+
+  // As find_handle(), and replaces `callback` with a tracked one.
+  template <typename T>
+  Handle* start_operation(HandleId id, Callback<T>& callback) {
+    Handle* handle = find_handle(id, callback);
+    if (handle != nullptr) callback = track_callback(handle->entry, std::move(callback));
+    return handle;
+  }
+
+  // Keeps the file of `entry`, which may be null, open until the result has been delivered.
+  template <typename T>
+  Callback<T> track_callback(DataPath::FileEntry* entry, Callback<T> callback) {
+    if (entry != nullptr) ++entry->reference_count;
+    const auto operation = operations_.insert(
+        operations_.end(), std::make_unique<TypedOperation<T>>(std::move(callback)));
+    return [this, entry, operation](Result<T> result) {
+      const std::unique_ptr<Operation> finished = std::move(*operation);
+      operations_.erase(operation);
+      if (entry != nullptr) path_->release_file(*entry);
+      static_cast<TypedOperation<T>&>(*finished).callback(std::move(result));
+    };
+  }
+
+  ClientStatistics statistics_;
+  std::unique_ptr<DataPath> path_;  // Null after the session has ended.
+  absl::flat_hash_map<HandleId, Handle> handles_;
+  HandleId next_handle_id_ = 1;
+  std::list<std::unique_ptr<Operation>> operations_;
+};
+
+}  // namespace
+}  // namespace client
+
+std::unique_ptr<DataClient> DataClient::create(Runtime& runtime, Network& network,
+                                               SessionView& session, const ClientOptions& options) {
+  return std::make_unique<client::SessionDataClient>(runtime, network, session, options);
+}
+
+}  // namespace seamfs

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "client/data/options.h"
+#include "client/data/routing/file_layout.h"
+#include "client/data/routing/session_view.h"
+#include "shared/common/buffer.h"
+#include "shared/common/runtime.h"
+#include "shared/common/strided_range.h"
+#include "shared/protocol/network.h"
+
+namespace seamfs {
+
+using HandleId = uint64_t;
+using OperationId = uint64_t;
+
+// The first `length` bytes of the requested range. Those that `extents` do not cover are zero.
+// The extents are ascending and disjoint; their checksum fields have no meaning.
+struct ReadResult {
+  uint64_t length = 0;
+  ExtentList extents;
+};
+
+struct FileSize {
+  uint64_t size = 0;
+  int64_t modification_time_ns = 0;  // Of the newest write, or 0.
+};
+
+struct ExtentListing {
+  std::vector<wire::ExtentListReply::Entry> entries;
+  uint64_t listed_end = 0;  // The list is complete below this offset.
+};
+
+// Counters, except where noted.
+struct ClientStatistics {
+  uint64_t written_bytes = 0;
+  uint64_t saved_bytes = 0;
+  uint64_t read_bytes = 0;
+  uint64_t cache_hit_bytes = 0;
+  uint64_t flush_requests = 0;
+  uint64_t lease_round_trips = 0;  // Requests sent to several primaries at once count as one.
+  uint64_t lease_waits = 0;        // Writes that waited for a lease.
+  uint64_t revokes = 0;
+  uint64_t callbacks = 0;
+  uint64_t cached_bytes = 0;  // Gauge.
+  uint64_t dirty_bytes = 0;   // Gauge.
+};
+
+// The data path of one session: cache, leases, write-back, reads, sizes and locks (C1 to C6, L1
+// to L3, L6, L8). Every method requires the runtime lock. A callback may run before its call
+// returns, and must not call the DataClient except through Runtime::defer(). Operations wait
+// without limit while servers are unavailable.
+class DataClient {
+ public:
+  static std::unique_ptr<DataClient> create(Runtime& runtime, Network& network,
+                                            SessionView& session, const ClientOptions& options);
+  virtual ~DataClient() = default;
+
+  virtual void handle_map_change() = 0;
+  // SessionView::is_valid() has become true again.
+  virtual void handle_session_renewal() = 0;
+  // Drops the cache, closes the connections and fails all current and later operations with
+  // EIO (P7). The object may be destroyed from a deferred task afterwards.
+  virtual void handle_session_end() = 0;
+
+  virtual HandleId open(const FileLayout& layout) = 0;
+  // As sync(), and ends the handle also on failure. The last handle of a file releases its leases.
+  // Locks stay until they are unlocked.
+  virtual void close(HandleId handle, Callback<void> callback) = 0;
+
+  // `extents` are contiguous, from copy_to_extents(), and at most 4 MiB in total. Succeeds once
+  // they are cached under write leases.
+  virtual void write(HandleId handle, ExtentList extents, Callback<void> callback) = 0;
+  // Writes `data` at the end of the file, atomically across nodes, saves it and returns its offset.
+  // With `is_lock_held` the caller has the file's APPEND lock, which keeps several calls adjacent.
+  virtual void append(HandleId handle, Buffer data, bool is_lock_held,
+                      Callback<uint64_t> callback) = 0;
+  // Succeeds once every earlier write of this client to the file is saved. If accepted bytes of
+  // the file were lost while the handle was open, it fails, now and on every later call (P7).
+  virtual void sync(HandleId handle, Callback<void> callback) = 0;
+  // Leases these future writes ahead.
+  virtual void hint_writes(HandleId handle, const StridedRange& pattern) = 0;
+
+  // A coherent read (P6), short only at the end of the file.
+  virtual void read(HandleId handle, ByteRange range, Callback<ReadResult> callback) = 0;
+  // Waits until every byte of `range` is saved, then reads it. Fails with ETIMEDOUT.
+  virtual void read_when_saved(HandleId handle, ByteRange range, Duration timeout,
+                               Callback<ReadResult> callback) = 0;
+  // Includes this client's unsaved writes. Needs no handle.
+  virtual void get_size(const FileLayout& layout, Callback<FileSize> callback) = 0;
+  // Lists the written bytes from range.begin on, ascending, with progress in every call. With
+  // `is_coherent` that includes other nodes' unsaved writes, which are flushed for it.
+  virtual void list_extents(HandleId handle, ByteRange range, bool is_coherent,
+                            Callback<ExtentListing> callback) = 0;
+
+  // Returns the conflicting lock for a test. Fails with EAGAIN on a conflict if not blocking.
+  virtual OperationId lock(HandleId handle, wire::LockRequest request,
+                           Callback<std::optional<wire::FileLock>> callback) = 0;
+  // Makes a blocked lock() fail with EINTR, unless it is granted first.
+  virtual void cancel_lock(OperationId operation) = 0;
+
+  [[nodiscard]] virtual ClientStatistics get_statistics() const = 0;
+};
+
+}  // namespace seamfs

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "client/data/open_file.h"
+#include "client/data/saved_reads.h"
+
+namespace seamfs::client {
+
+// All state of a live session: the shared components and the table of open files. Destroying it
+// drops the cache and every pending callback.
+class DataPath : private Router::Listener {
+ public:
+  struct FileEntry {
+    std::unique_ptr<OpenFile> file;
+    size_t reference_count = 0;  // Handles and running operations.
+  };
+
+  DataPath(Runtime& runtime, Network& network, SessionView& session, const ClientOptions& options,
+           ClientStatistics& statistics);
+  ~DataPath() override { budget_.stop(); }
+
+  void handle_map_change();
+  void handle_session_renewal();
+  void close_connections() { router_.stop(); }
+
+  // Opens the file if necessary, and adds a reference.
+  FileEntry& acquire_file(const FileLayout& layout);
+  // Returns null if the file is not open.
+  FileEntry* find_file(InodeId inode);
+  // After the last reference, the file is saved, its leases are released and its cache is dropped.
+  void release_file(FileEntry& entry);
+
+  [[nodiscard]] const Context& get_context() const { return context_; }
+  [[nodiscard]] const RequestScope& get_scope() const { return scope_; }
+  SizeQueries& get_sizes() { return sizes_; }
+  SavedReads& get_saved_reads() { return saved_reads_; }
+  HeldLocks& get_locks() { return locks_; }
+  [[nodiscard]] ClientStatistics get_statistics() const;
+
+ private:
+  // A callback's group, route version and ID.
+  using CallbackKey = std::tuple<GroupId, uint64_t, uint64_t>;
+
+  void fill_report(GroupId group, wire::LeaseReport& report) override;
+  void handle_callback(const wire::DataResponse& response) override;
+  void send_callback_reply(CallbackKey key, InodeId inode, bool is_complete);
+  void close_unused_files();
+
+  Router router_;
+  Flusher flusher_;
+  MemoryBudget budget_;
+  SessionGate gate_;
+  ReadStreamCounter read_streams_;
+  Context context_;
+  RequestScope scope_;
+  SizeQueries sizes_;
+  SavedReads saved_reads_;
+  HeldLocks locks_;
+  std::map<InodeId, FileEntry> files_;
+  std::vector<InodeId> unused_files_;
+  absl::btree_set<CallbackKey> running_callbacks_;
+  CoalescedTask close_task_;
+};
+
+}  // namespace seamfs::client

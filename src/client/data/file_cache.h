@@ -1,0 +1,55 @@
+#pragma once
+
+#include "client/data/extent_map.h"
+#include "shared/common/range_set.h"
+
+namespace seamfs::client {
+
+// The cached bytes of one file, as byte-exact extents in three layers: dirty over in flight over
+// clean. Holes and the end of the file are never cached (C4).
+class FileCache {
+ public:
+  explicit FileCache(MemoryBudget& budget) : budget_(budget) {}
+
+  // Marks exactly the bytes of `entry` dirty (C1).
+  void write(CachedExtent entry);
+  // As FlushSource::begin_flush().
+  ExtentList begin_flush(uint64_t chunk_index);
+  // Drops the bytes in flight in `range`. A rewrite during the flush stays dirty (C3).
+  void finish_flush(ByteRange range);
+
+  // The caller holds a read lease on the bytes and has no newer version of them.
+  void insert_clean(CachedExtent entry) { clean_.insert(std::move(entry)); }
+  void erase_clean(ByteRange range) { clean_.erase(range); }
+
+  // Moves the newest cached version of the bytes in `missing` to `output`, in no particular
+  // order, and erases them from `missing`.
+  void read(RangeSet& missing, ExtentList& output) const;
+  // Calls `visit` with the range of each dirty or in-flight extent that overlaps `range`.
+  template <typename Visitor>
+  void for_each_unsaved_range(ByteRange range, Visitor visit) const {
+    for (const ExtentMap* layer : {&dirty_, &in_flight_}) {
+      layer->for_each_overlap(range, [&](const Extent& extent) { visit(extent.get_range()); });
+    }
+  }
+  [[nodiscard]] uint64_t get_unsaved_end() const {
+    return std::max(dirty_.get_end(), in_flight_.get_end());
+  }
+  [[nodiscard]] uint64_t get_unsaved_byte_count() const {
+    return dirty_.get_byte_count() + in_flight_.get_byte_count();
+  }
+
+ private:
+  void merge_with_predecessor(CachedExtent& entry);
+
+  MemoryBudget& budget_;
+  ExtentMap dirty_{budget_.get_node_pool()};
+  ExtentMap in_flight_{budget_.get_node_pool()};
+  ExtentMap clean_{budget_.get_node_pool()};
+};
+
+// Appends the parts of `extent` that are in `missing` to `output`, without checksums, and erases
+// them from `missing`.
+void fill_missing_ranges(const Extent& extent, RangeSet& missing, ExtentList& output);
+
+}  // namespace seamfs::client

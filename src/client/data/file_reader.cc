@@ -1,0 +1,149 @@
+#include "client/data/file_reader.h"
+
+namespace seamfs::client {
+namespace {
+
+constexpr size_t kMaxRecentReadCount = 4096;
+
+}  // namespace
+
+void FileReader::read(ByteRange range, Callback<ReadResult> callback) {
+  auto read = std::make_shared<Read>(Read{.range = range,
+                                          .callback = std::move(callback),
+                                          .is_cacheable = record_read(range),
+                                          .missing = RangeSet(range)});
+  read_ahead_.wait_for_requests(range, [this, read] { start_round(read); });
+  read_ahead_.observe_read({range, read}, read->request_count > 0);
+}
+
+void FileReader::get_size(Callback<FileSize> callback) {
+  context_.gate.run_when_open([this, callback = std::move(callback)]() mutable {
+    sizes_.query_size(layout_, [this, unsaved_end = cache_.get_unsaved_end(),
+                                callback = std::move(callback)](Result<FileSize> size) mutable {
+      if (size && unsaved_end > std::max(size->size, cache_.get_unsaved_end())) {
+        // The last bytes were saved after their server answered, or truncated, or lost.
+        get_size(std::move(callback));
+        return;
+      }
+      if (size) size->size = std::max(size->size, unsaved_end);
+      callback(std::move(size));
+    });
+  });
+}
+
+void FileReader::query_saved_size(uint64_t offset, Callback<SizeSample> callback) {
+  context_.flusher.flush_range(layout_.inode, {offset, kMaxFileBytes}, std::nullopt,
+                               [this, callback = std::move(callback)]() mutable {
+                                 sizes_.query_size(layout_, std::move(callback));
+                               });
+}
+
+// Returns true if the bytes have been read recently.
+bool FileReader::record_read(ByteRange range) {
+  if (recent_reads_.contains(range)) return true;
+  if (recent_reads_.get_range_count() >= kMaxRecentReadCount) recent_reads_ = {};
+  recent_reads_.insert(range);
+  return false;
+}
+
+void FileReader::start_round(const ReadPointer& read) {
+  context_.gate.run_when_open([this, read] {
+    const size_t old_count = read->extents.size();
+    cache_.read(read->missing, read->extents);
+    for (const Extent& extent : std::span(read->extents).subspan(old_count)) {
+      context_.statistics.cache_hit_bytes += extent.data.size();
+    }
+    read->request_count = 0;
+    read->has_found_data = false;
+    send_requests(read);
+    if (read->request_count == 0) finish_round(read);
+  });
+}
+
+// Sends one request per chunk, because a server reads a chunk atomically.
+void FileReader::send_requests(const ReadPointer& read) {
+  for_each_piece(read->missing.get_bounds(), [&](ByteRange piece) {
+    const std::vector<ByteRange> gaps = read->missing.list_ranges(piece);
+    if (gaps.empty()) return;
+    piece = {gaps.front().begin, gaps.back().end};
+    ++read->request_count;
+    auto callback = [this, read](const Result<Reply>& reply) { handle_reply(read, reply); };
+    if (read->is_cacheable) {
+      read_cache_.fetch(piece, wire::ReadRequest::COHERENT, std::move(callback));
+    } else {
+      context_.router.submit(scope_, make_read_request(layout_, piece, wire::ReadRequest::COHERENT),
+                             std::move(callback));
+    }
+  });
+  read->unanswered_count = read->request_count;
+}
+
+void FileReader::handle_reply(const ReadPointer& read, const Result<Reply>& reply) {
+  if (reply) {
+    const size_t old_count = read->extents.size();
+    for (const Extent& extent : reply->extents) {
+      fill_missing_ranges(extent, read->missing, read->extents);
+    }
+    read->has_found_data |= read->extents.size() > old_count;
+  } else {
+    read->error = reply.error();
+  }
+  if (--read->unanswered_count == 0) finish_round(read);
+}
+
+void FileReader::finish_round(const ReadPointer& read) {
+  if (read->error) {
+    read->callback(std::unexpected(*read->error));
+  } else if (read->missing.empty()) {
+    finish_read(*read, read->range.end);
+  } else if (read->has_found_data && read->request_count > 1 && SEAMFS_RULE("L3")) {
+    // One chunk may have shown a write that another chunk did not show yet.
+    SEAMFS_COVER("client.holes_reread");
+    start_round(read);
+  } else if (read->size && !read->missing.overlaps({0, read->size->size})) {
+    finish_read(*read, read->missing.get_bounds().begin);
+  } else {
+    query_saved_size(read->missing.get_bounds().begin,
+                     [this, read](const Result<SizeSample>& size) { handle_size(read, size); });
+  }
+}
+
+// A hole is returned as zeros only if the size lay beyond it before it was observed, and no
+// truncation came between. Otherwise a read could show zeros that the file never had.
+void FileReader::handle_size(const ReadPointer& read, const Result<SizeSample>& size) {
+  if (!size) {
+    read->callback(std::unexpected(size.error()));
+  } else if (!read->size) {
+    read->size = *size;
+    if (!read->missing.overlaps({0, size->size})) {
+      finish_read(*read, read->missing.get_bounds().begin);
+    } else if (SEAMFS_RULE("L3")) {
+      start_round(read);
+    } else {
+      finish_read(*read, size->size);
+    }
+  } else if (size->thaw_revision > read->size->revision) {
+    SEAMFS_COVER("client.read_straddles_truncation");
+    read->size.reset();
+    read->missing = RangeSet(read->range);
+    read->extents.clear();
+    start_round(read);
+  } else {
+    const auto unconfirmed_hole = read->missing.find_first({read->size->size, kMaxFileBytes});
+    finish_read(*read, unconfirmed_hole ? unconfirmed_hole->begin : read->range.end);
+  }
+}
+
+void FileReader::finish_read(Read& read, uint64_t end) {
+  end = std::clamp(end, read.range.begin, read.range.end);
+  ExtentList& extents = read.extents;
+  std::erase_if(extents, [end](const Extent& extent) { return extent.offset >= end; });
+  std::ranges::sort(extents, {}, &Extent::offset);
+  if (!extents.empty() && extents.back().get_range().end > end) {
+    extents.back().data = extents.back().data.slice(0, end - extents.back().offset);
+  }
+  context_.statistics.read_bytes += end - read.range.begin;
+  read.callback(ReadResult{end - read.range.begin, std::move(extents)});
+}
+
+}  // namespace seamfs::client

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "client/data/read_ahead.h"
+#include "client/data/size_queries.h"
+
+namespace seamfs::client {
+
+// Reads one file. It must live until its callbacks have run.
+class FileReader {
+ public:
+  FileReader(const Context& context, const FileLayout& layout, FileCache& cache,
+             ReadCache& read_cache, SizeQueries& sizes)
+      : context_(context),
+        layout_(layout),
+        cache_(cache),
+        read_cache_(read_cache),
+        sizes_(sizes),
+        read_ahead_(context, read_cache) {}
+
+  // As DataClient::read().
+  void read(ByteRange range, Callback<ReadResult> callback);
+  // Includes this client's unsaved writes.
+  void get_size(Callback<FileSize> callback);
+  // Saves this client's writes from `offset` on, then queries the size. Unlike the result of
+  // get_size(), this one is ordered against truncations.
+  void query_saved_size(uint64_t offset, Callback<SizeSample> callback);
+
+ private:
+  // A read proceeds in rounds. Each takes the missing bytes from the cache and asks for the rest.
+  struct Read {
+    ByteRange range;
+    Callback<ReadResult> callback;
+    bool is_cacheable = false;
+    RangeSet missing;
+    ExtentList extents;
+    std::optional<SizeSample> size;  // Sampled before the current round began.
+
+    size_t request_count = 0;  // These four describe the current round.
+    size_t unanswered_count = 0;
+    bool has_found_data = false;
+    std::optional<Error> error;
+  };
+  using ReadPointer = std::shared_ptr<Read>;
+
+  bool record_read(ByteRange range);
+  void start_round(const ReadPointer& read);
+  void send_requests(const ReadPointer& read);
+  void handle_reply(const ReadPointer& read, const Result<Reply>& reply);
+  void finish_round(const ReadPointer& read);
+  void handle_size(const ReadPointer& read, const Result<SizeSample>& size);
+  void finish_read(Read& read, uint64_t end);
+
+  const Context& context_;
+  const FileLayout& layout_;
+  FileCache& cache_;
+  ReadCache& read_cache_;
+  SizeQueries& sizes_;
+  RequestScope scope_;
+  ReadAhead read_ahead_;
+  RangeSet recent_reads_;
+};
+
+}  // namespace seamfs::client

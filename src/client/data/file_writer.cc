@@ -1,0 +1,295 @@
+#include "client/data/file_writer.h"
+
+namespace seamfs::client {
+namespace {
+
+// Doubles each time that a write loses its pins, so that it completes on a slow network too.
+constexpr Duration kMinPinTimeout = std::chrono::milliseconds(20);
+constexpr int kMaxPinTimeoutDoublings = 7;
+
+// False only in the simulator, which shows that page-sized leases lose data.
+bool are_leases_byte_exact() { return SEAMFS_RULE("L1") && SEAMFS_RULE("C2"); }
+
+ByteRange get_leased_range(ByteRange range) {
+  if (are_leases_byte_exact()) return range;
+  constexpr uint64_t kPageMask = 4 * kKiB - 1;
+  return {range.begin & ~kPageMask, (range.end + kPageMask) & ~kPageMask};
+}
+
+uint64_t get_memory_bytes(const Extent& extent) {
+  return extent.data.get_allocation_size() + kExtentOverheadBytes;
+}
+
+uint64_t get_memory_bytes(const ExtentList& extents) {
+  uint64_t byte_count = 0;
+  for (const Extent& extent : extents) byte_count += get_memory_bytes(extent);
+  return byte_count;
+}
+
+CachedExtent charge_extent(MemoryBudget& budget, Extent extent) {
+  auto charge = budget.make_charge(get_memory_bytes(extent));
+  return {std::move(extent), std::move(charge)};
+}
+
+ByteRange get_written_range(const std::vector<CachedExtent>& extents) {
+  return {extents.front().extent.offset, extents.back().extent.get_range().end};
+}
+
+}  // namespace
+
+FileWriter::FileWriter(const Context& context, const FileLayout& layout, FileCache& cache,
+                       LeaseCache& leases, ReadCache& read_cache, FlushSource& flush_source)
+    : context_(context),
+      layout_(layout),
+      cache_(cache),
+      leases_(leases),
+      read_cache_(read_cache),
+      flush_source_(flush_source),
+      speculator_(context, layout, leases, *this),
+      advance_task_(context.runtime, [this] { advance_waiters(); }) {}
+
+bool FileWriter::try_write(ExtentList& extents) {
+  const ByteRange range{extents.front().offset, extents.back().get_range().end};
+  if (!are_leases_byte_exact() || find_usable_end(range) != range.end || !context_.gate.is_open() ||
+      !context_.budget.make_space(get_memory_bytes(extents))) {
+    return false;
+  }
+  speculator_.observe_write(range, true);
+  for (Extent& extent : extents) cache_.write(charge_extent(context_.budget, std::move(extent)));
+  record_write(range);
+  return true;
+}
+
+void FileWriter::write(ExtentList extents, std::optional<Revision> size_revision,
+                       Callback<void> callback) {
+  const uint64_t byte_count = get_memory_bytes(extents);
+  context_.budget.wait_for_space(byte_count, [this, size_revision, extents = std::move(extents),
+                                              callback = std::move(callback)]() mutable {
+    Write write{.callback = std::move(callback), .size_revision = size_revision};
+    write.extents.reserve(extents.size());
+    for (Extent& extent : extents) {
+      write.extents.push_back(charge_extent(context_.budget, std::move(extent)));
+    }
+    start_write(std::move(write));
+  });
+}
+
+void FileWriter::start_write(Write write) {
+  const bool is_predictable = !write.size_revision && are_leases_byte_exact();
+  const ByteRange range = get_leased_range(get_written_range(write.extents));
+  write.leased_range = range;
+  write.pinned_end = range.begin;
+  pin_prefix(write);
+  const bool is_leased = write.pinned_end == range.end;
+  if (is_leased && context_.gate.is_open()) {
+    if (is_predictable) speculator_.observe_write(range, true);
+    commit_write(write);
+    return;
+  }
+  write.id = next_write_id_++;
+  Write& waiting = writes_.emplace_back(std::move(write));
+  waiting.is_in_stream = is_predictable && speculator_.observe_write(range, is_leased);
+  if (is_leased) return;
+  ++context_.statistics.lease_waits;
+  if (const auto expired = rewrites_.record_unleased_write(range)) release_unused_range(*expired);
+  request_missing_leases(waiting, {waiting.pinned_end, range.end});
+}
+
+bool FileWriter::is_being_revoked(ByteRange piece) const {
+  return std::ranges::any_of(revokes_, [&](const Revoke& revoke) {
+    return revoke.range.overlaps(piece) && revoke.group == layout_.get_group(piece.begin);
+  });
+}
+
+// Returns the end of the prefix of `range` that is leased and not being revoked.
+uint64_t FileWriter::find_usable_end(ByteRange range) const {
+  while (!range.empty()) {
+    const ByteRange piece = get_first_piece(range);
+    if (is_being_revoked(piece) || !leases_.is_writable(piece)) break;
+    range.begin = piece.end;
+  }
+  return range.begin;
+}
+
+void FileWriter::pin_prefix(Write& write) const {
+  write.pinned_end = find_usable_end({write.pinned_end, write.leased_range.end});
+}
+
+void FileWriter::request_missing_leases(Write& write, ByteRange range) {
+  const bool was_idle = write.requested_offsets.empty();
+  for_each_piece(range, [&](ByteRange piece) {
+    const GroupId group = layout_.get_group(piece.begin);
+    if (is_being_revoked(piece) || leases_.is_writable(piece)) return;
+    if (write.is_in_stream && speculator_.has_pending_request(group)) return;
+    if (!write.requested_offsets.insert(piece.begin).second) return;
+    wire::DataRequest request = make_lease_request(layout_, group, StridedRange::from_range(piece));
+    encode_range(piece, request.mutable_lease()->mutable_needed());
+    request.mutable_lease()->set_is_whole_write(piece == write.leased_range &&
+                                                !write.size_revision);
+    context_.router.submit(scope_, std::move(request),
+                           [this, id = write.id, piece](const Result<Reply>& reply) {
+                             handle_grant(id, piece, reply);
+                           });
+  });
+  if (was_idle && !write.requested_offsets.empty()) ++context_.statistics.lease_round_trips;
+}
+
+void FileWriter::handle_grant(uint64_t write_id, ByteRange piece, const Result<Reply>& reply) {
+  if (reply && reply->response->has_lease()) {
+    leases_.add_lease(layout_.get_group(piece.begin), reply->response->lease());
+  }
+  const auto write = std::ranges::find(writes_, write_id, &Write::id);
+  if (write == writes_.end()) {
+    release_unused_range(piece);
+  } else if (reply && !reply->response->is_overwritten()) {
+    write->requested_offsets.erase(piece.begin);
+  } else {
+    Write dropped = std::move(*write);
+    writes_.erase(write);
+    release_unused_range(dropped.leased_range);
+    dropped.callback(reply ? Status{} : std::unexpected(reply.error()));
+  }
+  // The grant is used before the next response, which may revoke it.
+  advance_waiters();
+}
+
+void FileWriter::advance_waiters() {
+  for (auto next = writes_.begin(); next != writes_.end();) {
+    const auto write = next++;
+    pin_prefix(*write);
+    if (write->pinned_end < write->leased_range.end) {
+      request_missing_leases(*write, get_first_piece({write->pinned_end, write->leased_range.end}));
+    } else if (context_.gate.is_open()) {
+      Write ready = std::move(*write);
+      writes_.erase(write);
+      commit_write(ready);
+    }
+  }
+  for (auto next = revokes_.begin(); next != revokes_.end();) advance_revoke(next++);
+}
+
+void FileWriter::commit_write(Write& write) {
+  const ByteRange range = get_written_range(write.extents);
+  if (write.size_revision && *write.size_revision < leases_.get_thaw_revision()) {
+    SEAMFS_COVER("client.append_straddles_truncation");
+    release_unused_range(write.leased_range);
+    write.callback(
+        make_error(EAGAIN, "the file was truncated before offset={} was leased", range.begin));
+    return;
+  }
+  for (CachedExtent& extent : write.extents) cache_.write(std::move(extent));
+  record_write(range);
+  write.callback({});
+}
+
+void FileWriter::record_write(ByteRange range) {
+  read_cache_.invalidate_pending_reads(range);
+  last_write_time_ns_ = context_.runtime.get_wall_time_ns();
+  context_.statistics.written_bytes += range.size();
+  context_.flusher.add_write(flush_source_, range);
+}
+
+void FileWriter::revoke(GroupId group, ByteRange range, Task task) {
+  rewrites_.erase_range(range);
+  speculator_.handle_revoke(range);
+  // A truncation revokes the whole file and grants nothing until that has completed.
+  if (get_first_piece(range) != range && SEAMFS_RULE("C6")) unpin_writes(range);
+  advance_revoke(revokes_.insert(revokes_.end(), {group, range, std::move(task)}));
+}
+
+void FileWriter::advance_revoke(std::list<Revoke>::iterator revoke) {
+  if (revoke->is_flushing) return;
+  const auto blocker = std::ranges::find_if(writes_, [&](const Write& write) {
+    return revoke->range.overlaps({write.leased_range.begin, write.pinned_end});
+  });
+  if (blocker == writes_.end()) {
+    revoke->is_flushing = true;
+    revoke->unpin_timer.reset();
+    context_.flusher.flush_range(layout_.inode, revoke->range, revoke->group,
+                                 [this, revoke] { finish_revoke(revoke); });
+    return;
+  }
+  if (revoke->unpin_timer || !SEAMFS_RULE("C6")) return;
+  SEAMFS_COVER("client.revoke_waits_for_write");
+  revoke->unpin_timer = std::make_unique<Timer>(context_.runtime);
+  const int doublings = std::min(blocker->unpin_count, kMaxPinTimeoutDoublings);
+  revoke->unpin_timer->start(kMinPinTimeout * (1 << doublings), [this, revoke] {
+    unpin_writes(revoke->range);
+    advance_revoke(revoke);
+  });
+}
+
+void FileWriter::unpin_writes(ByteRange range) {
+  for (Write& write : writes_) {
+    if (!range.overlaps({write.leased_range.begin, write.pinned_end})) continue;
+    SEAMFS_COVER("client.write_unpinned");
+    write.pinned_end = write.leased_range.begin;
+    ++write.unpin_count;
+    advance_task_.request();
+  }
+}
+
+void FileWriter::finish_revoke(std::list<Revoke>::iterator revoke) {
+  const ByteRange range = revoke->range;
+  if (SEAMFS_RULE("C4")) cache_.erase_clean(range);
+  read_cache_.invalidate_pending_reads(range);
+  leases_.release_ranges(
+      revoke->group, range, false, [range](GroupId, const LeaseCache::Lease& lease) {
+        return lease.region.overlaps(range) ? std::vector{range} : std::vector<ByteRange>{};
+      });
+  Task task = std::move(revoke->task);
+  revokes_.erase(revoke);
+  task();
+  if (!writes_.empty()) advance_task_.request();
+}
+
+// Everything below the flushed bytes is released with them, which keeps a strided lease at one
+// window.
+void FileWriter::release_flushed_ranges(const std::vector<ByteRange>& ranges) {
+  const ByteRange flushed{ranges.front().begin, ranges.back().end};
+  leases_.release_ranges(
+      layout_.get_group(flushed.begin), flushed, true,
+      [&](GroupId group, const LeaseCache::Lease& lease) -> std::vector<ByteRange> {
+        if (!lease.is_write || !lease.region.overlaps(flushed)) return {};
+        return list_unused_ranges(group, {lease.region.windows.get_bounds().begin, flushed.end});
+      });
+}
+
+void FileWriter::release_stream(StreamId stream) {
+  leases_.release_in_all_groups(
+      [&](GroupId group, const LeaseCache::Lease& lease) -> std::vector<ByteRange> {
+        if (lease.stream != stream) return {};
+        return list_unused_ranges(group, lease.region.windows.get_bounds());
+      });
+}
+
+void FileWriter::release_unused_range(ByteRange range) {
+  for_each_piece(range, [this](ByteRange piece) {
+    leases_.release_ranges(
+        layout_.get_group(piece.begin), piece, true,
+        [&](GroupId group, const LeaseCache::Lease& lease) -> std::vector<ByteRange> {
+          if (!lease.is_write || lease.stream != 0 || !lease.region.overlaps(piece)) return {};
+          return list_unused_ranges(group, piece);
+        });
+  });
+}
+
+// Returns the parts of `range` for which this client needs no write lease from `group`.
+std::vector<ByteRange> FileWriter::list_unused_ranges(GroupId group, ByteRange range) const {
+  RangeSet used;
+  if (SEAMFS_RULE("L2")) {
+    cache_.for_each_unsaved_range(range, [&](ByteRange unsaved) {
+      if (layout_.get_group(unsaved.begin) == group) used.insert(unsaved);
+    });
+  }
+  for (const Write& write : writes_) {
+    for_each_piece(write.leased_range.intersect(range), [&](ByteRange piece) {
+      if (layout_.get_group(piece.begin) == group) used.insert(piece);
+    });
+  }
+  for (const ByteRange kept : rewrites_.get_kept_ranges().list_ranges(range)) used.insert(kept);
+  speculator_.add_skipped_ranges(range, used);
+  return used.list_gaps(range);
+}
+
+}  // namespace seamfs::client

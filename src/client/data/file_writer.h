@@ -1,0 +1,94 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <list>
+
+#include "client/data/read_cache.h"
+#include "client/data/rewrite_tracker.h"
+#include "client/data/speculator.h"
+
+namespace seamfs::client {
+
+// Admits writes to one file's cache under write leases, and gives the leases back after a flush
+// (L2) or on a revoke.
+//
+// A write enters the cache whole, once it holds the leases of all its chunks. Until then it pins
+// the ascending prefix that it holds against revokes (C6), for a limited time.
+class FileWriter : private Speculator::Listener {
+ public:
+  FileWriter(const Context& context, const FileLayout& layout, FileCache& cache, LeaseCache& leases,
+             ReadCache& read_cache, FlushSource& flush_source);
+
+  // `extents` are contiguous and not empty. An append passes the revision of the size that gave its
+  // offset, and fails with EAGAIN if a truncation may have come between that and its leases.
+  void write(ExtentList extents, std::optional<Revision> size_revision, Callback<void> callback);
+  // As write(), if that would not have to wait. Otherwise returns false and leaves `extents`
+  // intact.
+  [[nodiscard]] bool try_write(ExtentList& extents);
+  void add_hint(const StridedRange& pattern) { speculator_.add_hint(pattern); }
+  // Flushes `range` in `group`, releases every lease on it and runs `task`.
+  void revoke(GroupId group, ByteRange range, Task task);
+  // The flush of `ranges`, which are ascending and in one chunk, has finished.
+  void release_flushed_ranges(const std::vector<ByteRange>& ranges);
+  // Retries the waiting writes and revokes.
+  void advance_waiters();
+
+  [[nodiscard]] int64_t get_last_write_time_ns() const { return last_write_time_ns_; }
+
+ private:
+  struct Write {
+    ByteRange leased_range;
+    std::vector<CachedExtent> extents;
+    Callback<void> callback;
+    std::optional<Revision> size_revision;
+    bool is_in_stream = false;
+    uint64_t pinned_end = 0;
+    int unpin_count = 0;
+    uint64_t id = 0;
+    absl::btree_set<uint64_t> requested_offsets;
+  };
+  struct Revoke {
+    GroupId group = 0;
+    ByteRange range;
+    Task task;
+    bool is_flushing = false;
+    std::unique_ptr<Timer> unpin_timer;
+  };
+
+  void handle_speculative_reply() override { advance_waiters(); }
+  void release_stream(StreamId stream) override;
+
+  void start_write(Write write);
+  [[nodiscard]] bool is_being_revoked(ByteRange piece) const;
+  [[nodiscard]] uint64_t find_usable_end(ByteRange range) const;
+  void pin_prefix(Write& write) const;
+  void request_missing_leases(Write& write, ByteRange range);
+  void handle_grant(uint64_t write_id, ByteRange piece, const Result<Reply>& reply);
+  void commit_write(Write& write);
+  void record_write(ByteRange range);
+
+  void advance_revoke(std::list<Revoke>::iterator revoke);
+  void unpin_writes(ByteRange range);
+  void finish_revoke(std::list<Revoke>::iterator revoke);
+
+  [[nodiscard]] std::vector<ByteRange> list_unused_ranges(GroupId group, ByteRange range) const;
+  void release_unused_range(ByteRange range);
+
+  const Context& context_;
+  const FileLayout& layout_;
+  FileCache& cache_;
+  LeaseCache& leases_;
+  ReadCache& read_cache_;
+  FlushSource& flush_source_;
+  RequestScope scope_;
+  Speculator speculator_;
+  RewriteTracker rewrites_;
+  std::list<Write> writes_;  // Those that wait for a lease or for the session's renewal.
+  std::list<Revoke> revokes_;
+  uint64_t next_write_id_ = 1;
+  int64_t last_write_time_ns_ = 0;
+  CoalescedTask advance_task_;
+};
+
+}  // namespace seamfs::client

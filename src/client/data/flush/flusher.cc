@@ -1,0 +1,193 @@
+#include "client/data/flush/flusher.h"
+
+#include "shared/common/test_hooks.h"
+
+namespace seamfs::client {
+namespace {
+
+constexpr uint64_t kMaxInFlightBytesPerServer = 4 * kMiB;
+// After this many written bytes one chunk, or all of them, are sent without waiting for the timer.
+constexpr uint64_t kChunkBatchBytes = 512 * kKiB;
+constexpr uint64_t kTotalBatchBytes = 4 * kMiB;
+// Lets the first write after a pause merge with adjacent ones, as a header with its samples.
+constexpr Duration kIdleDelay = std::chrono::milliseconds(1);
+// The timer keeps running for kMaxIdlePeriodCount periods after a write, so that the next write
+// needs no system call to start it.
+constexpr Duration kPeriod = std::chrono::milliseconds(25);
+constexpr int kMaxIdlePeriodCount = 40;
+
+// Adjacent extents become one wire extent. Their buffers stay separate, so nothing is copied.
+void encode_merged_extents(const ExtentList& extents, WireExtents& output, BufferList& payload) {
+  wire::Extent* last = nullptr;
+  for (const Extent& extent : extents) {
+    if (last != nullptr && last->offset() + last->length() == extent.offset &&
+        last->length() + extent.data.size() <= kMaxExtentBytes) {
+      last->set_checksum(extend_crc32c(last->checksum(), extent.data.get_bytes()));
+    } else {
+      last = output.Add();
+      last->set_offset(extent.offset);
+      last->set_checksum(extent.checksum);
+    }
+    last->set_length(last->length() + extent.data.size());
+    payload.push_back(extent.data);
+  }
+}
+
+std::vector<ByteRange> list_runs(const ExtentList& extents) {
+  std::vector<ByteRange> runs;
+  for (const Extent& extent : extents) {
+    if (runs.empty() || runs.back().end != extent.offset) runs.push_back(extent.get_range());
+    runs.back().end = extent.get_range().end;
+  }
+  return runs;
+}
+
+}  // namespace
+
+void Flusher::add_write(FlushSource& source, ByteRange range) {
+  const FileLayout& layout = source.get_layout();
+  bool has_full_chunk = false;
+  for_each_piece(range, [&](ByteRange piece) {
+    Chunk& chunk = chunks_[{layout.inode, get_chunk_index(piece.begin)}];
+    chunk.source = &source;
+    chunk.group = layout.get_group(piece.begin);
+    if (!chunk.dirty) chunk.dirty = Batch{piece};
+    ByteRange& bounds = chunk.dirty->bounds;
+    bounds = {std::min(bounds.begin, piece.begin), std::max(bounds.end, piece.end)};
+    chunk.written_bytes += piece.size();
+    has_full_chunk |= chunk.written_bytes >= kChunkBatchBytes;
+  });
+  // A flush takes all that the cache has of a chunk, so every piece must be recorded first.
+  unqueued_bytes_ += range.size();
+  if (unqueued_bytes_ >= kTotalBatchBytes) {
+    flush_all();
+  } else if (has_full_chunk) {
+    for_each_piece(range, [&](ByteRange piece) {
+      auto& [key, chunk] = *chunks_.find({layout.inode, get_chunk_index(piece.begin)});
+      if (chunk.written_bytes >= kChunkBatchBytes) flush_chunk(key, chunk);
+    });
+  }
+  idle_period_count_ = 0;
+  if (!timer_.is_pending()) start_timer(kIdleDelay);
+}
+
+void Flusher::flush_range(InodeId inode, ByteRange range, std::optional<GroupId> group, Task task) {
+  const auto barrier = std::make_shared<Barrier>(Barrier{0, std::move(task)});
+  const auto attach_barrier = [&](Batch& batch) {
+    if (!batch.bounds.overlaps(range)) return false;
+    batch.barriers.push_back(barrier);
+    ++barrier->remaining_count;
+    return true;
+  };
+  const auto end = chunks_.upper_bound({inode, get_chunk_index(range.end)});
+  for (auto entry = chunks_.lower_bound({inode, get_chunk_index(range.begin)});
+       !range.empty() && entry != end; ++entry) {
+    auto& [key, chunk] = *entry;
+    if (group && chunk.group != *group) continue;
+    for (Batch& batch : chunk.in_flight) attach_barrier(batch);
+    if (!chunk.dirty || !attach_barrier(*chunk.dirty)) continue;
+    // Another node waits for a callback, so its chunks overtake this client's own backlog.
+    if (group) get_queue(chunk.group).chunks.push_front(key);
+    flush_chunk(key, chunk);
+  }
+  if (barrier->remaining_count == 0) barrier->task();
+}
+
+void Flusher::flush_all() {
+  for (auto& [key, chunk] : chunks_) {
+    if (chunk.dirty) flush_chunk(key, chunk);
+  }
+}
+
+void Flusher::handle_route_change() {
+  for (auto& [server, queue] : queues_) queue.chunks.clear();
+  for (auto& [key, chunk] : chunks_) chunk.is_queued = false;
+  flush_all();
+}
+
+bool Flusher::has_unsaved_bytes(InodeId inode) const {
+  const auto entry = chunks_.lower_bound({inode, 0});
+  return entry != chunks_.end() && entry->first.first == inode;
+}
+
+void Flusher::start_timer(Duration delay) {
+  timer_.start(delay, [this] {
+    // While the application waits for a slow fsync, the timer pauses until finish_batch().
+    const bool is_waiting = unqueued_bytes_ == 0 && !chunks_.empty();
+    flush_all();
+    if (++idle_period_count_ <= kMaxIdlePeriodCount && !is_waiting) start_timer(kPeriod);
+  });
+}
+
+Flusher::ServerQueue& Flusher::get_queue(GroupId group) {
+  const Route route = router_.get_route(group);
+  return queues_[route.lease_epoch != 0 ? std::optional(route.primary) : std::nullopt];
+}
+
+void Flusher::flush_chunk(ChunkKey key, Chunk& chunk) {
+  ServerQueue& queue = get_queue(chunk.group);
+  if (!std::exchange(chunk.is_queued, true)) queue.chunks.push_back(key);
+  unqueued_bytes_ -= std::exchange(chunk.written_bytes, 0);
+  drain_queue(queue);
+}
+
+void Flusher::drain_queue(ServerQueue& queue) {
+  while (!queue.chunks.empty()) {
+    if (queue.in_flight_bytes >= kMaxInFlightBytesPerServer) return;
+    const auto entry = chunks_.find(queue.chunks.front());
+    queue.chunks.pop_front();
+    if (entry == chunks_.end()) continue;
+    entry->second.is_queued = false;
+    if (entry->second.dirty) send_flush(entry->first, entry->second, queue);
+  }
+}
+
+void Flusher::send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue) {
+  FlushSource& source = *chunk.source;
+  const ExtentList extents = source.begin_flush(key.second);
+  if (extents.empty()) {
+    SEAMFS_CHECK(!chunk.in_flight.empty() || !SEAMFS_RULE("C3"), "chunk_index={}", key.second);
+    SEAMFS_COVER("client.rewrite_during_flush");
+    chunk.is_blocked = true;
+    return;
+  }
+  const auto batch = chunk.in_flight.insert(chunk.in_flight.end(), *std::move(chunk.dirty));
+  chunk.dirty.reset();
+  unqueued_bytes_ -= std::exchange(chunk.written_bytes, 0);
+
+  wire::DataRequest request = make_request(chunk.group, key.first);
+  request.mutable_flush()->set_creation_revision(source.get_layout().creation_revision);
+  request.mutable_flush()->set_creation_signature(source.get_layout().creation_signature);
+  BufferList payload;
+  encode_merged_extents(extents, *request.mutable_flush()->mutable_extents(), payload);
+  // The minimum per request also bounds the number of requests in flight.
+  const uint64_t byte_count = kKiB + count_bytes(extents);
+  queue.in_flight_bytes += byte_count;
+  ++request_count_;
+  auto handle_reply = [this, key, batch, byte_count, &queue, &source,
+                       runs = list_runs(extents)](const Result<Reply>& reply) {
+    queue.in_flight_bytes -= byte_count;
+    source.finish_flush(runs, reply ? Status{} : std::unexpected(reply.error()));
+    finish_batch(key, batch, queue);
+  };
+  router_.submit(scope_, std::move(request), std::move(handle_reply), std::move(payload));
+}
+
+void Flusher::finish_batch(ChunkKey key, std::list<Batch>::iterator batch, ServerQueue& queue) {
+  const auto entry = chunks_.find(key);
+  Chunk& chunk = entry->second;
+  const auto barriers = std::move(batch->barriers);
+  chunk.in_flight.erase(batch);
+  if (std::exchange(chunk.is_blocked, false)) {
+    flush_chunk(key, chunk);
+  } else if (!chunk.dirty && chunk.in_flight.empty()) {
+    chunks_.erase(entry);
+    if (chunks_.empty() && !timer_.is_pending()) start_timer(kPeriod);
+  }
+  drain_queue(queue);
+  for (const auto& barrier : barriers) {
+    if (--barrier->remaining_count == 0) barrier->task();
+  }
+}
+
+}  // namespace seamfs::client

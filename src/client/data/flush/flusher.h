@@ -1,0 +1,87 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <map>
+#include <memory_resource>
+#include <optional>
+
+#include "client/data/routing/file_layout.h"
+#include "client/data/routing/router.h"
+
+namespace seamfs::client {
+
+// All that the flusher sees of a file. It offers no file size (C2).
+class FlushSource {
+ public:
+  virtual ~FlushSource() = default;
+
+  [[nodiscard]] virtual const FileLayout& get_layout() const = 0;
+  // Moves all dirty bytes of the chunk in flight and returns them, ascending. Returns nothing
+  // while one of them overlaps a byte in flight.
+  virtual ExtentList begin_flush(uint64_t chunk_index) = 0;
+  // `ranges` are those of one begin_flush(). On failure their bytes are lost.
+  virtual void finish_flush(const std::vector<ByteRange>& ranges, const Status& status) = 0;
+};
+
+// Decides when dirty chunks are written back (C5): on demand, when a batch is full, or on a
+// periodic timer. A source must live until its flushes have finished.
+class Flusher {
+ public:
+  Flusher(Runtime& runtime, Router& router) : router_(router), timer_(runtime) {}
+
+  // Records that the bytes of `range` have become dirty.
+  void add_write(FlushSource& source, ByteRange range);
+  // Flushes the bytes of `range` (in `group`, if given) that are unsaved now, and runs `task` when
+  // each has been acknowledged or lost, which may be at once.
+  void flush_range(InodeId inode, ByteRange range, std::optional<GroupId> group, Task task);
+  void flush_all();
+  void handle_route_change();
+
+  [[nodiscard]] bool has_unsaved_bytes(InodeId inode) const;
+  [[nodiscard]] uint64_t get_request_count() const { return request_count_; }
+
+ private:
+  using ChunkKey = std::pair<InodeId, uint64_t>;
+  struct Barrier {
+    size_t remaining_count = 0;
+    Task task;
+  };
+  // The bytes of one flush request.
+  struct Batch {
+    ByteRange bounds;
+    std::vector<std::shared_ptr<Barrier>> barriers;
+  };
+  struct Chunk {
+    FlushSource* source = nullptr;
+    GroupId group = 0;
+    std::optional<Batch> dirty;
+    uint64_t written_bytes = 0;  // Since flush_chunk().
+    bool is_queued = false;
+    bool is_blocked = false;  // A dirty byte overlaps a byte in flight.
+    std::list<Batch> in_flight;
+  };
+  struct ServerQueue {
+    std::deque<ChunkKey> chunks;
+    uint64_t in_flight_bytes = 0;
+  };
+
+  void start_timer(Duration delay);
+  ServerQueue& get_queue(GroupId group);
+  void flush_chunk(ChunkKey key, Chunk& chunk);
+  void drain_queue(ServerQueue& queue);
+  void send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue);
+  void finish_batch(ChunkKey key, std::list<Batch>::iterator batch, ServerQueue& queue);
+
+  Router& router_;
+  RequestScope scope_;
+  std::pmr::unsynchronized_pool_resource node_pool_;
+  std::pmr::map<ChunkKey, Chunk> chunks_{&node_pool_};  // Those with unsaved bytes.
+  std::map<std::optional<ServerId>, ServerQueue> queues_;
+  uint64_t unqueued_bytes_ = 0;  // The sum of Chunk::written_bytes.
+  Timer timer_;
+  int idle_period_count_ = 0;
+  uint64_t request_count_ = 0;
+};
+
+}  // namespace seamfs::client

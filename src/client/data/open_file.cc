@@ -1,0 +1,133 @@
+#include "client/data/open_file.h"
+
+#include "shared/common/arithmetic.h"
+
+namespace seamfs::client {
+namespace {
+
+wire::LockRequest make_append_lock_request(uint64_t owner, wire::FileLock::Mode mode) {
+  wire::LockRequest request;
+  request.set_is_blocking(true);
+  wire::FileLock* lock = request.mutable_lock();
+  lock->set_kind(wire::FileLock::APPEND);
+  lock->set_mode(mode);
+  lock->set_owner(owner);
+  encode_range(kWholeFile, lock->mutable_range());
+  return request;
+}
+
+}  // namespace
+
+OpenFile::OpenFile(const Context& context, const FileLayout& layout, SizeQueries& sizes,
+                   HeldLocks& locks)
+    : context_(context),
+      locks_(locks),
+      layout_(layout),
+      cache_(context.budget),
+      leases_(context.router, layout_),
+      read_cache_(context, layout_, cache_, leases_),
+      writer_(context, layout_, cache_, leases_, read_cache_, *this),
+      reader_(context, layout_, cache_, read_cache_, sizes) {}
+
+void OpenFile::append(Buffer data, bool is_lock_held, Callback<uint64_t> callback) {
+  if (is_lock_held) return write_at_end(std::move(data), std::move(callback));
+  const uint64_t owner = context_.runtime.generate_random();
+  auto unlock = [this, owner, callback = std::move(callback)](Result<uint64_t> offset) mutable {
+    locks_.request_lock(layout_, make_append_lock_request(owner, wire::FileLock::UNLOCKED),
+                        [](const auto& /*result*/) {});
+    callback(std::move(offset));
+  };
+  locks_.request_lock(
+      layout_, make_append_lock_request(owner, wire::FileLock::EXCLUSIVE),
+      [this, data = std::move(data), unlock = std::move(unlock)](const auto& lock) mutable {
+        if (lock) {
+          write_at_end(std::move(data), std::move(unlock));
+        } else {
+          unlock(std::unexpected(lock.error()));
+        }
+      });
+}
+
+void OpenFile::write_at_end(Buffer data, Callback<uint64_t> callback) {
+  reader_.query_saved_size(0, [this, data = std::move(data), callback = std::move(callback)](
+                                  const Result<SizeSample>& size) mutable {
+    if (!size) {
+      callback(std::unexpected(size.error()));
+    } else if (data.empty()) {
+      callback(size->size);
+    } else if (size->size + data.size() > kMaxFileBytes) {
+      callback(make_error(EFBIG, "append beyond the maximum file size: size={}", size->size));
+    } else {
+      save_at_size(std::move(data), *size, std::move(callback));
+    }
+  });
+}
+
+void OpenFile::save_at_size(Buffer data, const SizeSample& size, Callback<uint64_t> callback) {
+  const ByteRange range{size.size, size.size + data.size()};
+  auto save = [this, data, range, callback = std::move(callback)](const Status& status) mutable {
+    if (status) {
+      context_.flusher.flush_range(
+          layout_.inode, range, std::nullopt,
+          [range, callback = std::move(callback)]() mutable { callback(range.begin); });
+    } else if (status.error().code == EAGAIN) {
+      write_at_end(std::move(data), std::move(callback));
+    } else {
+      callback(std::unexpected(status.error()));
+    }
+  };
+  writer_.write(copy_to_extents(range.begin, data.get_bytes()), size.revision, std::move(save));
+}
+
+void OpenFile::get_size(Callback<FileSize> callback) {
+  const int64_t write_time_ns = get_unsaved_byte_count() > 0 ? writer_.get_last_write_time_ns() : 0;
+  reader_.get_size([write_time_ns, callback = std::move(callback)](Result<FileSize> size) mutable {
+    if (size) size->modification_time_ns = std::max(size->modification_time_ns, write_time_ns);
+    callback(std::move(size));
+  });
+}
+
+Status OpenFile::check_no_loss_since(uint64_t loss_count) const {
+  if (loss_count == loss_count_ || !SEAMFS_RULE("P7")) return {};
+  return std::unexpected(last_loss_);
+}
+
+ExtentList OpenFile::begin_flush(uint64_t chunk_index) {
+  if (!SEAMFS_RULE("C2")) pad_flush_to_page(chunk_index);
+  return cache_.begin_flush(chunk_index);
+}
+
+// The fault that C2 rules out, for the simulator only: a page cache fills the rest of a dirty
+// page with zeros and crops it at the local size.
+void OpenFile::pad_flush_to_page(uint64_t chunk_index) {
+  constexpr uint64_t kPageBytes = 4 * kKiB;
+  RangeSet unsaved;
+  cache_.for_each_unsaved_range(get_chunk_range(chunk_index),
+                                [&](ByteRange range) { unsaved.insert(range); });
+  for (const ByteRange run : unsaved.list_ranges()) {
+    const uint64_t page_end = round_up(run.end, kPageBytes);
+    for (const ByteRange gap :
+         unsaved.list_gaps({run.end, std::min(page_end, cache_.get_unsaved_end())})) {
+      const std::vector<std::byte> zeros(gap.size());
+      cache_.write({copy_to_extents(gap.begin, zeros).front()});
+    }
+  }
+}
+
+void OpenFile::finish_flush(const std::vector<ByteRange>& ranges, const Status& status) {
+  for (const ByteRange range : ranges) {
+    cache_.finish_flush(range);
+    if (status) context_.statistics.saved_bytes += range.size();
+  }
+  if (!status) {
+    SEAMFS_COVER("client.flush_failed");
+    ++loss_count_;
+    const int code = status.error().code;
+    last_loss_ = {code == ENOSPC || code == ESTALE ? code : EIO,
+                  fmt::format("written bytes were lost: inode={} offset={}: {}", layout_.inode,
+                              ranges.front().begin, status.error().message)};
+  }
+  writer_.release_flushed_ranges(ranges);
+}
+
+}  // namespace seamfs::client

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "client/data/file_reader.h"
+#include "client/data/file_writer.h"
+#include "client/data/held_locks.h"
+
+namespace seamfs::client {
+
+// The cache and leases of one file, which all of this client's handles share. It must live until
+// its callbacks have run and its bytes are saved.
+class OpenFile : private FlushSource {
+ public:
+  OpenFile(const Context& context, const FileLayout& layout, SizeQueries& sizes, HeldLocks& locks);
+
+  [[nodiscard]] const FileLayout& get_layout() const override { return layout_; }
+  FileWriter& get_writer() { return writer_; }
+  FileReader& get_reader() { return reader_; }
+  LeaseCache& get_leases() { return leases_; }
+  [[nodiscard]] uint64_t get_unsaved_byte_count() const { return cache_.get_unsaved_byte_count(); }
+
+  // Runs `callback` with the offset once `data` is saved or lost.
+  void append(Buffer data, bool is_lock_held, Callback<uint64_t> callback);
+  void get_size(Callback<FileSize> callback);
+
+  // Counts the flushes that failed.
+  [[nodiscard]] uint64_t get_loss_count() const { return loss_count_; }
+  // Fails if a flush has failed since get_loss_count() returned `loss_count` (P7).
+  [[nodiscard]] Status check_no_loss_since(uint64_t loss_count) const;
+
+ private:
+  ExtentList begin_flush(uint64_t chunk_index) override;
+  void finish_flush(const std::vector<ByteRange>& ranges, const Status& status) override;
+  void pad_flush_to_page(uint64_t chunk_index);
+  void write_at_end(Buffer data, Callback<uint64_t> callback);
+  void save_at_size(Buffer data, const SizeSample& size, Callback<uint64_t> callback);
+
+  const Context& context_;
+  HeldLocks& locks_;
+  FileLayout layout_;
+  FileCache cache_;
+  LeaseCache leases_;
+  ReadCache read_cache_;
+  FileWriter writer_;
+  FileReader reader_;
+  uint64_t loss_count_ = 0;
+  Error last_loss_;
+};
+
+}  // namespace seamfs::client

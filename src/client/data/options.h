@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "shared/common/types.h"
+
+namespace seamfs {
+
+struct ClientOptions {
+  std::vector<std::string> manager_addresses;
+  std::string node_name;
+  uint32_t process_id = 0;
+  uint64_t cache_bytes = 64 * kMiB;
+  Duration connect_timeout = std::chrono::seconds(10);
+};
+
+}  // namespace seamfs

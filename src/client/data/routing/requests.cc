@@ -1,0 +1,32 @@
+#include "client/data/routing/requests.h"
+
+#include "shared/protocol/conversions.h"
+
+namespace seamfs::client {
+
+wire::DataRequest make_request(GroupId group, InodeId inode) {
+  wire::DataRequest request;
+  request.set_group(group);
+  request.set_inode(inode);
+  return request;
+}
+
+wire::DataRequest make_read_request(const FileLayout& layout, ByteRange piece,
+                                    wire::ReadRequest::Mode mode) {
+  wire::DataRequest request = make_request(layout.get_group(piece.begin), layout.inode);
+  encode_range(piece, request.mutable_read()->mutable_range());
+  request.mutable_read()->set_mode(mode);
+  return request;
+}
+
+wire::DataRequest make_lease_request(const FileLayout& layout, GroupId group,
+                                     const StridedRange& pattern) {
+  wire::DataRequest request = make_request(group, layout.inode);
+  wire::LeaseRequest& lease = *request.mutable_lease();
+  encode_pattern(pattern, lease.mutable_pattern());
+  lease.set_creation_revision(layout.creation_revision);
+  lease.set_creation_signature(layout.creation_signature);
+  return request;
+}
+
+}  // namespace seamfs::client

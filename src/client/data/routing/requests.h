@@ -1,0 +1,21 @@
+#pragma once
+
+#include "client/data/routing/file_layout.h"
+#include "shared/common/strided_range.h"
+#include "shared/protocol/data.pb.h"
+
+namespace seamfs::client {
+
+// The Router sets the ID and the lease epoch of these requests.
+
+wire::DataRequest make_request(GroupId group, InodeId inode);
+
+// `piece` is in one chunk.
+wire::DataRequest make_read_request(const FileLayout& layout, ByteRange piece,
+                                    wire::ReadRequest::Mode mode);
+
+// Asks for a write lease. The request is speculative unless the caller sets `needed`.
+wire::DataRequest make_lease_request(const FileLayout& layout, GroupId group,
+                                     const StridedRange& pattern);
+
+}  // namespace seamfs::client

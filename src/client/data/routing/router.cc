@@ -1,0 +1,295 @@
+#include "client/data/routing/router.h"
+
+#include <absl/container/btree_set.h>
+
+#include "shared/common/test_hooks.h"
+
+namespace seamfs::client {
+namespace {
+
+// Half of the server's limit of unanswered requests, so that reads cannot starve flushes.
+constexpr size_t kMaxActiveReadCount = 32768;
+constexpr int kMaxChecksumRetryCount = 2;
+// With more servers, the next flush to the same server, which carries the release, is later.
+constexpr Duration kLazyDelayPerServer = std::chrono::milliseconds(5);
+constexpr Duration kMinLazyDelay = std::chrono::milliseconds(250);
+constexpr Duration kMaxLazyDelay = std::chrono::milliseconds(1500);
+// In units of ServerLink::kLivenessInterval. The idle delay grows with the number of servers.
+constexpr int kBusyProbeDelay = 2;
+constexpr int kMinIdleProbeDelay = 4;
+constexpr int kMaxIdleProbesPerInterval = 5;
+
+const wire::Lease* find_granted_lease(const wire::DataResponse& response) {
+  if (response.has_lease()) return &response.lease();
+  return response.read().has_lease() ? &response.read().lease() : nullptr;
+}
+
+}  // namespace
+
+Router::Router(Runtime& runtime, Network& network, SessionView& session, Router::Listener& listener)
+    : runtime_(runtime),
+      network_(network),
+      session_(session),
+      listener_(listener),
+      lazy_timer_(runtime),
+      liveness_timer_(runtime),
+      refusal_task_(runtime, [&session] { session.handle_refusal(); }) {}
+
+bool Router::apply_map() {
+  std::vector<GroupId> changed_groups;
+  for (const auto& [id, group] : session_.get_map().groups) {
+    if (id >= routes_.size()) routes_.resize(id + 1);
+    Route& route = routes_[id];
+    if (route.lease_epoch == group.lease_epoch()) continue;
+    route = {group.lease_epoch(), group.primary(), route.version + 1};
+    changed_groups.push_back(id);
+  }
+  if (changed_groups.empty()) return false;
+  update_links(changed_groups);
+  return true;
+}
+
+void Router::update_links(const std::vector<GroupId>& changed_groups) {
+  absl::btree_set<ServerId> primaries;
+  for (const Route& route : routes_) {
+    if (route.lease_epoch != 0) primaries.insert(route.primary);
+  }
+  primary_count_ = primaries.size();
+  ServerLink::Listener& link_listener = *this;
+  for (const ServerId server : primaries) {
+    links_.try_emplace(server, runtime_, network_, session_, link_listener, server);
+  }
+  for (auto& [server, link] : links_) {
+    if (!primaries.contains(server) || link.has_server_restarted()) link.disconnect();
+  }
+  // A link that connects below reports for all of its groups.
+  restart_groups(changed_groups);
+  for (const ServerId server : primaries) {
+    if (ServerLink& link = links_.at(server); !link.is_connected()) link.connect();
+  }
+}
+
+void Router::stop() {
+  for (auto& [server, link] : links_) link.disconnect();
+}
+
+Route Router::get_route(GroupId group) const {
+  return group < routes_.size() ? routes_[group] : Route{};
+}
+
+void Router::set_idle_probing(bool is_enabled) {
+  is_idle_probing_ = is_enabled;
+  start_liveness_timer();
+}
+
+RequestId Router::submit(const RequestScope& scope, wire::DataRequest request,
+                         Callback<Reply> callback, BufferList payload) {
+  const RequestId id = next_request_id_++;
+  request.set_request_id(id);
+  PendingRequest& pending =
+      pending_
+          .emplace_hint(pending_.end(), id,
+                        PendingRequest{std::move(request), std::move(payload), scope.get_token(),
+                                       std::move(callback)})
+          ->second;
+  if (pending.request.has_read()) {
+    pending.is_throttled = active_read_count_ >= kMaxActiveReadCount;
+    if (pending.is_throttled) {
+      throttled_reads_.push_back(id);
+    } else {
+      ++active_read_count_;
+    }
+  }
+  transmit_request(pending);
+  start_liveness_timer();
+  return id;
+}
+
+void Router::cancel(RequestId id) {
+  const auto entry = pending_.find(id);
+  if (entry == pending_.end()) return;
+  entry->second.is_cancelled = true;
+  if (address_request(entry->second.request) != nullptr) {
+    send_cancel(entry->second);
+  } else {
+    fail_cancelled_request(id);
+  }
+}
+
+void Router::abandon(RequestId id) {
+  const auto entry = pending_.find(id);
+  if (entry == pending_.end()) return;
+  if (entry->second.request.has_read() && !entry->second.is_throttled) send_cancel(entry->second);
+  remove_request(entry);
+}
+
+void Router::notify(wire::DataRequest request) {
+  if (ServerLink* link = address_request(request)) link->send(std::move(request));
+}
+
+void Router::send_release(GroupId group, InodeId inode, uint64_t lease_id, ByteRange range,
+                          bool is_lazy) {
+  wire::DataRequest request = make_request(group, inode);
+  request.mutable_release()->set_lease_id(lease_id);
+  encode_range(range, request.mutable_release()->mutable_range());
+  if (!is_lazy) {
+    notify(std::move(request));
+  } else if (ServerLink* link = address_request(request)) {
+    link->send_lazily(std::move(request));
+    start_lazy_timer();
+  }
+}
+
+void Router::send_lazy_releases(TimePoint deadline) {
+  for (auto& [server, link] : links_) {
+    if (link.send_overdue_batch(deadline)) start_lazy_timer();
+  }
+}
+
+void Router::handle_connect(ServerId server) {
+  std::vector<GroupId> groups;
+  for (GroupId group = 0; group < routes_.size(); ++group) {
+    if (routes_[group].lease_epoch == 0 || routes_[group].primary != server) continue;
+    ++routes_[group].version;
+    groups.push_back(group);
+  }
+  restart_groups(groups);
+}
+
+// `groups` is ascending.
+void Router::restart_groups(const std::vector<GroupId>& groups) {
+  for (const GroupId group : groups) {
+    wire::DataRequest request = make_request(group, 0);
+    if (ServerLink* link = address_request(request)) {
+      listener_.fill_report(group, *request.mutable_report());
+      link->send(std::move(request));
+    }
+  }
+  std::vector<RequestId> cancelled_requests;
+  for (const auto& [id, pending] : pending_) {
+    if (!std::ranges::binary_search(groups, pending.request.group())) continue;
+    if (pending.is_cancelled) {
+      cancelled_requests.push_back(id);
+    } else {
+      if (pending.request.has_flush()) SEAMFS_COVER("client.flush_resent");
+      transmit_request(pending);
+    }
+  }
+  for (const RequestId id : cancelled_requests) fail_cancelled_request(id);
+}
+
+void Router::handle_batch(ServerId server, const wire::ServerBatch& batch, Buffer payload) {
+  const uint64_t frame_bytes = payload.get_allocation_size();
+  ++frame_sequence_;
+  PayloadReader payload_reader(std::move(payload));
+  for (const wire::DataResponse& response : batch.responses()) {
+    auto extents = payload_reader.read_extents(response.read().extents());
+    const Route route = get_route(response.group());
+    if (route.primary != server || route.lease_epoch != response.lease_epoch()) {
+      SEAMFS_COVER("client.outdated_response");
+      if (SEAMFS_RULE("L8")) continue;
+    }
+    if (response.has_callback()) {
+      listener_.handle_callback(response);
+    } else if (response.has_error()) {
+      handle_response(response, std::unexpected(decode_error(response.error())));
+    } else if (!extents) {
+      handle_response(response, std::unexpected(extents.error()));
+    } else {
+      handle_response(response,
+                      Reply{&response, *std::move(extents), frame_sequence_, frame_bytes});
+    }
+  }
+  if (batch.is_session_refused()) refusal_task_.request();
+}
+
+void Router::handle_response(const wire::DataResponse& response, Result<Reply> result) {
+  const auto entry = pending_.find(response.request_id());
+  if (entry == pending_.end()) return;
+  const bool is_orphaned = entry->second.scope.expired();
+  const wire::Lease* lease = find_granted_lease(response);
+  if (lease != nullptr && (is_orphaned || !result)) {
+    SEAMFS_COVER("client.unused_grant");
+    send_release(response.group(), entry->second.request.inode(), lease->id(), kWholeFile, false);
+  }
+  if (!result && result.error().code == EBADMSG &&
+      entry->second.retry_count++ < kMaxChecksumRetryCount) {
+    transmit_request(entry->second);
+    return;
+  }
+  PendingRequest pending = remove_request(entry);
+  if (!is_orphaned) pending.callback(std::move(result));
+}
+
+// Sets the lease epoch and returns the link to the primary, or null if there is no connection.
+ServerLink* Router::address_request(wire::DataRequest& request) {
+  const Route route = get_route(request.group());
+  if (route.lease_epoch == 0) return nullptr;
+  request.set_lease_epoch(route.lease_epoch);
+  ServerLink& link = links_.at(route.primary);
+  return link.is_connected() ? &link : nullptr;
+}
+
+void Router::transmit_request(const PendingRequest& pending) {
+  if (pending.is_throttled) return;
+  wire::DataRequest request = pending.request;
+  ServerLink* link = address_request(request);
+  // A size request names its lease epochs itself. Its owner replaces it when they change.
+  if (request.has_size() && request.size().lease_epochs(0) != request.lease_epoch()) return;
+  if (link != nullptr) link->send(std::move(request), pending.payload);
+}
+
+void Router::send_cancel(const PendingRequest& pending) {
+  wire::DataRequest request = make_request(pending.request.group(), pending.request.inode());
+  request.mutable_cancel()->set_request_id(pending.request.request_id());
+  notify(std::move(request));
+}
+
+Router::PendingRequest Router::remove_request(PendingMap::iterator entry) {
+  PendingRequest pending = std::move(entry->second);
+  pending_.erase(entry);
+  if (pending.request.has_read() && !pending.is_throttled) --active_read_count_;
+  while (active_read_count_ < kMaxActiveReadCount && !throttled_reads_.empty()) {
+    const auto next = pending_.find(throttled_reads_.front());
+    throttled_reads_.pop_front();
+    if (next == pending_.end()) continue;
+    next->second.is_throttled = false;
+    ++active_read_count_;
+    transmit_request(next->second);
+  }
+  return pending;
+}
+
+// The next report undoes the request's effect, if it had any.
+void Router::fail_cancelled_request(RequestId id) {
+  const auto entry = pending_.find(id);
+  if (entry == pending_.end()) return;
+  PendingRequest pending = remove_request(entry);
+  if (!pending.scope.expired()) pending.callback(make_error(ECANCELED, "request cancelled"));
+}
+
+void Router::start_lazy_timer() {
+  if (lazy_timer_.is_pending()) return;
+  const Duration delay =
+      std::clamp<Duration>(kLazyDelayPerServer * primary_count_, kMinLazyDelay, kMaxLazyDelay);
+  lazy_timer_.start(delay / 2, [this, delay] { send_lazy_releases(runtime_.get_time() - delay); });
+}
+
+void Router::start_liveness_timer() {
+  if (liveness_timer_.is_pending() || (pending_.empty() && !is_idle_probing_)) return;
+  liveness_timer_.start(ServerLink::kLivenessInterval, [this] {
+    absl::btree_set<ServerId> busy_servers;
+    for (const auto& [id, pending] : pending_) {
+      busy_servers.insert(get_route(pending.request.group()).primary);
+    }
+    const int idle_delay =
+        std::max<int>(kMinIdleProbeDelay, primary_count_ / kMaxIdleProbesPerInterval);
+    for (auto& [server, link] : links_) {
+      const bool is_busy = busy_servers.contains(server);
+      if (is_busy || is_idle_probing_) link.check_liveness(is_busy ? kBusyProbeDelay : idle_delay);
+    }
+    start_liveness_timer();
+  });
+}
+
+}  // namespace seamfs::client

@@ -1,0 +1,128 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "client/data/routing/requests.h"
+#include "client/data/routing/server_link.h"
+#include "shared/protocol/conversions.h"
+
+namespace seamfs::client {
+
+using RequestId = uint64_t;
+
+// A successful response.
+struct Reply {
+  const wire::DataResponse* response = nullptr;  // Valid during the callback.
+  ExtentList extents;                            // Verified against their checksums.
+  uint64_t frame_sequence = 0;  // Identifies the frame whose payload `extents` keep allocated.
+  uint64_t frame_bytes = 0;
+};
+
+// The owner of requests. Once it is destroyed their callbacks do not run, and the router
+// releases the leases that their responses grant.
+class RequestScope {
+ public:
+  RequestScope() = default;
+  RequestScope(const RequestScope&) = delete;
+  RequestScope& operator=(const RequestScope&) = delete;
+  [[nodiscard]] std::weak_ptr<void> get_token() const { return token_; }
+
+ private:
+  std::shared_ptr<void> token_ = std::make_shared<bool>();
+};
+
+struct Route {
+  uint64_t lease_epoch = 0;  // 0 while the group has no primary.
+  ServerId primary = 0;
+  uint64_t version = 0;  // Increases with each new lease epoch or connection generation.
+  bool operator==(const Route&) const = default;
+};
+
+// Sends requests to the primaries of their groups. On each new lease epoch or connection
+// generation it sends a report, resends the unanswered requests in their original order and
+// ignores older responses (L7, L8).
+class Router : private ServerLink::Listener {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void fill_report(GroupId group, wire::LeaseReport& report) = 0;
+    virtual void handle_callback(const wire::DataResponse& response) = 0;
+  };
+
+  Router(Runtime& runtime, Network& network, SessionView& session, Listener& listener);
+
+  // Returns true if a group's primary or lease epoch has changed.
+  bool apply_map();
+  // Closes all connections.
+  void stop();
+  [[nodiscard]] Route get_route(GroupId group) const;
+  [[nodiscard]] size_t get_primary_count() const { return primary_count_; }
+  // Idle connections are probed only while the client may hold leases or locks.
+  void set_idle_probing(bool is_enabled);
+
+  // Sets the request's ID and lease epoch. Never runs `callback` before it returns.
+  RequestId submit(const RequestScope& scope, wire::DataRequest request, Callback<Reply> callback,
+                   BufferList payload = {});
+  [[nodiscard]] bool is_pending(RequestId id) const { return pending_.contains(id); }
+  // Makes a waiting request fail with ECANCELED, unless it is answered first.
+  void cancel(RequestId id);
+  // Drops a request that cannot grant a lease or a lock. Its callback does not run.
+  void abandon(RequestId id);
+
+  // These requests have no response and are not resent: the next report supersedes them.
+  void notify(wire::DataRequest request);
+  // A lazy release travels with the next batch to that server, or after a delay.
+  void send_release(GroupId group, InodeId inode, uint64_t lease_id, ByteRange range, bool is_lazy);
+  // Sends the lazy releases that were queued by `deadline`.
+  void send_lazy_releases(TimePoint deadline);
+
+ private:
+  struct PendingRequest {
+    wire::DataRequest request;
+    BufferList payload;
+    std::weak_ptr<void> scope;
+    Callback<Reply> callback;
+    int retry_count = 0;
+    bool is_throttled = false;
+    bool is_cancelled = false;
+  };
+  using PendingMap = std::map<RequestId, PendingRequest>;
+
+  void handle_connect(ServerId server) override;
+  void handle_batch(ServerId server, const wire::ServerBatch& batch, Buffer payload) override;
+  void handle_response(const wire::DataResponse& response, Result<Reply> result);
+  void update_links(const std::vector<GroupId>& changed_groups);
+  void restart_groups(const std::vector<GroupId>& groups);
+  ServerLink* address_request(wire::DataRequest& request);
+  void transmit_request(const PendingRequest& pending);
+  void send_cancel(const PendingRequest& pending);
+  PendingRequest remove_request(PendingMap::iterator entry);
+  void fail_cancelled_request(RequestId id);
+  void start_lazy_timer();
+  void start_liveness_timer();
+
+  Runtime& runtime_;
+  Network& network_;
+  SessionView& session_;
+  Listener& listener_;
+  std::vector<Route> routes_;  // By group.
+  // Never erased, so that a server's connection generation only increases.
+  std::map<ServerId, ServerLink> links_;
+  size_t primary_count_ = 0;
+
+  PendingMap pending_;
+  RequestId next_request_id_ = 1;
+  size_t active_read_count_ = 0;
+  std::deque<RequestId> throttled_reads_;
+  uint64_t frame_sequence_ = 0;
+
+  bool is_idle_probing_ = false;
+  Timer lazy_timer_;
+  Timer liveness_timer_;
+  CoalescedTask refusal_task_;
+};
+
+}  // namespace seamfs::client

@@ -1,0 +1,135 @@
+#include "client/data/routing/server_link.h"
+
+#include <spdlog/spdlog.h>
+
+#include "shared/common/test_hooks.h"
+
+namespace seamfs::client {
+namespace {
+
+constexpr uint64_t kMaxBatchPayloadBytes = 2 * kMiB;
+constexpr int kMaxBatchRequestCount = 1024;
+constexpr Duration kMinReconnectDelay = std::chrono::milliseconds(10);
+constexpr Duration kMaxReconnectDelay = std::chrono::seconds(1);
+// In units of kLivenessInterval.
+constexpr int kMinProbeTimeout = 3;
+constexpr int kMaxProbeTimeout = 12;
+
+}  // namespace
+
+ServerLink::ServerLink(Runtime& runtime, Network& network, SessionView& session, Listener& listener,
+                       ServerId server)
+    : runtime_(runtime),
+      network_(network),
+      session_(session),
+      listener_(listener),
+      server_(server),
+      send_task_(
+          runtime, [this] { send_batch(); }, &Runtime::defer_output),
+      reconnect_timer_(runtime) {}
+
+void ServerLink::connect() {
+  disconnect();
+  const auto server = session_.get_map().servers.find(server_);
+  if (server == session_.get_map().servers.end()) return;
+  incarnation_ = server->second.incarnation();
+  connection_ =
+      network_.connect(server->second.address(), Role::kServer, TrafficClass::kData, *this);
+  wire::ClientHello* hello = batch_.mutable_client_batch()->mutable_hello();
+  hello->set_session(session_.get_id());
+  hello->set_session_revision(session_.get_creation_revision());
+  hello->set_generation(++generation_);
+  send_task_.request();
+  listener_.handle_connect(server_);
+}
+
+void ServerLink::disconnect() {
+  if (is_connected()) network_.close(std::exchange(connection_, 0));
+  reconnect_timer_.cancel();
+  batch_.Clear();
+  payload_.clear();
+  payload_bytes_ = 0;
+  lazy_since_.reset();
+  silent_interval_count_ = 0;
+  probe_age_.reset();
+}
+
+bool ServerLink::has_server_restarted() const {
+  const auto server = session_.get_map().servers.find(server_);
+  return server != session_.get_map().servers.end() && server->second.incarnation() != incarnation_;
+}
+
+void ServerLink::send(wire::DataRequest request, const BufferList& payload) {
+  for (const Buffer& buffer : payload) {
+    payload_bytes_ += buffer.size();
+    payload_.push_back(buffer);
+  }
+  add_request(std::move(request));
+  send_task_.request();
+}
+
+void ServerLink::send_lazily(wire::DataRequest request) {
+  if (!lazy_since_) lazy_since_ = runtime_.get_time();
+  add_request(std::move(request));
+}
+
+bool ServerLink::send_overdue_batch(TimePoint deadline) {
+  if (lazy_since_ && *lazy_since_ <= deadline) send_batch();
+  return lazy_since_.has_value();
+}
+
+void ServerLink::check_liveness(int probe_delay) {
+  if (!is_connected()) return;
+  if (probe_age_) {
+    // The timeout grows, so that an overloaded server is not also sent handshakes and resends.
+    if (++*probe_age_ < std::min(kMinProbeTimeout * (1 + failure_count_), kMaxProbeTimeout)) return;
+    SEAMFS_COVER("client.silent_connection");
+    spdlog::debug("replacing a silent connection: server={}", server_);
+    ++failure_count_;
+    connect();
+  } else if (++silent_interval_count_ >= probe_delay) {
+    probe_age_ = 0;
+    batch_.mutable_client_batch()->set_is_probe(true);
+    send_batch();
+  }
+}
+
+void ServerLink::handle_message(ReceivedMessage message) {
+  if (!message.header.has_server_batch()) {
+    handle_close(message.connection, {EPROTO, "expected a ServerBatch"});
+    return;
+  }
+  failure_count_ = 0;
+  silent_interval_count_ = 0;
+  probe_age_.reset();
+  listener_.handle_batch(server_, message.header.server_batch(), std::move(message.payload));
+}
+
+void ServerLink::handle_close(ConnectionId /*connection*/, const Error& reason) {
+  SEAMFS_COVER("client.reconnect");
+  if (failure_count_ == 0) {
+    spdlog::debug("connection lost: server={} reason={}", server_, reason.message);
+  }
+  disconnect();
+  const Duration delay =
+      std::min(kMinReconnectDelay * (1 << std::min(failure_count_++, 10)), kMaxReconnectDelay);
+  const Duration jitter(runtime_.generate_random() % (delay.count() / 2));
+  reconnect_timer_.start(delay - jitter, [this] { connect(); });
+}
+
+void ServerLink::add_request(wire::DataRequest request) {
+  wire::ClientBatch* batch = batch_.mutable_client_batch();
+  *batch->add_requests() = std::move(request);
+  if (payload_bytes_ >= kMaxBatchPayloadBytes || batch->requests_size() >= kMaxBatchRequestCount) {
+    send_batch();
+  }
+}
+
+void ServerLink::send_batch() {
+  if (!batch_.has_client_batch()) return;
+  network_.send(connection_, std::exchange(batch_, {}), std::exchange(payload_, {}));
+  payload_bytes_ = 0;
+  lazy_since_.reset();
+}
+
+}  // namespace seamfs::client

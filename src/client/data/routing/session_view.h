@@ -1,0 +1,22 @@
+#pragma once
+
+#include "shared/cluster/cluster_map.h"
+
+namespace seamfs {
+
+// What the data path knows of one session. A client that loses its session gets a new one, with
+// a new SessionView and a new DataClient.
+class SessionView {
+ public:
+  virtual ~SessionView() = default;
+
+  [[nodiscard]] virtual SessionId get_id() const = 0;
+  [[nodiscard]] virtual Revision get_creation_revision() const = 0;
+  // True while the last renewal is valid, by the clock at the time of this call (L6).
+  [[nodiscard]] virtual bool is_valid() const = 0;
+  [[nodiscard]] virtual const ClusterMap& get_map() const = 0;
+  // A server has refused the session. Leads to DataClient::handle_session_end().
+  virtual void handle_refusal() = 0;
+};
+
+}  // namespace seamfs

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "client/data/context.h"
+#include "client/data/lease_cache.h"
+#include "client/data/pattern_detector.h"
+
+namespace seamfs::client {
+
+// Leases the future writes to one file from all primaries at once (L1). A stream is a detected or
+// hinted pattern together with the state of its leases.
+class Speculator {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void handle_speculative_reply() = 0;
+    // Releases the stream's leases, except for the bytes that are in use.
+    virtual void release_stream(StreamId stream) = 0;
+  };
+
+  Speculator(const Context& context, const FileLayout& layout, LeaseCache& leases,
+             Listener& listener)
+      : context_(context), layout_(layout), leases_(leases), listener_(listener) {}
+
+  // Returns true if the write belongs to a stream. `is_leased`: it needs no further lease.
+  bool observe_write(ByteRange range, bool is_leased);
+  void add_hint(const StridedRange& pattern);
+  // Ends the streams that expected to write in `range`, and backs off.
+  void handle_revoke(ByteRange range);
+
+  [[nodiscard]] bool has_pending_request(GroupId group) const {
+    return pending_counts_.contains(group);
+  }
+  // Inserts the parts of `range` that an out-of-order write may still need into `ranges`.
+  void add_skipped_ranges(ByteRange range, RangeSet& ranges) const;
+
+ private:
+  struct Stream {
+    StreamId id = 0;
+    WritePattern pattern;
+    uint64_t limit = kMaxFileBytes;
+    uint64_t progress = 0;       // The end of the highest write.
+    uint64_t requested_end = 0;  // Leases have been requested below this offset.
+    uint64_t horizon_bytes = 0;
+    uint64_t write_count = 0;
+    uint64_t miss_count = 0;
+    RangeSet skipped;
+    absl::btree_set<GroupId> cropped_groups;
+
+    [[nodiscard]] uint64_t get_reorder_bytes() const;
+    [[nodiscard]] bool expects_write(ByteRange range) const;
+    [[nodiscard]] std::optional<StridedRange> get_slots(ByteRange window) const;
+  };
+
+  Stream* find_stream(ByteRange range);
+  Stream* detect_stream(Stream* current);
+  Stream& start_stream(WritePattern pattern, uint64_t horizon_bytes);
+  void end_stream(size_t index, bool is_failure);
+  void advance_stream(Stream& stream, ByteRange range);
+  void extend_leases(Stream& stream);
+  void repair_leases(Stream& stream);
+  void send_requests(StreamId stream, const StridedRange& slots,
+                     const std::vector<GroupId>& groups);
+  void handle_reply(StreamId id, GroupId group, uint64_t expected_end, const Result<Reply>& reply);
+
+  const Context& context_;
+  const FileLayout& layout_;
+  LeaseCache& leases_;
+  Listener& listener_;
+  RequestScope scope_;
+  PatternDetector detector_;
+  std::vector<Stream> streams_;  // The most recently written is last.
+  StreamId next_stream_id_ = 1;
+  absl::flat_hash_map<GroupId, uint32_t> pending_counts_;
+  int failure_count_ = 0;
+  uint64_t backoff_write_count_ = 0;  // No stream starts during this many unleased writes.
+};
+
+}  // namespace seamfs::client

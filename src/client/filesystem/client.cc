@@ -1,0 +1,223 @@
+// Connection and open files. The namespace calls are in client_namespace.cc.
+#include "client/filesystem/client.h"
+
+#include <sys/stat.h>
+
+#include "client/filesystem/callbacks.h"
+#include "client/filesystem/inode_cache.h"
+#include "client/filesystem/session_keeper.h"
+
+namespace seamfs {
+namespace {
+
+constexpr std::chrono::seconds kDisconnectTimeout{30};
+
+}  // namespace
+
+FileLayout get_file_layout(const wire::Inode& inode) {
+  return {inode.id(), inode.group_count(), inode.creation_revision(), inode.creation_signature()};
+}
+
+Client::Client(Runtime& runtime, Network& network, ClientOptions options)
+    : runtime_(runtime),
+      sessions_(std::make_unique<SessionKeeper>(runtime, network, std::move(options))),
+      inodes_(std::make_unique<InodeCache>(runtime)),
+      disconnect_timer_(runtime) {}
+
+Client::~Client() = default;
+
+void Client::connect(Callback<void> callback) { sessions_->start(std::move(callback)); }
+
+void Client::disconnect(Callback<void> callback) {
+  SEAMFS_CHECK(!is_disconnecting_);
+  is_disconnecting_ = true;
+  disconnect_callback_ = std::move(callback);
+  disconnect_timer_.start(kDisconnectTimeout, [this] {
+    disconnect_status_ = make_error(ETIMEDOUT, "{} open files were not saved within {} s",
+                                    open_files_.size(), kDisconnectTimeout.count());
+    finish_disconnect();
+  });
+  while (!handles_.empty()) {
+    close(handles_.begin()->first, [this](Status status) {
+      if (!status && disconnect_status_) disconnect_status_ = std::move(status);
+    });
+  }
+  if (open_files_.empty()) finish_disconnect();
+}
+
+void Client::finish_disconnect() {
+  if (!disconnect_callback_) return;
+  disconnect_timer_.cancel();
+  sessions_->stop(open_files_.empty(),
+                  [this, callback = std::exchange(disconnect_callback_, nullptr)]() mutable {
+                    callback(disconnect_status_);
+                  });
+}
+
+SessionId Client::get_session_id() const {
+  const Session* session = sessions_->get_session();
+  return session != nullptr ? session->get_id() : 0;
+}
+
+ClientStatistics Client::get_statistics() const { return sessions_->get_statistics(); }
+
+void Client::open(InodeId inode, Callback<HandleId> callback) {
+  const auto add_handle = [this](const FileLayout& layout, Session& session) -> Result<HandleId> {
+    if (is_disconnecting_) return make_error(ENOTCONN, "the client is disconnecting");
+    ++open_files_[layout.inode].handle_count;
+    handles_[next_handle_] = {layout.inode, session.get_id(),
+                              session.get_data_client().open(layout)};
+    return next_handle_++;
+  };
+  auto open_inode = [this, add_handle](const wire::Inode& file, Callback<HandleId> done) {
+    if (!S_ISREG(file.mode())) {
+      return done(make_error(S_ISDIR(file.mode()) ? EISDIR : ELOOP,
+                             "inode {} is not a regular file", file.id()));
+    }
+    sessions_->wait_for_session(on_success<Session*>(
+        std::move(done),
+        [add_handle, layout = get_file_layout(file)](Session* session, Callback<HandleId> opened) {
+          opened(add_handle(layout, *session));
+        }));
+  };
+  get_inode(inode, on_success<wire::Inode>(std::move(callback), std::move(open_inode)));
+}
+
+void Client::close(HandleId handle, Callback<void> callback) {
+  if (const auto entry = handles_.find(handle); entry != handles_.end()) {
+    callback = [this, inode = entry->second.inode,
+                callback = std::move(callback)](Status status) mutable {
+      release_file(inode);
+      callback(std::move(status));
+    };
+  }
+  run_on_handle(handle, std::move(callback), &DataClient::close);
+  handles_.erase(handle);
+}
+
+void Client::release_file(InodeId inode) {
+  const auto file = open_files_.find(inode);
+  if (--file->second.handle_count > 0) return;
+  const bool is_orphan = file->second.is_orphan;
+  open_files_.erase(file);
+  if (is_orphan) release_orphan(inode);
+  if (is_disconnecting_ && open_files_.empty()) runtime_.defer([this] { finish_disconnect(); });
+}
+
+Result<Client::Handle> Client::find_handle(HandleId handle) const {
+  const auto entry = handles_.find(handle);
+  if (entry == handles_.end()) {
+    if (is_disconnecting_) return make_error(ENOTCONN, "the client is not connected");
+    return make_error(EBADF, "handle {} is not open", handle);
+  }
+  if (entry->second.session != get_session_id()) {
+    return std::unexpected(make_expiry_error(entry->second.session));
+  }
+  return entry->second;
+}
+
+template <typename T, typename Method, typename... Arguments>
+void Client::run_on_handle(HandleId handle, Callback<T> callback, Method method,
+                           Arguments&&... arguments) {
+  callback = make_deferred(runtime_, std::move(callback));
+  const Result<Handle> found = find_handle(handle);
+  if (!found) return callback(std::unexpected(found.error()));
+  (get_data_client().*method)(found->data_handle, std::forward<Arguments>(arguments)...,
+                              std::move(callback));
+}
+
+DataClient& Client::get_data_client() const { return sessions_->get_session()->get_data_client(); }
+
+void Client::write(HandleId handle, ExtentList extents, Callback<void> callback) {
+  run_on_handle(handle, std::move(callback), &DataClient::write, std::move(extents));
+}
+
+void Client::append(HandleId handle, Buffer data, bool is_lock_held, Callback<uint64_t> callback) {
+  run_on_handle(handle, std::move(callback), &DataClient::append, std::move(data), is_lock_held);
+}
+
+void Client::sync(HandleId handle, Callback<void> callback) {
+  run_on_handle(handle, std::move(callback), &DataClient::sync);
+}
+
+void Client::hint_writes(HandleId handle, const StridedRange& pattern) {
+  if (const auto found = find_handle(handle)) {
+    get_data_client().hint_writes(found->data_handle, pattern);
+  }
+}
+
+void Client::read(HandleId handle, ByteRange range, Callback<ReadResult> callback) {
+  run_on_handle(handle, std::move(callback), &DataClient::read, range);
+}
+
+void Client::read_when_saved(HandleId handle, ByteRange range, Duration timeout,
+                             Callback<ReadResult> callback) {
+  run_on_handle(handle, std::move(callback), &DataClient::read_when_saved, range, timeout);
+}
+
+void Client::list_extents(HandleId handle, ByteRange range, bool is_coherent,
+                          Callback<ExtentListing> callback) {
+  run_on_handle(handle, std::move(callback), &DataClient::list_extents, range, is_coherent);
+}
+
+OperationId Client::lock(HandleId handle, wire::LockRequest request,
+                         Callback<std::optional<wire::FileLock>> callback) {
+  callback = make_deferred(runtime_, std::move(callback));
+  const Result<Handle> found = find_handle(handle);
+  if (!found) {
+    callback(std::unexpected(found.error()));
+    return 0;
+  }
+  return get_data_client().lock(found->data_handle, std::move(request), std::move(callback));
+}
+
+void Client::cancel_lock(HandleId handle, OperationId operation) {
+  if (find_handle(handle)) get_data_client().cancel_lock(operation);
+}
+
+void Client::get_file_attributes(HandleId handle, Callback<FileAttributes> callback) {
+  const Result<Handle> found = find_handle(handle);
+  if (!found) return make_deferred(runtime_, std::move(callback))(std::unexpected(found.error()));
+  get_attributes(found->inode, std::move(callback));
+}
+
+void Client::truncate_file(HandleId handle, uint64_t size, Callback<void> callback) {
+  resize_file(handle, size, false, std::move(callback));
+}
+
+void Client::extend_file(HandleId handle, uint64_t size, Callback<void> callback) {
+  resize_file(handle, size, true, std::move(callback));
+}
+
+void Client::resize_file(HandleId handle, uint64_t size, bool is_grow_only,
+                         Callback<void> callback) {
+  const Result<Handle> found = find_handle(handle);
+  if (!found) return make_deferred(runtime_, std::move(callback))(std::unexpected(found.error()));
+  wire::NamespaceRequest request;
+  request.set_inode(found->inode);
+  request.mutable_truncate()->set_size(size);
+  request.mutable_truncate()->set_is_grow_only(is_grow_only);
+  change_namespace(std::move(request), std::move(callback), found->session);
+}
+
+void Client::get_size(const FileLayout& layout, Callback<FileSize> callback) {
+  auto query = [this, layout](Session* session, Callback<FileSize> done) {
+    Callback<FileSize> retry_after_expiry = [this, layout, session_id = session->get_id(),
+                                             done = std::move(done)](auto size) mutable {
+      if (!size && session_id != get_session_id()) return get_size(layout, std::move(done));
+      done(std::move(size));
+    };
+    session->get_data_client().get_size(layout,
+                                        make_deferred(runtime_, std::move(retry_after_expiry)));
+  };
+  sessions_->wait_for_session(on_success<Session*>(std::move(callback), std::move(query)));
+}
+
+void Client::save_writes(InodeId inode, Callback<void> callback) {
+  if (!open_files_.contains(inode)) return callback({});
+  open(inode, on_success<HandleId>(std::move(callback), [this](HandleId handle, auto done) {
+         close(handle, std::move(done));
+       }));
+}
+
+}  // namespace seamfs

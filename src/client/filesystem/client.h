@@ -1,0 +1,154 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/data/data_client.h"
+#include "shared/protocol/control.pb.h"
+
+namespace seamfs {
+
+class InodeCache;
+class SessionKeeper;
+
+inline constexpr size_t kMaxNameBytes = 255;
+
+// The inode's modification and change times include the file's writes.
+struct FileAttributes {
+  wire::Inode inode;
+  uint64_t size = 0;
+};
+
+struct CreateResult {
+  wire::Inode inode;
+  bool is_created = false;
+};
+
+struct DirectoryPage {
+  std::vector<wire::NamespaceReply::Entry> entries;
+  bool has_more_entries = false;
+};
+
+struct Capacity {
+  uint64_t total_bytes = 0;
+  uint64_t free_bytes = 0;
+};
+
+FileLayout get_file_layout(const wire::Inode& inode);
+
+// One node's view of the file system: session, namespace and open files. It checks no
+// permissions. Every method requires the runtime lock. Callbacks run from deferred tasks, so they
+// may call the Client.
+//
+// Operations wait without limit while the cluster is unavailable. When the session expires, its
+// handles fail with EIO until they are closed, a namespace change in flight fails with EIO and
+// may have taken effect, and a new session serves all other calls.
+class Client {
+ public:
+  Client(Runtime& runtime, Network& network, ClientOptions options);
+  ~Client();
+
+  // Opens the first session. Call once. After a failure all operations fail with ENOTCONN.
+  void connect(Callback<void> callback);
+  // Saves and closes the open files, then closes the session. All other operations fail
+  // afterwards. Fails if a file could not be saved, or not within 30 s.
+  void disconnect(Callback<void> callback);
+
+  void lookup(InodeId parent, std::string name, Callback<wire::Inode> callback);
+  // May miss another node's changes of the last second, unless lookup() has returned them.
+  void get_inode(InodeId inode, Callback<wire::Inode> callback);
+  // get_inode(), with the current size and write time from the storage servers (P4).
+  void get_attributes(InodeId inode, Callback<FileAttributes> callback);
+  void create(InodeId parent, std::string name, wire::NamespaceRequest::Create request,
+              Callback<CreateResult> callback);
+  // After remove() and rename(), a file without a name stays usable through this client's
+  // handles. Other clients' handles fail with ESTALE once those are closed.
+  void remove(InodeId parent, std::string name, bool is_directory, Callback<void> callback);
+  void rename(InodeId parent, std::string name, wire::NamespaceRequest::Rename request,
+              Callback<void> callback);
+  // Lists the next entries after `previous_name`, in byte order.
+  void read_directory(InodeId inode, std::string previous_name, Callback<DirectoryPage> callback);
+  // A new modification time supersedes this client's earlier writes and all saved writes.
+  void set_attributes(InodeId inode, wire::NamespaceRequest::SetAttributes changes,
+                      Callback<void> callback);
+  void truncate(InodeId inode, uint64_t size, Callback<void> callback);
+  void get_capacity(Callback<Capacity> callback);
+  // Describes the given sessions, which may have ended.
+  void list_sessions(std::vector<SessionId> sessions, Callback<wire::SessionList> callback);
+
+  // Opens a regular file. The operations on a handle are those of DataClient.
+  void open(InodeId inode, Callback<HandleId> callback);
+  void close(HandleId handle, Callback<void> callback);
+  void write(HandleId handle, ExtentList extents, Callback<void> callback);
+  void append(HandleId handle, Buffer data, bool is_lock_held, Callback<uint64_t> callback);
+  void sync(HandleId handle, Callback<void> callback);
+  void hint_writes(HandleId handle, const StridedRange& pattern);
+  void read(HandleId handle, ByteRange range, Callback<ReadResult> callback);
+  void read_when_saved(HandleId handle, ByteRange range, Duration timeout,
+                       Callback<ReadResult> callback);
+  void list_extents(HandleId handle, ByteRange range, bool is_coherent,
+                    Callback<ExtentListing> callback);
+  OperationId lock(HandleId handle, wire::LockRequest request,
+                   Callback<std::optional<wire::FileLock>> callback);
+  void cancel_lock(HandleId handle, OperationId operation);
+  void get_file_attributes(HandleId handle, Callback<FileAttributes> callback);
+  void truncate_file(HandleId handle, uint64_t size, Callback<void> callback);
+  // Atomically raises the size to `size`, unless it is larger already.
+  void extend_file(HandleId handle, uint64_t size, Callback<void> callback);
+
+  [[nodiscard]] bool is_open(InodeId inode) const { return open_files_.contains(inode); }
+  // The current session, or 0 while there is none.
+  [[nodiscard]] SessionId get_session_id() const;
+  // The counters cover all sessions.
+  [[nodiscard]] ClientStatistics get_statistics() const;
+
+ private:
+  struct Handle {
+    InodeId inode = 0;
+    SessionId session = 0;
+    HandleId data_handle = 0;
+  };
+
+  struct OpenFile {
+    size_t handle_count = 0;  // Includes handles that are being closed.
+    bool is_orphan = false;
+  };
+
+  // Calls the DataClient `method` with the handle, `arguments` and the callback.
+  template <typename T, typename Method, typename... Arguments>
+  void run_on_handle(HandleId handle, Callback<T> callback, Method method,
+                     Arguments&&... arguments);
+  [[nodiscard]] DataClient& get_data_client() const;
+  [[nodiscard]] Result<Handle> find_handle(HandleId handle) const;
+  void release_file(InodeId inode);
+  void finish_disconnect();
+
+  void call_namespace(wire::NamespaceRequest request, Callback<wire::NamespaceReply> callback,
+                      SessionId required_session = 0);
+  void change_namespace(wire::NamespaceRequest request, Callback<void> callback,
+                        SessionId required_session = 0);
+  void resize_file(HandleId handle, uint64_t size, bool is_grow_only, Callback<void> callback);
+  void refresh_inode(InodeId inode, Callback<wire::Inode> callback);
+  void release_orphan(InodeId inode);
+  void get_size(const FileLayout& layout, Callback<FileSize> callback);
+  void save_writes(InodeId inode, Callback<void> callback);
+  // Saves this client's writes to the file and returns the time of the newest saved write.
+  void get_write_time(InodeId inode, Callback<int64_t> callback);
+
+  Runtime& runtime_;
+  std::unique_ptr<SessionKeeper> sessions_;
+  std::unique_ptr<InodeCache> inodes_;
+  std::map<HandleId, Handle> handles_;
+  std::map<InodeId, OpenFile> open_files_;
+  HandleId next_handle_ = 1;
+
+  bool is_disconnecting_ = false;
+  Callback<void> disconnect_callback_;
+  Status disconnect_status_;
+  Timer disconnect_timer_;
+};
+
+}  // namespace seamfs

@@ -1,0 +1,238 @@
+// The Client's calls to the manager.
+#include <sys/stat.h>
+
+#include "client/filesystem/callbacks.h"
+#include "client/filesystem/client.h"
+#include "client/filesystem/inode_cache.h"
+#include "client/filesystem/session_keeper.h"
+
+namespace seamfs {
+namespace {
+
+using Request = wire::NamespaceRequest;
+using Reply = wire::NamespaceReply;
+
+constexpr uint32_t kDirectoryPageEntries = 1000;
+// How long stat of an open file waits for a manager before it uses the last known inode.
+constexpr Duration kOpenFileRefreshTimeout = std::chrono::milliseconds(250);
+
+Request make_request(InodeId inode, std::string name = {}) {
+  Request request;
+  request.set_inode(inode);
+  request.set_name(std::move(name));
+  return request;
+}
+
+bool is_read_only(const Request& request) {
+  return request.has_lookup() || request.has_get_inode() || request.has_read_directory() ||
+         request.has_get_capacity();
+}
+
+Status validate_request(const Request& request) {
+  const size_t name_bytes = std::max(request.name().size(), request.rename().new_name().size());
+  if (name_bytes > kMaxNameBytes) {
+    return make_error(ENAMETOOLONG, "name has {} bytes, the limit is {}", name_bytes,
+                      kMaxNameBytes);
+  }
+  if (request.truncate().size() > kMaxFileBytes) {
+    return make_error(EFBIG, "size {} exceeds the limit of {}", request.truncate().size(),
+                      kMaxFileBytes);
+  }
+  return {};
+}
+
+Callback<Reply> extract_inode(Callback<wire::Inode> callback) {
+  return on_success<Reply>(std::move(callback), [](Reply reply, Callback<wire::Inode> done) {
+    done(std::move(*reply.mutable_inode()));
+  });
+}
+
+FileAttributes merge_attributes(wire::Inode inode, const FileSize& size) {
+  const int64_t write_time = size.modification_time_ns;
+  if (write_time > inode.data_time_baseline_ns()) {
+    // A truncate may be later than the write. A time that was set into the future is not.
+    const bool is_set_ahead = inode.modification_time_ns() > inode.change_time_ns();
+    if (is_set_ahead || write_time > inode.modification_time_ns()) {
+      inode.set_modification_time_ns(write_time);
+    }
+    inode.set_change_time_ns(std::max(inode.change_time_ns(), write_time));
+  }
+  return {std::move(inode), size.size};
+}
+
+}  // namespace
+
+void Client::call_namespace(Request request, Callback<Reply> callback, SessionId required_session) {
+  if (const Status status = validate_request(request); !status) {
+    return make_deferred(runtime_, std::move(callback))(std::unexpected(status.error()));
+  }
+  const bool is_change = !is_read_only(request);
+  wire::ManagerRequest envelope;
+  *envelope.mutable_namespace_request() = std::move(request);
+  sessions_->call(std::move(envelope),
+                  {.is_repeatable = !is_change, .required_session = required_session},
+                  [this, is_change, callback = std::move(callback)](auto response) mutable {
+                    if (is_change) inodes_->invalidate_all();
+                    if (!response) return callback(std::unexpected(std::move(response.error())));
+                    Reply& reply = *response->mutable_namespace_reply();
+                    if (reply.has_inode()) inodes_->insert(reply.inode());
+                    if (reply.orphan_inode() != 0) release_orphan(reply.orphan_inode());
+                    callback(std::move(reply));
+                  });
+}
+
+void Client::change_namespace(Request request, Callback<void> callback,
+                              SessionId required_session) {
+  call_namespace(std::move(request),
+                 on_success<Reply>(std::move(callback), [](const Reply&, auto done) { done({}); }),
+                 required_session);
+}
+
+void Client::release_orphan(InodeId inode) {
+  if (const auto file = open_files_.find(inode); file != open_files_.end()) {
+    SEAMFS_COVER("filesystem.orphan_kept");
+    file->second.is_orphan = true;
+    return;
+  }
+  inodes_->erase(inode);
+  Request request = make_request(inode);
+  request.mutable_release_orphan();
+  // It can fail only with the session, whose end releases the orphan too.
+  change_namespace(std::move(request), [](const Status&) {});
+}
+
+void Client::lookup(InodeId parent, std::string name, Callback<wire::Inode> callback) {
+  Request request = make_request(parent, std::move(name));
+  request.mutable_lookup();
+  call_namespace(std::move(request), extract_inode(std::move(callback)));
+}
+
+void Client::get_inode(InodeId inode, Callback<wire::Inode> callback) {
+  if (const wire::Inode* fresh = inodes_->find_fresh(inode)) {
+    return make_deferred(runtime_, std::move(callback))(*fresh);
+  }
+  const wire::Inode* stale = inodes_->find_any(inode);
+  if (stale == nullptr || !open_files_.contains(inode)) {
+    return refresh_inode(inode, std::move(callback));
+  }
+  // A manager failover must not stall open files. The first of the two results is used.
+  auto shared_callback = std::make_shared<Callback<wire::Inode>>(std::move(callback));
+  const TimerId timer = runtime_.schedule(kOpenFileRefreshTimeout, [shared_callback, old = *stale] {
+    SEAMFS_COVER("filesystem.stale_inode_used");
+    std::exchange(*shared_callback, nullptr)(old);
+  });
+  refresh_inode(inode, [this, shared_callback, timer](Result<wire::Inode> result) {
+    runtime_.cancel(timer);
+    if (*shared_callback) (*shared_callback)(std::move(result));
+  });
+}
+
+void Client::refresh_inode(InodeId inode, Callback<wire::Inode> callback) {
+  Request request = make_request(inode);
+  request.mutable_get_inode();
+  call_namespace(std::move(request), extract_inode(std::move(callback)));
+}
+
+void Client::get_attributes(InodeId inode, Callback<FileAttributes> callback) {
+  auto add_size = [this](wire::Inode file, Callback<FileAttributes> done) {
+    if (!S_ISREG(file.mode())) {
+      const uint64_t size = file.symlink_target().size();
+      return done(FileAttributes{std::move(file), size});
+    }
+    const FileLayout layout = get_file_layout(file);
+    get_size(layout, on_success<FileSize>(std::move(done), [file = std::move(file)](
+                                                               FileSize size, auto merged) mutable {
+               merged(merge_attributes(std::move(file), size));
+             }));
+  };
+  get_inode(inode, on_success<wire::Inode>(std::move(callback), std::move(add_size)));
+}
+
+void Client::create(InodeId parent, std::string name, Request::Create request,
+                    Callback<CreateResult> callback) {
+  Request envelope = make_request(parent, std::move(name));
+  *envelope.mutable_create() = std::move(request);
+  call_namespace(std::move(envelope),
+                 on_success<Reply>(std::move(callback), [](Reply reply, auto done) {
+                   done(CreateResult{std::move(*reply.mutable_inode()), reply.is_created()});
+                 }));
+}
+
+void Client::remove(InodeId parent, std::string name, bool is_directory, Callback<void> callback) {
+  Request request = make_request(parent, std::move(name));
+  request.mutable_remove()->set_is_directory(is_directory);
+  change_namespace(std::move(request), std::move(callback));
+}
+
+void Client::rename(InodeId parent, std::string name, Request::Rename request,
+                    Callback<void> callback) {
+  Request envelope = make_request(parent, std::move(name));
+  *envelope.mutable_rename() = std::move(request);
+  change_namespace(std::move(envelope), std::move(callback));
+}
+
+void Client::read_directory(InodeId inode, std::string previous_name,
+                            Callback<DirectoryPage> callback) {
+  Request request = make_request(inode, std::move(previous_name));
+  request.mutable_read_directory()->set_max_count(kDirectoryPageEntries);
+  call_namespace(std::move(request),
+                 on_success<Reply>(std::move(callback), [](const Reply& reply, auto done) {
+                   done(DirectoryPage{{reply.entries().begin(), reply.entries().end()},
+                                      reply.has_more_entries()});
+                 }));
+}
+
+void Client::set_attributes(InodeId inode, Request::SetAttributes changes,
+                            Callback<void> callback) {
+  Request request = make_request(inode);
+  *request.mutable_set_attributes() = std::move(changes);
+  if (!request.set_attributes().has_modification_time_ns()) {
+    return change_namespace(std::move(request), std::move(callback));
+  }
+  get_write_time(
+      inode, on_success<int64_t>(std::move(callback), [this, request = std::move(request)](
+                                                          int64_t write_time, auto done) mutable {
+        request.mutable_set_attributes()->set_data_time_baseline_ns(write_time);
+        change_namespace(std::move(request), std::move(done));
+      }));
+}
+
+void Client::get_write_time(InodeId inode, Callback<int64_t> callback) {
+  auto query = [this](const wire::Inode& file, Callback<int64_t> done) {
+    if (!S_ISREG(file.mode())) return done(0);
+    auto query_size = [this, layout = get_file_layout(file)](Callback<int64_t> saved) {
+      get_size(layout, on_success<FileSize>(std::move(saved), [](FileSize size, auto timed) {
+                 timed(size.modification_time_ns);
+               }));
+    };
+    save_writes(file.id(), on_success<void>(std::move(done), std::move(query_size)));
+  };
+  get_inode(inode, on_success<wire::Inode>(std::move(callback), std::move(query)));
+}
+
+void Client::truncate(InodeId inode, uint64_t size, Callback<void> callback) {
+  Request request = make_request(inode);
+  request.mutable_truncate()->set_size(size);
+  change_namespace(std::move(request), std::move(callback));
+}
+
+void Client::get_capacity(Callback<Capacity> callback) {
+  Request request = make_request(kRootInode);
+  request.mutable_get_capacity();
+  call_namespace(std::move(request),
+                 on_success<Reply>(std::move(callback), [](const Reply& reply, auto done) {
+                   done(Capacity{reply.total_bytes(), reply.free_bytes()});
+                 }));
+}
+
+void Client::list_sessions(std::vector<SessionId> sessions, Callback<wire::SessionList> callback) {
+  wire::ManagerRequest request;
+  request.mutable_list_sessions()->mutable_sessions()->Add(sessions.begin(), sessions.end());
+  sessions_->call(std::move(request), {.is_repeatable = true},
+                  on_success<wire::ManagerResponse>(
+                      std::move(callback), [](wire::ManagerResponse response, auto done) {
+                        done(std::move(*response.mutable_session_list()));
+                      }));
+}
+
+}  // namespace seamfs

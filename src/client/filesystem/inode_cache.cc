@@ -1,0 +1,28 @@
+#include "client/filesystem/inode_cache.h"
+
+namespace seamfs {
+namespace {
+
+constexpr Duration kEntryLifetime = std::chrono::seconds(1);
+constexpr size_t kMaxEntryCount = 4096;
+
+}  // namespace
+
+void InodeCache::insert(const wire::Inode& inode) {
+  if (entries_.size() >= kMaxEntryCount) entries_.clear();
+  entries_[inode.id()] = {inode, runtime_.get_time() + kEntryLifetime, generation_};
+}
+
+const wire::Inode* InodeCache::find_fresh(InodeId inode) const {
+  const auto entry = entries_.find(inode);
+  const bool is_fresh = entry != entries_.end() && entry->second.generation == generation_ &&
+                        runtime_.get_time() < entry->second.expiry_time;
+  return is_fresh ? &entry->second.inode : nullptr;
+}
+
+const wire::Inode* InodeCache::find_any(InodeId inode) const {
+  const auto entry = entries_.find(inode);
+  return entry == entries_.end() ? nullptr : &entry->second.inode;
+}
+
+}  // namespace seamfs

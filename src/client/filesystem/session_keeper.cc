@@ -1,0 +1,242 @@
+#include "client/filesystem/session_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "shared/protocol/conversions.h"
+
+namespace seamfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMaxRenewalInterval = 1s;
+constexpr int kMinRenewalsPerTimeout = 4;
+// The share of the timeout that is given up for clock drift, which is at most 1% on each side.
+constexpr int kDriftMarginDivisor = 20;
+constexpr size_t kMaxUnansweredRenewals = 32;
+constexpr Duration kConnectCheckInterval = 250ms;
+constexpr Duration kRejectionTimeout = 1s;
+constexpr Duration kCloseTimeout = 2s;
+
+Error make_stopped_error() { return {ENOTCONN, "the client is not connected"}; }
+
+void add_counters(const ClientStatistics& addend, ClientStatistics& sum) {
+  using Statistics = ClientStatistics;
+  for (auto counter :
+       {&Statistics::written_bytes, &Statistics::saved_bytes, &Statistics::read_bytes,
+        &Statistics::cache_hit_bytes, &Statistics::flush_requests, &Statistics::lease_round_trips,
+        &Statistics::lease_waits, &Statistics::revokes, &Statistics::callbacks}) {
+    sum.*counter += addend.*counter;
+  }
+}
+
+}  // namespace
+
+Error make_expiry_error(SessionId session) {
+  return {EIO, fmt::format("session {} has ended", session)};
+}
+
+SessionKeeper::SessionKeeper(Runtime& runtime, Network& network, ClientOptions options)
+    : runtime_(runtime),
+      network_(network),
+      options_(std::move(options)),
+      link_(runtime, network, options_.manager_addresses, *this),
+      calls_(runtime, link_),
+      renewal_interval_(kMaxRenewalInterval),
+      renewal_timer_(runtime),
+      deadline_timer_(runtime),
+      cleanup_timer_(runtime) {}
+
+void SessionKeeper::start(Callback<void> callback) {
+  is_running_ = true;
+  start_callback_ = std::move(callback);
+  open_nonce_ = runtime_.generate_random();
+  link_.start();
+  deadline_timer_.start(kConnectCheckInterval,
+                        [this, now = runtime_.get_time()] { check_connect_progress(now); });
+}
+
+void SessionKeeper::check_connect_progress(TimePoint start_time) {
+  const Duration elapsed = runtime_.get_time() - start_time;
+  const bool is_rejected =
+      !link_.is_connected() && elapsed >= kRejectionTimeout && link_.is_rejected_by_all();
+  if (elapsed < options_.connect_timeout && !is_rejected) {
+    deadline_timer_.start(kConnectCheckInterval,
+                          [this, start_time] { check_connect_progress(start_time); });
+    return;
+  }
+  const Error no_grant{ETIMEDOUT,
+                       "the manager has not opened a session; are the storage servers running?"};
+  Error error = link_.is_connected() ? open_error_.value_or(no_grant) : link_.get_connect_error();
+  stop(false, [callback = std::exchange(start_callback_, nullptr),
+               error = std::move(error)]() mutable { callback(std::unexpected(error)); });
+}
+
+void SessionKeeper::stop(bool is_clean, Task on_stopped) {
+  is_running_ = false;
+  on_stopped_ = std::move(on_stopped);
+  closing_session_ = is_clean && session_ ? session_->get_id() : 0;
+  end_session();
+  calls_.fail_all(make_stopped_error());
+  resume_waiters();
+  if (start_callback_) {
+    runtime_.defer([callback = std::exchange(start_callback_, nullptr)]() mutable {
+      callback(std::unexpected(make_stopped_error()));
+    });
+  }
+  if (closing_session_ == 0) return finish_stop();
+  deadline_timer_.start(kCloseTimeout, [this] { finish_stop(); });
+  send_session_request();
+}
+
+void SessionKeeper::finish_stop() {
+  closing_session_ = 0;
+  deadline_timer_.cancel();
+  renewal_timer_.cancel();
+  link_.stop();
+  runtime_.defer(std::exchange(on_stopped_, nullptr));
+}
+
+void SessionKeeper::wait_for_session(Callback<Session*> callback) {
+  waiters_.push_back(std::move(callback));
+  resume_waiters();
+}
+
+void SessionKeeper::resume_waiters() {
+  if (waiters_.empty()) return;
+  runtime_.defer([this] {
+    if (is_running_ && !has_valid_session()) return;
+    for (auto& waiter : std::exchange(waiters_, {})) {
+      if (!is_running_) {
+        waiter(std::unexpected(make_stopped_error()));
+      } else {
+        waiter(session_.get());
+      }
+    }
+  });
+}
+
+void SessionKeeper::call(wire::ManagerRequest request, CallPolicy policy,
+                         Callback<wire::ManagerResponse> callback) {
+  calls_.add(std::move(request), policy, std::move(callback));
+  if (!is_running_) return calls_.fail_all(make_stopped_error());
+  if (has_valid_session()) calls_.send_queued(session_->get_id());
+}
+
+ClientStatistics SessionKeeper::get_statistics() const {
+  ClientStatistics statistics;
+  if (session_) statistics = session_->get_data_client().get_statistics();
+  add_counters(ended_statistics_, statistics);
+  return statistics;
+}
+
+void SessionKeeper::send_session_request() {
+  wire::ManagerRequest request;
+  request.set_lowest_pending_request_id(calls_.get_lowest_pending_id());
+  request.set_request_id(calls_.allocate_request_id());
+  if (closing_session_ != 0) {
+    request.set_session(closing_session_);
+    request.mutable_close_session();
+  } else if (session_) {
+    request.set_session(session_->get_id());
+    request.mutable_renew_session();
+  } else {
+    wire::OpenSession& open = *request.mutable_open_session();
+    open.set_node_name(options_.node_name);
+    open.set_process_id(options_.process_id);
+    open.set_nonce(open_nonce_);
+  }
+  if (send_time_by_request_id_.size() >= kMaxUnansweredRenewals) {
+    send_time_by_request_id_.erase(send_time_by_request_id_.begin());
+  }
+  send_time_by_request_id_.emplace(request.request_id(), runtime_.get_time());
+  link_.send(std::move(request));
+  renewal_timer_.start(renewal_interval_, [this] { send_session_request(); });
+}
+
+void SessionKeeper::handle_manager_connect() {
+  send_time_by_request_id_.clear();
+  send_session_request();
+  calls_.handle_reconnect();
+  if (has_valid_session()) calls_.send_queued(session_->get_id());
+}
+
+void SessionKeeper::handle_manager_response(wire::ManagerResponse response) {
+  if (response.has_map_update()) return handle_map_update(response.map_update());
+  const bool is_session_ended = response.error().code() == ESHUTDOWN;
+  const auto session_request = send_time_by_request_id_.extract(response.request_id());
+  if (!session_request) {
+    if (!is_session_ended) return calls_.handle_response(std::move(response));
+    if (session_ && calls_.is_pending(response.request_id())) handle_expiry(session_->get_id());
+  } else if (closing_session_ != 0) {
+    finish_stop();
+  } else if (response.has_session()) {
+    handle_grant(response.session(), session_request.mapped());
+  } else if (session_) {
+    if (is_session_ended) handle_expiry(session_->get_id());
+  } else {
+    open_error_ = decode_error(response.error());
+    // The nonce names a session that expired before its grant arrived.
+    if (is_session_ended) open_nonce_ = runtime_.generate_random();
+  }
+}
+
+void SessionKeeper::handle_map_update(const wire::MapUpdate& update) {
+  // A manager that has lost its term may be behind the previous one.
+  if (update.revision() < map_.revision) return;
+  map_.apply_update(update);
+  if (session_) session_->get_data_client().handle_map_change();
+}
+
+void SessionKeeper::handle_grant(const wire::SessionGrant& grant, TimePoint send_time) {
+  const Duration timeout = std::chrono::milliseconds(grant.timeout_ms());
+  const TimePoint valid_until = send_time + timeout - timeout / kDriftMarginDivisor;
+  if (!session_) {
+    session_ = std::make_unique<Session>(runtime_, map_, grant.session(), grant.creation_revision(),
+                                         [this, id = grant.session()] { handle_expiry(id); });
+    session_->extend_validity(valid_until);
+    session_->start_data_client(network_, options_);
+    renewal_interval_ =
+        std::clamp<Duration>(timeout / kMinRenewalsPerTimeout, 10ms, kMaxRenewalInterval);
+    send_time_by_request_id_.clear();
+    renewal_timer_.start(renewal_interval_, [this] { send_session_request(); });
+  } else if (grant.session() == session_->get_id()) {
+    const bool was_valid = session_->is_valid();
+    session_->extend_validity(valid_until);
+    if (!was_valid && session_->is_valid()) {
+      SEAMFS_COVER("filesystem.session_revalidated");
+      session_->get_data_client().handle_session_renewal();
+    }
+  }
+  if (start_callback_) {
+    deadline_timer_.cancel();
+    runtime_.defer(
+        [callback = std::exchange(start_callback_, nullptr)]() mutable { callback({}); });
+  }
+  if (!has_valid_session()) return;
+  calls_.send_queued(session_->get_id());
+  resume_waiters();
+}
+
+void SessionKeeper::handle_expiry(SessionId session) {
+  if (!session_ || session_->get_id() != session) return;
+  SEAMFS_COVER("filesystem.session_expired");
+  spdlog::warn("session {} has expired: its unsaved writes are lost and its open files fail",
+               session);
+  end_session();
+  calls_.handle_session_end(make_expiry_error(session));
+  open_nonce_ = runtime_.generate_random();
+  send_session_request();
+}
+
+void SessionKeeper::end_session() {
+  send_time_by_request_id_.clear();
+  if (!session_) return;
+  Session& session = *ended_sessions_.emplace_back(std::move(session_));
+  session.end();
+  add_counters(session.get_data_client().get_statistics(), ended_statistics_);
+  // A timer runs after all tasks that the data path has deferred.
+  cleanup_timer_.start(0s, [this] { ended_sessions_.clear(); });
+}
+
+}  // namespace seamfs

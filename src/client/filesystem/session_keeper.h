@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "client/filesystem/manager_calls.h"
+#include "client/filesystem/session.h"
+#include "shared/cluster/manager_link.h"
+
+namespace seamfs {
+
+Error make_expiry_error(SessionId session);
+
+// Opens and renews a client's session, replaces it when it expires, follows the cluster map and
+// carries calls to the manager. Callbacks run from deferred tasks.
+class SessionKeeper final : private ManagerLink::Listener {
+ public:
+  SessionKeeper(Runtime& runtime, Network& network, ClientOptions options);
+
+  // Succeeds when the first session is open.
+  void start(Callback<void> callback);
+  // Ends the data path and fails all calls. With `is_clean` it then closes the session at the
+  // manager, which requires that no flush is in flight. Otherwise the session is left to expire.
+  void stop(bool is_clean, Task on_stopped);
+
+  // Null while there is no session.
+  [[nodiscard]] Session* get_session() const { return session_.get(); }
+  // Waits for a valid session, or fails with ENOTCONN after stop().
+  void wait_for_session(Callback<Session*> callback);
+  // Calls are held while the session is not valid, so that they survive its expiry.
+  void call(wire::ManagerRequest request, CallPolicy policy,
+            Callback<wire::ManagerResponse> callback);
+
+  [[nodiscard]] ClientStatistics get_statistics() const;
+
+ private:
+  void handle_manager_connect() override;
+  void handle_manager_response(wire::ManagerResponse response) override;
+  void handle_map_update(const wire::MapUpdate& update);
+  void handle_grant(const wire::SessionGrant& grant, TimePoint send_time);
+  void handle_expiry(SessionId session);
+
+  void send_session_request();
+  void check_connect_progress(TimePoint start_time);
+  void end_session();
+  void resume_waiters();
+  void finish_stop();
+  [[nodiscard]] bool has_valid_session() const { return session_ && session_->is_valid(); }
+
+  Runtime& runtime_;
+  Network& network_;
+  ClientOptions options_;
+  ManagerLink link_;
+  ManagerCalls calls_;
+  ClusterMap map_;
+
+  std::unique_ptr<Session> session_;
+  std::vector<std::unique_ptr<Session>> ended_sessions_;
+  ClientStatistics ended_statistics_;
+  uint64_t open_nonce_ = 0;
+  std::map<uint64_t, TimePoint> send_time_by_request_id_;  // Unanswered opens and renewals.
+  Duration renewal_interval_;
+  std::optional<Error> open_error_;
+  std::vector<Callback<Session*>> waiters_;
+
+  Callback<void> start_callback_;
+  bool is_running_ = false;
+  SessionId closing_session_ = 0;
+  Task on_stopped_;
+
+  Timer renewal_timer_;
+  Timer deadline_timer_;  // For start() and stop().
+  Timer cleanup_timer_;
+};
+
+}  // namespace seamfs

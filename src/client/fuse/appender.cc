@@ -1,0 +1,98 @@
+#include "client/fuse/appender.h"
+
+#include <fcntl.h>
+
+#include "client/api/posix_types.h"
+
+namespace seamfs {
+namespace {
+
+constexpr auto kNextPieceTimeout = std::chrono::seconds(3);
+// The shortest piece of a single buffer that fills a request.
+constexpr uint64_t kMinFullPieceBytes = kChunkBytes - 4 * kKiB + 1;
+
+wire::LockRequest make_append_lock_request(HandleId handle, int type) {
+  auto request = *make_lock_request(wire::FileLock::APPEND, handle, type, 0, 0);
+  request.set_is_blocking(true);
+  return request;
+}
+
+}  // namespace
+
+Status Appender::append_piece(const AppendPiece& piece) {
+  SplitCall call = take_call(piece);
+  if (call.kernel_end != call.kernel_begin && !call.is_locked) {
+    return make_error(ETIMEDOUT, "the append to inode={} paused for more than {} s", piece.inode,
+                      kNextPieceTimeout.count());
+  }
+  call.kernel_end += piece.bytes.size();
+  const bool expects_piece = call.byte_count
+                                 ? call.kernel_end - call.kernel_begin < *call.byte_count
+                                 : piece.bytes.size() >= kMinFullPieceBytes;
+  if (expects_piece && !call.is_locked) {
+    SEAMFS_RETURN_IF_ERROR(
+        client_.lock(call.handle, make_append_lock_request(call.handle, F_WRLCK)));
+    call.is_locked = true;
+  }
+  const auto offset =
+      client_.call(&Client::append, call.handle, Buffer::copy_from(piece.bytes), call.is_locked);
+  if (offset && expects_piece) {
+    call.deadline = std::chrono::steady_clock::now() + kNextPieceTimeout;
+    const std::lock_guard lock(mutex_);
+    calls_[piece.inode] = call;
+  } else {
+    unlock_file(call);
+  }
+  SEAMFS_RETURN_IF_ERROR(offset);
+  return {};
+}
+
+void Appender::wait_for_next_piece(InodeId inode) {
+  std::unique_lock lock(mutex_);
+  for (auto entry = calls_.find(inode); entry != calls_.end(); entry = calls_.find(inode)) {
+    SplitCall& call = entry->second;
+    if (const auto deadline = call.deadline; std::chrono::steady_clock::now() < deadline) {
+      call_removed_.wait_until(lock, deadline);
+      continue;
+    }
+    unlock_file(call);
+    // Without a byte count, a late piece looks like a new call, which must not fail.
+    if (!call.byte_count) calls_.erase(entry);
+    return;
+  }
+}
+
+void Appender::release_handle(InodeId inode, HandleId handle) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = calls_.find(inode);
+  if (entry == calls_.end() || entry->second.handle != handle) return;
+  unlock_file(entry->second);
+  calls_.erase(entry);
+  call_removed_.notify_all();
+}
+
+Appender::SplitCall Appender::take_call(const AppendPiece& piece) {
+  const std::lock_guard lock(mutex_);
+  if (const auto node = calls_.extract(piece.inode)) {
+    call_removed_.notify_all();
+    SplitCall& call = node.mapped();
+    if (call.handle == piece.handle && call.thread_id == piece.thread_id &&
+        call.byte_count == piece.call_byte_count && call.kernel_end == piece.kernel_offset) {
+      return call;
+    }
+    unlock_file(call);
+  }
+  return {piece.handle, piece.thread_id, piece.call_byte_count, piece.kernel_offset,
+          piece.kernel_offset};
+}
+
+// Does not wait. An unlock fails only when the session or the file has ended, and with it the lock.
+void Appender::unlock_file(SplitCall& call) {
+  if (!std::exchange(call.is_locked, false)) return;
+  client_.run_exclusive([&](Client& client) {
+    client.lock(call.handle, make_append_lock_request(call.handle, F_UNLCK),
+                [](const auto& /*result*/) {});
+  });
+}
+
+}  // namespace seamfs

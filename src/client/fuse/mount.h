@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "shared/config/client_config.h"
+
+namespace seamfs {
+
+struct MountOptions {
+  ClientConfig config;
+  std::filesystem::path source;  // Shown in /proc/mounts.
+  std::filesystem::path mount_point;
+  std::vector<std::string> fuse_options;
+  std::string metrics_address;  // Empty for no metrics.
+};
+
+// Connects, mounts and calls `on_mounted`. Serves until the file system is unmounted. On SIGINT,
+// SIGTERM or SIGHUP it saves the open files, unmounts and returns. The process must have no
+// other thread.
+Status run_mount(const MountOptions& options, const std::function<void()>& on_mounted);
+
+}  // namespace seamfs

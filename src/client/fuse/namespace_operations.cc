@@ -1,0 +1,122 @@
+// Lookups and changes of names.
+#include <linux/fs.h>
+
+#include "client/api/posix_types.h"
+#include "client/fuse/operations.h"
+
+namespace seamfs {
+namespace {
+
+constexpr int kMaxLookupAttempts = 4;
+
+Status reply_entry(Request& request, const Result<FileAttributes>& attributes) {
+  SEAMFS_RETURN_IF_ERROR(attributes);
+  const fuse_entry_param entry = register_entry(request.mount, *attributes);
+  request.reply(fuse_reply_entry, &entry);
+  return {};
+}
+
+// The kernel sends GETATTR before it shows a size or opens a file, so a lookup need not ask the
+// servers. An open file is the exception: mappings and asynchronous reads use the size at once.
+Result<FileAttributes> get_lookup_attributes(MountState& mount, const wire::Inode& inode) {
+  bool is_open = false;
+  mount.client.run_exclusive([&](Client& client) { is_open = client.is_open(inode.id()); });
+  if (is_open || !S_ISREG(inode.mode()))
+    return mount.client.call(&Client::get_attributes, inode.id());
+  return FileAttributes{inode, mount.inodes.get_last_size(inode.id())};
+}
+
+Status handle_lookup(Request& request, fuse_ino_t parent, const char* name) {
+  BlockingClient& client = request.mount.client;
+  for (int attempt = 1;; ++attempt) {
+    const auto inode = client.call(&Client::lookup, parent, name);
+    SEAMFS_RETURN_IF_ERROR(inode);
+    const auto attributes = get_lookup_attributes(request.mount, *inode);
+    const bool was_replaced = !attributes && attributes.error().code == ESTALE;
+    if (!was_replaced || attempt == kMaxLookupAttempts) return reply_entry(request, attributes);
+  }
+}
+
+void handle_forget(fuse_req_t request, fuse_ino_t inode, uint64_t lookup_count) {
+  static_cast<MountState*>(fuse_req_userdata(request))->inodes.forget_lookups(inode, lookup_count);
+  fuse_reply_none(request);
+}
+
+Status handle_readlink(Request& request, fuse_ino_t inode) {
+  const auto link = request.mount.client.call(&Client::get_inode, inode);
+  SEAMFS_RETURN_IF_ERROR(link);
+  request.reply(fuse_reply_readlink, link->symlink_target().c_str());
+  return {};
+}
+
+Status handle_mknod(Request& request, fuse_ino_t parent, const char* name, mode_t mode,
+                    dev_t /*device*/) {
+  if (!S_ISREG(mode)) return make_error(EPERM, "special files are not supported");
+  return reply_entry(request, create_entry(request, parent, name, mode));
+}
+
+Status handle_mkdir(Request& request, fuse_ino_t parent, const char* name, mode_t mode) {
+  return reply_entry(request, create_entry(request, parent, name, S_IFDIR | (mode & ALLPERMS)));
+}
+
+Status handle_symlink(Request& request, fuse_ino_t parent, const char* name, const char* target) {
+  return reply_entry(request, create_entry(request, parent, name, S_IFLNK | ACCESSPERMS, target));
+}
+
+Status handle_link(Request& /*request*/, fuse_ino_t /*inode*/, fuse_ino_t /*new_parent*/,
+                   const char* /*new_name*/) {
+  return make_error(EPERM, "hard links are not supported");
+}
+
+template <bool kIsDirectory>
+Status handle_remove(Request& request, fuse_ino_t parent, const char* name) {
+  return request.mount.client.call(&Client::remove, parent, name, kIsDirectory);
+}
+
+Status handle_rename(Request& request, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,
+                     const char* new_name, unsigned flags) {
+  if ((flags & ~RENAME_NOREPLACE) != 0) return make_error(EINVAL, "rename flags {:#x}", flags);
+  wire::NamespaceRequest::Rename rename;
+  rename.set_new_parent(new_parent);
+  rename.set_new_name(new_name);
+  rename.set_is_no_replace(flags != 0);
+  return request.mount.client.call(&Client::rename, parent, name, rename);
+}
+
+}  // namespace
+
+fuse_entry_param register_entry(MountState& mount, const FileAttributes& attributes) {
+  mount.inodes.add_lookup(attributes.inode.id(), attributes.size);
+  // The kernel caches no names, so every path resolution sees other nodes' renames (P3).
+  return {.ino = attributes.inode.id(),
+          .attr = make_stat(attributes),
+          .attr_timeout = get_attribute_timeout(attributes),
+          .entry_timeout = 0};
+}
+
+Result<FileAttributes> create_entry(Request& request, InodeId parent, const char* name, mode_t mode,
+                                    const char* symlink_target) {
+  auto create = make_create_request(mode, request.caller.uid, request.caller.gid);
+  create.set_symlink_target(symlink_target);
+  auto created = request.mount.client.call(&Client::create, parent, name, create);
+  SEAMFS_RETURN_IF_ERROR(created);
+  return FileAttributes{std::move(created->inode), create.symlink_target().size()};
+}
+
+void add_namespace_operations(fuse_lowlevel_ops& operations) {
+  operations.lookup = run_handler<handle_lookup, HandlerKind::kQuery>;
+  operations.forget = handle_forget;
+  operations.readlink = run_handler<handle_readlink, HandlerKind::kQuery>;
+  operations.mknod = run_handler<handle_mknod>;
+  operations.mkdir = run_handler<handle_mkdir>;
+  operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t parent,
+                          const char* name) {
+    run_handler<handle_symlink>(request, parent, name, target);
+  };
+  operations.link = run_handler<handle_link>;
+  operations.unlink = run_handler<handle_remove<false>>;
+  operations.rmdir = run_handler<handle_remove<true>>;
+  operations.rename = run_handler<handle_rename>;
+}
+
+}  // namespace seamfs

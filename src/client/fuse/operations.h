@@ -1,0 +1,62 @@
+#pragma once
+
+#include "client/api/blocking_client.h"
+#include "client/fuse/appender.h"
+#include "client/fuse/kernel_inodes.h"
+#include "client/fuse/lock_registry.h"
+#include "client/fuse/request.h"
+#include "client/fuse/request_poller.h"
+
+// The FUSE request handlers. Each blocks its worker thread, and libfuse starts another worker when
+// all are busy. FUSE node IDs are inode numbers and file handles are the Client's.
+
+namespace seamfs {
+
+// The user data of the FUSE session.
+struct MountState {
+  BlockingClient& client;
+  bool is_read_only = false;
+  LockRegistry locks;
+  KernelInodes inodes;
+  Appender appender{client};
+  RequestTable requests;
+  RequestPoller poller;
+};
+
+// A query changes nothing, so it needs no order with abandoned requests.
+enum class HandlerKind { kChange, kQuery };
+
+// Adapts a handler that returns a Status. Unless the handler has replied, that is the reply.
+template <auto kHandler, HandlerKind kKind = HandlerKind::kChange, typename... Arguments>
+void run_handler(fuse_req_t fuse_request, fuse_ino_t inode, Arguments... arguments) {
+  Request request(fuse_request);
+  const bool is_back_to_back = request.mount.poller.is_back_to_back();
+  RequestTable& requests = request.mount.requests;
+  const uint64_t id =
+      requests.insert(request, kKind == HandlerKind::kChange ? std::optional(inode) : std::nullopt);
+  const Status status = kHandler(request, inode, arguments...);
+  request.reply(fuse_reply_err, status ? 0 : status.error().code);
+  requests.erase(id);
+  request.mount.poller.finish_request(is_back_to_back);
+}
+
+// The size of a regular file changes without notice, so the kernel must not cache it (P4).
+double get_attribute_timeout(const FileAttributes& attributes);
+// Returns the entry for a reply, and counts the reference that the kernel takes with it.
+fuse_entry_param register_entry(MountState& mount, const FileAttributes& attributes);
+// Creates `name` for the request's user. Fails with EEXIST.
+Result<FileAttributes> create_entry(Request& request, InodeId parent, const char* name, mode_t mode,
+                                    const char* symlink_target = "");
+
+// For close(): releases the fcntl locks of the closing process.
+void release_process_locks(MountState& mount, InodeId inode, const fuse_file_info& file);
+// For the last close(): releases flock and open file description locks.
+void release_handle_locks(MountState& mount, InodeId inode, HandleId handle);
+
+void add_namespace_operations(fuse_lowlevel_ops& operations);
+void add_attribute_operations(fuse_lowlevel_ops& operations);
+void add_listing_operations(fuse_lowlevel_ops& operations);
+void add_file_operations(fuse_lowlevel_ops& operations);
+void add_lock_operations(fuse_lowlevel_ops& operations);
+
+}  // namespace seamfs

@@ -1,0 +1,93 @@
+#include "client/fuse/request.h"
+
+#include <vector>
+
+#include "client/fuse/caller.h"
+
+namespace seamfs {
+namespace {
+
+constexpr auto kPollInterval = std::chrono::milliseconds(500);
+
+}  // namespace
+
+Request::Request(fuse_req_t request)
+    : mount(*static_cast<MountState*>(fuse_req_userdata(request))),
+      caller(*fuse_req_ctx(request)),
+      request_(request) {}
+
+Status Request::check_unanswered() {
+  const std::lock_guard lock(mutex_);
+  if (request_ != nullptr) return {};
+  return make_error(EINTR, "the request of thread_id={} was abandoned", caller.pid);
+}
+
+std::stop_token Request::watch_interrupts() {
+  const auto interrupt = [](fuse_req_t /*request*/, void* source) {
+    static_cast<std::stop_source*>(source)->request_stop();
+  };
+  const std::lock_guard lock(mutex_);
+  std::stop_source& source = interruption_.emplace();
+  if (request_ != nullptr) {
+    fuse_req_interrupt_func(request_, interrupt, &source);
+  } else {
+    source.request_stop();
+  }
+  return source.get_token();
+}
+
+fuse_req_t Request::take_request() {
+  const std::lock_guard lock(mutex_);
+  if (request_ != nullptr && interruption_) {
+    fuse_req_interrupt_func(request_, nullptr, nullptr);  // Waits for a running callback.
+  }
+  return std::exchange(request_, nullptr);
+}
+
+RequestTable::RequestTable()
+    : thread_([this](const std::stop_token& stop_token) { poll_callers(stop_token); }) {}
+
+uint64_t RequestTable::insert(Request& request, std::optional<InodeId> ordered_inode) {
+  std::unique_lock lock(mutex_);
+  const auto entry = entries_.try_emplace(entries_.end(), next_id_++, &request, ordered_inode);
+  abandoned_request_ended_.wait(lock, [&] {
+    return abandoned_count_ == 0 || !ordered_inode ||
+           std::none_of(entries_.begin(), entry, [&](const auto& earlier) {
+             return earlier.second.is_abandoned && earlier.second.ordered_inode == ordered_inode;
+           });
+  });
+  return entry->first;
+}
+
+void RequestTable::erase(uint64_t id) {
+  const std::lock_guard lock(mutex_);
+  if (!entries_.extract(id).mapped().is_abandoned) return;
+  --abandoned_count_;
+  abandoned_request_ended_.notify_all();
+}
+
+void RequestTable::poll_callers(const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  while (!stop_token.stop_requested()) {
+    const uint64_t first_recent_id = next_id_;
+    abandoned_request_ended_.wait_for(lock, stop_token, kPollInterval, [] { return false; });
+    std::vector<std::pair<uint64_t, pid_t>> slow_requests;
+    for (const auto& [id, entry] : entries_) {
+      if (id >= first_recent_id) break;
+      if (!entry.is_abandoned) slow_requests.emplace_back(id, entry.request->caller.pid);
+    }
+    lock.unlock();
+    std::erase_if(slow_requests, [](const auto& slow) { return !is_thread_killed(slow.second); });
+    lock.lock();
+    for (const auto& [id, thread_id] : slow_requests) abandon_request(id);
+  }
+}
+
+void RequestTable::abandon_request(uint64_t id) {
+  const auto entry = entries_.find(id);
+  if (entry == entries_.end() || !entry->second.request->reply(fuse_reply_err, EINTR)) return;
+  entry->second.is_abandoned = true;
+  ++abandoned_count_;
+}
+
+}  // namespace seamfs

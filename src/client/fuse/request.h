@@ -1,0 +1,78 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "shared/common/result.h"
+#include "shared/common/types.h"
+
+namespace seamfs {
+
+struct MountState;
+
+// A FUSE request while its handler runs. Sends at most one reply. Thread-safe.
+class Request {
+ public:
+  explicit Request(fuse_req_t request);
+
+  MountState& mount;
+  const fuse_ctx caller;
+
+  // Calls `send(request, arguments...)` with a fuse_reply_* function, unless a reply has been
+  // sent. Returns whether the kernel has taken this one.
+  template <typename Send, typename... Arguments>
+  bool reply(Send send, Arguments... arguments) {
+    auto* const request = take_request();
+    return request != nullptr && send(request, arguments...) == 0;
+  }
+
+  // Fails with EINTR if a reply has been sent. The caller may then have left its system call, so
+  // what was read about that call is valid only if this succeeds afterwards.
+  Status check_unanswered();
+  // Returns a token that any signal to the caller stops.
+  std::stop_token watch_interrupts();
+
+ private:
+  fuse_req_t take_request();
+
+  std::mutex mutex_;
+  fuse_req_t request_;  // Null once taken, because a reply frees it.
+  std::optional<std::stop_source> interruption_;
+};
+
+// Lets a killed process exit while its request is blocked. The kernel waits for the reply even
+// then, and reports only a request's first signal, so a thread polls the callers of slow requests.
+// Such a request is abandoned: it fails with EINTR, and its handler runs on. Thread-safe.
+class RequestTable {
+ public:
+  RequestTable();
+
+  // Returns the ID for erase(). With an `ordered_inode`, it first waits for that inode's abandoned
+  // requests, so that no change takes effect after one that began later.
+  uint64_t insert(Request& request, std::optional<InodeId> ordered_inode);
+  void erase(uint64_t id);
+
+ private:
+  struct Entry {
+    Request* request = nullptr;
+    std::optional<InodeId> ordered_inode;
+    bool is_abandoned = false;
+  };
+
+  void poll_callers(const std::stop_token& stop_token);
+  void abandon_request(uint64_t id);
+
+  std::mutex mutex_;
+  std::condition_variable_any abandoned_request_ended_;
+  std::map<uint64_t, Entry> entries_;
+  size_t abandoned_count_ = 0;
+  uint64_t next_id_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace seamfs

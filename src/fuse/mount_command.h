@@ -1,9 +1,0 @@
-#pragma once
-
-#include "command/command.h"
-
-namespace seamfs {
-
-void add_mount_command(CLI::App& app);
-
-}  // namespace seamfs

@@ -1,0 +1,157 @@
+#include "manager/service/control_state.h"
+
+#include "manager/service/keys.h"
+#include "shared/common/test_hooks.h"
+#include "shared/protocol/conversions.h"
+
+namespace seamfs {
+namespace {
+
+// A longer interval between two steps of the leader is a stall.
+constexpr Duration kMaxStepInterval = std::chrono::milliseconds(250);
+// These leave room for the request that fills the batch, and for a change of every group.
+constexpr size_t kMaxBatchOperations = 2000;
+constexpr size_t kMaxBatchBytes = kMiB;
+
+}  // namespace
+
+ControlState::ControlState(const ManagerContext& manager_context, Committer& committer)
+    : context(manager_context),
+      head(committer.get_committed_head()),
+      committer_(committer),
+      last_advance_time_(context.runtime.get_time()) {
+  map.revision = head.revision();
+}
+
+void ControlState::advance_active_time() {
+  const TimePoint now = context.runtime.get_time();
+  active_time_ += std::min(now - std::exchange(last_advance_time_, now), kMaxStepInterval);
+}
+
+void ControlState::put_record(const std::string& key, const google::protobuf::MessageLite& record) {
+  std::string value = record.SerializeAsString();
+  SEAMFS_CHECK(!value.empty(), "key={}", key);
+  write_value(key, std::move(value));
+}
+
+void ControlState::write_value(const std::string& key, std::string value) {
+  SEAMFS_CHECK(!committer_.is_busy(), "key={}", key);
+  mark_changed();
+  batch_.byte_count += key.size() + value.size();
+  if (!key.starts_with(keys::kState)) cache_.insert(key, value);
+  batch_.writes[key] = std::move(value);
+}
+
+void ControlState::change_map(wire::MapUpdate change) {
+  mark_changed();
+  change.set_revision(get_next_revision());
+  map.apply_update(change);
+  if (!batch_.map_update) batch_.map_update.emplace();
+  batch_.map_update->MergeFrom(change);
+}
+
+void ControlState::read_range(RangeRead range, RangeHandler handler) {
+  batch_.range_key_count += range.max_count;
+  batch_.range_reads.emplace_back(std::move(range), std::move(handler));
+}
+
+void ControlState::respond(Caller caller, wire::ManagerResponse response) {
+  if (caller.request_id == 0) return;
+  response.set_request_id(caller.request_id);
+  if (!batch_.is_changed && (committer_.has_lease() || !SEAMFS_RULE("M1"))) {
+    return context.connections.send(caller.connection, std::move(response));
+  }
+  batch_.has_urgent_response = true;
+  batch_.responses.push_back({caller.connection, std::move(response)});
+}
+
+void ControlState::respond(Caller caller, const Result<wire::NamespaceReply>& reply) {
+  if (!reply) return respond_with_error(caller, reply.error());
+  wire::ManagerResponse response;
+  *response.mutable_namespace_reply() = *reply;
+  respond(caller, std::move(response));
+}
+
+void ControlState::respond_with_error(Caller caller, const Error& error) {
+  wire::ManagerResponse response;
+  encode_error(error, response.mutable_error());
+  respond(caller, std::move(response));
+}
+
+void ControlState::respond_with_grant(Caller caller, wire::ManagerResponse response,
+                                      bool is_urgent) {
+  response.set_request_id(caller.request_id);
+  batch_.has_urgent_response |= is_urgent;
+  batch_.responses.push_back({caller.connection, std::move(response), /*is_grant=*/true});
+}
+
+size_t ControlState::get_operation_count() const {
+  return batch_.writes.size() + batch_.missing_keys.size() + batch_.range_key_count;
+}
+
+bool ControlState::is_batch_full() const {
+  return get_operation_count() >= kMaxBatchOperations || batch_.byte_count >= kMaxBatchBytes;
+}
+
+void ControlState::submit_batch(bool is_commit_due, Task handle_completion) {
+  const bool needs_commit = is_commit_due || batch_.is_changed || batch_.has_urgent_response;
+  Transaction transaction{.reads = list_reads()};
+  if (!needs_commit && transaction.reads.empty()) return;
+
+  context.statistics.set_transactions_total(context.statistics.transactions_total() + 1);
+  auto handler = [this, needs_commit,
+                  handle_completion = std::move(handle_completion)](ReadResults results) mutable {
+    if (needs_commit) complete_commit();
+    complete_reads(std::move(results));
+    handle_completion();
+  };
+  if (!needs_commit) return committer_.read(std::move(transaction.reads), std::move(handler));
+
+  for (auto& [key, value] : std::exchange(batch_.writes, {})) {
+    if (value.empty()) {
+      transaction.deletes.push_back(key);
+    } else {
+      transaction.puts.push_back({key, std::move(value)});
+    }
+  }
+  if (batch_.is_changed) head.set_revision(get_next_revision());
+  committer_.commit(head, std::move(transaction), std::move(handler));
+}
+
+std::vector<RangeRead> ControlState::list_reads() const {
+  std::vector<RangeRead> reads;
+  reads.reserve(batch_.missing_keys.size() + batch_.range_reads.size());
+  for (const std::string& key : batch_.missing_keys) reads.push_back({.begin = key});
+  for (const auto& [range, handler] : batch_.range_reads) reads.push_back(range);
+  return reads;
+}
+
+void ControlState::complete_commit() {
+  map.revision = head.revision();
+  batch_.byte_count = 0;
+  batch_.is_changed = false;
+  batch_.has_urgent_response = false;
+  if (const auto update = std::exchange(batch_.map_update, std::nullopt)) {
+    context.connections.publish_update(*update);
+  }
+  for (Response& response : std::exchange(batch_.responses, {})) {
+    if (response.is_grant) context.connections.subscribe(response.connection, map);
+    context.connections.send(response.connection, std::move(response.message));
+  }
+}
+
+void ControlState::complete_reads(ReadResults results) {
+  // A request that missed needs its earlier records too, so none is evicted before its retry.
+  const bool has_retries = !batch_.missing_keys.empty();
+  cache_.shrink_to(context.options.cache_bytes + (has_retries ? 16 * kMaxBatchBytes : 0));
+
+  auto result = results.begin();
+  for (const std::string& key : std::exchange(batch_.missing_keys, {})) {
+    cache_.insert(key, result->empty() ? std::string() : std::move(result->front().value));
+    ++result;
+  }
+  batch_.range_key_count = 0;
+  for (auto& [range, handler] : std::exchange(batch_.range_reads, {})) handler(*result++);
+}
+
+}  // namespace seamfs

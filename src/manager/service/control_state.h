@@ -1,0 +1,128 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "manager/service/committer.h"
+#include "manager/service/connection_table.h"
+#include "manager/service/options.h"
+#include "manager/service/record_cache.h"
+#include "manager/service/request_queue.h"
+#include "shared/cluster/cluster_map.h"
+
+namespace seamfs {
+
+// The error code of a request that needs a record that is not cached. The request has changed
+// nothing, and is executed again once the record has been read.
+inline constexpr int kCacheMiss = EINPROGRESS;
+
+// Returns a duration on this clock that covers `duration` on the clock of any peer.
+constexpr Duration add_drift_margin(Duration duration) { return duration * 103 / 100; }
+
+// The parts of a manager that outlive a term.
+struct ManagerContext {
+  Runtime& runtime;
+  MetadataStore& store;
+  ConnectionTable& connections;
+  const ManagerOptions& options;
+  wire::ManagerStatistics& statistics;
+};
+
+template <typename Record>
+Result<Record> parse_record(const std::string& key, const std::string& value) {
+  Record record;
+  if (!record.ParseFromString(value)) return make_error(EIO, "corrupt metadata: key={}", key);
+  return record;
+}
+
+// A leader's state, and the batch of changes and responses that awaits the next transaction.
+// Changes are made in place, and only while no transaction is in flight. They become visible to
+// peers when the batch commits. If it does not, the whole state is discarded with the term.
+class ControlState {
+ public:
+  using RangeHandler = std::move_only_function<void(const std::vector<KeyValue>&)>;
+
+  ControlState(const ManagerContext& context, Committer& committer);
+
+  const ManagerContext context;
+  metadata::Head head;
+  ClusterMap map;
+
+  // Returns the time that this leader has spent able to process requests. It runs no faster than
+  // the runtime's clock, and skips pauses of this process and waits for the store, so that they
+  // never count against a peer.
+  [[nodiscard]] TimePoint get_active_time() const { return active_time_; }
+  void advance_active_time();
+
+  // Returns the revision that the open batch will have.
+  [[nodiscard]] Revision get_next_revision() const { return head.revision() + 1; }
+  // Sets the key to `record`, which has a field that is not the default.
+  void put_record(const std::string& key, const google::protobuf::MessageLite& record);
+  void delete_record(const std::string& key) { write_value(key, {}); }
+  // Applies `change` to the map and publishes it with the batch. The caller persists it.
+  void change_map(wire::MapUpdate change);
+  // For a change of `head` alone.
+  void mark_changed() { batch_.is_changed = true; }
+
+  // Returns nothing if the key is absent. Fails with kCacheMiss and schedules a read if it is not
+  // cached. Not for the keys that a leader loads at the start.
+  template <typename Record>
+  Result<std::optional<Record>> find_record(const std::string& key) {
+    const std::string* value = cache_.find(key);
+    if (value == nullptr) {
+      batch_.missing_keys.insert(key);
+      return std::unexpected(Error{kCacheMiss});
+    }
+    if (value->empty()) return std::nullopt;
+    return parse_record<Record>(key, *value);
+  }
+  // Calls `handler` with the range as it is at the end of the batch.
+  void read_range(RangeRead range, RangeHandler handler);
+
+  // Responds as soon as all earlier changes are committed and the term is known to be current.
+  void respond(Caller caller, wire::ManagerResponse response);
+  void respond(Caller caller, const Result<wire::NamespaceReply>& reply);
+  void respond_with_error(Caller caller, const Error& error);
+  // Responds after a transaction that starts later than this call (L5), and subscribes the
+  // connection to the map. Starts that transaction only if `is_urgent`.
+  void respond_with_grant(Caller caller, wire::ManagerResponse response, bool is_urgent);
+
+  [[nodiscard]] size_t get_operation_count() const;
+  // True if further requests must wait for the next batch.
+  [[nodiscard]] bool is_batch_full() const;
+  // Starts a transaction if the batch needs one or `is_commit_due`. Calls `handle_completion`
+  // after it has published the changes and sent the responses.
+  void submit_batch(bool is_commit_due, Task handle_completion);
+
+ private:
+  struct Response {
+    ConnectionId connection = 0;
+    wire::ManagerResponse message;
+    bool is_grant = false;
+  };
+  struct Batch {
+    std::map<std::string, std::string> writes;  // An empty value deletes the key.
+    size_t byte_count = 0;
+    bool is_changed = false;
+    std::optional<wire::MapUpdate> map_update;
+    std::vector<Response> responses;
+    bool has_urgent_response = false;
+    std::set<std::string> missing_keys;
+    std::vector<std::pair<RangeRead, RangeHandler>> range_reads;
+    size_t range_key_count = 0;
+  };
+
+  void write_value(const std::string& key, std::string value);
+  [[nodiscard]] std::vector<RangeRead> list_reads() const;
+  void complete_commit();
+  void complete_reads(ReadResults results);
+
+  Committer& committer_;
+  RecordCache cache_;
+  Batch batch_;
+  TimePoint active_time_;
+  TimePoint last_advance_time_;
+};
+
+}  // namespace seamfs

@@ -1,0 +1,110 @@
+#include "manager/service/inode_table.h"
+
+#include <sys/stat.h>
+
+#include "manager/service/keys.h"
+#include "shared/cluster/revision_signature.h"
+#include "shared/common/test_hooks.h"
+#include "shared/protocol/conversions.h"
+
+namespace seamfs {
+namespace {
+
+constexpr uint64_t kInodesPerTombstoneRecord = 1024;  // Part of the format.
+constexpr uint32_t kRootMode = S_IFDIR | 01777;
+
+}  // namespace
+
+void InodeTable::load_orphan(const metadata::OrphanRecord& record) {
+  orphans_[record.session()].insert(record.inode());
+}
+
+void InodeTable::load_tombstones(const metadata::TombstoneRecord& record) {
+  for (const auto& range : record.inodes()) state_.map.deleted_inodes.insert(decode_range(range));
+}
+
+void InodeTable::create_root_if_absent() {
+  if (state_.head.last_inode() >= kRootInode) return;
+  metadata::InodeRecord root = allocate_inode(kRootMode);
+  root.mutable_inode()->set_parent(kRootInode);
+  save_inode(root);
+}
+
+Result<metadata::InodeRecord> InodeTable::find_inode(InodeId id) {
+  if (id <= state_.head.last_inode() && !state_.map.is_deleted(id)) {
+    auto record = state_.find_record<metadata::InodeRecord>(keys::make_key(keys::kInode, id));
+    SEAMFS_RETURN_IF_ERROR(record);
+    if (*record) return std::move(**record);
+  }
+  return make_error(ESTALE, "inode={} does not exist", id);
+}
+
+metadata::InodeRecord InodeTable::allocate_inode(uint32_t mode) {
+  state_.head.set_last_inode(state_.head.last_inode() + 1);
+  const int64_t now_ns = state_.context.runtime.get_wall_time_ns();
+  metadata::InodeRecord record;
+  wire::Inode& inode = *record.mutable_inode();
+  inode.set_id(state_.head.last_inode());
+  inode.set_mode(mode);
+  inode.set_link_count(S_ISDIR(mode) ? 2 : 1);
+  inode.set_access_time_ns(now_ns);
+  inode.set_modification_time_ns(now_ns);
+  inode.set_change_time_ns(now_ns);
+  inode.set_creation_revision(state_.get_next_revision());
+  inode.set_creation_signature(
+      sign_revision(state_.head.revision_key(), inode.creation_revision()));
+  if (S_ISREG(mode)) inode.set_group_count(state_.map.groups.size());
+  return record;
+}
+
+void InodeTable::save_inode(const metadata::InodeRecord& record) {
+  state_.put_record(keys::make_key(keys::kInode, record.inode().id()), record);
+}
+
+// Directories and symbolic links get tombstones too, which lets the ranges merge.
+void InodeTable::delete_inode(InodeId id) {
+  state_.delete_record(keys::make_key(keys::kInode, id));
+  wire::MapUpdate change;
+  encode_range({id, id + 1}, change.add_deleted_inodes());
+  state_.change_map(std::move(change));
+
+  const InodeId first = id - id % kInodesPerTombstoneRecord;
+  metadata::TombstoneRecord record;
+  for (const ByteRange range :
+       state_.map.deleted_inodes.list_ranges({first, first + kInodesPerTombstoneRecord})) {
+    encode_range(range, record.add_inodes());
+  }
+  state_.put_record(keys::make_key(keys::kTombstone, first), record);
+}
+
+void InodeTable::add_orphan(SessionId session, InodeId id) {
+  metadata::OrphanRecord record;
+  record.set_inode(id);
+  record.set_session(session);
+  state_.put_record(keys::make_key(keys::kOrphan, id), record);
+  load_orphan(record);
+}
+
+void InodeTable::release_orphan(SessionId session, InodeId id) {
+  const auto orphans = orphans_.find(session);
+  if (orphans == orphans_.end() || orphans->second.erase(id) == 0) return;
+  if (orphans->second.empty()) orphans_.erase(orphans);
+  state_.delete_record(keys::make_key(keys::kOrphan, id));
+  delete_inode(id);
+}
+
+void InodeTable::collect_garbage() {
+  auto orphans = orphans_.begin();
+  while (orphans != orphans_.end() && !state_.is_batch_full()) {
+    const SessionId session = orphans->first;
+    if (state_.map.sessions.contains(session)) {
+      ++orphans;
+      continue;
+    }
+    SEAMFS_COVER("manager.orphan_of_ended_session");
+    release_orphan(session, *orphans->second.begin());
+    orphans = orphans_.lower_bound(session);
+  }
+}
+
+}  // namespace seamfs

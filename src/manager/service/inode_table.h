@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "manager/service/control_state.h"
+
+namespace seamfs {
+
+// The life of inodes: allocation, storage, orphans and tombstones (M4).
+class InodeTable {
+ public:
+  explicit InodeTable(ControlState& state) : state_(state) {}
+
+  void load_orphan(const metadata::OrphanRecord& record);
+  void load_tombstones(const metadata::TombstoneRecord& record);
+  void create_root_if_absent();
+
+  // Fails with kCacheMiss, or with ESTALE if the inode does not exist.
+  Result<metadata::InodeRecord> find_inode(InodeId id);
+  // Returns an unsaved inode with a number that has never been used.
+  metadata::InodeRecord allocate_inode(uint32_t mode);
+  void save_inode(const metadata::InodeRecord& record);
+  void delete_inode(InodeId id);
+
+  // Keeps a file without a name until `session` releases it or ends.
+  void add_orphan(SessionId session, InodeId id);
+  // Does nothing unless the inode is an orphan of `session`.
+  void release_orphan(SessionId session, InodeId id);
+  // Deletes the orphans of sessions that have ended. Called periodically.
+  void collect_garbage();
+
+ private:
+  ControlState& state_;
+  std::map<SessionId, std::set<InodeId>> orphans_;
+};
+
+}  // namespace seamfs

@@ -1,0 +1,216 @@
+#include "manager/service/leader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "manager/service/keys.h"
+
+namespace seamfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTickInterval = 50ms;
+// An idle leader commits this often, to keep its term and to answer renewals and heartbeats.
+constexpr Duration kCommitInterval = 225ms;
+// A leader that still waits for servers after this long lets another manager try.
+constexpr Duration kRevisionCheckTimeout = 12s;
+constexpr uint32_t kKeysPerPage = 2000;
+constexpr size_t kMaxRequestsPerConnection = 8192;
+
+}  // namespace
+
+Leader::Leader(const ManagerContext& context, const ElectionResult& election,
+               Committer::LossHandler handle_loss)
+    : context_(context),
+      committer_(context.runtime, context.store, election.head, std::move(handle_loss)),
+      state_(context, committer_),
+      service_(state_),
+      revision_check_(election.is_warm),
+      tick_timer_(context.runtime) {
+  refuse_service(RevisionCheck::compare_revisions("this manager", election.newest_seen_revision,
+                                                  election.head));
+  load_page(std::string(keys::kState));
+}
+
+void Leader::enqueue_request(Request request) {
+  const wire::ManagerRequest& message = request.message;
+  RequestQueue& queue = message.has_namespace_request() || message.has_open_session()
+                            ? client_queue_
+                            : control_queue_;
+  if (queue.count_requests(request.connection) + held_queue_.count_requests(request.connection) >=
+      kMaxRequestsPerConnection) {
+    spdlog::warn("closing a connection with {} waiting requests", kMaxRequestsPerConnection);
+    return context_.connections.close(request.connection);
+  }
+  queue.push_back(std::move(request));
+  schedule_step();
+}
+
+void Leader::handle_accept() {
+  has_ungreeted_connections_ = true;
+  schedule_step();
+}
+
+bool Leader::is_isolated() const {
+  if (refusal_) return false;
+  if (state_.head.is_serving()) return service_.get_servers().is_majority_silent();
+  return state_.get_active_time().time_since_epoch() > kRevisionCheckTimeout;
+}
+
+wire::ManagerStatistics Leader::get_statistics() const {
+  wire::ManagerStatistics statistics = context_.statistics;
+  const ClusterMap& map = state_.map;
+  statistics.set_is_leader(1);
+  statistics.set_sessions(map.sessions.size());
+  statistics.set_degraded_groups(std::ranges::count_if(
+      map.groups, [&map](const auto& entry) { return !map.is_fully_replicated(entry.second); }));
+  return statistics;
+}
+
+// Pages are read by writing transactions, which keep the term during a long load.
+void Leader::load_page(std::string first_key) {
+  const RangeRead range{std::move(first_key), keys::make_prefix_end(keys::kState), kKeysPerPage};
+  committer_.commit(state_.head, {.reads = {range}},
+                    [this](ReadResults results) { handle_page(results.front()); });
+}
+
+void Leader::handle_page(const std::vector<KeyValue>& records) {
+  for (const KeyValue& record : records) refuse_service(service_.load_record(record));
+  if (records.size() == kKeysPerPage) return load_page(keys::make_successor(records.back().key));
+  handle_tick();
+}
+
+void Leader::handle_tick() {
+  tick_timer_.start(kTickInterval, [this] { handle_tick(); });
+  is_tick_due_ = true;
+  schedule_step();
+}
+
+void Leader::schedule_step() {
+  if (committer_.is_busy() || std::exchange(is_step_scheduled_, true)) return;
+  context_.runtime.defer(lifetime_.guard([this] {
+    is_step_scheduled_ = false;
+    run_step();
+  }));
+}
+
+void Leader::run_step() {
+  state_.advance_active_time();
+  // Without the lease a greeting could draw peers away from a newer leader.
+  if (committer_.has_lease() && std::exchange(has_ungreeted_connections_, false)) {
+    context_.connections.announce_leadership();
+  }
+  execute_queue(control_queue_);
+  update_service_state();
+
+  // Timeouts are checked only after the heartbeats and renewals that have arrived.
+  const bool is_tick_due = control_queue_.empty() && std::exchange(is_tick_due_, false);
+  if (is_tick_due && state_.head.is_serving()) service_.check_timeouts();
+  if (refusal_ || (state_.head.is_serving() && !state_.map.groups.empty())) {
+    execute_queue(client_queue_);
+  } else if (is_tick_due) {
+    drop_abandoned_requests(client_queue_);
+    drop_abandoned_requests(held_queue_);
+  }
+  if (state_.head.is_serving()) service_.complete_batch();
+
+  const Duration commit_age = context_.runtime.get_time() - committer_.get_last_commit_start();
+  state_.submit_batch(commit_age >= kCommitInterval, [this] { handle_batch_completion(); });
+}
+
+void Leader::update_service_state() {
+  if (!refusal_ && !state_.head.is_serving() && !find_reason_to_wait()) {
+    spdlog::info("serving: term={} revision={}", state_.head.term(), state_.head.revision());
+    if (!revision_check_.is_warm() && state_.head.revision() != 0) {
+      RevisionCheck::skip_revisions(state_.head, context_.runtime.generate_random());
+      state_.mark_changed();
+    }
+    state_.head.set_is_serving(true);
+    if (state_.head.revision_key() == 0) {
+      state_.head.set_revision_key(context_.runtime.generate_random());
+    }
+    service_.start(revision_check_.is_warm());
+  }
+  if (held_queue_.empty() || (!refusal_ && !state_.head.is_serving())) return;
+  while (!control_queue_.empty()) held_queue_.push_back(control_queue_.pop_front());
+  std::swap(held_queue_, control_queue_);
+  execute_queue(control_queue_);
+}
+
+void Leader::execute_queue(RequestQueue& queue) {
+  while (!queue.empty() && !state_.is_batch_full()) execute_request(queue.pop_front());
+}
+
+void Leader::execute_request(Request request) {
+  if (request.message.has_get_status()) return respond_with_status(request.get_caller());
+  if (request.message.has_heartbeat()) check_heartbeat(request.message.heartbeat());
+  if (refusal_) return state_.respond_with_error(request.get_caller(), *refusal_);
+  if (!state_.head.is_serving()) return held_queue_.push_back(std::move(request));
+
+  const Status status = service_.execute_request(request);
+  if (status) return;
+  if (status.error().code == kCacheMiss) return retries_.push_back(std::move(request));
+  state_.respond_with_error(request.get_caller(), status.error());
+}
+
+void Leader::check_heartbeat(const wire::ServerHeartbeat& heartbeat) {
+  // A newer leader also explains a higher revision. Then the next transaction ends this term.
+  const std::string witness = fmt::format("server {}", heartbeat.server());
+  for (const Revision seen : {heartbeat.newest_seen_revision(), heartbeat.applied_revision()}) {
+    refuse_service(RevisionCheck::compare_revisions(witness, seen, state_.head));
+  }
+  if (!state_.head.is_serving() && state_.map.servers.contains(heartbeat.server())) {
+    revision_check_.record_server(heartbeat.server());
+  }
+}
+
+void Leader::refuse_service(const Status& status) {
+  if (status || refusal_) return;
+  spdlog::error("{}", status.error().message);
+  refusal_ = status.error();
+  state_.head.set_is_serving(false);
+}
+
+void Leader::respond_with_status(Caller caller) {
+  wire::ManagerResponse response;
+  wire::ClusterStatus& status = *response.mutable_status();
+  *status.mutable_map() = state_.map.make_client_snapshot();
+  *status.mutable_manager_statistics() = get_statistics();
+  status.set_leader_index(context_.options.index);
+  if (context_.options.list_store_warnings) {
+    for (std::string& warning : context_.options.list_store_warnings()) {
+      status.add_warnings(std::move(warning));
+    }
+  }
+  if (refusal_) {
+    status.add_problems(refusal_->message);
+  } else if (state_.head.is_serving()) {
+    service_.get_servers().fill_status(status);
+  } else {
+    status.add_problems(find_reason_to_wait().value_or("the manager is starting"));
+  }
+  state_.respond(caller, std::move(response));
+}
+
+void Leader::handle_batch_completion() {
+  for (; !retries_.empty(); retries_.pop_back()) {
+    Request& request = retries_.back();
+    RequestQueue& queue = request.message.has_namespace_request() ? client_queue_ : control_queue_;
+    queue.push_front(std::move(request));
+  }
+  schedule_step();
+}
+
+void Leader::drop_abandoned_requests(RequestQueue& queue) const {
+  for (size_t count = queue.size(); count > 0; --count) {
+    Request request = queue.pop_front();
+    if (context_.connections.is_open(request.connection)) queue.push_back(std::move(request));
+  }
+}
+
+std::optional<std::string> Leader::find_reason_to_wait() const {
+  return revision_check_.find_reason_to_wait(state_.map,
+                                             state_.get_active_time().time_since_epoch());
+}
+
+}  // namespace seamfs

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+
+#include "manager/service/metadata_store.h"
+#include "manager/service/options.h"
+#include "shared/common/runtime.h"
+#include "shared/protocol/network.h"
+
+namespace seamfs {
+
+// One of the three managers. The elected one owns the cluster map, the sessions and the
+// namespace; see docs/control-plane.md. start() and get_statistics() require the runtime lock.
+class Manager {
+ public:
+  Manager(Runtime& runtime, Network& network, MetadataStore& store, ManagerOptions options);
+  ~Manager();
+
+  // Listens and joins the election. Fails if the options are invalid or the address is in use.
+  Status start();
+  [[nodiscard]] wire::ManagerStatistics get_statistics() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace seamfs

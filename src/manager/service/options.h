@@ -1,0 +1,26 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "shared/common/types.h"
+
+namespace seamfs {
+
+struct ManagerOptions {
+  uint32_t index = 0;
+  std::string listen_address;
+  std::string cluster_id;
+  // Groups are first created when this many servers have registered.
+  uint32_t initial_server_count = 3;
+  uint32_t group_count = 48;
+  Duration session_timeout = std::chrono::seconds(10);
+  // A server that has been down for this long is replaced from the remaining ones.
+  Duration replacement_timeout = std::chrono::seconds(60);
+  uint64_t cache_bytes = 64 * kMiB;  // For inodes and directory entries.
+  // Optional. Returns the conditions of the metadata store for a status report, without blocking.
+  std::function<std::vector<std::string>()> list_store_warnings;
+};
+
+}  // namespace seamfs

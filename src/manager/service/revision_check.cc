@@ -1,0 +1,61 @@
+#include "manager/service/revision_check.h"
+
+#include "shared/common/test_hooks.h"
+#include "shared/protocol/conversions.h"
+
+namespace seamfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kWarmTimeout = 300ms;
+constexpr Duration kMajorityTimeout = 2s;
+constexpr Duration kMinorityTimeout = 10s;
+// The count is random because the lost history may contain a cold start too.
+constexpr uint64_t kMinSkippedRevisions = uint64_t{1} << 24;
+constexpr uint64_t kSkippedRevisionSpread = uint64_t{1} << 36;
+constexpr int kMaxSkippedRanges = 16;
+
+}  // namespace
+
+Status RevisionCheck::compare_revisions(std::string_view witness, Revision seen,
+                                        const metadata::Head& head) {
+  const bool is_lost = seen > head.revision() || contains_value(head.skipped_revisions(), seen);
+  if (!is_lost || !SEAMFS_RULE("M3")) return {};
+  SEAMFS_COVER("manager.old_state_refused");
+  return make_error(
+      ENOTRECOVERABLE,
+      "etcd has revision {} and lacks revision {}, which {} has seen, so the manager refuses to "
+      "serve: stop all managers and restore etcd from the newest copy of its data "
+      "(docs/control-plane.md)",
+      head.revision(), seen, witness);
+}
+
+void RevisionCheck::skip_revisions(metadata::Head& head, uint64_t random_bits) {
+  const uint64_t count = kMinSkippedRevisions + random_bits % kSkippedRevisionSpread;
+  auto& ranges = *head.mutable_skipped_revisions();
+  encode_range({head.revision() + 1, head.revision() + 1 + count}, ranges.Add());
+  if (ranges.size() > kMaxSkippedRanges) ranges.erase(ranges.begin());
+  head.set_revision(head.revision() + count);
+}
+
+std::optional<std::string> RevisionCheck::find_reason_to_wait(const ClusterMap& map,
+                                                              Duration elapsed) const {
+  size_t expected_count = 0;
+  size_t checked_count = 0;
+  for (const auto& [id, server] : map.servers) {
+    if (!server.is_up() && !checked_servers_.contains(id)) continue;
+    ++expected_count;
+    checked_count += checked_servers_.count(id);
+  }
+  if (checked_count == expected_count || (is_warm_ && elapsed >= kWarmTimeout) ||
+      (2 * checked_count > expected_count && elapsed >= kMajorityTimeout) ||
+      (checked_count > 0 && elapsed >= kMinorityTimeout)) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "the manager has compared its state with {} of {} servers and waits for more: start them",
+      checked_count, expected_count);
+}
+
+}  // namespace seamfs

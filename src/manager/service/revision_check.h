@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "shared/cluster/cluster_map.h"
+#include "shared/common/result.h"
+#include "shared/protocol/control.pb.h"
+#include "shared/protocol/metadata.pb.h"
+
+namespace seamfs {
+
+// Compares a leader's revision with the newest ones that others have seen (M3). A state that is
+// older has lost committed changes, and could reuse inode numbers and epochs.
+class RevisionCheck {
+ public:
+  // After a warm takeover the leader waits only briefly for the servers.
+  explicit RevisionCheck(bool is_warm) : is_warm_(is_warm) {}
+
+  // Fails with ENOTRECOVERABLE if `witness` has seen a revision that the history of `head` has
+  // not reached, or has skipped.
+  static Status compare_revisions(std::string_view witness, Revision seen,
+                                  const metadata::Head& head);
+  // Skips a random number of revisions after a cold start. Revisions that etcd has lost then never
+  // become valid, so a witness is recognized however late it reports.
+  static void skip_revisions(metadata::Head& head, uint64_t random_bits);
+
+  [[nodiscard]] bool is_warm() const { return is_warm_; }
+  void record_server(ServerId server) { checked_servers_.insert(server); }
+  // Returns why the leader must wait longer, `elapsed` after the start of its term, or nothing.
+  [[nodiscard]] std::optional<std::string> find_reason_to_wait(const ClusterMap& map,
+                                                               Duration elapsed) const;
+
+ private:
+  bool is_warm_;
+  std::set<ServerId> checked_servers_;
+};
+
+}  // namespace seamfs

@@ -1,0 +1,31 @@
+#include "manager/service/role_check.h"
+
+namespace seamfs {
+
+using wire::ManagerRequest;
+
+Status check_role(const ManagerRequest& request, Role role) {
+  switch (request.body_case()) {
+    case ManagerRequest::kGetStatus:
+    case ManagerRequest::kListSessions:
+      return {};
+    case ManagerRequest::kOpenSession:
+    case ManagerRequest::kRenewSession:
+    case ManagerRequest::kCloseSession:
+    case ManagerRequest::kNamespaceRequest:
+      if (role == Role::kClient || role == Role::kAdmin) return {};
+      return make_error(EACCES, "this request needs a client certificate (client.toml)");
+    case ManagerRequest::kHeartbeat:
+    case ManagerRequest::kFailureReport:
+    case ManagerRequest::kInSync:
+    case ManagerRequest::kTruncation:
+    case ManagerRequest::kReportUnresponsive:
+      if (role == Role::kServer) return {};
+      return make_error(EACCES, "this request needs a server certificate");
+    default:
+      if (role == Role::kAdmin) return {};
+      return make_error(EACCES, "this request needs the admin certificate (admin.toml)");
+  }
+}
+
+}  // namespace seamfs

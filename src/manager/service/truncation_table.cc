@@ -1,0 +1,168 @@
+#include "manager/service/truncation_table.h"
+
+#include <sys/stat.h>
+
+#include "manager/service/keys.h"
+#include "shared/common/test_hooks.h"
+
+namespace seamfs {
+namespace {
+
+constexpr size_t kMaxPendingCalls = 100'000;
+constexpr int kMaxCallersPerTruncation = 1000;
+constexpr size_t kMaxOperationsPerBatch = 2000;
+
+}  // namespace
+
+void TruncationTable::load_truncation(const metadata::TruncationRecord& record) {
+  SEAMFS_COVER("manager.truncation_resumed");
+  const InodeId inode = record.truncation().inode();
+  files_[inode].running = record;
+  state_.map.truncations[inode] = record.truncation();
+  for (const auto& caller : record.callers()) {
+    connection_by_call_[{caller.session(), caller.request_id()}] = 0;
+  }
+}
+
+Status TruncationTable::enqueue_truncation(const Request& request) {
+  const CallId id{request.message.session(), request.message.request_id()};
+  if (const auto call = connection_by_call_.find(id); call != connection_by_call_.end()) {
+    call->second = request.connection;
+    return {};
+  }
+  const InodeId inode = request.message.namespace_request().inode();
+  const uint64_t size = request.message.namespace_request().truncate().size();
+  if (size > kMaxFileBytes) return make_error(EFBIG, "size={} exceeds {}", size, kMaxFileBytes);
+  const auto record = inodes_.find_inode(inode);
+  SEAMFS_RETURN_IF_ERROR(record);
+  if (const uint32_t mode = record->inode().mode(); !S_ISREG(mode)) {
+    return make_error(S_ISDIR(mode) ? EISDIR : EINVAL, "inode={} is not a regular file", inode);
+  }
+  if (connection_by_call_.size() >= kMaxPendingCalls) {
+    return make_error(EAGAIN, "{} truncations are pending", connection_by_call_.size());
+  }
+  connection_by_call_[id] = request.connection;
+  files_[inode].queue.push_back(
+      {id, size, request.message.namespace_request().truncate().is_grow_only()});
+  return {};
+}
+
+void TruncationTable::handle_progress(ServerId sender, const wire::TruncationProgress& progress) {
+  const auto entry = std::ranges::find_if(files_, [&progress](const auto& candidate) {
+    const auto& running = candidate.second.running;
+    return running && running->truncation().id() == progress.id();
+  });
+  if (entry == files_.end()) return;
+  File& file = entry->second;
+  const wire::Truncation& truncation = file.running->truncation();
+  if (truncation.phase() != progress.phase()) return;
+  for (const GroupId id : progress.groups()) {
+    const auto group = state_.map.groups.find(id);
+    if (id >= truncation.group_count() || group == state_.map.groups.end()) continue;
+    if (group->second.lease_epoch() == 0 || group->second.primary() != sender) continue;
+    file.completed_groups[id] = group->second.lease_epoch();
+  }
+}
+
+void TruncationTable::advance_truncations() {
+  // These have a budget of their own, so that namespace calls that fill batches delay none.
+  const size_t operation_limit = state_.get_operation_count() + kMaxOperationsPerBatch;
+  for (auto next = files_.begin();
+       next != files_.end() && state_.get_operation_count() < operation_limit;) {
+    auto& [inode, file] = *next;
+    if (!file.running) {
+      start_truncation(inode, file);
+    } else if (state_.map.is_deleted(inode)) {
+      SEAMFS_COVER("manager.truncation_of_deleted_file");
+      finish_truncation(file, make_error(ESTALE, "inode={} was deleted", inode));
+    } else if (is_phase_complete(file)) {
+      if (file.running->truncation().phase() == wire::Truncation::FREEZING) {
+        set_phase(file, wire::Truncation::APPLYING);
+      } else {
+        finish_truncation(file, file.running->reply());
+      }
+    }
+    next = file.running || !file.queue.empty() ? std::next(next) : files_.erase(next);
+  }
+}
+
+// Consecutive calls with one size are concurrent, so one truncation serves them all.
+void TruncationTable::start_truncation(InodeId inode, File& file) {
+  auto record = inodes_.find_inode(inode);
+  if (!record && record.error().code == kCacheMiss) return;
+  metadata::TruncationRecord running;
+  wire::Truncation& truncation = *running.mutable_truncation();
+  for (; !file.queue.empty() && running.callers_size() < kMaxCallersPerTruncation;
+       file.queue.pop_front()) {
+    const auto [id, size, is_grow_only] = file.queue.front();
+    if (!record) {
+      complete_call(id, std::unexpected(record.error()));
+    } else if (const Status status = sessions_.check_active(id.first); !status) {
+      complete_call(id, std::unexpected(status.error()));
+    } else if (running.callers().empty() ||
+               (size == truncation.size() && is_grow_only == truncation.is_grow_only())) {
+      truncation.set_size(size);
+      truncation.set_is_grow_only(is_grow_only);
+      metadata::TruncationRecord::Caller& caller = *running.add_callers();
+      caller.set_session(id.first);
+      caller.set_request_id(id.second);
+    } else {
+      break;
+    }
+  }
+  if (running.callers().empty()) return;
+
+  wire::Inode& attributes = *record->mutable_inode();
+  const int64_t now_ns = state_.context.runtime.get_wall_time_ns();
+  attributes.set_modification_time_ns(now_ns);
+  attributes.set_change_time_ns(now_ns);
+  attributes.set_data_time_baseline_ns(now_ns);
+  inodes_.save_inode(*record);
+  *running.mutable_reply()->mutable_inode() = attributes;
+
+  state_.head.set_last_truncation(state_.head.last_truncation() + 1);
+  truncation.set_id(state_.head.last_truncation());
+  truncation.set_inode(inode);
+  truncation.set_group_count(attributes.group_count());
+  file.running = std::move(running);
+  set_phase(file, wire::Truncation::FREEZING);
+}
+
+void TruncationTable::finish_truncation(File& file, const Result<wire::NamespaceReply>& reply) {
+  set_phase(file, wire::Truncation::DONE);
+  for (const auto& caller : file.running->callers()) {
+    complete_call({caller.session(), caller.request_id()}, reply);
+  }
+  file.running.reset();
+}
+
+void TruncationTable::set_phase(File& file, wire::Truncation::Phase phase) {
+  wire::Truncation& truncation = *file.running->mutable_truncation();
+  truncation.set_phase(phase);
+  file.completed_groups.clear();
+  const std::string key = keys::make_key(keys::kTruncation, truncation.inode());
+  if (phase == wire::Truncation::DONE) {
+    state_.delete_record(key);
+  } else {
+    state_.put_record(key, *file.running);
+  }
+  wire::MapUpdate change;
+  *change.add_truncations() = truncation;
+  state_.change_map(std::move(change));
+}
+
+bool TruncationTable::is_phase_complete(const File& file) const {
+  return file.completed_groups.size() == file.running->truncation().group_count() &&
+         std::ranges::all_of(file.completed_groups, [this](const auto& entry) {
+           return state_.map.groups.at(entry.first).lease_epoch() == entry.second;
+         });
+}
+
+void TruncationTable::complete_call(CallId id, const Result<wire::NamespaceReply>& reply) {
+  const auto [session, request_id] = id;
+  if (reply) results_.save_result(session, request_id, *reply);
+  state_.respond({connection_by_call_[id], request_id}, reply);
+  connection_by_call_.erase(id);
+}
+
+}  // namespace seamfs

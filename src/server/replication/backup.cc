@@ -1,0 +1,176 @@
+#include "server/replication/backup.h"
+
+#include "shared/common/test_hooks.h"
+
+namespace seamfs::replication {
+
+Backup::Backup(ReplicationContext& context, GroupLog& log, const wire::Group& view, Route route)
+    : context_(context), log_(log), view_(view), route_(route) {}
+
+void Backup::reply_to_attach(const wire::Attach& attach) {
+  const Version primary_version = decode_version(attach.version());
+  if (attach.has_version() && log_.has_tail_from(primary_version)) {
+    log_.send_tail(primary_version, route_);
+  }
+  wire::AttachReply& reply = *context_.channels.add_message(route_).mutable_attach_reply();
+  encode_version(log_.get_version(), reply.mutable_version());
+  reply.set_is_exact(log_.is_exact());
+  schedule_acknowledgement();
+}
+
+Status Backup::handle_request(const wire::GroupMessage& request, MessagePayload payload) {
+  switch (request.body_case()) {
+    case wire::GroupMessage::kEntry:
+      return handle_entry(request.entry(), std::move(payload));
+    case wire::GroupMessage::kCommitted:
+      log_.trim_tail(decode_version(request.committed()));
+      return {};
+    case wire::GroupMessage::kView:
+      schedule_acknowledgement();
+      return {};
+    case wire::GroupMessage::kStartStream:
+      return start_stream(decode_version(request.start_stream()));
+    case wire::GroupMessage::kStartResync:
+      if (state_ != State::kAttached) break;
+      state_ = State::kResyncing;
+      log_.mark_inexact();
+      return {};
+    case wire::GroupMessage::kPage:
+      if (state_ != State::kResyncing) break;
+      return compare_page(request.page());
+    case wire::GroupMessage::kCopy:
+      if (state_ != State::kResyncing) break;
+      return apply_copy(request.copy(), std::move(payload));
+    default:
+      break;
+  }
+  return make_error(EPROTO, "unexpected request: type={} state={}",
+                    static_cast<int>(request.body_case()), static_cast<int>(state_));
+}
+
+void Backup::check_space() {
+  if (context_.store.has_space(route_.group) == is_reported_full_) schedule_acknowledgement();
+}
+
+Status Backup::start_stream(Version version) {
+  if (state_ != State::kResyncing && (!log_.is_exact() || version != log_.get_version())) {
+    return make_error(EPROTO, "the copy is not at epoch={} sequence={}", version.epoch,
+                      version.sequence);
+  }
+  state_ = State::kStreaming;
+  log_.mark_exact(version, make_acknowledger(version, 0));
+  return {};
+}
+
+Status Backup::handle_entry(const wire::LogEntry& header, MessagePayload payload) {
+  auto entry = decode_entry(route_.group, header, std::move(payload));
+  SEAMFS_RETURN_IF_ERROR(entry);
+  if (state_ == State::kResyncing && header.kind() != wire::LogEntry::MARKER) {
+    apply_during_resync(std::move(entry->mutation), entry->previous_chunk_version);
+    return {};
+  }
+  const Version version = entry->mutation.version;
+  if (state_ != State::kStreaming || entry->previous_version != log_.get_version()) {
+    return make_error(EPROTO, "log entry out of order: epoch={} sequence={}", version.epoch,
+                      version.sequence);
+  }
+  Task acknowledger = make_acknowledger(version, count_bytes(entry->mutation.extents));
+  log_.append_entry(std::move(*entry), std::move(acknowledger));
+  log_.trim_tail(decode_version(header.committed_version()));
+  return {};
+}
+
+// A chunk that differs from the primary's will be copied whole. Until then it must not get a
+// version that claims the primary's content (R5).
+void Backup::apply_during_resync(Mutation mutation, Version previous_chunk_version) {
+  if (context_.store.get_chunk_version(get_affected_chunk(mutation)) != previous_chunk_version &&
+      SEAMFS_RULE("R5")) {
+    SEAMFS_COVER("replication.resync_version_mismatch");
+    if (mutation.kind == Mutation::Kind::kWrite) return;
+    mutation.version = kIncompleteVersion;
+  }
+  Task on_durable = [&connections = context_.accepted_connections,
+                     byte_count = count_bytes(mutation.extents)] {
+    connections.remove_backlog(byte_count);
+  };
+  context_.accepted_connections.add_backlog(count_bytes(mutation.extents));
+  log_.apply_unordered(std::move(mutation), std::move(on_durable));
+}
+
+Status Backup::compare_page(const wire::ListingPage& header) {
+  auto expected = decode_page(header);
+  SEAMFS_RETURN_IF_ERROR(expected);
+  ListingPage local =
+      read_listing_page(context_.store, context_.map, route_.group, expected->begin);
+  for (const auto& [key, value] : local.items) expected->items.try_emplace(key);
+
+  wire::ListingDifference difference;
+  const ListingKey end = std::min(expected->end, local.end);
+  encode_key(end, difference.mutable_end());
+  for (const auto& [key, value] : expected->items) {
+    if (key >= end) break;
+    if (value == local.items[key] || context_.map.is_deleted(key.inode)) continue;
+    const ChunkId chunk{route_.group, key.inode, key.position - 1};
+    if (key.position == 0) {
+      set_file_state(key.inode, value.size_floor, value.modification_time_ns);
+    } else if (value.chunk_version == Version{}) {
+      SEAMFS_COVER("replication.resync_surplus_chunk");
+      log_.apply_unordered(make_chunk_replacement(chunk, {}, {}), [] {});
+    } else {
+      encode_chunk(chunk, difference.add_chunks());
+    }
+  }
+  *context_.channels.add_message(route_).mutable_difference() = std::move(difference);
+  return {};
+}
+
+Status Backup::apply_copy(const wire::ChunkCopy& copy, MessagePayload payload) {
+  const auto chunk = decode_chunk(route_.group, copy.chunk());
+  SEAMFS_RETURN_IF_ERROR(chunk);
+  SEAMFS_RETURN_IF_ERROR(check_payload(*chunk, payload));
+  set_file_state(chunk->inode, copy.size_floor(), copy.modification_time_ns());
+  log_.apply_unordered(
+      make_chunk_replacement(*chunk, decode_version(copy.version()), std::move(payload)),
+      [&channels = context_.channels, route = route_] {
+        channels.add_message(route).set_is_copy_durable(true);
+      });
+  return {};
+}
+
+void Backup::set_file_state(InodeId inode, uint64_t size_floor, int64_t modification_time_ns) {
+  const FileState file = context_.store.get_file_state(route_.group, inode);
+  if (file.size_floor == size_floor && file.modification_time_ns == modification_time_ns) return;
+  log_.apply_unordered({.kind = Mutation::Kind::kSetFileState,
+                        .group = route_.group,
+                        .inode = inode,
+                        .size_floor = size_floor,
+                        .modification_time_ns = modification_time_ns},
+                       [] {});
+}
+
+Task Backup::make_acknowledger(Version version, uint64_t byte_count) {
+  context_.accepted_connections.add_backlog(byte_count);
+  return
+      [&connections = context_.accepted_connections, weak = weak_from_this(), version, byte_count] {
+        connections.remove_backlog(byte_count);
+        const auto backup = weak.lock();
+        if (!backup) return;
+        backup->durable_version_ = std::max(backup->durable_version_, version);
+        backup->schedule_acknowledgement();
+      };
+}
+
+void Backup::schedule_acknowledgement() {
+  if (std::exchange(is_acknowledgement_scheduled_, true)) return;
+  context_.runtime.defer([this, weak = weak_from_this()] {
+    if (weak.expired()) return;
+    is_acknowledgement_scheduled_ = false;
+    is_reported_full_ = !context_.store.has_space(route_.group);
+    wire::Acknowledgement& reply = *context_.channels.add_message(route_).mutable_acknowledgement();
+    encode_version(durable_version_, reply.mutable_durable_version());
+    reply.set_view_epoch(view_.epoch());
+    reply.set_is_full(is_reported_full_);
+  });
+}
+
+}  // namespace seamfs::replication

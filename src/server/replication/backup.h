@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+
+#include "server/replication/group_log.h"
+#include "server/replication/listing.h"
+
+namespace seamfs::replication {
+
+// Applies one stream from a group's primary to the local copy. Must be owned by a shared_ptr.
+class Backup : public std::enable_shared_from_this<Backup> {
+ public:
+  // `view` is the newest description of the group that this server has seen.
+  Backup(ReplicationContext& context, GroupLog& log, const wire::Group& view, Route route);
+
+  [[nodiscard]] const Route& get_route() const { return route_; }
+  void reply_to_attach(const wire::Attach& attach);
+  Status handle_request(const wire::GroupMessage& request, MessagePayload payload);
+  // Tells the primary if the store has become full or has space again.
+  void check_space();
+
+ private:
+  enum class State { kAttached, kResyncing, kStreaming };
+
+  Status start_stream(Version version);
+  Status handle_entry(const wire::LogEntry& header, MessagePayload payload);
+  void apply_during_resync(Mutation mutation, Version previous_chunk_version);
+  Status compare_page(const wire::ListingPage& header);
+  Status apply_copy(const wire::ChunkCopy& copy, MessagePayload payload);
+  void set_file_state(InodeId inode, uint64_t size_floor, int64_t modification_time_ns);
+  // Returns the task that acknowledges `version`, and counts `byte_count` as backlog until then.
+  Task make_acknowledger(Version version, uint64_t byte_count);
+  void schedule_acknowledgement();
+
+  ReplicationContext& context_;
+  GroupLog& log_;
+  const wire::Group& view_;
+  const Route route_;
+  State state_ = State::kAttached;
+  Version durable_version_;
+  bool is_acknowledgement_scheduled_ = false;
+  bool is_reported_full_ = false;
+};
+
+}  // namespace seamfs::replication

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "server/replication/log_entry.h"
+#include "server/replication/peer_monitor.h"
+#include "shared/cluster/cluster_map.h"
+
+namespace seamfs::replication {
+
+// The version of a chunk whose content is unknown. No primary issues it.
+inline constexpr Version kIncompleteVersion{0, 1};
+
+// Replaces corrupt chunks by those of other holders (P8). A chunk's version determines its
+// content, so any holder will do, whatever its role.
+class ChunkRepairer {
+ public:
+  // Returns the entries of the chunk that other holders may lack, because they are not committed.
+  using TailReader = std::function<std::vector<LogEntry>(ChunkId)>;
+  // True if a chunk of the group may be replaced by this version, although it is not the local one.
+  using VersionFilter = std::function<bool(GroupId, Version)>;
+
+  ChunkRepairer(Runtime& runtime, Store& store, const ClusterMap& map, GroupChannels& channels,
+                const PeerMonitor& monitor, TailReader read_tail, VersionFilter can_adopt_version);
+
+  // `callback` may be empty. EIO: no holder returned the chunk.
+  void repair_chunk(ChunkId chunk, Callback<void> callback);
+  // Must see every entry that an exact copy applies.
+  void record_entry(const LogEntry& entry);
+  void retry_fetches();
+
+  Status handle_fetch(const Route& route, const wire::ChunkAddress& address);
+  Status handle_fetch_reply(const Route& route, Version version, MessagePayload payload);
+
+  // A chunk counts again if it is still corrupt after its repair has ended.
+  [[nodiscard]] uint64_t get_corrupt_count() const { return corrupt_count_; }
+  [[nodiscard]] uint64_t get_repaired_count() const { return repaired_count_; }
+
+ private:
+  struct Repair {
+    ChunkId chunk;
+    int attempt_count = 0;
+    std::optional<Route> route;
+    TimePoint retry_time;
+    std::vector<LogEntry> entries;  // Those that the fetched chunk may lack.
+  };
+
+  void start_waiting_repairs();
+  void fetch_chunk(Repair& repair);
+  void finish_repair(ChunkId chunk, const Status& status);
+
+  Runtime& runtime_;
+  Store& store_;
+  const ClusterMap& map_;
+  GroupChannels& channels_;
+  const PeerMonitor& monitor_;
+  const TailReader read_tail_;
+  const VersionFilter can_adopt_version_;
+  std::map<ChunkId, std::vector<Callback<void>>> callbacks_;  // Of running and waiting repairs.
+  std::deque<ChunkId> waiting_;
+  std::map<ChunkId, Repair> running_;
+  uint64_t corrupt_count_ = 0;
+  uint64_t repaired_count_ = 0;
+};
+
+}  // namespace seamfs::replication

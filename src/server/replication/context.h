@@ -1,0 +1,25 @@
+#pragma once
+
+#include "server/replication/accepted_connections.h"
+#include "server/replication/chunk_repairer.h"
+#include "server/replication/group_channels.h"
+#include "server/replication/peer_monitor.h"
+#include "server/replication/replicator.h"
+
+namespace seamfs::replication {
+
+class ResyncScheduler;
+
+// What the groups of one server share.
+struct ReplicationContext : Replicator::Dependencies {
+  MemberId self;
+  AcceptedConnections& accepted_connections;
+  PeerMonitor& monitor;
+  GroupChannels& channels;
+  ChunkRepairer& repairer;
+  ResyncScheduler& resync_scheduler;
+  uint64_t uncommitted_bytes = 0;
+  uint64_t resync_bytes_total = 0;
+};
+
+}  // namespace seamfs::replication

@@ -1,0 +1,138 @@
+#include "server/replication/group_channels.h"
+
+#include <spdlog/spdlog.h>
+
+#include "shared/protocol/conversions.h"
+
+namespace seamfs::replication {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kKeepaliveInterval = 1s;
+constexpr Duration kSilenceTimeout = 8s;
+// A receiver handles a frame only once it has all of it, so large frames add latency.
+constexpr uint64_t kBatchPayloadBytes = kMiB;
+constexpr int kBatchMessageCount = 256;
+
+}  // namespace
+
+GroupChannels::GroupChannels(Runtime& runtime, Network& network, Store& store, MemberId self,
+                             Observer observer)
+    : runtime_(runtime),
+      network_(network),
+      store_(store),
+      observer_(std::move(observer)),
+      dialer_(
+          network, self,
+          {.traffic_class = TrafficClass::kData,
+           .silence_timeout = kSilenceTimeout,
+           .handle_reply =
+               [this](ServerId server, ReceivedMessage reply) {
+                 if (!dispatch_batch(server, std::move(reply), observer_.handle_reply)) {
+                   disconnect(server);
+                 }
+               },
+           .handle_disconnect = [this](ServerId server,
+                                       const Error&) { observer_.handle_disconnect(server); }}) {}
+
+void GroupChannels::set_peers(const PeerTable& peers) {
+  peers_.clear();
+  dialer_.set_peers(peers);
+  for (const auto& [id, server] : peers) peers_.push_back(id);
+}
+
+void GroupChannels::advance_time(Duration elapsed) {
+  dialer_.advance_time(elapsed);
+  time_since_keepalive_ += elapsed;
+  if (time_since_keepalive_ < kKeepaliveInterval) return;
+  time_since_keepalive_ = {};
+  for (const ServerId server : peers_) {
+    if (const ConnectionId connection = dialer_.get_connection(server)) get_batch(connection);
+  }
+}
+
+void GroupChannels::disconnect(ServerId server) {
+  dialer_.disconnect(server);
+  observer_.handle_disconnect(server);
+}
+
+Status GroupChannels::handle_request_batch(ReceivedMessage message) {
+  const wire::PeerMessage& request = message.header.peer_message();
+  if (request.batch().messages().empty()) get_batch(message.connection);
+  const ServerId sender = request.sender().server();
+  return dispatch_batch(sender, std::move(message), observer_.handle_request);
+}
+
+Status GroupChannels::dispatch_batch(ServerId sender, ReceivedMessage message,
+                                     const MessageHandler& handler) {
+  const wire::GroupBatch& batch = message.header.peer_message().batch();
+  if (batch.seen_revision() > store_.get_seen_revision()) {
+    store_.raise_seen_revision(batch.seen_revision());
+  }
+  PayloadReader reader(std::move(message.payload), std::move(message.verified_slices));
+  const auto dispatch_message = [&](const wire::GroupMessage& item) -> Status {
+    auto extents = reader.read_extents(item.extents());
+    SEAMFS_RETURN_IF_ERROR(extents);
+    if (item.writers_size() != item.extents_size()) {
+      return make_error(EINVAL, "writer_count={} differs from extent_count={}", item.writers_size(),
+                        item.extents_size());
+    }
+    return handler(sender, {message.connection, item.group(), item.exchange_id()}, item,
+                   {std::move(*extents), {item.writers().begin(), item.writers().end()}});
+  };
+  for (const wire::GroupMessage& item : batch.messages()) {
+    if (Status status = dispatch_message(item); !status) {
+      spdlog::error("invalid message from server={} for group={}: {}", sender, item.group(),
+                    status.error().message);
+      return status;
+    }
+  }
+  return {};
+}
+
+std::optional<Route> GroupChannels::open_route(ServerId server, GroupId group) {
+  const ConnectionId connection = dialer_.get_connection(server);
+  if (connection == 0) return std::nullopt;
+  return Route{connection, group, ++last_exchange_id_};
+}
+
+wire::GroupMessage& GroupChannels::add_message(const Route& route, const ExtentList& extents,
+                                               const std::vector<SessionId>& writers) {
+  Batch& batch = get_batch(route.connection);
+  if (batch.payload_bytes >= kBatchPayloadBytes ||
+      batch.header.peer_message().batch().messages_size() >= kBatchMessageCount) {
+    send_batch(route.connection, std::exchange(batch, {}));
+  }
+  wire::GroupMessage& message =
+      *batch.header.mutable_peer_message()->mutable_batch()->add_messages();
+  message.set_group(route.group);
+  message.set_exchange_id(route.exchange_id);
+  encode_extents(extents, message.mutable_extents(), batch.payload);
+  message.mutable_writers()->Add(writers.begin(), writers.end());
+  batch.payload_bytes += count_bytes(extents);
+  return message;
+}
+
+GroupChannels::Batch& GroupChannels::get_batch(ConnectionId connection) {
+  if (batches_.empty()) {
+    runtime_.defer_output([this] {
+      for (auto& [destination, batch] : std::exchange(batches_, {})) {
+        send_batch(destination, std::move(batch));
+      }
+    });
+  }
+  return batches_[connection];
+}
+
+void GroupChannels::send_batch(ConnectionId connection, Batch batch) {
+  batch.header.mutable_peer_message()->mutable_batch()->set_seen_revision(
+      store_.get_seen_revision());
+  if (const auto server = dialer_.find_server(connection)) {
+    dialer_.send_request(*server, std::move(batch.header), std::move(batch.payload));
+  } else {
+    network_.send(connection, std::move(batch.header), std::move(batch.payload));
+  }
+}
+
+}  // namespace seamfs::replication

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "server/replication/context.h"
+#include "server/replication/log_entry.h"
+
+namespace seamfs::replication {
+
+// This server's copy of a group, and the entries beyond the known commit point.
+//
+// The copy contains every committed mutation up to its version. It is exact if it also equals the
+// copy of the primary that issued that version. A resync makes it inexact, durably, and leaves
+// its version alone until it has finished.
+class GroupLog {
+ public:
+  GroupLog(ReplicationContext& context, GroupId group);
+
+  [[nodiscard]] Version get_version() const { return version_; }
+  [[nodiscard]] bool is_exact() const { return is_exact_; }
+
+  // Requires an exact copy at entry.previous_version.
+  void append_entry(LogEntry entry, Task on_durable);
+  // Applies a mutation that does not set the group's version. Skips deleted files.
+  void apply_unordered(Mutation mutation, Task on_durable);
+  void mark_inexact();
+  void mark_exact(Version version, Task on_durable);
+
+  // Forgets the entries up to `committed`.
+  void trim_tail(Version committed);
+  // True if the entries in memory lead from `version` to get_version().
+  [[nodiscard]] bool has_tail_from(Version version) const;
+  void send_tail(Version version, const Route& route);
+  [[nodiscard]] std::vector<LogEntry> list_tail_entries(ChunkId chunk) const;
+
+ private:
+  void apply_mutation(Mutation mutation, Task on_durable);
+  [[nodiscard]] Mutation make_metadata_mutation(Version version, bool sets_group_version) const;
+
+  ReplicationContext& context_;
+  const GroupId group_;
+  Version version_;
+  bool is_exact_ = false;
+  std::deque<LogEntry> tail_;
+};
+
+}  // namespace seamfs::replication

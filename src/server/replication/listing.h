@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+
+#include "server/store/store.h"
+#include "shared/cluster/cluster_map.h"
+#include "shared/protocol/peer.pb.h"
+
+namespace seamfs::replication {
+
+// Orders the files and chunks of a group.
+struct ListingKey {
+  InodeId inode = 0;
+  uint64_t position = 0;  // 0 for the file, and i + 1 for its chunk i.
+  auto operator<=>(const ListingKey&) const = default;
+};
+
+inline constexpr ListingKey kListingEnd{UINT64_MAX, 0};
+
+// The default value stands for a file or chunk that does not exist.
+struct ListingValue {
+  Version chunk_version;
+  uint64_t size_floor = 0;
+  int64_t modification_time_ns = 0;
+  bool operator==(const ListingValue&) const = default;
+};
+
+// All files and chunks of a group in [begin, end), except deleted files.
+struct ListingPage {
+  ListingKey begin;
+  ListingKey end;
+  std::map<ListingKey, ListingValue> items;
+};
+
+// Returns a page of limited size that begins at `begin`.
+ListingPage read_listing_page(Store& store, const ClusterMap& map, GroupId group, ListingKey begin);
+
+inline ListingKey decode_key(const wire::ListingKey& key) { return {key.inode(), key.position()}; }
+void encode_key(ListingKey key, wire::ListingKey* output);
+Result<ListingPage> decode_page(const wire::ListingPage& page);
+void encode_page(const ListingPage& page, wire::ListingPage* output);
+
+}  // namespace seamfs::replication

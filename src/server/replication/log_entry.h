@@ -1,0 +1,36 @@
+#pragma once
+
+#include "server/replication/group_channels.h"
+#include "server/store/store.h"
+#include "shared/protocol/peer.pb.h"
+
+namespace seamfs::replication {
+
+// An ordered mutation of a group: a kWrite, a kTruncate, or the marker that begins a lease epoch,
+// which is a kSetGroupMetadata.
+struct LogEntry {
+  Version previous_version;
+  Mutation mutation;
+  Version previous_chunk_version;  // Of get_affected_chunk().
+};
+
+inline Version decode_version(const wire::Version& version) {
+  return {version.epoch(), version.sequence()};
+}
+void encode_version(Version version, wire::Version* output);
+
+// Queues `entry` on `route`, and returns its header.
+wire::LogEntry& send_entry(GroupChannels& channels, const Route& route, const LogEntry& entry);
+Result<LogEntry> decode_entry(GroupId group, const wire::LogEntry& entry, MessagePayload payload);
+
+Result<ChunkId> decode_chunk(GroupId group, const wire::ChunkAddress& chunk);
+void encode_chunk(ChunkId chunk, wire::ChunkAddress* output);
+
+// Returns the chunk that a kWrite changes or that a kTruncate may crop.
+ChunkId get_affected_chunk(const Mutation& mutation);
+// Returns a kReplaceChunk that leaves the group's version alone.
+Mutation make_chunk_replacement(ChunkId chunk, Version version, MessagePayload payload);
+// Fails with EINVAL unless the extents lie in `chunk`.
+Status check_payload(ChunkId chunk, const MessagePayload& payload);
+
+}  // namespace seamfs::replication

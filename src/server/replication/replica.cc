@@ -1,0 +1,66 @@
+#include "server/replication/replica.h"
+
+#include "shared/common/test_hooks.h"
+
+namespace seamfs::replication {
+
+Replica::Replica(ReplicationContext& context, GroupId group, OutstandingLease old_lease)
+    : context_(context), log_(context, group), old_leases_{old_lease} {}
+
+bool Replica::update_view(const wire::Group& group) {
+  if (group.epoch() <= view_.epoch()) return false;
+  const bool has_same_primary = group.lease_epoch() == view_.lease_epoch();
+  view_ = group;
+  if (has_same_primary) {
+    if (primary_) primary_->set_group(group);
+    return false;
+  }
+
+  const bool was_primary = primary_ != nullptr;
+  if (was_primary) std::exchange(primary_, nullptr)->step_down();
+  backup_.reset();
+  std::erase_if(old_leases_,
+                [this](const auto& lease) { return context_.monitor.has_ended(lease); });
+  if (lease_holder_) {
+    old_leases_.push_back(context_.monitor.revoke_lease(*lease_holder_, group.epoch()));
+    lease_holder_.reset();
+  }
+  if (group.lease_epoch() != 0 && get_primary(group) == context_.self) {
+    primary_ = std::make_shared<Primary>(context_, log_, group, old_leases_);
+  }
+  return was_primary;
+}
+
+Status Replica::handle_request(ServerId sender, const Route& route,
+                               const wire::GroupMessage& request, MessagePayload payload) {
+  if (request.has_attach() || request.has_view()) {
+    const wire::Group& group = request.has_view() ? request.view() : request.attach().group();
+    if (group.id() != route.group || group.primary() != sender || sender == context_.self.server) {
+      return make_error(EPROTO, "server={} describes group={} with primary={}", sender, group.id(),
+                        group.primary());
+    }
+    update_view(group);
+  }
+  if (request.has_attach()) {
+    handle_attach(route, request.attach());
+  } else if (backup_ && backup_->get_route() == route) {
+    return backup_->handle_request(request, std::move(payload));
+  } else {
+    SEAMFS_COVER("replication.sealed_stream");
+    context_.channels.add_message(route).set_is_detached(true);
+  }
+  return {};
+}
+
+void Replica::handle_attach(const Route& route, const wire::Attach& attach) {
+  if (primary_ || attach.group().lease_epoch() != view_.lease_epoch() ||
+      !is_holder(view_, context_.self.server)) {
+    context_.channels.add_message(route).set_is_detached(true);
+    return;
+  }
+  lease_holder_ = get_primary(view_);
+  backup_ = std::make_shared<Backup>(context_, log_, view_, route);
+  backup_->reply_to_attach(attach);
+}
+
+}  // namespace seamfs::replication

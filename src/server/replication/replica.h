@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+
+#include "server/replication/backup.h"
+#include "server/replication/primary.h"
+
+namespace seamfs::replication {
+
+// This server's role in one group: primary, backup of one stream, or neither.
+class Replica {
+ public:
+  // `old_lease` stands for what earlier processes of this server may have granted.
+  Replica(ReplicationContext& context, GroupId group, OutstandingLease old_lease);
+
+  // Takes the group's description from the map or from its primary, unless a newer one is known.
+  // Returns true if this server has stopped being the primary.
+  bool update_view(const wire::Group& group);
+  [[nodiscard]] const wire::Group& get_view() const { return view_; }
+  [[nodiscard]] const GroupLog& get_log() const { return log_; }
+
+  Status handle_request(ServerId sender, const Route& route, const wire::GroupMessage& request,
+                        MessagePayload payload);
+
+  // These return null if this server does not have the role.
+  [[nodiscard]] Primary* get_primary_role() const { return primary_.get(); }
+  [[nodiscard]] Backup* get_backup_role() const { return backup_.get(); }
+
+ private:
+  void handle_attach(const Route& route, const wire::Attach& attach);
+
+  ReplicationContext& context_;
+  GroupLog log_;
+  wire::Group view_;
+  std::optional<MemberId> lease_holder_;  // The primary of this lease epoch, once it has attached.
+  std::vector<OutstandingLease> old_leases_;
+  std::shared_ptr<Primary> primary_;
+  std::shared_ptr<Backup> backup_;
+};
+
+}  // namespace seamfs::replication

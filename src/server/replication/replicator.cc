@@ -1,0 +1,272 @@
+#include "server/replication/replicator.h"
+
+#include <spdlog/spdlog.h>
+
+#include "server/replication/replica.h"
+#include "server/replication/resync_scheduler.h"
+#include "shared/common/test_hooks.h"
+
+namespace seamfs::replication {
+namespace {
+
+constexpr Duration kDiskStallTimeout = std::chrono::seconds(5);
+// Time during which this server did not run does not count against its peers.
+constexpr Duration kMaxTickDuration = 2 * kHeartbeatInterval;
+
+// The replicas of one server process, from the first map that has its incarnation.
+class ReplicaTable {
+ public:
+  ReplicaTable(Replicator::Dependencies dependencies, MemberId self, TimePoint start_time)
+      : accepted_connections_(dependencies.network, self),
+        monitor_(dependencies.runtime, dependencies.network, self,
+                 {.send_to_manager = dependencies.send_to_manager,
+                  .handle_suspicion = [this](ServerId server) { channels_.disconnect(server); },
+                  .handle_lease_change = [this] { reconcile_primaries(); }}),
+        channels_(dependencies.runtime, dependencies.network, dependencies.store, self,
+                  {.handle_request = std::bind_front(&ReplicaTable::handle_request, this),
+                   .handle_reply = std::bind_front(&ReplicaTable::handle_reply, this),
+                   .handle_disconnect = [this](ServerId server) { detach_backups(server); }}),
+        repairer_(dependencies.runtime, dependencies.store, dependencies.map, channels_, monitor_,
+                  std::bind_front(&ReplicaTable::list_tail_entries, this),
+                  std::bind_front(&ReplicaTable::can_adopt_version, this)),
+        resync_scheduler_(dependencies.runtime),
+        context_{
+            std::move(dependencies), self, accepted_connections_, monitor_, channels_, repairer_,
+            resync_scheduler_},
+        earlier_process_lease_{.expiry = start_time + kBackupLeaseDuration},
+        tick_timer_(context_.runtime) {
+    for (const GroupId group : context_.store.list_groups()) get_replica(group);
+    schedule_tick();
+  }
+
+  ReplicationContext& get_context() { return context_; }
+
+  Primary* find_primary(GroupId group) {
+    const auto replica = replicas_.find(group);
+    return replica == replicas_.end() ? nullptr : replica->second.get_primary_role();
+  }
+
+  void apply_map() {
+    PeerTable peers;
+    bool has_stepped_down = false;
+    for (const auto& [id, group] : context_.map.groups) {
+      const bool is_held = is_holder(group, context_.server);
+      if (!is_held && !replicas_.contains(id)) continue;
+      has_stepped_down |= get_replica(id).update_view(group);
+      if (!is_held) {
+        delete_if_surplus(id);
+        continue;
+      }
+      for (const ServerId server : list_holders(group)) {
+        if (server != context_.server) peers[server] = &context_.map.servers.at(server);
+      }
+    }
+    monitor_.set_applied_revision(context_.map.revision);
+    monitor_.set_peers(peers);
+    channels_.set_peers(peers);
+    if (has_stepped_down) {
+      for (const auto& [server, description] : peers) monitor_.send_heartbeat(server);
+    }
+    reconcile_primaries();
+  }
+
+  void handle_message(ReceivedMessage message) {
+    if (!accepted_connections_.admit_request(message)) return;
+    const ConnectionId connection = message.connection;
+    if (message.header.peer_message().has_heartbeat()) {
+      monitor_.handle_heartbeat(connection, message.header.peer_message());
+    } else if (!channels_.handle_request_batch(std::move(message))) {
+      accepted_connections_.close_connection(connection);
+    }
+  }
+
+  void collect_statistics(wire::ServerStatistics& statistics) {
+    uint64_t serving_count = 0;
+    uint64_t inactive_count = 0;
+    for (auto& [group, replica] : replicas_) {
+      if (Primary* primary = replica.get_primary_role()) {
+        ++(primary->has_served_recently() ? serving_count : inactive_count);
+      }
+    }
+    statistics.set_serving_groups(serving_count);
+    statistics.set_inactive_groups(inactive_count);
+    statistics.set_resync_bytes_total(context_.resync_bytes_total);
+    statistics.set_resync_pending_chunks(resync_scheduler_.get_pending_chunk_count());
+    statistics.set_corrupt_chunks_total(repairer_.get_corrupt_count());
+    statistics.set_repaired_chunks_total(repairer_.get_repaired_count());
+  }
+
+ private:
+  Replica& get_replica(GroupId group) {
+    return replicas_.try_emplace(group, context_, group, earlier_process_lease_).first->second;
+  }
+
+  [[nodiscard]] std::vector<LogEntry> list_tail_entries(ChunkId chunk) const {
+    const auto replica = replicas_.find(chunk.group);
+    if (replica == replicas_.end()) return {};
+    return replica->second.get_log().list_tail_entries(chunk);
+  }
+
+  bool can_adopt_version(GroupId group, Version version) {
+    const Primary* primary = find_primary(group);
+    return primary != nullptr && primary->can_adopt_version(version);
+  }
+
+  void delete_if_surplus(GroupId group) {
+    const wire::Group& view = replicas_.at(group).get_view();
+    if (is_holder(view, context_.server) || !context_.map.is_fully_replicated(view)) return;
+    SEAMFS_COVER("replication.group_deleted");
+    spdlog::info("server={} deletes its copy of group={}", context_.server, group);
+    replicas_.erase(group);
+    context_.store.delete_group(group, [] {});
+  }
+
+  Status handle_request(ServerId sender, const Route& route, const wire::GroupMessage& request,
+                        MessagePayload payload) {
+    if (request.has_fetch()) return repairer_.handle_fetch(route, request.fetch());
+    // The primary's map may be ahead of this server's.
+    if (request.has_attach() && !replicas_.contains(route.group)) {
+      const auto known = context_.map.groups.find(route.group);
+      if (known == context_.map.groups.end() ||
+          known->second.epoch() < request.attach().group().epoch()) {
+        get_replica(route.group);
+      }
+    }
+    const auto replica = replicas_.find(route.group);
+    if (replica == replicas_.end()) {
+      channels_.add_message(route).set_is_detached(true);
+      return {};
+    }
+    return replica->second.handle_request(sender, route, request, std::move(payload));
+  }
+
+  Status handle_reply(ServerId sender, const Route& route, const wire::GroupMessage& reply,
+                      MessagePayload payload) {
+    if (reply.has_fetched_version()) {
+      return repairer_.handle_fetch_reply(route, decode_version(reply.fetched_version()),
+                                          std::move(payload));
+    }
+    Primary* primary = find_primary(route.group);
+    if (primary == nullptr) return {};
+    return primary->handle_reply(sender, route, reply, std::move(payload));
+  }
+
+  void detach_backups(ServerId server) {
+    for (auto& [group, replica] : replicas_) {
+      if (Primary* primary = replica.get_primary_role()) primary->detach_backup(server);
+    }
+  }
+
+  void reconcile_primaries() {
+    for (auto& [group, replica] : replicas_) {
+      if (Primary* primary = replica.get_primary_role()) primary->reconcile();
+    }
+  }
+
+  void schedule_tick() {
+    tick_timer_.start(kHeartbeatInterval, [this, start_time = context_.runtime.get_time()] {
+      run_tick(std::min(context_.runtime.get_time() - start_time, kMaxTickDuration));
+      schedule_tick();
+    });
+  }
+
+  void run_tick(Duration elapsed) {
+    // An operation is also old after a pause of this process, so only running time counts.
+    const Duration pending_age = context_.store.get_statistics().oldest_pending_age;
+    disk_stall_duration_ = std::min(disk_stall_duration_ + elapsed, pending_age);
+    monitor_.advance_time(elapsed, disk_stall_duration_ > kDiskStallTimeout);
+    channels_.advance_time(elapsed);
+    repairer_.retry_fetches();
+    reconcile_primaries();
+    for (auto& [group, replica] : replicas_) {
+      if (Primary* primary = replica.get_primary_role()) primary->announce_commit();
+      if (Backup* backup = replica.get_backup_role()) backup->check_space();
+    }
+  }
+
+  AcceptedConnections accepted_connections_;
+  PeerMonitor monitor_;
+  GroupChannels channels_;
+  ChunkRepairer repairer_;
+  ResyncScheduler resync_scheduler_;
+  ReplicationContext context_;
+  const OutstandingLease earlier_process_lease_;
+  std::map<GroupId, Replica> replicas_;
+  Duration disk_stall_duration_{};
+  Timer tick_timer_;
+};
+
+class ReplicatorImplementation final : public Replicator {
+ public:
+  explicit ReplicatorImplementation(Dependencies dependencies)
+      : dependencies_(std::move(dependencies)), start_time_(dependencies_.runtime.get_time()) {}
+
+  void handle_map_change() override {
+    if (!table_) {
+      const MemberId self{dependencies_.server,
+                          dependencies_.map.servers.at(dependencies_.server).incarnation()};
+      table_ = std::make_unique<ReplicaTable>(dependencies_, self, start_time_);
+    }
+    table_->apply_map();
+  }
+
+  void handle_peer_message(ReceivedMessage message) override {
+    if (table_) {
+      table_->handle_message(std::move(message));
+    } else {
+      dependencies_.network.close(message.connection);
+    }
+  }
+
+  void handle_peer_close(ConnectionId connection) override {
+    if (table_) table_->get_context().accepted_connections.close_connection(connection);
+  }
+
+  void repair_chunk(ChunkId chunk) override {
+    if (table_) table_->get_context().repairer.repair_chunk(chunk, {});
+  }
+
+  bool is_serving(GroupId group) override {
+    Primary* primary = table_ ? table_->find_primary(group) : nullptr;
+    return primary != nullptr && primary->is_serving();
+  }
+
+  void submit(Mutation mutation, Callback<void> callback) override {
+    Primary& primary = get_primary_role(mutation.group);
+    primary.submit(std::move(mutation), std::move(callback));
+  }
+
+  void wait_for_commit(GroupId group, Callback<void> callback) override {
+    get_primary_role(group).wait_for_commit(std::move(callback));
+  }
+
+  void read(ChunkId chunk, ByteRange range, Callback<ChunkData> callback) override {
+    get_primary_role(chunk.group).read(chunk, range, 0, std::move(callback));
+  }
+
+  void collect_statistics(wire::ServerStatistics& statistics) const override {
+    if (table_) table_->collect_statistics(statistics);
+  }
+
+ private:
+  Primary& get_primary_role(GroupId group) {
+    Primary* primary = table_ ? table_->find_primary(group) : nullptr;
+    SEAMFS_CHECK(primary != nullptr, "this server is not the primary of group={}", group);
+    return *primary;
+  }
+
+  const Dependencies dependencies_;
+  const TimePoint start_time_;
+  std::unique_ptr<ReplicaTable> table_;
+};
+
+}  // namespace
+}  // namespace seamfs::replication
+
+namespace seamfs {
+
+std::unique_ptr<Replicator> Replicator::create(Dependencies dependencies) {
+  return std::make_unique<replication::ReplicatorImplementation>(std::move(dependencies));
+}
+
+}  // namespace seamfs

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "server/store/store.h"
+#include "shared/cluster/cluster_map.h"
+#include "shared/common/runtime.h"
+#include "shared/protocol/network.h"
+
+namespace seamfs {
+
+// Keeps this server's groups replicated (R1 to R5): ordering, peer heartbeats, recovery, resync
+// and repair. Callbacks never run from within the call that got them. They fail with ECANCELED
+// if this server stops being the group's primary at that lease epoch; the outcome of a mutation
+// is then unknown. They survive a change of backups.
+class Replicator {
+ public:
+  struct Dependencies {
+    Runtime& runtime;
+    Network& network;
+    Store& store;  // Open.
+    const ClusterMap& map;
+    ServerId server = 0;
+    // Sends a FailureReport or InSyncRequest. May lose it.
+    std::function<void(wire::ManagerRequest)> send_to_manager;
+    // is_serving() has become true for the group.
+    std::function<void(GroupId)> handle_group_serving;
+  };
+
+  static std::unique_ptr<Replicator> create(Dependencies dependencies);
+  virtual ~Replicator() = default;
+
+  // The map changed. From the first call on, it has this process's incarnation.
+  virtual void handle_map_change() = 0;
+  // Events of connections that the server accepted from peers with the role kServer.
+  virtual void handle_peer_message(ReceivedMessage message) = 0;
+  virtual void handle_peer_close(ConnectionId connection) = 0;
+  virtual void repair_chunk(ChunkId chunk) = 0;
+
+  // True if this server is the group's primary, has recovered it, and holds its backups' lease
+  // now. Then no other server can have committed anything that the local store lacks, and the
+  // store's metadata may be used. It includes uncommitted mutations: see wait_for_commit().
+  [[nodiscard]] virtual bool is_serving(GroupId group) = 0;
+
+  // The next three require is_serving().
+
+  // Orders a kWrite or kTruncate, assigns its version and applies it to the local store before
+  // it returns. Succeeds once it is committed. ENOSPC: a member is full and nothing was changed.
+  // Successful callbacks of a group run in order.
+  virtual void submit(Mutation mutation, Callback<void> callback) = 0;
+  // Succeeds once every mutation submitted to the group so far is committed.
+  virtual void wait_for_commit(GroupId group, Callback<void> callback) = 0;
+  // Returns committed bytes that include every mutation submitted before this call. Repairs
+  // corrupt bytes from a replica, and fails with EIO if none has them.
+  virtual void read(ChunkId chunk, ByteRange range, Callback<ChunkData> callback) = 0;
+
+  // Sets the resync, repair and group fields.
+  virtual void collect_statistics(wire::ServerStatistics& statistics) const = 0;
+};
+
+}  // namespace seamfs

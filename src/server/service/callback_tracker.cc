@@ -1,0 +1,102 @@
+#include "server/service/callback_tracker.h"
+
+#include "shared/common/test_hooks.h"
+
+namespace seamfs::server {
+
+bool ReplyTimeout::count_interval(const ServerContext& server, SessionId session) {
+  if (!server.manager.is_manager_responsive()) {
+    // The client may lack the map or a valid session, and a new manager restarts all timers.
+    waited_time_ = {};
+  } else if (!server.clients.was_congested(session)) {
+    waited_time_ += server.options.heartbeat_interval;
+  }
+  return waited_time_ > server.options.callback_timeout;
+}
+
+void CallbackTracker::send(SessionId holder, InodeId inode, wire::Callback callback,
+                           Task on_complete) {
+  callback.set_id(++last_id_);
+  Pending& pending = pending_[{holder, last_id_}];
+  pending = {
+      .inode = inode, .callback = std::move(callback), .on_complete = std::move(on_complete)};
+  transmit(holder, pending);
+}
+
+void CallbackTracker::handle_receipt(SessionId holder, uint64_t id) {
+  const auto entry = pending_.find({holder, id});
+  if (entry == pending_.end()) return;
+  entry->second.receipt_time = group_.server.runtime.get_time();
+  entry->second.timeout = {};
+}
+
+void CallbackTracker::handle_completion(SessionId holder, uint64_t id) {
+  auto entry = pending_.extract({holder, id});
+  if (!entry.empty()) entry.mapped().on_complete();
+}
+
+void CallbackTracker::resend_all(SessionId holder, const LeaseTable& leases) {
+  for (const Key& key : list_keys(holder)) {
+    Pending& pending = pending_.at(key);
+    if (pending.callback.kind() == wire::Callback::REVOKE &&
+        leases.find({holder, pending.callback.lease_id()}) == nullptr) {
+      handle_completion(holder, key.second);
+    } else {
+      SEAMFS_COVER("server.callback_resent");
+      transmit(holder, pending);
+    }
+  }
+}
+
+void CallbackTracker::complete_session(SessionId holder) { complete(list_keys(holder)); }
+
+void CallbackTracker::complete_files(const RangeSet& inodes) {
+  std::vector<Key> keys;
+  for (const auto& [key, pending] : pending_) {
+    if (inodes.contains_value(pending.inode)) keys.push_back(key);
+  }
+  complete(keys);
+}
+
+void CallbackTracker::collect_unresponsive(std::set<SessionId>& sessions) {
+  const ServerContext& server = group_.server;
+  const TimePoint now = server.runtime.get_time();
+  for (auto& [key, pending] : pending_) {
+    const SessionId holder = key.first;
+    if (!pending.receipt_time) {
+      if (pending.timeout.count_interval(server, holder)) sessions.insert(holder);
+    } else if (now - *pending.receipt_time > server.options.callback_timeout / 2) {
+      // A new receipt distinguishes a busy holder from one that was cut off after the first
+      // receipt.
+      SEAMFS_COVER("server.callback_repeated");
+      transmit(holder, pending);
+    }
+  }
+}
+
+std::vector<CallbackTracker::Key> CallbackTracker::list_keys(SessionId holder) const {
+  std::vector<Key> keys;
+  for (auto entry = pending_.lower_bound({holder, 0});
+       entry != pending_.end() && entry->first.first == holder; ++entry) {
+    keys.push_back(entry->first);
+  }
+  return keys;
+}
+
+void CallbackTracker::transmit(SessionId holder, Pending& pending) {
+  pending.receipt_time.reset();
+  ClientConnection* connection = group_.server.clients.find_connection(holder);
+  if (connection == nullptr || !connection->has_reported(group_.id, group_.lease_epoch)) return;
+  wire::DataResponse response;
+  response.set_group(group_.id);
+  response.set_lease_epoch(group_.lease_epoch);
+  response.set_inode(pending.inode);
+  *response.mutable_callback() = pending.callback;
+  connection->send(std::move(response));
+}
+
+void CallbackTracker::complete(const std::vector<Key>& keys) {
+  for (const auto& [holder, id] : keys) handle_completion(holder, id);
+}
+
+}  // namespace seamfs::server

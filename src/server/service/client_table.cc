@@ -1,0 +1,289 @@
+#include "server/service/client_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include "shared/common/test_hooks.h"
+
+namespace seamfs::server {
+namespace {
+
+using State = ClientConnection::State;
+
+constexpr uint64_t kMaxRequestsPerConnection = 65'536;
+constexpr uint64_t kRequestOverheadBytes = 256;
+// One connection may use this fraction of max_pending_bytes.
+constexpr uint64_t kConnectionShareDivisor = 4;
+constexpr uint64_t kMaxUnsentBytes = 64 * kMiB;
+constexpr uint64_t kMinReadBudget = 2 * kMiB;
+constexpr uint64_t kMaxReadBudget = 32 * kMiB;
+constexpr Duration kInactiveTimeout = std::chrono::seconds(30);
+
+bool is_usable(const ClientConnection& connection) {
+  return connection.get_state() == State::kActive || connection.get_state() == State::kAwaitingMap;
+}
+
+uint64_t count_payload_bytes(const wire::DataRequest& message) {
+  uint64_t byte_count = 0;
+  for (const auto& extent : message.flush().extents()) byte_count += extent.length();
+  return byte_count;
+}
+
+Status validate_batch(const ReceivedMessage& message, const ClientConnection& connection) {
+  if (!message.header.has_client_batch()) {
+    return make_error(EACCES, "a client may not send message kind {}",
+                      static_cast<int>(message.header.body_case()));
+  }
+  const wire::ClientBatch& batch = message.header.client_batch();
+  if (batch.has_hello() != (connection.get_state() == State::kAwaitingHello)) {
+    return make_error(EPROTO, "the first batch, and no other, must have a hello");
+  }
+  uint64_t byte_count = 0;
+  for (const auto& request : batch.requests()) byte_count += count_payload_bytes(request);
+  if (byte_count != message.payload.size()) {
+    return make_error(EPROTO, "the extents describe {} bytes, the payload has {}", byte_count,
+                      message.payload.size());
+  }
+  return {};
+}
+
+}  // namespace
+
+ClientTable::ClientTable(Runtime& runtime, Network& network, const ClusterMap& map,
+                         const ServerOptions& options, Observer& observer)
+    : runtime_(runtime),
+      network_(network),
+      map_(map),
+      options_(options),
+      observer_(observer),
+      resume_timer_(runtime) {}
+
+void ClientTable::handle_accept(ConnectionId id) {
+  clients_[id].connection = std::make_shared<ClientConnection>(runtime_, network_, id);
+}
+
+void ClientTable::handle_message(ReceivedMessage message) {
+  const auto client = clients_.find(message.connection);
+  if (client == clients_.end()) return;
+  const auto connection = client->second.connection;
+  if (connection->get_state() == State::kRefused) return;
+  if (const Status status = validate_batch(message, *connection); !status) {
+    reject(message.connection, status.error());
+    return;
+  }
+  if (!message.payload.empty()) client->second.is_congested = true;
+  connection->set_read_budget(
+      std::clamp(options_.max_pending_bytes / clients_.size(), kMinReadBudget, kMaxReadBudget));
+
+  wire::ClientBatch& batch = *message.header.mutable_client_batch();
+  if (batch.has_hello()) {
+    connection->set_hello(batch.hello());
+    activate_if_ready(*connection);
+  }
+  if (batch.is_probe() && is_usable(*connection)) connection->answer_probe();
+  PayloadReader payload(std::move(message.payload), std::move(message.verified_slices));
+  const SharedCounter flush_count = std::make_shared<uint64_t>();
+  for (wire::DataRequest& request : *batch.mutable_requests()) {
+    if (!is_usable(*connection)) return;
+    Charge sibling_charge = request.has_flush() ? Charge(flush_count, 1) : Charge();
+    admit_request({.connection = connection,
+                   .message = std::move(request),
+                   .sibling_charge = std::move(sibling_charge)},
+                  payload);
+  }
+  pause_if_needed(message.connection);
+}
+
+void ClientTable::close(ConnectionId id) {
+  const auto client = clients_.extract(id);
+  if (client.empty()) return;
+  client.mapped().connection->close();
+  notify_disconnect(id);
+}
+
+void ClientTable::close_all() {
+  while (!clients_.empty()) close(clients_.begin()->first);
+}
+
+void ClientTable::reject(ConnectionId id, const Error& reason) {
+  SEAMFS_COVER("server.protocol_violation");
+  spdlog::warn("closing client connection {}: {}", id, reason.message);
+  close(id);
+}
+
+void ClientTable::refuse_expired_sessions(const MapChange& change) {
+  for (const auto* sessions : {&change.expiring_sessions, &change.ended_sessions}) {
+    for (const SessionId session : *sessions) {
+      ClientConnection* connection = find_connection(session);
+      if (connection != nullptr && SEAMFS_RULE("L4")) refuse(*connection);
+    }
+  }
+  for (const SessionId session : change.ended_sessions) sessions_.erase(session);
+}
+
+void ClientTable::resume_after_map_change() {
+  for (const ConnectionId id : std::exchange(connections_awaiting_map_, {})) {
+    const auto client = clients_.find(id);
+    if (client != clients_.end()) activate_if_ready(*std::shared_ptr(client->second.connection));
+  }
+  for (Request& request : std::exchange(requests_awaiting_map_, {})) {
+    if (!is_usable(*request.connection)) continue;
+    --clients_.at(request.connection->get_id()).awaiting_map_count;
+    dispatch(std::move(request));
+  }
+}
+
+void ClientTable::check_timeouts() {
+  std::vector<ConnectionId> timed_out;
+  for (auto& [id, client] : clients_) {
+    const uint64_t unsent_bytes = client.connection->get_unsent_bytes();
+    const bool is_draining = unsent_bytes < client.previous_unsent_bytes;
+    client.previous_unsent_bytes = unsent_bytes;
+    client.was_congested = client.is_congested || is_draining;
+    client.is_congested = false;
+
+    client.inactive_time += options_.heartbeat_interval;
+    if (client.connection->is_active() && client.awaiting_map_count == 0) client.inactive_time = {};
+    if (client.inactive_time > kInactiveTimeout) timed_out.push_back(id);
+  }
+  for (const ConnectionId id : timed_out) close(id);
+  std::erase_if(connections_awaiting_map_, [&](ConnectionId id) { return !clients_.contains(id); });
+  std::erase_if(requests_awaiting_map_,
+                [](const Request& request) { return !is_usable(*request.connection); });
+}
+
+ClientConnection* ClientTable::find_connection(SessionId session) const {
+  const Client* client = find_client(session);
+  return client == nullptr ? nullptr : client->connection.get();
+}
+
+bool ClientTable::was_congested(SessionId session) const {
+  const Client* client = find_client(session);
+  return client != nullptr && client->was_congested;
+}
+
+const ClientTable::Client* ClientTable::find_client(SessionId session) const {
+  const auto state = sessions_.find(session);
+  if (state == sessions_.end()) return nullptr;
+  const auto client = clients_.find(state->second.connection);
+  if (client == clients_.end() || !client->second.connection->is_active()) return nullptr;
+  return &client->second;
+}
+
+void ClientTable::activate_if_ready(ClientConnection& connection) {
+  const wire::ClientHello& hello = connection.get_hello();
+  if (map_.revision == 0 || map_.revision < hello.session_revision()) {
+    connections_awaiting_map_.push_back(connection.get_id());
+    return;
+  }
+  const auto session = map_.sessions.find(hello.session());
+  const bool is_live =
+      session != map_.sessions.end() && session->second.state() == wire::Session::ACTIVE;
+  if (!is_live && SEAMFS_RULE("L4")) {
+    refuse(connection);
+    return;
+  }
+  SessionState& state = sessions_[hello.session()];
+  if (state.connection != 0 && SEAMFS_RULE("L8")) {
+    if (hello.generation() <= state.generation) {
+      SEAMFS_COVER("server.stale_generation");
+      close(connection.get_id());
+      return;
+    }
+    if (clients_.contains(state.connection)) SEAMFS_COVER("server.connection_fenced");
+    close(state.connection);
+  }
+  state = {hello.generation(), connection.get_id()};
+  connection.activate();
+}
+
+void ClientTable::refuse(ClientConnection& connection) {
+  SEAMFS_COVER("server.session_refused");
+  connection.refuse();
+  notify_disconnect(connection.get_id());
+}
+
+void ClientTable::notify_disconnect(ConnectionId id) {
+  runtime_.defer([this, id] { observer_.handle_disconnect(id); });
+}
+
+void ClientTable::admit_request(Request request, PayloadReader& payload) {
+  ClientConnection& connection = *request.connection;
+  const wire::DataRequest& message = request.message;
+  auto extents = payload.read_extents(message.flush().extents());
+  Status status = extents ? validate_request(message) : std::unexpected(extents.error());
+  // Flushes are exempt: refusing one loses data, and backpressure bounds them.
+  if (status && has_response(message) && !message.has_flush() &&
+      connection.get_request_count() >= kMaxRequestsPerConnection) {
+    status = make_error(ENOBUFS, "the connection has {} unanswered requests",
+                        connection.get_request_count());
+  }
+  if (!status) {
+    if (connection.is_active() && has_response(message) && message.request_id() != 0) {
+      request.fail(status.error());
+    } else {
+      reject(connection.get_id(), status.error());
+    }
+    return;
+  }
+
+  const uint64_t byte_count = count_payload_bytes(message) + message.ByteSizeLong() +
+                              kRequestOverheadBytes + sizeof(Extent) * extents->size();
+  request.extents = std::move(*extents);
+  request.count_charge = connection.charge_request();
+  request.connection_bytes_charge = connection.charge_pending_bytes(byte_count);
+  request.server_bytes_charge = Charge(pending_bytes_, byte_count);
+  dispatch(std::move(request));
+}
+
+void ClientTable::dispatch(Request request) {
+  if (request.connection->is_active() && request.get_required_revision() <= map_.revision) {
+    observer_.handle_request(std::move(request));
+    return;
+  }
+  SEAMFS_COVER("server.request_awaits_map");
+  ++clients_.at(request.connection->get_id()).awaiting_map_count;
+  requests_awaiting_map_.push_back(std::move(request));
+}
+
+bool ClientTable::is_overloaded(const ClientConnection& connection) const {
+  return *pending_bytes_ > options_.max_pending_bytes ||
+         connection.get_pending_bytes() > options_.max_pending_bytes / kConnectionShareDivisor;
+}
+
+bool ClientTable::needs_pause(const ClientConnection& connection) const {
+  return is_overloaded(connection) || connection.get_unsent_bytes() > kMaxUnsentBytes;
+}
+
+// Only connections that deliver a message during an overload are paused, so that the cost does
+// not depend on the number of idle clients.
+void ClientTable::pause_if_needed(ConnectionId id) {
+  const auto entry = clients_.find(id);
+  if (entry == clients_.end()) return;
+  Client& client = entry->second;
+  if (client.is_paused || !needs_pause(*client.connection)) return;
+  SEAMFS_COVER("server.connection_paused");
+  client.is_paused = true;
+  network_.set_receive_paused(id, true);
+  paused_connections_.push_back(id);
+  if (!resume_timer_.is_pending()) {
+    resume_timer_.start(kBackpressurePollInterval, [this] { resume_paused_clients(); });
+  }
+}
+
+void ClientTable::resume_paused_clients() {
+  std::erase_if(paused_connections_, [this](ConnectionId id) {
+    const auto entry = clients_.find(id);
+    if (entry == clients_.end()) return true;
+    Client& client = entry->second;
+    if (is_overloaded(*client.connection)) client.is_congested = true;
+    if (needs_pause(*client.connection)) return false;
+    client.is_paused = false;
+    network_.set_receive_paused(id, false);
+    return true;
+  });
+  if (!paused_connections_.empty()) {
+    resume_timer_.start(kBackpressurePollInterval, [this] { resume_paused_clients(); });
+  }
+}
+
+}  // namespace seamfs::server

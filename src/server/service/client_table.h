@@ -1,0 +1,90 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <map>
+
+#include "server/service/manager_session.h"
+#include "server/service/request.h"
+#include "shared/protocol/conversions.h"
+
+namespace seamfs::server {
+
+// The connections of all clients. It turns their batches into valid requests of live sessions,
+// fences old generations (L8), refuses expiring sessions (L5) and applies backpressure.
+class ClientTable {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    // The connection is active, and the map has reached the request's lease epochs.
+    virtual void handle_request(Request request) = 0;
+    // The connection is no longer active. Never called from within a call to the table.
+    virtual void handle_disconnect(ConnectionId connection) = 0;
+  };
+
+  ClientTable(Runtime& runtime, Network& network, const ClusterMap& map,
+              const ServerOptions& options, Observer& observer);
+
+  void handle_accept(ConnectionId id);
+  void handle_message(ReceivedMessage message);
+  void close(ConnectionId id);
+  void close_all();
+  // Closes the connection of a client that broke the protocol.
+  void reject(ConnectionId id, const Error& reason);
+
+  void refuse_expired_sessions(const MapChange& change);
+  // Continues with the connections and requests that waited for a newer map.
+  void resume_after_map_change();
+  // To be called once per heartbeat interval.
+  void check_timeouts();
+
+  // Returns the session's active connection, or null.
+  [[nodiscard]] ClientConnection* find_connection(SessionId session) const;
+  // True if, in the last interval, this server had paused the session's connection or bulk data
+  // was moving on it. Such an interval does not count toward a timeout.
+  [[nodiscard]] bool was_congested(SessionId session) const;
+  [[nodiscard]] size_t get_connection_count() const { return clients_.size(); }
+
+ private:
+  struct Client {
+    std::shared_ptr<ClientConnection> connection;
+    Duration inactive_time{};  // Spent without being active, or with a request awaiting a map.
+    size_t awaiting_map_count = 0;
+    bool is_paused = false;
+    bool is_congested = false;
+    bool was_congested = false;
+    uint64_t previous_unsent_bytes = 0;
+  };
+  struct SessionState {
+    uint64_t generation = 0;
+    ConnectionId connection = 0;
+  };
+
+  [[nodiscard]] const Client* find_client(SessionId session) const;
+  void activate_if_ready(ClientConnection& connection);
+  void refuse(ClientConnection& connection);
+  void notify_disconnect(ConnectionId id);
+  void admit_request(Request request, PayloadReader& payload);
+  void dispatch(Request request);
+  [[nodiscard]] bool is_overloaded(const ClientConnection& connection) const;
+  [[nodiscard]] bool needs_pause(const ClientConnection& connection) const;
+  void pause_if_needed(ConnectionId id);
+  void resume_paused_clients();
+
+  Runtime& runtime_;
+  Network& network_;
+  const ClusterMap& map_;
+  const ServerOptions& options_;
+  Observer& observer_;
+  std::map<ConnectionId, Client> clients_;
+  absl::flat_hash_map<SessionId, SessionState> sessions_;
+  std::vector<ConnectionId> connections_awaiting_map_;
+  std::deque<Request> requests_awaiting_map_;
+  SharedCounter pending_bytes_ = std::make_shared<uint64_t>();
+  std::vector<ConnectionId> paused_connections_;
+  Timer resume_timer_;
+};
+
+}  // namespace seamfs::server

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "server/replication/replicator.h"
+#include "server/service/client_table.h"
+#include "server/service/manager_session.h"
+
+namespace seamfs::server {
+
+// The parts of a storage server that its groups share.
+struct ServerContext {
+  Runtime& runtime;
+  Store& store;
+  Replicator& replicator;
+  ManagerSession& manager;
+  const ClusterMap& map;
+  ClientTable& clients;
+  const ServerOptions& options;
+  wire::ServerStatistics& counters;
+  // Inodes share entries. A collision costs a client at most a repeated size query.
+  std::array<Revision, 256> thaw_revisions{};
+
+  // At or above the revision at which the file's last truncation ended.
+  Revision& get_thaw_revision(InodeId inode) {
+    return thaw_revisions[inode % thaw_revisions.size()];
+  }
+};
+
+// One group that this server leads at one lease epoch, as the group's components see it.
+class GroupContext {
+ public:
+  GroupContext(ServerContext& server_context, GroupId group, uint64_t epoch)
+      : server(server_context), id(group), lease_epoch(epoch) {}
+  GroupContext(const GroupContext&) = delete;
+  GroupContext& operator=(const GroupContext&) = delete;
+  virtual ~GroupContext() = default;
+
+  // Nothing may be granted, ordered or read while this is false (L6, R2).
+  [[nodiscard]] bool can_serve() const {
+    return server.manager.has_lease() && server.replicator.is_serving(id);
+  }
+  // True while a session that may hold leases from an earlier primary has not reported (L7).
+  [[nodiscard]] virtual bool is_in_grace_period() const = 0;
+  [[nodiscard]] bool is_frozen(InodeId inode) const {
+    return server.map.truncations.contains(inode);
+  }
+  [[nodiscard]] bool can_grant(InodeId inode) const {
+    return !is_in_grace_period() && !is_frozen(inode);
+  }
+
+  // Has the components' advance() methods called, after the current event and once can_serve().
+  virtual void schedule_advance() = 0;
+
+  // Returns a function that calls `function` unless the group has been destroyed.
+  template <typename Function>
+  auto bind_to_lifetime(Function function) const {
+    return [lifetime = std::weak_ptr(lifetime_),
+            function = std::move(function)](auto&&... arguments) mutable {
+      if (!lifetime.expired()) function(std::forward<decltype(arguments)>(arguments)...);
+    };
+  }
+
+  ServerContext& server;
+  const GroupId id;
+  const uint64_t lease_epoch;
+
+ private:
+  std::shared_ptr<int> lifetime_ = std::make_shared<int>();
+};
+
+}  // namespace seamfs::server

@@ -1,0 +1,47 @@
+#include "server/service/flush_rounds.h"
+
+#include "shared/common/test_hooks.h"
+
+namespace seamfs::server {
+
+void FlushRounds::request_flush(SessionId holder, InodeId inode, ByteRange range, Task on_flushed) {
+  const Key key{holder, inode};
+  const auto [entry, is_idle] = next_rounds_.try_emplace(key);
+  Round& next = entry->second;
+  next.range = next.waiters.empty() ? range
+                                    : ByteRange{std::min(next.range.begin, range.begin),
+                                                std::max(next.range.end, range.end)};
+  next.waiters.push_back(std::move(on_flushed));
+  if (is_idle) {
+    start_round(key, std::exchange(next, {}));
+  } else {
+    SEAMFS_COVER("server.callback_coalesced");
+  }
+}
+
+void FlushRounds::start_round(Key key, Round round) {
+  wire::ServerStatistics& counters = group_.server.counters;
+  counters.set_callbacks_total(counters.callbacks_total() + 1);
+  wire::Callback callback;
+  callback.set_kind(wire::Callback::FLUSH);
+  encode_range(round.range, callback.mutable_range());
+  callbacks_.send(key.first, key.second, std::move(callback),
+                  [this, key, waiters = std::move(round.waiters)]() mutable {
+                    finish_round(key, std::move(waiters));
+                  });
+}
+
+void FlushRounds::finish_round(Key key, std::vector<Task> waiters) {
+  const ClusterMap& map = group_.server.map;
+  Round next = std::exchange(next_rounds_.at(key), {});
+  const bool can_flush = map.sessions.contains(key.first) && !map.is_deleted(key.second);
+  if (!next.waiters.empty() && can_flush && SEAMFS_RULE("L3.order")) {
+    start_round(key, std::move(next));
+  } else {
+    next_rounds_.erase(key);
+    std::ranges::move(next.waiters, std::back_inserter(waiters));
+  }
+  for (Task& waiter : waiters) waiter();
+}
+
+}  // namespace seamfs::server

@@ -1,0 +1,219 @@
+#include "server/service/primary_group.h"
+
+#include "shared/common/test_hooks.h"
+
+namespace seamfs::server {
+
+PrimaryGroup::PrimaryGroup(ServerContext& server_context, GroupId group, uint64_t epoch,
+                           TruncationService::ProgressHandler handle_truncation_progress)
+    : GroupContext(server_context, group, epoch),
+      callbacks_(*this),
+      leases_(*this, callbacks_),
+      locks_(*this),
+      reads_(*this, callbacks_, leases_),
+      truncations_(*this, leases_, std::move(handle_truncation_progress)) {
+  // A later session has never had a map with an earlier primary.
+  for (const auto& [session_id, session] : server.map.sessions) {
+    if (session.creation_revision() < lease_epoch) missing_reports_[session_id];
+  }
+}
+
+void PrimaryGroup::handle_request(Request request) {
+  const wire::DataRequest& message = request.message;
+  const ConnectionId connection = request.connection->get_id();
+  // A report is the first request of its connection here, so taking it at once keeps the order.
+  if (message.has_report()) {
+    if (const Status status = accept_report(request); !status) {
+      server.clients.reject(connection, status.error());
+    }
+    return;
+  }
+  if (!request.connection->has_reported(id, lease_epoch)) {
+    const auto error = make_error(EPROTO, "a request precedes the report for group {}", id);
+    server.clients.reject(connection, error.error());
+    return;
+  }
+  if (message.has_callback_reply()) {
+    callbacks_.handle_receipt(request.get_session(), message.callback_reply().id());
+    if (!message.callback_reply().is_complete()) return;
+  }
+  if (queue_.empty() && can_serve()) {
+    process_request(std::move(request));
+  } else {
+    SEAMFS_COVER("server.request_awaits_serving");
+    queue_.push_back(std::move(request));
+  }
+}
+
+void PrimaryGroup::handle_disconnect(ConnectionId connection) {
+  std::erase_if(queue_, [](const Request& request) { return request.is_abandoned(); });
+  reads_.drop_connection(connection);
+  leases_.get_queues().drop_abandoned();
+  locks_.get_queues().drop_abandoned();
+}
+
+void PrimaryGroup::handle_map_change(const MapChange& change) {
+  truncations_.reset_finished_phases();
+  if (!change.deleted_inodes.empty()) {
+    leases_.erase_files(change.deleted_inodes);
+    locks_.erase_files(change.deleted_inodes);
+    reads_.fail_deleted_files(change.deleted_inodes);
+    callbacks_.complete_files(change.deleted_inodes);
+  }
+  if (!SEAMFS_RULE("L5")) {
+    for (const SessionId session : change.expiring_sessions) end_session(session);
+  }
+  for (const SessionId session : change.ended_sessions) end_session(session);
+  if (change.is_snapshot || !change.thawed_inodes.empty()) wake_all_waiters();
+  if (!server.map.truncations.empty()) schedule_advance();
+}
+
+void PrimaryGroup::check_timeouts(std::set<SessionId>& unresponsive_sessions) {
+  for (auto& [session, timeout] : missing_reports_) {
+    if (timeout.count_interval(server, session)) unresponsive_sessions.insert(session);
+  }
+  callbacks_.collect_unresponsive(unresponsive_sessions);
+  truncations_.repeat_progress();
+  advance();
+}
+
+bool PrimaryGroup::is_in_grace_period() const {
+  return !missing_reports_.empty() && SEAMFS_RULE("L7");
+}
+
+void PrimaryGroup::schedule_advance() {
+  if (std::exchange(is_advance_scheduled_, true)) return;
+  server.runtime.defer(bind_to_lifetime([this] {
+    is_advance_scheduled_ = false;
+    advance();
+  }));
+}
+
+void PrimaryGroup::advance() {
+  while (!queue_.empty() && can_serve()) {
+    Request request = std::move(queue_.front());
+    queue_.pop_front();
+    if (!request.is_abandoned()) process_request(std::move(request));
+  }
+  if (!can_serve()) return;
+  leases_.advance();
+  locks_.advance();
+  reads_.advance();
+  truncations_.advance();
+}
+
+void PrimaryGroup::process_request(Request request) {
+  const wire::DataRequest& message = request.message;
+  if (has_response(message) && server.map.is_deleted(message.inode())) {
+    request.fail(make_deleted_file_error(message.inode()));
+  } else if (message.has_flush()) {
+    submit_flush(std::move(request));
+  } else if (message.has_release()) {
+    leases_.release({request.get_session(), message.release().lease_id()},
+                    decode_range(message.release().range()));
+    const Status status = leases_.check_window_limit(request.get_session());
+    if (!status) server.clients.reject(request.connection->get_id(), status.error());
+  } else if (message.has_read() || message.has_list_extents()) {
+    reads_.handle_request(std::move(request));
+  } else if (message.has_lease()) {
+    leases_.handle_request(std::move(request));
+  } else if (message.has_lock()) {
+    locks_.handle_request(std::move(request));
+  } else if (message.has_callback_reply()) {
+    callbacks_.handle_completion(request.get_session(), message.callback_reply().id());
+  } else if (message.has_cancel()) {
+    reads_.cancel(request);
+    locks_.get_queues().cancel(request);
+  }
+}
+
+Status PrimaryGroup::accept_report(const Request& request) {
+  const SessionId session = request.get_session();
+  const wire::LeaseReport& report = request.message.report();
+  // A second report could omit a lease whose grant is on its way to the client.
+  if (request.connection->has_reported(id, lease_epoch)) {
+    return make_error(EPROTO, "second report: group={} lease_epoch={}", id, lease_epoch);
+  }
+  auto leases = leases_.decode_report(session, report);
+  SEAMFS_RETURN_IF_ERROR(leases);
+  SEAMFS_RETURN_IF_ERROR(locks_.validate_report(session, report));
+
+  request.connection->mark_reported(id, lease_epoch);
+  leases_.replace_session(session, std::move(*leases));
+  locks_.replace_session(session, report);
+  callbacks_.resend_all(session, leases_.get_table());
+  stop_awaiting_report(session);
+  return {};
+}
+
+void PrimaryGroup::submit_flush(Request request) {
+  const SessionId session = request.get_session();
+  const InodeId inode = request.get_inode();
+  const uint64_t byte_count = count_bytes(request.extents);
+  for (const Extent& extent : request.extents) {
+    if (!leases_.get_table().is_writable(session, inode, extent.get_range()) && SEAMFS_RULE("L4")) {
+      SEAMFS_COVER("server.flush_without_lease");
+      request.fail(make_error(ENOLCK,
+                              "flush is outside the write leases: inode={} offset={} length={}",
+                              inode, extent.offset, extent.data.size())
+                       .error());
+      return;
+    }
+  }
+  const Status recorded = server.manager.record_creation_revision(
+      request.message.flush().creation_revision(), request.message.flush().creation_signature());
+  if (!recorded) return request.fail(recorded.error());
+
+  std::vector<Request> overwritten = leases_.take_overwritten_requests(request);
+  const ByteRange bounds{request.extents.front().offset, request.extents.back().get_range().end};
+  Mutation mutation{.group = id,
+                    .inode = inode,
+                    .chunk_index = get_chunk_index(bounds.begin),
+                    .extents = std::move(request.extents),
+                    .modification_time_ns = server.runtime.get_wall_time_ns(),
+                    .is_cached = true};
+  mutation.writers.assign(mutation.extents.size(), session);
+  auto finish = [&server = server, request = std::move(request), byte_count,
+                 overwritten = std::move(overwritten),
+                 start_time = server.runtime.get_time()](const Status& status) mutable {
+    for (const Request& lease_request : overwritten) {
+      SEAMFS_COVER("server.write_overwritten");
+      wire::DataResponse response;
+      if (status) response.set_is_overwritten(true);
+      lease_request.respond(std::move(response));
+    }
+    if (!status) {
+      // After ECANCELED the client resends the flush to the next primary.
+      if (status.error().code != ECANCELED) request.fail(status.error());
+      return;
+    }
+    const auto elapsed = (server.runtime.get_time() - start_time) / std::chrono::microseconds(1);
+    wire::ServerStatistics& counters = server.counters;
+    counters.set_flushes_total(counters.flushes_total() + 1);
+    counters.set_saved_bytes_total(counters.saved_bytes_total() + byte_count);
+    counters.set_flush_microseconds_total(counters.flush_microseconds_total() + elapsed);
+    request.acknowledge_flush();
+  };
+  server.replicator.submit(std::move(mutation), std::move(finish));
+  reads_.handle_flush(inode, bounds);
+}
+
+void PrimaryGroup::end_session(SessionId session) {
+  leases_.replace_session(session, {});
+  locks_.replace_session(session, {});
+  callbacks_.complete_session(session);
+  stop_awaiting_report(session);
+}
+
+void PrimaryGroup::stop_awaiting_report(SessionId session) {
+  if (missing_reports_.erase(session) > 0 && missing_reports_.empty()) wake_all_waiters();
+  if (!server.map.truncations.empty()) schedule_advance();
+}
+
+void PrimaryGroup::wake_all_waiters() {
+  leases_.get_queues().wake_all();
+  locks_.get_queues().wake_all();
+  reads_.wake_blocked();
+}
+
+}  // namespace seamfs::server

@@ -1,0 +1,158 @@
+#include "server/service/request.h"
+
+#include "shared/protocol/conversions.h"
+
+namespace seamfs::server {
+namespace {
+
+// Of the kinds of request that have no repeated field. They may wait without counting towards
+// backpressure, so unknown fields must not make them large.
+constexpr size_t kMaxFixedRequestBytes = 512;
+
+Status validate_chunk_range(ByteRange range) {
+  if (range.empty() || range.end > kMaxFileBytes ||
+      !get_chunk_range(get_chunk_index(range.begin)).contains(range)) {
+    return make_error(EINVAL, "range is empty or not in one chunk: begin={} end={}", range.begin,
+                      range.end);
+  }
+  return {};
+}
+
+Status validate_lease_request(const wire::LeaseRequest& request) {
+  const auto pattern = decode_pattern(request.pattern());
+  SEAMFS_RETURN_IF_ERROR(pattern);
+  const ByteRange needed = decode_range(request.needed());
+  if (needed.empty()) return {};
+  if (pattern->find_first(needed) != needed) {
+    return make_error(EINVAL, "needed range is outside the pattern: begin={} end={}", needed.begin,
+                      needed.end);
+  }
+  return validate_chunk_range(needed);
+}
+
+Status validate_read(const wire::ReadRequest& request) {
+  if (!wire::ReadRequest::Mode_IsValid(request.mode())) {
+    return make_error(EINVAL, "unknown read mode {}", static_cast<int>(request.mode()));
+  }
+  return validate_chunk_range(decode_range(request.range()));
+}
+
+Status validate_lock(const wire::FileLock& lock) {
+  if (!wire::FileLock::Kind_IsValid(lock.kind()) || !wire::FileLock::Mode_IsValid(lock.mode()) ||
+      decode_range(lock.range()).empty()) {
+    return make_error(EINVAL, "invalid lock: kind={} mode={} begin={} end={}",
+                      static_cast<int>(lock.kind()), static_cast<int>(lock.mode()),
+                      lock.range().begin(), lock.range().end());
+  }
+  return {};
+}
+
+Status validate_lock_request(const wire::DataRequest& message) {
+  const wire::FileLock& lock = message.lock().lock();
+  if (lock.inode() != message.inode()) {
+    return make_error(EINVAL, "lock names inode {}, its request names inode {}", lock.inode(),
+                      message.inode());
+  }
+  return validate_lock(lock);
+}
+
+Status validate_size_request(const wire::SizeRequest& request) {
+  if (request.groups().empty() || request.groups_size() != request.lease_epochs_size()) {
+    return make_error(EINVAL, "size request has {} groups and {} lease epochs",
+                      request.groups_size(), request.lease_epochs_size());
+  }
+  return {};
+}
+
+Status validate_extent_list_request(const wire::ExtentListRequest& request) {
+  if (decode_range(request.range()).empty() || request.max_count() == 0) {
+    return make_error(EINVAL, "invalid extent list request: begin={} end={} max_count={}",
+                      request.range().begin(), request.range().end(), request.max_count());
+  }
+  return {};
+}
+
+Status validate_header(const wire::DataRequest& message) {
+  if (has_response(message) &&
+      (message.request_id() == 0 || message.inode() == 0 || message.inode() == UINT64_MAX)) {
+    return make_error(EINVAL, "invalid request header: request_id={} inode={}",
+                      message.request_id(), message.inode());
+  }
+  const bool has_fixed_size = !message.has_flush() && !message.has_report() && !message.has_size();
+  if (has_fixed_size && message.ByteSizeLong() > kMaxFixedRequestBytes) {
+    return make_error(EINVAL, "request has {} bytes, the limit is {}", message.ByteSizeLong(),
+                      kMaxFixedRequestBytes);
+  }
+  return {};
+}
+
+wire::DataResponse add_header(const wire::DataRequest& request, wire::DataResponse response) {
+  response.set_request_id(request.request_id());
+  response.set_group(request.group());
+  response.set_lease_epoch(request.lease_epoch());
+  response.set_inode(request.inode());
+  return response;
+}
+
+}  // namespace
+
+Revision Request::get_required_revision() const {
+  Revision revision = message.lease_epoch();
+  for (const uint64_t epoch : message.size().lease_epochs()) revision = std::max(revision, epoch);
+  return revision;
+}
+
+void Request::respond(wire::DataResponse response, BufferList payload) const {
+  connection->send(add_header(message, std::move(response)), std::move(payload));
+}
+
+void Request::acknowledge_flush() {
+  if (std::exchange(sibling_charge, {}).get_total() == 1) return respond();
+  connection->send_lazily(add_header(message, {}));
+}
+
+void Request::fail(const Error& error) const {
+  wire::DataResponse response;
+  encode_error(error, response.mutable_error());
+  respond(std::move(response));
+}
+
+bool has_response(const wire::DataRequest& message) {
+  return !message.has_report() && !message.has_release() && !message.has_callback_reply() &&
+         !message.has_cancel();
+}
+
+Status validate_request(const wire::DataRequest& message) {
+  SEAMFS_RETURN_IF_ERROR(validate_header(message));
+  switch (message.body_case()) {
+    case wire::DataRequest::kReport:
+      for (const auto& lock : message.report().locks()) SEAMFS_RETURN_IF_ERROR(validate_lock(lock));
+      return {};
+    case wire::DataRequest::kLease:
+      return validate_lease_request(message.lease());
+    case wire::DataRequest::kFlush:
+      if (message.flush().extents().empty()) return make_error(EINVAL, "flush has no extents");
+      return {};
+    case wire::DataRequest::kRead:
+      return validate_read(message.read());
+    case wire::DataRequest::kSize:
+      return validate_size_request(message.size());
+    case wire::DataRequest::kLock:
+      return validate_lock_request(message);
+    case wire::DataRequest::kListExtents:
+      return validate_extent_list_request(message.list_extents());
+    case wire::DataRequest::kRelease:
+    case wire::DataRequest::kCallbackReply:
+    case wire::DataRequest::kCancel:
+      return {};
+    case wire::DataRequest::BODY_NOT_SET:
+      break;
+  }
+  return make_error(EINVAL, "request has no known body");
+}
+
+Error make_deleted_file_error(InodeId inode) {
+  return make_error(ESTALE, "file is deleted: inode={}", inode).error();
+}
+
+}  // namespace seamfs::server

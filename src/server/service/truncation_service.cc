@@ -1,0 +1,83 @@
+#include "server/service/truncation_service.h"
+
+#include "shared/common/test_hooks.h"
+
+namespace seamfs::server {
+namespace {
+
+bool is_same_phase(const wire::Truncation& left, const wire::Truncation& right) {
+  return left.id() == right.id() && left.phase() == right.phase();
+}
+
+}  // namespace
+
+TruncationService::TruncationService(GroupContext& group, LeaseService& leases,
+                                     ProgressHandler handle_progress)
+    : group_(group), leases_(leases), handle_progress_(std::move(handle_progress)) {}
+
+void TruncationService::advance() {
+  for (const auto& [inode, truncation] : group_.server.map.truncations) {
+    if (group_.id >= truncation.group_count() || started_phases_.contains(inode)) continue;
+    if (!group_.can_serve()) return;
+    if (truncation.phase() == wire::Truncation::APPLYING) {
+      apply(truncation);
+    } else if ((!group_.is_in_grace_period() && leases_.revoke_file(inode)) || !SEAMFS_RULE("T1")) {
+      // Every flush of the file is ordered by now, so the truncation will follow it.
+      start_phase(truncation)({});
+    }
+  }
+}
+
+void TruncationService::repeat_progress() {
+  for (const auto& [inode, phase] : started_phases_) {
+    if (phase.is_complete) handle_progress_(phase.truncation, group_.id);
+  }
+}
+
+void TruncationService::reset_finished_phases() {
+  const auto& truncations = group_.server.map.truncations;
+  std::erase_if(started_phases_, [&](const auto& entry) {
+    const auto current = truncations.find(entry.first);
+    return current == truncations.end() || !is_same_phase(current->second, entry.second.truncation);
+  });
+}
+
+void TruncationService::apply(const wire::Truncation& truncation) {
+  const ServerContext& server = group_.server;
+  const InodeId inode = truncation.inode();
+  const bool records_size = get_chunk_group(inode, truncation.group_count(), 0) == group_.id;
+  const FileState state = server.store.get_file_state(group_.id, inode);
+  const uint64_t size =
+      truncation.is_grow_only() ? std::max(truncation.size(), state.get_size()) : truncation.size();
+  if (server.map.is_deleted(inode) || (!records_size && state.get_size() <= size)) {
+    server.replicator.wait_for_commit(group_.id, start_phase(truncation));
+    return;
+  }
+  server.replicator.submit({.kind = Mutation::Kind::kTruncate,
+                            .group = group_.id,
+                            .inode = inode,
+                            .truncate_size = size,
+                            .size_floor = size,
+                            .modification_time_ns = std::max(server.runtime.get_wall_time_ns(),
+                                                             state.modification_time_ns + 1)},
+                           start_phase(truncation));
+}
+
+Callback<void> TruncationService::start_phase(const wire::Truncation& truncation) {
+  started_phases_[truncation.inode()] = {.truncation = truncation};
+  return group_.bind_to_lifetime([this, truncation](const Status& status) {
+    const auto phase = started_phases_.find(truncation.inode());
+    if (phase == started_phases_.end() || !is_same_phase(phase->second.truncation, truncation)) {
+      return;
+    }
+    if (status) {
+      phase->second.is_complete = true;
+      handle_progress_(truncation, group_.id);
+    } else {
+      // The group's periodic advance() starts the phase again.
+      started_phases_.erase(phase);
+    }
+  });
+}
+
+}  // namespace seamfs::server

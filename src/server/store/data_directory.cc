@@ -1,0 +1,83 @@
+#include "server/store/data_directory.h"
+
+#include <sys/file.h>
+#include <toml++/toml.h>
+
+#include <sstream>
+
+#include "shared/common/durable_file.h"
+
+namespace seamfs::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kIdentityName = "identity.toml";
+
+Status write_identity(const fs::path& path, const std::string& cluster_id, ServerId server_id) {
+  std::ostringstream text;
+  text << toml::table{{"format_version", kDiskFormatVersion},
+                      {"cluster_id", cluster_id},
+                      {"server_id", server_id}}
+       << '\n';
+  return replace_file(path / kIdentityName, text.view(), 0600);
+}
+
+Status check_identity(const fs::path& path, const std::string& cluster_id, ServerId server_id) {
+  const std::string identity_path = path / kIdentityName;
+  toml::table identity;
+  try {
+    identity = toml::parse_file(identity_path);
+  } catch (const toml::parse_error& error) {
+    return make_error(EBADMSG, "cannot read {}: {}", identity_path, error.description());
+  }
+  const auto stored_version = identity["format_version"].value<uint32_t>();
+  const auto stored_cluster = identity["cluster_id"].value<std::string>();
+  const auto stored_server = identity["server_id"].value<ServerId>();
+  if (stored_version > kDiskFormatVersion) {
+    return make_error(ENOTSUP, "data directory {} has disk format {}, newer than the supported {}",
+                      path.string(), *stored_version, kDiskFormatVersion);
+  }
+  if (stored_version != kDiskFormatVersion || !stored_cluster || !stored_server) {
+    return make_error(EBADMSG, "{} lacks format_version, cluster_id or server_id", identity_path);
+  }
+  if (*stored_cluster != cluster_id) {
+    return make_error(EINVAL, "data directory {} belongs to cluster {}, not to cluster {}",
+                      path.string(), *stored_cluster, cluster_id);
+  }
+  if (*stored_server != server_id) {
+    return make_error(EINVAL, "data directory {} belongs to server {}, not to server {}",
+                      path.string(), *stored_server, server_id);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<PosixFile> claim_data_directory(const fs::path& path, const std::string& cluster_id,
+                                       ServerId server_id) {
+  Result<PosixFile> directory = create_directory_durably(path);
+  SEAMFS_RETURN_IF_ERROR(directory);
+  if (flock(directory->get_descriptor(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return make_file_error(errno, "lock", path);
+    return make_error(EBUSY, "data directory {} is locked by a running server, or listed twice",
+                      path.string());
+  }
+  auto entries = list_directory(path);
+  SEAMFS_RETURN_IF_ERROR(entries);
+  std::erase_if(*entries, [](const fs::path& entry) {
+    // A crash in write_identity() leaves a temporary file.
+    const bool is_temporary = entry.stem() == kIdentityName;
+    return entry.filename() == "lost+found" || is_temporary;
+  });
+  if (entries->empty()) {
+    SEAMFS_RETURN_IF_ERROR(write_identity(path, cluster_id, server_id));
+  } else if (std::ranges::count(*entries, path / kIdentityName) == 0) {
+    return make_error(ENOTEMPTY, "data directory {} is not empty and has no {}", path.string(),
+                      kIdentityName);
+  }
+  SEAMFS_RETURN_IF_ERROR(check_identity(path, cluster_id, server_id));
+  return directory;
+}
+
+}  // namespace seamfs::store

@@ -1,0 +1,243 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <list>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "server/store/encoding.h"
+#include "server/store/store_context.h"
+
+namespace seamfs::store {
+
+// The first byte of an index key.
+enum class TableTag : char {
+  kChunks = 'C',
+  kDeletedFiles = 'D',
+  kFiles = 'F',
+  kGroups = 'G',
+  kSegmentChunks = 'R',
+  kCheckpoint = 'S',
+  kSegmentUsage = 'U',
+};
+
+struct RowKey {
+  uint64_t primary = 0;
+  uint64_t secondary = 0;
+
+  static auto tie_fields(auto& self) { return std::tie(self.primary, self.secondary); }
+  [[nodiscard]] RowKey get_successor() const { return {primary, secondary + 1}; }
+  auto operator<=>(const RowKey&) const = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, RowKey key) {
+    return Hash::combine(std::move(hash), key.primary, key.secondary);
+  }
+};
+
+inline constexpr RowKey kMaxRowKey{UINT64_MAX, UINT64_MAX};
+
+// Returns the tag followed by both numbers in big-endian order, which preserves the key order.
+std::string encode_row_key(TableTag tag, RowKey key);
+RowKey decode_row_key(std::string_view encoded);
+
+// The part of IndexTable that a checkpoint uses.
+class CheckpointedTable {
+ public:
+  virtual ~CheckpointedTable() = default;
+  // Appends the rows that changed since the last call.
+  virtual void collect_changes(IndexBatch& batch) = 0;
+  // The collected changes are now in the index.
+  virtual void finish_checkpoint() = 0;
+};
+
+// A write-back cache of the index rows with one tag. Changed rows stay in memory until a
+// checkpoint has committed them; the others are evicted in LRU order beyond `cache_bytes`.
+// An unreadable row fails the store and is treated as absent.
+template <typename Row>
+class IndexTable final : public CheckpointedTable {
+ public:
+  using KeyedRow = std::pair<RowKey, Row>;
+
+  IndexTable(StoreContext& context, TableTag tag, uint64_t cache_bytes)
+      : context_(context), tag_(tag), cache_bytes_(cache_bytes) {}
+
+  // The result is valid until the next call on this table.
+  const Row* find(RowKey key) {
+    const Entry& entry = load_entry(key)->second;
+    return entry.row ? &*entry.row : nullptr;
+  }
+
+  // Creates the row if it is absent. The result is valid until the next checkpoint.
+  Row& modify(RowKey key) {
+    std::optional<Row>& row = mark_changed(load_entry(key));
+    return row ? *row : row.emplace();
+  }
+
+  void erase(RowKey key) { mark_changed(insert_entry(key)).reset(); }
+
+  // Returns the first `max_count` rows in [begin, end), without caching them.
+  std::vector<KeyedRow> scan(RowKey begin, RowKey end, size_t max_count) {
+    std::vector<KeyedRow> rows;
+    while (begin < end && rows.size() < max_count) {
+      const auto page = take_result(context_.index.scan(encode(begin), encode(end), max_count));
+      const RowKey page_end =
+          page.size() < max_count ? end : decode_row_key(page.back().key).get_successor();
+      auto cached = entries_.lower_bound(begin);
+      const auto append_cached_rows = [&](RowKey limit) {
+        for (; cached != entries_.end() && cached->first < limit; ++cached) {
+          if (rows.size() == max_count) return;
+          if (cached->second.row) rows.emplace_back(cached->first, *cached->second.row);
+        }
+      };
+      for (const IndexRow& stored : page) {
+        const RowKey key = decode_row_key(stored.key);
+        append_cached_rows(key);
+        if (rows.size() == max_count) break;
+        if (cached != entries_.end() && cached->first == key) continue;
+        if (auto row = decode_row(key, stored.value)) rows.emplace_back(key, std::move(*row));
+      }
+      append_cached_rows(page_end);
+      begin = page_end;
+    }
+    return rows;
+  }
+
+  std::optional<RowKey> find_last_key(RowKey begin, RowKey end) {
+    std::optional<RowKey> last;
+    for (auto cached = std::reverse_iterator(entries_.lower_bound(end));
+         !last && cached != entries_.rend() && cached->first >= begin; ++cached) {
+      if (cached->second.row) last = cached->first;
+    }
+    // Stored rows above `last` are either not cached or erased.
+    const std::string lower_bound = encode(last ? last->get_successor() : begin);
+    while (auto stored = take_result(context_.index.find_last_key(lower_bound, encode(end)))) {
+      end = decode_row_key(*stored);
+      if (!entries_.contains(end)) return end;
+    }
+    return last;
+  }
+
+  [[nodiscard]] size_t get_changed_count() const { return changed_.size(); }
+
+  void collect_changes(IndexBatch& batch) override {
+    committing_ = std::exchange(changed_, {});
+    for (const Iterator& position : committing_) {
+      Entry& entry = position->second;
+      entry.is_changed = false;
+      batch.push_back({encode(position->first)});
+      if (entry.row) batch.back().value = encode_to_string(*entry.row);
+    }
+  }
+
+  void finish_checkpoint() override {
+    for (const Iterator& position : std::exchange(committing_, {})) {
+      if (position->second.is_changed) continue;
+      if (position->second.row) {
+        mark_evictable(position);
+      } else {
+        erase_entry(position);
+      }
+    }
+    evict_entries();
+  }
+
+ private:
+  struct Entry {
+    std::optional<Row> row;  // Absent: there is no such row.
+    bool is_changed = false;
+    uint64_t charged_bytes = 0;  // Non-zero if and only if the entry is in `lru_keys_`.
+    std::list<RowKey>::iterator lru_position;
+  };
+  using Iterator = typename std::map<RowKey, Entry>::iterator;
+
+  [[nodiscard]] std::string encode(RowKey key) const { return encode_row_key(tag_, key); }
+
+  template <typename T>
+  T take_result(Result<T> result) {
+    if (result) return std::move(*result);
+    context_.report_failure(result.error());
+    return {};
+  }
+
+  std::optional<Row> decode_row(RowKey key, const std::string& value) {
+    if (auto row = decode_from_string<Row>(value)) return row;
+    context_.report_failure(
+        {EBADMSG, fmt::format("malformed index row: table={} key={}:{}", static_cast<char>(tag_),
+                              key.primary, key.secondary)});
+    return std::nullopt;
+  }
+
+  // Returns the existing entry, or a new one without a row.
+  Iterator insert_entry(RowKey key) {
+    const auto [slot, is_new] = positions_.try_emplace(key);
+    if (is_new) slot->second = entries_.try_emplace(key).first;
+    return slot->second;
+  }
+
+  void erase_entry(Iterator position) {
+    positions_.erase(position->first);
+    entries_.erase(position);
+  }
+
+  Iterator load_entry(RowKey key) {
+    if (const auto slot = positions_.find(key); slot != positions_.end()) {
+      const auto position = slot->second;
+      const Entry& entry = position->second;
+      if (entry.charged_bytes != 0)
+        lru_keys_.splice(lru_keys_.end(), lru_keys_, entry.lru_position);
+      return position;
+    }
+    evict_entries();
+    const auto value = take_result(context_.index.get(encode(key)));
+    const auto position = insert_entry(key);
+    if (value) position->second.row = decode_row(key, *value);
+    mark_evictable(position);
+    return position;
+  }
+
+  std::optional<Row>& mark_changed(Iterator position) {
+    Entry& entry = position->second;
+    if (entry.charged_bytes != 0) unlink_entry(entry);
+    if (!std::exchange(entry.is_changed, true)) changed_.push_back(position);
+    return entry.row;
+  }
+
+  void mark_evictable(Iterator position) {
+    constexpr uint64_t kNodeOverheadBytes = 160;  // Of the tree, hash table and list.
+    Entry& entry = position->second;
+    entry.charged_bytes = sizeof(Entry) + kNodeOverheadBytes;
+    if constexpr (requires { entry.row->get_heap_bytes(); }) {
+      if (entry.row) entry.charged_bytes += entry.row->get_heap_bytes();
+    }
+    evictable_bytes_ += entry.charged_bytes;
+    entry.lru_position = lru_keys_.insert(lru_keys_.end(), position->first);
+  }
+
+  void unlink_entry(Entry& entry) {
+    evictable_bytes_ -= std::exchange(entry.charged_bytes, 0);
+    lru_keys_.erase(entry.lru_position);
+  }
+
+  void evict_entries() {
+    while (evictable_bytes_ > cache_bytes_) {
+      const auto position = positions_.at(lru_keys_.front());
+      unlink_entry(position->second);
+      erase_entry(position);
+    }
+  }
+
+  StoreContext& context_;
+  TableTag tag_;
+  uint64_t cache_bytes_;
+  std::map<RowKey, Entry> entries_;
+  absl::flat_hash_map<RowKey, Iterator>
+      positions_;  // Spares point lookups the tree's cache misses.
+  std::vector<Iterator> changed_;
+  std::vector<Iterator> committing_;
+  std::list<RowKey> lru_keys_;
+  uint64_t evictable_bytes_ = 0;
+};
+
+}  // namespace seamfs::store

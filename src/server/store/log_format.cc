@@ -1,0 +1,148 @@
+#include "server/store/log_format.h"
+
+#include <bit>
+#include <cstring>
+
+#include "server/store/encoding.h"
+
+namespace seamfs::store {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+static_assert(sizeof(FrameHeader) == 56 && std::has_unique_object_representations_v<FrameHeader>);
+
+RecordKind get_record_kind(Mutation::Kind kind) {
+  switch (kind) {
+    case Mutation::Kind::kWrite:
+      return RecordKind::kWrite;
+    case Mutation::Kind::kTruncate:
+      return RecordKind::kTruncate;
+    case Mutation::Kind::kReplaceChunk:
+      return RecordKind::kReplaceChunk;
+    case Mutation::Kind::kSetFileState:
+      return RecordKind::kSetFileState;
+    case Mutation::Kind::kSetGroupMetadata:
+      return RecordKind::kSetGroupMetadata;
+  }
+  std::unreachable();
+}
+
+uint32_t compute_header_checksum(const FrameHeader& header) {
+  return compute_crc32c(std::as_bytes(std::span(&header, 1)).subspan(sizeof(uint32_t)));
+}
+
+// `frame` begins at the header and may extend beyond the frame's end.
+std::optional<std::vector<LogRecord>> parse_records(const FrameHeader& header,
+                                                    std::span<const std::byte> frame) {
+  if (header.get_unpadded_size() > frame.size()) return std::nullopt;
+  const auto bytes = frame.subspan(sizeof(header) + header.payload_bytes, header.record_bytes);
+  if (compute_crc32c(bytes) != header.record_checksum) return std::nullopt;
+  std::string_view input(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  std::vector<LogRecord> records;
+  uint64_t payload_bytes = 0;
+  while (!input.empty()) {
+    LogRecord& record = records.emplace_back();
+    if (!decode_value(input, record) || !record.is_valid()) return std::nullopt;
+    payload_bytes += record.get_payload_bytes();
+  }
+  if (payload_bytes != header.payload_bytes) return std::nullopt;
+  return records;
+}
+
+bool verify_payload(const std::vector<LogRecord>& records, std::span<const std::byte> payload) {
+  for (const LogRecord& record : records) {
+    for (const RecordExtent& extent : record.extents) {
+      if (compute_crc32c(payload.first(extent.length)) != extent.checksum) return false;
+      payload = payload.subspan(extent.length);
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+LogRecord LogRecord::from_mutation(const Mutation& mutation) {
+  const bool is_truncate = mutation.kind == Mutation::Kind::kTruncate;
+  LogRecord record{.kind = get_record_kind(mutation.kind),
+                   .group = mutation.group,
+                   .version = mutation.version,
+                   .sets_group_version = mutation.sets_group_version,
+                   .inode = mutation.inode,
+                   .chunk_index = mutation.chunk_index,
+                   .size_floor = is_truncate ? mutation.truncate_size : mutation.size_floor,
+                   .modification_time_ns = mutation.modification_time_ns,
+                   .group_metadata = mutation.group_metadata};
+  SEAMFS_CHECK(mutation.writers.size() == mutation.extents.size(), "writer_count={}",
+               mutation.writers.size());
+  for (size_t index = 0; index < mutation.extents.size(); ++index) {
+    const Extent& extent = mutation.extents[index];
+    SEAMFS_CHECK(get_chunk_index(extent.offset) == mutation.chunk_index, "offset={} chunk_index={}",
+                 extent.offset, mutation.chunk_index);
+    record.extents.push_back({static_cast<uint32_t>(extent.offset % kChunkBytes),
+                              static_cast<uint32_t>(extent.data.size()), extent.checksum,
+                              mutation.writers[index]});
+  }
+  return record;
+}
+
+bool LogRecord::is_valid() const {
+  uint64_t end = 0;
+  for (const RecordExtent& extent : extents) {
+    if (extent.offset < end || extent.length == 0 || extent.length > kMaxExtentBytes) return false;
+    end = uint64_t{extent.offset} + extent.length;
+  }
+  return end <= kChunkBytes && chunk_index < get_chunk_index(kMaxFileBytes) &&
+         kind >= RecordKind::kWrite && kind <= RecordKind::kRelocation;
+}
+
+uint64_t LogRecord::get_payload_bytes() const {
+  uint64_t byte_count = 0;
+  for (const RecordExtent& extent : extents) byte_count += extent.length;
+  return byte_count;
+}
+
+BufferList encode_frame(FrameHeader header, const BufferList& payloads, std::string_view records,
+                        uint64_t block_bytes) {
+  const auto record_bytes = std::as_bytes(std::span(records));
+  header.payload_bytes = count_bytes(payloads);
+  header.record_bytes = records.size();
+  header.record_checksum = compute_crc32c(record_bytes);
+  header.header_checksum = compute_header_checksum(header);
+
+  const uint64_t frame_size = round_up(header.get_unpadded_size(), block_bytes);
+  Buffer metadata = Buffer::allocate(frame_size - header.payload_bytes);
+  std::byte* const output = metadata.get_mutable_bytes().data();
+  std::memset(output, 0, metadata.size());
+  std::memcpy(output, &header, sizeof(header));
+  if (!records.empty()) std::memcpy(output + sizeof(header), records.data(), records.size());
+
+  BufferList frame;
+  frame.reserve(payloads.size() + 2);
+  frame.push_back(metadata.slice(0, sizeof(header)));
+  frame.insert(frame.end(), payloads.begin(), payloads.end());
+  frame.push_back(metadata.slice(sizeof(header), metadata.size() - sizeof(header)));
+  return frame;
+}
+
+std::vector<ParsedFrame> parse_frames(std::span<const std::byte> bytes, LogAddress address,
+                                      uint64_t nonce, uint64_t block_bytes) {
+  std::vector<ParsedFrame> frames;
+  for (uint64_t offset = 0; offset + sizeof(FrameHeader) <= bytes.size();) {
+    const auto rest = bytes.subspan(offset);
+    FrameHeader header;
+    std::memcpy(&header, rest.data(), sizeof(header));
+    if (header.nonce != nonce || header.address != address + offset ||
+        header.header_checksum != compute_header_checksum(header)) {
+      offset += block_bytes;
+      continue;
+    }
+    ParsedFrame frame{header, parse_records(header, rest)};
+    frame.is_payload_intact =
+        frame.records && verify_payload(*frame.records, rest.subspan(sizeof(header)));
+    frames.push_back(std::move(frame));
+    offset += round_up(header.get_unpadded_size(), block_bytes);
+  }
+  return frames;
+}
+
+}  // namespace seamfs::store

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <deque>
+
+#include "server/store/catalog.h"
+#include "server/store/log_format.h"
+#include "server/store/store_context.h"
+
+namespace seamfs::store {
+
+// Applies the frames after a checkpoint to the catalog, up to the torn tail.
+class LogReplay {
+ public:
+  struct Outcome {
+    uint64_t next_sequence = 0;  // Of the first frame that was not applied.
+    Revision seen_revision = 0;
+  };
+
+  LogReplay(StoreContext& context, Catalog& catalog) : context_(context), catalog_(catalog) {}
+
+  // Fails with EBADMSG if a frame is unusable although a later one says that it was durable.
+  void replay_log(const std::vector<SegmentDevice::SegmentInfo>& segments, LogPosition start,
+                  uint64_t nonce, Callback<Outcome> callback);
+
+ private:
+  void read_next_segment();
+  void accept_frame(ParsedFrame frame);
+  void apply_frame(const ParsedFrame& frame);
+  void finish_replay();
+
+  StoreContext& context_;
+  Catalog& catalog_;
+  std::deque<SegmentDevice::SegmentInfo> unread_segments_;
+  LogAddress start_address_ = 0;
+  uint64_t nonce_ = 0;
+  Callback<Outcome> callback_;
+  Outcome outcome_;
+  // Consecutive frames from `outcome_.next_sequence` on. The first has a bad payload, which is
+  // bit rot if it turns out to have been durable, and else a torn write.
+  std::deque<ParsedFrame> undecided_frames_;
+  uint64_t durable_sequence_ = 0;  // The highest in any header.
+};
+
+}  // namespace seamfs::store

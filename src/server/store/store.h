@@ -1,0 +1,151 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "shared/common/buffer.h"
+#include "shared/common/range_set.h"
+#include "shared/common/result.h"
+#include "shared/common/types.h"
+
+namespace seamfs {
+
+// Orders the mutations of one group. The default value precedes all of them.
+struct Version {
+  uint64_t epoch = 0;
+  uint64_t sequence = 0;
+  auto operator<=>(const Version&) const = default;
+};
+
+struct ChunkId {
+  GroupId group = 0;
+  InodeId inode = 0;
+  uint64_t index = 0;
+  auto operator<=>(const ChunkId&) const = default;
+};
+
+// One group's part of a file. It exists while any value other than `inode` is not 0.
+struct FileState {
+  InodeId inode = 0;
+  uint64_t data_end = 0;    // The end of the last stored byte. Derived from the extents.
+  uint64_t size_floor = 0;  // Set by the last truncate.
+  int64_t modification_time_ns = 0;
+
+  [[nodiscard]] uint64_t get_size() const { return std::max(data_end, size_floor); }
+};
+
+struct ChunkInfo {
+  uint64_t index = 0;
+  Version version;  // Of the last mutation that changed the chunk.
+};
+
+struct WrittenRange {
+  ByteRange range;
+  SessionId writer = 0;
+};
+
+// A change that the store applies atomically.
+struct Mutation {
+  enum class Kind {
+    // Overwrites `extents`, which lie in chunk `chunk_index`, and sets the chunk's version.
+    // Raises the file's modification time.
+    kWrite,
+    // Drops the bytes from `truncate_size` on and makes that the file's size floor. A chunk that
+    // is cropped gets `version`, and one without bytes ceases to exist. Raises the file's
+    // modification time.
+    kTruncate,
+    // Replaces the chunk by `extents` and sets its version. Without extents, deletes it.
+    kReplaceChunk,
+    // Sets the file's size floor and modification time.
+    kSetFileState,
+    // Replaces the group's metadata.
+    kSetGroupMetadata,
+  };
+
+  Kind kind = Kind::kWrite;
+  GroupId group = 0;
+  Version version;
+  bool sets_group_version = true;  // `version` also becomes the result of get_group_version().
+  InodeId inode = 0;
+  uint64_t chunk_index = 0;
+  ExtentList extents;              // Ascending and disjoint. Their checksums were verified.
+  std::vector<SessionId> writers;  // One for each extent.
+  uint64_t truncate_size = 0;
+  uint64_t size_floor = 0;
+  int64_t modification_time_ns = 0;
+  std::string group_metadata;
+  bool is_cached = false;  // Keep the bytes in the payload cache, because reads will follow.
+};
+
+struct ChunkData {
+  Version version;
+  ExtentList extents;              // Ascending, disjoint and verified. Gaps are holes.
+  std::vector<SessionId> writers;  // One for each extent.
+};
+
+struct StoreStatistics {
+  uint64_t capacity_bytes = 0;
+  uint64_t free_bytes = 0;
+  uint64_t stored_bytes = 0;
+  uint64_t pending_bytes = 0;  // Appended and not yet durable.
+  uint64_t scrubbed_bytes = 0;
+  uint64_t compacted_bytes = 0;
+  bool is_scrubbing = false;
+  Duration oldest_pending_age{};  // Of the oldest disk operation in progress; detects a hung disk.
+};
+
+// The chunks of one storage server. Every method requires the runtime lock, and callbacks run
+// under it, never from within the call that got them. A change is visible to all methods as
+// soon as its call returns, before it is durable. After a crash, each group has a prefix of its
+// mutations that includes all that were reported as durable.
+class Store {
+ public:
+  struct Observer {
+    // A write or sync failed, or metadata is corrupt. No callback runs afterwards. May run from
+    // within any method, whose result is then meaningless.
+    std::function<void(const Error&)> handle_failure;
+    // A read, scrub or compaction found corrupt bytes. kReplaceChunk repairs the chunk.
+    std::function<void(ChunkId)> handle_corruption;
+  };
+
+  virtual ~Store() = default;
+
+  // Recovers the stored state. No other method may be called before it succeeds.
+  virtual void open(Observer observer, Callback<void> callback) = 0;
+
+  // `on_durable` runs once this and all earlier mutations of the group are durable. Never fails
+  // for lack of space: it waits for compaction. Callers admit new data by has_space().
+  virtual void append(Mutation mutation, Task on_durable) = 0;
+  // False if only the reserve for compaction, deletion and mutations in flight is left.
+  [[nodiscard]] virtual bool has_space(GroupId group) const = 0;
+  // Deletes these files from all groups. May be undone by a crash, so the caller repeats it,
+  // which is cheap. Until then, reading them may fail with EBADMSG.
+  virtual void delete_files(const RangeSet& inodes) = 0;
+  // Deletes the group's files, version and metadata.
+  virtual void delete_group(GroupId group, Task on_durable) = 0;
+
+  // Reads the bytes of `range` as they are at the time of this call. EBADMSG: they are corrupt.
+  virtual void read(ChunkId chunk, ByteRange range, Callback<ChunkData> callback) = 0;
+
+  [[nodiscard]] virtual std::vector<GroupId> list_groups() = 0;
+  [[nodiscard]] virtual Version get_group_version(GroupId group) = 0;
+  [[nodiscard]] virtual std::string get_group_metadata(GroupId group) = 0;
+  [[nodiscard]] virtual FileState get_file_state(GroupId group, InodeId inode) = 0;
+  [[nodiscard]] virtual Version get_chunk_version(ChunkId chunk) = 0;
+  // The lists are ascending and begin at the given inode or chunk. Chunks are of one file.
+  [[nodiscard]] virtual std::vector<FileState> list_files(GroupId group, InodeId first_inode,
+                                                          size_t max_count) = 0;
+  [[nodiscard]] virtual std::vector<ChunkInfo> list_chunks(ChunkId first, size_t max_count) = 0;
+  [[nodiscard]] virtual std::vector<WrittenRange> list_written_ranges(ChunkId chunk) = 0;
+
+  // The newest control-plane revision that this server has seen (M3). It is durable no later
+  // than any mutation appended afterwards, and soon without one.
+  virtual void raise_seen_revision(Revision revision) = 0;
+  [[nodiscard]] virtual Revision get_seen_revision() const = 0;
+
+  virtual void start_scrub() = 0;
+  [[nodiscard]] virtual StoreStatistics get_statistics() const = 0;
+};
+
+}  // namespace seamfs

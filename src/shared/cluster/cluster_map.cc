@@ -1,0 +1,66 @@
+#include "shared/cluster/cluster_map.h"
+
+#include "shared/protocol/conversions.h"
+
+namespace seamfs {
+
+void ClusterMap::apply_update(const wire::MapUpdate& update) {
+  if (update.is_snapshot()) *this = {};
+  revision = update.revision();
+  for (const auto& server : update.servers()) servers[server.id()] = server;
+  for (const auto& group : update.groups()) groups[group.id()] = group;
+  for (const auto& session : update.sessions()) {
+    if (session.state() == wire::Session::ENDED) {
+      sessions.erase(session.id());
+    } else {
+      sessions[session.id()] = session;
+    }
+  }
+  for (const auto& truncation : update.truncations()) {
+    if (truncation.phase() == wire::Truncation::DONE) {
+      truncations.erase(truncation.inode());
+    } else {
+      truncations[truncation.inode()] = truncation;
+    }
+  }
+  for (const auto& inodes : update.deleted_inodes()) deleted_inodes.insert(decode_range(inodes));
+}
+
+wire::MapUpdate ClusterMap::make_client_snapshot() const {
+  wire::MapUpdate snapshot;
+  snapshot.set_revision(revision);
+  snapshot.set_is_snapshot(true);
+  for (const auto& [id, server] : servers) *snapshot.add_servers() = server;
+  for (const auto& [id, group] : groups) *snapshot.add_groups() = group;
+  return snapshot;
+}
+
+wire::MapUpdate ClusterMap::make_snapshot() const {
+  wire::MapUpdate snapshot = make_client_snapshot();
+  for (const auto& [id, session] : sessions) *snapshot.add_sessions() = session;
+  for (const auto& [inode, truncation] : truncations) *snapshot.add_truncations() = truncation;
+  for (const ByteRange inodes : deleted_inodes.list_ranges()) {
+    encode_range(inodes, snapshot.add_deleted_inodes());
+  }
+  return snapshot;
+}
+
+bool ClusterMap::is_running(const wire::Member& member) const {
+  const auto server = servers.find(member.server());
+  return server != servers.end() && server->second.is_up() &&
+         server->second.incarnation() == member.incarnation();
+}
+
+bool ClusterMap::is_fully_replicated(const wire::Group& group) const {
+  const auto running_count = std::ranges::count_if(
+      group.in_sync(), [this](const wire::Member& member) { return is_running(member); });
+  return group.lease_epoch() != 0 && running_count >= kReplicaCount;
+}
+
+GroupId get_chunk_group(InodeId inode, uint32_t group_count, uint64_t chunk_index) {
+  // Part of the disk format. Fibonacci hashing spreads the first chunks of consecutive inodes.
+  const uint64_t first_group = (inode * 0x9e3779b97f4a7c15) >> 32;
+  return (first_group + chunk_index) % group_count;
+}
+
+}  // namespace seamfs

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+
+#include "shared/common/range_set.h"
+#include "shared/common/types.h"
+#include "shared/protocol/map.pb.h"
+
+namespace seamfs {
+
+// The state that the control-plane log describes.
+struct ClusterMap {
+  Revision revision = 0;
+  std::map<ServerId, wire::Server> servers;
+  std::map<GroupId, wire::Group> groups;  // IDs are 0 to size() - 1.
+  std::map<SessionId, wire::Session> sessions;
+  std::map<InodeId, wire::Truncation> truncations;
+  RangeSet deleted_inodes;
+
+  void apply_update(const wire::MapUpdate& update);
+  // Returns the servers and groups.
+  [[nodiscard]] wire::MapUpdate make_client_snapshot() const;
+  [[nodiscard]] wire::MapUpdate make_snapshot() const;
+
+  [[nodiscard]] bool is_deleted(InodeId inode) const {
+    return deleted_inodes.contains_value(inode);
+  }
+  // True if the member's server is up and has not restarted since.
+  [[nodiscard]] bool is_running(const wire::Member& member) const;
+  // True if the group has a primary and kReplicaCount running in-sync members.
+  [[nodiscard]] bool is_fully_replicated(const wire::Group& group) const;
+};
+
+inline constexpr int kReplicaCount = 3;
+
+// Any `group_count` consecutive chunks of a file are in different groups.
+GroupId get_chunk_group(InodeId inode, uint32_t group_count, uint64_t chunk_index);
+
+}  // namespace seamfs

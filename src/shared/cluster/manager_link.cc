@@ -1,0 +1,109 @@
+#include "shared/cluster/manager_link.h"
+
+namespace seamfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kCheckInterval = 200ms;
+// After this long without a response the other managers are contacted too.
+constexpr Duration kProbeDelay = 1s;
+// A silent connection is replaced, because TCP's retransmission backoff outlasts a partition.
+constexpr Duration kSilenceTimeout = 4s;
+
+}  // namespace
+
+ManagerLink::ManagerLink(Runtime& runtime, Network& network, std::vector<std::string> addresses,
+                         Listener& listener)
+    : runtime_(runtime), network_(network), listener_(listener), timer_(runtime) {
+  for (auto& address : addresses) managers_.push_back({.address = std::move(address)});
+}
+
+void ManagerLink::start() { check_connections(); }
+
+void ManagerLink::stop() {
+  timer_.cancel();
+  disconnect_all_except(0);
+}
+
+void ManagerLink::send(wire::ManagerRequest request) {
+  if (leader_ == 0) return;
+  if (request.request_id() != 0 && !unanswered_since_) unanswered_since_ = runtime_.get_time();
+  wire::Envelope envelope;
+  *envelope.mutable_manager_request() = std::move(request);
+  network_.send(leader_, std::move(envelope));
+}
+
+bool ManagerLink::is_rejected_by_all() const {
+  return leader_ == 0 && std::ranges::none_of(managers_, [](const Manager& manager) {
+           return manager.last_error.code == ETIMEDOUT;
+         });
+}
+
+Error ManagerLink::get_connect_error() const {
+  Error error{ETIMEDOUT, "no leading manager"};
+  for (const Manager& manager : managers_) {
+    if (error.code != EACCES) error.code = manager.last_error.code;
+    error.message += fmt::format("; {}: {}", manager.address, manager.last_error.message);
+  }
+  return error;
+}
+
+void ManagerLink::handle_message(ReceivedMessage message) {
+  if (!message.header.has_manager_response()) return;
+  wire::ManagerResponse& response = *message.header.mutable_manager_response();
+  if (response.has_encoded_map_update()) {
+    const std::string encoded_update = std::move(*response.mutable_encoded_map_update());
+    if (!response.mutable_map_update()->ParseFromString(encoded_update)) {
+      network_.close(message.connection);
+      return handle_close(message.connection, {EPROTO, "malformed map update"});
+    }
+  }
+  if (response.is_leader()) {
+    disconnect_all_except(message.connection);
+    listener_.handle_manager_connect();
+  } else if (message.connection == leader_) {
+    if (response.request_id() != 0) unanswered_since_.reset();
+    listener_.handle_manager_response(std::move(response));
+  }
+}
+
+void ManagerLink::handle_close(ConnectionId connection, const Error& reason) {
+  for (Manager& manager : managers_) {
+    if (manager.connection != connection) continue;
+    manager.connection = 0;
+    manager.last_error = reason;
+  }
+  if (connection == leader_) disconnect_all_except(0);
+}
+
+void ManagerLink::check_connections() {
+  const TimePoint now = runtime_.get_time();
+  const Duration silence = now - unanswered_since_.value_or(now);
+  if (silence > kSilenceTimeout) disconnect_all_except(0);
+  const bool needs_probes = leader_ == 0 || silence > kProbeDelay;
+
+  for (Manager& manager : managers_) {
+    if (leader_ != 0 && manager.connection == leader_) continue;
+    if (manager.connection != 0 && now - manager.connect_time > kSilenceTimeout) {
+      network_.close(std::exchange(manager.connection, 0));
+      manager.last_error = {ETIMEDOUT, "no answer"};
+    }
+    if (manager.connection == 0 && needs_probes) {
+      manager.connection =
+          network_.connect(manager.address, Role::kManager, TrafficClass::kControl, *this);
+      manager.connect_time = now;
+    }
+  }
+  timer_.start(kCheckInterval, [this] { check_connections(); });
+}
+
+void ManagerLink::disconnect_all_except(ConnectionId kept) {
+  for (Manager& manager : managers_) {
+    if (manager.connection != kept) network_.close(std::exchange(manager.connection, 0));
+  }
+  leader_ = kept;
+  unanswered_since_.reset();
+}
+
+}  // namespace seamfs

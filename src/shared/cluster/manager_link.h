@@ -1,0 +1,59 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "shared/common/runtime.h"
+#include "shared/protocol/network.h"
+
+namespace seamfs {
+
+// Keeps a connection to the leading manager. While it has no leader, or the leader leaves a
+// request unanswered, it connects to all managers and takes the one that greets it.
+class ManagerLink : private ConnectionHandler {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // A new connection replaces the previous one, whose requests will not be answered.
+    virtual void handle_manager_connect() = 0;
+    virtual void handle_manager_response(wire::ManagerResponse response) = 0;
+  };
+
+  ManagerLink(Runtime& runtime, Network& network, std::vector<std::string> addresses,
+              Listener& listener);
+
+  void start();
+  void stop();
+  // Drops the request if there is no connection. A request_id other than 0 expects a response.
+  void send(wire::ManagerRequest request);
+  [[nodiscard]] bool is_connected() const { return leader_ != 0; }
+  // True if the last attempt at every manager failed with an error other than a timeout.
+  [[nodiscard]] bool is_rejected_by_all() const;
+  // Describes why no leader has been reached, for error messages.
+  [[nodiscard]] Error get_connect_error() const;
+
+ private:
+  void handle_message(ReceivedMessage message) override;
+  void handle_close(ConnectionId connection, const Error& reason) override;
+  void check_connections();
+  void disconnect_all_except(ConnectionId kept);
+
+  struct Manager {
+    std::string address;
+    ConnectionId connection = 0;
+    TimePoint connect_time;
+    Error last_error{ETIMEDOUT, "no answer"};
+  };
+
+  Runtime& runtime_;
+  Network& network_;
+  Listener& listener_;
+  std::vector<Manager> managers_;
+  ConnectionId leader_ = 0;
+  std::optional<TimePoint> unanswered_since_;
+  Timer timer_;
+};
+
+}  // namespace seamfs

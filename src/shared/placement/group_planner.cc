@@ -1,0 +1,127 @@
+#include "shared/placement/group_planner.h"
+
+#include <algorithm>
+#include <set>
+
+#include "shared/placement/membership.h"
+#include "shared/placement/target_planner.h"
+
+namespace seamfs {
+namespace {
+
+using PrimaryCounts = std::map<ServerId, int>;
+
+bool has_running_primary(const ClusterMap& map, const wire::Group& group) {
+  wire::Member primary;
+  encode_member(get_primary(group), &primary);
+  return group.lease_epoch() != 0 && map.is_running(primary);
+}
+
+void set_primary(const ClusterMap& map, ServerId server, Revision revision, wire::Group& group) {
+  group.set_primary(server);
+  group.set_primary_incarnation(map.servers.at(server).incarnation());
+  group.set_lease_epoch(revision);
+}
+
+// Prefers a member that has not restarted, because it can recover alone (R4).
+std::optional<ServerId> elect_primary(const ClusterMap& map, const wire::Group& group,
+                                      PrimaryCounts& primary_counts) {
+  std::vector<ServerId> candidates;
+  std::vector<ServerId> restarted;
+  for (const wire::Member& member : group.in_sync()) {
+    if (!map.servers.at(member.server()).is_up()) continue;
+    (map.is_running(member) ? candidates : restarted).push_back(member.server());
+  }
+  if (candidates.empty() && restarted.size() >= kMinInSyncCount) candidates = restarted;
+  if (candidates.empty()) return std::nullopt;
+  return std::ranges::min(candidates, {}, [&](ServerId server) {
+    return std::tuple(server != group.targets(0), !is_target(group, server),
+                      primary_counts[server]);
+  });
+}
+
+bool are_targets_in_sync(const ClusterMap& map, const wire::Group& group) {
+  return std::ranges::count_if(group.in_sync(), [&](const wire::Member& member) {
+           return map.is_running(member) && is_target(group, member.server());
+         }) == group.targets_size();
+}
+
+// Returns true if the primary has changed.
+bool update_primary(const ClusterMap& map, Revision revision, PrimaryCounts& primary_counts,
+                    wire::Group& group) {
+  if (has_running_primary(map, group)) {
+    if (group.primary() == group.targets(0) || !are_targets_in_sync(map, group)) return false;
+    --primary_counts[group.primary()];
+  }
+  if (const auto primary = elect_primary(map, group, primary_counts)) {
+    ++primary_counts[*primary];
+    set_primary(map, *primary, revision, group);
+    return true;
+  }
+  const bool had_primary = group.lease_epoch() != 0;
+  group.set_lease_epoch(0);
+  return had_primary;
+}
+
+wire::Group make_empty_group(const ClusterMap& map, GroupId id, const Targets& targets) {
+  wire::Group group;
+  group.set_id(id);
+  for (const ServerId server : targets) {
+    encode_member({server, map.servers.at(server).incarnation()}, group.add_in_sync());
+  }
+  return group;
+}
+
+bool are_valid_members(const wire::Group& group, const wire::InSyncRequest& request) {
+  std::set<ServerId> servers;
+  for (const wire::Member& member : request.members()) {
+    if (!is_holder(group, member.server())) return false;
+    if (!servers.insert(member.server()).second) return false;
+  }
+  const ServerId primary = request.has_successor() ? request.successor().server() : group.primary();
+  return servers.size() >= kMinInSyncCount && servers.contains(primary);
+}
+
+}  // namespace
+
+std::vector<wire::Group> plan_group_changes(const ClusterMap& map, uint32_t group_count,
+                                            Revision revision) {
+  PrimaryCounts primary_counts;
+  for (const auto& [id, group] : map.groups) {
+    if (has_running_primary(map, group)) ++primary_counts[group.primary()];
+  }
+  const std::vector<Targets> targets = plan_targets(map, group_count);
+  std::vector<wire::Group> changes;
+  for (GroupId id = 0; id < targets.size(); ++id) {
+    wire::Group group =
+        id < map.groups.size() ? map.groups.at(id) : make_empty_group(map, id, targets[id]);
+    const bool has_new_targets = !std::ranges::equal(group.targets(), targets[id]);
+    if (has_new_targets) group.mutable_targets()->Assign(targets[id].begin(), targets[id].end());
+    if (update_primary(map, revision, primary_counts, group) || has_new_targets) {
+      group.set_epoch(revision);
+      changes.push_back(std::move(group));
+    }
+  }
+  return changes;
+}
+
+std::optional<wire::Group> apply_in_sync_request(const ClusterMap& map, ServerId sender,
+                                                 const wire::InSyncRequest& request,
+                                                 Revision revision) {
+  const auto found = map.groups.find(request.group());
+  if (found == map.groups.end()) return std::nullopt;
+  wire::Group group = found->second;
+  if (request.epoch() != group.epoch() || group.lease_epoch() == 0 || sender != group.primary()) {
+    return std::nullopt;
+  }
+  if (!are_valid_members(group, request)) return std::nullopt;
+  if (request.has_successor()) {
+    if (!map.is_running(request.successor())) return std::nullopt;
+    set_primary(map, request.successor().server(), revision, group);
+  }
+  *group.mutable_in_sync() = request.members();
+  group.set_epoch(revision);
+  return group;
+}
+
+}  // namespace seamfs

@@ -1,0 +1,204 @@
+#include "shared/placement/target_planner.h"
+
+#include <algorithm>
+#include <optional>
+#include <tuple>
+
+#include "shared/placement/primary_balancer.h"
+
+namespace seamfs {
+namespace {
+
+// New groups take their backups within this distance of the primary on a ring of the servers,
+// which limits a server to four times as many peers.
+constexpr size_t kRingRadius = 4;
+
+// Works on indexes into `nodes_`.
+class TargetPlanner {
+ public:
+  explicit TargetPlanner(const ClusterMap& map) {
+    std::map<std::string_view, size_t> host_indexes;
+    std::map<ServerId, size_t> node_indexes;
+    for (const auto& [id, server] : map.servers) {
+      const bool is_eligible = !server.is_out() && !server.is_draining();
+      node_indexes[id] = nodes_.size();
+      nodes_.push_back(
+          {.id = id,
+           .host = host_indexes.try_emplace(server.host(), host_indexes.size()).first->second,
+           .is_eligible = is_eligible,
+           .is_available = is_eligible && server.is_up()});
+    }
+    groups_.resize(map.groups.size());
+    for (const auto& [id, group] : map.groups) {
+      for (const ServerId server : group.targets()) add_replica(id, node_indexes.at(server));
+    }
+  }
+
+  std::vector<Targets> plan(uint32_t group_count) {
+    create_groups(group_count);
+    replace_replicas();
+    // A server that is down returns or is replaced soon, and moves made now would be undone.
+    if (std::ranges::all_of(nodes_, [](auto& n) { return n.is_available == n.is_eligible; })) {
+      while (move_one_replica()) {
+      }
+      balance_primaries(nodes_, groups_);
+    }
+    std::vector<Targets> result(groups_.size());
+    for (GroupId group = 0; group < groups_.size(); ++group) {
+      for (const size_t node : groups_[group]) result[group].push_back(nodes_[node].id);
+    }
+    return result;
+  }
+
+ private:
+  static constexpr size_t kNoNode = SIZE_MAX;
+
+  void add_replica(GroupId group, size_t node) {
+    for (const size_t peer : groups_[group]) {
+      ++nodes_[node].shared_group_counts[peer];
+      ++nodes_[peer].shared_group_counts[node];
+    }
+    groups_[group].push_back(node);
+    nodes_[node].groups.push_back(group);
+  }
+
+  void move_replica(GroupId group, size_t source, size_t destination) {
+    std::erase(groups_[group], source);
+    std::erase(nodes_[source].groups, group);
+    for (const size_t peer : groups_[group]) {
+      if (--nodes_[source].shared_group_counts[peer] > 0) {
+        --nodes_[peer].shared_group_counts[source];
+      } else {
+        nodes_[source].shared_group_counts.erase(peer);
+        nodes_[peer].shared_group_counts.erase(source);
+      }
+    }
+    add_replica(group, destination);
+  }
+
+  // True if `node` may hold the group once the replica on `replaced` is gone.
+  [[nodiscard]] bool can_hold(GroupId group, size_t node, size_t replaced = kNoNode) const {
+    return nodes_[node].is_available && std::ranges::none_of(groups_[group], [&](size_t member) {
+             return member != replaced && nodes_[member].host == nodes_[node].host;
+           });
+  }
+
+  // Rates the peer connections that `node` would add by replacing `replaced`. Lower is better.
+  [[nodiscard]] size_t get_peer_cost(GroupId group, size_t node, size_t replaced) const {
+    size_t cost = 0;
+    for (const size_t peer : groups_[group]) {
+      if (peer == replaced || nodes_[node].shared_group_counts.contains(peer)) continue;
+      cost += 1 + std::max(nodes_[node].shared_group_counts.size(),
+                           nodes_[peer].shared_group_counts.size());
+    }
+    return cost;
+  }
+
+  [[nodiscard]] std::optional<size_t> choose_holder(GroupId group, size_t replaced) const {
+    std::optional<std::tuple<size_t, size_t, size_t>> best;
+    for (size_t node = 0; node < nodes_.size(); ++node) {
+      if (!can_hold(group, node, replaced)) continue;
+      const std::tuple rank{nodes_[node].groups.size(), get_peer_cost(group, node, replaced), node};
+      if (!best || rank < *best) best = rank;
+    }
+    if (!best) return std::nullopt;
+    return std::get<2>(*best);
+  }
+
+  // Returns the available nodes, with those of one host far apart, or nothing below three hosts.
+  [[nodiscard]] std::vector<size_t> make_ring() const {
+    std::map<size_t, std::vector<size_t>> nodes_by_host;
+    for (size_t node = 0; node < nodes_.size(); ++node) {
+      if (nodes_[node].is_available) nodes_by_host[nodes_[node].host].push_back(node);
+    }
+    if (nodes_by_host.size() < kReplicaCount) return {};
+    std::multimap<double, size_t> nodes_by_position;
+    for (const auto& [host, members] : nodes_by_host) {
+      for (size_t index = 0; index < members.size(); ++index) {
+        nodes_by_position.emplace((index + 0.5) / members.size(), members[index]);
+      }
+    }
+    std::vector<size_t> ring;
+    for (const auto& [position, node] : nodes_by_position) ring.push_back(node);
+    return ring;
+  }
+
+  // In each round over the ring all groups use the same two offsets, so the load is even.
+  void create_groups(uint32_t group_count) {
+    if (groups_.size() >= group_count) return;
+    const std::vector<size_t> ring = make_ring();
+    if (ring.empty()) return;
+    std::vector<size_t> offsets;
+    for (size_t distance = 1; distance <= kRingRadius && 2 * distance <= ring.size(); ++distance) {
+      offsets.push_back(distance);
+      if (2 * distance < ring.size()) offsets.push_back(ring.size() - distance);
+    }
+    for (GroupId group = groups_.size(); group < group_count; ++group) {
+      groups_.emplace_back();
+      add_replica(group, ring[group % ring.size()]);
+      const size_t round = group / ring.size();
+      const size_t step = 1 + (2 + round / offsets.size()) % (offsets.size() - 1);
+      for (const size_t first_index : {round, round + step}) {
+        std::optional<size_t> holder;
+        for (size_t attempt = 0; attempt < offsets.size() && !holder; ++attempt) {
+          const size_t offset = offsets[(first_index + attempt) % offsets.size()];
+          const size_t node = ring[(group + offset) % ring.size()];
+          if (can_hold(group, node)) holder = node;
+        }
+        add_replica(group, holder ? *holder : choose_holder(group, kNoNode).value());
+      }
+    }
+  }
+
+  // Also separates replicas whose servers have come to share a host.
+  void replace_replicas() {
+    for (GroupId group = 0; group < groups_.size(); ++group) {
+      for (const size_t node : std::vector(groups_[group])) {
+        const auto same_host_count = std::ranges::count_if(
+            groups_[group], [&](size_t other) { return nodes_[other].host == nodes_[node].host; });
+        if (nodes_[node].is_eligible && same_host_count == 1) continue;
+        if (const auto holder = choose_holder(group, node)) move_replica(group, node, *holder);
+      }
+    }
+  }
+
+  // Moves a replica to the least loaded node that can take one from a node with two more.
+  bool move_one_replica() {
+    std::vector<std::pair<size_t, size_t>> loads;
+    for (size_t node = 0; node < nodes_.size(); ++node) {
+      if (nodes_[node].is_available) loads.emplace_back(nodes_[node].groups.size(), node);
+    }
+    std::ranges::sort(loads);
+    for (const auto& [destination_load, destination] : loads) {
+      std::optional<std::tuple<size_t, GroupId, size_t>> best;
+      size_t min_source_load = destination_load + 2;
+      for (auto it = loads.rbegin(); it != loads.rend() && it->first >= min_source_load; ++it) {
+        const size_t source = it->second;
+        for (const GroupId group : nodes_[source].groups) {
+          if (!can_hold(group, destination, source)) continue;
+          // On a tie a backup moves, which clients do not notice.
+          const size_t cost =
+              2 * get_peer_cost(group, destination, source) + (groups_[group][0] == source ? 1 : 0);
+          if (!best || cost < std::get<0>(*best)) best = {cost, group, source};
+          min_source_load = it->first;
+        }
+      }
+      if (best) {
+        move_replica(std::get<1>(*best), std::get<2>(*best), destination);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  std::vector<PlannedNode> nodes_;
+  std::vector<PlannedGroup> groups_;
+};
+
+}  // namespace
+
+std::vector<Targets> plan_targets(const ClusterMap& map, uint32_t group_count) {
+  return TargetPlanner(map).plan(group_count);
+}
+
+}  // namespace seamfs

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "shared/common/buffer.h"
+#include "shared/common/result.h"
+#include "shared/protocol/envelope.pb.h"
+
+namespace seamfs {
+
+using ConnectionId = uint64_t;  // Never 0 and never reused within a process.
+
+inline constexpr size_t kMaxHeaderBytes = 32 * kMiB;
+inline constexpr size_t kMaxPayloadBytes = 16 * kMiB;
+
+// The role in a peer's certificate.
+enum class Role { kClient, kServer, kManager, kAdmin };
+
+// Control connections carry no payload and are not delayed by the work of data connections.
+enum class TrafficClass { kControl, kData };
+
+// Bytes of a payload that are known to have the CRC32C `checksum`.
+struct VerifiedSlice {
+  uint64_t position = 0;
+  uint64_t length = 0;
+  uint32_t checksum = 0;
+
+  bool operator==(const VerifiedSlice&) const = default;
+};
+
+struct ReceivedMessage {
+  ConnectionId connection = 0;
+  Role peer_role = Role::kClient;
+  wire::Envelope header;
+  Buffer payload;
+  // Checked outside the runtime lock, in ascending order. May be incomplete.
+  std::vector<VerifiedSlice> verified_slices;
+};
+
+// Called under the runtime lock, never from within a call to Network.
+class ConnectionHandler {
+ public:
+  virtual ~ConnectionHandler() = default;
+
+  // Only for connections accepted by listen(), after authentication.
+  virtual void handle_accept(ConnectionId /*connection*/, Role /*peer_role*/) {}
+  virtual void handle_message(ReceivedMessage message) = 0;
+  // The connection failed or the peer closed it. ECONNREFUSED: nothing listens at the address.
+  // EACCES: authentication failed. EPROTO: a malformed frame or another protocol version.
+  virtual void handle_close(ConnectionId connection, const Error& reason) = 0;
+};
+
+// Authenticated, ordered message streams. A connection delivers a prefix of what was sent. It
+// may stall without limit and without an error, so users need their own timeouts. All methods
+// require the runtime lock and ignore connections that are closed.
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  virtual Status listen(const std::string& address, ConnectionHandler& handler) = 0;
+  // Returns at once. Messages may be sent before the connection is established.
+  virtual ConnectionId connect(const std::string& address, Role expected_role,
+                               TrafficClass traffic_class, ConnectionHandler& handler) = 0;
+  virtual void send(ConnectionId connection, wire::Envelope header, BufferList payload = {}) = 0;
+  // No handler is called for the connection afterwards. Queued messages may be lost.
+  virtual void close(ConnectionId connection) = 0;
+
+  // Returns the bytes that send() accepted and the operating system has not.
+  [[nodiscard]] virtual size_t get_queued_bytes(ConnectionId connection) const = 0;
+  // Backpressure. Messages that were already read may still be delivered.
+  virtual void set_receive_paused(ConnectionId connection, bool is_paused) = 0;
+};
+
+}  // namespace seamfs

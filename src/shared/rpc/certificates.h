@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "shared/common/result.h"
+#include "shared/protocol/network.h"
+#include "shared/rpc/options.h"
+
+namespace seamfs {
+
+struct AuthorityFiles {
+  std::filesystem::path certificate;
+  std::filesystem::path key;
+};
+
+struct CertificateRequest {
+  std::string name;
+  Role role = Role::kClient;
+  std::vector<std::string> hosts;  // DNS names and IP addresses, which etcd verifies.
+  int validity_days = 3650;
+};
+
+// Both create ECDSA P-256 keys with mode 0600, create missing directories, and replace existing
+// files atomically. Certificates are valid for both ends of a TLS connection.
+Status create_authority(const std::string& name, const AuthorityFiles& output);
+// Writes output.certificate, output.key, and a copy of the authority's certificate.
+Status issue_certificate(const AuthorityFiles& authority, const CertificateRequest& request,
+                         const TlsFiles& output);
+
+}  // namespace seamfs

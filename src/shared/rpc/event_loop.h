@@ -1,0 +1,35 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/posix/basic_stream_descriptor.hpp>
+#include <string>
+#include <thread>
+
+#include "shared/common/result.h"
+
+namespace seamfs::rpc {
+
+// Reports the readiness of a file descriptor that it owns.
+using DescriptorWatcher = asio::posix::basic_stream_descriptor<asio::io_context::executor_type>;
+
+// A thread, with all signals blocked, that runs one io_context.
+class EventLoop {
+ public:
+  explicit EventLoop(const std::string& thread_name);
+  ~EventLoop() { stop(); }
+
+  // Joins the thread. Pending tasks are destroyed with the loop.
+  void stop();
+  // Runs `task` on the loop's thread. Thread-safe.
+  void post_task(Task task);
+  [[nodiscard]] bool is_current_thread() {
+    return context_.get_executor().running_in_this_thread();
+  }
+  asio::io_context& get_context() { return context_; }
+
+ private:
+  asio::io_context context_{1};
+  std::thread thread_;
+};
+
+}  // namespace seamfs::rpc

@@ -1,0 +1,54 @@
+#include "shared/rpc/frame_inbox.h"
+
+#include "shared/protocol/conversions.h"
+
+namespace seamfs::rpc {
+namespace {
+
+// Frames are submitted early at this size, while they are still in the processor's cache.
+constexpr size_t kMaxInboxBytes = kMiB;
+
+}  // namespace
+
+void FrameInbox::add_frames(ConnectionId connection, Role peer_role, std::vector<Frame> frames) {
+  if (frames_.empty()) loop_.post_task([this] { submit_frames(); });
+  for (Frame& frame : frames) {
+    payload_bytes_ += frame.payload.size();
+    auto verified_slices = verify_slices(frame.header.get_bytes(), frame.payload);
+    frames_.push_back({connection, peer_role, std::move(frame), std::move(verified_slices)});
+  }
+  if (payload_bytes_ >= kMaxInboxBytes) submit_frames();
+}
+
+void FrameInbox::add_failure(ConnectionId connection, const Error& reason) {
+  submit_frames();
+  runtime_.submit_exclusive([&receiver = receiver_, connection, reason] {
+    receiver.dispatch_failure(connection, reason);
+  });
+}
+
+void FrameInbox::submit_frames() {
+  if (frames_.empty()) return;
+  payload_bytes_ = 0;
+  runtime_.submit_exclusive(
+      [&runtime = runtime_, &receiver = receiver_, frames = std::exchange(frames_, {})]() mutable {
+        for (ReceivedFrame& frame : frames) {
+          dispatch_frame(std::move(frame), receiver);
+          runtime.run_deferred_tasks();
+        }
+      });
+}
+
+// The header is parsed under the lock, because its many small objects would be cache misses on
+// another core than the one that allocated them.
+void FrameInbox::dispatch_frame(ReceivedFrame received, Receiver& receiver) {
+  ReceivedMessage message{.connection = received.connection,
+                          .peer_role = received.peer_role,
+                          .payload = std::move(received.frame.payload),
+                          .verified_slices = std::move(received.verified_slices)};
+  const Status status = decode_frame_header(received.frame.header, message.header);
+  if (!status) return receiver.dispatch_failure(received.connection, status.error());
+  receiver.dispatch_message(std::move(message));
+}
+
+}  // namespace seamfs::rpc

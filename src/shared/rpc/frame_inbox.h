@@ -1,0 +1,47 @@
+#pragma once
+
+#include <vector>
+
+#include "shared/rpc/frame.h"
+#include "shared/rpc/threaded_runtime.h"
+
+namespace seamfs::rpc {
+
+// Carries what the connections of one loop receive to the runtime lock, in order. It collects the
+// frames of all sockets that are ready, so that they share one acquisition of the lock, and their
+// output shares frames and disk writes. Only for the loop's thread.
+class alignas(64) FrameInbox {
+ public:
+  // Called under the runtime lock, also for connections that have been closed.
+  class Receiver {
+   public:
+    virtual ~Receiver() = default;
+    virtual void dispatch_message(ReceivedMessage message) = 0;
+    virtual void dispatch_failure(ConnectionId connection, const Error& reason) = 0;
+  };
+
+  FrameInbox(EventLoop& loop, ThreadedRuntime& runtime, Receiver& receiver)
+      : loop_(loop), runtime_(runtime), receiver_(receiver) {}
+
+  void add_frames(ConnectionId connection, Role peer_role, std::vector<Frame> frames);
+  void add_failure(ConnectionId connection, const Error& reason);
+
+ private:
+  struct ReceivedFrame {
+    ConnectionId connection = 0;
+    Role peer_role = Role::kClient;
+    Frame frame;
+    std::vector<VerifiedSlice> verified_slices;
+  };
+
+  void submit_frames();
+  static void dispatch_frame(ReceivedFrame received, Receiver& receiver);
+
+  EventLoop& loop_;
+  ThreadedRuntime& runtime_;
+  Receiver& receiver_;
+  std::vector<ReceivedFrame> frames_;
+  size_t payload_bytes_ = 0;
+};
+
+}  // namespace seamfs::rpc

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "shared/rpc/handshake.h"
+
+namespace seamfs::rpc {
+
+// Accepts and authenticates connections on the loop's thread, and logs those that it refuses.
+// The loop must be stopped before the listener is destroyed.
+class Listener {
+ public:
+  using AcceptCallback = std::function<void(AuthenticatedSocket)>;
+
+  Listener(EventLoop& loop, SSL_CTX& context, Greeting greeting, FileDescriptor socket,
+           AcceptCallback handle_accept);
+
+ private:
+  void accept_connections();
+  void start_handshake(FileDescriptor socket, std::string peer_address);
+  void log_warning(const std::string& message);
+
+  EventLoop& loop_;
+  SSL_CTX& context_;
+  Greeting greeting_;
+  AcceptCallback handle_accept_;
+  DescriptorWatcher socket_;
+  asio::steady_timer retry_timer_;
+  size_t handshake_count_ = 0;
+  std::chrono::steady_clock::time_point next_warning_time_;
+};
+
+}  // namespace seamfs::rpc

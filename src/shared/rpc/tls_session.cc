@@ -1,0 +1,213 @@
+#include "shared/rpc/tls_session.h"
+
+#include <openssl/err.h>
+
+#include <cstring>
+
+#include "shared/rpc/frame.h"
+
+namespace seamfs::rpc {
+namespace {
+
+struct EncodedGreeting {
+  std::array<char, 5> magic{'S', 'E', 'A', 'M', 'F'};
+  uint8_t version = kProtocolVersion;
+  uint8_t is_data_connection = 0;
+  uint8_t encrypt_payload = 1;
+};
+
+// libssl exports traffic secrets only as key log lines: "LABEL client_random secret".
+void capture_secret(const SSL* session, const char* line) {
+  const std::string_view text(line);
+  const bool is_client_secret = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+  if (!is_client_secret && !text.starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
+  auto& secrets = *static_cast<SessionSecrets*>(SSL_get_app_data(session));
+  const bool is_client = SSL_is_server(session) == 0;
+  TrafficSecret& secret = is_client_secret == is_client ? secrets.send : secrets.receive;
+  size_t size = 0;
+  OPENSSL_hexstr2buf_ex(reinterpret_cast<unsigned char*>(secret.bytes.data()), secret.bytes.size(),
+                        &size, line + text.rfind(' ') + 1, '\0');
+  SEAMFS_CHECK(size == secret.bytes.size(), "size={}", size);
+  secret.sequence_number = 1;  // The greeting is record 0.
+}
+
+std::string describe_verification_error(long code) {
+  switch (code) {
+    case X509_V_ERR_CERT_HAS_EXPIRED:
+      return "has expired";
+    case X509_V_ERR_CERT_NOT_YET_VALID:
+      return "is not valid yet; check the clock";
+    case X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY:
+    case X509_V_ERR_SELF_SIGNED_CERT_IN_CHAIN:
+    case X509_V_ERR_DEPTH_ZERO_SELF_SIGNED_CERT:
+    case X509_V_ERR_CERT_SIGNATURE_FAILURE:
+      return "was issued by another cluster's authority";
+    default:
+      return fmt::format("is invalid: {}", X509_verify_cert_error_string(code));
+  }
+}
+
+Status verify_own_certificate(SSL_CTX& context, X509& certificate, const TlsFiles& files) {
+  const OpensslPointer<X509_STORE_CTX> verifier(X509_STORE_CTX_new());
+  X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(&context), &certificate, nullptr);
+  if (X509_verify_cert(verifier.get()) != 1) {
+    ERR_clear_error();
+    return make_error(EACCES, "certificate {} {} (authority: {})", files.certificate.string(),
+                      describe_verification_error(X509_STORE_CTX_get_error(verifier.get())),
+                      files.authority.string());
+  }
+  if (const auto role = get_certificate_role(certificate); !role) {
+    return make_error(EACCES, "{}: {}", files.certificate.string(), role.error().message);
+  }
+  return {};
+}
+
+Result<OpensslPointer<SSL_CTX>> create_configured_context() {
+  // An application may exit while the transport's threads still use OpenSSL.
+  OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  OpensslPointer<SSL_CTX> context(SSL_CTX_new(TLS_method()));
+  // X25519 is as strong as the cipher and the certificates. A system default of P-384 would make
+  // a handshake six times as expensive.
+  if (!context || SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION) != 1 ||
+      SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256") != 1 ||
+      SSL_CTX_set1_groups_list(context.get(), "X25519:P-256") != 1) {
+    return make_error(EINVAL, "cannot configure TLS 1.3: {}", take_openssl_error());
+  }
+  SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  // The record layer starts at a known sequence number, so libssl must send nothing of its own.
+  SSL_CTX_set_num_tickets(context.get(), 0);
+  SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_mode(context.get(), SSL_MODE_NO_AUTO_CHAIN);
+  // openssl.cnf may enable kernel TLS, which would protect each record a second time.
+  SSL_CTX_clear_options(context.get(), SSL_OP_ENABLE_KTLS);
+  SSL_CTX_set_keylog_callback(context.get(), capture_secret);
+  return context;
+}
+
+}  // namespace
+
+Result<OpensslPointer<SSL_CTX>> create_tls_context(const TlsFiles& files) {
+  auto context = create_configured_context();
+  SEAMFS_RETURN_IF_ERROR(context);
+  const auto authority = read_certificate(files.authority);
+  SEAMFS_RETURN_IF_ERROR(authority);
+  const auto certificate = read_certificate(files.certificate);
+  SEAMFS_RETURN_IF_ERROR(certificate);
+  const auto key = read_private_key(files.key);
+  SEAMFS_RETURN_IF_ERROR(key);
+
+  X509_STORE_add_cert(SSL_CTX_get_cert_store(context->get()), authority->get());
+  SEAMFS_RETURN_IF_ERROR(verify_own_certificate(**context, **certificate, files));
+  if (SSL_CTX_use_cert_and_key(context->get(), certificate->get(), key->get(), nullptr, 1) != 1) {
+    return make_error(EINVAL, "key {} does not match certificate {}: {}", files.key.string(),
+                      files.certificate.string(), take_openssl_error());
+  }
+  return context;
+}
+
+TlsSession::TlsSession(SSL_CTX& context, int socket, Greeting greeting,
+                       std::optional<Role> expected_role)
+    : session_(SSL_new(&context)), greeting_(greeting), expected_role_(expected_role) {
+  SEAMFS_CHECK(session_ && SSL_set_fd(session_.get(), socket) == 1);
+  SSL_set_app_data(session_.get(), &secrets_);
+  (expected_role ? SSL_set_connect_state : SSL_set_accept_state)(session_.get());
+}
+
+Result<TlsSession::Progress> TlsSession::advance_handshake() {
+  // The connecting side reads first, so that it sees the alert if its certificate is refused.
+  constexpr std::array kConnectSteps{&TlsSession::authenticate_peer, &TlsSession::receive_greeting,
+                                     &TlsSession::send_greeting};
+  constexpr std::array kAcceptSteps{&TlsSession::authenticate_peer, &TlsSession::send_greeting,
+                                    &TlsSession::receive_greeting};
+  const auto& steps = expected_role_ ? kConnectSteps : kAcceptSteps;
+  for (; step_index_ < steps.size(); ++step_index_) {
+    ERR_clear_error();
+    auto progress = (this->*steps[step_index_])();
+    if (progress != Progress::kDone) return progress;
+  }
+  return Progress::kDone;
+}
+
+SessionParameters TlsSession::get_parameters() const {
+  SessionParameters parameters{peer_role_,
+                               (expected_role_ ? greeting_ : peer_greeting_).traffic_class};
+  if (parameters.traffic_class == TrafficClass::kControl || greeting_.encrypt_payload ||
+      peer_greeting_.encrypt_payload) {
+    parameters.secrets = secrets_;
+  }
+  return parameters;
+}
+
+Result<TlsSession::Progress> TlsSession::authenticate_peer() {
+  const int result = SSL_do_handshake(session_.get());
+  if (result != 1) return classify_failure(result);
+  const X509* certificate = SSL_get0_peer_certificate(session_.get());
+  if (certificate == nullptr) return make_error(EACCES, "the peer sent no certificate");
+  SEAMFS_CHECK(secrets_.send.sequence_number == 1 && secrets_.receive.sequence_number == 1);
+  const auto role = get_certificate_role(*certificate);
+  SEAMFS_RETURN_IF_ERROR(role);
+  if (expected_role_ && *role != *expected_role_) {
+    return make_error(EACCES, "the peer's certificate has role {}, expected {}",
+                      get_role_name(*role), get_role_name(*expected_role_));
+  }
+  peer_role_ = *role;
+  return Progress::kDone;
+}
+
+Result<TlsSession::Progress> TlsSession::send_greeting() {
+  const EncodedGreeting encoded{
+      .is_data_connection = greeting_.traffic_class == TrafficClass::kData,
+      .encrypt_payload = greeting_.encrypt_payload};
+  SSL_set_mode(session_.get(), SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
+  const int size = SSL_write(session_.get(), &encoded, sizeof(encoded));
+  return size > 0 ? Progress::kDone : classify_failure(size);
+}
+
+Result<TlsSession::Progress> TlsSession::receive_greeting() {
+  EncodedGreeting encoded;
+  const int size = SSL_read(session_.get(), &encoded, sizeof(encoded));
+  if (size <= 0) return classify_failure(size);
+  const bool has_magic = size == sizeof(encoded) && encoded.magic == EncodedGreeting().magic;
+  if (has_magic && encoded.version != kProtocolVersion) {
+    return make_error(EPROTO, "the peer has protocol version {}, expected {}", encoded.version,
+                      kProtocolVersion);
+  }
+  if (!has_magic || SSL_pending(session_.get()) != 0) {
+    return make_error(EPROTO, "the peer is not a SeamFS node: malformed greeting");
+  }
+  peer_greeting_ = {encoded.is_data_connection != 0 ? TrafficClass::kData : TrafficClass::kControl,
+                    encoded.encrypt_payload != 0};
+  return Progress::kDone;
+}
+
+Result<TlsSession::Progress> TlsSession::classify_failure(int return_value) {
+  const int system_error = errno;
+  const int kind = SSL_get_error(session_.get(), return_value);
+  if (kind == SSL_ERROR_WANT_READ) return Progress::kNeedsRead;
+  if (kind == SSL_ERROR_WANT_WRITE) return Progress::kNeedsWrite;
+  if (const long code = SSL_get_verify_result(session_.get()); code != X509_V_OK) {
+    return make_error(EACCES, "the peer's certificate {}", describe_verification_error(code));
+  }
+  if (kind == SSL_ERROR_SYSCALL && system_error != 0) {
+    return make_error(system_error, "{}", std::strerror(system_error));
+  }
+  switch (kind == SSL_ERROR_SSL ? ERR_GET_REASON(ERR_peek_error()) : 0) {
+    case 0:
+    case SSL_R_UNEXPECTED_EOF_WHILE_READING:
+      return make_error(ECONNRESET, "connection closed by the peer during the handshake");
+    case SSL_R_PEER_DID_NOT_RETURN_A_CERTIFICATE:
+      return make_error(EACCES, "the peer sent no certificate");
+    case SSL_R_TLSV1_ALERT_UNKNOWN_CA:
+    case SSL_R_TLSV1_ALERT_DECRYPT_ERROR:
+    case SSL_R_SSLV3_ALERT_BAD_CERTIFICATE:
+    case SSL_R_SSLV3_ALERT_CERTIFICATE_EXPIRED:
+    case SSL_R_SSLV3_ALERT_UNSUPPORTED_CERTIFICATE:
+      return make_error(EACCES, "the peer refused this node's certificate: {}",
+                        take_openssl_error());
+    default:
+      return make_error(EPROTO, "the peer is not a SeamFS node: TLS handshake failed: {}",
+                        take_openssl_error());
+  }
+}
+
+}  // namespace seamfs::rpc

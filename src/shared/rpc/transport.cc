@@ -1,0 +1,205 @@
+#include "shared/rpc/transport.h"
+
+#include <map>
+
+#include "shared/common/process.h"
+#include "shared/rpc/connection.h"
+#include "shared/rpc/listener.h"
+#include "shared/rpc/threaded_runtime.h"
+#include "shared/rpc/transport_loops.h"
+
+namespace seamfs::rpc {
+namespace {
+
+using Output = ThreadedRuntime::Output;
+
+ConnectionId allocate_connection_id() {
+  static std::atomic<ConnectionId> last_id = 0;
+  return ++last_id;
+}
+
+class TcpTransport final : public Transport, private FrameInbox::Receiver {
+ public:
+  TcpTransport(const TransportOptions& options, OpensslPointer<SSL_CTX> tls_context)
+      : encrypt_payload_(options.encrypt_payload),
+        tls_context_(std::move(tls_context)),
+        loops_(options.data_thread_count) {
+    FrameInbox::Receiver& receiver = *this;
+    for (EventLoop* loop : loops_.list_connection_loops())
+      inboxes_.try_emplace(loop, *loop, runtime_, receiver);
+  }
+  ~TcpTransport() override { TcpTransport::stop(); }
+
+  [[nodiscard]] TimePoint get_time() const override { return runtime_.get_time(); }
+  [[nodiscard]] int64_t get_wall_time_ns() const override { return runtime_.get_wall_time_ns(); }
+  uint64_t generate_random() override { return runtime_.generate_random(); }
+  TimerId schedule(Duration delay, Task task) override {
+    return runtime_.schedule(delay, std::move(task));
+  }
+  void cancel(TimerId timer) override { runtime_.cancel(timer); }
+  void defer(Task task) override { runtime_.defer(std::move(task)); }
+  void defer_output(Task task) override { runtime_.defer_output(std::move(task)); }
+  void run_after_unlock(Task task) override { runtime_.run_after_unlock(std::move(task)); }
+  void run_exclusive(Task task) override { runtime_.run_exclusive(std::move(task)); }
+  void run_exclusive_and_send(Task task) override {
+    runtime_.run_exclusive(std::move(task), Output::kDirect);
+  }
+  void send_directly() override { runtime_.set_output_mode(Output::kDirect); }
+  void submit_exclusive(Task task) override { runtime_.submit_exclusive(std::move(task)); }
+
+  void stop() override {
+    runtime_.stop();
+    loops_.stop();
+    listeners_.clear();
+    for (const auto& [id, entry] : connections_) {
+      entry.connection->close_socket();
+      if (const auto handshake = entry.handshake.lock()) handshake->cancel();
+    }
+    connections_.clear();
+  }
+
+  Status listen(const std::string& address, ConnectionHandler& handler) override {
+    raise_descriptor_limit();  // A server has a connection for each client.
+    auto socket = open_listening_socket(address);
+    SEAMFS_RETURN_IF_ERROR(socket);
+    listeners_.push_back(std::make_unique<Listener>(
+        loops_.get_handshake_loop(), *tls_context_, Greeting{.encrypt_payload = encrypt_payload_},
+        std::move(*socket), [this, &handler](AuthenticatedSocket accepted) {
+          const SessionParameters& parameters = accepted.parameters;
+          EventLoop& loop = loops_.select_loop(parameters.traffic_class, parameters.peer_role);
+          loop.post_task([this, &loop, &handler, accepted = std::move(accepted)]() mutable {
+            adopt_socket(loop, std::move(accepted), handler);
+          });
+        }));
+    return {};
+  }
+
+  ConnectionId connect(const std::string& address, Role expected_role, TrafficClass traffic_class,
+                       ConnectionHandler& handler) override {
+    const ConnectionId id = allocate_connection_id();
+    EventLoop& loop = loops_.select_loop(traffic_class, std::nullopt);
+    auto connection = create_connection(id, loop);
+    auto handshake = std::make_shared<Handshake>(
+        loops_.get_handshake_loop(), *tls_context_, Greeting{traffic_class, encrypt_payload_},
+        [&loop, connection](Result<AuthenticatedSocket> socket) {
+          loop.post_task([connection, socket = std::move(socket)]() mutable {
+            connection->start(std::move(socket));
+          });
+        });
+    connections_.emplace(id, Entry{std::move(connection), &handler, handshake});
+    post_to_handshake_loop([handshake = std::move(handshake), address, expected_role] {
+      handshake->start_as_client(address, expected_role);
+    });
+    return id;
+  }
+
+  void send(ConnectionId id, wire::Envelope header, BufferList payload) override {
+    const Entry* entry = find_entry(id);
+    if (entry == nullptr || !entry->connection->request_send(header, std::move(payload))) return;
+    // Payloads must not delay the heartbeats of the control loop.
+    if (runtime_.get_output_mode() == Output::kHandedOver || loops_.is_dedicated_control_thread()) {
+      return wake_after_unlock(entry->connection);
+    }
+    runtime_.run_after_unlock([connection = entry->connection] { connection->write_directly(); });
+  }
+
+  void close(ConnectionId id) override {
+    auto node = connections_.extract(id);
+    if (node.empty()) return;
+    Entry& entry = node.mapped();
+    entry.connection->request_close();
+    wake_after_unlock(std::move(entry.connection));
+    if (auto handshake = entry.handshake.lock()) {
+      post_to_handshake_loop([handshake = std::move(handshake)] { handshake->cancel(); });
+    }
+  }
+
+  [[nodiscard]] size_t get_queued_bytes(ConnectionId id) const override {
+    const Entry* entry = find_entry(id);
+    return entry != nullptr ? entry->connection->get_queued_bytes() : 0;
+  }
+
+  void set_receive_paused(ConnectionId id, bool is_paused) override {
+    const Entry* entry = find_entry(id);
+    if (entry != nullptr && entry->connection->request_pause(is_paused)) {
+      wake_after_unlock(entry->connection);
+    }
+  }
+
+ private:
+  struct Entry {
+    std::shared_ptr<Connection> connection;
+    ConnectionHandler* handler = nullptr;
+    std::weak_ptr<Handshake> handshake;
+  };
+
+  void dispatch_message(ReceivedMessage message) override {
+    if (const Entry* entry = find_entry(message.connection))
+      entry->handler->handle_message(std::move(message));
+  }
+
+  void dispatch_failure(ConnectionId id, const Error& reason) override {
+    const Entry* entry = find_entry(id);
+    if (entry == nullptr) return;
+    ConnectionHandler& handler = *entry->handler;
+    close(id);
+    handler.handle_close(id, reason);
+  }
+
+  [[nodiscard]] const Entry* find_entry(ConnectionId id) const {
+    const auto entry = connections_.find(id);
+    return entry != connections_.end() ? &entry->second : nullptr;
+  }
+
+  std::shared_ptr<Connection> create_connection(ConnectionId id, EventLoop& loop) {
+    return std::make_shared<Connection>(id, loop, inboxes_.at(&loop));
+  }
+
+  // Runs on the thread of `loop`.
+  void adopt_socket(EventLoop& loop, AuthenticatedSocket socket, ConnectionHandler& handler) {
+    const ConnectionId id = allocate_connection_id();
+    const auto connection = create_connection(id, loop);
+    run_exclusive([&] {
+      connections_.emplace(id, Entry{connection, &handler});
+      handler.handle_accept(id, socket.parameters.peer_role);
+    });
+    connection->start(std::move(socket));
+  }
+
+  void wake_after_unlock(std::shared_ptr<Connection> connection) {
+    runtime_.run_after_unlock([connection = std::move(connection)] { connection->wake_loop(); });
+  }
+
+  void post_to_handshake_loop(Task task) {
+    runtime_.run_after_unlock([this, task = std::move(task)]() mutable {
+      loops_.get_handshake_loop().post_task(std::move(task));
+    });
+  }
+
+  const bool encrypt_payload_;
+  OpensslPointer<SSL_CTX> tls_context_;
+  std::map<const EventLoop*, FrameInbox> inboxes_;
+  TransportLoops loops_;
+  ThreadedRuntime runtime_{loops_.get_control_loop(), loops_.get_task_loop()};
+
+  // Guarded by the runtime lock.
+  std::vector<std::unique_ptr<Listener>> listeners_;
+  absl::flat_hash_map<ConnectionId, Entry> connections_;
+};
+
+}  // namespace
+}  // namespace seamfs::rpc
+
+namespace seamfs {
+
+Result<std::unique_ptr<Transport>> Transport::create(const TransportOptions& options) {
+  auto tls_context = rpc::create_tls_context(options.tls);
+  SEAMFS_RETURN_IF_ERROR(tls_context);
+  try {
+    return std::make_unique<rpc::TcpTransport>(options, std::move(*tls_context));
+  } catch (const std::system_error& error) {
+    return make_error(error.code().value(), "cannot start the network threads: {}", error.what());
+  }
+}
+
+}  // namespace seamfs

@@ -1,0 +1,67 @@
+#include "tools/admin/admin_connection.h"
+
+#include "shared/protocol/conversions.h"
+
+namespace seamfs {
+
+Result<std::unique_ptr<AdminConnection>> AdminConnection::create(
+    const std::filesystem::path& cluster_file) {
+  const auto config = load_client_config(cluster_file);
+  SEAMFS_RETURN_IF_ERROR(config);
+  auto transport = Transport::create(config->transport);
+  SEAMFS_RETURN_IF_ERROR(transport);
+  return std::make_unique<AdminConnection>(std::move(*transport), config->client);
+}
+
+AdminConnection::AdminConnection(std::unique_ptr<Transport> transport, const ClientOptions& options)
+    : transport_(std::move(transport)),
+      manager_addresses_(options.manager_addresses),
+      link_(*transport_, *transport_, options.manager_addresses, *this),
+      default_timeout_(options.connect_timeout) {
+  transport_->run_exclusive([this] { link_.start(); });
+}
+
+AdminConnection::~AdminConnection() { transport_->stop(); }
+
+Result<wire::ManagerResponse> AdminConnection::call(wire::ManagerRequest request,
+                                                    std::optional<Duration> timeout) {
+  std::future<wire::ManagerResponse> future;
+  transport_->run_exclusive([&] {
+    request.set_request_id(++last_request_id_);
+    request_ = request;
+    response_ = {};
+    future = response_.get_future();
+    link_.send(request);
+  });
+  if (future.wait_for(timeout.value_or(default_timeout_)) != std::future_status::ready) {
+    Error error{ETIMEDOUT, "the leading manager does not answer"};
+    transport_->run_exclusive([&] {
+      request_.reset();
+      if (!link_.is_connected()) error = link_.get_connect_error();
+    });
+    return std::unexpected(error);
+  }
+  wire::ManagerResponse response = future.get();
+  if (response.has_error()) return std::unexpected(decode_error(response.error()));
+  return response;
+}
+
+Result<wire::ClusterStatus> AdminConnection::get_status(std::optional<Duration> timeout) {
+  wire::ManagerRequest request;
+  request.mutable_get_status();
+  const auto response = call(request, timeout);
+  SEAMFS_RETURN_IF_ERROR(response);
+  return response->status();
+}
+
+void AdminConnection::handle_manager_connect() {
+  if (request_) link_.send(*request_);
+}
+
+void AdminConnection::handle_manager_response(wire::ManagerResponse response) {
+  if (!request_ || response.request_id() != request_->request_id()) return;
+  request_.reset();
+  response_.set_value(std::move(response));
+}
+
+}  // namespace seamfs

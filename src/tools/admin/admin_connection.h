@@ -1,0 +1,44 @@
+#pragma once
+
+#include <filesystem>
+#include <future>
+#include <memory>
+#include <optional>
+
+#include "shared/cluster/manager_link.h"
+#include "shared/config/client_config.h"
+#include "shared/rpc/transport.h"
+#include "tools/admin/manager_probe.h"
+
+namespace seamfs {
+
+// Blocking calls to the leading manager, without a session. Not thread-safe.
+class AdminConnection : private ManagerLink::Listener {
+ public:
+  static Result<std::unique_ptr<AdminConnection>> create(const std::filesystem::path& cluster_file);
+  AdminConnection(std::unique_ptr<Transport> transport, const ClientOptions& options);
+  ~AdminConnection() override;
+
+  // The default timeout is the cluster file's connect timeout. The request may be sent twice.
+  Result<wire::ManagerResponse> call(wire::ManagerRequest request,
+                                     std::optional<Duration> timeout = {});
+  Result<wire::ClusterStatus> get_status(std::optional<Duration> timeout = {});
+  // Returns a warning for each manager that refuses connections.
+  std::vector<std::string> list_manager_warnings() {
+    return probe_managers(*transport_, manager_addresses_);
+  }
+
+ private:
+  void handle_manager_connect() override;
+  void handle_manager_response(wire::ManagerResponse response) override;
+
+  std::unique_ptr<Transport> transport_;
+  std::vector<std::string> manager_addresses_;
+  ManagerLink link_;
+  Duration default_timeout_;
+  uint64_t last_request_id_ = 0;
+  std::optional<wire::ManagerRequest> request_;
+  std::promise<wire::ManagerResponse> response_;
+};
+
+}  // namespace seamfs

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "shared/common/types.h"
+#include "shared/protocol/control.pb.h"
+
+namespace seamfs {
+
+struct ServerHealth {
+  wire::Server server;
+  wire::ServerStatistics statistics;
+  std::string state;       // up, draining, drained, down or out.
+  size_t group_count = 0;  // Groups in which it is an in-sync member.
+  size_t primary_count = 0;
+};
+
+struct Health {
+  bool is_serving = false;  // Every group accepts reads and writes.
+  bool is_fully_replicated = false;
+  size_t group_count = 0;
+  size_t degraded_group_count = 0;
+  size_t moving_group_count = 0;  // Fully replicated, and being copied to another server.
+  std::map<ServerId, ServerHealth> servers;
+  std::vector<std::string> problems;  // Each says what is wrong and what to do.
+  std::vector<std::string> warnings;  // The same, for conditions that do not affect service yet.
+};
+
+Health assess_health(const wire::ClusterStatus& status);
+
+}  // namespace seamfs

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "shared/rpc/transport.h"
+
+namespace seamfs {
+
+// Connects to every manager, and returns a warning for each connection that fails within 0.1 s.
+// A standby sends nothing, so a manager that is paused or cut off causes no warning. Blocks.
+std::vector<std::string> probe_managers(Transport& transport,
+                                        const std::vector<std::string>& addresses);
+
+}  // namespace seamfs

@@ -1,0 +1,163 @@
+#include "tools/admin/status_report.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "shared/metrics/exporter.h"
+#include "tools/admin/health.h"
+
+namespace seamfs {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using Statistics = wire::ServerStatistics;
+
+double to_gigabytes(uint64_t byte_count) { return static_cast<double>(byte_count) / 1e9; }
+
+std::string dump_json(const Json& json) {
+  return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+Json convert_statistics(const google::protobuf::Message& statistics) {
+  Json json;
+  for (const Metric& metric : list_metrics("", statistics)) json[metric.name] = metric.value;
+  return json;
+}
+
+std::string format_summary(const wire::ClusterStatus& status, const Health& health) {
+  std::string text = fmt::format(
+      "{}: {} of {} groups fully replicated, {} moving; {} clients; manager-{} leads\n",
+      health.problems.empty() ? "Healthy" : (health.is_serving ? "Degraded" : "Unavailable"),
+      health.group_count - health.degraded_group_count, health.group_count,
+      health.moving_group_count, status.manager_statistics().sessions(), status.leader_index());
+  for (const auto& problem : health.problems) text += fmt::format("Problem: {}\n", problem);
+  for (const auto& warning : health.warnings) text += fmt::format("Warning: {}\n", warning);
+  return text;
+}
+
+// The increase of the counters over one interval, for one server or for all.
+struct Increase {
+  double saved_bytes = 0;
+  double read_bytes = 0;
+  double flushes = 0;
+  double flush_microseconds = 0;
+  double lease_requests = 0;
+  double revokes = 0;
+  double resync_bytes = 0;
+  uint64_t resync_pending_chunks = 0;
+
+  void add_server(const Statistics& previous, const Statistics& current) {
+    const auto subtract = [&](uint64_t (Statistics::*get_counter)() const) {
+      const uint64_t before = (previous.*get_counter)();
+      const uint64_t after = (current.*get_counter)();
+      return static_cast<double>(after >= before ? after - before : after);  // A restart resets it.
+    };
+    saved_bytes += subtract(&Statistics::saved_bytes_total);
+    read_bytes += subtract(&Statistics::read_bytes_total);
+    flushes += subtract(&Statistics::flushes_total);
+    flush_microseconds += subtract(&Statistics::flush_microseconds_total);
+    lease_requests += subtract(&Statistics::lease_requests_total);
+    revokes += subtract(&Statistics::revokes_total);
+    resync_bytes += subtract(&Statistics::resync_bytes_total);
+    resync_pending_chunks += current.resync_pending_chunks();
+  }
+
+  [[nodiscard]] std::string format_row(const std::string& name, double seconds) const {
+    return fmt::format(
+        "{:<11}{:>11.1f}{:>11.1f}{:>10.0f}{:>10.2f}{:>9.0f}{:>10.0f}{:>13.1f}{:>12}\n", name,
+        saved_bytes / seconds / 1e6, read_bytes / seconds / 1e6, flushes / seconds,
+        flush_microseconds / std::max(flushes, 1.0) / 1e3, lease_requests / seconds,
+        revokes / seconds, resync_bytes / seconds / 1e6, resync_pending_chunks);
+  }
+};
+
+std::string get_session_state(const wire::Session& session) {
+  return session.state() == wire::Session::ACTIVE ? "active" : "expiring";
+}
+
+}  // namespace
+
+std::string format_status_text(const wire::ClusterStatus& status) {
+  const Health health = assess_health(status);
+  std::string text = format_summary(status, health);
+  text += fmt::format("\n{:<11}{:<24}{:<9}{:>7}{:>10}{:>11}{:>10}\n", "SERVER", "ADDRESS", "STATE",
+                      "GROUPS", "PRIMARY", "STORED GB", "FREE GB");
+  for (const auto& [id, server] : health.servers) {
+    text += fmt::format("server-{:<4}{:<24}{:<9}{:>7}{:>10}{:>11.1f}{:>10.1f}{}\n", id,
+                        server.server.address(), server.state, server.group_count,
+                        server.primary_count, to_gigabytes(server.statistics.stored_bytes()),
+                        to_gigabytes(server.statistics.free_bytes()),
+                        server.statistics.scrubs_running() > 0 ? "  scrubbing" : "");
+  }
+  return text;
+}
+
+std::string format_status_json(const wire::ClusterStatus& status) {
+  const Health health = assess_health(status);
+  Json servers = Json::array();
+  for (const auto& [id, server] : health.servers) {
+    servers.push_back({{"id", id},
+                       {"address", server.server.address()},
+                       {"failure_domain", server.server.host()},
+                       {"state", server.state},
+                       {"incarnation", server.server.incarnation()},
+                       {"groups", server.group_count},
+                       {"primary_groups", server.primary_count},
+                       {"statistics", convert_statistics(server.statistics)}});
+  }
+  return dump_json({{"serving", health.is_serving},
+                    {"fully_replicated", health.is_fully_replicated},
+                    {"groups", health.group_count},
+                    {"degraded_groups", health.degraded_group_count},
+                    {"moving_groups", health.moving_group_count},
+                    {"problems", health.problems},
+                    {"warnings", health.warnings},
+                    {"revision", status.map().revision()},
+                    {"leading_manager", status.leader_index()},
+                    {"manager_statistics", convert_statistics(status.manager_statistics())},
+                    {"servers", servers}});
+}
+
+std::string format_rates(const wire::ClusterStatus& previous, const wire::ClusterStatus& current,
+                         Duration interval) {
+  const double seconds = std::chrono::duration<double>(interval).count();
+  const Health health = assess_health(current);
+  Increase total;
+  std::string rows;
+  for (const auto& [id, server] : health.servers) {
+    const auto before = previous.server_statistics().find(id);
+    if (before == previous.server_statistics().end()) continue;
+    Increase increase;
+    increase.add_server(before->second, server.statistics);
+    total.add_server(before->second, server.statistics);
+    rows += increase.format_row(fmt::format("server-{}", id), seconds);
+  }
+  return format_summary(current, health) +
+         fmt::format("\n{:<11}{:>11}{:>11}{:>10}{:>10}{:>9}{:>10}{:>13}{:>12}\n", "SERVER",
+                     "SAVED MB/s", "READ MB/s", "FLUSHES/s", "FLUSH ms", "LEASES/s", "REVOKES/s",
+                     "REBUILD MB/s", "CHUNKS LEFT") +
+         total.format_row("total", seconds) + rows;
+}
+
+std::string format_sessions_text(const wire::SessionList& sessions) {
+  std::string text = fmt::format("{:<10}{:<10}{:<10}{}\n", "SESSION", "STATE", "PID", "NODE");
+  for (const auto& entry : sessions.entries()) {
+    text += fmt::format("{:<10}{:<10}{:<10}{:?}\n", entry.session().id(),
+                        get_session_state(entry.session()), entry.process_id(), entry.node_name());
+  }
+  return text;
+}
+
+std::string format_sessions_json(const wire::SessionList& sessions) {
+  Json entries = Json::array();
+  for (const auto& entry : sessions.entries()) {
+    entries.push_back({{"session", entry.session().id()},
+                       {"state", get_session_state(entry.session())},
+                       {"process_id", entry.process_id()},
+                       {"node", entry.node_name()}});
+  }
+  return dump_json(entries);
+}
+
+}  // namespace seamfs

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "tools/bench/measurements.h"
+#include "tools/bench/survey_layout.h"
+
+namespace seamfs::bench {
+
+// The memory that the processes of one machine share.
+struct SharedState {
+  Measurements measurements;
+  Counter ready_node_count;
+  std::atomic<bool> is_aborted = false;
+  Counter message_count;
+  std::array<Counter, kMaxFileCount> file_ends;  // Of the bytes that were saved or verified.
+};
+
+// What every node of a run needs.
+struct SurveyContext {
+  // Prints one line on stderr, up to a limit for the whole run.
+  void print_problem(std::string_view message) const;
+
+  const SurveyOptions& options;
+  const SurveyLayout layout;
+  SharedState& shared;
+  // Each writer's records in the saved log, if a run verifies only those.
+  std::vector<uint64_t> saved_counts;
+};
+
+}  // namespace seamfs::bench

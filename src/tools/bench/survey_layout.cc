@@ -1,0 +1,67 @@
+#include "tools/bench/survey_layout.h"
+
+#include <fmt/core.h>
+
+#include <cmath>
+
+#include "shared/common/arithmetic.h"
+#include "tools/bench/record_data.h"
+
+namespace seamfs::bench {
+
+SurveyLayout::SurveyLayout(const SurveyOptions& options) : options_(options) {
+  for (uint32_t writer = 0; writer < options.writer_count; ++writer) {
+    total_speed_ += get_relative_speed(writer);
+  }
+}
+
+std::string SurveyLayout::get_file_name(uint32_t file_index) const {
+  return options_.file_count == 1 ? options_.file_name
+                                  : fmt::format("{}.{}", options_.file_name, file_index);
+}
+
+uint64_t SurveyLayout::get_file_key(uint32_t file_index) const {
+  return mix_bits(mix_bits(options_.seed) + file_index);
+}
+
+uint32_t SurveyLayout::get_writer_count(uint32_t file_index) const {
+  return divide_rounding_up(options_.writer_count - file_index, options_.file_count);
+}
+
+uint64_t SurveyLayout::get_slot_offset(uint32_t file_index, uint64_t slot) const {
+  const uint64_t offset = options_.file_header_bytes + slot * options_.record_bytes;
+  if (!options_.has_random_sizes || slot == 0) return offset;
+  // Moving each boundary at random keeps the offset computable without a table.
+  const uint64_t max_shift = options_.record_bytes * 7 / 16;
+  return offset - max_shift + mix_bits(~get_file_key(file_index) + slot) % (2 * max_shift + 1);
+}
+
+ByteRange SurveyLayout::get_slot_range(uint32_t file_index, uint64_t slot) const {
+  return {get_slot_offset(file_index, slot), get_slot_offset(file_index, slot + 1)};
+}
+
+ByteRange SurveyLayout::get_record_range(uint32_t writer, uint64_t record_index) const {
+  const uint32_t file_index = get_file_index(writer);
+  return get_slot_range(file_index,
+                        record_index * get_writer_count(file_index) + writer / options_.file_count);
+}
+
+uint64_t SurveyLayout::get_max_record_bytes() const {
+  return options_.record_bytes * (options_.has_random_sizes ? 2 : 1);
+}
+
+double SurveyLayout::get_relative_speed(uint32_t writer) const {
+  return std::pow(options_.speed_ratio, -1.0 * writer / std::max(options_.writer_count - 1, 1U));
+}
+
+uint64_t SurveyLayout::get_record_count(uint32_t writer) const {
+  if (options_.duration_seconds > 0) return UINT64_MAX;
+  return std::ceil(get_share(writer) * options_.total_bytes / options_.record_bytes - 1e-9);
+}
+
+uint32_t SurveyLayout::get_batch_records() const {
+  if (options_.batch_records != 0) return options_.batch_records;
+  return std::clamp<uint64_t>(2 * kMiB / options_.record_bytes, 1, 32);
+}
+
+}  // namespace seamfs::bench

@@ -1,0 +1,129 @@
+#include <fcntl.h>
+
+#include <map>
+#include <thread>
+
+#include "tools/bench/survey_node.h"
+#include "tools/bench/writer_follower.h"
+
+namespace seamfs::bench {
+namespace {
+
+using ReadJob = std::move_only_function<Status()>;
+
+// Returns the first error, after all threads have ended.
+Status run_jobs(std::vector<ReadJob>& jobs, size_t thread_count) {
+  std::vector<Status> results(jobs.size());
+  std::atomic<size_t> next_index = 0;
+  std::vector<std::jthread> threads(std::min(thread_count, jobs.size()));
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (size_t index = next_index++; index < jobs.size(); index = next_index++) {
+        results[index] = jobs[index]();
+      }
+    });
+  }
+  threads.clear();
+  for (const Status& result : results) SEAMFS_RETURN_IF_ERROR(result);
+  return {};
+}
+
+class SurveyReader final : public SurveyNode {
+ public:
+  SurveyReader(const SurveyContext& context, SurveyStorage& storage, uint32_t reader)
+      : context_(context),
+        options_(context.options),
+        layout_(context.layout),
+        storage_(storage),
+        reader_(reader) {}
+
+  Status open_files() override {
+    return options_.reads_sequentially ? plan_sequential_reads() : plan_followers();
+  }
+
+  Status run_workload() override {
+    // A thread for each live writer, so that a slow or dead one delays only its own records.
+    Status status =
+        run_jobs(jobs_, options_.is_verify_only ? options_.verify_thread_count : jobs_.size());
+    context_.shared.measurements.last_reader_end_time.raise_to(get_wall_time_ns());
+    return status;
+  }
+
+ private:
+  Result<SurveyFile*> get_file(uint32_t file_index) {
+    std::unique_ptr<SurveyFile>& file = files_[file_index];
+    if (!file) {
+      auto opened = storage_.open_file(layout_.get_file_name(file_index),
+                                       options_.is_verify_only ? O_RDONLY : O_RDONLY | O_CREAT);
+      SEAMFS_RETURN_IF_ERROR(opened);
+      file = std::move(*opened);
+    }
+    return file.get();
+  }
+
+  Status plan_followers() {
+    for (uint32_t writer = reader_; writer < options_.writer_count;
+         writer += options_.reader_count) {
+      const auto file = get_file(layout_.get_file_index(writer));
+      SEAMFS_RETURN_IF_ERROR(file);
+      jobs_.emplace_back([follower = WriterFollower(context_, **file, writer)]() mutable {
+        // Moved, so that its buffer is freed when the job ends.
+        return WriterFollower(std::move(follower)).verify_records();
+      });
+    }
+    return {};
+  }
+
+  // Every thread of every reader gets one contiguous part of each file.
+  Status plan_sequential_reads() {
+    const uint64_t thread_count = options_.verify_thread_count;
+    const uint64_t part_count = thread_count * options_.reader_count;
+    for (uint32_t file_index = 0; file_index < options_.file_count; ++file_index) {
+      const auto file = get_file(file_index);
+      SEAMFS_RETURN_IF_ERROR(file);
+      const uint64_t slot_count =
+          layout_.get_record_count(0) * layout_.get_writer_count(file_index);
+      for (uint64_t part = reader_ * thread_count; part < (reader_ + 1) * thread_count; ++part) {
+        jobs_.emplace_back([=, this, file = *file]() -> Status {
+          RecordChecker checker(context_, *file, file_index);
+          if (part == 0) SEAMFS_RETURN_IF_ERROR(checker.verify_file_header());
+          return verify_slots(checker, file_index, slot_count * part / part_count,
+                              slot_count * (part + 1) / part_count);
+        });
+      }
+    }
+    return {};
+  }
+
+  Status verify_slots(RecordChecker& checker, uint32_t file_index, uint64_t slot,
+                      uint64_t end_slot) const {
+    while (slot < end_slot && !context_.shared.is_aborted) {
+      std::vector<ByteRange> ranges(
+          std::min<uint64_t>(layout_.get_batch_records(), end_slot - slot));
+      for (ByteRange& range : ranges) range = layout_.get_slot_range(file_index, slot++);
+      const auto verifications = checker.read_adjacent_records(ranges);
+      SEAMFS_RETURN_IF_ERROR(verifications);
+      for (size_t index = 0; index < ranges.size(); ++index) {
+        checker.count_record(ranges[index], (*verifications)[index]);
+      }
+    }
+    return {};
+  }
+
+  const SurveyContext& context_;
+  const SurveyOptions& options_;
+  const SurveyLayout& layout_;
+  SurveyStorage& storage_;
+  const uint32_t reader_;
+  std::map<uint32_t, std::unique_ptr<SurveyFile>> files_;
+  std::vector<ReadJob> jobs_;
+};
+
+}  // namespace
+
+std::unique_ptr<SurveyNode> create_reader(const SurveyContext& context, SurveyStorage& storage,
+                                          uint32_t reader) {
+  return std::make_unique<SurveyReader>(context, storage, reader);
+}
+
+}  // namespace seamfs::bench

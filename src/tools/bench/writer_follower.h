@@ -1,0 +1,31 @@
+#pragma once
+
+#include "tools/bench/record_checker.h"
+
+namespace seamfs::bench {
+
+// Verifies the records of one writer in order: as they appear, or in a verify-only run at once.
+class WriterFollower {
+ public:
+  WriterFollower(const SurveyContext& context, SurveyFile& file, uint32_t writer);
+
+  // Fails if a read fails or the next record does not arrive within the timeout.
+  Status verify_records();
+
+ private:
+  [[nodiscard]] uint64_t choose_batch_size() const;
+  Status verify_next_batch();
+  void accept_record(ByteRange range, const Verification& verification);
+
+  const SurveyContext& context_;
+  const SurveyOptions& options_;
+  const uint32_t writer_;
+  const bool is_polling_;
+  RecordChecker checker_;
+  uint64_t record_count_;
+  uint64_t next_index_ = 0;
+  uint64_t first_write_time_ = 0;
+  uint64_t last_write_time_ = 0;
+};
+
+}  // namespace seamfs::bench

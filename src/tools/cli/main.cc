@@ -1,0 +1,32 @@
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "client/fuse/mount_command.h"
+#include "shared/common/process.h"
+#include "tools/admin/commands.h"
+#include "tools/bench/bench_command.h"
+#include "tools/daemon/commands.h"
+#include "tools/deployment/commands.h"
+#include "tools/inspect/commands.h"
+
+int main(int argument_count, char** arguments) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("seamfs"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e %l %v");
+  spdlog::cfg::load_env_levels();
+  // A process may have a connection for each client, or run many clients.
+  seamfs::raise_descriptor_limit();
+
+  CLI::App app("SeamFS: many machines write one file through byte-exact caches", "seamfs");
+  app.set_version_flag("--version", "seamfs " SEAMFS_VERSION);
+  app.require_subcommand(1);
+  seamfs::add_deployment_commands(app);
+  seamfs::add_daemon_commands(app);
+  seamfs::add_mount_command(app);
+  seamfs::add_holes_command(app);
+  seamfs::add_extents_command(app);
+  seamfs::add_admin_commands(app);
+  seamfs::add_bench_command(app);
+  CLI11_PARSE(app, argument_count, arguments);
+  return 0;
+}

@@ -1,0 +1,127 @@
+#include "tools/daemon/commands.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "manager/etcd/etcd_store.h"
+#include "manager/etcd/member_monitor.h"
+#include "manager/etcd/supervisor.h"
+#include "manager/service/manager.h"
+#include "server/service/storage_server.h"
+#include "shared/common/durable_file.h"
+#include "shared/metrics/exporter.h"
+#include "shared/rpc/transport.h"
+#include "tools/daemon/node_config.h"
+
+namespace seamfs {
+namespace {
+
+// Blocks the termination signals in this thread and in those that it starts later.
+class TerminationSignals {
+ public:
+  TerminationSignals() {
+    sigemptyset(&signals_);
+    sigaddset(&signals_, SIGINT);
+    sigaddset(&signals_, SIGTERM);
+    pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
+  }
+
+  void wait_for_signal() const {
+    int signal_number = 0;
+    sigwait(&signals_, &signal_number);
+    spdlog::info("stopping on signal {}", signal_number);
+  }
+
+ private:
+  sigset_t signals_{};
+};
+
+template <typename Node>
+Result<std::unique_ptr<MetricsExporter>> export_statistics(const std::string& address,
+                                                           const char* prefix, Runtime& runtime,
+                                                           const Node& node) {
+  return MetricsExporter::start(address, [prefix, &runtime, &node] {
+    std::vector<Metric> metrics;
+    runtime.run_exclusive([&] { metrics = list_metrics(prefix, node.get_statistics()); });
+    return metrics;
+  });
+}
+
+// Skips the destructors, which would wait for a disk that may be hung.
+[[noreturn]] void exit_on_error(const Error& error) {
+  fmt::print(stderr, "seamfs: {}\n", error.message);
+  _exit(1);
+}
+
+Status run_server(const ServerConfig& config, Transport& transport,
+                  const TerminationSignals& signals) {
+  const auto store = open_store(transport, config.store);
+  SEAMFS_RETURN_IF_ERROR(store);
+  StorageServer server(transport, transport, **store, config.server, exit_on_error);
+  const absl::Cleanup stop_transport = [&] { transport.stop(); };
+
+  const auto exporter =
+      export_statistics(config.metrics_address, "seamfs_server_", transport, server);
+  SEAMFS_RETURN_IF_ERROR(exporter);
+  transport.run_exclusive([&] {
+    server.start([](const Status& status) {
+      if (!status) exit_on_error(status.error());
+    });
+  });
+  signals.wait_for_signal();
+  return {};
+}
+
+Status run_manager(const ManagerConfig& config, Transport& transport,
+                   const TerminationSignals& signals) {
+  const auto store = create_etcd_store(transport, config.etcd);
+  SEAMFS_RETURN_IF_ERROR(store);
+  const MemberMonitor monitor(config.etcd);
+  ManagerOptions options = config.manager;
+  options.list_store_warnings = [&monitor] { return monitor.list_warnings(); };
+  Manager manager(transport, transport, **store, std::move(options));
+  const absl::Cleanup stop_transport = [&] { transport.stop(); };
+
+  const auto exporter =
+      export_statistics(config.metrics_address, "seamfs_manager_", transport, manager);
+  SEAMFS_RETURN_IF_ERROR(exporter);
+  Status started;
+  transport.run_exclusive([&] { started = manager.start(); });
+  SEAMFS_RETURN_IF_ERROR(started);
+  SEAMFS_RETURN_IF_ERROR(create_synced_directories(config.etcd.pid_file.parent_path()));
+  const auto supervisor = EtcdSupervisor::start(config.etcd);
+  SEAMFS_RETURN_IF_ERROR(supervisor);
+  signals.wait_for_signal();
+  return {};
+}
+
+template <typename Config>
+void add_node_command(CLI::App& command,
+                      Result<Config> (*load_config)(const std::filesystem::path&),
+                      Status (*run_node)(const Config&, Transport&, const TerminationSignals&)) {
+  auto config_path = std::make_shared<std::string>();
+  command.add_option("NODE_FILE", *config_path, "node.toml, from `seamfs init`")->required();
+  set_action(command, [config_path, load_config, run_node]() -> Result<int> {
+    const TerminationSignals signals;
+    const auto config = load_config(*config_path);
+    SEAMFS_RETURN_IF_ERROR(config);
+    const auto transport = Transport::create(config->transport);
+    SEAMFS_RETURN_IF_ERROR(transport);
+    SEAMFS_RETURN_IF_ERROR(run_node(*config, **transport, signals));
+    return 0;
+  });
+}
+
+}  // namespace
+
+void add_daemon_commands(CLI::App& app) {
+  add_node_command(*app.add_subcommand("server", "Run a storage server"), load_server_config,
+                   run_server);
+  add_node_command(*app.add_subcommand("manager", "Run a manager and its etcd member"),
+                   load_manager_config, run_manager);
+}
+
+}  // namespace seamfs

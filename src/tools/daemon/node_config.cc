@@ -1,0 +1,95 @@
+#include "tools/daemon/node_config.h"
+
+#include <thread>
+
+#include "shared/config/setting_bounds.h"
+#include "shared/config/transport_settings.h"
+
+namespace seamfs {
+namespace {
+
+constexpr int64_t kDefaultServerMemoryMiB = 2048;
+
+void read_server_config(SettingsReader& settings, ServerConfig& config) {
+  ServerOptions& server = config.server;
+  server.id = settings.get_integer("id", setting_bounds::kServerId);
+  server.listen_address = settings.get_address("listen_address");
+  server.advertised_address = settings.get_address("address");
+  server.host = settings.get_string("failure_domain");
+  server.manager_addresses = settings.get_addresses("managers");
+
+  StoreOptions& store = config.store;
+  store.data_directories = settings.get_paths("data_directories");
+  store.cluster_id = settings.get_string("cluster_id");
+  store.server_id = server.id;
+  const int64_t capacity_mib =
+      settings.get_integer("capacity_mib", setting_bounds::kCapacityMiB, 0);
+  if (capacity_mib != 0) store.capacity_limit_bytes = capacity_mib * kMiB;
+
+  // An eighth of the budget admits requests as a primary. The rest of the half that the store
+  // does not get covers mutations as a backup, connections and allocator overhead.
+  const uint64_t memory_bytes =
+      settings.get_integer("memory_mib", setting_bounds::kMemoryMiB, kDefaultServerMemoryMiB) *
+      kMiB;
+  store.memory_budget_bytes = memory_bytes / 2;
+  server.max_pending_bytes = memory_bytes / 8;
+
+  config.transport =
+      read_transport_options(settings, std::clamp(std::thread::hardware_concurrency(), 1U, 8U));
+  config.metrics_address = settings.get_address("metrics_address");
+}
+
+void read_etcd_options(SettingsReader& settings, EtcdOptions& etcd) {
+  const auto client_addresses = settings.get_addresses("etcd_client_addresses");
+  const auto peer_addresses = settings.get_addresses("etcd_peer_addresses");
+  if (client_addresses.size() != peer_addresses.size()) {
+    settings.reject("etcd_peer_addresses", "must have as many entries as etcd_client_addresses");
+  }
+  for (size_t index = 0; index < std::min(client_addresses.size(), peer_addresses.size());
+       ++index) {
+    etcd.members.push_back(
+        {fmt::format("etcd-{}", index), client_addresses[index], peer_addresses[index]});
+  }
+  etcd.tls = read_tls_files(settings, "etcd_tls");
+  const auto directory = settings.get_path("etcd_directory").lexically_normal();
+  etcd.data_directory = directory / "data";
+  etcd.pid_file = directory / "pid";
+  etcd.log_file = directory / "log";
+}
+
+void read_manager_config(SettingsReader& settings, ManagerConfig& config) {
+  ManagerOptions& manager = config.manager;
+  manager.index = settings.get_integer("index", {0, 2});
+  manager.listen_address = settings.get_address("listen_address");
+  manager.cluster_id = settings.get_string("cluster_id");
+  manager.initial_server_count = settings.get_integer("initial_server_count", {3, 65536});
+  manager.group_count = settings.get_integer("group_count", setting_bounds::kGroupCount);
+  manager.session_timeout = std::chrono::seconds(
+      settings.get_integer("session_timeout_s", setting_bounds::kSessionTimeoutSeconds));
+  manager.replacement_timeout = std::chrono::seconds(
+      settings.get_integer("replacement_timeout_s", setting_bounds::kReplacementTimeoutSeconds));
+
+  read_etcd_options(settings, config.etcd);
+  config.etcd.member_index = manager.index;
+  config.etcd.cluster_id = manager.cluster_id;
+  config.transport.tls = read_tls_files(settings, "tls");
+  config.metrics_address = settings.get_address("metrics_address");
+}
+
+}  // namespace
+
+Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
+  ServerConfig config;
+  SEAMFS_RETURN_IF_ERROR(SettingsReader::read_file(
+      path, [&](SettingsReader& settings) { read_server_config(settings, config); }));
+  return config;
+}
+
+Result<ManagerConfig> load_manager_config(const std::filesystem::path& path) {
+  ManagerConfig config;
+  SEAMFS_RETURN_IF_ERROR(SettingsReader::read_file(
+      path, [&](SettingsReader& settings) { read_manager_config(settings, config); }));
+  return config;
+}
+
+}  // namespace seamfs

@@ -1,0 +1,164 @@
+#include "tools/deployment/cluster_files.h"
+
+#include <random>
+#include <regex>
+#include <sstream>
+
+#include "shared/common/durable_file.h"
+#include "shared/config/settings_reader.h"
+#include "shared/rpc/certificates.h"
+
+namespace seamfs {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string format_address(const std::string& host, int64_t port) {
+  return fmt::format("{}:{}", host, port);
+}
+
+class ClusterFileWriter {
+ public:
+  ClusterFileWriter(const ClusterSpec& spec, fs::path directory, const ClusterFileOptions& options)
+      : spec_(spec), directory_(std::move(directory)), options_(options) {}
+
+  Status write_all() {
+    SEAMFS_RETURN_IF_ERROR(load_or_create_identity());
+    SEAMFS_RETURN_IF_ERROR(write_client("admin", Role::kAdmin));
+    SEAMFS_RETURN_IF_ERROR(write_client("client", Role::kClient));
+    for (const auto& name : options_.extra_clients) {
+      static const std::regex kValidName(
+          "(?!(admin|authority|cluster)$|(server|manager|etcd)-\\d+$)\\w[\\w.-]{0,59}");
+      if (!std::regex_match(name, kValidName)) {
+        return make_error(EINVAL,
+                          "client name {:?} is reserved, or is not 1 to 60 letters, digits, "
+                          "dots, dashes and underscores",
+                          name);
+      }
+      SEAMFS_RETURN_IF_ERROR(write_client(name, Role::kClient));
+    }
+    for (const auto& server : spec_.servers) SEAMFS_RETURN_IF_ERROR(write_server(server));
+    for (size_t index = 0; index < spec_.managers.size(); ++index) {
+      SEAMFS_RETURN_IF_ERROR(write_manager(index));
+    }
+    return {};
+  }
+
+ private:
+  // etcd has its own authority, so that only managers can connect to it.
+  [[nodiscard]] AuthorityFiles get_authority(const std::string& name) const {
+    return {directory_ / "authority" / (name + ".pem"), directory_ / "authority" / (name + ".key")};
+  }
+
+  Status load_or_create_identity() {
+    const fs::path path = directory_ / "authority" / "identity.toml";
+    if (fs::exists(path)) {
+      return SettingsReader::read_file(path, [this](SettingsReader& settings) {
+        cluster_id_ = settings.get_string("cluster_id");
+      });
+    }
+    std::random_device random;
+    cluster_id_ = fmt::format("{:08x}{:08x}", random(), random());
+    SEAMFS_RETURN_IF_ERROR(create_synced_directories(path.parent_path()));
+    fs::permissions(path.parent_path(), fs::perms::owner_all);
+    SEAMFS_RETURN_IF_ERROR(create_authority("seamfs " + cluster_id_, get_authority("seamfs")));
+    SEAMFS_RETURN_IF_ERROR(create_authority("seamfs etcd " + cluster_id_, get_authority("etcd")));
+    return write_toml_file(path, toml::table{{"cluster_id", cluster_id_}});
+  }
+
+  // Issues a certificate into the directory request.name, and sets `key` in `table` to the
+  // paths, relative to `base_directory`.
+  Status add_certificate(const std::string& authority, CertificateRequest request,
+                         const fs::path& base_directory, const char* key, toml::table& table) {
+    const fs::path output = directory_ / request.name;
+    const TlsFiles files{output / (authority + "-authority.pem"), output / (authority + ".pem"),
+                         output / (authority + ".key")};
+    if (options_.renews_certificates || !fs::exists(files.certificate)) {
+      request.validity_days = static_cast<int>(spec_.certificate_days);
+      SEAMFS_RETURN_IF_ERROR(issue_certificate(get_authority(authority), request, files));
+    }
+    const auto make_relative = [&](const fs::path& path) {
+      return path.lexically_relative(base_directory).string();
+    };
+    table.insert(key, toml::table{{"authority", make_relative(files.authority)},
+                                  {"certificate", make_relative(files.certificate)},
+                                  {"key", make_relative(files.key)}});
+    return {};
+  }
+
+  [[nodiscard]] toml::array list_managers(int64_t ManagerSpec::* port) const {
+    toml::array addresses;
+    for (const auto& manager : spec_.managers) {
+      addresses.push_back(format_address(manager.host, manager.*port));
+    }
+    return addresses;
+  }
+
+  Status write_client(const std::string& name, Role role) {
+    toml::table table{{"managers", list_managers(&ManagerSpec::port)},
+                      {"encrypt_payload", spec_.encrypt_payload}};
+    SEAMFS_RETURN_IF_ERROR(add_certificate("seamfs", {name, role}, directory_, "tls", table));
+    return write_toml_file(directory_ / (name + ".toml"), table);
+  }
+
+  Status write_node(const NodeSpec& node, Role role, toml::table table) {
+    table.insert("cluster_id", cluster_id_);
+    table.insert("listen_address", format_address(node.listen_host, node.port));
+    table.insert("metrics_address", format_address(node.metrics_host, node.metrics_port));
+    SEAMFS_RETURN_IF_ERROR(add_certificate("seamfs", {node.name, role, {node.host}},
+                                           directory_ / node.name, "tls", table));
+    return write_toml_file(directory_ / node.name / "node.toml", table);
+  }
+
+  Status write_server(const ServerSpec& server) {
+    toml::array data_directories;
+    for (const auto& path : server.data_directories) data_directories.push_back(path);
+    toml::table table{{"id", server.id},
+                      {"address", format_address(server.host, server.port)},
+                      {"failure_domain", server.failure_domain},
+                      {"data_directories", data_directories},
+                      {"managers", list_managers(&ManagerSpec::port)},
+                      {"encrypt_payload", spec_.encrypt_payload}};
+    if (server.memory_mib != 0) table.insert("memory_mib", server.memory_mib);
+    if (server.capacity_mib != 0) table.insert("capacity_mib", server.capacity_mib);
+    if (server.network_threads != 0) table.insert("network_threads", server.network_threads);
+    return write_node(server, Role::kServer, std::move(table));
+  }
+
+  Status write_manager(size_t index) {
+    const ManagerSpec& manager = spec_.managers[index];
+    toml::table table{{"index", static_cast<int64_t>(index)},
+                      {"initial_server_count", std::ssize(spec_.servers)},
+                      {"group_count", spec_.group_count},
+                      {"session_timeout_s", spec_.session_timeout_s},
+                      {"replacement_timeout_s", spec_.replacement_timeout_s},
+                      {"etcd_directory", manager.etcd_directory},
+                      {"etcd_client_addresses", list_managers(&ManagerSpec::etcd_client_port)},
+                      {"etcd_peer_addresses", list_managers(&ManagerSpec::etcd_peer_port)}};
+    // etcd's JSON gateway connects to its own member through the loopback address.
+    SEAMFS_RETURN_IF_ERROR(
+        add_certificate("etcd", {manager.name, Role::kManager, {manager.host, "127.0.0.1"}},
+                        directory_ / manager.name, "etcd_tls", table));
+    return write_node(manager, Role::kManager, std::move(table));
+  }
+
+  const ClusterSpec& spec_;
+  fs::path directory_;
+  const ClusterFileOptions& options_;
+  std::string cluster_id_;
+};
+
+}  // namespace
+
+Status write_cluster_files(const ClusterSpec& spec, const fs::path& directory,
+                           const ClusterFileOptions& options) {
+  return ClusterFileWriter(spec, fs::absolute(directory), options).write_all();
+}
+
+Status write_toml_file(const fs::path& path, const toml::table& table) {
+  std::ostringstream text;
+  text << toml::toml_formatter(table, toml::format_flags::none) << '\n';
+  return replace_file(path, text.view(), 0644);
+}
+
+}  // namespace seamfs

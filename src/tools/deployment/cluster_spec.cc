@@ -1,0 +1,120 @@
+#include "tools/deployment/cluster_spec.h"
+
+#include <arpa/inet.h>
+
+#include <set>
+
+#include "manager/service/options.h"
+#include "shared/cluster/cluster_map.h"
+#include "shared/config/setting_bounds.h"
+#include "shared/config/settings_reader.h"
+
+namespace seamfs {
+namespace {
+
+constexpr size_t kManagerCount = 3;
+constexpr int64_t kGroupsPerServer = 8;
+
+class SpecParser {
+ public:
+  void read_cluster(SettingsReader& settings) {
+    const ManagerOptions defaults;
+    constexpr auto kSecond = std::chrono::seconds(1);
+    spec_.encrypt_payload = settings.get_boolean("encrypt_payload", true);
+    spec_.session_timeout_s =
+        settings.get_integer("session_timeout_s", setting_bounds::kSessionTimeoutSeconds,
+                             defaults.session_timeout / kSecond);
+    spec_.replacement_timeout_s =
+        settings.get_integer("replacement_timeout_s", setting_bounds::kReplacementTimeoutSeconds,
+                             defaults.replacement_timeout / kSecond);
+    spec_.certificate_days = settings.get_integer("certificate_days", {1, 3650}, 3650);
+    listen_host_ = settings.get_string("listen_host", "0.0.0.0");
+    settings.read_tables("manager", [this](SettingsReader& table) { read_manager(table); });
+    settings.read_tables("server", [this](SettingsReader& table) { read_server(table); });
+    spec_.group_count = settings.get_integer(
+        "group_count", setting_bounds::kGroupCount,
+        std::max<int64_t>(defaults.group_count, kGroupsPerServer * std::ssize(spec_.servers)));
+
+    if (spec_.managers.size() != kManagerCount) {
+      settings.reject("manager", fmt::format("has {} entries; expected {}", spec_.managers.size(),
+                                             kManagerCount));
+    }
+    if (std::ssize(failure_domains_) < kReplicaCount) {
+      settings.reject("server", fmt::format("covers {} hosts; {} replicas need as many hosts",
+                                            failure_domains_.size(), kReplicaCount));
+    }
+  }
+
+  [[nodiscard]] const ClusterSpec& get_spec() const { return spec_; }
+
+ private:
+  int64_t read_port(SettingsReader& table, const std::string& key, const std::string& host,
+                    int64_t default_port) {
+    const int64_t port = table.get_integer(key, {1, 65535}, default_port);
+    if (!used_ports_.emplace(host, port).second) {
+      table.reject(key, fmt::format("is {}, which is already used on {}", port, host));
+    }
+    return port;
+  }
+
+  void read_node(SettingsReader& table, int64_t default_port, NodeSpec& node) {
+    node.host = table.get_string("host");
+    if (node.host.find_first_of(":/ ,=") != std::string::npos) {
+      table.reject("host",
+                   fmt::format("is {:?}; expected a host name or an IPv4 address", node.host));
+    }
+    node.listen_host = table.get_string("listen_host", listen_host_);
+    node.metrics_host = table.get_string("metrics_host", "127.0.0.1");
+    node.port = read_port(table, "port", node.host, default_port);
+    node.metrics_port = read_port(table, "metrics_port", node.host, node.port + 1);
+  }
+
+  void read_manager(SettingsReader& table) {
+    ManagerSpec manager;
+    manager.name = fmt::format("manager-{}", spec_.managers.size());
+    read_node(table, 7400, manager);
+    if (in_addr address{}; inet_pton(AF_INET, manager.host.c_str(), &address) != 1) {
+      table.reject("host",
+                   fmt::format("is {:?}; etcd needs a manager's IPv4 address", manager.host));
+    }
+    manager.etcd_client_port = read_port(table, "etcd_client_port", manager.host, manager.port + 2);
+    manager.etcd_peer_port = read_port(table, "etcd_peer_port", manager.host, manager.port + 3);
+    manager.etcd_directory = table.get_string("etcd_directory", "/var/lib/seamfs/etcd");
+    spec_.managers.push_back(manager);
+  }
+
+  void read_server(SettingsReader& table) {
+    ServerSpec server;
+    server.id = table.get_integer("id", setting_bounds::kServerId);
+    server.name = fmt::format("server-{}", server.id);
+    if (!server_ids_.insert(server.id).second) {
+      table.reject("id", fmt::format("is {}, which another server has", server.id));
+    }
+    read_node(table, 7410, server);
+    server.failure_domain = table.get_string("failure_domain", server.host);
+    failure_domains_.insert(server.failure_domain);
+    server.data_directories =
+        table.get_strings("data_directories", std::vector{"/var/lib/seamfs/" + server.name});
+    server.memory_mib = table.get_integer("memory_mib", setting_bounds::kMemoryMiB, 0);
+    server.capacity_mib = table.get_integer("capacity_mib", setting_bounds::kCapacityMiB, 0);
+    server.network_threads = table.get_integer("network_threads", {1, 64}, 0);
+    spec_.servers.push_back(server);
+  }
+
+  ClusterSpec spec_;
+  std::string listen_host_;
+  std::set<std::pair<std::string, int64_t>> used_ports_;
+  std::set<int64_t> server_ids_;
+  std::set<std::string> failure_domains_;
+};
+
+}  // namespace
+
+Result<ClusterSpec> load_cluster_spec(const std::filesystem::path& path) {
+  SpecParser parser;
+  SEAMFS_RETURN_IF_ERROR(SettingsReader::read_file(
+      path, [&](SettingsReader& settings) { parser.read_cluster(settings); }));
+  return parser.get_spec();
+}
+
+}  // namespace seamfs

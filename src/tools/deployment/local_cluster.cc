@@ -1,0 +1,201 @@
+#include "tools/deployment/local_cluster.h"
+
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+#include <csignal>
+#include <random>
+#include <thread>
+
+#include "tools/admin/admin_connection.h"
+#include "tools/admin/health.h"
+#include "tools/deployment/cluster_files.h"
+#include "tools/deployment/node_process.h"
+
+namespace seamfs {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr int kDefaultServerCount = 6;
+constexpr int kPortsPerNode = 4;
+constexpr auto kStartTimeout = 120s;
+// A cluster that serves, and still copies data after this long, counts as started.
+constexpr auto kReplicationTimeout = 20s;
+constexpr auto kStopTimeout = 5s;
+
+bool wait_until(Duration timeout, const std::function<bool()>& condition) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (!condition()) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(50ms);
+  }
+  return true;
+}
+
+// Finds blocks of free ports below Linux's ephemeral range, so that no outgoing connection takes
+// the port of a node that is down. The ports stay bound while this object exists.
+class PortAllocator {
+ public:
+  int allocate_block() {
+    while (true) {
+      const int first_port = kPortsPerNode * block_distribution_(random_);
+      asio::error_code error;
+      for (int port = first_port; port < first_port + kPortsPerNode && !error; ++port) {
+        auto& socket = sockets_.emplace_back(context_, asio::ip::tcp::v4());
+        error = socket.bind({asio::ip::address_v4::loopback(), static_cast<uint16_t>(port)}, error);
+      }
+      if (!error) return first_port;
+    }
+  }
+
+ private:
+  asio::io_context context_;
+  std::vector<asio::ip::tcp::socket> sockets_;
+  std::random_device random_;
+  std::uniform_int_distribution<int> block_distribution_{10000 / kPortsPerNode,
+                                                         32000 / kPortsPerNode};
+};
+
+// Creates cluster.toml, or adds servers to it. Its paths are relative to the node directories.
+Status write_spec_file(const fs::path& path, const LocalClusterOptions& options) {
+  PortAllocator ports;
+  toml::table spec{{"listen_host", "127.0.0.1"}, {"encrypt_payload", options.encrypt_payload}};
+  if (fs::exists(path)) {
+    SEAMFS_RETURN_IF_ERROR(load_cluster_spec(path));
+    if (!options.server_count) return {};
+    spec = toml::parse_file(path.string());
+  } else {
+    toml::array managers;
+    for (int index = 0; index < 3; ++index) {
+      managers.push_back(toml::table{{"host", "127.0.0.1"},
+                                     {"port", ports.allocate_block()},
+                                     {"etcd_directory", fmt::format("../etcd-{}", index)}});
+    }
+    spec.insert("manager", managers);
+    spec.insert("server", toml::array{});
+  }
+
+  toml::array& servers = *spec["server"].as_array();
+  const int server_count = options.server_count.value_or(kDefaultServerCount);
+  if (server_count < std::ssize(servers)) {
+    return make_error(EINVAL, "--servers is {}, but the cluster in {} has {} servers", server_count,
+                      path.parent_path().string(), servers.size());
+  }
+  const int network_threads =
+      std::clamp<int>(static_cast<int>(std::thread::hardware_concurrency()) / server_count, 1, 8);
+  for (int64_t id = std::ssize(servers); id < server_count; ++id) {
+    toml::table server{{"id", id},
+                       {"host", "127.0.0.1"},
+                       {"port", ports.allocate_block()},
+                       {"failure_domain", fmt::format("server-{}", id)},
+                       {"data_directories", toml::array{"data"}},
+                       {"network_threads", network_threads}};
+    if (options.capacity_mib != 0) server.insert("capacity_mib", options.capacity_mib);
+    servers.push_back(std::move(server));
+  }
+  return write_toml_file(path, spec);
+}
+
+// Returns the nodes whose name begins with one of `prefixes`.
+Result<std::vector<NodeProcess>> list_nodes(const fs::path& directory,
+                                            const std::vector<std::string>& prefixes) {
+  if (!fs::exists(directory / "cluster.toml")) {
+    return make_error(ENOENT, "{} is not a local cluster: it has no cluster.toml",
+                      directory.string());
+  }
+  std::vector<NodeProcess> nodes;
+  for (const auto& entry : fs::directory_iterator(fs::canonical(directory))) {
+    const NodeProcess node(entry.path());
+    for (const auto& prefix : prefixes) {
+      if (entry.is_directory() && node.get_name().starts_with(prefix)) nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
+Status wait_until_serving(const fs::path& directory, const std::vector<NodeProcess>& nodes) {
+  auto admin = AdminConnection::create(directory / "admin.toml");
+  SEAMFS_RETURN_IF_ERROR(admin);
+  const auto replication_deadline = std::chrono::steady_clock::now() + kReplicationTimeout;
+  Status exit_status;
+  std::string problem;
+  const bool has_ended = wait_until(kStartTimeout, [&] {
+    for (const NodeProcess& node : nodes) {
+      exit_status = node.check_running();
+      if (!exit_status) return true;
+    }
+    const auto status = (*admin)->get_status(500ms);
+    if (!status) {
+      problem = status.error().message;
+      return false;
+    }
+    const Health health = assess_health(*status);
+    if (health.problems.empty()) return true;
+    problem = health.problems.front();
+    return health.is_serving && std::chrono::steady_clock::now() > replication_deadline;
+  });
+  if (has_ended) return exit_status;
+  return make_error(ETIMEDOUT, "the cluster does not serve after {} s: {}", kStartTimeout.count(),
+                    problem);
+}
+
+Status stop_nodes(const std::vector<NodeProcess>& nodes, int signal_number) {
+  for (const NodeProcess& node : nodes) {
+    node.send_signal(signal_number);
+    node.send_signal(SIGCONT);
+  }
+  const auto is_running = [](const NodeProcess& node) { return node.find_process().has_value(); };
+  if (wait_until(kStopTimeout, [&] { return std::ranges::none_of(nodes, is_running); })) return {};
+  if (signal_number != SIGKILL) return stop_nodes(nodes, SIGKILL);
+  return make_error(ETIMEDOUT, "a node still runs {} s after SIGKILL", kStopTimeout.count());
+}
+
+}  // namespace
+
+Status start_local_cluster(const fs::path& directory, const LocalClusterOptions& options) {
+  fs::create_directories(directory);
+  SEAMFS_RETURN_IF_ERROR(write_spec_file(directory / "cluster.toml", options));
+  const auto spec = load_cluster_spec(directory / "cluster.toml");
+  SEAMFS_RETURN_IF_ERROR(spec);
+  SEAMFS_RETURN_IF_ERROR(write_cluster_files(*spec, directory, {}));
+  const auto nodes = list_nodes(directory, {"manager-", "server-"});
+  SEAMFS_RETURN_IF_ERROR(nodes);
+  for (const NodeProcess& node : *nodes) {
+    fs::create_directories(directory / node.get_name() / "data");
+    SEAMFS_RETURN_IF_ERROR(node.start());
+  }
+  return wait_until_serving(directory, *nodes);
+}
+
+Status start_local_node(const fs::path& directory, const std::string& node_name) {
+  // An etcd member is started by the manager with the same index.
+  const bool is_etcd = node_name.starts_with("etcd-");
+  const std::string process_name = is_etcd ? "manager-" + node_name.substr(5) : node_name;
+  const auto nodes = list_nodes(directory, {"manager-", "server-"});
+  SEAMFS_RETURN_IF_ERROR(nodes);
+  const auto node = std::ranges::find(*nodes, process_name, &NodeProcess::get_name);
+  if (node == nodes->end()) {
+    return make_error(ENOENT, "{} has no node {:?}; expected server-N, manager-N or etcd-N",
+                      directory.string(), node_name);
+  }
+  SEAMFS_RETURN_IF_ERROR(node->start());
+  // A wrong setting, port or data directory ends the process at once.
+  wait_until(300ms, [&] { return !node->find_process(); });
+  if (is_etcd) {
+    const NodeProcess member(fs::canonical(directory) / node_name);
+    wait_until(30s, [&] { return member.find_process() || !node->find_process(); });
+    SEAMFS_RETURN_IF_ERROR(member.check_running());
+  }
+  return node->check_running();
+}
+
+Status stop_local_cluster(const fs::path& directory) {
+  const auto nodes = list_nodes(directory, {"manager-", "server-"});
+  SEAMFS_RETURN_IF_ERROR(nodes);
+  SEAMFS_RETURN_IF_ERROR(stop_nodes(*nodes, SIGTERM));
+  // etcd has synced all that it acknowledged, and on SIGTERM it waits to transfer leadership.
+  return stop_nodes(*list_nodes(directory, {"etcd-"}), SIGKILL);
+}
+
+}  // namespace seamfs

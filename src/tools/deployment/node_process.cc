@@ -1,0 +1,52 @@
+#include "tools/deployment/node_process.h"
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+#include <thread>
+#include "shared/common/process.h"
+
+namespace seamfs {
+
+std::optional<pid_t> NodeProcess::find_process() const {
+  pid_t process_id = 0;
+  if (!(std::ifstream(directory_ / "pid") >> process_id)) return std::nullopt;
+  const auto names_directory = [this](const std::string& argument) {
+    return argument.contains(directory_.string() + "/");
+  };
+  if (std::ranges::none_of(read_process_arguments(process_id), names_directory))
+    return std::nullopt;
+  return process_id;
+}
+
+Status NodeProcess::start() const {
+  if (find_process()) return {};
+  const std::string subcommand = get_name().substr(0, get_name().find('-'));
+  const auto process_id =
+      spawn_daemon({.arguments = {std::filesystem::read_symlink("/proc/self/exe"), subcommand,
+                                  directory_ / "node.toml"},
+                    .log_file = directory_ / "log",
+                    .log_file_mode = 0644,
+                    .working_directory = "/"});
+  SEAMFS_RETURN_IF_ERROR(process_id);
+  std::ofstream(directory_ / "pid") << *process_id << '\n';
+  // posix_spawn can return before the kernel has published the new command line.
+  for (int attempt = 0; attempt < 100 && !find_process(); ++attempt) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+  return {};
+}
+
+Status NodeProcess::check_running() const {
+  if (find_process()) return {};
+  std::ifstream log(directory_ / "log");
+  std::string last_line;
+  for (std::string line; std::getline(log, line);) last_line = line;
+  return make_error(ESRCH, "{} exited: {}", get_name(), last_line);
+}
+
+void NodeProcess::send_signal(int signal_number) const {
+  if (const auto process_id = find_process()) kill(*process_id, signal_number);
+}
+
+}  // namespace seamfs

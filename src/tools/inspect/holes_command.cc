@@ -1,0 +1,117 @@
+#include <nlohmann/json.hpp>
+
+#include "shared/protocol/conversions.h"
+#include "tools/inspect/commands.h"
+#include "tools/inspect/inspected_file.h"
+#include "tools/inspect/survey_audit.h"
+
+namespace seamfs {
+namespace {
+
+constexpr int kIncompleteExitStatus = 2;
+constexpr size_t kMapColumnCount = 64;
+
+struct HolesArguments {
+  InspectionArguments file;
+  SurveyLayout layout{.record_bytes = 47'008};
+  size_t max_list_length = 20;
+};
+
+void print_json(const SurveyLayout& layout, const SurveyReport& report) {
+  using Json = nlohmann::ordered_json;
+  Json output = {{"is_complete", report.is_complete},
+                 {"record_count", layout.record_count},
+                 {"missing_record_count", report.missing_record_count},
+                 {"partial_record_count", report.partial_record_count},
+                 {"missing_header_bytes", report.missing_header_bytes},
+                 {"missing_records", Json::array()},
+                 {"partial_records", Json::array()},
+                 {"are_lists_truncated", report.are_lists_truncated},
+                 {"writers_behind", Json::array()},
+                 {"records_per_cell", report.records_per_cell},
+                 {"map", report.map}};
+  for (const ByteRange indices : report.missing_records) {
+    output["missing_records"].push_back({{"first", indices.begin}, {"count", indices.size()}});
+  }
+  for (const auto& [index, missing_bytes] : report.partial_records) {
+    output["partial_records"].push_back({{"index", index}, {"missing_bytes", missing_bytes}});
+  }
+  for (const auto& [writer, deficit] : report.deficit_by_writer) {
+    output["writers_behind"].push_back(
+        {{"writer", writer},
+         {"incomplete_record_count", deficit.incomplete_record_count},
+         {"first_incomplete_record", deficit.first_incomplete_record}});
+  }
+  fmt::print("{}\n", output.dump(2));
+}
+
+void print_text(const SurveyLayout& layout, const SurveyReport& report) {
+  fmt::print("{}: {} records, {} missing, {} partial\n",
+             report.is_complete ? "complete" : "INCOMPLETE", layout.record_count,
+             report.missing_record_count, report.partial_record_count);
+  if (report.missing_header_bytes > 0) {
+    fmt::print("header: {} bytes missing\n", report.missing_header_bytes);
+  }
+  for (const ByteRange indices : report.missing_records) {
+    fmt::print("missing: {}\n", indices.size() == 1
+                                    ? fmt::format("record {}", indices.begin)
+                                    : fmt::format("records {}-{}", indices.begin, indices.end - 1));
+  }
+  for (const auto& [index, missing_bytes] : report.partial_records) {
+    fmt::print("partial: record {} lacks {} bytes\n", index, missing_bytes);
+  }
+  if (report.are_lists_truncated) fmt::print("(more are not listed; raise --limit)\n");
+  for (const auto& [writer, deficit] : report.deficit_by_writer) {
+    fmt::print("writer {} is behind: {} incomplete, from record {}\n", writer,
+               deficit.incomplete_record_count, deficit.first_incomplete_record);
+  }
+  fmt::print("\nrecords per cell: {}   # complete   + partly complete   . none complete\n",
+             report.records_per_cell);
+  for (size_t cell = 0; cell < report.map.size(); cell += kMapColumnCount) {
+    fmt::print("{:>10} {}\n", cell * report.records_per_cell,
+               report.map.substr(cell, kMapColumnCount));
+  }
+}
+
+Result<int> run_holes(const HolesArguments& arguments) {
+  SurveyLayout layout = arguments.layout;
+  if (layout.record_count > (kMaxFileBytes - layout.header_bytes) / layout.record_bytes) {
+    return make_error(EINVAL, "--records {} exceeds the file size limit", layout.record_count);
+  }
+  const auto file = InspectedFile::open(arguments.file);
+  SEAMFS_RETURN_IF_ERROR(file);
+  if (layout.record_count == 0 && file->size > layout.header_bytes) {
+    layout.record_count = (file->size - layout.header_bytes - 1) / layout.record_bytes + 1;
+  }
+  SurveyAudit audit(layout, arguments.max_list_length);
+  const ByteRange range{0, std::min(file->size, layout.get_record_offset(layout.record_count))};
+  SEAMFS_RETURN_IF_ERROR(file->visit_extents(range, [&](const auto& page) {
+    for (const auto& entry : page) audit.add_extent(decode_range(entry.range()));
+    return Status{};
+  }));
+  const SurveyReport report = audit.finish();
+  (arguments.file.is_json ? print_json : print_text)(layout, report);
+  return report.is_complete ? 0 : kIncompleteExitStatus;
+}
+
+}  // namespace
+
+void add_holes_command(CLI::App& app) {
+  auto arguments = std::make_shared<HolesArguments>();
+  SurveyLayout& layout = arguments->layout;
+  CLI::App& command = *app.add_subcommand(
+      "holes", "List a survey's missing and partial records; exit status 2 if there are any");
+  arguments->file.add_to_command(command);
+  command.option_defaults()->always_capture_default();
+  command.add_option("--record-size", layout.record_bytes, "Bytes in a record")
+      ->check(CLI::Range(uint64_t{1}, kMaxFileBytes).description(""));
+  command.add_option("--header-size", layout.header_bytes, "Bytes before the first record")
+      ->check(CLI::Range(uint64_t{0}, kMaxFileBytes).description(""));
+  command.add_option("--writers", layout.writer_count, "Writer i % N writes record i")
+      ->check(CLI::Range(1, 1'000'000).description(""));
+  command.add_option("--records", layout.record_count, "Expected records; 0: up to the file size");
+  command.add_option("--limit", arguments->max_list_length, "Entries in each list of records");
+  set_action(command, [arguments] { return run_holes(*arguments); });
+}
+
+}  // namespace seamfs

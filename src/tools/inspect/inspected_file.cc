@@ -1,0 +1,38 @@
+#include "tools/inspect/inspected_file.h"
+
+#include <fcntl.h>
+
+#include "client/api/open_path.h"
+
+namespace seamfs {
+
+void InspectionArguments::add_to_command(CLI::App& command) {
+  command.add_option("CLUSTER_FILE", cluster_file, "The cluster's client.toml")->required();
+  command.add_option("PATH", path, "A file, relative to the root of the file system")->required();
+  command.add_flag("--json", is_json, "Print JSON");
+}
+
+Result<InspectedFile> InspectedFile::open(const InspectionArguments& arguments) {
+  const auto config = load_client_config(arguments.cluster_file);
+  SEAMFS_RETURN_IF_ERROR(config);
+  auto client = BlockingClient::connect(*config);
+  SEAMFS_RETURN_IF_ERROR(client);
+  const auto handle = open_path(**client, arguments.path, O_RDONLY, 0);
+  SEAMFS_RETURN_IF_ERROR(handle);
+  const auto attributes = (*client)->call(&Client::get_file_attributes, *handle);
+  SEAMFS_RETURN_IF_ERROR(attributes);
+  return InspectedFile{std::move(*client), *handle, attributes->size};
+}
+
+Status InspectedFile::visit_extents(ByteRange range,
+                                    const std::function<Status(const ExtentPage&)>& visit) const {
+  while (!range.empty()) {
+    const auto listing = client->call(&Client::list_extents, handle, range, false);
+    SEAMFS_RETURN_IF_ERROR(listing);
+    SEAMFS_RETURN_IF_ERROR(visit(listing->entries));
+    range.begin = listing->listed_end;
+  }
+  return {};
+}
+
+}  // namespace seamfs

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "client/api/blocking_client.h"
+#include "tools/command/command.h"
+
+namespace seamfs {
+
+// The arguments that all inspection commands share.
+struct InspectionArguments {
+  std::filesystem::path cluster_file;
+  std::string path;
+  bool is_json = false;
+
+  void add_to_command(CLI::App& command);
+};
+
+// A file that is open for reading, through a client of its own.
+struct InspectedFile {
+  using ExtentPage = std::vector<wire::ExtentListReply::Entry>;
+
+  static Result<InspectedFile> open(const InspectionArguments& arguments);
+
+  // Passes the saved extents in `range` to `visit`, ascending, a page at a time. Disturbs no
+  // writer.
+  Status visit_extents(ByteRange range,
+                       const std::function<Status(const ExtentPage&)>& visit) const;
+
+  std::unique_ptr<BlockingClient> client;
+  HandleId handle = 0;
+  uint64_t size = 0;  // When it was opened.
+};
+
+}  // namespace seamfs

@@ -1,0 +1,164 @@
+#include <gmock/gmock.h>
+
+#include "manager/service/manager_fixture.h"
+
+namespace seamfs::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class ServerTest : public ManagerTest {
+ protected:
+  // Lists the servers that any published update has shown as down.
+  void SetUp() override {
+    ManagerTest::SetUp();
+    simulation.get_fabric().set_observer([this](const MessageView& message) {
+      const wire::MapUpdate& update = message.header.manager_response().map_update();
+      for (const wire::Server& server : update.servers()) {
+        if (server.is_up()) continue;
+        failed_servers.insert(server.id());
+        if (message.destination == "client") ++down_update_count;
+      }
+    });
+  }
+
+  void add_report(ServerId reporter, ServerId suspect) {
+    wire::Member& member = *servers[reporter]->failure_reports.emplace_back().mutable_suspect();
+    member.set_server(suspect);
+    member.set_incarnation(get_server(suspect).incarnation());
+  }
+  void break_link(ServerId first, ServerId second) {
+    add_report(first, second);
+    add_report(second, first);
+  }
+  const wire::Server& get_server(ServerId id) { return client->map.servers.at(id); }
+
+  std::set<ServerId> failed_servers;
+  int down_update_count = 0;
+};
+
+TEST_F(ServerTest, OneReportAndResetConnectionMovePrimariesInSameUpdate) {
+  servers[2]->node.crash();
+  add_report(0, 2);
+  ASSERT_TRUE(simulation.run_until([&] { return !get_server(2).is_up(); }, 600ms));
+  for (const auto& [id, group] : client->map.groups) {
+    EXPECT_TRUE(group.lease_epoch() == 0 || group.primary() != 2) << "group=" << id;
+  }
+}
+
+TEST_F(ServerTest, TwoReportsOutweighHeartbeats) {
+  add_report(0, 2);
+  add_report(1, 2);
+  simulation.run_for(800ms);
+  EXPECT_THAT(failed_servers, ElementsAre(2));
+  simulation.run_for(10s);
+  EXPECT_EQ(down_update_count, 1);
+  EXPECT_TRUE(has_problem("server 2 reaches the manager"));
+
+  servers[0]->failure_reports.clear();
+  servers[1]->failure_reports.clear();
+  EXPECT_TRUE(simulation.run_until([&] { return get_server(2).is_up(); }));
+}
+
+TEST_F(ServerTest, ServersCutOffFromPeersTakeNoHealthyOneDown) {
+  for (const ServerId healthy : {2, 3, 4, 5}) {
+    break_link(0, healthy);
+    break_link(1, healthy);
+  }
+  simulation.run_for(30s);
+  EXPECT_THAT(failed_servers, ElementsAre(0, 1));
+}
+
+TEST_F(ServerTest, BrokenLinkTakesOneEndDownAndFlapsSlowly) {
+  break_link(1, 4);
+  simulation.run_for(120s);
+  EXPECT_THAT(failed_servers, ElementsAre(4));
+  EXPECT_LE(down_update_count, 13);
+  EXPECT_TRUE(get_server(4).is_out());
+}
+
+TEST_F(ServerTest, FirstGrantHasIncarnation) {
+  const TestPeer& server = add_server(6);
+  ASSERT_TRUE(simulation.run_until([&] { return server.server_grant.timeout_ms() != 0; }));
+  EXPECT_EQ(server.server_grant.incarnation(), 1);
+  EXPECT_EQ(server.map.servers.at(6).incarnation(), 1);
+}
+
+TEST_F(ServerTest, SilentServerGoesDownThenOutAndReturnsWithNewIncarnation) {
+  servers[5]->node.lose_power();
+  ASSERT_TRUE(simulation.run_until([&] { return !get_server(5).is_up(); }));
+  EXPECT_FALSE(get_server(5).is_out());
+  ASSERT_TRUE(simulation.run_until([&] { return get_server(5).is_out(); }, 70s));
+
+  add_server(5);
+  ASSERT_TRUE(simulation.run_until([&] { return get_server(5).is_up(); }));
+  EXPECT_EQ(get_server(5).incarnation(), 2);
+  EXPECT_FALSE(get_server(5).is_out());
+}
+
+TEST_F(ServerTest, PauseOfAllManagersAccusesNobody) {
+  for (const auto& process : managers) process.node->pause();
+  simulation.run_for(30s);
+  for (const auto& process : managers) process.node->resume();
+  simulation.run_for(20s);
+  EXPECT_THAT(failed_servers, IsEmpty());
+  EXPECT_EQ(client->last_error_code, 0);
+}
+
+TEST_F(ServerTest, LeaderCutOffFromPeersResignsAndAccusesNobody) {
+  const uint32_t old_leader = wait_for_leader();
+  simulation.get_fabric().isolate_node(managers[old_leader].node->get_name());
+  simulation.run_for(30s);
+  EXPECT_NE(wait_for_leader(), old_leader);
+  EXPECT_THAT(failed_servers, IsEmpty());
+  EXPECT_FALSE(servers[0]->has_lease_lapsed);
+}
+
+TEST_F(ServerTest, LeaderCutOffResignsAlsoAfterItHasMarkedAllServersDown) {
+  auto& fabric = simulation.get_fabric();
+  for (const auto& manager : managers) fabric.isolate_node(manager.node->get_name());
+  simulation.run_for(120s);
+  const uint32_t old_leader = wait_for_leader();
+  fabric.heal_partitions();
+  fabric.isolate_node(managers[old_leader].node->get_name());
+  simulation.run_for(60s);
+  EXPECT_NE(wait_for_leader(), old_leader);
+}
+
+TEST_F(ServerTest, SecondProcessWithSameIdIsRefusedAndReported) {
+  TestPeer& duplicate = add_server(3, "duplicate");
+  simulation.run_for(10s);
+  EXPECT_EQ(duplicate.last_error_code, EAGAIN);
+  EXPECT_EQ(get_server(3).incarnation(), 1);
+  EXPECT_TRUE(has_problem("both use server ID 3"));
+
+  servers[3]->node.pause();
+  ASSERT_TRUE(simulation.run_until([&] { return get_server(3).address() == "duplicate"; }));
+  servers[3]->node.resume();
+  restart_leader();
+  simulation.run_for(10s);
+  EXPECT_EQ(servers[3]->last_error_code, EEXIST);
+  EXPECT_EQ(get_server(3).incarnation(), 2);
+}
+
+TEST_F(ServerTest, AdminSettingsSurviveFailover) {
+  wire::ManagerRequest request;
+  request.mutable_set_draining()->set_server(1);
+  request.mutable_set_draining()->set_is_draining(true);
+  EXPECT_FALSE(call_manager(*admin, request).has_error());
+  request.mutable_start_scrub();
+  EXPECT_FALSE(call_manager(*admin, request).has_error());
+  request.mutable_remove_server()->set_server(1);
+  EXPECT_EQ(call_manager(*admin, request).error().code(), EBUSY);
+  request.mutable_remove_server()->set_server(99);
+  EXPECT_EQ(call_manager(*admin, request).error().code(), ENOENT);
+
+  restart_leader();
+  simulation.run_for(5s);
+  EXPECT_TRUE(get_server(1).is_draining());
+  EXPECT_EQ(servers[0]->server_grant.scrub_generation(), 1);
+}
+
+}  // namespace
+}  // namespace seamfs::simulation

@@ -1,0 +1,414 @@
+#include <gmock/gmock.h>
+
+#include "server/replication/replicated_cluster.h"
+#include "shared/common/test_hooks.h"
+
+namespace seamfs {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::Not;
+
+constexpr InodeId kInode = 10;
+constexpr uint64_t kWriteBytes = 64;
+
+// One group on servers 0, 1 and 2. Server 0 is its primary.
+class ReplicatorTest : public ::testing::Test {
+ protected:
+  using PendingStatus = std::shared_ptr<std::optional<Status>>;
+
+  void SetUp() override {
+    test_hooks::path_counts.clear();
+    wait_until_converged();
+  }
+
+  void wait_until_converged() {
+    ASSERT_TRUE(cluster.simulation.run_until([&] { return cluster.is_converged(); }));
+  }
+
+  ServerId wait_for_primary() {
+    SEAMFS_CHECK(cluster.simulation.run_until([&] { return !cluster.list_serving(0).empty(); }));
+    return cluster.list_serving(0)[0];
+  }
+
+  PendingStatus start_mutation(const Mutation& mutation) {
+    auto result = std::make_shared<std::optional<Status>>();
+    cluster.run_on_server(wait_for_primary(), [&](auto& process) {
+      process.replicator->submit(mutation,
+                                 [result](Status status) { *result = std::move(status); });
+    });
+    return result;
+  }
+
+  PendingStatus start_write(uint64_t chunk_index, uint64_t value) {
+    return start_mutation(make_write({0, kInode, chunk_index}, 0, kWriteBytes, value));
+  }
+
+  int wait_for_error_code(const PendingStatus& result) {
+    if (!cluster.simulation.run_until([&] { return result->has_value(); })) return ETIMEDOUT;
+    return **result ? 0 : (*result)->error().code;
+  }
+
+  void commit_write(uint64_t chunk_index, uint64_t value) {
+    ASSERT_EQ(wait_for_error_code(start_write(chunk_index, value)), 0);
+  }
+
+  void start_read(uint64_t chunk_index, std::optional<Result<ChunkData>>& result) {
+    cluster.run_on_server(wait_for_primary(), [&](auto& process) {
+      process.replicator->read({0, kInode, chunk_index}, get_chunk_range(chunk_index),
+                               [&result](Result<ChunkData> data) { result = std::move(data); });
+    });
+  }
+
+  // Returns a negative errno value on failure.
+  int64_t read_value(uint64_t chunk_index) {
+    std::optional<Result<ChunkData>> result;
+    start_read(chunk_index, result);
+    SEAMFS_CHECK(cluster.simulation.run_until([&] { return result.has_value(); }));
+    return *result ? static_cast<int64_t>(get_first_value(**result)) : -result->error().code;
+  }
+
+  simulation::HoldId hold_batches(ServerId source, ServerId destination) {
+    return fabric.hold_messages([=](const simulation::MessageView& message) {
+      return message.source == ReplicatedCluster::get_name(source) &&
+             message.destination == ReplicatedCluster::get_name(destination) &&
+             message.header.peer_message().has_batch();
+    });
+  }
+
+  void stop_all_servers() {
+    for (ServerId server = 0; server < 3; ++server) cluster.stop_server(server, true);
+  }
+
+  void corrupt_frame(ServerId server, uint64_t written_value, bool is_payload) {
+    DiskImage image = cluster.get_server(server).disk.get_image();
+    for (auto& [id, segment] : image.segments) {
+      for (const auto& [offset, piece] : segment.get_pieces()) {
+        if (!piece.is_payload ||
+            get_first_value({.extents = {{.data = piece.bytes}}}) != written_value)
+          continue;
+        segment.invert_byte(is_payload ? offset : offset - 1);  // The header precedes the payload.
+        return cluster.get_server(server).disk.restore_image(std::move(image));
+      }
+    }
+  }
+
+  void expect_equal_replicas() {
+    wait_until_converged();
+    const std::string expected = cluster.dump_group(0, 0);
+    EXPECT_THAT(expected, Not(HasSubstr("corrupt")));
+    EXPECT_EQ(cluster.dump_group(1, 0), expected);
+    EXPECT_EQ(cluster.dump_group(2, 0), expected);
+  }
+
+  [[nodiscard]] const wire::Group& get_group() const { return cluster.get_map().groups.at(0); }
+
+  ReplicatedCluster cluster{{}};
+  simulation::Fabric& fabric = cluster.simulation.get_fabric();
+};
+
+TEST_F(ReplicatorTest, HidesWriteUntilEveryBackupHasIt) {
+  const auto hold = hold_batches(0, 2);
+  const PendingStatus write = start_write(0, 7);
+  std::optional<Result<ChunkData>> read;
+  start_read(0, read);
+  cluster.simulation.run_for(2s);
+  EXPECT_FALSE(write->has_value());
+  EXPECT_FALSE(read.has_value());
+  EXPECT_EQ(read_value(1), 0);
+
+  fabric.release_messages(hold);
+  EXPECT_EQ(wait_for_error_code(write), 0);
+  ASSERT_TRUE(read && *read);
+  EXPECT_EQ(get_first_value(**read), 7);
+}
+
+TEST_F(ReplicatorTest, PendingWriteSurvivesBackupFailureInSameLeaseEpoch) {
+  const uint64_t lease_epoch = get_group().lease_epoch();
+  cluster.stop_server(2);
+  commit_write(0, 7);
+  EXPECT_EQ(get_group().in_sync_size(), 2);
+  cluster.start_server(2);
+  expect_equal_replicas();
+  EXPECT_EQ(get_group().lease_epoch(), lease_epoch);
+}
+
+TEST_F(ReplicatorTest, ResendsTailAfterConnectionReset) {
+  const uint64_t epoch = get_group().epoch();
+  const PendingStatus write = start_write(0, 7);
+  fabric.reset_connections("server-0");
+  EXPECT_EQ(wait_for_error_code(write), 0);
+  EXPECT_EQ(get_group().epoch(), epoch);
+  EXPECT_EQ(test_hooks::path_counts["replication.resync"], 0);
+}
+
+TEST_F(ReplicatorTest, NewPrimaryRollsForwardFromOtherSurvivor) {
+  hold_batches(0, 1);
+  start_write(0, 7);
+  cluster.simulation.run_for(50ms);
+  cluster.stop_server(0);
+  ASSERT_EQ(wait_for_primary(), 1);
+  EXPECT_EQ(read_value(0), 7);
+  EXPECT_EQ(test_hooks::path_counts["replication.roll_forward"], 1);
+  EXPECT_EQ(test_hooks::path_counts["replication.resync"], 0);
+}
+
+TEST_F(ReplicatorTest, UndoesWritesThatOnlyTheOldPrimaryApplied) {
+  commit_write(0, 7);
+  fabric.isolate_node("server-0");
+  const PendingStatus overwrite = start_write(0, 8);
+  start_write(1, 9);
+  EXPECT_EQ(wait_for_error_code(overwrite), ECANCELED);
+  EXPECT_EQ(read_value(0), 7);
+  fabric.heal_partitions();
+  expect_equal_replicas();
+  EXPECT_EQ(read_value(0), 7);
+  EXPECT_EQ(read_value(1), 0);
+}
+
+TEST_F(ReplicatorTest, PrimaryCutOffFromManagerStopsBeforeSuccessorServes) {
+  cluster.get_server(0).reaches_manager = false;
+  ASSERT_TRUE(cluster.simulation.run_until([&] {
+    const auto serving = cluster.list_serving(0);
+    return !serving.empty() && serving.back() != 0;
+  }));
+  EXPECT_THAT(cluster.list_serving(0), ElementsAre(get_group().primary()));
+  commit_write(0, 7);
+}
+
+TEST_F(ReplicatorTest, PrimaryDropsBackupThatOnlyItCannotReach) {
+  fabric.block_direction("server-2", "server-0");
+  commit_write(0, 7);
+  EXPECT_EQ(get_group().in_sync_size(), 2);
+  EXPECT_TRUE(cluster.get_map().servers.at(2).is_up());
+  fabric.heal_partitions();
+  expect_equal_replicas();
+}
+
+TEST_F(ReplicatorTest, NeverCommitsOnOneServer) {
+  cluster.stop_server(2);
+  commit_write(0, 7);
+  cluster.stop_server(1);
+  const PendingStatus write = start_write(0, 8);
+  cluster.simulation.run_for(20s);
+  EXPECT_FALSE(write->has_value());
+  cluster.start_server(2);
+  EXPECT_EQ(wait_for_error_code(write), 0);
+  EXPECT_EQ(cluster.dump_group(2, 0), cluster.dump_group(0, 0));
+}
+
+TEST_F(ReplicatorTest, ColdStartTakesNewestOfTwoAndNeverTrustsOne) {
+  commit_write(0, 7);
+  const DiskImage old_image = cluster.get_server(0).disk.get_image();
+  commit_write(0, 8);
+  stop_all_servers();
+  cluster.get_server(0).disk.restore_image(old_image);
+  cluster.start_server(0);
+  cluster.simulation.run_for(20s);
+  EXPECT_THAT(cluster.list_serving(0), IsEmpty());
+
+  cluster.start_server(1);
+  EXPECT_EQ(read_value(0), 8);
+  EXPECT_EQ(get_group().primary(), 1);
+  cluster.start_server(2);
+  expect_equal_replicas();
+}
+
+// Replay cannot tell this damage from a torn write, so the server silently loses a committed write.
+TEST_F(ReplicatorTest, BitRotInLastFrameLosesNothingWhicheverTwoServersRestart) {
+  uint64_t value = 0;
+  for (ServerId damaged = 0; damaged < 3; ++damaged) {
+    for (const ServerId distance : {1, 2}) {
+      for (const bool is_payload : {true, false}) {
+        cluster.simulation.run_for(1s);
+        commit_write(0, ++value);
+        stop_all_servers();
+        corrupt_frame(damaged, value, is_payload);
+        cluster.start_server(damaged);
+        cluster.simulation.run_for(10s);
+        EXPECT_THAT(cluster.list_serving(0), IsEmpty());
+        EXPECT_THAT(cluster.dump_group(damaged, 0),
+                    Not(HasSubstr(fmt::format("time={}\n", value))));
+
+        cluster.start_server((damaged + distance) % 3);
+        EXPECT_EQ(read_value(0), value);
+        cluster.start_server((damaged + 3 - distance) % 3);
+        expect_equal_replicas();
+      }
+    }
+  }
+}
+
+TEST_F(ReplicatorTest, ResyncKeepsItsShareBesideDeepQueueOfWrites) {
+  constexpr uint64_t kChunkCount = 32;
+  cluster.stop_server(2);
+  for (uint64_t index = 1; index <= kChunkCount; ++index) commit_write(index, 1);
+  fabric.get_options() = {.min_latency = 100ms, .max_latency = 100ms, .socket_buffer_bytes = kGiB};
+  const Mutation write = make_write({0, kInode, 0}, 0, kChunkBytes, 2);
+  std::deque<PendingStatus> writes;
+  const auto count_writes_until_copy = [&](uint64_t copy_count) {
+    uint64_t write_count = 0;
+    for (; test_hooks::path_counts["replication.resync_copy"] < copy_count; ++write_count) {
+      writes.push_back(start_mutation(write));
+      if (writes.size() < 192) continue;
+      EXPECT_EQ(wait_for_error_code(writes.front()), 0);
+      writes.pop_front();
+    }
+    return write_count;
+  };
+  cluster.start_server(2);
+  count_writes_until_copy(1);
+  EXPECT_LE(count_writes_until_copy(kChunkCount), 8 * kChunkCount);
+}
+
+TEST_F(ReplicatorTest, ResyncCopiesOnlyChunksThatDiffer) {
+  for (uint64_t index = 0; index < 1500; ++index) start_write(index, index + 1);
+  for (InodeId inode = 100; inode < 300; ++inode)
+    start_mutation(make_write({0, inode, 0}, 0, 8, 1));
+  commit_write(0, 1);
+  cluster.stop_server(2);
+  for (const uint64_t index : {3, 511, 512, 1400}) commit_write(index, 5000);
+  ASSERT_EQ(wait_for_error_code(start_mutation(make_write({0, 299, 0}, 0, 8, 2))), 0);
+  cluster.start_server(2);
+  expect_equal_replicas();
+  EXPECT_EQ(test_hooks::path_counts["replication.resync_copy"], 5);
+}
+
+TEST_F(ReplicatorTest, RebuildsEmptyDiskWhileOneChunkIsRewritten) {
+  for (uint64_t index = 0; index < 50; ++index) commit_write(index, 1);
+  cluster.stop_server(2);
+  cluster.get_server(2).disk.restore_image({});
+  commit_write(0, 2);
+  cluster.start_server(2);
+  for (uint64_t value = 3; !cluster.is_converged(); ++value) {
+    ASSERT_LT(value, 10'000);
+    start_write(25, value);
+    cluster.simulation.run_for(200us);
+  }
+  commit_write(0, 3);
+  expect_equal_replicas();
+}
+
+TEST_F(ReplicatorTest, RepairsCorruptionOnPrimaryAndBackup) {
+  commit_write(0, 7);
+  cluster.simulation.run_for(1s);
+  ASSERT_TRUE(cluster.get_server(0).disk.corrupt_payload());
+  ASSERT_TRUE(cluster.get_server(1).disk.corrupt_payload());
+  EXPECT_EQ(read_value(0), 7);
+  cluster.run_on_server(1, [](auto& process) { process.store->start_scrub(); });
+  cluster.simulation.run_for(5s);
+  EXPECT_EQ(test_hooks::path_counts["replication.chunk_repaired"], 2);
+  for (const ServerId server : {0, 1, 2}) {
+    wire::ServerStatistics statistics;
+    cluster.run_on_server(
+        server, [&](auto& process) { process.replicator->collect_statistics(statistics); });
+    const uint64_t expected_count = server == 2 ? 0 : 1;
+    EXPECT_EQ(statistics.corrupt_chunks_total(), expected_count) << "server=" << server;
+    EXPECT_EQ(statistics.repaired_chunks_total(), expected_count) << "server=" << server;
+  }
+  expect_equal_replicas();
+}
+
+TEST_F(ReplicatorTest, RepairKeepsWritesThatOvertakeIt) {
+  commit_write(0, 7);
+  cluster.simulation.run_for(1s);
+  ASSERT_TRUE(cluster.get_server(0).disk.corrupt_payload());
+  cluster.run_on_server(0, [](auto& process) { process.replicator->repair_chunk({0, kInode, 0}); });
+  EXPECT_EQ(wait_for_error_code(start_mutation(make_write({0, kInode, 0}, 16, 16, 8))), 0);
+  cluster.simulation.run_for(1s);
+  EXPECT_EQ(test_hooks::path_counts["replication.repair_merged_write"], 1);
+  expect_equal_replicas();
+}
+
+TEST_F(ReplicatorTest, RepairMergesUncommittedWriteThatOnlyThePrimaryHas) {
+  commit_write(0, 7);
+  cluster.simulation.run_for(1s);
+  ASSERT_TRUE(cluster.get_server(0).disk.corrupt_payload());
+  cluster.stop_server(1);
+  cluster.stop_server(2);
+  const PendingStatus write = start_mutation(make_write({0, kInode, 0}, 16, 16, 8));
+  cluster.start_server(1);
+  cluster.start_server(2);
+  EXPECT_EQ(wait_for_error_code(write), 0);
+  EXPECT_EQ(read_value(0), 7);
+  expect_equal_replicas();
+}
+
+TEST_F(ReplicatorTest, ColdStartAbandonsNewestCopyIfItIsCorrupt) {
+  commit_write(0, 7);
+  cluster.simulation.run_for(1s);
+  ASSERT_TRUE(cluster.get_server(0).disk.corrupt_payload());
+  fabric.isolate_node("server-0");
+  start_mutation(make_write({0, kInode, 0}, 16, 16, 8));
+  cluster.simulation.run_for(500ms);
+  stop_all_servers();
+  fabric.heal_partitions();
+  for (ServerId server = 0; server < 3; ++server) cluster.start_server(server);
+  EXPECT_EQ(read_value(0), 7);
+  expect_equal_replicas();
+  EXPECT_GT(test_hooks::path_counts["replication.damaged_primary_resigns"], 0);
+}
+
+TEST_F(ReplicatorTest, ReadFailsIfEveryReplicaIsCorrupt) {
+  commit_write(0, 7);
+  cluster.simulation.run_for(1s);
+  for (ServerId server = 0; server < 3; ++server) {
+    ASSERT_TRUE(cluster.get_server(server).disk.corrupt_payload());
+  }
+  EXPECT_EQ(read_value(0), -EIO);
+}
+
+TEST_F(ReplicatorTest, FullBackupRefusesWritesButNotReadsOrTruncates) {
+  commit_write(0, 7);
+  cluster.get_server(2).disk.set_capacity(0);
+  cluster.simulation.run_for(2s);
+  EXPECT_EQ(wait_for_error_code(start_write(0, 8)), ENOSPC);
+  EXPECT_EQ(read_value(0), 7);
+  EXPECT_EQ(
+      wait_for_error_code(start_mutation({.kind = Mutation::Kind::kTruncate, .inode = kInode})), 0);
+  cluster.get_server(2).disk.set_capacity(kGiB);
+  cluster.simulation.run_for(2s);
+  commit_write(0, 9);
+}
+
+TEST_F(ReplicatorTest, HungDiskTakesServerOutUntilItRecovers) {
+  cluster.get_server(2).disk.set_hung(true);
+  commit_write(0, 7);
+  EXPECT_FALSE(cluster.get_map().servers.at(2).is_up());
+  cluster.get_server(2).disk.set_hung(false);
+  expect_equal_replicas();
+}
+
+TEST_F(ReplicatorTest, StatisticsIgnoreOnlyShortInterruptions) {
+  const auto count_serving_groups = [&] {
+    wire::ServerStatistics statistics;
+    cluster.run_on_server(
+        0, [&](auto& process) { process.replicator->collect_statistics(statistics); });
+    return statistics.serving_groups();
+  };
+  cluster.set_paused(1, true);
+  cluster.set_paused(2, true);
+  cluster.simulation.run_for(700ms);
+  EXPECT_THAT(cluster.list_serving(0), IsEmpty());
+  EXPECT_EQ(count_serving_groups(), 1);
+  cluster.simulation.run_for(2s);
+  EXPECT_EQ(count_serving_groups(), 0);
+}
+
+TEST_F(ReplicatorTest, PauseOfAllServersCausesNoFailover) {
+  const uint64_t epoch = get_group().epoch();
+  const PendingStatus write = start_write(0, 7);
+  for (ServerId server = 0; server < 3; ++server) cluster.set_paused(server, true);
+  cluster.simulation.run_for(4s);
+  for (ServerId server = 0; server < 3; ++server) cluster.set_paused(server, false);
+  EXPECT_EQ(wait_for_error_code(write), 0);
+  cluster.simulation.run_for(4s);
+  EXPECT_EQ(get_group().epoch(), epoch);
+  EXPECT_EQ(test_hooks::path_counts["replication.peer_suspected"], 0);
+}
+
+}  // namespace
+}  // namespace seamfs

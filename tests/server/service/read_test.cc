@@ -1,0 +1,158 @@
+#include "server/service/server_fixture.h"
+
+namespace seamfs::server {
+namespace {
+
+using ReadTest = ThreeSessionFixture;
+
+TEST_F(ReadTest, CoherentReadHasHolderFlushAndLeavesItsLease) {
+  first.acquire({0, 10});
+  wire::DataRequest request = make_read_request({0, 10});
+  request.mutable_read()->set_is_lease_requested(true);
+  const uint64_t read = second.send(request);
+  ASSERT_EQ(first.callbacks.size(), 1);
+  EXPECT_EQ(first.callbacks[0].kind(), wire::Callback::FLUSH);
+  first.flush(0, "abc");
+  EXPECT_EQ(second.get_error(read), kPending);
+  first.reply_to_callback(0);
+  EXPECT_EQ(second.get_bytes(read), "abc");
+  EXPECT_EQ(second.get_windows(read), Windows{});
+  EXPECT_EQ(first.get_error(first.flush(0, "xyz")), 0);
+}
+
+TEST_F(ReadTest, LaterReadsShareOneLaterCallback) {
+  first.acquire({0, 10});
+  const uint64_t early = second.read({0, 3});
+  const uint64_t late = second.read({0, 3});
+  const uint64_t other_late = third.read({5, 8});
+  ASSERT_EQ(first.callbacks.size(), 1);
+  first.reply_to_callback(0);
+  EXPECT_EQ(second.get_error(early), 0);
+  EXPECT_EQ(second.get_error(late), kPending);
+
+  ASSERT_EQ(first.callbacks.size(), 2);
+  first.flush(0, "abcdefgh");
+  first.reply_to_callback(1);
+  EXPECT_EQ(second.get_bytes(late), "abc");
+  EXPECT_EQ(third.get_bytes(other_late), "fgh");
+}
+
+TEST_F(ReadTest, PollingReaderIsPacedAndOthersAreNot) {
+  first.acquire({0, 10});
+  for (ProtocolClient* client : {&first, &second}) client->response_delay = 0ms;
+  const Duration end_time = simulation.get_time() + 2s;
+  while (simulation.get_time() < end_time) {
+    const size_t index = first.callbacks.size();
+    const uint64_t read = second.read({0, 10});
+    ASSERT_TRUE(simulation.run_until([&] { return first.callbacks.size() > index; }));
+    first.reply_to_callback(index);
+    ASSERT_TRUE(simulation.run_until([&] { return second.get_error(read) == 0; }));
+  }
+  // A burst of 64, then one per 4 ms of simulated time.
+  EXPECT_NEAR(first.callbacks.size(), 64 + 500, 10);
+
+  const size_t callback_count = first.callbacks.size();
+  third.response_delay = 1ms;
+  third.read({0, 10});
+  EXPECT_EQ(first.callbacks.size(), callback_count + 1);
+}
+
+TEST_F(ReadTest, ReadAheadLeasesOnlyWrittenUncontendedBytes) {
+  first.save(0, "abc");
+  first.save(10, "def");
+  first.acquire({10, 13});
+  const uint64_t read = second.send(make_read_request({0, 100}, wire::ReadRequest::READ_AHEAD));
+  EXPECT_EQ(second.get_bytes(read), "abc");
+  EXPECT_EQ(second.get_windows(read), (Windows{{0, 3}}));
+  EXPECT_TRUE(first.callbacks.empty());
+  EXPECT_EQ(second.get_error(second.flush(0, "x")), ENOLCK);
+
+  const uint64_t write_lease = first.acquire({0, 1});
+  EXPECT_EQ(first.get_error(write_lease), kPending);
+  second.reply_to_callback(0);
+  EXPECT_EQ(first.get_error(write_lease), 0);
+}
+
+TEST_F(ReadTest, OvertakenReadGetsNoLease) {
+  first.save(0, "old");
+  // The reply waits for this flush to commit, with the bytes from the time of the request.
+  set_backup_disk_hung(true);
+  const uint64_t uncommitted_lease = first.acquire({0, 3});
+  first.flush(0, "old");
+  first.release(uncommitted_lease);
+  wire::DataRequest request = make_read_request({0, 3});
+  request.mutable_read()->set_is_lease_requested(true);
+  const uint64_t read = second.send(request);
+  const uint64_t lease = first.acquire({0, 3});
+  first.flush(0, "new");
+  first.release(lease);
+  set_backup_disk_hung(false);
+
+  ASSERT_EQ(second.get_bytes(read), "old");
+  EXPECT_EQ(second.get_windows(read), Windows{});
+}
+
+TEST_F(ReadTest, WaitReadReturnsOnceEveryByteIsCommitted) {
+  first.acquire({0, 6});
+  const uint64_t read = second.send(make_read_request({0, 6}, wire::ReadRequest::WAIT));
+  first.flush(4, "ef");
+  first.flush(0, "ab");
+  set_backup_disk_hung(true);
+  first.flush(2, "cd");
+  EXPECT_EQ(second.get_error(read), kPending);
+  set_backup_disk_hung(false);
+  EXPECT_EQ(second.get_bytes(read), "abcdef");
+  EXPECT_TRUE(first.callbacks.empty());
+}
+
+TEST_F(ReadTest, AnswersProbeWithEmptyBatch) {
+  wire::Envelope envelope;
+  envelope.mutable_client_batch()->set_is_probe(true);
+  first.send_envelope(envelope);
+  EXPECT_EQ(first.batch_count, 1);
+}
+
+TEST_F(ReadTest, CancelsWaitRead) {
+  const uint64_t read = second.send(make_read_request({0, 3}, wire::ReadRequest::WAIT));
+  second.cancel(read);
+  first.save(0, "abc");
+  EXPECT_EQ(second.get_error(read), ECANCELED);
+}
+
+TEST_F(ReadTest, ListsExtentsByWriterInPages) {
+  first.save(kChunkBytes - 2, "ab");
+  first.save(kChunkBytes, "cd");
+  second.save(kChunkBytes + 2, "ef");
+  wire::DataRequest request;
+  encode_range(kWholeFile, request.mutable_list_extents()->mutable_range());
+  request.mutable_list_extents()->set_max_count(1);
+
+  const auto page = third.get_response(third.send(request)).extent_list();
+  ASSERT_EQ(page.entries_size(), 1);
+  EXPECT_EQ(decode_range(page.entries(0).range()), (ByteRange{kChunkBytes - 2, kChunkBytes + 2}));
+  EXPECT_EQ(page.entries(0).writer_session(), first.session);
+
+  request.mutable_list_extents()->mutable_range()->set_begin(page.listed_end());
+  const auto last_page = third.get_response(third.send(request)).extent_list();
+  ASSERT_EQ(last_page.entries_size(), 1);
+  EXPECT_EQ(last_page.entries(0).writer_session(), second.session);
+  EXPECT_EQ(last_page.listed_end(), kMaxFileBytes);
+}
+
+TEST_F(ReadTest, StopsReadingForClientThatDoesNotReceive) {
+  constexpr uint64_t kReadCount = 40;
+  const std::string chunk(kChunkBytes, 'a');
+  first.save(0, chunk);
+  simulation.get_fabric().block_direction("", second.node.get_name());
+  uint64_t last_read = 0;
+  for (uint64_t index = 0; index < kReadCount; ++index) last_read = second.read({0, kChunkBytes});
+  simulation.run_for(1s);
+  EXPECT_LE(manager.last_heartbeats[get_primary()].statistics().reads_total(), 4);
+
+  simulation.get_fabric().heal_partitions();
+  ASSERT_TRUE(simulation.run_until([&] { return second.get_error(last_read) == 0; }));
+  EXPECT_TRUE(second.get_bytes(last_read) == chunk);
+}
+
+}  // namespace
+}  // namespace seamfs::server

@@ -1,0 +1,107 @@
+#include "server/service/scripted_manager.h"
+
+#include "shared/placement/group_planner.h"
+#include "shared/protocol/conversions.h"
+
+namespace seamfs::server {
+
+ScriptedManager::ScriptedManager(simulation::SimulatedNode& node, uint32_t group_count)
+    : node_(node), group_count_(group_count) {
+  node_.get_runtime().run_exclusive(
+      [this] { SEAMFS_CHECK(node_.get_network().listen(node_.get_name(), *this).has_value()); });
+}
+
+void ScriptedManager::publish(wire::MapUpdate update) {
+  node_.get_runtime().run_exclusive([&] { commit(std::move(update)); });
+}
+
+void ScriptedManager::set_session_state(SessionId session, wire::Session::State state) {
+  wire::MapUpdate update;
+  wire::Session& entry = *update.add_sessions();
+  entry.set_id(session);
+  entry.set_state(state);
+  const auto known = map_.sessions.find(session);
+  entry.set_creation_revision(known == map_.sessions.end() ? map_.revision + 1
+                                                           : known->second.creation_revision());
+  publish(std::move(update));
+}
+
+void ScriptedManager::mark_server_down(ServerId server) {
+  wire::MapUpdate update;
+  *update.add_servers() = map_.servers.at(server);
+  update.mutable_servers(0)->set_is_up(false);
+  publish(std::move(update));
+}
+
+void ScriptedManager::handle_accept(ConnectionId connection, Role /*peer_role*/) {
+  wire::ManagerResponse greeting;
+  greeting.set_is_leader(true);
+  send(connection, std::move(greeting));
+}
+
+void ScriptedManager::handle_message(ReceivedMessage message) {
+  const wire::ManagerRequest& request = message.header.manager_request();
+  if (request.has_heartbeat()) {
+    handle_heartbeat(message.connection, request);
+  } else if (request.has_report_unresponsive()) {
+    unresponsive_sessions.insert(request.report_unresponsive().session());
+  } else if (request.has_truncation()) {
+    const auto& groups = request.truncation().groups();
+    truncation_progress[request.truncation().phase()].insert(groups.begin(), groups.end());
+  } else if (request.has_in_sync() && subscribers_.contains(message.connection)) {
+    const auto group = apply_in_sync_request(map_, subscribers_.at(message.connection),
+                                             request.in_sync(), map_.revision + 1);
+    wire::MapUpdate update;
+    if (group) *update.add_groups() = *group;
+    commit(std::move(update));
+  }
+}
+
+void ScriptedManager::handle_heartbeat(ConnectionId connection,
+                                       const wire::ManagerRequest& request) {
+  const wire::ServerHeartbeat& heartbeat = request.heartbeat();
+  last_heartbeats[heartbeat.server()] = heartbeat;
+  if (!is_answering_heartbeats) return;
+  if (!map_.servers.contains(heartbeat.server())) {
+    wire::MapUpdate update;
+    wire::Server& server = *update.add_servers();
+    server.set_id(heartbeat.server());
+    server.set_address(heartbeat.address());
+    server.set_host(heartbeat.host());
+    server.set_incarnation(1);
+    server.set_is_up(true);
+    commit(std::move(update));
+  }
+  wire::ManagerResponse response;
+  if (subscribers_.emplace(connection, heartbeat.server()).second) {
+    *response.mutable_map_update() = map_.make_snapshot();
+    send(connection, response);
+  }
+  response.set_request_id(request.request_id());
+  response.mutable_server()->set_incarnation(1);
+  response.mutable_server()->set_timeout_ms(kManagerLeaseTimeout / std::chrono::milliseconds(1));
+  response.mutable_server()->set_scrub_generation(scrub_generation);
+  response.mutable_server()->set_revision_key(kRevisionKey);
+  encode_range(skipped_revisions, response.mutable_server()->add_skipped_revisions());
+  send(connection, std::move(response));
+}
+
+void ScriptedManager::commit(wire::MapUpdate update) {
+  update.set_revision(map_.revision + 1);
+  map_.apply_update(update);
+  for (auto& group : plan_group_changes(map_, group_count_, map_.revision)) {
+    *update.add_groups() = std::move(group);
+  }
+  map_.apply_update(update);
+  wire::ManagerResponse response;
+  *response.mutable_map_update() = std::move(update);
+  for (const auto& [connection, server] : subscribers_) send(connection, response);
+}
+
+void ScriptedManager::send(ConnectionId connection, wire::ManagerResponse response) {
+  wire::Envelope envelope;
+  *envelope.mutable_manager_response() = std::move(response);
+  node_.get_network().send(connection, std::move(envelope));
+}
+
+}  // namespace seamfs::server

@@ -1,0 +1,219 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "server/store/log_format.h"
+#include "server/store/simulated_store.h"
+
+namespace seamfs {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+constexpr InodeId kInode = 2;
+constexpr size_t kRecordBytes = 20'000;
+
+class LogStoreFaultTest : public testing::Test, protected SimulatedStore {
+ protected:
+  void SetUp() override { ASSERT_TRUE(restart()); }
+
+  static Mutation make_record(uint64_t chunk_index, InodeId inode = kInode) {
+    return make_write(0, inode, chunk_index * kChunkBytes,
+                      generate_bytes(chunk_index, kRecordBytes));
+  }
+
+  void write_records(uint64_t record_count, InodeId inode = kInode) {
+    for (uint64_t index = 0; index < record_count; ++index) {
+      ASSERT_TRUE(append_durably(make_record(index, inode)));
+    }
+  }
+
+  bool has_record(uint64_t chunk_index, InodeId inode = kInode) {
+    const Result<ChunkData> data = read_chunk({0, inode, chunk_index});
+    return data && concatenate_extents(*data) == generate_bytes(chunk_index, kRecordBytes);
+  }
+
+  // Returns the offset of a frame of the first write_records() in the first segment.
+  static uint64_t get_frame_offset(uint64_t frame_index) {
+    return frame_index * round_up(kRecordBytes + 100, 512);
+  }
+
+  void damage_first_segment(uint64_t offset) {
+    crash();
+    DiskImage image = disk.get_image();
+    image.segments.begin()->second.invert_byte(offset);
+    disk.restore_image(std::move(image));
+  }
+};
+
+TEST_F(LogStoreFaultTest, RefusesToRollBackOverDamagedHeader) {
+  write_records(3);
+  damage_first_segment(get_frame_offset(1) + 20);
+  EXPECT_EQ(restart().error().code, EBADMSG);
+}
+
+TEST_F(LogStoreFaultTest, RefusesToRollBackOverDamagedRecordOfIdleLog) {
+  write_records(1);
+  simulation.run_for(100ms);
+  damage_first_segment(sizeof(store::FrameHeader) + kRecordBytes + 2);
+  EXPECT_EQ(restart().error().code, EBADMSG);
+}
+
+TEST_F(LogStoreFaultTest, ReplaysPastCorruptPayloadAndRepairsIt) {
+  write_records(3);
+  damage_first_segment(get_frame_offset(1) + 1000);
+  ASSERT_TRUE(restart());
+  EXPECT_TRUE(has_record(0));
+  EXPECT_TRUE(has_record(2));
+  EXPECT_EQ(read_chunk({0, kInode, 1}).error().code, EBADMSG);
+  EXPECT_THAT(corrupt_chunks, ElementsAre(ChunkId{0, kInode, 1}));
+
+  Mutation repair = make_record(1);
+  repair.kind = Mutation::Kind::kReplaceChunk;
+  ASSERT_TRUE(append_durably(repair));
+  EXPECT_TRUE(has_record(1));
+}
+
+TEST_F(LogStoreFaultTest, DetectsIndexOlderThanLog) {
+  const auto old_rows = disk.get_image().index_rows;
+  ASSERT_TRUE(restart());
+  write_records(2);
+  crash();
+  DiskImage image = disk.get_image();
+  image.index_rows = old_rows;
+  disk.restore_image(std::move(image));
+  EXPECT_EQ(restart().error().code, EBADMSG);
+}
+
+TEST_F(LogStoreFaultTest, IgnoresPayloadThatImitatesFrame) {
+  // Has the right address and checksums, and claims that many frames were durable.
+  const store::FrameHeader header{.address = store::make_address(1, 512),
+                                  .durable_sequence = UINT64_MAX};
+  std::vector<std::byte> payload(512 - sizeof(header));
+  for (const Buffer& buffer : store::encode_frame(header, {}, "", 512)) {
+    std::ranges::copy(buffer.get_bytes(), std::back_inserter(payload));
+  }
+  ASSERT_TRUE(append_durably(make_write(0, kInode, 0, payload)));
+  damage_first_segment(0);
+  ASSERT_TRUE(restart());
+  EXPECT_TRUE(store->list_groups().empty());
+}
+
+TEST_F(LogStoreFaultTest, ScrubFindsCorruptionBehindCache) {
+  Mutation mutation = make_record(4);
+  mutation.is_cached = true;
+  ASSERT_TRUE(append_durably(mutation));
+  ASSERT_TRUE(disk.corrupt_payload());
+  EXPECT_TRUE(has_record(4));
+  ASSERT_TRUE(simulation.run_until([&] { return !corrupt_chunks.empty(); }));
+  EXPECT_THAT(corrupt_chunks, ElementsAre(ChunkId{0, kInode, 4}));
+}
+
+TEST_F(LogStoreFaultTest, MergesReadsOfNeighboringChunksAndFailsOnlyTheCorruptOne) {
+  write_records(3);
+  damage_first_segment(get_frame_offset(1) + kRecordBytes / 2);
+  ASSERT_TRUE(restart());
+  const uint64_t initial_operation_count = disk.get_operation_count();
+  std::map<uint64_t, Result<ChunkData>> results;
+  for (const uint64_t index : {1, 2, 0}) {
+    store->read({0, kInode, index}, kWholeFile,
+                [&, index](Result<ChunkData> data) { results.emplace(index, std::move(data)); });
+  }
+  ASSERT_TRUE(simulation.run_until([&] { return results.size() == 3; }));
+  EXPECT_EQ(disk.get_operation_count() - initial_operation_count, 1);
+  EXPECT_EQ(concatenate_extents(results.at(0).value()), generate_bytes(0, kRecordBytes));
+  EXPECT_FALSE(results.at(1));
+  EXPECT_EQ(concatenate_extents(results.at(2).value()), generate_bytes(2, kRecordBytes));
+}
+
+TEST_F(LogStoreFaultTest, CompactionDoesNotLegitimizeCorruptBytes) {
+  write_records(2);
+  write_records(40, kInode + 1);
+  simulation.run_for(3s);
+  damage_first_segment(1000);
+  ASSERT_TRUE(restart());
+  store->delete_files(RangeSet({kInode + 1, kInode + 2}));
+  ASSERT_TRUE(simulation.run_until([&] { return store->get_statistics().compacted_bytes > 0; }));
+  simulation.run_for(5s);
+  EXPECT_THAT(corrupt_chunks, testing::Contains(ChunkId{0, kInode, 0}));
+  EXPECT_EQ(store->get_statistics().compacted_bytes, kRecordBytes);
+  EXPECT_EQ(read_chunk({0, kInode, 0}).error().code, EBADMSG);
+  EXPECT_TRUE(has_record(1));
+}
+
+TEST_F(LogStoreFaultTest, CompactionBoundsSpaceOfOverwrittenData) {
+  for (uint64_t index = 0; index < 40; ++index) {
+    ASSERT_TRUE(append_durably(make_record(index)));
+    write_records(10, kInode + 1);
+  }
+  simulation.run_for(10s);
+  const uint64_t stored_bytes = store->get_statistics().stored_bytes;
+  EXPECT_EQ(stored_bytes, 50 * kRecordBytes);
+  EXPECT_LE(disk.get_used_bytes(),
+            2 * stored_bytes + 3 * get_simulated_store_options().segment_bytes);
+  ASSERT_TRUE(restart());
+  for (uint64_t index = 0; index < 40; ++index) EXPECT_TRUE(has_record(index)) << index;
+}
+
+TEST_F(LogStoreFaultTest, FailedWriteIsFinal) {
+  write_records(1);
+  disk.set_failed(true);
+  EXPECT_FALSE(append_durably(make_record(1)));
+  disk.set_failed(false);
+  EXPECT_FALSE(append_durably(make_record(2)));
+  EXPECT_EQ(failures.size(), 1);
+}
+
+TEST_F(LogStoreFaultTest, ReportsAgeOfHungWrite) {
+  disk.set_hung(true);
+  EXPECT_FALSE(append_durably(make_record(0)));
+  EXPECT_GE(store->get_statistics().oldest_pending_age, 1s);
+  EXPECT_TRUE(has_record(0));
+  disk.set_hung(false);
+  simulation.run_for(1s);
+  EXPECT_EQ(store->get_statistics().oldest_pending_age, 0s);
+}
+
+TEST_F(LogStoreFaultTest, DeletionUnblocksLogOnFileSystemFilledByAnotherUser) {
+  write_records(100);
+  simulation.run_for(3s);
+  disk.set_capacity(disk.get_used_bytes());
+  EXPECT_FALSE(store->has_space(0));
+  for (uint64_t index = 0; index < 60; ++index) store->append(make_record(index, kInode + 1), {});
+  EXPECT_FALSE(append_durably(make_record(60, kInode + 1)));
+  EXPECT_TRUE(has_record(7));
+
+  store->delete_files(RangeSet({kInode, kInode + 1}));
+  EXPECT_TRUE(append_durably(make_record(61, kInode + 1)));
+  ASSERT_TRUE(restart());
+  for (uint64_t index = 0; index < 62; ++index) EXPECT_TRUE(has_record(index, kInode + 1)) << index;
+}
+
+TEST_F(LogStoreFaultTest, TruncatesAndDeletesManyChunksAcrossCrash) {
+  const std::vector<std::byte> bytes = generate_bytes(0, 10);
+  for (uint64_t index = 0; index < 1000; ++index) {
+    store->append(make_write(0, kInode, index * kChunkBytes, bytes), {});
+  }
+  ASSERT_TRUE(append_durably(
+      {.kind = Mutation::Kind::kTruncate, .inode = kInode, .truncate_size = 400 * kChunkBytes}));
+  EXPECT_EQ(store->get_statistics().stored_bytes, 400 * bytes.size());
+  ASSERT_TRUE(append_durably({.kind = Mutation::Kind::kTruncate, .inode = kInode}));
+  ASSERT_TRUE(append_durably(make_record(399)));
+  simulation.run_for(100ms);
+  EXPECT_GT(store->get_statistics().stored_bytes, kRecordBytes);  // The deletion is incremental.
+  ASSERT_TRUE(restart());
+  EXPECT_EQ(store->list_chunks({0, kInode, 0}, 10).size(), 1);
+  simulation.run_for(1s);
+  EXPECT_EQ(store->get_statistics().stored_bytes, kRecordBytes);
+  EXPECT_TRUE(has_record(399));
+}
+
+TEST_F(LogStoreFaultTest, PersistsSeenRevisionWithoutMutation) {
+  store->raise_seen_revision(9);
+  simulation.run_for(200ms);
+  ASSERT_TRUE(restart());
+  EXPECT_EQ(store->get_seen_revision(), 9);
+}
+
+}  // namespace
+}  // namespace seamfs

@@ -1,0 +1,291 @@
+#include <gtest/gtest.h>
+
+#include <array>
+#include <cstdlib>
+#include <deque>
+
+#include "server/store/group_model.h"
+#include "server/store/simulated_store.h"
+#include "shared/common/test_hooks.h"
+
+namespace seamfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr GroupId kGroupCount = 2;
+constexpr uint64_t kFarChunk = get_chunk_index(3 * 1024 * kGiB);
+constexpr std::array<uint64_t, 6> kChunkIndexes{0, 1, 2, 5, kFarChunk, kFarChunk + 1};
+
+auto tie_state(const FileState& file) {
+  return std::tie(file.inode, file.data_end, file.size_floor, file.modification_time_ns);
+}
+
+// Runs random operations and crashes on a LogStore and compares it with a GroupModel.
+class PropertyRun {
+ public:
+  explicit PropertyRun(uint64_t seed) : subject_(seed), random_(seed) {}
+
+  void run_steps(int step_count) {
+    ASSERT_TRUE(subject_.restart());
+    for (int step = 0; step < step_count && !testing::Test::HasFailure(); ++step) run_step();
+    subject_.disk.set_capacity(kGiB);
+    verify_store();
+    subject_.run_scrub();
+    verify_space_is_reclaimed();
+    EXPECT_TRUE(subject_.failures.empty());
+    EXPECT_TRUE(subject_.corrupt_chunks.empty());
+  }
+
+ private:
+  struct Group {
+    GroupModel visible;
+    GroupModel durable;
+    std::deque<std::optional<Mutation>> pending;  // Absent: delete_group().
+  };
+
+  static void apply_change(GroupModel& model, const std::optional<Mutation>& change) {
+    if (change) {
+      model.apply_mutation(*change);
+    } else {
+      model = {};
+    }
+  }
+
+  Store& get_store() const { return *subject_.store; }
+  InodeId draw_inode() { return inodes_[random_.draw_index(inodes_.size())]; }
+  uint64_t draw_chunk_index() { return kChunkIndexes[random_.draw_index(kChunkIndexes.size())]; }
+  ByteRange draw_range(ByteRange window) {
+    const uint64_t begin = random_.draw_integer(window.begin, window.end - 1);
+    const uint64_t max_size = random_.choose_value<uint64_t>({4, 500, 9000, kMaxExtentBytes});
+    return window.intersect({begin, begin + random_.draw_integer(1, max_size)});
+  }
+
+  void run_step() {
+    const auto group = static_cast<GroupId>(random_.draw_index(kGroupCount));
+    const uint64_t choice = random_.draw_index(1000);
+    if (choice < 600) {
+      append_change(group, draw_mutation(group));
+    } else if (choice < 750) {
+      const uint64_t chunk_index = draw_chunk_index();
+      start_read({group, draw_inode(), chunk_index},
+                 draw_range(GroupModel::get_window(chunk_index)));
+    } else if (choice < 960) {
+      subject_.simulation.run_for(random_.choose_value<Duration>({100us, 1ms, 5ms, 40ms}));
+    } else if (choice < 970) {
+      verify_metadata(group);
+    } else if (choice < 980) {
+      subject_.disk.set_capacity(random_.choose_value<uint64_t>({0, 4 * kMiB, kGiB}));
+    } else if (choice < 986) {
+      delete_file();
+    } else if (choice < 988) {
+      append_change(group, std::nullopt);
+    } else {
+      crash_and_recover();
+    }
+  }
+
+  Mutation draw_mutation(GroupId group) {
+    Mutation mutation{.group = group,
+                      .version = {1, ++sequence_},
+                      .inode = draw_inode(),
+                      .chunk_index = draw_chunk_index(),
+                      .is_cached = random_.draw_boolean(0.3)};
+    const uint64_t choice = random_.draw_index(100);
+    if (choice < 84) {
+      mutation.modification_time_ns = static_cast<int64_t>(random_.draw_index(1000));
+      add_extents(mutation, random_.draw_integer(1, 3));
+    } else if (choice < 92) {
+      mutation.kind = Mutation::Kind::kReplaceChunk;
+      add_extents(mutation, random_.draw_index(3));
+    } else if (choice < 96) {
+      mutation.kind = Mutation::Kind::kTruncate;
+      mutation.truncate_size = random_.choose_value<uint64_t>(
+          {0, get_chunk_range(mutation.chunk_index).begin,
+           draw_range(GroupModel::get_window(mutation.chunk_index)).end});
+    } else if (choice < 98) {
+      mutation.kind = Mutation::Kind::kSetFileState;
+      mutation.size_floor = random_.draw_index(2) * kGiB;
+    } else {
+      mutation.kind = Mutation::Kind::kSetGroupMetadata;
+      mutation.group_metadata = std::to_string(sequence_);
+    }
+    return mutation;
+  }
+
+  void add_extents(Mutation& mutation, size_t extent_count) {
+    ByteRange window = GroupModel::get_window(mutation.chunk_index);
+    for (; extent_count > 0 && !window.empty(); --extent_count) {
+      const ByteRange range = draw_range(window);
+      mutation.extents.push_back(
+          copy_to_extents(range.begin, generate_bytes(random_.generate(), range.size())).front());
+      mutation.writers.push_back(random_.draw_integer(1, 255));
+      window.begin = range.end;
+    }
+  }
+
+  void append_change(GroupId group_id, const std::optional<Mutation>& change) {
+    Group& group = groups_[group_id];
+    apply_change(group.visible, change);
+    group.pending.push_back(change);
+    get_store().raise_seen_revision(sequence_);
+    Task on_durable = [this, &group, revision = sequence_] {
+      apply_change(group.durable, group.pending.front());
+      group.pending.pop_front();
+      EXPECT_GE(revision, std::exchange(durable_revision_, revision));
+    };
+    if (change) {
+      get_store().append(*change, std::move(on_durable));
+    } else {
+      get_store().delete_group(group_id, std::move(on_durable));
+    }
+  }
+
+  void delete_file() {
+    const InodeId inode = std::exchange(inodes_[random_.draw_index(inodes_.size())], next_inode_++);
+    deleted_inodes_.insert({inode, inode + 1});
+    repeat_deletions();
+  }
+
+  void repeat_deletions() {
+    get_store().delete_files(deleted_inodes_);
+    for (Group& group : groups_) group.visible.delete_files(deleted_inodes_);
+  }
+
+  void crash_and_recover() {
+    while (random_.draw_boolean(0.3)) {
+      subject_.start_opening();
+      subject_.simulation.run_for(random_.draw_duration({}, 8ms));
+    }
+    const Status status = subject_.restart();
+    ASSERT_TRUE(status) << status.error().message;
+    read_count_ = 0;
+    EXPECT_GE(get_store().get_seen_revision(), durable_revision_);
+    for (GroupId group_id = 0; group_id < kGroupCount; ++group_id) {
+      Group& group = groups_[group_id];
+      // The version identifies the prefix of the pending changes that survived.
+      for (; group.durable.version != get_store().get_group_version(group_id);
+           group.pending.pop_front()) {
+        ASSERT_FALSE(group.pending.empty()) << "group=" << group_id;
+        apply_change(group.durable, group.pending.front());
+      }
+      group.pending.clear();
+      group.durable.delete_files(deleted_inodes_);
+      group.visible = group.durable;
+    }
+    repeat_deletions();
+    verify_store();
+  }
+
+  void start_read(ChunkId chunk, ByteRange range) {
+    const GroupModel::Chunk& model =
+        groups_[chunk.group].visible.get_chunk(chunk.inode, chunk.index);
+    const auto first =
+        model.cells.begin() + (range.begin - GroupModel::get_window(chunk.index).begin);
+    ++read_count_;
+    get_store().read(
+        chunk, range,
+        [this, range, expected_version = model.version,
+         expected_cells = std::vector(first, first + range.size())](const Result<ChunkData>& data) {
+          --read_count_;
+          ASSERT_TRUE(data) << data.error().message;
+          std::vector<Cell> cells(range.size());
+          write_cells(data->extents, data->writers, range.begin, cells);
+          EXPECT_TRUE(cells == expected_cells) << "offset=" << range.begin;
+          EXPECT_TRUE(std::ranges::all_of(data->extents, &Extent::has_valid_checksum));
+          EXPECT_EQ(data->version, expected_version);
+        });
+  }
+
+  void verify_metadata(GroupId group) {
+    const GroupModel& model = groups_[group].visible;
+    EXPECT_EQ(get_store().get_group_version(group), model.version);
+    EXPECT_EQ(get_store().get_group_metadata(group), model.metadata);
+    const std::vector<GroupId> listed_groups = get_store().list_groups();
+    EXPECT_EQ(std::ranges::count(listed_groups, group), model.version == Version{} ? 0 : 1);
+    InodeId next_inode = 0;
+    for (const FileState& expected : model.list_files()) {
+      const std::vector<FileState> listed = get_store().list_files(group, next_inode, 1);
+      ASSERT_EQ(listed.size(), 1);
+      EXPECT_EQ(tie_state(listed.front()), tie_state(expected));
+      EXPECT_EQ(tie_state(get_store().get_file_state(group, expected.inode)), tie_state(expected));
+      verify_chunk_list(group, expected.inode);
+      next_inode = expected.inode + 1;
+    }
+    EXPECT_TRUE(get_store().list_files(group, next_inode, 1).empty());
+  }
+
+  void verify_chunk_list(GroupId group, InodeId inode) {
+    const auto& expected_chunks = groups_[group].visible.files.at(inode).chunks;
+    const uint64_t first_index = draw_chunk_index() * random_.draw_index(2);
+    const size_t max_count = random_.draw_integer(1, kChunkIndexes.size());
+    auto expected = expected_chunks.lower_bound(first_index);
+    const auto listed = get_store().list_chunks({group, inode, first_index}, max_count);
+    ASSERT_EQ(listed.size(),
+              std::min<size_t>(max_count, std::distance(expected, expected_chunks.end())));
+    for (const ChunkInfo& chunk : listed) {
+      const auto& [index, model] = *expected++;
+      EXPECT_EQ(chunk.index, index);
+      EXPECT_EQ(chunk.version, model.version);
+      EXPECT_EQ(get_store().get_chunk_version({group, inode, index}), model.version);
+      uint64_t written_bytes = 0;
+      for (const WrittenRange& written : get_store().list_written_ranges({group, inode, index})) {
+        const uint64_t position = written.range.begin - GroupModel::get_window(index).begin;
+        EXPECT_EQ(model.cells.at(position) >> 8, written.writer);
+        written_bytes += written.range.size();
+      }
+      EXPECT_EQ(written_bytes, model.cells.size() - std::ranges::count(model.cells, 0));
+    }
+  }
+
+  void verify_store() {
+    for (GroupId group = 0; group < kGroupCount; ++group) {
+      verify_metadata(group);
+      for (const InodeId inode : inodes_) {
+        for (const uint64_t index : kChunkIndexes) {
+          start_read({group, inode, index}, GroupModel::get_window(index));
+        }
+      }
+    }
+    EXPECT_TRUE(subject_.simulation.run_until([this] { return read_count_ == 0; }));
+  }
+
+  void verify_space_is_reclaimed() {
+    get_store().delete_files(RangeSet({0, next_inode_}));
+    subject_.simulation.run_for(10s);
+    const store::LogStoreOptions options = get_simulated_store_options();
+    EXPECT_EQ(get_store().get_statistics().stored_bytes, 0);
+    EXPECT_EQ(get_store().get_statistics().pending_bytes, 0);
+    EXPECT_EQ(subject_.disk.get_image().segments.size(), 1 + options.spare_segment_count);
+    // The checkpoint, the groups, and the two rows of the tail segment.
+    EXPECT_LE(subject_.disk.get_image().index_rows.size(), 1 + kGroupCount + 2);
+  }
+
+  SimulatedStore subject_;
+  simulation::Random random_;
+  std::array<Group, kGroupCount> groups_;
+  std::array<InodeId, 3> inodes_{2, 3, 4};
+  InodeId next_inode_ = 5;
+  RangeSet deleted_inodes_;
+  uint64_t sequence_ = 0;
+  Revision durable_revision_ = 0;
+  size_t read_count_ = 0;
+};
+
+TEST(LogStorePropertyTest, MatchesByteArrayModelAcrossCrashes) {
+  const char* seed_count = std::getenv("SEAMFS_STORE_SEED_COUNT");
+  for (uint64_t seed = 1; seed <= std::stoull(seed_count ? seed_count : "30"); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    PropertyRun(seed).run_steps(800);
+    if (HasFailure()) return;
+  }
+  for (const char* path :
+       {"store.checkpoint", "store.compaction", "store.overwrite_during_compaction",
+        "store.torn_tail", "store.torn_payload", "store.disk_full",
+        "store.early_segment_release"}) {
+    EXPECT_GT(test_hooks::path_counts[path], 0) << path;
+  }
+}
+
+}  // namespace
+}  // namespace seamfs

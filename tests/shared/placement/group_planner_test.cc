@@ -1,0 +1,239 @@
+#include "shared/placement/group_planner.h"
+
+#include <gmock/gmock.h>
+
+#include <functional>
+#include <ranges>
+#include <set>
+
+namespace seamfs {
+namespace {
+
+using ::testing::IsEmpty;
+
+// A map with the planner's decisions applied.
+class PlannedCluster {
+ public:
+  PlannedCluster(uint32_t server_count, uint32_t host_count, uint32_t group_count)
+      : group_count_(group_count) {
+    for (ServerId id = 0; id < server_count; ++id) add_server(id, id % host_count);
+    apply_plan();
+  }
+
+  void add_server(ServerId id, uint32_t host) {
+    wire::Server& server = map.servers[id];
+    server.set_id(id);
+    server.set_host(std::to_string(host));
+    server.set_incarnation(1);
+    server.set_is_up(true);
+  }
+
+  std::vector<wire::Group> apply_plan() {
+    auto changes = plan_group_changes(map, group_count_, ++map.revision);
+    for (const wire::Group& group : changes) map.groups[group.id()] = group;
+    return changes;
+  }
+
+  [[nodiscard]] wire::InSyncRequest make_request(GroupId group,
+                                                 const std::set<ServerId>& servers) const {
+    wire::InSyncRequest request;
+    request.set_group(group);
+    request.set_epoch(map.groups.at(group).epoch());
+    for (const ServerId server : servers) {
+      wire::Member& member = *request.add_members();
+      member.set_server(server);
+      member.set_incarnation(map.servers.at(server).incarnation());
+    }
+    return request;
+  }
+
+  // Plans, then acts as primaries that finish every resync. Returns the number of replicas moved.
+  int converge() {
+    const auto old_groups = map.groups;
+    apply_plan();
+    for (int round = 0; round < 2; ++round) {
+      for (auto& [id, group] : map.groups) {
+        std::set<ServerId> servers(group.targets().begin(), group.targets().end());
+        servers.insert(group.primary());
+        group =
+            apply_in_sync_request(map, group.primary(), make_request(id, servers), ++map.revision)
+                .value();
+      }
+      apply_plan();
+    }
+    EXPECT_THAT(apply_plan(), IsEmpty());
+    int moved_count = 0;
+    for (const auto& [id, group] : map.groups) {
+      for (const ServerId server : group.targets()) {
+        moved_count += std::ranges::count(old_groups.at(id).targets(), server) == 0 ? 1 : 0;
+      }
+    }
+    return moved_count;
+  }
+
+  ClusterMap map;
+
+ private:
+  uint32_t group_count_;
+};
+
+int get_spread(const std::map<ServerId, int>& counts) {
+  const auto [lowest, highest] = std::ranges::minmax(counts | std::views::values);
+  return highest - lowest;
+}
+
+void expect_valid_placement(const ClusterMap& map) {
+  for (const auto& [id, group] : map.groups) {
+    std::set<std::string> hosts;
+    for (const ServerId server : group.targets()) hosts.insert(map.servers.at(server).host());
+    EXPECT_EQ(hosts.size(), 3) << "group=" << id;
+    EXPECT_TRUE(map.is_fully_replicated(group)) << "group=" << id;
+    EXPECT_EQ(group.primary(), group.targets(0)) << "group=" << id;
+    if (id > 0) {
+      EXPECT_NE(group.primary(), map.groups.at(id - 1).primary()) << "group=" << id;
+    }
+  }
+}
+
+void expect_balanced_placement(const ClusterMap& map) {
+  expect_valid_placement(map);
+  std::map<ServerId, int> replica_counts;
+  std::map<ServerId, int> primary_counts;
+  std::map<ServerId, std::set<ServerId>> peers;
+  for (const auto& [id, server] : map.servers) {
+    if (!server.is_out() && !server.is_draining()) replica_counts[id] = primary_counts[id] = 0;
+  }
+  for (const auto& [id, group] : map.groups) {
+    ++primary_counts.at(group.primary());
+    for (const ServerId server : group.targets()) {
+      ++replica_counts.at(server);
+      peers[server].insert(group.targets().begin(), group.targets().end());
+    }
+  }
+  EXPECT_LE(get_spread(replica_counts), 1);
+  EXPECT_LE(get_spread(primary_counts), 1);
+  for (const auto& [server, members] : peers) EXPECT_LE(members.size() - 1, 24) << server;
+}
+
+class PlacementTest : public ::testing::TestWithParam<std::tuple<uint32_t, uint32_t>> {};
+
+TEST_P(PlacementTest, StaysBalancedWithFewMovesThroughAddDrainReplaceAndReturn) {
+  const auto [server_count, group_count] = GetParam();
+  const int max_move_count = 3 * group_count / server_count + 2;
+  PlannedCluster cluster(server_count, server_count, group_count);
+  EXPECT_EQ(cluster.converge(), 0);
+  expect_balanced_placement(cluster.map);
+
+  const std::vector<std::function<void()>> changes = {
+      [&] { cluster.add_server(cluster.map.servers.size(), cluster.map.servers.size()); },
+      [&] { cluster.map.servers[1].set_is_draining(true); },
+      [&] { cluster.map.servers[1].set_is_draining(false); },
+      [&] {
+        cluster.map.servers[2].set_is_up(false);
+        cluster.map.servers[2].set_is_out(true);
+      },
+      [&] {
+        cluster.map.servers[2].set_is_up(true);
+        cluster.map.servers[2].set_is_out(false);
+      }};
+  for (size_t index = 0; index < changes.size(); ++index) {
+    SCOPED_TRACE(index);
+    changes[index]();
+    EXPECT_LE(cluster.converge(), max_move_count);
+    expect_balanced_placement(cluster.map);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, PlacementTest,
+                         ::testing::Values(std::tuple(3, 24), std::tuple(4, 48), std::tuple(6, 48),
+                                           std::tuple(6, 96), std::tuple(7, 100),
+                                           std::tuple(40, 640), std::tuple(300, 2400)));
+
+TEST(GroupPlannerTest, SeparatesHostsThatHaveSeveralServers) {
+  for (const uint32_t host_count : {3, 4, 6}) {
+    PlannedCluster even(12, host_count, 96);
+    even.converge();
+    expect_balanced_placement(even.map);
+    PlannedCluster uneven(7, host_count, 56);
+    uneven.converge();
+    expect_valid_placement(uneven.map);
+  }
+}
+
+TEST(GroupPlannerTest, CreatesNoGroupBelowThreeHosts) {
+  EXPECT_THAT(PlannedCluster(6, 2, 48).map.groups, IsEmpty());
+}
+
+TEST(GroupPlannerTest, KeepsDrainingServerThatHasNoReplacement) {
+  PlannedCluster cluster(3, 3, 6);
+  cluster.map.servers[0].set_is_draining(true);
+  EXPECT_EQ(cluster.converge(), 0);
+}
+
+TEST(GroupPlannerTest, FailoverChangesOnlyThePrimariesOfTheFailedServer) {
+  PlannedCluster cluster(6, 6, 48);
+  const auto old_groups = cluster.map.groups;
+  cluster.map.servers[0].set_is_up(false);
+  std::set<ServerId> successors;
+  const auto changes = cluster.apply_plan();
+  EXPECT_EQ(changes.size(), 8);
+  for (const wire::Group& group : changes) {
+    EXPECT_EQ(old_groups.at(group.id()).primary(), 0);
+    EXPECT_EQ(group.lease_epoch(), cluster.map.revision);
+    EXPECT_EQ(group.in_sync_size(), 3);
+    successors.insert(group.primary());
+  }
+  EXPECT_THAT(successors, ::testing::ElementsAre(1, 2, 3, 4, 5));
+}
+
+TEST(GroupPlannerTest, PrefersSurvivorAndNeverElectsRestartedServerAlone) {
+  PlannedCluster cluster(3, 3, 1);
+  const wire::Group& group = cluster.map.groups.at(0);
+  cluster.map.servers[0].set_incarnation(2);
+  cluster.map.servers[1].set_is_up(false);
+  cluster.apply_plan();
+  EXPECT_EQ(group.primary(), 2);
+
+  cluster.map.servers[2].set_is_up(false);
+  cluster.apply_plan();
+  EXPECT_EQ(group.lease_epoch(), 0);
+
+  cluster.map.servers[1].set_is_up(true);
+  cluster.map.servers[1].set_incarnation(2);
+  cluster.apply_plan();
+  EXPECT_EQ(group.lease_epoch(), cluster.map.revision);
+  EXPECT_EQ(group.primary(), 0);
+  EXPECT_EQ(group.primary_incarnation(), 2);
+}
+
+TEST(InSyncRequestTest, ChangesEpochAndKeepsLeaseEpoch) {
+  PlannedCluster cluster(3, 3, 1);
+  const auto group = apply_in_sync_request(cluster.map, 0, cluster.make_request(0, {0, 1}), 9);
+  ASSERT_TRUE(group);
+  EXPECT_EQ(group->in_sync_size(), 2);
+  EXPECT_EQ(group->epoch(), 9);
+  EXPECT_EQ(group->lease_epoch(), cluster.map.groups.at(0).lease_epoch());
+}
+
+TEST(InSyncRequestTest, RefusesRequestsThatBreakARule) {
+  PlannedCluster cluster(3, 3, 1);
+  cluster.add_server(3, 3);
+  const auto is_accepted = [&](ServerId sender, const wire::InSyncRequest& request) {
+    return apply_in_sync_request(cluster.map, sender, request, 9).has_value();
+  };
+  EXPECT_FALSE(is_accepted(1, cluster.make_request(0, {0, 1})));
+  EXPECT_FALSE(is_accepted(0, cluster.make_request(0, {0})));
+  EXPECT_FALSE(is_accepted(0, cluster.make_request(0, {1, 2})));
+  EXPECT_FALSE(is_accepted(0, cluster.make_request(0, {0, 3})));
+
+  wire::InSyncRequest request = cluster.make_request(0, {0, 1});
+  *request.mutable_successor() = cluster.make_request(0, {3}).members(0);
+  EXPECT_FALSE(is_accepted(0, request));
+  request.mutable_successor()->set_server(1);
+  EXPECT_TRUE(is_accepted(0, request));
+  request.set_epoch(request.epoch() - 1);
+  EXPECT_FALSE(is_accepted(0, request));
+}
+
+}  // namespace
+}  // namespace seamfs

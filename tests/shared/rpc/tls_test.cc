@@ -1,0 +1,197 @@
+#include <openssl/conf.h>
+#include <sys/stat.h>
+
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "shared/rpc/frame_stream.h"
+#include "shared/rpc/socket.h"
+#include "shared/rpc/tls_session.h"
+#include "shared/rpc/transport_fixture.h"
+
+namespace seamfs::rpc {
+namespace {
+
+// A peer on a blocking socket that uses libssl for everything, records included.
+class LibsslPeer {
+ public:
+  // Verifies nothing, and presents no certificate if `files` has none.
+  LibsslPeer(FileDescriptor socket, const TlsFiles& files) : socket_(std::move(socket)) {
+    std::signal(SIGPIPE, SIG_IGN);
+    fcntl(socket_.get(), F_SETFL, 0);
+    if (!files.certificate.empty()) {
+      SSL_use_certificate_file(session_.get(), files.certificate.c_str(), SSL_FILETYPE_PEM);
+      SSL_use_PrivateKey_file(session_.get(), files.key.c_str(), SSL_FILETYPE_PEM);
+    }
+    SSL_set_fd(session_.get(), socket_.get());
+    SSL_set_connect_state(session_.get());
+  }
+
+  bool exchange_greetings(char version = kProtocolVersion, bool encrypt_payload = true) {
+    const std::array<char, 8> greeting{'S', 'E', 'A', 'M', 'F', version, 1, encrypt_payload};
+    return read_bytes(greeting.size()) && write_bytes(std::as_bytes(std::span(greeting)));
+  }
+  bool write_bytes(std::span<const std::byte> bytes) {
+    return SSL_write(session_.get(), bytes.data(), bytes.size()) > 0;
+  }
+  std::optional<std::vector<std::byte>> read_bytes(size_t size) {
+    std::vector<std::byte> bytes(size);
+    for (size_t position = 0; position < size;) {
+      const int count = SSL_read(session_.get(), &bytes[position], size - position);
+      if (count <= 0) return std::nullopt;
+      position += count;
+    }
+    return bytes;
+  }
+  SSL* get_session() { return session_.get(); }
+
+ private:
+  FileDescriptor socket_;
+  OpensslPointer<SSL_CTX> context_{SSL_CTX_new(TLS_method())};
+  OpensslPointer<SSL> session_{SSL_new(context_.get())};
+};
+
+class TlsTest : public CertificateFixture {
+ protected:
+  static LibsslPeer connect_peer(TestNode& node, const TlsFiles& files) {
+    const uint16_t port = parse_address(node.start_listening()).value().port;
+    return {start_connecting({asio::ip::address_v4::loopback(), port}).value(), files};
+  }
+
+  TestNode server{make_options(Role::kServer)};
+  TlsFiles client_files = make_options(Role::kClient).tls;
+  Buffer header = encode_frame_header(make_header(9), 0).value();
+};
+
+TEST_F(TlsTest, DecryptsRecordsAndKeyUpdatesOfLibssl) {
+  LibsslPeer peer = connect_peer(server, client_files);
+  ASSERT_TRUE(peer.exchange_greetings());
+  for (const size_t size : {0, 1, 15, 4097, 100'000}) {
+    const Buffer payload = generate_bytes(size, size);
+    peer.write_bytes(encode_frame_header(make_header(size), size).value().get_bytes());
+    SSL_key_update(peer.get_session(), SSL_KEY_UPDATE_NOT_REQUESTED);
+    peer.write_bytes(payload.get_bytes());
+    EXPECT_TRUE(
+        std::ranges::equal(server.messages.pop_value().payload.get_bytes(), payload.get_bytes()));
+  }
+}
+
+TEST_F(TlsTest, LibsslDecryptsRecordsAndKeyUpdates) {
+  std::array<int, 2> sockets{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data()), 0);
+  const FileDescriptor socket(sockets[0]);
+  LibsslPeer peer(FileDescriptor{sockets[1]}, client_files);
+  std::jthread greeter([&] { EXPECT_TRUE(peer.exchange_greetings()); });
+  const auto context = create_tls_context(make_options(Role::kServer).tls).value();
+  TlsSession session(*context, socket.get(), {}, std::nullopt);
+  ASSERT_EQ(session.advance_handshake().value(), TlsSession::Progress::kDone);
+  greeter.join();
+
+  RecordEncryptor encryptor(session.get_parameters().secrets.value().send, /*records_per_key=*/3);
+  std::vector<std::byte> record(RecordEncryptor::kMaxOutputBytes);
+  for (size_t size = 1; size <= kMaxRecordContentBytes; size += 43 * 3) {
+    Buffer content = generate_bytes(size, size);
+    std::byte* data = content.get_mutable_bytes().data();
+    const std::array parts{iovec{data, size / 3}, iovec{data + size / 3, size - size / 3}};
+    const size_t record_size = encryptor.encrypt_record(parts, record.data());
+    ASSERT_EQ(write(socket.get(), record.data(), record_size), record_size);
+    ASSERT_TRUE(std::ranges::equal(peer.read_bytes(size).value(), content.get_bytes()));
+  }
+}
+
+TEST_F(TlsTest, AcceptsPlaintextOnlyIfBothEndsDisableEncryption) {
+  TestNode trusting_server(make_options(Role::kServer, /*encrypt_payload=*/false));
+  const auto send_plaintext = [&](TestNode& node, bool encrypt_payload) {
+    LibsslPeer peer = connect_peer(node, client_files);
+    ASSERT_TRUE(peer.exchange_greetings(kProtocolVersion, encrypt_payload));
+    ASSERT_GT(write(SSL_get_fd(peer.get_session()), header.data(), header.size()), 0);
+  };
+  send_plaintext(server, false);
+  EXPECT_THAT(server.close_reasons.pop_value(), is_error(EPROTO, "malformed TLS record"));
+  send_plaintext(trusting_server, true);
+  EXPECT_THAT(trusting_server.close_reasons.pop_value(), is_error(EPROTO, "malformed TLS record"));
+  send_plaintext(trusting_server, false);
+  EXPECT_EQ(get_request_id(trusting_server.messages.pop_value().header), 9);
+  EXPECT_TRUE(server.messages.empty());
+}
+
+TEST_F(TlsTest, ClosesOnAnOversizedFrameAfterDeliveringEarlierOnes) {
+  LibsslPeer peer = connect_peer(server, client_files);
+  ASSERT_TRUE(peer.exchange_greetings());
+  const FramePrefix oversized{.payload_size = UINT32_MAX};
+  peer.write_bytes(header.get_bytes());
+  peer.write_bytes(std::as_bytes(std::span(&oversized, 1)));
+  EXPECT_THAT(server.close_reasons.pop_value(), is_error(EPROTO, "oversized frame"));
+  EXPECT_EQ(get_request_id(server.messages.pop_value().header), 9);
+  EXPECT_FALSE(peer.read_bytes(1));
+}
+
+TEST_F(TlsTest, RefusesAClientWithAForeignAnExpiredOrNoCertificate) {
+  for (const TlsFiles& files :
+       {issue_files(make_authority("other"), {.name = "foreign"}),
+        issue_files(authority, {.name = "expired", .validity_days = -1}), TlsFiles{}}) {
+    EXPECT_FALSE(connect_peer(server, files).exchange_greetings());
+  }
+  EXPECT_TRUE(server.accepted.empty());
+}
+
+TEST_F(TlsTest, RefusesAnotherProtocolVersion) {
+  LibsslPeer peer = connect_peer(server, client_files);
+  ASSERT_TRUE(peer.exchange_greetings(kProtocolVersion + 1));
+  EXPECT_FALSE(peer.read_bytes(1));
+  EXPECT_TRUE(server.accepted.empty());
+}
+
+TEST_F(TlsTest, OverridesSystemDefaultsThatWouldBreakTheRecordLayer) {
+  const auto path = directory / "openssl.cnf";
+  std::ofstream(path) << "openssl_conf = modules\n[modules]\nssl_conf = ssl\n"
+                         "[ssl]\nsystem_default = defaults\n[defaults]\n"
+                         "Options = KTLS\nNumTickets = 2\nRecordPadding = 512\n"
+                         "Ciphersuites = TLS_CHACHA20_POLY1305_SHA256\n";
+  ASSERT_EQ(CONF_modules_load_file(path.c_str(), nullptr, 0), 1);
+  const OpensslPointer<SSL_CTX> default_context(SSL_CTX_new(TLS_method()));
+  const auto context = create_tls_context(client_files).value();
+  TestNode receiver(make_options(Role::kServer));
+  TestNode sender(make_options(Role::kClient));
+  CONF_modules_finish();
+
+  EXPECT_NE(SSL_CTX_get_options(default_context.get()) & SSL_OP_ENABLE_KTLS, 0);
+  EXPECT_EQ(SSL_CTX_get_options(context.get()) & SSL_OP_ENABLE_KTLS, 0);
+  sender.send_message(sender.connect_to(receiver.start_listening()), make_header(1));
+  receiver.send_message(receiver.accepted.pop_value(), make_header(2));
+  EXPECT_EQ(get_request_id(receiver.messages.pop_value().header), 1);
+  EXPECT_EQ(get_request_id(sender.messages.pop_value().header), 2);
+}
+
+TEST_F(TlsTest, NamesTheFaultOfTheOwnFiles) {
+  const auto get_error = [](const TlsFiles& files) { return Transport::create({files}).error(); };
+  const auto& [own_authority, certificate, key] = client_files;
+  const TlsFiles foreign = issue_files(make_authority("other"), {.name = "foreign"});
+  EXPECT_THAT(get_error({own_authority, directory / "absent.pem", key}),
+              is_error(ENOENT, "absent.pem"));
+  EXPECT_THAT(get_error({own_authority, key, key}), is_error(EINVAL, "not a PEM certificate"));
+  EXPECT_THAT(get_error({own_authority, certificate, foreign.key}),
+              is_error(EINVAL, "does not match"));
+  EXPECT_THAT(get_error({foreign.authority, certificate, key}),
+              is_error(EACCES, "another cluster"));
+  EXPECT_THAT(get_error({own_authority, authority.certificate, authority.key}),
+              is_error(EACCES, "no valid role"));
+  EXPECT_THAT(get_error(issue_files(authority, {.name = "expired", .validity_days = -1})),
+              is_error(EACCES, "has expired"));
+}
+
+TEST_F(TlsTest, IssuesPrivateKeysAndHostNames) {
+  const TlsFiles files = issue_files(authority, {.name = "node", .hosts = {"localhost", "::1"}});
+  for (const auto& key : {files.key, authority.key}) {
+    EXPECT_EQ(std::filesystem::status(key).permissions(), std::filesystem::perms{0600});
+  }
+  const auto certificate = read_certificate(files.certificate).value();
+  EXPECT_EQ(X509_check_host(certificate.get(), "localhost", 0, 0, nullptr), 1);
+  EXPECT_EQ(X509_check_ip_asc(certificate.get(), "::1", 0), 1);
+  EXPECT_THAT(issue_certificate(authority, {.name = "node", .hosts = {"a,DNS:b"}}, files).error(),
+              is_error(EINVAL, "not a host name"));
+}
+
+}  // namespace
+}  // namespace seamfs::rpc

@@ -1,0 +1,136 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "client/filesystem/client.h"
+#include "manager/service/manager.h"
+#include "server/service/storage_server.h"
+#include "shared/cluster/cluster_map.h"
+#include "simulation/disk/simulated_disk.h"
+#include "simulation/metadata/simulated_metadata.h"
+#include "simulation/runtime/simulation.h"
+
+namespace seamfs::simulation {
+
+inline constexpr size_t kManagerCount = 3;
+
+// The cluster fills in the addresses and identifiers of the nested options.
+struct ClusterOptions {
+  uint64_t seed = 1;
+  size_t server_count = 3;
+  size_t client_count = 3;
+  int64_t max_drift_ppm = 0;
+  Duration max_output_delay{};
+  NetworkOptions network;
+  ManagerOptions manager{.group_count = 4};
+  ServerOptions server;
+  ClientOptions client;
+  SimulatedDiskOptions disk;
+};
+
+// Node names, which are also their addresses.
+inline std::string get_manager_name(size_t index) { return fmt::format("manager-{}", index); }
+inline std::string get_server_name(size_t index) { return fmt::format("server-{}", index); }
+inline std::string get_client_name(size_t index) { return fmt::format("client-{}", index); }
+
+// In both modes, the disk writes in progress are lost, torn or completed.
+enum class StopMode {
+  kCrash,      // SIGKILL: peers get resets.
+  kPowerLoss,  // Peers get nothing.
+};
+
+// The production managers, storage servers and clients on a simulated network, disks and
+// metadata store. See scripted_file.h for blocking calls.
+class SimulatedCluster : public Simulation {
+ public:
+  // Starts all managers and servers. No simulated time passes.
+  explicit SimulatedCluster(ClusterOptions options);
+  ~SimulatedCluster();
+
+  // Waits for full replication, then connects `client_count` clients.
+  Status connect_clients();
+  // Returns false after `timeout`.
+  [[nodiscard]] bool wait_for_full_replication(Duration timeout = std::chrono::seconds(120));
+  // True if every group is in sync on exactly its targets, and these are running.
+  [[nodiscard]] bool is_fully_replicated() const;
+
+  // A start function replaces a running process as after a crash. An index equal to the current
+  // count adds a server or client. A stop function ignores a process that is not running.
+  void start_manager(size_t index);
+  void start_server(size_t index);
+  void start_client(size_t index, Callback<void> on_connected);
+  // As start_client(), and waits for the session.
+  Status connect_client(size_t index);
+  void stop_manager(size_t index, StopMode mode = StopMode::kCrash);
+  void stop_server(size_t index, StopMode mode = StopMode::kCrash);
+  void stop_client(size_t index, StopMode mode = StopMode::kCrash);
+  // Sends `request` to the leading manager from a node with the admin role. May lose it.
+  void send_admin_request(wire::ManagerRequest request);
+
+  // These return the newest node of a process, which may have crashed.
+  SimulatedNode& get_manager_node(size_t index) { return *managers_.at(index).node; }
+  SimulatedNode& get_server_node(size_t index) { return *servers_.at(index).node; }
+  SimulatedNode& get_client_node(size_t index) { return *clients_.at(index).node; }
+  // These require a running process, and calls to the result require its runtime lock.
+  StorageServer& get_server(size_t index) { return *servers_.at(index).server; }
+  Store& get_store(size_t index) { return *servers_.at(index).store; }
+  Client& get_client(size_t index) { return *clients_.at(index).client; }
+
+  // True if the server is running and has opened its store.
+  [[nodiscard]] bool is_server_ready(size_t index) const { return servers_.at(index).is_ready; }
+  // Returns why the server's newest process exited by itself, if it did.
+  [[nodiscard]] const std::optional<Error>& get_server_error(size_t index) const {
+    return servers_.at(index).error;
+  }
+  SimulatedDisk& get_disk(size_t index) { return *servers_.at(index).disk; }
+  SimulatedMetadata& get_metadata() { return metadata_; }
+  [[nodiscard]] size_t get_server_count() const { return servers_.size(); }
+  [[nodiscard]] const ClusterOptions& get_options() const { return options_; }
+  // Returns the newest map that a manager has sent to a server.
+  [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+  [[nodiscard]] std::optional<size_t> find_leader() const;
+
+  // Use this in place of Fabric::set_observer(). get_map() includes the observed message.
+  // The observer is called until the simulation stops running.
+  void add_message_observer(std::function<void(const MessageView&)> observer) {
+    observers_.push_back(std::move(observer));
+  }
+
+ private:
+  class Administrator;
+  struct ManagerProcess {
+    SimulatedNode* node = nullptr;
+    std::unique_ptr<MetadataStore> store;
+    std::unique_ptr<Manager> manager;
+  };
+  struct ServerProcess {
+    SimulatedNode* node = nullptr;
+    std::unique_ptr<SimulatedDisk> disk;
+    std::unique_ptr<Store> store;
+    std::unique_ptr<StorageServer> server;
+    bool is_ready = false;
+    std::optional<Error> error;
+    uint64_t incarnation = 0;  // 0 until a manager has granted one to this process.
+  };
+  struct ClientProcess {
+    SimulatedNode* node = nullptr;
+    std::unique_ptr<Client> client;
+  };
+
+  SimulatedNode& add_process_node(std::string name, Role role);
+  void exit_server(size_t index, const Error& error);
+  void observe_message(const MessageView& message);
+
+  ClusterOptions options_;
+  ClusterMap map_;
+  std::vector<std::function<void(const MessageView&)>> observers_;
+  SimulatedMetadata metadata_;
+  std::deque<ManagerProcess> managers_;
+  std::deque<ServerProcess> servers_;
+  std::deque<ClientProcess> clients_;
+  std::unique_ptr<Administrator> administrator_;
+};
+
+}  // namespace seamfs::simulation

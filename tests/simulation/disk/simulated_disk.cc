@@ -1,0 +1,223 @@
+#include "simulation/disk/simulated_disk.h"
+
+#include "server/store/log_store.h"
+
+namespace seamfs {
+
+using namespace std::chrono_literals;
+using store::SegmentId;
+
+store::LogStoreOptions get_simulated_store_options() {
+  return {.block_bytes = 512,
+          .segment_bytes = 256 * kKiB,
+          .frame_bytes = 128 * kKiB,
+          .eager_write_count = 2,
+          .max_write_count = 4,
+          .max_read_count = 4,
+          .marker_delay = 20ms,
+          .checkpoint_bytes = 512 * kKiB,
+          .checkpoint_change_count = 64,
+          .checkpoint_interval = 2s,
+          .payload_cache_bytes = 256 * kKiB,
+          .read_cache_bytes = 64 * kKiB,
+          .row_cache_bytes = 8 * kKiB,
+          .min_reserve_bytes = 2 * kMiB,
+          .max_reserve_bytes = 2 * kMiB,
+          .step_chunk_count = 3,
+          .step_bytes = 128 * kKiB,
+          .compaction_bytes_per_second = 16 * kMiB,
+          .scrub_bytes_per_second = 16 * kMiB,
+          .scrub_interval = 20s};
+}
+
+class SimulatedDisk::Device final : public store::SegmentDevice {
+ public:
+  Device(SimulatedDisk& disk, Runtime& runtime)
+      : disk_(disk), runtime_(runtime), generation_(disk.generation_) {}
+
+  std::vector<SegmentInfo> list_segments() override {
+    std::vector<SegmentInfo> segments;
+    segments.reserve(disk_.image_.segments.size());
+    for (const auto& [id, segment] : disk_.image_.segments) {
+      segments.push_back({id, segment.get_size()});
+    }
+    return segments;
+  }
+
+  void allocate(SegmentId segment, uint64_t size, Callback<void> callback) override {
+    auto apply = [&disk = disk_, segment, size](bool /*is_torn*/) -> Status {
+      DiskImage& image = disk.image_;
+      SEAMFS_CHECK(!image.segments.contains(segment), "segment={}", segment);
+      if (!image.removed_segments.empty()) {
+        image.segments[segment] = std::move(image.removed_segments.back());
+        image.removed_segments.pop_back();
+      } else if (disk.get_used_bytes() + size > disk.options_.capacity_bytes) {
+        return make_error(ENOSPC, "the simulated disk is full: segment={}", segment);
+      }
+      image.segments[segment].extend_to(size);
+      return {};
+    };
+    start_operation({apply, std::move(callback)});
+  }
+
+  void remove(SegmentId segment) override {
+    constexpr size_t kMaxRemovedSegmentCount = 3;
+    if (generation_ != disk_.generation_) return;
+    auto node = disk_.image_.segments.extract(segment);
+    if (node && disk_.image_.removed_segments.size() < kMaxRemovedSegmentCount) {
+      disk_.image_.removed_segments.push_back(std::move(node.mapped()));
+    }
+  }
+
+  void write(SegmentId segment, uint64_t offset, BufferList data,
+             Callback<void> callback) override {
+    auto apply = [&disk = disk_, segment, offset, data = std::move(data)](bool is_torn) -> Status {
+      SegmentImage& image = disk.image_.segments.at(segment);
+      uint64_t position = offset;
+      for (size_t index = 0; index < data.size(); position += data[index++].size()) {
+        // A frame's first buffer is its header, and its last one has its records.
+        const bool is_payload = index > 0 && index + 1 < data.size();
+        const bool is_cut = is_torn && disk.random_() % data.size() == 0;
+        const size_t size = is_cut ? disk.random_() % (data[index].size() + 1) : data[index].size();
+        image.write(position, {data[index].slice(0, size), is_payload});
+      }
+      return {};
+    };
+    start_operation({std::move(apply), std::move(callback)});
+  }
+
+  void read(SegmentId segment, uint64_t offset, uint64_t size, Inspector inspector,
+            Callback<Buffer> callback) override {
+    auto complete = [&disk = disk_, segment, offset, size, inspector = std::move(inspector),
+                     callback = std::move(callback)](const Status& status) mutable {
+      if (!status) return callback(std::unexpected(status.error()));
+      const auto image = disk.image_.segments.find(segment);
+      if (image == disk.image_.segments.end() || offset + size > image->second.get_size()) {
+        return callback(make_error(EIO, "no such bytes: segment={} offset={}", segment, offset));
+      }
+      Buffer bytes = image->second.read(offset, size);
+      if (inspector) inspector(bytes);
+      callback(std::move(bytes));
+    };
+    start_operation({[](bool /*is_torn*/) { return Status(); }, std::move(complete)});
+  }
+
+  [[nodiscard]] store::DiskSpace get_space() const override {
+    const uint64_t capacity_bytes = disk_.options_.capacity_bytes;
+    return {capacity_bytes, capacity_bytes - std::min(capacity_bytes, disk_.get_used_bytes())};
+  }
+
+  void start_operation(Operation operation) {
+    if (generation_ == disk_.generation_) disk_.start_operation(runtime_, std::move(operation));
+  }
+
+ private:
+  SimulatedDisk& disk_;
+  Runtime& runtime_;
+  uint64_t generation_;
+};
+
+class SimulatedDisk::MemoryIndex final : public store::Index {
+ public:
+  MemoryIndex(Device& device, DiskImage& image) : device_(device), rows_(image.index_rows) {}
+
+  Result<std::optional<std::string>> get(const std::string& key) override {
+    const auto row = rows_.find(key);
+    return row == rows_.end() ? std::nullopt : std::optional(row->second);
+  }
+
+  Result<std::vector<store::IndexRow>> scan(const std::string& begin, const std::string& end,
+                                            size_t max_count) override {
+    std::vector<store::IndexRow> rows;
+    for (auto row = rows_.lower_bound(begin);
+         row != rows_.end() && row->first < end && rows.size() < max_count; ++row) {
+      rows.push_back({row->first, row->second});
+    }
+    return rows;
+  }
+
+  Result<std::optional<std::string>> find_last_key(const std::string& begin,
+                                                   const std::string& end) override {
+    const auto next = rows_.lower_bound(end);
+    if (next == rows_.begin() || std::prev(next)->first < begin) return std::nullopt;
+    return std::prev(next)->first;
+  }
+
+  void commit(store::IndexBatch batch, Callback<void> callback) override {
+    auto apply = [&rows = rows_, batch = std::move(batch)](bool /*is_torn*/) mutable {
+      for (store::IndexChange& change : batch) {
+        if (change.value) {
+          rows.insert_or_assign(std::move(change.key), std::move(*change.value));
+        } else {
+          rows.erase(change.key);
+        }
+      }
+      return Status();
+    };
+    device_.start_operation({std::move(apply), std::move(callback)});
+  }
+
+ private:
+  Device& device_;
+  std::map<std::string, std::string>& rows_;
+};
+
+SimulatedDisk::SimulatedDisk(uint64_t seed, SimulatedDiskOptions options)
+    : options_(options), random_(seed) {}
+
+std::unique_ptr<Store> SimulatedDisk::create_store(Runtime& runtime) {
+  crash();
+  auto device = std::make_unique<Device>(*this, runtime);
+  auto index = std::make_unique<MemoryIndex>(*device, image_);
+  return store::create_log_store(runtime, std::move(device), std::move(index), options_.store);
+}
+
+void SimulatedDisk::crash() {
+  ++generation_;
+  for (auto& [id, operation] : std::exchange(operations_, {})) {
+    const uint64_t outcome = random_() % 3;
+    if (outcome > 0) std::ignore = operation.apply(outcome == 1);
+  }
+}
+
+void SimulatedDisk::restore_image(DiskImage image) {
+  crash();
+  image_ = std::move(image);
+}
+
+uint64_t SimulatedDisk::get_used_bytes() const {
+  return image_.segments.size() * options_.store.segment_bytes;
+}
+
+void SimulatedDisk::start_operation(Runtime& runtime, Operation operation) {
+  const Duration spread = options_.max_latency - options_.min_latency;
+  const Duration latency = options_.min_latency + Duration(random_() % (spread.count() + 1));
+  operations_.emplace(next_operation_id_, std::move(operation));
+  schedule_completion(runtime, next_operation_id_++, random_() % 32 == 0 ? 10 * latency : latency);
+}
+
+void SimulatedDisk::schedule_completion(Runtime& runtime, uint64_t operation_id, Duration delay) {
+  runtime.schedule(delay, [this, &runtime, operation_id] {
+    if (!operations_.contains(operation_id)) return;
+    if (is_hung_) return schedule_completion(runtime, operation_id, 50ms);
+    Operation operation = std::move(operations_.extract(operation_id).mapped());
+    operation.callback(is_failed_ ? make_error(EIO, "the simulated disk has failed")
+                                  : operation.apply(false));
+  });
+}
+
+bool SimulatedDisk::corrupt_random_byte(bool is_payload) {
+  std::vector<std::pair<SegmentImage*, ByteRange>> candidates;
+  for (auto& [id, segment] : image_.segments) {
+    for (const auto& [offset, piece] : segment.get_pieces()) {
+      if (piece.is_payload != is_payload) continue;
+      candidates.emplace_back(&segment, ByteRange{offset, offset + piece.bytes.size()});
+    }
+  }
+  if (candidates.empty()) return false;
+  const auto& [segment, range] = candidates[random_() % candidates.size()];
+  segment->invert_byte(range.begin + random_() % range.size());
+  return true;
+}
+
+}  // namespace seamfs

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <random>
+
+#include "server/store/log_store_options.h"
+#include "server/store/store.h"
+#include "shared/common/runtime.h"
+#include "simulation/disk/disk_image.h"
+
+namespace seamfs {
+
+// Tiny segments, caches and intervals, so that short simulations reach checkpoints, compaction,
+// cold reads and scrubs.
+store::LogStoreOptions get_simulated_store_options();
+
+struct SimulatedDiskOptions {
+  // The latency of an operation is uniform in this range, and ten times that for one in 32.
+  Duration min_latency = std::chrono::microseconds(100);
+  Duration max_latency = std::chrono::milliseconds(2);
+  uint64_t capacity_bytes = 1024 * kGiB;
+  store::LogStoreOptions store = get_simulated_store_options();
+};
+
+// One server's disk: a segment device and an index in memory. It outlives the server's
+// processes, and must outlive their stores and the last timer of their runtimes. The fault
+// methods use no runtime and may be called between any two events.
+class SimulatedDisk {
+ public:
+  explicit SimulatedDisk(uint64_t seed, SimulatedDiskOptions options = {});
+  SimulatedDisk(const SimulatedDisk&) = delete;
+  SimulatedDisk& operator=(const SimulatedDisk&) = delete;
+
+  // Returns an unopened LogStore for a new process. Calls crash() first.
+  std::unique_ptr<Store> create_store(Runtime& runtime);
+
+  // Cuts the power: each write in progress is independently dropped, torn or completed, and each
+  // other operation is dropped or completed. The current store gets no further completion.
+  void crash();
+
+  // Returns the durable state, for restore_image().
+  [[nodiscard]] const DiskImage& get_image() const { return image_; }
+  // Calls crash(), then replaces the contents: an old disk, or with {} an empty one.
+  void restore_image(DiskImage image);
+
+  // Inverts one random byte of file data, which may be dead. False if there is none. The store
+  // detects it on a read or scrub. If it hits the last frames before a crash (within
+  // LogStoreOptions::marker_delay), recovery takes them for a torn write, as from an old disk.
+  bool corrupt_payload() { return corrupt_random_byte(true); }
+  // As corrupt_payload(), for a frame header or record. The next open() may fail with EBADMSG.
+  bool corrupt_metadata() { return corrupt_random_byte(false); }
+  // While failed, operations complete with EIO.
+  void set_failed(bool is_failed) { is_failed_ = is_failed; }
+  // While hung, no operation completes.
+  void set_hung(bool is_hung) { is_hung_ = is_hung; }
+  // A capacity below get_used_bytes() is a file system that another user has filled.
+  // Store::has_space() is false once less than the reserve (by default 2 MiB) is free.
+  void set_capacity(uint64_t capacity_bytes) { options_.capacity_bytes = capacity_bytes; }
+  [[nodiscard]] uint64_t get_used_bytes() const;
+  [[nodiscard]] uint64_t get_operation_count() const { return next_operation_id_; }
+
+ private:
+  class Device;
+  class MemoryIndex;
+
+  struct Operation {
+    // Changes the image. `is_torn` asks a write to apply a random part of itself.
+    std::move_only_function<Status(bool is_torn)> apply;
+    Callback<void> callback;
+  };
+
+  void start_operation(Runtime& runtime, Operation operation);
+  void schedule_completion(Runtime& runtime, uint64_t operation_id, Duration delay);
+  bool corrupt_random_byte(bool is_payload);
+
+  SimulatedDiskOptions options_;
+  std::mt19937_64 random_;
+  DiskImage image_;
+  std::map<uint64_t, Operation> operations_;  // In progress, by ID.
+  uint64_t next_operation_id_ = 0;
+  uint64_t generation_ = 0;  // Counts crashes. Devices of an older generation have no effect.
+  bool is_failed_ = false;
+  bool is_hung_ = false;
+};
+
+}  // namespace seamfs

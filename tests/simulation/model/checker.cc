@@ -1,0 +1,162 @@
+#include "simulation/model/checker.h"
+
+#include "shared/common/range_set.h"
+
+namespace seamfs::simulation {
+namespace {
+
+using enum Operation::Kind;
+
+bool is_conflicting(const Operation& lock, const Operation& other) {
+  return &other != &lock && other.kind == kLock && other.lock_kind == lock.lock_kind &&
+         other.range.overlaps(lock.range) && (lock.is_exclusive || other.is_exclusive);
+}
+
+// Returns the tick until which a granted lock is certainly held.
+Tick get_certain_end(const History& history, const Operation& lock) {
+  return std::min({lock.unlock != nullptr ? lock.unlock->start : kNever,
+                   history.get_session_loss(lock), history.get_deletion(lock)});
+}
+
+// Returns the tick until which a server may regard a requested lock as held.
+Tick get_possible_end(const Operation& lock) {
+  if (!lock.has_succeeded() && lock.status.error().code == EAGAIN) return lock.finish;
+  return lock.unlock != nullptr && lock.unlock->has_succeeded() ? lock.unlock->finish : kNever;
+}
+
+Status check_lock(const History& history, const FileHistory& file, const Operation& lock) {
+  bool has_possible_conflict = false;
+  for (const Operation* other : file.operations) {
+    if (!is_conflicting(lock, *other)) continue;
+    has_possible_conflict |= other->start < lock.finish && lock.start < get_possible_end(*other);
+    if (lock.has_succeeded() && other->has_succeeded() &&
+        std::max(lock.finish, other->finish) <
+            std::min(get_certain_end(history, lock), get_certain_end(history, *other))) {
+      return make_violation("conflicting locks are held together\n  {}\n  {}", lock.describe(),
+                            other->describe());
+    }
+  }
+  if (!lock.has_succeeded() && lock.status.error().code == EAGAIN && !has_possible_conflict) {
+    return make_violation("lock refused without a conflict\n  {}", lock.describe());
+  }
+  return {};
+}
+
+bool is_error_permitted(const History& history, const Operation& operation) {
+  if (history.get_session_loss(operation) < operation.finish) return true;
+  const bool is_read = operation.kind == kRead || operation.kind == kReadWhenSaved;
+  switch (operation.status.error().code) {
+    case ESTALE:
+      return history.get_deletion(operation) < operation.finish;
+    case ENOSPC:
+      return !is_read && history.get_space_refusal(operation) < operation.finish;
+    case ENOENT:
+      return operation.kind == kUnlink;
+    case ETIMEDOUT:
+      return operation.kind == kReadWhenSaved;
+    case EAGAIN:
+    case EINTR:
+      return operation.kind == kLock;
+    case EIO:
+      return is_read && history.corruption_start < operation.finish &&
+             operation.start < history.corruption_end;
+    default:
+      return false;
+  }
+}
+
+// Checks two successful opens of one name, of which `first` started first.
+Status check_open_pair(const History& history, const Operation& first, const Operation& second) {
+  bool is_possibly_unlinked = false;
+  bool is_certainly_unlinked = false;
+  for (const Operation* unlink : history.unlinks) {
+    if (unlink->file_name != first.file_name) continue;
+    const Tick finish = unlink->has_succeeded() ? unlink->finish : kNever;
+    is_possibly_unlinked |=
+        first.start < finish && unlink->start < std::max(first.finish, second.finish);
+    is_certainly_unlinked |= first.finish < unlink->start && finish < second.start;
+  }
+  if (first.inode == second.inode ? !is_certainly_unlinked : is_possibly_unlinked) return {};
+  return make_violation("wrong inode for a name\n  {}\n  {}", first.describe(), second.describe());
+}
+
+}  // namespace
+
+Status check_locks(const History& history, const FileHistory& file) {
+  for (const Operation* lock : file.operations) {
+    if (lock->kind == kLock) SEAMFS_RETURN_IF_ERROR(check_lock(history, file, *lock));
+  }
+  return {};
+}
+
+Status check_timeouts(const History& history, const FileHistory& file) {
+  constexpr Duration kMaxReadDuration = std::chrono::seconds(1);
+  for (const Operation* read : file.operations) {
+    if (read->has_succeeded() || read->status.error().code != ETIMEDOUT ||
+        read->finish > history.first_fault ||
+        read->finish_time - read->start_time < kMaxReadDuration) {
+      continue;
+    }
+    const auto first_late_call = std::ranges::upper_bound(
+        file.operations, read->finish_time - kMaxReadDuration, {}, &Operation::start_time);
+    const Tick deadline = (*std::prev(first_late_call))->start;
+    RangeSet saved;
+    for (const Update& update : file.updates) {
+      if (update.is_hole() || update.saved > deadline) continue;
+      saved.insert(
+          update.range.intersect({0, file.get_least_truncate_size(update.start, read->finish)}));
+    }
+    if (saved.contains(read->range)) {
+      return make_violation("timeout on saved bytes\n  {}", read->describe());
+    }
+  }
+  return {};
+}
+
+Status check_errors(const History& history) {
+  std::map<const Operation*, const Operation*> failed_sync_by_open;
+  for (const Operation& operation : history.operations) {
+    if (operation.finish == kNever) continue;
+    if (!operation.has_succeeded() && !is_error_permitted(history, operation)) {
+      return make_violation("error without a cause\n  {}", operation.describe());
+    }
+    if (operation.kind != kSync && operation.kind != kClose) continue;
+    if (!operation.has_succeeded()) {
+      failed_sync_by_open.emplace(operation.open, &operation);
+    } else if (const auto failed = failed_sync_by_open.find(operation.open);
+               failed != failed_sync_by_open.end() && failed->second->finish < operation.start) {
+      return make_violation("success after a reported loss\n  {}\n  {}", failed->second->describe(),
+                            operation.describe());
+    }
+  }
+  return {};
+}
+
+Status check_names(const History& history) {
+  std::vector<const Operation*> opens;
+  for (const Operation& open : history.operations) {
+    if (open.kind != kOpen || !open.has_succeeded()) continue;
+    for (const Operation* earlier : opens) {
+      if (earlier->file_name == open.file_name) {
+        SEAMFS_RETURN_IF_ERROR(check_open_pair(history, *earlier, open));
+      } else if (earlier->inode == open.inode) {
+        return make_violation("inode reused\n  {}\n  {}", earlier->describe(), open.describe());
+      }
+    }
+    opens.push_back(&open);
+  }
+  return {};
+}
+
+Status check_history(const History& history) {
+  SEAMFS_RETURN_IF_ERROR(check_names(history));
+  for (const auto& [inode, file] : split_history(history)) {
+    SEAMFS_RETURN_IF_ERROR(check_bytes(file));
+    SEAMFS_RETURN_IF_ERROR(check_sizes(history, file));
+    SEAMFS_RETURN_IF_ERROR(check_locks(history, file));
+    SEAMFS_RETURN_IF_ERROR(check_timeouts(history, file));
+  }
+  return check_errors(history);
+}
+
+}  // namespace seamfs::simulation

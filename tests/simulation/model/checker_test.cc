@@ -1,0 +1,220 @@
+#include "simulation/model/checker.h"
+
+#include <gmock/gmock.h>
+
+namespace seamfs::simulation {
+namespace {
+
+using enum Operation::Kind;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr SessionId kWriter = 1;
+constexpr SessionId kOtherWriter = 2;
+constexpr SessionId kReader = 3;
+constexpr ByteRange kRecord{0, 100};
+
+class CheckerTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (SessionId session : {kWriter, kOtherWriter, kReader}) {
+      opens[session] = &run_operation(session, {.kind = kOpen, .file_name = "file"});
+    }
+  }
+  Operation& start_operation(SessionId session, Operation operation) {
+    operation.session = session;
+    operation.inode = 2;
+    operation.open = opens[session];
+    return history.start_operation(std::move(operation), {});
+  }
+  Operation& run_operation(SessionId session, Operation operation, Status status = {}) {
+    Operation& started = start_operation(session, std::move(operation));
+    history.finish_operation(started, std::move(status), {});
+    return started;
+  }
+  void write_range(SessionId session, Tag tag, ByteRange range = kRecord) {
+    run_operation(session, {.kind = kWrite, .range = range, .tag = tag});
+  }
+  void save_range(SessionId session, Tag tag, ByteRange range = kRecord) {
+    write_range(session, tag, range);
+    run_operation(session, {.kind = kSync});
+  }
+  void read_record(Tag tag, Operation::Kind kind = kRead, SessionId session = kReader) {
+    run_operation(session, {.kind = kind,
+                            .range = kRecord,
+                            .size = kRecord.size(),
+                            .returned_runs = {{kRecord, tag}}});
+  }
+  std::string get_violation() {
+    const Status status = check_history(history);
+    return status ? "" : status.error().message;
+  }
+
+  History history;
+  std::map<SessionId, const Operation*> opens;
+};
+
+TEST(ContentCodecTest, DecodesEachByteToItsTag) {
+  const auto codec = ContentCodec::create_positional(5);
+  auto bytes = codec.encode_bytes({1000, 6000}, 255);
+  bytes[10] = codec.encode_bytes({1010, 1011}, 1)[0];
+  bytes.back() = std::byte{0};
+  EXPECT_THAT(codec.decode_bytes(1000, bytes),
+              ElementsAre(TaggedRange{{1000, 1010}, 255}, TaggedRange{{1010, 1011}, 1},
+                          TaggedRange{{1011, 5999}, 255}, TaggedRange{{5999, 6000}, kHoleTag}));
+  EXPECT_GT(codec.decode_bytes(1000 + 4096, bytes).size(), 1000);
+}
+
+TEST_F(CheckerTest, RejectsBytesThatNobodyWrote) {
+  save_range(kWriter, 1);
+  read_record(2);
+  EXPECT_THAT(get_violation(), HasSubstr("no client wrote"));
+}
+
+TEST_F(CheckerTest, OnlyReadWhenSavedMayMissAnUnsavedWrite) {
+  save_range(kWriter, 1);
+  write_range(kOtherWriter, 2);
+  read_record(1, kReadWhenSaved);
+  EXPECT_EQ(get_violation(), "");
+  read_record(1);
+  EXPECT_THAT(get_violation(), HasSubstr("stale"));
+}
+
+TEST_F(CheckerTest, ConcurrentWritesTakeEitherOrderButOnlyOne) {
+  Operation& first = start_operation(kWriter, {.kind = kWrite, .range = kRecord, .tag = 1});
+  write_range(kOtherWriter, 2);
+  history.finish_operation(first, {}, {});
+  read_record(2);
+  EXPECT_EQ(get_violation(), "");
+  read_record(1);
+  EXPECT_THAT(get_violation(), HasSubstr("stale"));
+}
+
+TEST_F(CheckerTest, WriteOfALostSessionMayVanishButNotAppearLate) {
+  save_range(kOtherWriter, 1);
+  write_range(kWriter, 2);
+  read_record(2, kRead, kWriter);
+  history.record_session_loss(kWriter);
+  read_record(1);
+  EXPECT_EQ(get_violation(), "");
+  read_record(2);
+  EXPECT_THAT(get_violation(), HasSubstr("late"));
+}
+
+TEST_F(CheckerTest, SavedWriteSurvivesItsSession) {
+  save_range(kWriter, 1);
+  save_range(kWriter, 2, {200, 300});
+  history.record_session_loss(kWriter);
+  read_record(kHoleTag);
+  EXPECT_THAT(get_violation(), HasSubstr("zeroed bytes"));
+}
+
+TEST_F(CheckerTest, RejectsZerosBehindASequentialWriter) {
+  Operation& read = start_operation(
+      kReader, {.kind = kRead, .range = kRecord, .size = 100, .returned_runs = {{kRecord}}});
+  write_range(kWriter, 1);
+  write_range(kWriter, 2, {100, 200});
+  history.finish_operation(read, {}, {});
+  EXPECT_THAT(get_violation(), HasSubstr("zeroed bytes"));
+}
+
+TEST_F(CheckerTest, RejectsARecordWithAZeroedTail) {
+  save_range(kOtherWriter, 2, {200, 300});
+  start_operation(kWriter, {.kind = kWrite, .range = kRecord, .tag = 1});
+  run_operation(kReader, {.kind = kRead,
+                          .range = kRecord,
+                          .size = 100,
+                          .returned_runs = {{{0, 50}, 1}, {{50, 100}, kHoleTag}}});
+  EXPECT_EQ(get_violation(), "") << "a write without a result may be partly lost";
+  history.finish_operation(history.operations[5], {}, {});
+  EXPECT_THAT(get_violation(), HasSubstr("zeroed bytes"));
+}
+
+TEST_F(CheckerTest, RejectsBytesThatATruncateRemoved) {
+  save_range(kWriter, 1);
+  run_operation(kOtherWriter, {.kind = kTruncate, .size = 0});
+  run_operation(kOtherWriter, {.kind = kTruncate, .size = 100});
+  read_record(kHoleTag);
+  EXPECT_EQ(get_violation(), "");
+  read_record(1);
+  EXPECT_THAT(get_violation(), HasSubstr("resurrected"));
+}
+
+TEST_F(CheckerTest, SizeCoversSavedWritesOnly) {
+  write_range(kWriter, 1);
+  run_operation(kReader, {.kind = kGetSize, .size = 0});
+  run_operation(kWriter, {.kind = kSync});
+  EXPECT_EQ(get_violation(), "");
+  run_operation(kReader, {.kind = kGetSize, .size = 99});
+  EXPECT_THAT(get_violation(), HasSubstr("too small"));
+}
+
+TEST_F(CheckerTest, RejectsASizeBeyondEveryWrite) {
+  write_range(kWriter, 1);
+  run_operation(kReader, {.kind = kGetSize, .size = 101});
+  EXPECT_THAT(get_violation(), HasSubstr("explains size=101"));
+}
+
+TEST_F(CheckerTest, RejectsOverlappingAppends) {
+  Operation& first = start_operation(kWriter, {.kind = kAppend, .range = kRecord, .tag = 1});
+  run_operation(kOtherWriter, {.kind = kAppend, .range = kRecord, .tag = 2});
+  history.finish_operation(first, {}, {});
+  EXPECT_THAT(get_violation(), HasSubstr("appends overlap"));
+}
+
+TEST_F(CheckerTest, RejectsAnAppendAtTheSizeBeforeATruncateThatItSurvives) {
+  save_range(kWriter, 1);
+  constexpr ByteRange kAppended{100, 200};
+  Operation& append = start_operation(kWriter, {.kind = kAppend, .range = kAppended, .tag = 2});
+  run_operation(kOtherWriter, {.kind = kTruncate, .size = 0});
+  history.finish_operation(append, {}, {});
+  EXPECT_EQ(get_violation(), "");
+  run_operation(
+      kReader, {.kind = kRead, .range = kAppended, .size = 100, .returned_runs = {{kAppended, 2}}});
+  EXPECT_THAT(get_violation(), HasSubstr("straddles a truncate"));
+}
+
+TEST_F(CheckerTest, RejectsAListingThatOmitsAWriteOrNamesAnotherWriter) {
+  write_range(kWriter, 1);
+  Operation& listing = run_operation(
+      kReader, {.kind = kListExtents, .range = {0, 200}, .listed_extents = {{kRecord, kWriter}}});
+  EXPECT_EQ(get_violation(), "");
+  listing.listed_extents = {{kRecord, kOtherWriter}};
+  EXPECT_THAT(get_violation(), HasSubstr("did not write"));
+  listing.listed_extents = {};
+  EXPECT_THAT(get_violation(), HasSubstr("missing bytes"));
+}
+
+TEST_F(CheckerTest, RejectsATimeoutOnSavedBytesUnlessThereWasAFault) {
+  save_range(kWriter, 1);
+  Operation& read = start_operation(kReader, {.kind = kReadWhenSaved, .range = kRecord});
+  history.finish_operation(read, make_error(ETIMEDOUT, "timeout"), std::chrono::seconds(2));
+  EXPECT_THAT(get_violation(), HasSubstr("timeout on saved bytes"));
+  history.first_fault = read.start;
+  EXPECT_EQ(get_violation(), "");
+}
+
+TEST_F(CheckerTest, LockEndsWithItsSessionOnly) {
+  run_operation(kWriter, {.kind = kLock, .range = kRecord, .is_exclusive = true});
+  history.record_session_loss(kWriter);
+  run_operation(kOtherWriter, {.kind = kLock, .range = kRecord, .is_exclusive = true});
+  EXPECT_EQ(get_violation(), "");
+  run_operation(kReader, {.kind = kLock, .range = {99, 101}});
+  EXPECT_THAT(get_violation(), HasSubstr("conflicting locks"));
+}
+
+TEST_F(CheckerTest, ErrorNeedsACause) {
+  run_operation(kWriter, {.kind = kSync}, make_error(EIO, "lost"));
+  EXPECT_THAT(get_violation(), HasSubstr("without a cause"));
+}
+
+TEST_F(CheckerTest, SyncKeepsFailingAfterALoss) {
+  history.record_session_loss(kWriter);
+  run_operation(kWriter, {.kind = kSync}, make_error(EIO, "lost"));
+  EXPECT_EQ(get_violation(), "");
+  run_operation(kWriter, {.kind = kClose});
+  EXPECT_THAT(get_violation(), HasSubstr("success after"));
+}
+
+}  // namespace
+}  // namespace seamfs::simulation

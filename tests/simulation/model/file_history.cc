@@ -1,0 +1,92 @@
+#include "simulation/model/file_history.h"
+
+#include "simulation/runtime/event_loop.h"
+
+namespace seamfs::simulation {
+namespace {
+
+using enum Operation::Kind;
+
+// Returns the finish of the first sync or close that reported `write` as saved.
+Tick find_saved_tick(const FileHistory& file, const Operation& write, Tick loss) {
+  Tick saved = kNever;
+  for (const Operation* sync : file.operations) {
+    if (sync->start > saved) break;
+    if (sync->start < write.finish || (sync->kind != kSync && sync->kind != kClose) ||
+        !sync->has_succeeded() || sync->session != write.session) {
+      continue;
+    }
+    // A handle need not report a loss that may have preceded its open.
+    if (sync->open->finish < std::max(write.start, loss)) saved = std::min(saved, sync->finish);
+  }
+  return saved;
+}
+
+Update make_write_update(const History& history, const FileHistory& file, const Operation& write) {
+  Update update{&write, write.range, write.tag, write.start, write.finish, kNever, 0};
+  if (!write.has_succeeded()) {
+    if (write.kind == kAppend) update.range = kWholeFile;
+    return update;
+  }
+  const Tick loss = history.get_loss(write);
+  update.saved = write.kind == kAppend ? write.finish : find_saved_tick(file, write, loss);
+  update.loss = update.saved == kNever ? loss : kNever;
+  return update;
+}
+
+Update make_truncate_update(const Operation& truncate) {
+  // The manager may still carry out a truncate whose caller has crashed or got an error.
+  const Tick finish = truncate.has_succeeded() ? truncate.finish : kNever;
+  const ByteRange range{truncate.size, truncate.kind == kExtend ? truncate.size : kMaxFileBytes};
+  const Tick loss = truncate.has_succeeded() ? kNever : 0;
+  return {&truncate, range, kHoleTag, truncate.start, finish, finish, loss};
+}
+
+}  // namespace
+
+std::string Update::describe() const {
+  if (operation == nullptr) return "the creation of the file";
+  const char* state = saved != kNever ? "saved" : loss == kNever ? "unsaved" : "possibly lost";
+  return fmt::format("{} ({})", operation->describe(), state);
+}
+
+uint64_t FileHistory::get_surviving_size(const Update& update, Tick tick) const {
+  uint64_t size = kMaxFileBytes;
+  for (const Update& truncate : truncates) {
+    if (update.finish < truncate.start && truncate.finish < tick) {
+      size = std::min(size, truncate.get_size());
+    }
+  }
+  return size;
+}
+
+uint64_t FileHistory::get_least_truncate_size(Tick from, Tick to) const {
+  uint64_t size = kMaxFileBytes;
+  for (const Update& truncate : truncates) {
+    if (from < truncate.finish && truncate.start < to) size = std::min(size, truncate.get_size());
+  }
+  return size;
+}
+
+std::map<InodeId, FileHistory> split_history(const History& history) {
+  std::map<InodeId, FileHistory> files;
+  for (const Operation& operation : history.operations) {
+    if (operation.inode != 0) files[operation.inode].operations.push_back(&operation);
+  }
+  for (auto& [inode, file] : files) {
+    file.updates.push_back({.range = kWholeFile});
+    for (const Operation* operation : file.operations) {
+      if (operation->kind == kWrite || operation->kind == kAppend) {
+        file.updates.push_back(make_write_update(history, file, *operation));
+      } else if (operation->kind == kTruncate || operation->kind == kExtend) {
+        file.updates.push_back(make_truncate_update(*operation));
+      }
+    }
+    std::ranges::copy_if(
+        file.updates, std::back_inserter(file.truncates),
+        [](const Update& update) { return update.is_hole() && !update.range.empty(); });
+  }
+  return files;
+}
+
+}  // namespace seamfs::simulation

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "simulation/model/history.h"
+
+namespace seamfs::simulation {
+
+// What a write, append or truncate, or the creation of the file, did to its bytes. A truncate
+// turns the range from its size on into a hole. An extend has the empty range at its size.
+struct Update {
+  const Operation* operation = nullptr;  // Null for the creation.
+  ByteRange range;
+  Tag tag = kHoleTag;
+  // It takes effect in [start, finish], or never.
+  Tick start = 0;
+  Tick finish = 0;
+  Tick saved = 0;  // From then on the application knows that it is saved.
+  // Reads that finish before this tick must take it into account. 0 if it failed.
+  Tick loss = kNever;
+
+  [[nodiscard]] bool is_hole() const { return tag == kHoleTag; }
+  // Returns the file size that it guarantees.
+  [[nodiscard]] uint64_t get_size() const { return is_hole() ? range.begin : range.end; }
+  // A write is flushed in parts, so it can give the file any size in its range.
+  [[nodiscard]] bool can_give_size(uint64_t size) const {
+    return is_hole() ? size == range.begin : range.begin < size && size <= range.end;
+  }
+  [[nodiscard]] std::string describe() const;
+};
+
+// The operations on one inode.
+struct FileHistory {
+  std::vector<const Operation*> operations;  // In the order of their starts.
+  std::vector<Update> updates;               // Likewise. The first is the creation.
+  std::vector<Update> truncates;             // The creation and the truncates.
+
+  // Returns the least size of a truncate that certainly followed `update` and preceded `tick`, or
+  // kMaxFileBytes.
+  [[nodiscard]] uint64_t get_surviving_size(const Update& update, Tick tick) const;
+  // Returns the least size of a truncate that may take effect in [from, to], or kMaxFileBytes.
+  [[nodiscard]] uint64_t get_least_truncate_size(Tick from, Tick to) const;
+};
+
+std::map<InodeId, FileHistory> split_history(const History& history);
+
+}  // namespace seamfs::simulation

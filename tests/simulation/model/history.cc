@@ -1,0 +1,78 @@
+#include "simulation/model/history.h"
+
+#include <array>
+
+#include "simulation/runtime/event_loop.h"
+
+namespace seamfs::simulation {
+namespace {
+
+constexpr std::array kKindNames = {
+    "open",     "close",        "write",    "append", "sync",   "read", "read_when_saved",
+    "get_size", "list_extents", "truncate", "extend", "unlink", "lock", "unlock"};
+
+template <typename Key>
+Tick find_tick(const std::map<Key, Tick>& ticks, const Key& key) {
+  const auto found = ticks.find(key);
+  return found == ticks.end() ? kNever : found->second;
+}
+
+}  // namespace
+
+std::string Operation::describe() const {
+  std::string text = fmt::format("op{} {} session={} {} inode={}", index, client, session,
+                                 kKindNames.at(static_cast<size_t>(kind)), inode);
+  if (!file_name.empty()) text += " name=" + file_name;
+  if (open != nullptr) text += fmt::format(" handle=op{}", open->index);
+  if (!range.empty()) text += fmt::format(" [{}, {})", range.begin, range.end);
+  if (kind == Kind::kLock) text += fmt::format(" kind={} exclusive={}", lock_kind, is_exclusive);
+  if (kind == Kind::kTruncate || kind == Kind::kExtend ||
+      (has_succeeded() && (kind == Kind::kRead || kind == Kind::kGetSize))) {
+    text += fmt::format(" size={}", size);
+  }
+  text += " from " + format_time(start_time);
+  if (finish == kNever) return text + ", no result";
+  text += " to " + format_time(finish_time);
+  if (!status) text += fmt::format(" errno={} ({})", status.error().code, status.error().message);
+  return text;
+}
+
+Operation& History::start_operation(Operation operation, Duration time) {
+  operation.index = operations.size();
+  operation.start = ++last_tick;
+  operation.start_time = time;
+  Operation& stored = operations.emplace_back(std::move(operation));
+  if (stored.kind == Operation::Kind::kUnlink) unlinks.push_back(&stored);
+  return stored;
+}
+
+void History::finish_operation(Operation& operation, Status status, Duration time) {
+  SEAMFS_CHECK(operation.finish == kNever, "second completion of {}", operation.describe());
+  operation.finish = ++last_tick;
+  operation.finish_time = time;
+  operation.status = std::move(status);
+}
+
+Tick History::get_session_loss(const Operation& operation) const {
+  return find_tick(session_losses, operation.session);
+}
+
+Tick History::get_space_refusal(const Operation& operation) const {
+  return find_tick(space_refusals, {operation.client, operation.inode});
+}
+
+Tick History::get_deletion(const Operation& operation) const {
+  const Operation& open = operation.open != nullptr ? *operation.open : operation;
+  for (const Operation* unlink : unlinks) {
+    const bool has_ended = unlink->has_succeeded() && unlink->finish < open.start;
+    if (unlink->file_name == open.file_name && !has_ended) return unlink->start;
+  }
+  return kNever;
+}
+
+Tick History::get_loss(const Operation& operation) const {
+  return std::min(
+      {get_session_loss(operation), get_space_refusal(operation), get_deletion(operation)});
+}
+
+}  // namespace seamfs::simulation

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "shared/common/result.h"
+#include "simulation/model/content.h"
+
+namespace seamfs::simulation {
+
+// The position of an event in the total order of a history.
+using Tick = uint64_t;
+inline constexpr Tick kNever = UINT64_MAX;
+
+// One call of an application, with its result.
+struct Operation {
+  enum class Kind {
+    kOpen,
+    kClose,
+    kWrite,
+    kAppend,
+    kSync,
+    kRead,
+    kReadWhenSaved,
+    kGetSize,
+    kListExtents,
+    kTruncate,
+    kExtend,
+    kUnlink,
+    kLock,
+    kUnlock,
+  };
+
+  Kind kind = Kind::kRead;
+  std::string client;
+  std::string file_name;  // For kOpen and kUnlink.
+  SessionId session = 0;
+  InodeId inode = 0;
+  const Operation* open = nullptr;  // The call that returned the handle.
+  ByteRange range;                  // For an append, [0, length) until it succeeds.
+  uint64_t size = 0;  // The new size of the file, or the size or length that was returned.
+  Tag tag = kHoleTag;
+  std::vector<TaggedRange> returned_runs;
+  std::vector<std::pair<ByteRange, SessionId>> listed_extents;  // With their writers.
+  int lock_kind = 0;
+  bool is_exclusive = false;
+  const Operation* unlock = nullptr;  // The call that ends this lock.
+
+  size_t index = 0;
+  Tick start = 0;
+  Tick finish = kNever;
+  Duration start_time{};
+  Duration finish_time{};
+  Status status = make_error(EINPROGRESS, "no result");
+
+  [[nodiscard]] bool has_succeeded() const { return status.has_value(); }
+  [[nodiscard]] std::string describe() const;
+};
+
+// What the applications did and saw, and the events that permit errors and lost writes.
+struct History {
+  // The reference stays valid.
+  Operation& start_operation(Operation operation, Duration time);
+  void finish_operation(Operation& operation, Status status, Duration time);
+
+  // The client crashed, or the manager began to expire its session.
+  void record_session_loss(SessionId session) { session_losses.emplace(session, ++last_tick); }
+  // A server refused a flush of this client for lack of space.
+  void record_space_refusal(const std::string& client, InodeId inode) {
+    space_refusals.emplace(std::pair(client, inode), ++last_tick);
+  }
+
+  // These return the first such event that concerns the operation's handle, or kNever.
+  [[nodiscard]] Tick get_session_loss(const Operation& operation) const;
+  [[nodiscard]] Tick get_space_refusal(const Operation& operation) const;
+  [[nodiscard]] Tick get_deletion(const Operation& operation) const;
+  // Returns the tick from which unsaved writes through the operation's handle may be lost.
+  [[nodiscard]] Tick get_loss(const Operation& operation) const;
+
+  std::deque<Operation> operations;
+  std::vector<const Operation*> unlinks;
+  std::map<SessionId, Tick> session_losses;
+  std::map<std::pair<std::string, InodeId>, Tick> space_refusals;
+  // Reads that finish in this interval may fail, because a corrupt replica exists (P8).
+  Tick corruption_start = kNever;
+  Tick corruption_end = kNever;
+  Tick first_fault = kNever;  // Before it, no call takes long.
+  Tick last_tick = 0;
+};
+
+}  // namespace seamfs::simulation

@@ -1,0 +1,249 @@
+#include "simulation/runner/fault_injector.h"
+
+#include "shared/common/test_hooks.h"
+#include "simulation/model/checker.h"
+
+namespace seamfs::simulation {
+
+using namespace std::chrono_literals;
+
+const std::vector<FaultInjector::FaultKind>& FaultInjector::list_fault_kinds() {
+  static const std::vector<FaultKind> kinds = {
+      {"fault.server_crash", &FaultInjector::inject_server_crash},
+      {"fault.server_pause", &FaultInjector::inject_server_pause},
+      {"fault.server_isolation", &FaultInjector::inject_server_isolation},
+      {"fault.all_servers_crash", &FaultInjector::inject_all_servers_crash},
+      {"fault.cluster_power_loss", &FaultInjector::inject_cluster_power_loss},
+      {"fault.partition", &FaultInjector::inject_partition},
+      {"fault.split", &FaultInjector::inject_split},
+      {"fault.connection_stall", &FaultInjector::inject_connection_stall},
+      {"fault.triggered", &FaultInjector::inject_triggered_fault},
+      {"fault.client_eviction", &FaultInjector::inject_client_eviction},
+      {"fault.connection_reset", &FaultInjector::inject_connection_reset},
+      {"fault.slow_network", &FaultInjector::inject_slow_network},
+      {"fault.old_disk", &FaultInjector::inject_old_disk},
+      {"fault.empty_disk", &FaultInjector::inject_empty_disk},
+      {"fault.bit_rot", &FaultInjector::inject_bit_rot},
+      {"fault.failed_disk", &FaultInjector::inject_failed_disk},
+      {"fault.hung_disk", &FaultInjector::inject_hung_disk},
+      {"fault.full_disk", &FaultInjector::inject_full_disk},
+      {"fault.manager_crash", &FaultInjector::inject_manager_crash},
+      {"fault.manager_pause", &FaultInjector::inject_manager_pause},
+      {"fault.manager_isolation", &FaultInjector::inject_manager_isolation},
+      {"fault.metadata_outage", &FaultInjector::inject_metadata_outage},
+      {"fault.metadata_cut", &FaultInjector::inject_metadata_cut},
+      {"fault.metadata_timeouts", &FaultInjector::inject_metadata_timeouts},
+      {"fault.client_crash", &FaultInjector::inject_client_crash},
+      {"fault.client_disconnect", &FaultInjector::inject_client_disconnect},
+      {"fault.client_pause", &FaultInjector::inject_client_pause},
+      {"fault.client_isolation", &FaultInjector::inject_client_isolation},
+      {"fault.client_server_partition", &FaultInjector::inject_client_server_partition},
+      {"fault.server_addition", &FaultInjector::inject_server_addition},
+      {"fault.server_drain", &FaultInjector::inject_server_drain},
+  };
+  return kinds;
+}
+
+FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload)
+    : cluster_(cluster), workload_(workload), random_(cluster.get_random()) {
+  cluster.add_message_observer([this](const MessageView& message) { check_trigger(message); });
+  restart_exited_servers();
+}
+
+void FaultInjector::start_faults(std::string_view name_filter) {
+  std::vector<FaultKind> candidates;
+  std::ranges::copy_if(list_fault_kinds(), std::back_inserter(candidates),
+                       [&](const FaultKind& kind) { return kind.name.contains(name_filter); });
+  if (candidates.empty() || random_.draw_boolean(0.03)) return;
+  // A few kinds per run reach deeper states than an even mix of all.
+  for (int count = random_.choose_value({1, 2, 3, 3, 5, 8, 20}); count > 0; --count) {
+    enabled_kinds_.push_back(candidates[random_.draw_index(candidates.size())]);
+  }
+  if (name_filter.empty() && random_.draw_boolean(0.3)) {
+    enabled_kinds_.push_back(*std::ranges::find(candidates, "fault.triggered", &FaultKind::name));
+  }
+  mean_gap_ = workload_.get_options().duration / random_.choose_value({2, 4, 8, 16});
+  schedule_next_fault();
+}
+
+void FaultInjector::schedule_next_fault() {
+  const auto inject_fault = [this] {
+    if (has_ended_) return;
+    const FaultKind& kind = enabled_kinds_[random_.draw_index(enabled_kinds_.size())];
+    cluster_.print_trace("INJECT {}", kind.name);
+    SEAMFS_COVER(kind.name);
+    record_fault();
+    (this->*kind.inject)();
+    schedule_next_fault();
+  };
+  // Some faults hit the recovery from the previous one, and most others a burst of calls.
+  if (random_.draw_boolean(0.3)) {
+    const auto max_delay = random_.choose_value<Duration>({10ms, 100ms, 1s});
+    cluster_.schedule(random_.draw_duration(0s, max_delay), inject_fault);
+    return;
+  }
+  cluster_.schedule(random_.draw_duration(0s, 2 * mean_gap_), [this, inject_fault] {
+    const Duration burst_delay =
+        workload_.get_time_to_next_burst() + random_.draw_duration(0s, 15ms);
+    cluster_.schedule(random_.draw_boolean(0.8) ? burst_delay : 0s, inject_fault);
+  });
+}
+
+void FaultInjector::schedule_recovery(Duration delay, Task recovery) {
+  recoveries_.emplace(next_recovery_id_, std::move(recovery));
+  cluster_.schedule(delay, [this, id = next_recovery_id_++] {
+    if (auto entry = recoveries_.extract(id)) entry.mapped()();
+  });
+}
+
+void FaultInjector::end_faults() {
+  cluster_.print_trace("END OF FAULTS");
+  has_ended_ = true;
+  are_faults_lasting_ = false;
+  while (!recoveries_.empty()) recoveries_.extract(recoveries_.begin()).mapped()();
+}
+
+// Stands in for the service manager, and for an operator who replaces an unreadable disk.
+void FaultInjector::restart_exited_servers() {
+  for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
+    if (cluster_.get_server_error(index)) restart_server(index);
+  }
+  cluster_.schedule(700ms, [this] { restart_exited_servers(); });
+}
+
+void FaultInjector::restart_server(size_t index) {
+  if (!cluster_.get_server_node(index).is_crashed()) return;
+  if (const std::optional<Error>& error = cluster_.get_server_error(index)) {
+    if (has_bit_rot_ && damaged_server_ == index && error->code == EBADMSG) {
+      cluster_.get_disk(index).restore_image({});
+    } else if (!servers_with_disk_errors_.contains(index) && status_) {
+      status_ =
+          make_violation("a server exited without a disk fault\n  {} at {}: {}",
+                         get_server_name(index), format_time(cluster_.get_time()), error->message);
+    }
+  }
+  cluster_.start_server(index);
+}
+
+void FaultInjector::replace_blocking_disk() {
+  if (!has_bit_rot_) return;
+  const ClusterMap& map = cluster_.get_map();
+  const auto is_running = [&](const wire::Member& member) { return map.is_running(member); };
+  const auto is_blocked = [&](const auto& entry) {
+    const wire::Group& group = entry.second;
+    return group.primary() == *damaged_server_ && group.in_sync_size() == 2 &&
+           std::ranges::none_of(group.in_sync(), is_running);
+  };
+  if (std::ranges::none_of(map.groups, is_blocked)) return;
+  SEAMFS_COVER("fault.operator_emptied_disk");
+  cluster_.stop_server(*damaged_server_);
+  cluster_.get_disk(*damaged_server_).restore_image({});
+  restart_server(*damaged_server_);
+}
+
+void FaultInjector::restart_manager(size_t index) {
+  if (cluster_.get_manager_node(index).is_crashed()) cluster_.start_manager(index);
+}
+
+void FaultInjector::stop_servers_and_managers() {
+  for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
+    cluster_.stop_server(index, StopMode::kPowerLoss);
+  }
+  for (size_t index = 0; index < kManagerCount; ++index) {
+    cluster_.stop_manager(index, StopMode::kPowerLoss);
+  }
+}
+
+void FaultInjector::restart_cluster(std::optional<size_t> missing_server) {
+  for (size_t index = 0; index < cluster_.get_options().client_count; ++index) {
+    workload_.crash_client(index, StopMode::kPowerLoss);
+  }
+  stop_servers_and_managers();
+  for (size_t index = 0; index < kManagerCount; ++index) restart_manager(index);
+  for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
+    if (index != missing_server) restart_server(index);
+  }
+}
+
+SimulatedMetadata::Contents FaultInjector::replace_metadata(SimulatedMetadata::Contents contents) {
+  cluster_.print_trace("FAULT replace the metadata");
+  permit_all_expiries();
+  for (size_t index = 0; index < kManagerCount; ++index) cluster_.stop_manager(index);
+  cluster_.run_for(5s);  // No transaction of the stopped managers is in flight afterwards.
+  SimulatedMetadata::Contents replaced = cluster_.get_metadata().get_contents();
+  cluster_.get_metadata().restore(std::move(contents));
+  for (size_t index = 0; index < kManagerCount; ++index) restart_manager(index);
+  return replaced;
+}
+
+void FaultInjector::inject_lasting_faults() {
+  cluster_.print_trace("INJECT lasting faults");
+  SEAMFS_COVER("fault.lasting");
+  record_fault();
+  are_faults_lasting_ = true;
+  if (random_.draw_boolean(0.4)) {
+    (this->*random_.choose_value(
+                {&FaultInjector::inject_manager_crash, &FaultInjector::inject_manager_pause,
+                 &FaultInjector::inject_manager_isolation, &FaultInjector::inject_metadata_cut}))();
+  }
+  if (random_.draw_boolean(0.2)) return;
+  (this->*random_.choose_value(
+              {&FaultInjector::inject_server_crash, &FaultInjector::inject_server_pause,
+               &FaultInjector::inject_server_isolation, &FaultInjector::inject_hung_disk,
+               &FaultInjector::inject_failed_disk}))();
+}
+
+void FaultInjector::record_fault() {
+  History& history = workload_.get_history();
+  history.first_fault = std::min(history.first_fault, history.last_tick);
+}
+
+Duration FaultInjector::draw_duration() {
+  if (are_faults_lasting_) return 1h;
+  const Duration session_timeout = cluster_.get_options().manager.session_timeout;
+  if (random_.draw_boolean(0.25))
+    return random_.draw_duration(session_timeout, 2 * session_timeout);
+  return random_.draw_duration(0s, random_.choose_value<Duration>({50ms, 700ms, 2s, 4s}));
+}
+
+StopMode FaultInjector::draw_stop_mode() {
+  return random_.choose_value({StopMode::kCrash, StopMode::kPowerLoss});
+}
+
+size_t FaultInjector::draw_server() {
+  // With latent bit rot, the lasting loss of another server could take the only intact copy.
+  if (are_faults_lasting_ && has_bit_rot_) return *damaged_server_;
+  return random_.draw_index(cluster_.get_server_count());
+}
+
+size_t FaultInjector::draw_manager() {
+  const size_t index = random_.draw_index(kManagerCount);
+  return random_.draw_boolean(0.7) ? cluster_.find_leader().value_or(index) : index;
+}
+
+size_t FaultInjector::draw_client() {
+  const size_t index = random_.draw_index(cluster_.get_options().client_count);
+  workload_.permit_expiry(get_client_name(index));
+  return index;
+}
+
+std::string FaultInjector::draw_node_name() {
+  if (random_.draw_boolean(0.5)) return get_server_name(draw_server());
+  return random_.draw_boolean(0.5) ? get_client_name(draw_client())
+                                   : get_manager_name(draw_manager());
+}
+
+void FaultInjector::permit_all_expiries() {
+  for (size_t index = 0; index < cluster_.get_options().client_count; ++index) {
+    workload_.permit_expiry(get_client_name(index));
+  }
+}
+
+size_t FaultInjector::choose_damaged_server() {
+  if (!damaged_server_ || (!has_bit_rot_ && cluster_.is_fully_replicated())) {
+    damaged_server_ = draw_server();
+  }
+  return *damaged_server_;
+}
+
+}  // namespace seamfs::simulation

@@ -1,0 +1,123 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string_view>
+
+#include "simulation/runner/workload.h"
+
+namespace seamfs::simulation {
+
+// Injects a random mix of overlapping faults. It stays inside the fault model: every process
+// returns in the end, and stored data is damaged on one server at a time.
+class FaultInjector {
+ public:
+  FaultInjector(SimulatedCluster& cluster, Workload& workload);
+
+  // Draws the kinds of faults for this run from those whose names contain `name_filter`.
+  void start_faults(std::string_view name_filter);
+  // Injects no further faults. Those in progress continue.
+  void stop_injection() { has_ended_ = true; }
+  [[nodiscard]] bool has_active_faults() const { return !recoveries_.empty(); }
+  // Ends every fault and restarts every process.
+  void end_faults();
+  // Disables one server, one manager or both until end_faults(). Requires full replication.
+  void inject_lasting_faults();
+  // Acts as the operator in the one case that needs one (docs/replication.md, Limits): both
+  // members of an in-sync set of two have restarted, and the newer copy has a corrupt chunk.
+  void replace_blocking_disk();
+  // Stops every process at once, and restarts all but the clients and `missing_server`.
+  void restart_cluster(std::optional<size_t> missing_server);
+  // Restarts the managers on `contents`, and returns the contents that it replaced.
+  SimulatedMetadata::Contents replace_metadata(SimulatedMetadata::Contents contents);
+  // Fails if a server exited without a disk fault.
+  [[nodiscard]] const Status& get_status() const { return status_; }
+
+ private:
+  struct FaultKind {
+    std::string_view name;
+    void (FaultInjector::*inject)();
+  };
+  static const std::vector<FaultKind>& list_fault_kinds();
+
+  void schedule_next_fault();
+  // Runs `recovery` after `delay`, or in end_faults() if that is earlier.
+  void schedule_recovery(Duration delay, Task recovery);
+  void schedule_recovery(Task recovery) { schedule_recovery(draw_duration(), std::move(recovery)); }
+  void restart_exited_servers();
+  void record_fault();
+
+  Duration draw_duration();
+  StopMode draw_stop_mode();
+  size_t draw_server();
+  size_t draw_manager();
+  size_t draw_client();
+  std::string draw_node_name();
+  void permit_all_expiries();
+  // Returns a server whose data may be damaged now.
+  size_t choose_damaged_server();
+  void restart_server(size_t index);
+  void restart_manager(size_t index);
+  void pause_node(SimulatedNode& node);
+  void block_traffic(const std::string& first, const std::string& second);
+  void disrupt_node(const std::string& name, const std::string& peer_name);
+  void crash_server(size_t index);
+  void crash_manager(size_t index);
+  void crash_client(size_t index);
+  void stall_traffic(const std::string& source, const std::string& destination);
+  void check_trigger(const MessageView& message);
+  void stop_servers_and_managers();
+  void drain_server(size_t index);
+  void set_draining(size_t server, bool is_draining);
+
+  void inject_server_crash();
+  void inject_server_pause();
+  void inject_server_isolation();
+  void inject_all_servers_crash();
+  void inject_cluster_power_loss();
+  void inject_partition();
+  void inject_split();
+  void inject_connection_stall();
+  void inject_triggered_fault();
+  void inject_connection_reset();
+  void inject_slow_network();
+  void inject_old_disk();
+  void inject_empty_disk();
+  void inject_bit_rot();
+  void inject_failed_disk();
+  void inject_hung_disk();
+  void inject_full_disk();
+  void inject_manager_crash();
+  void inject_manager_pause();
+  void inject_manager_isolation();
+  void inject_metadata_outage();
+  void inject_metadata_cut();
+  void inject_metadata_timeouts();
+  void inject_client_crash();
+  void inject_client_disconnect();
+  void inject_client_pause();
+  void inject_client_eviction();
+  void inject_client_isolation();
+  void inject_client_server_partition();
+  void inject_server_addition();
+  void inject_server_drain();
+
+  SimulatedCluster& cluster_;
+  Workload& workload_;
+  Random& random_;
+  std::vector<FaultKind> enabled_kinds_;
+  Duration mean_gap_{};
+  std::map<uint64_t, Task> recoveries_;
+  uint64_t next_recovery_id_ = 0;
+  MessageFilter trigger_;  // The next message that it matches causes a fault.
+  bool has_ended_ = false;
+  bool was_manager_isolated_ = false;
+  bool are_faults_lasting_ = false;
+  std::optional<size_t> damaged_server_;
+  bool has_bit_rot_ = false;  // It may be latent, so no other server is damaged afterwards.
+  std::set<size_t> servers_with_disk_errors_;
+  std::set<size_t> draining_servers_;
+  Status status_;
+};
+
+}  // namespace seamfs::simulation

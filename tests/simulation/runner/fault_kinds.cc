@@ -1,0 +1,288 @@
+// The faults of FaultInjector. Each schedules its own recovery.
+#include "simulation/runner/fault_injector.h"
+
+namespace seamfs::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMaxServerCount = 7;
+
+}  // namespace
+
+void FaultInjector::pause_node(SimulatedNode& node) {
+  node.pause();
+  schedule_recovery([&node] { node.resume(); });
+}
+
+// Blocks one direction or both. An empty `second` stands for all other nodes.
+void FaultInjector::block_traffic(const std::string& first, const std::string& second) {
+  Fabric& fabric = cluster_.get_fabric();
+  const uint64_t choice = random_.draw_index(4);
+  if (choice != 0) fabric.block_direction(first, second);
+  if (choice != 1) fabric.block_direction(second, first);
+  schedule_recovery([this, &fabric, first, second] {
+    if (random_.draw_boolean(0.2)) fabric.reset_connections(first, second);
+    fabric.reconnect_nodes(first, second);
+  });
+}
+
+void FaultInjector::stall_traffic(const std::string& source, const std::string& destination) {
+  for (const std::string& name : {source, destination}) workload_.permit_expiry(name);
+  const Duration duration = draw_duration();
+  cluster_.get_fabric().stall_connections(source, destination, duration);
+  schedule_recovery(duration, [] {});
+}
+
+void FaultInjector::inject_server_crash() { crash_server(draw_server()); }
+
+void FaultInjector::crash_server(size_t index) {
+  cluster_.stop_server(index, draw_stop_mode());
+  schedule_recovery([this, index] { restart_server(index); });
+}
+
+void FaultInjector::inject_server_pause() { pause_node(cluster_.get_server_node(draw_server())); }
+
+void FaultInjector::inject_server_isolation() { block_traffic(get_server_name(draw_server()), ""); }
+
+void FaultInjector::inject_all_servers_crash() {
+  const StopMode mode = draw_stop_mode();
+  for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
+    cluster_.stop_server(index, mode);
+    schedule_recovery([this, index] { restart_server(index); });
+  }
+}
+
+void FaultInjector::inject_cluster_power_loss() {
+  stop_servers_and_managers();
+  const size_t late_server = draw_server();
+  for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
+    const Duration delay =
+        index == late_server ? draw_duration() : random_.draw_duration(0s, 500ms);
+    schedule_recovery(delay, [this, index] { restart_server(index); });
+  }
+  for (size_t index = 0; index < kManagerCount; ++index) {
+    schedule_recovery([this, index] { restart_manager(index); });
+  }
+  if (random_.draw_boolean(0.5)) inject_client_crash();
+}
+
+void FaultInjector::inject_partition() {
+  const std::string first = draw_node_name();
+  block_traffic(first, draw_node_name());
+}
+
+// Cuts off a server together with some clients, which then keep using it as their primary.
+void FaultInjector::inject_split() {
+  permit_all_expiries();
+  const size_t server = draw_server();
+  std::vector<std::string> minority{get_server_name(server)};
+  std::vector<std::string> majority = cluster_.get_options().client.manager_addresses;
+  const bool is_from_managers_only = random_.draw_boolean(0.5);
+  for (size_t index = 0; index < cluster_.get_options().client_count; ++index) {
+    if (random_.draw_boolean(0.5)) {
+      minority.push_back(get_client_name(index));
+    } else if (!is_from_managers_only) {
+      majority.push_back(get_client_name(index));
+    }
+  }
+  for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
+    if (index != server && !is_from_managers_only) majority.push_back(get_server_name(index));
+  }
+  const Duration duration = draw_duration();
+  Fabric& fabric = cluster_.get_fabric();
+  for (const std::string& first : minority) {
+    for (const std::string& second : majority) {
+      fabric.partition_nodes(first, second);
+      schedule_recovery(duration, [=, &fabric] { fabric.reconnect_nodes(first, second); });
+    }
+  }
+  // Both make another server the primary before this one can notice.
+  if (random_.draw_boolean(0.4)) {
+    pause_node(cluster_.get_server_node(server));
+  } else if (is_from_managers_only) {
+    drain_server(server);
+  }
+}
+
+void FaultInjector::inject_connection_stall() {
+  const std::string source = draw_node_name();
+  stall_traffic(source,
+                random_.draw_boolean(0.7) ? get_server_name(draw_server()) : draw_node_name());
+}
+
+void FaultInjector::inject_connection_reset() {
+  const std::string name =
+      random_.draw_boolean(0.5)
+          ? get_client_name(random_.draw_index(cluster_.get_options().client_count))
+          : get_server_name(draw_server());
+  const std::string peer_name = get_server_name(draw_server());
+  cluster_.get_fabric().reset_connections(name, random_.draw_boolean(0.5) ? peer_name : "");
+}
+
+void FaultInjector::inject_slow_network() {
+  permit_all_expiries();
+  NetworkOptions& options = cluster_.get_fabric().get_options();
+  options.stall_probability = random_.choose_value({0.01, 0.1, 0.3});
+  options.max_stall = random_.choose_value<Duration>({100ms, 500ms, 2s});
+  schedule_recovery([this, &options] { options = cluster_.get_options().network; });
+}
+
+void FaultInjector::inject_old_disk() {
+  const size_t index = choose_damaged_server();
+  schedule_recovery([this, index, image = cluster_.get_disk(index).get_image()]() mutable {
+    if (damaged_server_ != index) return;
+    cluster_.print_trace("FAULT old disk {}", get_server_name(index));
+    cluster_.stop_server(index, draw_stop_mode());
+    cluster_.get_disk(index).restore_image(std::move(image));
+    // With all servers restarted, no running member can tell which disk is old.
+    if (random_.draw_boolean(0.4)) inject_all_servers_crash();
+    schedule_recovery([this, index] { restart_server(index); });
+  });
+}
+
+void FaultInjector::inject_empty_disk() {
+  const size_t index = choose_damaged_server();
+  cluster_.print_trace("FAULT empty disk {}", get_server_name(index));
+  cluster_.stop_server(index, draw_stop_mode());
+  cluster_.get_disk(index).restore_image({});
+  if (random_.draw_boolean(0.3)) inject_all_servers_crash();
+  schedule_recovery([this, index] { restart_server(index); });
+}
+
+void FaultInjector::inject_bit_rot() {
+  const size_t index = choose_damaged_server();
+  cluster_.print_trace("FAULT bit rot {}", get_server_name(index));
+  has_bit_rot_ = true;
+  History& history = workload_.get_history();
+  history.corruption_start = std::min(history.corruption_start, history.last_tick);
+  SimulatedDisk& disk = cluster_.get_disk(index);
+  for (int count = random_.choose_value({1, 5, 30}); count > 0; --count) disk.corrupt_payload();
+  if (random_.draw_boolean(0.15)) disk.corrupt_metadata();
+  if (random_.draw_boolean(0.3)) {
+    wire::ManagerRequest request;
+    request.mutable_start_scrub();
+    cluster_.send_admin_request(std::move(request));
+  }
+}
+
+void FaultInjector::inject_failed_disk() {
+  const size_t index = draw_server();
+  cluster_.print_trace("FAULT failed disk {}", get_server_name(index));
+  servers_with_disk_errors_.insert(index);
+  cluster_.get_disk(index).set_failed(true);
+  schedule_recovery([this, index] { cluster_.get_disk(index).set_failed(false); });
+}
+
+void FaultInjector::inject_hung_disk() {
+  const size_t index = draw_server();
+  cluster_.print_trace("FAULT hung disk {}", get_server_name(index));
+  cluster_.get_disk(index).set_hung(true);
+  schedule_recovery([this, index] { cluster_.get_disk(index).set_hung(false); });
+}
+
+void FaultInjector::inject_full_disk() {
+  const size_t index = draw_server();
+  cluster_.print_trace("FAULT full disk {}", get_server_name(index));
+  workload_.permit_space_refusals();
+  SimulatedDisk& disk = cluster_.get_disk(index);
+  disk.set_capacity(disk.get_used_bytes() + random_.choose_value({0UL, kMiB, 2 * kMiB}));
+  schedule_recovery(
+      [this, &disk] { disk.set_capacity(cluster_.get_options().disk.capacity_bytes); });
+}
+
+void FaultInjector::inject_manager_crash() { crash_manager(draw_manager()); }
+
+void FaultInjector::crash_manager(size_t index) {
+  cluster_.stop_manager(index, draw_stop_mode());
+  schedule_recovery([this, index] { restart_manager(index); });
+}
+
+void FaultInjector::inject_manager_pause() {
+  pause_node(cluster_.get_manager_node(draw_manager()));
+}
+
+void FaultInjector::inject_manager_isolation() {
+  // A leader that keeps its term but hears no renewals resigns before sessions with the default
+  // timeout expire, unless it has resigned shortly before.
+  if (std::exchange(was_manager_isolated_, true) ||
+      cluster_.get_options().manager.session_timeout < ManagerOptions().session_timeout) {
+    permit_all_expiries();
+  }
+  block_traffic(get_manager_name(draw_manager()), "");
+}
+
+void FaultInjector::inject_metadata_outage() {
+  cluster_.get_metadata().set_outage(true);
+  schedule_recovery([this] { cluster_.get_metadata().set_outage(false); });
+}
+
+void FaultInjector::inject_metadata_cut() {
+  const size_t index = draw_manager();
+  cluster_.get_metadata().set_cut_off(index, true);
+  schedule_recovery([this, index] { cluster_.get_metadata().set_cut_off(index, false); });
+}
+
+void FaultInjector::inject_metadata_timeouts() {
+  cluster_.get_metadata().set_faults({.max_latency = random_.choose_value<Duration>({2ms, 200ms}),
+                                      .timeout_probability = random_.choose_value({0.05, 0.3}),
+                                      .stale_read_probability = 0.3});
+  schedule_recovery([this] { cluster_.get_metadata().set_faults({}); });
+}
+
+void FaultInjector::inject_client_eviction() {
+  const size_t index = draw_client();
+  if (cluster_.get_client_node(index).is_crashed()) return;
+  wire::ManagerRequest request;
+  request.mutable_evict_session()->set_session(cluster_.get_client(index).get_session_id());
+  cluster_.send_admin_request(std::move(request));
+  // The client then trusts its leases for as long as its last renewal is valid.
+  if (random_.draw_boolean(0.5)) block_traffic(get_client_name(index), "");
+  schedule_recovery(cluster_.get_options().manager.session_timeout, [] {});
+}
+
+void FaultInjector::inject_client_crash() { crash_client(draw_client()); }
+
+void FaultInjector::crash_client(size_t index) {
+  workload_.crash_client(index, draw_stop_mode());
+  schedule_recovery([this, index] { workload_.restart_client(index); });
+}
+
+void FaultInjector::inject_client_disconnect() { workload_.disconnect_client(draw_client()); }
+
+void FaultInjector::inject_client_pause() { pause_node(cluster_.get_client_node(draw_client())); }
+
+void FaultInjector::inject_client_isolation() { block_traffic(get_client_name(draw_client()), ""); }
+
+// The client's flushes stall while it keeps its session, and may arrive on a stale connection.
+void FaultInjector::inject_client_server_partition() {
+  const std::string client_name = get_client_name(draw_client());
+  block_traffic(client_name, get_server_name(draw_server()));
+}
+
+void FaultInjector::inject_server_addition() {
+  if (cluster_.get_server_count() < kMaxServerCount) {
+    cluster_.start_server(cluster_.get_server_count());
+  }
+}
+
+void FaultInjector::set_draining(size_t server, bool is_draining) {
+  wire::ManagerRequest request;
+  request.mutable_set_draining()->set_server(server);
+  request.mutable_set_draining()->set_is_draining(is_draining);
+  cluster_.send_admin_request(std::move(request));
+}
+
+void FaultInjector::inject_server_drain() { drain_server(draw_server()); }
+
+void FaultInjector::drain_server(size_t index) {
+  // A request to stop draining may be lost, so enough servers are never drained at all.
+  if (cluster_.get_server_count() - draining_servers_.size() <= kReplicaCount) {
+    return inject_server_addition();
+  }
+  draining_servers_.insert(index);
+  set_draining(index, true);
+  if (random_.draw_boolean(0.5)) schedule_recovery([this, index] { set_draining(index, false); });
+}
+
+}  // namespace seamfs::simulation

@@ -1,0 +1,104 @@
+#include "simulation/runner/replica_checker.h"
+
+#include "simulation/cluster/scripted_file.h"
+#include "simulation/model/checker.h"
+
+namespace seamfs::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMaxListCount = 100'000;
+constexpr int kMaxAttemptCount = 30;
+
+// Describes the contiguous runs of bytes, independently of how they are cut into extents.
+std::string describe_extents(const ExtentList& extents) {
+  std::string text;
+  for (size_t index = 0; index < extents.size();) {
+    ByteRange range{extents[index].offset, extents[index].offset};
+    uint32_t checksum = 0;
+    for (; index < extents.size() && extents[index].offset == range.end; ++index) {
+      checksum = extend_crc32c(checksum, extents[index].data.get_bytes());
+      range.end = extents[index].get_range().end;
+    }
+    text += fmt::format(" [{}, {}) crc={:08x}", range.begin, range.end, checksum);
+  }
+  return text;
+}
+
+// Returns one line for each file and chunk that `server` stores for `group`.
+Result<std::vector<std::string>> describe_replica(SimulatedCluster& cluster, ServerId server,
+                                                  GroupId group) {
+  if (!cluster.is_server_ready(server)) return make_violation("server-{} is not running", server);
+  Store& store = cluster.get_store(server);
+  std::vector<std::string> lines;
+  std::vector<std::pair<ChunkId, PendingCall<ChunkData>>> reads;
+  std::optional<InodeId> deleted_inode;
+  cluster.get_server_node(server).get_runtime().run_exclusive([&] {
+    for (const FileState& file : store.list_files(group, 0, kMaxListCount)) {
+      if (cluster.get_map().is_deleted(file.inode)) deleted_inode = file.inode;
+      if (file.get_size() == 0) continue;
+      lines.push_back(fmt::format("inode={} data_end={} size_floor={}", file.inode, file.data_end,
+                                  file.size_floor));
+      for (const ChunkInfo& chunk : store.list_chunks({group, file.inode, 0}, kMaxListCount)) {
+        const auto& [id, call] =
+            reads.emplace_back(ChunkId{group, file.inode, chunk.index}, cluster);
+        store.read(id, get_chunk_range(chunk.index), call.make_callback());
+      }
+    }
+  });
+  if (deleted_inode) {
+    return make_violation("a deleted file is still stored\n  server-{} group={} inode={}", server,
+                          group, *deleted_inode);
+  }
+  for (const auto& [id, call] : reads) {
+    const Result<ChunkData> data = call.wait_for_result(5s);
+    if (!data) {
+      return make_violation("a replica is unreadable\n  server-{} group={} inode={} chunk={}: {}",
+                            server, group, id.inode, id.index, data.error().message);
+    }
+    lines.push_back(
+        fmt::format("inode={} chunk={}{}", id.inode, id.index, describe_extents(data->extents)));
+  }
+  return lines;
+}
+
+Status compare_members(SimulatedCluster& cluster, const wire::Group& group) {
+  const ServerId first = group.in_sync(0).server();
+  const auto expected = describe_replica(cluster, first, group.id());
+  SEAMFS_RETURN_IF_ERROR(expected);
+  for (const wire::Member& member : group.in_sync()) {
+    if (member.server() == first) continue;
+    const auto actual = describe_replica(cluster, member.server(), group.id());
+    SEAMFS_RETURN_IF_ERROR(actual);
+    if (*actual == *expected) continue;
+    const auto [left, right] = std::ranges::mismatch(*expected, *actual);
+    return make_violation("replicas differ\n  group={}\n  server-{}: {}\n  server-{}: {}",
+                          group.id(), first, left == expected->end() ? "nothing" : *left,
+                          member.server(), right == actual->end() ? "nothing" : *right);
+  }
+  return {};
+}
+
+Status compare_all_groups(SimulatedCluster& cluster) {
+  Status status;
+  // Every group is read even after a failure, because a read starts the repair of its chunk.
+  for (GroupId id = 0; id < cluster.get_map().groups.size(); ++id) {
+    const wire::Group group = cluster.get_map().groups.at(id);
+    if (Status result = compare_members(cluster, group); status) status = std::move(result);
+  }
+  return status;
+}
+
+}  // namespace
+
+Status check_replicas(SimulatedCluster& cluster) {
+  Status status = compare_all_groups(cluster);
+  for (int attempt = 1; !status && attempt < kMaxAttemptCount; ++attempt) {
+    cluster.run_for(500ms);
+    status = compare_all_groups(cluster);
+  }
+  return status;
+}
+
+}  // namespace seamfs::simulation

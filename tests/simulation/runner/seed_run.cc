@@ -1,0 +1,195 @@
+#include "simulation/runner/seed_run.h"
+
+#include <spdlog/sinks/base_sink.h>
+#include <spdlog/spdlog.h>
+
+#include "shared/common/test_hooks.h"
+#include "simulation/model/checker.h"
+#include "simulation/runner/fault_injector.h"
+#include "simulation/runner/replica_checker.h"
+
+namespace seamfs::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kRecoveryTimeout = 60s;
+
+// Puts the production code's log lines into the trace while it exists.
+class LogRedirection {
+ public:
+  explicit LogRedirection(const EventLoop& loop) {
+    spdlog::default_logger()->sinks() = {std::make_shared<TraceSink>(loop)};
+    spdlog::set_level(loop.is_tracing() ? spdlog::level::debug : spdlog::level::off);
+  }
+  LogRedirection(const LogRedirection&) = delete;
+  LogRedirection& operator=(const LogRedirection&) = delete;
+  ~LogRedirection() { spdlog::default_logger()->sinks().clear(); }
+
+ private:
+  class TraceSink : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+   public:
+    explicit TraceSink(const EventLoop& loop) : loop_(loop) {}
+
+   private:
+    void sink_it_(const spdlog::details::log_msg& message) override {
+      loop_.print_trace("LOG {}", message.payload);
+    }
+    void flush_() override {}
+
+    const EventLoop& loop_;
+  };
+};
+
+ClusterOptions draw_cluster_options(Random& random) {
+  ClusterOptions options{.seed = random.generate()};
+  options.server_count = random.choose_value({3, 3, 4, 4, 5});
+  options.client_count = random.draw_integer(2, 4);
+  options.max_drift_ppm = random.choose_value({0, 4900});
+  options.max_output_delay = std::chrono::microseconds(random.choose_value({0, 50, 2000}));
+  options.network.min_latency = random.choose_value<Duration>({10us, 100us, 500us});
+  options.network.max_latency = options.network.min_latency * random.choose_value({2, 10});
+  options.network.stall_probability = random.choose_value({0.0, 0.02, 0.1});
+  options.network.max_stall = random.choose_value<Duration>({3ms, 30ms});
+  options.network.tail_loss_probability = 0.5;
+  options.network.socket_buffer_bytes = random.choose_value({0UL, 256 * kKiB});
+  options.manager.group_count = random.choose_value({1, 2, 3, 4, 7});
+  options.manager.session_timeout = random.choose_value<Duration>({3s, 3s, 4s, 10s});
+  options.manager.replacement_timeout = random.choose_value<Duration>({1s, 3s, 60s});
+  options.server.max_pending_bytes = random.choose_value({16 * kKiB, 256 * kMiB, 256 * kMiB});
+  options.client.cache_bytes = random.choose_value({16 * kKiB, 256 * kKiB, 64 * kMiB});
+  options.client.connect_timeout = 30s;
+  options.disk.max_latency = random.choose_value<Duration>({200us, 2ms, 8ms});
+  store::LogStoreOptions& store = options.disk.store;
+  store.segment_bytes = random.choose_value({16 * kKiB, 64 * kKiB, 256 * kKiB});
+  store.frame_bytes = store.segment_bytes / 2;
+  store.payload_cache_bytes = random.choose_value({kKiB, 256 * kKiB});
+  store.read_cache_bytes = random.choose_value({kKiB, 64 * kKiB});
+  return options;
+}
+
+WorkloadOptions draw_workload_options(Random& random, const ClusterOptions& cluster) {
+  return {.duration = random.draw_duration(1s, cluster.manager.session_timeout + 5s),
+          .burst_period = random.choose_value<Duration>({130ms, 400ms, 900ms}),
+          .max_think_time = random.choose_value<Duration>({300us, 3ms, 20ms}),
+          .call_count = random.choose_value<uint64_t>({100, 300, 600}),
+          .reopen_probability = random.choose_value({0.0, 0.02, 0.1})};
+}
+
+std::string describe_map(const ClusterMap& map) {
+  std::string text;
+  for (const auto& [id, server] : map.servers) {
+    text += "\n  server " + server.ShortDebugString();
+  }
+  for (const auto& [id, group] : map.groups) {
+    text += "\n  group " + group.ShortDebugString();
+  }
+  return text;
+}
+
+// The phases of one run.
+class Scenario {
+ public:
+  Scenario(SimulatedCluster& cluster, const WorkloadOptions& workload_options)
+      : cluster_(cluster),
+        random_(cluster.get_random()),
+        workload_(cluster, workload_options),
+        faults_(cluster, workload_) {}
+
+  Status run_and_check(std::string_view fault_filter) {
+    const Status progress = run_phases(fault_filter);
+    // A wrong result or an exit explains more than the lack of progress that may follow it.
+    SEAMFS_RETURN_IF_ERROR(workload_.check_results());
+    SEAMFS_RETURN_IF_ERROR(faults_.get_status());
+    return progress;
+  }
+  size_t get_call_count() { return workload_.get_history().operations.size(); }
+
+ private:
+  Status run_phases(std::string_view fault_filter) {
+    SEAMFS_RETURN_IF_ERROR(cluster_.connect_clients());
+    SimulatedMetadata::Contents old_metadata = cluster_.get_metadata().get_contents();
+    workload_.start_actors();
+    run_with_faults(fault_filter);
+    SEAMFS_RETURN_IF_ERROR(wait_for_full_replication());
+
+    const bool has_final_faults = fault_filter.empty();
+    if (has_final_faults && random_.draw_boolean(0.15)) {
+      cluster_.run_for(workload_.get_time_to_next_burst() + random_.draw_duration(0s, 15ms));
+      faults_.inject_lasting_faults();
+      cluster_.run_for(2s);
+    }
+    workload_.stop_actors();
+    if (!cluster_.run_until([this] { return workload_.is_idle(); }, kRecoveryTimeout)) {
+      return make_violation("no progress after the faults{}", workload_.describe_pending_calls());
+    }
+    workload_.get_history().corruption_end = workload_.get_history().last_tick;
+    SEAMFS_RETURN_IF_ERROR(workload_.read_all_files());
+    faults_.end_faults();
+    SEAMFS_RETURN_IF_ERROR(wait_for_full_replication());
+    SEAMFS_RETURN_IF_ERROR(check_replicas(cluster_));
+
+    if (!has_final_faults || random_.draw_boolean(0.85)) return {};
+    return random_.draw_boolean(0.15) ? read_with_old_metadata(std::move(old_metadata))
+                                      : read_after_power_loss();
+  }
+
+  void run_with_faults(std::string_view fault_filter) {
+    faults_.start_faults(fault_filter);
+    cluster_.run_for(workload_.get_options().duration);
+    faults_.stop_injection();
+    if (random_.draw_boolean(0.7)) {
+      while (faults_.has_active_faults()) cluster_.run_for(100ms);
+    }
+    faults_.end_faults();
+    cluster_.run_for(random_.choose_value<Duration>({0s, 1s}));
+  }
+
+  Status wait_for_full_replication() {
+    if (cluster_.wait_for_full_replication(kRecoveryTimeout)) return {};
+    faults_.replace_blocking_disk();
+    if (cluster_.wait_for_full_replication(kRecoveryTimeout)) return {};
+    return make_violation("no full replication after the faults{}",
+                          describe_map(cluster_.get_map()));
+  }
+
+  // The managers may refuse to serve (M3). If they serve wrongly, the history shows it.
+  Status read_with_old_metadata(SimulatedMetadata::Contents old_metadata) {
+    SimulatedMetadata::Contents newest_metadata = faults_.replace_metadata(std::move(old_metadata));
+    if (!workload_.read_all_files()) SEAMFS_COVER("fault.old_metadata_refused");
+    faults_.replace_metadata(std::move(newest_metadata));
+    return workload_.read_all_files();
+  }
+
+  Status read_after_power_loss() {
+    SEAMFS_RETURN_IF_ERROR(wait_for_full_replication());
+    faults_.restart_cluster(random_.draw_index(cluster_.get_server_count()));
+    return workload_.read_all_files();
+  }
+
+  SimulatedCluster& cluster_;
+  Random& random_;
+  Workload workload_;
+  FaultInjector faults_;
+};
+
+}  // namespace
+
+RunResult run_seed(uint64_t seed, const RunOptions& options) {
+  Random random(seed);
+  SimulatedCluster cluster(draw_cluster_options(random));
+  cluster.set_tracing(options.is_tracing);
+  const LogRedirection log_redirection(cluster);
+  const ClusterOptions& chosen = cluster.get_options();
+  cluster.print_trace("CONFIG servers={} clients={} groups={} session_timeout={} cache_bytes={}",
+                      chosen.server_count, chosen.client_count, chosen.manager.group_count,
+                      format_time(chosen.manager.session_timeout), chosen.client.cache_bytes);
+  Scenario scenario(cluster, draw_workload_options(random, chosen));
+  Status status = scenario.run_and_check(options.fault_filter);
+  return {.status = std::move(status),
+          .digest = cluster.get_random().generate() ^ cluster.get_event_count(),
+          .call_count = scenario.get_call_count(),
+          .message_count = cluster.get_fabric().get_message_count()};
+}
+
+}  // namespace seamfs::simulation

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "shared/common/result.h"
+
+namespace seamfs::simulation {
+
+struct RunOptions {
+  bool is_tracing = false;
+  std::string fault_filter;  // Only faults whose names contain it are injected.
+};
+
+struct RunResult {
+  Status status;
+  uint64_t digest = 0;  // Differs between runs that differ in any event.
+  uint64_t call_count = 0;
+  uint64_t message_count = 0;
+};
+
+// Runs the configuration, workload and faults that `seed` determines, and checks the results.
+RunResult run_seed(uint64_t seed, const RunOptions& options);
+
+}  // namespace seamfs::simulation

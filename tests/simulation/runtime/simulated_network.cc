@@ -1,0 +1,99 @@
+#include "simulation/runtime/simulated_network.h"
+
+namespace seamfs::simulation {
+namespace {
+
+Buffer concatenate_buffers(BufferList buffers) {
+  if (buffers.empty()) return {};
+  if (buffers.size() == 1) return std::move(buffers.front());
+  size_t byte_count = 0;
+  for (const Buffer& buffer : buffers) byte_count += buffer.size();
+  Buffer result = Buffer::allocate(byte_count);
+  auto output = result.get_mutable_bytes().begin();
+  for (const Buffer& buffer : buffers) output = std::copy_n(buffer.data(), buffer.size(), output);
+  return result;
+}
+
+}  // namespace
+
+SimulatedNetwork::SimulatedNetwork(Fabric& fabric, SimulatedRuntime& runtime, std::string name,
+                                   Role role)
+    : fabric_(fabric), runtime_(runtime), name_(std::move(name)), role_(role) {
+  SimulatedNetwork* predecessor = std::exchange(fabric_.newest_networks_[name_], this);
+  if (predecessor != nullptr && std::exchange(predecessor->is_powered_off_, false)) {
+    resume_deliveries();
+  }
+}
+
+Status SimulatedNetwork::listen(const std::string& address, ConnectionHandler& handler) {
+  Fabric::Listener& listener = fabric_.listeners_[address];
+  if (listener.network != nullptr && !listener.network->runtime_.is_stopped()) {
+    return make_error(EADDRINUSE, "address={} is in use by {}", address, listener.network->name_);
+  }
+  listener = {this, &handler};
+  resume_deliveries();
+  return {};
+}
+
+void SimulatedNetwork::open_endpoint(const Fabric::EndpointHandle& endpoint,
+                                     ConnectionHandler& handler) {
+  endpoint->network = this;
+  endpoint->id = next_connection_++;
+  endpoint->handler = &handler;
+  endpoints_.emplace(endpoint->id, endpoint);
+}
+
+ConnectionId SimulatedNetwork::connect(const std::string& address, Role expected_role,
+                                       TrafficClass /*traffic_class*/, ConnectionHandler& handler) {
+  if (runtime_.is_stopped()) return next_connection_++;
+  const Fabric::EndpointHandle local{std::make_shared<Fabric::Connection>()};
+  local.connection->address = address;
+  local.connection->expected_role = expected_role;
+  open_endpoint(local, handler);
+  fabric_.transmit_packet(local.get_peer(), {.kind = Fabric::Packet::Kind::kConnect});
+  return local->id;
+}
+
+void SimulatedNetwork::send(ConnectionId connection, wire::Envelope header, BufferList payload) {
+  const auto found = endpoints_.find(connection);
+  if (found == endpoints_.end()) return;
+  Buffer bytes = concatenate_buffers(std::move(payload));
+  const size_t header_bytes = header.ByteSizeLong();
+  SEAMFS_CHECK(header_bytes <= kMaxHeaderBytes && bytes.size() <= kMaxPayloadBytes,
+               "oversized frame from {}: header_bytes={} payload_bytes={}", name_, header_bytes,
+               bytes.size());
+  const size_t byte_count = header_bytes + bytes.size();
+  fabric_.transmit_packet(
+      found->second.get_peer(),
+      {.byte_count = byte_count, .header = std::move(header), .payload = std::move(bytes)});
+}
+
+void SimulatedNetwork::close(ConnectionId connection) {
+  const auto entry = endpoints_.extract(connection);
+  if (entry.empty()) return;
+  const Fabric::EndpointHandle& local = entry.mapped();
+  local->handler = nullptr;
+  fabric_.lose_tail(local.get_peer());
+  if (!is_powered_off_) fabric_.transmit_close(local.get_peer(), ECONNRESET);
+}
+
+void SimulatedNetwork::close_all_endpoints(bool is_power_loss) {
+  is_powered_off_ = is_power_loss;
+  while (!endpoints_.empty()) close(endpoints_.begin()->first);
+  resume_deliveries();
+}
+
+size_t SimulatedNetwork::get_queued_bytes(ConnectionId connection) const {
+  const auto found = endpoints_.find(connection);
+  if (found == endpoints_.end()) return 0;
+  const size_t byte_count = found->second.get_peer()->inbound_bytes;
+  return byte_count - std::min(byte_count, fabric_.options_.socket_buffer_bytes);
+}
+
+void SimulatedNetwork::set_receive_paused(ConnectionId connection, bool is_paused) {
+  const auto found = endpoints_.find(connection);
+  if (found == endpoints_.end()) return;
+  if (std::exchange(found->second->is_receive_paused, is_paused) && !is_paused) resume_deliveries();
+}
+
+}  // namespace seamfs::simulation
