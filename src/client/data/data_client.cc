@@ -71,6 +71,13 @@ class SessionDataClient : public DataClient {
     }
   }
 
+  void write_exclusive(HandleId id, ExtentList extents, Callback<void> callback) override {
+    const Handle* handle = start_operation(id, callback);
+    if (handle == nullptr) return;
+    if (const Status status = handle->check_no_loss(); !status) return callback(status);
+    handle->get_file().get_writer().write_exclusive(std::move(extents), std::move(callback));
+  }
+
   void append(HandleId id, Buffer data, bool is_lock_held, Callback<uint64_t> callback) override {
     const Handle* handle = start_operation(id, callback);
     if (handle == nullptr) return;

@@ -74,6 +74,8 @@ class DataClient {
   // `extents` are contiguous, from copy_to_extents(), and at most 4 MiB in total. Succeeds once
   // they are cached under write leases.
   virtual void write(HandleId handle, ExtentList extents, Callback<void> callback) = 0;
+  // As write(), but fails with EEXIST if another write has saved a byte of the range.
+  virtual void write_exclusive(HandleId handle, ExtentList extents, Callback<void> callback) = 0;
   // Writes `data` at the end of the file, atomically across nodes, saves it and returns its offset.
   // With `is_lock_held` the caller has the file's APPEND lock, which keeps several calls adjacent.
   virtual void append(HandleId handle, Buffer data, bool is_lock_held,

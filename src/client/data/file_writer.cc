@@ -1,5 +1,7 @@
 #include "client/data/file_writer.h"
 
+#include "client/data/extent_listing.h"
+
 namespace seamfs::client {
 namespace {
 
@@ -62,16 +64,27 @@ bool FileWriter::try_write(ExtentList& extents) {
 
 void FileWriter::write(ExtentList extents, std::optional<Revision> size_revision,
                        Callback<void> callback) {
+  admit_write(std::move(extents),
+              {.callback = std::move(callback),
+               .size_revision = size_revision,
+               .hole_check = size_revision ? HoleCheck::kRequired : HoleCheck::kNone});
+}
+
+void FileWriter::write_exclusive(ExtentList extents, Callback<void> callback) {
+  admit_write(std::move(extents),
+              {.callback = std::move(callback), .hole_check = HoleCheck::kRequired});
+}
+
+void FileWriter::admit_write(ExtentList extents, Write write) {
   const uint64_t byte_count = get_memory_bytes(extents);
-  context_.budget.wait_for_space(byte_count, [this, size_revision, extents = std::move(extents),
-                                              callback = std::move(callback)]() mutable {
-    Write write{.callback = std::move(callback), .size_revision = size_revision};
-    write.extents.reserve(extents.size());
-    for (Extent& extent : extents) {
-      write.extents.push_back(charge_extent(context_.budget, std::move(extent)));
-    }
-    start_write(std::move(write));
-  });
+  context_.budget.wait_for_space(
+      byte_count, [this, extents = std::move(extents), write = std::move(write)]() mutable {
+        write.extents.reserve(extents.size());
+        for (Extent& extent : extents) {
+          write.extents.push_back(charge_extent(context_.budget, std::move(extent)));
+        }
+        start_write(std::move(write));
+      });
 }
 
 void FileWriter::start_write(Write write) {
@@ -81,7 +94,7 @@ void FileWriter::start_write(Write write) {
   write.pinned_end = range.begin;
   pin_prefix(write);
   const bool is_leased = write.pinned_end == range.end;
-  if (is_leased && context_.gate.is_open()) {
+  if (is_leased && context_.gate.is_open() && write.hole_check == HoleCheck::kNone) {
     if (is_predictable) speculator_.observe_write(range, true);
     commit_write(write);
     return;
@@ -89,10 +102,37 @@ void FileWriter::start_write(Write write) {
   write.id = next_write_id_++;
   Write& waiting = writes_.emplace_back(std::move(write));
   waiting.is_in_stream = is_predictable && speculator_.observe_write(range, is_leased);
-  if (is_leased) return;
+  if (is_leased) return check_hole(waiting);
   ++context_.statistics.lease_waits;
   if (const auto expired = rewrites_.record_unleased_write(range)) release_unused_range(*expired);
   request_missing_leases(waiting, {waiting.pinned_end, range.end});
+}
+
+// `write` is pinned. The listing is repeated if it loses its pins before the reply.
+void FileWriter::check_hole(Write& write) {
+  if (write.hole_check != HoleCheck::kRequired) return;
+  write.hole_check = HoleCheck::kRunning;
+  list_file_extents(
+      context_.router, scope_, layout_, get_written_range(write.extents), false,
+      [this, id = write.id, unpin_count = write.unpin_count](const Result<ExtentListing>& listing) {
+        const auto checked = std::ranges::find(writes_, id, &Write::id);
+        if (checked == writes_.end()) return;
+        checked->hole_check = HoleCheck::kRequired;
+        const bool is_hole = listing && listing->entries.empty();
+        if (!is_hole || (checked->unpin_count == unpin_count && context_.gate.is_open())) {
+          Write finished = std::move(*checked);
+          writes_.erase(checked);
+          if (is_hole) {
+            commit_write(finished);
+          } else {
+            release_unused_range(finished.leased_range);
+            finished.callback(listing ? make_error(EEXIST, "the range at offset={} has saved bytes",
+                                                   finished.leased_range.begin)
+                                      : std::unexpected(listing.error()));
+          }
+        }
+        advance_waiters();
+      });
 }
 
 bool FileWriter::is_being_revoked(ByteRange piece) const {
@@ -125,7 +165,8 @@ void FileWriter::request_missing_leases(Write& write, ByteRange range) {
     wire::DataRequest request = make_lease_request(layout_, group, StridedRange::from_range(piece));
     encode_range(piece, request.mutable_lease()->mutable_needed());
     request.mutable_lease()->set_is_whole_write(piece == write.leased_range &&
-                                                !write.size_revision);
+                                                !write.size_revision &&
+                                                write.hole_check == HoleCheck::kNone);
     context_.router.submit(scope_, std::move(request),
                            [this, id = write.id, piece](const Result<Reply>& reply) {
                              handle_grant(id, piece, reply);
@@ -159,6 +200,8 @@ void FileWriter::advance_waiters() {
     pin_prefix(*write);
     if (write->pinned_end < write->leased_range.end) {
       request_missing_leases(*write, get_first_piece({write->pinned_end, write->leased_range.end}));
+    } else if (context_.gate.is_open() && write->hole_check != HoleCheck::kNone) {
+      check_hole(*write);
     } else if (context_.gate.is_open()) {
       Write ready = std::move(*write);
       writes_.erase(write);

@@ -23,6 +23,9 @@ class FileWriter : private Speculator::Listener {
   // `extents` are contiguous and not empty. An append passes the revision of the size that gave its
   // offset, and fails with EAGAIN if a truncation may have come between that and its leases.
   void write(ExtentList extents, std::optional<Revision> size_revision, Callback<void> callback);
+  // As write(), but fails with EEXIST if a byte of the range is saved already. The check and the
+  // write are under the same leases.
+  void write_exclusive(ExtentList extents, Callback<void> callback);
   // As write(), if that would not have to wait. Otherwise returns false and leaves `extents`
   // intact.
   [[nodiscard]] bool try_write(ExtentList& extents);
@@ -37,11 +40,13 @@ class FileWriter : private Speculator::Listener {
   [[nodiscard]] int64_t get_last_write_time_ns() const { return last_write_time_ns_; }
 
  private:
+  enum class HoleCheck { kNone, kRequired, kRunning };
   struct Write {
     ByteRange leased_range;
     std::vector<CachedExtent> extents;
     Callback<void> callback;
     std::optional<Revision> size_revision;
+    HoleCheck hole_check = HoleCheck::kNone;
     bool is_in_stream = false;
     uint64_t pinned_end = 0;
     int unpin_count = 0;
@@ -59,7 +64,9 @@ class FileWriter : private Speculator::Listener {
   void handle_speculative_reply() override { advance_waiters(); }
   void release_stream(StreamId stream) override;
 
+  void admit_write(ExtentList extents, Write write);
   void start_write(Write write);
+  void check_hole(Write& write);
   [[nodiscard]] bool is_being_revoked(ByteRange piece) const;
   [[nodiscard]] uint64_t find_usable_end(ByteRange range) const;
   void pin_prefix(Write& write) const;

@@ -70,7 +70,7 @@ void OpenFile::save_at_size(Buffer data, const SizeSample& size, Callback<uint64
       context_.flusher.flush_range(
           layout_.inode, range, std::nullopt,
           [range, callback = std::move(callback)]() mutable { callback(range.begin); });
-    } else if (status.error().code == EAGAIN) {
+    } else if (status.error().code == EAGAIN || status.error().code == EEXIST) {
       write_at_end(std::move(data), std::move(callback));
     } else {
       callback(std::unexpected(status.error()));

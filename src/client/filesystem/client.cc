@@ -132,6 +132,10 @@ void Client::write(HandleId handle, ExtentList extents, Callback<void> callback)
   run_on_handle(handle, std::move(callback), &DataClient::write, std::move(extents));
 }
 
+void Client::write_exclusive(HandleId handle, ExtentList extents, Callback<void> callback) {
+  run_on_handle(handle, std::move(callback), &DataClient::write_exclusive, std::move(extents));
+}
+
 void Client::append(HandleId handle, Buffer data, bool is_lock_held, Callback<uint64_t> callback) {
   run_on_handle(handle, std::move(callback), &DataClient::append, std::move(data), is_lock_held);
 }

@@ -83,6 +83,7 @@ class Client {
   void open(InodeId inode, Callback<HandleId> callback);
   void close(HandleId handle, Callback<void> callback);
   void write(HandleId handle, ExtentList extents, Callback<void> callback);
+  void write_exclusive(HandleId handle, ExtentList extents, Callback<void> callback);
   void append(HandleId handle, Buffer data, bool is_lock_held, Callback<uint64_t> callback);
   void sync(HandleId handle, Callback<void> callback);
   void hint_writes(HandleId handle, const StridedRange& pattern);
