@@ -35,7 +35,7 @@ void SizeQueries::start_next_query(Query& query) {
 
 void SizeQueries::send_requests(Query& query) {
   abandon_requests(query);
-  std::map<ServerId, wire::DataRequest> requests;
+  std::map<TargetId, wire::DataRequest> requests;
   for (GroupId group = 0; group < query.layout.group_count; ++group) {
     const Route route = router_.get_route(group);
     if (route.lease_epoch == 0) return;  // Until the next route change.

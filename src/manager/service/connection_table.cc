@@ -78,9 +78,9 @@ void ConnectionTable::subscribe(ConnectionId connection, const ClusterMap& map) 
 void ConnectionTable::publish_update(const wire::MapUpdate& update) {
   wire::MapUpdate client_update;
   client_update.set_revision(update.revision());
-  *client_update.mutable_servers() = update.servers();
+  *client_update.mutable_targets() = update.targets();
   *client_update.mutable_groups() = update.groups();
-  const bool concerns_clients = !update.servers().empty() || !update.groups().empty();
+  const bool concerns_clients = !update.targets().empty() || !update.groups().empty();
   const wire::ManagerResponse server_response = make_update_response(update);
   const wire::ManagerResponse client_response = make_update_response(std::move(client_update));
 

@@ -159,7 +159,7 @@ void Leader::check_heartbeat(const wire::ServerHeartbeat& heartbeat) {
   for (const Revision seen : {heartbeat.newest_seen_revision(), heartbeat.applied_revision()}) {
     refuse_service(RevisionCheck::compare_revisions(witness, seen, state_.head));
   }
-  if (!state_.head.is_serving() && state_.map.servers.contains(heartbeat.server())) {
+  if (!state_.head.is_serving() && state_.map.targets.contains(heartbeat.server())) {
     revision_check_.record_server(heartbeat.server());
   }
 }

@@ -43,7 +43,7 @@ std::optional<std::string> RevisionCheck::find_reason_to_wait(const ClusterMap& 
                                                               Duration elapsed) const {
   size_t expected_count = 0;
   size_t checked_count = 0;
-  for (const auto& [id, server] : map.servers) {
+  for (const auto& [id, server] : map.targets) {
     if (!server.is_up() && !checked_servers_.contains(id)) continue;
     ++expected_count;
     checked_count += checked_servers_.count(id);

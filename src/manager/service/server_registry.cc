@@ -39,15 +39,15 @@ Status validate_heartbeat(const wire::ServerHeartbeat& heartbeat) {
   return {};
 }
 
-bool was_replaced(const metadata::ServerRecord& record, const wire::ServerHeartbeat& heartbeat) {
+bool was_replaced(const metadata::TargetRecord& record, const wire::ServerHeartbeat& heartbeat) {
   return std::ranges::count(record.replaced_nonces(), heartbeat.process_nonce()) != 0;
 }
 
 }  // namespace
 
-void ServerRegistry::load_server(const metadata::ServerRecord& record) {
-  servers_[record.server().id()].record = record;
-  state_.map.servers[record.server().id()] = record.server();
+void ServerRegistry::load_server(const metadata::TargetRecord& record) {
+  servers_[record.target().id()].record = record;
+  state_.map.targets[record.target().id()] = record.target();
 }
 
 Status ServerRegistry::handle_heartbeat(const Request& request) {
@@ -59,7 +59,7 @@ Status ServerRegistry::handle_heartbeat(const Request& request) {
   }
   Server& server = servers_[id];
   const bool is_new_process =
-      !server.record.has_server() || server.record.process_nonce() != heartbeat.process_nonce();
+      !server.record.has_target() || server.record.process_nonce() != heartbeat.process_nonce();
   // A replaced process must get EEXIST, also on a connection that is older than its successor's.
   if (request.connection_sequence < server.connection_sequence &&
       !was_replaced(server.record, heartbeat)) {
@@ -67,7 +67,7 @@ Status ServerRegistry::handle_heartbeat(const Request& request) {
   }
   if (is_new_process) SEAMFS_RETURN_IF_ERROR(start_incarnation(server, heartbeat));
 
-  const wire::Server& entry = server.record.server();
+  const wire::Target& entry = server.record.target();
   const bool is_new_connection = server.connection != request.connection;
   if (is_new_connection) {
     state_.context.connections.close(server.connection);
@@ -78,7 +78,7 @@ Status ServerRegistry::handle_heartbeat(const Request& request) {
   }
   server.heartbeat_time = state_.get_active_time();
   server.applied_revision = heartbeat.applied_revision();
-  server.statistics = heartbeat.statistics();
+  for (const auto& report : heartbeat.targets()) server.statistics = report.statistics();
   if (!entry.is_up() && !is_held_down(server)) {
     server.recovery_time = server.heartbeat_time;
     mark_up(server);
@@ -95,7 +95,7 @@ Status ServerRegistry::handle_heartbeat(const Request& request) {
 }
 
 Status ServerRegistry::start_incarnation(Server& server, const wire::ServerHeartbeat& heartbeat) {
-  metadata::ServerRecord& record = server.record;
+  metadata::TargetRecord& record = server.record;
   auto& replaced_nonces = *record.mutable_replaced_nonces();
   const bool is_replaced = was_replaced(record, heartbeat);
   if (is_replaced || (server.connection != 0 && !is_unresponsive(server))) {
@@ -103,14 +103,15 @@ Status ServerRegistry::start_incarnation(Server& server, const wire::ServerHeart
     server.conflict_time = state_.get_active_time();
     server.conflict_address = heartbeat.address();
     return make_error(is_replaced ? EEXIST : EAGAIN, "server={} is in use by the process at {}",
-                      heartbeat.server(), record.server().address());
+                      heartbeat.server(), record.target().address());
   }
-  if (record.has_server()) replaced_nonces.Add(record.process_nonce());
+  if (record.has_target()) replaced_nonces.Add(record.process_nonce());
   if (replaced_nonces.size() > kMaxReplacedNonces) replaced_nonces.erase(replaced_nonces.begin());
   record.set_process_nonce(heartbeat.process_nonce());
 
-  wire::Server& entry = *record.mutable_server();
+  wire::Target& entry = *record.mutable_target();
   entry.set_id(heartbeat.server());
+  entry.set_server(heartbeat.server());
   entry.set_address(heartbeat.address());
   entry.set_host(heartbeat.host());
   entry.set_incarnation(entry.incarnation() + 1);
@@ -122,19 +123,19 @@ Status ServerRegistry::start_incarnation(Server& server, const wire::ServerHeart
 }
 
 void ServerRegistry::handle_failure_report(ServerId sender, const wire::FailureReport& report) {
-  const auto entry = servers_.find(report.suspect().server());
+  const auto entry = servers_.find(report.suspect().target());
   if (entry == servers_.end()) return;
   Server& suspect = entry->second;
-  if (suspect.record.server().incarnation() != report.suspect().incarnation()) return;
-  if (sender != entry->first && !state_.map.servers.at(sender).is_up()) return;
-  if (!suspect.record.server().is_up()) {
+  if (suspect.record.target().incarnation() != report.suspect().incarnation()) return;
+  if (sender != entry->first && !state_.map.targets.at(sender).is_up()) return;
+  if (!suspect.record.target().is_up()) {
     suspect.report_times[sender] = state_.get_active_time();
     return;
   }
   if (report.is_connection_refused() && suspect.connection == 0) {
     return mark_down(suspect, "it refuses connections");
   }
-  detector_.add_report(sender, report.suspect().server(), state_.get_active_time());
+  detector_.add_report(sender, report.suspect().target(), state_.get_active_time());
 }
 
 void ServerRegistry::handle_in_sync_request(ServerId sender, const wire::InSyncRequest& request) {
@@ -147,7 +148,7 @@ void ServerRegistry::handle_in_sync_request(ServerId sender, const wire::InSyncR
 Status ServerRegistry::set_draining(ServerId id, bool is_draining) {
   const auto server = find_server(id);
   SEAMFS_RETURN_IF_ERROR(server);
-  (*server)->record.mutable_server()->set_is_draining(is_draining);
+  (*server)->record.mutable_target()->set_is_draining(is_draining);
   save_server(**server);
   return {};
 }
@@ -155,7 +156,7 @@ Status ServerRegistry::set_draining(ServerId id, bool is_draining) {
 Status ServerRegistry::remove_server(ServerId id) {
   const auto server = find_server(id);
   SEAMFS_RETURN_IF_ERROR(server);
-  wire::Server& entry = *(*server)->record.mutable_server();
+  wire::Target& entry = *(*server)->record.mutable_target();
   if (entry.is_up()) return make_error(EBUSY, "server={} is up: drain it and stop it first", id);
   entry.set_is_out(true);
   save_server(**server);
@@ -166,7 +167,7 @@ void ServerRegistry::check_timeouts() {
   const TimePoint now = state_.get_active_time();
   const Duration silence_timeout = is_majority_silent() ? kMajoritySilenceTimeout : kSilenceTimeout;
   for (auto& [id, server] : servers_) {
-    wire::Server& entry = *server.record.mutable_server();
+    wire::Target& entry = *server.record.mutable_target();
     const Duration timeout = is_disconnected(server) ? kDisconnectedTimeout : silence_timeout;
     if (entry.is_up() && get_silence(server) > timeout) mark_down(server, "it sends no heartbeats");
 
@@ -203,11 +204,11 @@ bool ServerRegistry::is_held_down(Server& server) const {
   std::erase_if(server.report_times,
                 [now](const auto& entry) { return now - entry.second > kFailureReportLifetime; });
   return now < server.hold_down_end || server.report_times.size() >= 2 ||
-         server.report_times.contains(server.record.server().id());
+         server.report_times.contains(server.record.target().id());
 }
 
 void ServerRegistry::mark_up(Server& server) {
-  wire::Server& entry = *server.record.mutable_server();
+  wire::Target& entry = *server.record.mutable_target();
   spdlog::info("server {} is up: address={} incarnation={}", entry.id(), entry.address(),
                entry.incarnation());
   entry.set_is_up(true);
@@ -218,7 +219,7 @@ void ServerRegistry::mark_up(Server& server) {
 }
 
 void ServerRegistry::mark_down(Server& server, std::string_view reason) {
-  wire::Server& entry = *server.record.mutable_server();
+  wire::Target& entry = *server.record.mutable_target();
   spdlog::warn("server {} is down because {}: silence_ms={} is_disconnected={}", entry.id(), reason,
                get_silence(server) / 1ms, is_disconnected(server));
   const TimePoint now = state_.get_active_time();
@@ -240,9 +241,9 @@ void ServerRegistry::mark_down(Server& server, std::string_view reason) {
 }
 
 void ServerRegistry::save_server(const Server& server) {
-  state_.put_record(keys::make_key(keys::kServer, server.record.server().id()), server.record);
+  state_.put_record(keys::make_key(keys::kServer, server.record.target().id()), server.record);
   wire::MapUpdate change;
-  *change.add_servers() = server.record.server();
+  *change.add_targets() = server.record.target();
   state_.change_map(std::move(change));
   needs_plan_ = true;
 }
@@ -269,7 +270,7 @@ std::optional<ServerId> ServerRegistry::find_sender(ConnectionId connection) con
 bool ServerRegistry::is_revision_applied(Revision revision) const {
   return std::ranges::all_of(servers_, [&](const auto& entry) {
     const Server& server = entry.second;
-    return !server.record.server().is_up() || server.applied_revision >= revision ||
+    return !server.record.target().is_up() || server.applied_revision >= revision ||
            get_silence(server) > add_drift_margin(kServerLease);
   });
 }
@@ -280,7 +281,7 @@ bool ServerRegistry::is_majority_silent() const {
   for (const auto& [id, server] : servers_) {
     const Duration silence = get_silence(server);
     const bool had_recent_contact = server.connection != 0 && silence < kSilenceTimeout;
-    if (!server.record.server().is_up() && !had_recent_contact) continue;
+    if (!server.record.target().is_up() && !had_recent_contact) continue;
     ++expected_count;
     if (silence > kIsolationTimeout) ++silent_count;
   }

@@ -13,7 +13,7 @@ class ServerRegistry {
  public:
   explicit ServerRegistry(ControlState& state) : state_(state) {}
 
-  void load_server(const metadata::ServerRecord& record);
+  void load_server(const metadata::TargetRecord& record);
   void load_group(const wire::Group& group) { state_.map.groups[group.id()] = group; }
 
   Status handle_heartbeat(const Request& request);
@@ -41,12 +41,12 @@ class ServerRegistry {
  private:
   // Times are active times. The default is the start of the term.
   struct Server {
-    metadata::ServerRecord record;
+    metadata::TargetRecord record;
     ConnectionId connection = 0;  // 0 until the first heartbeat of this term.
     uint64_t connection_sequence = 0;
     TimePoint heartbeat_time;
     Revision applied_revision = 0;
-    wire::ServerStatistics statistics;
+    wire::TargetStatistics statistics;
     std::optional<TimePoint> recovery_time;  // When this process was last marked up again.
     TimePoint outage_start;                  // Of the series of failures that flap_count counts.
     TimePoint hold_down_end;

@@ -10,7 +10,7 @@ constexpr Duration kConflictReportPeriod = std::chrono::seconds(10);
 
 void ServerRegistry::fill_capacity(wire::NamespaceReply& reply) const {
   for (const auto& [id, server] : servers_) {
-    if (server.record.server().is_out() || server.record.server().is_draining()) continue;
+    if (server.record.target().is_out() || server.record.target().is_draining()) continue;
     reply.set_total_bytes(reply.total_bytes() + server.statistics.capacity_bytes() / kReplicaCount);
     reply.set_free_bytes(reply.free_bytes() + server.statistics.free_bytes() / kReplicaCount);
   }
@@ -24,8 +24,8 @@ void ServerRegistry::fill_status(wire::ClusterStatus& status) const {
         servers_.size(), state_.context.options.initial_server_count, kReplicaCount));
   }
   for (const auto& [id, server] : servers_) {
-    const wire::Server& entry = server.record.server();
-    if (server.connection != 0) (*status.mutable_server_statistics())[id] = server.statistics;
+    const wire::Target& entry = server.record.target();
+    if (server.connection != 0) (*status.mutable_target_statistics())[id] = server.statistics;
     if (entry.is_up() && (server.connection == 0 || is_unresponsive(server))) {
       status.add_problems(
           fmt::format("server {} sends no heartbeats: check its process and its network", id));

@@ -47,7 +47,7 @@ Status TruncationTable::enqueue_truncation(const Request& request) {
   return {};
 }
 
-void TruncationTable::handle_progress(ServerId sender, const wire::TruncationProgress& progress) {
+void TruncationTable::handle_progress(TargetId sender, const wire::TruncationProgress& progress) {
   const auto entry = std::ranges::find_if(files_, [&progress](const auto& candidate) {
     const auto& running = candidate.second.running;
     return running && running->truncation().id() == progress.id();

@@ -21,7 +21,7 @@ class TruncationTable {
 
   // Responds when the truncation is done, unless it fails.
   Status enqueue_truncation(const Request& request);
-  void handle_progress(ServerId sender, const wire::TruncationProgress& progress);
+  void handle_progress(TargetId sender, const wire::TruncationProgress& progress);
   // Starts queued truncations and moves running ones to their next phase.
   void advance_truncations();
 

@@ -16,7 +16,7 @@ bool AcceptedConnections::admit_request(const ReceivedMessage& request) {
     return false;
   }
   const auto traffic_class = message.has_batch() ? TrafficClass::kData : TrafficClass::kControl;
-  Slot& slot = slots_[{message.sender().server(), traffic_class}];
+  Slot& slot = slots_[{message.sender().target(), traffic_class}];
   if (slot.connection == request.connection) return true;
 
   const std::pair rank{message.sender().incarnation(), message.connection_generation()};

@@ -7,7 +7,7 @@
 
 namespace seamfs::replication {
 
-// The connections that peers opened to this server. Keeps the newest one of each peer and
+// The connections that peers opened to this target. Keeps the newest one of each peer and
 // traffic class, and stops reading data connections while the disk is behind.
 class AcceptedConnections {
  public:
@@ -31,7 +31,7 @@ class AcceptedConnections {
 
   Network& network_;
   const MemberId self_;
-  std::map<std::pair<ServerId, TrafficClass>, Slot> slots_;
+  std::map<std::pair<TargetId, TrafficClass>, Slot> slots_;
   uint64_t backlog_bytes_ = 0;
   bool is_paused_ = false;
 };

@@ -10,7 +10,7 @@ namespace seamfs::replication {
 // Applies one stream from a group's primary to the local copy. Must be owned by a shared_ptr.
 class Backup : public std::enable_shared_from_this<Backup> {
  public:
-  // `view` is the newest description of the group that this server has seen.
+  // `view` is the newest description of the group that this target has seen.
   Backup(ReplicationContext& context, GroupLog& log, const wire::Group& view, Route route);
 
   [[nodiscard]] const Route& get_route() const { return route_; }

@@ -91,16 +91,16 @@ void ChunkRepairer::retry_fetches() {
 }
 
 void ChunkRepairer::fetch_chunk(Repair& repair) {
-  std::vector<ServerId> sources;
+  std::vector<TargetId> sources;
   if (const auto group = map_.groups.find(repair.chunk.group); group != map_.groups.end()) {
-    for (const ServerId server : list_holders(group->second)) {
-      if (!monitor_.is_suspected(server)) sources.push_back(server);
+    for (const TargetId target : list_holders(group->second)) {
+      if (!monitor_.is_suspected(target)) sources.push_back(target);
     }
   }
   repair.entries = read_tail_(repair.chunk);
   repair.route.reset();
   if (!sources.empty()) {
-    const ServerId source = sources[repair.attempt_count % sources.size()];
+    const TargetId source = sources[repair.attempt_count % sources.size()];
     repair.route = channels_.open_route(source, repair.chunk.group);
   }
   ++repair.attempt_count;

@@ -10,7 +10,7 @@ namespace seamfs::replication {
 
 class ResyncScheduler;
 
-// What the groups of one server share.
+// What the groups of one target share.
 struct ReplicationContext : Replicator::Dependencies {
   MemberId self;
   AcceptedConnections& accepted_connections;

@@ -28,18 +28,18 @@ GroupChannels::GroupChannels(Runtime& runtime, Network& network, Store& store, M
           {.traffic_class = TrafficClass::kData,
            .silence_timeout = kSilenceTimeout,
            .handle_reply =
-               [this](ServerId server, ReceivedMessage reply) {
-                 if (!dispatch_batch(server, std::move(reply), observer_.handle_reply)) {
-                   disconnect(server);
+               [this](TargetId target, ReceivedMessage reply) {
+                 if (!dispatch_batch(target, std::move(reply), observer_.handle_reply)) {
+                   disconnect(target);
                  }
                },
-           .handle_disconnect = [this](ServerId server,
-                                       const Error&) { observer_.handle_disconnect(server); }}) {}
+           .handle_disconnect = [this](TargetId target,
+                                       const Error&) { observer_.handle_disconnect(target); }}) {}
 
 void GroupChannels::set_peers(const PeerTable& peers) {
   peers_.clear();
   dialer_.set_peers(peers);
-  for (const auto& [id, server] : peers) peers_.push_back(id);
+  for (const auto& [id, target] : peers) peers_.push_back(id);
 }
 
 void GroupChannels::advance_time(Duration elapsed) {
@@ -47,24 +47,24 @@ void GroupChannels::advance_time(Duration elapsed) {
   time_since_keepalive_ += elapsed;
   if (time_since_keepalive_ < kKeepaliveInterval) return;
   time_since_keepalive_ = {};
-  for (const ServerId server : peers_) {
-    if (const ConnectionId connection = dialer_.get_connection(server)) get_batch(connection);
+  for (const TargetId target : peers_) {
+    if (const ConnectionId connection = dialer_.get_connection(target)) get_batch(connection);
   }
 }
 
-void GroupChannels::disconnect(ServerId server) {
-  dialer_.disconnect(server);
-  observer_.handle_disconnect(server);
+void GroupChannels::disconnect(TargetId target) {
+  dialer_.disconnect(target);
+  observer_.handle_disconnect(target);
 }
 
 Status GroupChannels::handle_request_batch(ReceivedMessage message) {
   const wire::PeerMessage& request = message.header.peer_message();
   if (request.batch().messages().empty()) get_batch(message.connection);
-  const ServerId sender = request.sender().server();
+  const TargetId sender = request.sender().target();
   return dispatch_batch(sender, std::move(message), observer_.handle_request);
 }
 
-Status GroupChannels::dispatch_batch(ServerId sender, ReceivedMessage message,
+Status GroupChannels::dispatch_batch(TargetId sender, ReceivedMessage message,
                                      const MessageHandler& handler) {
   const wire::GroupBatch& batch = message.header.peer_message().batch();
   if (batch.seen_revision() > store_.get_seen_revision()) {
@@ -83,7 +83,7 @@ Status GroupChannels::dispatch_batch(ServerId sender, ReceivedMessage message,
   };
   for (const wire::GroupMessage& item : batch.messages()) {
     if (Status status = dispatch_message(item); !status) {
-      spdlog::error("invalid message from server={} for group={}: {}", sender, item.group(),
+      spdlog::error("invalid message from target={} for group={}: {}", sender, item.group(),
                     status.error().message);
       return status;
     }
@@ -91,8 +91,8 @@ Status GroupChannels::dispatch_batch(ServerId sender, ReceivedMessage message,
   return {};
 }
 
-std::optional<Route> GroupChannels::open_route(ServerId server, GroupId group) {
-  const ConnectionId connection = dialer_.get_connection(server);
+std::optional<Route> GroupChannels::open_route(TargetId target, GroupId group) {
+  const ConnectionId connection = dialer_.get_connection(target);
   if (connection == 0) return std::nullopt;
   return Route{connection, group, ++last_exchange_id_};
 }
@@ -128,8 +128,8 @@ GroupChannels::Batch& GroupChannels::get_batch(ConnectionId connection) {
 void GroupChannels::send_batch(ConnectionId connection, Batch batch) {
   batch.header.mutable_peer_message()->mutable_batch()->set_seen_revision(
       store_.get_seen_revision());
-  if (const auto server = dialer_.find_server(connection)) {
-    dialer_.send_request(*server, std::move(batch.header), std::move(batch.payload));
+  if (const auto target = dialer_.find_target(connection)) {
+    dialer_.send_request(*target, std::move(batch.header), std::move(batch.payload));
   } else {
     network_.send(connection, std::move(batch.header), std::move(batch.payload));
   }

@@ -29,24 +29,24 @@ class GroupChannels {
  public:
   // An error closes the connection.
   using MessageHandler =
-      std::function<Status(ServerId, const Route&, const wire::GroupMessage&, MessagePayload)>;
+      std::function<Status(TargetId, const Route&, const wire::GroupMessage&, MessagePayload)>;
 
   struct Observer {
     MessageHandler handle_request;
     MessageHandler handle_reply;
-    // Requests to the server may have been lost, and no reply to them follows.
-    std::function<void(ServerId)> handle_disconnect;
+    // Requests to the target may have been lost, and no reply to them follows.
+    std::function<void(TargetId)> handle_disconnect;
   };
 
   GroupChannels(Runtime& runtime, Network& network, Store& store, MemberId self, Observer observer);
 
   void set_peers(const PeerTable& peers);
   void advance_time(Duration elapsed);
-  void disconnect(ServerId server);
+  void disconnect(TargetId target);
   Status handle_request_batch(ReceivedMessage message);
 
   // Returns a route with a new exchange ID, or nothing while there is no connection.
-  std::optional<Route> open_route(ServerId server, GroupId group);
+  std::optional<Route> open_route(TargetId target, GroupId group);
   // Queues a message and returns it. The caller sets its body before the next call.
   wire::GroupMessage& add_message(const Route& route, const ExtentList& extents = {},
                                   const std::vector<SessionId>& writers = {});
@@ -61,7 +61,7 @@ class GroupChannels {
     uint64_t payload_bytes = 0;
   };
 
-  Status dispatch_batch(ServerId sender, ReceivedMessage message, const MessageHandler& handler);
+  Status dispatch_batch(TargetId sender, ReceivedMessage message, const MessageHandler& handler);
   Batch& get_batch(ConnectionId connection);
   void send_batch(ConnectionId connection, Batch batch);
 
@@ -70,7 +70,7 @@ class GroupChannels {
   Store& store_;
   const Observer observer_;
   PeerDialer dialer_;
-  std::vector<ServerId> peers_;
+  std::vector<TargetId> peers_;
   std::map<ConnectionId, Batch> batches_;
   Duration time_since_keepalive_{};
   uint64_t last_exchange_id_ = 0;

@@ -8,7 +8,7 @@
 
 namespace seamfs::replication {
 
-// This server's copy of a group, and the entries beyond the known commit point.
+// This target's copy of a group, and the entries beyond the known commit point.
 //
 // The copy contains every committed mutation up to its version. It is exact if it also equals the
 // copy of the primary that issued that version. A resync makes it inexact, durably, and leaves

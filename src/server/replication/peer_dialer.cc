@@ -22,14 +22,14 @@ void PeerDialer::set_peers(const PeerTable& peers) {
     disconnect(entry.first);
     return true;
   });
-  for (const auto& [id, server] : peers) {
+  for (const auto& [id, target] : peers) {
     if (links_.contains(id)) continue;
-    connect(links_[id] = {.peer = {id, server->incarnation()}, .address = server->address()});
+    connect(links_[id] = {.peer = {id, target->incarnation()}, .address = target->address()});
   }
 }
 
 void PeerDialer::advance_time(Duration elapsed) {
-  for (auto& [server, link] : links_) {
+  for (auto& [target, link] : links_) {
     link.idle_time += elapsed;
     const Duration timeout = link.has_replied ? options_.silence_timeout : kFirstReplyTimeout;
     if (link.connection != 0 && link.idle_time > timeout) {
@@ -41,28 +41,28 @@ void PeerDialer::advance_time(Duration elapsed) {
   }
 }
 
-void PeerDialer::disconnect(ServerId server) {
-  const ConnectionId connection = get_connection(server);
+void PeerDialer::disconnect(TargetId target) {
+  const ConnectionId connection = get_connection(target);
   if (connection == 0) return;
   network_.close(connection);
-  servers_by_connection_.erase(connection);
-  links_.at(server).connection = 0;
+  targets_by_connection_.erase(connection);
+  links_.at(target).connection = 0;
 }
 
-ConnectionId PeerDialer::get_connection(ServerId server) const {
-  const auto link = links_.find(server);
+ConnectionId PeerDialer::get_connection(TargetId target) const {
+  const auto link = links_.find(target);
   return link == links_.end() ? 0 : link->second.connection;
 }
 
-std::optional<ServerId> PeerDialer::find_server(ConnectionId connection) const {
-  const auto found = servers_by_connection_.find(connection);
-  if (found == servers_by_connection_.end()) return std::nullopt;
+std::optional<TargetId> PeerDialer::find_target(ConnectionId connection) const {
+  const auto found = targets_by_connection_.find(connection);
+  if (found == targets_by_connection_.end()) return std::nullopt;
   return found->second;
 }
 
-void PeerDialer::send_request(ServerId server, wire::Envelope request, BufferList payload) {
-  if (get_connection(server) == 0) return;
-  const Link& link = links_.at(server);
+void PeerDialer::send_request(TargetId target, wire::Envelope request, BufferList payload) {
+  if (get_connection(target) == 0) return;
+  const Link& link = links_.at(target);
   wire::PeerMessage& message = *request.mutable_peer_message();
   encode_member(self_, message.mutable_sender());
   encode_member(link.peer, message.mutable_receiver());
@@ -71,17 +71,17 @@ void PeerDialer::send_request(ServerId server, wire::Envelope request, BufferLis
 }
 
 void PeerDialer::handle_message(ReceivedMessage message) {
-  const ServerId server = servers_by_connection_.at(message.connection);
-  Link& link = links_.at(server);
+  const TargetId target = targets_by_connection_.at(message.connection);
+  Link& link = links_.at(target);
   link.idle_time = {};
   link.has_replied = true;
-  options_.handle_reply(server, std::move(message));
+  options_.handle_reply(target, std::move(message));
 }
 
 void PeerDialer::handle_close(ConnectionId connection, const Error& reason) {
-  const ServerId server = servers_by_connection_.at(connection);
-  disconnect(server);
-  options_.handle_disconnect(server, reason);
+  const TargetId target = targets_by_connection_.at(connection);
+  disconnect(target);
+  options_.handle_disconnect(target, reason);
 }
 
 void PeerDialer::connect(Link& link) {
@@ -89,7 +89,7 @@ void PeerDialer::connect(Link& link) {
   link.generation = ++last_generation_;
   link.idle_time = {};
   link.has_replied = false;
-  servers_by_connection_[link.connection] = link.peer.server;
+  targets_by_connection_[link.connection] = link.peer.target;
 }
 
 }  // namespace seamfs::replication

@@ -10,8 +10,8 @@
 
 namespace seamfs::replication {
 
-// The servers with which this one shares a group.
-using PeerTable = std::map<ServerId, const wire::Server*>;
+// The targets with which this one shares a group.
+using PeerTable = std::map<TargetId, const wire::Target*>;
 
 // Keeps one outgoing connection of a traffic class to each peer, and replaces those that fail or
 // stay silent.
@@ -20,9 +20,9 @@ class PeerDialer : private ConnectionHandler {
   struct Options {
     TrafficClass traffic_class = TrafficClass::kControl;
     Duration silence_timeout{};
-    std::function<void(ServerId, ReceivedMessage)> handle_reply;
+    std::function<void(TargetId, ReceivedMessage)> handle_reply;
     // Not called for disconnect() and set_peers().
-    std::function<void(ServerId, const Error&)> handle_disconnect;
+    std::function<void(TargetId, const Error&)> handle_disconnect;
   };
 
   PeerDialer(Network& network, MemberId self, Options options);
@@ -30,13 +30,13 @@ class PeerDialer : private ConnectionHandler {
   // Connects to new peers, and reconnects to those that have restarted.
   void set_peers(const PeerTable& peers);
   void advance_time(Duration elapsed);
-  void disconnect(ServerId server);
+  void disconnect(TargetId target);
   // Returns 0 while there is none.
-  [[nodiscard]] ConnectionId get_connection(ServerId server) const;
+  [[nodiscard]] ConnectionId get_connection(TargetId target) const;
   // Returns the peer of `connection` if this object opened it.
-  [[nodiscard]] std::optional<ServerId> find_server(ConnectionId connection) const;
+  [[nodiscard]] std::optional<TargetId> find_target(ConnectionId connection) const;
   // Drops the request if there is no connection.
-  void send_request(ServerId server, wire::Envelope request, BufferList payload = {});
+  void send_request(TargetId target, wire::Envelope request, BufferList payload = {});
 
  private:
   struct Link {
@@ -55,8 +55,8 @@ class PeerDialer : private ConnectionHandler {
   Network& network_;
   const MemberId self_;
   const Options options_;
-  std::map<ServerId, Link> links_;
-  std::map<ConnectionId, ServerId> servers_by_connection_;
+  std::map<TargetId, Link> links_;
+  std::map<ConnectionId, TargetId> targets_by_connection_;
   uint64_t last_generation_ = 0;
 };
 

@@ -14,7 +14,7 @@ constexpr Duration kUsableLeaseDuration = kBackupLeaseDuration * 97 / 100;
 constexpr Duration kSilenceTimeout = 900ms;
 constexpr Duration kLoggedSilence = 300ms;
 constexpr Duration kFirstReplyTimeout = 4s;  // Includes the TLS handshake.
-// Not zero, so that servers that are stopped together do not drop each other from in-sync sets.
+// Not zero, so that targets that are stopped together do not drop each other from in-sync sets.
 constexpr Duration kRefusalTimeout = 150ms;
 constexpr Duration kReconnectTimeout = 3s;
 constexpr Duration kReportInterval = 300ms;
@@ -30,21 +30,21 @@ PeerMonitor::PeerMonitor(Runtime& runtime, Network& network, MemberId self, Obse
               {.traffic_class = TrafficClass::kControl,
                .silence_timeout = kReconnectTimeout,
                .handle_reply =
-                   [this](ServerId server, const ReceivedMessage& reply) {
-                     handle_reply(server, reply.header.peer_message());
+                   [this](TargetId target, const ReceivedMessage& reply) {
+                     handle_reply(target, reply.header.peer_message());
                    },
                .handle_disconnect =
-                   [this](ServerId server, const Error& reason) {
-                     if (reason.code == ECONNREFUSED) peers_.at(server).is_refusing = true;
+                   [this](TargetId target, const Error& reason) {
+                     if (reason.code == ECONNREFUSED) peers_.at(target).is_refusing = true;
                    }}) {}
 
 void PeerMonitor::set_peers(const PeerTable& peers) {
   dialer_.set_peers(peers);
   std::erase_if(peers_, [&](const auto& entry) { return !peers.contains(entry.first); });
-  for (const auto& [id, server] : peers) {
+  for (const auto& [id, target] : peers) {
     Peer& peer = peers_[id];
-    if (peer.incarnation == server->incarnation()) continue;
-    peer = {.incarnation = server->incarnation()};
+    if (peer.incarnation == target->incarnation()) continue;
+    peer = {.incarnation = target->incarnation()};
     send_heartbeat(id);
   }
 }
@@ -52,31 +52,31 @@ void PeerMonitor::set_peers(const PeerTable& peers) {
 void PeerMonitor::advance_time(Duration elapsed, bool is_disk_stalled) {
   if (is_disk_stalled && !is_disk_stalled_) {
     SEAMFS_COVER("replication.disk_stalled");
-    spdlog::error("server={} leaves its groups: a disk operation does not complete", self_.server);
+    spdlog::error("target={} leaves its groups: a disk operation does not complete", self_.target);
   }
   is_disk_stalled_ = is_disk_stalled;
   if (is_disk_stalled) report_failure(self_, false);
   dialer_.advance_time(elapsed);
-  for (auto& [server, peer] : peers_) {
+  for (auto& [target, peer] : peers_) {
     peer.silence += elapsed;
-    check_silence(server, peer);
-    send_heartbeat(server);
+    check_silence(target, peer);
+    send_heartbeat(target);
   }
 }
 
-void PeerMonitor::check_silence(ServerId server, Peer& peer) {
+void PeerMonitor::check_silence(TargetId target, Peer& peer) {
   const Duration timeout = peer.has_replied ? kSilenceTimeout : kFirstReplyTimeout;
   if (peer.silence < (peer.is_refusing ? kRefusalTimeout : timeout)) return;
   if (!peer.is_suspected) {
     SEAMFS_COVER("replication.peer_suspected");
-    spdlog::warn("server={} suspects server={}: silence_ms={} is_connection_refused={}",
-                 self_.server, server, peer.silence / 1ms, peer.is_refusing);
+    spdlog::warn("target={} suspects target={}: silence_ms={} is_connection_refused={}",
+                 self_.target, target, peer.silence / 1ms, peer.is_refusing);
     peer.is_suspected = true;
-    observer_.handle_suspicion(server);
+    observer_.handle_suspicion(target);
   }
   if (runtime_.get_time() < peer.next_report_time) return;
   peer.next_report_time = runtime_.get_time() + kReportInterval;
-  report_failure({server, peer.incarnation}, peer.is_refusing);
+  report_failure({target, peer.incarnation}, peer.is_refusing);
 }
 
 void PeerMonitor::report_failure(MemberId suspect, bool is_connection_refused) {
@@ -86,17 +86,17 @@ void PeerMonitor::report_failure(MemberId suspect, bool is_connection_refused) {
   observer_.send_to_manager(std::move(request));
 }
 
-void PeerMonitor::send_heartbeat(ServerId server) {
+void PeerMonitor::send_heartbeat(TargetId target) {
   wire::Envelope request;
   wire::PeerHeartbeat& heartbeat = *request.mutable_peer_message()->mutable_heartbeat();
   heartbeat.set_send_time_ns(runtime_.get_time().time_since_epoch().count());
   heartbeat.set_applied_revision(applied_revision_);
-  dialer_.send_request(server, std::move(request));
+  dialer_.send_request(target, std::move(request));
 }
 
 void PeerMonitor::handle_heartbeat(ConnectionId connection, const wire::PeerMessage& message) {
   if (is_disk_stalled_) return;
-  Grant& grant = grants_[message.sender().server()];
+  Grant& grant = grants_[message.sender().target()];
   const bool was_revoked = grant.applied_revision < grant.required_revision;
   grant.expiry = runtime_.get_time() + kBackupLeaseDuration;
   grant.incarnation = message.sender().incarnation();
@@ -110,11 +110,11 @@ void PeerMonitor::handle_heartbeat(ConnectionId connection, const wire::PeerMess
   if (was_revoked) observer_.handle_lease_change();
 }
 
-void PeerMonitor::handle_reply(ServerId server, const wire::PeerMessage& message) {
+void PeerMonitor::handle_reply(TargetId target, const wire::PeerMessage& message) {
   if (!message.has_heartbeat_reply()) return;
-  Peer& peer = peers_.at(server);
+  Peer& peer = peers_.at(target);
   if (peer.is_suspected || (peer.has_replied && peer.silence >= kLoggedSilence)) {
-    spdlog::info("server={} reaches server={} after silence_ms={}", self_.server, server,
+    spdlog::info("target={} reaches target={} after silence_ms={}", self_.target, target,
                  peer.silence / 1ms);
   }
   peer.silence = {};
@@ -134,26 +134,26 @@ void PeerMonitor::handle_reply(ServerId server, const wire::PeerMessage& message
   if (!had_lease) observer_.handle_lease_change();
 }
 
-bool PeerMonitor::is_suspected(ServerId server) const {
-  const auto peer = peers_.find(server);
+bool PeerMonitor::is_suspected(TargetId target) const {
+  const auto peer = peers_.find(target);
   return peer == peers_.end() || peer->second.is_suspected;
 }
 
 bool PeerMonitor::holds_lease_from(MemberId backup, TimePoint now) const {
-  const auto peer = peers_.find(backup.server);
+  const auto peer = peers_.find(backup.target);
   return peer != peers_.end() && peer->second.incarnation == backup.incarnation &&
          now < peer->second.lease_expiry;
 }
 
 OutstandingLease PeerMonitor::revoke_lease(MemberId primary, Revision revision) {
-  Grant& grant = grants_[primary.server];
+  Grant& grant = grants_[primary.target];
   grant.required_revision = std::max(grant.required_revision, revision);
   return {grant.expiry, primary, revision};
 }
 
 bool PeerMonitor::has_ended(const OutstandingLease& lease) const {
   if (runtime_.get_time() >= lease.expiry) return true;
-  const auto grant = grants_.find(lease.holder.server);
+  const auto grant = grants_.find(lease.holder.target);
   return grant != grants_.end() && grant->second.incarnation == lease.holder.incarnation &&
          grant->second.applied_revision >= lease.revocation;
 }

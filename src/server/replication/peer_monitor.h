@@ -11,19 +11,19 @@ namespace seamfs::replication {
 inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(100);
 inline constexpr Duration kBackupLeaseDuration = std::chrono::milliseconds(500);
 
-// A lease that this server granted to a former primary and that may still be in use.
+// A lease that this target granted to a former primary and that may still be in use.
 struct OutstandingLease {
   TimePoint expiry;
   MemberId holder;
   Revision revocation = 0;  // The holder gives the lease up when it applies this revision.
 };
 
-// Heartbeats between servers, with the failure reports and backup leases based on them (R2).
+// Heartbeats between targets, with the failure reports and backup leases based on them (R2).
 class PeerMonitor {
  public:
   struct Observer {
     std::function<void(wire::ManagerRequest)> send_to_manager;
-    std::function<void(ServerId)> handle_suspicion;
+    std::function<void(TargetId)> handle_suspicion;
     // A lease was obtained, or a former primary has given one up.
     std::function<void()> handle_lease_change;
   };
@@ -31,21 +31,21 @@ class PeerMonitor {
   PeerMonitor(Runtime& runtime, Network& network, MemberId self, Observer observer);
 
   void set_peers(const PeerTable& peers);
-  // This server no longer serves the groups that it lost up to `revision`.
+  // This target no longer serves the groups that it lost up to `revision`.
   void set_applied_revision(Revision revision) { applied_revision_ = revision; }
-  // While the disk is stalled, this server answers no heartbeat and reports itself.
+  // While the disk is stalled, this target answers no heartbeat and reports itself.
   void advance_time(Duration elapsed, bool is_disk_stalled);
-  void send_heartbeat(ServerId server);
+  void send_heartbeat(TargetId target);
   void handle_heartbeat(ConnectionId connection, const wire::PeerMessage& message);
 
-  [[nodiscard]] bool is_suspected(ServerId server) const;
+  [[nodiscard]] bool is_suspected(TargetId target) const;
   [[nodiscard]] bool holds_lease_from(MemberId backup, TimePoint now) const;
   // Renews no lease of `primary` until it has applied `revision`, at which it lost a group.
   OutstandingLease revoke_lease(MemberId primary, Revision revision);
   [[nodiscard]] bool has_ended(const OutstandingLease& lease) const;
 
  private:
-  // From the replies to this server's heartbeats.
+  // From the replies to this target's heartbeats.
   struct Peer {
     uint64_t incarnation = 0;
     Duration silence{};
@@ -56,7 +56,7 @@ class PeerMonitor {
     bool is_suspected = false;
   };
 
-  // From the heartbeats of another server.
+  // From the heartbeats of another target.
   struct Grant {
     TimePoint expiry = TimePoint::min();
     Revision required_revision = 0;
@@ -64,8 +64,8 @@ class PeerMonitor {
     Revision applied_revision = 0;
   };
 
-  void handle_reply(ServerId server, const wire::PeerMessage& message);
-  void check_silence(ServerId server, Peer& peer);
+  void handle_reply(TargetId target, const wire::PeerMessage& message);
+  void check_silence(TargetId target, Peer& peer);
   void report_failure(MemberId suspect, bool is_connection_refused);
 
   Runtime& runtime_;
@@ -73,8 +73,8 @@ class PeerMonitor {
   const MemberId self_;
   const Observer observer_;
   PeerDialer dialer_;
-  std::map<ServerId, Peer> peers_;
-  std::map<ServerId, Grant> grants_;
+  std::map<TargetId, Peer> peers_;
+  std::map<TargetId, Grant> grants_;
   Revision applied_revision_ = 0;
   bool is_disk_stalled_ = false;
 };

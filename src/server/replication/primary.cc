@@ -10,7 +10,7 @@ constexpr int kMaxRepairsPerRead = 3;
 constexpr Duration kIgnoredInterruption = std::chrono::seconds(2);
 
 Error make_step_down_error(GroupId group) {
-  return {ECANCELED, fmt::format("this server is no longer the primary of group={}", group)};
+  return {ECANCELED, fmt::format("this target is no longer the primary of group={}", group)};
 }
 
 }  // namespace
@@ -69,7 +69,7 @@ void Primary::submit(Mutation mutation, Callback<void> callback) {
   if (is_full && mutation.kind == Mutation::Kind::kWrite) {
     SEAMFS_COVER("replication.no_space");
     context_.runtime.defer([callback = std::move(callback), group = group_.id()]() mutable {
-      callback(make_error(ENOSPC, "a server of group={} has no space left", group));
+      callback(make_error(ENOSPC, "a target of group={} has no space left", group));
     });
     return;
   }
@@ -88,7 +88,7 @@ void Primary::append_entry(Mutation mutation) {
   entry.previous_chunk_version =
       context_.store.get_chunk_version(get_affected_chunk(entry.mutation));
   announced_version_ = commit_queue_.get_committed_version();
-  for (auto& [server, follower] : followers_) {
+  for (auto& [target, follower] : followers_) {
     if (follower.state == Follower::State::kResyncing) follower.resync->forward_entry(entry);
     if (follower.state != Follower::State::kStreaming) continue;
     wire::LogEntry& header = send_entry(context_.channels, follower.route, entry);
@@ -112,16 +112,16 @@ void Primary::wait_for_commit(Callback<void> callback) {
 void Primary::announce_commit() {
   if (announced_version_ == commit_queue_.get_committed_version()) return;
   announced_version_ = commit_queue_.get_committed_version();
-  for (const auto& [server, follower] : followers_) {
+  for (const auto& [target, follower] : followers_) {
     if (follower.state != Follower::State::kStreaming) continue;
     encode_version(announced_version_,
                    context_.channels.add_message(follower.route).mutable_committed());
   }
 }
 
-Status Primary::handle_reply(ServerId server, const Route& route, const wire::GroupMessage& reply,
+Status Primary::handle_reply(TargetId target, const Route& route, const wire::GroupMessage& reply,
                              MessagePayload payload) {
-  const auto found = followers_.find(server);
+  const auto found = followers_.find(target);
   if (found == followers_.end() || found->second.route != route) return {};
   Follower& follower = found->second;
   // Keeps the resync alive while it finishes.
@@ -129,7 +129,7 @@ Status Primary::handle_reply(ServerId server, const Route& route, const wire::Gr
   if (reply.has_acknowledgement()) {
     handle_acknowledgement(follower, reply.acknowledgement());
   } else if (reply.has_is_detached()) {
-    detach_backup(server);
+    detach_backup(target);
   } else if (reply.has_entry() && follower.state == Follower::State::kAttaching) {
     return roll_forward(reply.entry(), std::move(payload));
   } else if (reply.has_attach_reply() && follower.state == Follower::State::kAttaching) {
@@ -161,7 +161,7 @@ void Primary::handle_acknowledgement(Follower& follower,
 }
 
 const Primary::Follower* Primary::find_streaming_follower(MemberId member) const {
-  const auto found = followers_.find(member.server);
+  const auto found = followers_.find(member.target);
   if (found == followers_.end()) return nullptr;
   const Follower& follower = found->second;
   const bool matches = follower.member == member && follower.state == Follower::State::kStreaming;
@@ -173,7 +173,7 @@ void Primary::advance_commit() {
     if (member != context_.self && find_streaming_follower(member) == nullptr) return;
   }
   Version version = durable_version_;
-  for (const auto& [server, follower] : followers_) {
+  for (const auto& [target, follower] : followers_) {
     if (follower.state == Follower::State::kStreaming && SEAMFS_RULE("R1")) {
       version = std::min(version, follower.durable_version);
     }

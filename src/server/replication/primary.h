@@ -25,8 +25,8 @@ class Primary : public std::enable_shared_from_this<Primary> {
   void reconcile();
   // Lets the backups trim their tails when no entry has followed the last commit.
   void announce_commit();
-  void detach_backup(ServerId server);
-  Status handle_reply(ServerId server, const Route& route, const wire::GroupMessage& reply,
+  void detach_backup(TargetId target);
+  Status handle_reply(TargetId target, const Route& route, const wire::GroupMessage& reply,
                       MessagePayload payload);
 
   // As is_serving(), but ignores an interruption of less than two seconds. For statistics.
@@ -62,9 +62,9 @@ class Primary : public std::enable_shared_from_this<Primary> {
   };
 
   // Membership and recovery, in primary_membership.cc.
-  [[nodiscard]] bool is_reachable(ServerId server) const;
+  [[nodiscard]] bool is_reachable(TargetId target) const;
   void update_followers();
-  void attach_follower(ServerId server);
+  void attach_follower(TargetId target);
   Status roll_forward(const wire::LogEntry& header, MessagePayload payload);
   void recover_group();
   void synchronize_follower(Follower& follower);
@@ -93,7 +93,7 @@ class Primary : public std::enable_shared_from_this<Primary> {
   CommitQueue commit_queue_;
   std::vector<OutstandingLease> old_leases_;
   Timer old_lease_timer_;
-  std::map<ServerId, Follower> followers_;
+  std::map<TargetId, Follower> followers_;
   MemberSet in_sync_;
   // The in-sync set and all sets requested at this epoch, any of which may be in the map by now.
   MemberSet required_;

@@ -19,7 +19,7 @@ void Primary::set_group(const wire::Group& group) {
   for (const wire::Member& member : group.in_sync()) in_sync_.insert(decode_member(member));
   required_ = in_sync_;
   next_request_time_ = TimePoint::min();
-  for (const auto& [server, follower] : followers_) {
+  for (const auto& [target, follower] : followers_) {
     if (in_sync_.contains(follower.member)) continue;
     *context_.channels.add_message(follower.route).mutable_view() = group;
   }
@@ -34,7 +34,7 @@ void Primary::reconcile() {
   const bool is_urgent = std::ranges::none_of(followers_, [](const auto& entry) {
     return entry.second.state == Follower::State::kStreaming;
   });
-  for (auto& [server, follower] : followers_) {
+  for (auto& [target, follower] : followers_) {
     if (follower.state == Follower::State::kAttached) synchronize_follower(follower);
     if (follower.resync) follower.resync->set_conditions(is_urgent, follower.is_full);
   }
@@ -43,31 +43,31 @@ void Primary::reconcile() {
   advance_commit();
 }
 
-void Primary::detach_backup(ServerId server) {
-  if (followers_.erase(server) != 0) context_.resync_scheduler.schedule_steps();
+void Primary::detach_backup(TargetId target) {
+  if (followers_.erase(target) != 0) context_.resync_scheduler.schedule_steps();
 }
 
-bool Primary::is_reachable(ServerId server) const {
-  return context_.map.servers.at(server).is_up() && !context_.monitor.is_suspected(server);
+bool Primary::is_reachable(TargetId target) const {
+  return context_.map.targets.at(target).is_up() && !context_.monitor.is_suspected(target);
 }
 
 void Primary::update_followers() {
   std::erase_if(followers_, [this](const auto& entry) {
     const MemberId member = entry.second.member;
-    return !is_holder(group_, member.server) || !is_reachable(member.server) ||
-           context_.map.servers.at(member.server).incarnation() != member.incarnation;
+    return !is_holder(group_, member.target) || !is_reachable(member.target) ||
+           context_.map.targets.at(member.target).incarnation() != member.incarnation;
   });
-  for (const ServerId server : list_holders(group_)) {
-    if (server != context_.self.server && !followers_.contains(server) && is_reachable(server)) {
-      attach_follower(server);
+  for (const TargetId target : list_holders(group_)) {
+    if (target != context_.self.target && !followers_.contains(target) && is_reachable(target)) {
+      attach_follower(target);
     }
   }
 }
 
-void Primary::attach_follower(ServerId server) {
-  const auto route = context_.channels.open_route(server, group_.id());
+void Primary::attach_follower(TargetId target) {
+  const auto route = context_.channels.open_route(target, group_.id());
   if (!route) return;
-  followers_[server] = {.member = {server, context_.map.servers.at(server).incarnation()},
+  followers_[target] = {.member = {target, context_.map.targets.at(target).incarnation()},
                         .route = *route};
   wire::Attach& attach = *context_.channels.add_message(*route).mutable_attach();
   *attach.mutable_group() = group_;
@@ -91,8 +91,8 @@ void Primary::recover_group() {
   size_t attached_count = 1;
   const Follower* newest = nullptr;
   for (const MemberId member : in_sync_) {
-    if (member.server == context_.self.server || !is_reachable(member.server)) continue;
-    const auto found = followers_.find(member.server);
+    if (member.target == context_.self.target || !is_reachable(member.target)) continue;
+    const auto found = followers_.find(member.target);
     if (found == followers_.end() || found->second.state == Follower::State::kAttaching) return;
     ++attached_count;
     if (found->second.attach_version > (newest ? newest->attach_version : log_.get_version())) {
@@ -130,7 +130,7 @@ void Primary::synchronize_follower(Follower& follower) {
     return;
   }
   SEAMFS_COVER("replication.resync");
-  spdlog::info("resync of group={} to server={} begins", group_.id(), follower.member.server);
+  spdlog::info("resync of group={} to target={} begins", group_.id(), follower.member.target);
   follower.state = Follower::State::kResyncing;
   follower.resync = std::make_shared<Resync>(context_, follower.route, [this, &follower] {
     follower.resync.reset();
@@ -146,13 +146,13 @@ void Primary::start_stream(Follower& follower, Version version) {
 }
 
 // The newest copy after a restart may have the only instance of a corrupt chunk's version. Nothing
-// is committed in this lease epoch yet, so the other in-sync servers can recover without it.
+// is committed in this lease epoch yet, so the other in-sync targets can recover without it.
 void Primary::resign_if_damaged() {
   MemberSet others;
   std::optional<MemberId> successor;
   for (const MemberId member : in_sync_) {
-    if (member.server == context_.self.server) continue;
-    const auto found = followers_.find(member.server);
+    if (member.target == context_.self.target) continue;
+    const auto found = followers_.find(member.target);
     if (found == followers_.end() || !found->second.resync ||
         !found->second.resync->has_failed_repair())
       return;
@@ -168,7 +168,7 @@ void Primary::resign_if_damaged() {
 // cannot repair it. Nothing commits while that member is in a resync, so it has every committed
 // mutation, and as the primary it overwrites the corrupt chunk.
 void Primary::hand_over_if_damaged() {
-  for (const auto& [server, follower] : followers_) {
+  for (const auto& [target, follower] : followers_) {
     if (in_sync_.contains(follower.member) && follower.resync &&
         follower.resync->has_failed_repair()) {
       SEAMFS_COVER("replication.damaged_primary_hands_over");
@@ -177,7 +177,7 @@ void Primary::hand_over_if_damaged() {
   }
 }
 
-// An earlier primary served only under this server's lease, because this server is in sync (R3).
+// An earlier primary served only under this target's lease, because this target is in sync (R3).
 void Primary::check_old_leases() {
   std::erase_if(old_leases_, [this](const OutstandingLease& lease) {
     return context_.monitor.has_ended(lease) || !SEAMFS_RULE("R3");
@@ -190,21 +190,21 @@ void Primary::check_old_leases() {
 MemberSet Primary::choose_in_sync_set() const {
   MemberSet members{context_.self};
   for (const MemberId member : in_sync_) {
-    const auto follower = followers_.find(member.server);
+    const auto follower = followers_.find(member.target);
     const bool is_resyncing = follower != followers_.end() && follower->second.resync;
-    if (is_reachable(member.server) && !is_resyncing &&
-        context_.map.servers.at(member.server).incarnation() == member.incarnation) {
+    if (is_reachable(member.target) && !is_resyncing &&
+        context_.map.targets.at(member.target).incarnation() == member.incarnation) {
       members.insert(member);
     }
   }
   // A follower that has seen this epoch will not delete its copy because of an older one.
   const Version required_version = std::max(commit_queue_.get_committed_version(), marker_version_);
-  for (const auto& [server, follower] : followers_) {
+  for (const auto& [target, follower] : followers_) {
     if (follower.durable_version >= required_version && follower.view_epoch >= group_.epoch()) {
       members.insert(follower.member);
     }
   }
-  const auto is_on_target = [this](MemberId member) { return is_target(group_, member.server); };
+  const auto is_on_target = [this](MemberId member) { return is_assigned(group_, member.target); };
   if (std::ranges::count_if(members, is_on_target) == group_.targets_size()) {
     std::erase_if(
         members, [&](MemberId member) { return member != context_.self && !is_on_target(member); });

@@ -31,12 +31,12 @@ bool Replica::update_view(const wire::Group& group) {
   return was_primary;
 }
 
-Status Replica::handle_request(ServerId sender, const Route& route,
+Status Replica::handle_request(TargetId sender, const Route& route,
                                const wire::GroupMessage& request, MessagePayload payload) {
   if (request.has_attach() || request.has_view()) {
     const wire::Group& group = request.has_view() ? request.view() : request.attach().group();
-    if (group.id() != route.group || group.primary() != sender || sender == context_.self.server) {
-      return make_error(EPROTO, "server={} describes group={} with primary={}", sender, group.id(),
+    if (group.id() != route.group || group.primary() != sender || sender == context_.self.target) {
+      return make_error(EPROTO, "target={} describes group={} with primary={}", sender, group.id(),
                         group.primary());
     }
     update_view(group);
@@ -54,7 +54,7 @@ Status Replica::handle_request(ServerId sender, const Route& route,
 
 void Replica::handle_attach(const Route& route, const wire::Attach& attach) {
   if (primary_ || attach.group().lease_epoch() != view_.lease_epoch() ||
-      !is_holder(view_, context_.self.server)) {
+      !is_holder(view_, context_.self.target)) {
     context_.channels.add_message(route).set_is_detached(true);
     return;
   }

@@ -7,22 +7,22 @@
 
 namespace seamfs::replication {
 
-// This server's role in one group: primary, backup of one stream, or neither.
+// This target's role in one group: primary, backup of one stream, or neither.
 class Replica {
  public:
-  // `old_lease` stands for what earlier processes of this server may have granted.
+  // `old_lease` stands for what earlier processes of this target may have granted.
   Replica(ReplicationContext& context, GroupId group, OutstandingLease old_lease);
 
   // Takes the group's description from the map or from its primary, unless a newer one is known.
-  // Returns true if this server has stopped being the primary.
+  // Returns true if this target has stopped being the primary.
   bool update_view(const wire::Group& group);
   [[nodiscard]] const wire::Group& get_view() const { return view_; }
   [[nodiscard]] const GroupLog& get_log() const { return log_; }
 
-  Status handle_request(ServerId sender, const Route& route, const wire::GroupMessage& request,
+  Status handle_request(TargetId sender, const Route& route, const wire::GroupMessage& request,
                         MessagePayload payload);
 
-  // These return null if this server does not have the role.
+  // These return null if this target does not have the role.
   [[nodiscard]] Primary* get_primary_role() const { return primary_.get(); }
   [[nodiscard]] Backup* get_backup_role() const { return backup_.get(); }
 

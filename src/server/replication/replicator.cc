@@ -10,22 +10,22 @@ namespace seamfs::replication {
 namespace {
 
 constexpr Duration kDiskStallTimeout = std::chrono::seconds(5);
-// Time during which this server did not run does not count against its peers.
+// Time during which this target did not run does not count against its peers.
 constexpr Duration kMaxTickDuration = 2 * kHeartbeatInterval;
 
-// The replicas of one server process, from the first map that has its incarnation.
+// The replicas of one target process, from the first map that has its incarnation.
 class ReplicaTable {
  public:
   ReplicaTable(Replicator::Dependencies dependencies, MemberId self, TimePoint start_time)
       : accepted_connections_(dependencies.network, self),
         monitor_(dependencies.runtime, dependencies.network, self,
                  {.send_to_manager = dependencies.send_to_manager,
-                  .handle_suspicion = [this](ServerId server) { channels_.disconnect(server); },
+                  .handle_suspicion = [this](TargetId target) { channels_.disconnect(target); },
                   .handle_lease_change = [this] { reconcile_primaries(); }}),
         channels_(dependencies.runtime, dependencies.network, dependencies.store, self,
                   {.handle_request = std::bind_front(&ReplicaTable::handle_request, this),
                    .handle_reply = std::bind_front(&ReplicaTable::handle_reply, this),
-                   .handle_disconnect = [this](ServerId server) { detach_backups(server); }}),
+                   .handle_disconnect = [this](TargetId target) { detach_backups(target); }}),
         repairer_(dependencies.runtime, dependencies.store, dependencies.map, channels_, monitor_,
                   std::bind_front(&ReplicaTable::list_tail_entries, this),
                   std::bind_front(&ReplicaTable::can_adopt_version, this)),
@@ -50,22 +50,22 @@ class ReplicaTable {
     PeerTable peers;
     bool has_stepped_down = false;
     for (const auto& [id, group] : context_.map.groups) {
-      const bool is_held = is_holder(group, context_.server);
+      const bool is_held = is_holder(group, context_.target);
       if (!is_held && !replicas_.contains(id)) continue;
       has_stepped_down |= get_replica(id).update_view(group);
       if (!is_held) {
         delete_if_surplus(id);
         continue;
       }
-      for (const ServerId server : list_holders(group)) {
-        if (server != context_.server) peers[server] = &context_.map.servers.at(server);
+      for (const TargetId target : list_holders(group)) {
+        if (target != context_.target) peers[target] = &context_.map.targets.at(target);
       }
     }
     monitor_.set_applied_revision(context_.map.revision);
     monitor_.set_peers(peers);
     channels_.set_peers(peers);
     if (has_stepped_down) {
-      for (const auto& [server, description] : peers) monitor_.send_heartbeat(server);
+      for (const auto& [target, description] : peers) monitor_.send_heartbeat(target);
     }
     reconcile_primaries();
   }
@@ -80,7 +80,7 @@ class ReplicaTable {
     }
   }
 
-  void collect_statistics(wire::ServerStatistics& statistics) {
+  void collect_statistics(wire::TargetStatistics& statistics) {
     uint64_t serving_count = 0;
     uint64_t inactive_count = 0;
     for (auto& [group, replica] : replicas_) {
@@ -114,17 +114,17 @@ class ReplicaTable {
 
   void delete_if_surplus(GroupId group) {
     const wire::Group& view = replicas_.at(group).get_view();
-    if (is_holder(view, context_.server) || !context_.map.is_fully_replicated(view)) return;
+    if (is_holder(view, context_.target) || !context_.map.is_fully_replicated(view)) return;
     SEAMFS_COVER("replication.group_deleted");
-    spdlog::info("server={} deletes its copy of group={}", context_.server, group);
+    spdlog::info("target={} deletes its copy of group={}", context_.target, group);
     replicas_.erase(group);
     context_.store.delete_group(group, [] {});
   }
 
-  Status handle_request(ServerId sender, const Route& route, const wire::GroupMessage& request,
+  Status handle_request(TargetId sender, const Route& route, const wire::GroupMessage& request,
                         MessagePayload payload) {
     if (request.has_fetch()) return repairer_.handle_fetch(route, request.fetch());
-    // The primary's map may be ahead of this server's.
+    // The primary's map may be ahead of this target's.
     if (request.has_attach() && !replicas_.contains(route.group)) {
       const auto known = context_.map.groups.find(route.group);
       if (known == context_.map.groups.end() ||
@@ -140,7 +140,7 @@ class ReplicaTable {
     return replica->second.handle_request(sender, route, request, std::move(payload));
   }
 
-  Status handle_reply(ServerId sender, const Route& route, const wire::GroupMessage& reply,
+  Status handle_reply(TargetId sender, const Route& route, const wire::GroupMessage& reply,
                       MessagePayload payload) {
     if (reply.has_fetched_version()) {
       return repairer_.handle_fetch_reply(route, decode_version(reply.fetched_version()),
@@ -151,9 +151,9 @@ class ReplicaTable {
     return primary->handle_reply(sender, route, reply, std::move(payload));
   }
 
-  void detach_backups(ServerId server) {
+  void detach_backups(TargetId target) {
     for (auto& [group, replica] : replicas_) {
-      if (Primary* primary = replica.get_primary_role()) primary->detach_backup(server);
+      if (Primary* primary = replica.get_primary_role()) primary->detach_backup(target);
     }
   }
 
@@ -203,8 +203,8 @@ class ReplicatorImplementation final : public Replicator {
 
   void handle_map_change() override {
     if (!table_) {
-      const MemberId self{dependencies_.server,
-                          dependencies_.map.servers.at(dependencies_.server).incarnation()};
+      const MemberId self{dependencies_.target,
+                          dependencies_.map.targets.at(dependencies_.target).incarnation()};
       table_ = std::make_unique<ReplicaTable>(dependencies_, self, start_time_);
     }
     table_->apply_map();
@@ -244,14 +244,14 @@ class ReplicatorImplementation final : public Replicator {
     get_primary_role(chunk.group).read(chunk, range, 0, std::move(callback));
   }
 
-  void collect_statistics(wire::ServerStatistics& statistics) const override {
+  void collect_statistics(wire::TargetStatistics& statistics) const override {
     if (table_) table_->collect_statistics(statistics);
   }
 
  private:
   Primary& get_primary_role(GroupId group) {
     Primary* primary = table_ ? table_->find_primary(group) : nullptr;
-    SEAMFS_CHECK(primary != nullptr, "this server is not the primary of group={}", group);
+    SEAMFS_CHECK(primary != nullptr, "this target is not the primary of group={}", group);
     return *primary;
   }
 

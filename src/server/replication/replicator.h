@@ -10,9 +10,9 @@
 
 namespace seamfs {
 
-// Keeps this server's groups replicated (R1 to R5): ordering, peer heartbeats, recovery, resync
+// Keeps this target's groups replicated (R1 to R5): ordering, peer heartbeats, recovery, resync
 // and repair. Callbacks never run from within the call that got them. They fail with ECANCELED
-// if this server stops being the group's primary at that lease epoch; the outcome of a mutation
+// if this target stops being the group's primary at that lease epoch; the outcome of a mutation
 // is then unknown. They survive a change of backups.
 class Replicator {
  public:
@@ -21,7 +21,7 @@ class Replicator {
     Network& network;
     Store& store;  // Open.
     const ClusterMap& map;
-    ServerId server = 0;
+    TargetId target = 0;
     // Sends a FailureReport or InSyncRequest. May lose it.
     std::function<void(wire::ManagerRequest)> send_to_manager;
     // is_serving() has become true for the group.
@@ -33,13 +33,13 @@ class Replicator {
 
   // The map changed. From the first call on, it has this process's incarnation.
   virtual void handle_map_change() = 0;
-  // Events of connections that the server accepted from peers with the role kServer.
+  // Events of connections that the target accepted from peers with the role kServer.
   virtual void handle_peer_message(ReceivedMessage message) = 0;
   virtual void handle_peer_close(ConnectionId connection) = 0;
   virtual void repair_chunk(ChunkId chunk) = 0;
 
-  // True if this server is the group's primary, has recovered it, and holds its backups' lease
-  // now. Then no other server can have committed anything that the local store lacks, and the
+  // True if this target is the group's primary, has recovered it, and holds its backups' lease
+  // now. Then no other target can have committed anything that the local store lacks, and the
   // store's metadata may be used. It includes uncommitted mutations: see wait_for_commit().
   [[nodiscard]] virtual bool is_serving(GroupId group) = 0;
 
@@ -56,7 +56,7 @@ class Replicator {
   virtual void read(ChunkId chunk, ByteRange range, Callback<ChunkData> callback) = 0;
 
   // Sets the resync, repair and group fields.
-  virtual void collect_statistics(wire::ServerStatistics& statistics) const = 0;
+  virtual void collect_statistics(wire::TargetStatistics& statistics) const = 0;
 };
 
 }  // namespace seamfs

@@ -9,7 +9,7 @@ namespace seamfs::replication {
 
 class Resync;
 
-// Shares a window of comparisons and copies among the resyncs that this server sends. Urgent ones
+// Shares a window of comparisons and copies among the resyncs that this target sends. Urgent ones
 // go first, then the oldest, so that groups become redundant one after the other.
 //
 // While clients write, the window is a small part of their bytes in flight, and a copy is followed

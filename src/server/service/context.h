@@ -18,7 +18,7 @@ struct ServerContext {
   const ClusterMap& map;
   ClientTable& clients;
   const ServerOptions& options;
-  wire::ServerStatistics& counters;
+  wire::TargetStatistics& counters;
   // Inodes share entries. A collision costs a client at most a repeated size query.
   std::array<Revision, 256> thaw_revisions{};
 

@@ -20,7 +20,7 @@ void FlushRounds::request_flush(SessionId holder, InodeId inode, ByteRange range
 }
 
 void FlushRounds::start_round(Key key, Round round) {
-  wire::ServerStatistics& counters = group_.server.counters;
+  wire::TargetStatistics& counters = group_.server.counters;
   counters.set_callbacks_total(counters.callbacks_total() + 1);
   wire::Callback callback;
   callback.set_kind(wire::Callback::FLUSH);

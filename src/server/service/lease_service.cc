@@ -24,7 +24,7 @@ LeaseService::LeaseService(GroupContext& group, CallbackTracker& callbacks)
     : group_(group), callbacks_(callbacks), queues_(group) {}
 
 void LeaseService::handle_request(Request request) {
-  wire::ServerStatistics& counters = group_.server.counters;
+  wire::TargetStatistics& counters = group_.server.counters;
   counters.set_lease_requests_total(counters.lease_requests_total() + 1);
   const Status recorded = group_.server.manager.record_creation_revision(
       request.message.lease().creation_revision(), request.message.lease().creation_signature());
@@ -178,7 +178,7 @@ void LeaseService::revoke(const Lease& lease, ByteRange range) {
   if (std::ranges::none_of(gaps, [&](ByteRange gap) { return lease.region.overlaps(gap); })) return;
   pending.insert(range);
 
-  wire::ServerStatistics& counters = group_.server.counters;
+  wire::TargetStatistics& counters = group_.server.counters;
   counters.set_revokes_total(counters.revokes_total() + 1);
   wire::Callback callback;
   callback.set_kind(wire::Callback::REVOKE);

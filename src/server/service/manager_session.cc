@@ -65,7 +65,10 @@ void ManagerSession::send_heartbeat() {
   heartbeat.set_process_nonce(process_nonce_);
   heartbeat.set_applied_revision(map_.revision);
   heartbeat.set_newest_seen_revision(store_.get_seen_revision());
-  *heartbeat.mutable_statistics() = observer_.get_statistics();
+  wire::TargetReport& report = *heartbeat.add_targets();
+  report.set_disk_index(0);
+  report.set_applied_revision(map_.revision);
+  *report.mutable_statistics() = observer_.get_statistics();
 
   if (unanswered_heartbeats_.size() == kMaxUnansweredHeartbeats) unanswered_heartbeats_.pop_front();
   unanswered_heartbeats_.push_back({last_request_id_, runtime_.get_time()});
@@ -156,8 +159,8 @@ void ManagerSession::apply_map_update(const wire::MapUpdate& update) {
   }
   store_.raise_seen_revision(map_.revision);
 
-  const auto server = map_.servers.find(options_.id);
-  const uint64_t incarnation = server == map_.servers.end() ? 0 : server->second.incarnation();
+  const auto server = map_.targets.find(options_.id);
+  const uint64_t incarnation = server == map_.targets.end() ? 0 : server->second.incarnation();
   if (incarnation == 0) {
     spdlog::error("the manager's map lacks server {}: revision={}", options_.id, map_.revision);
     return;

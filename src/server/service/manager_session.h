@@ -32,7 +32,7 @@ class ManagerSession : private ManagerLink::Listener {
     virtual void handle_lease_start() = 0;
     // Another process has registered with this server's ID.
     virtual void handle_replacement(const Error& error) = 0;
-    [[nodiscard]] virtual wire::ServerStatistics get_statistics() const = 0;
+    [[nodiscard]] virtual wire::TargetStatistics get_statistics() const = 0;
   };
 
   ManagerSession(Runtime& runtime, Network& network, Store& store, const ServerOptions& options,

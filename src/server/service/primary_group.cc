@@ -188,7 +188,7 @@ void PrimaryGroup::submit_flush(Request request) {
       return;
     }
     const auto elapsed = (server.runtime.get_time() - start_time) / std::chrono::microseconds(1);
-    wire::ServerStatistics& counters = server.counters;
+    wire::TargetStatistics& counters = server.counters;
     counters.set_flushes_total(counters.flushes_total() + 1);
     counters.set_saved_bytes_total(counters.saved_bytes_total() + byte_count);
     counters.set_flush_microseconds_total(counters.flush_microseconds_total() + elapsed);

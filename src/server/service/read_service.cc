@@ -224,7 +224,7 @@ void ReadService::finish_store_read(Read& read, Version version, ExtentList exte
     extents.clear();
   }
 
-  wire::ServerStatistics& counters = group_.server.counters;
+  wire::TargetStatistics& counters = group_.server.counters;
   counters.set_reads_total(counters.reads_total() + 1);
   counters.set_read_bytes_total(counters.read_bytes_total() + count_bytes(extents));
   BufferList payload;

@@ -51,8 +51,8 @@ class StorageServer::Implementation final : private ConnectionHandler,
     });
   }
 
-  [[nodiscard]] wire::ServerStatistics get_statistics() const override {
-    wire::ServerStatistics statistics = counters_;
+  [[nodiscard]] wire::TargetStatistics get_statistics() const override {
+    wire::TargetStatistics statistics = counters_;
     if (!is_running_) return statistics;
     const StoreStatistics store = store_.get_statistics();
     statistics.set_capacity_bytes(store.capacity_bytes);
@@ -74,7 +74,7 @@ class StorageServer::Implementation final : private ConnectionHandler,
         .network = network_,
         .store = store_,
         .map = manager_.get_map(),
-        .server = options_.id,
+        .target = options_.id,
         .send_to_manager =
             [this](wire::ManagerRequest request) { manager_.send(std::move(request)); },
         .handle_group_serving = [this](GroupId group) { primary_->handle_group_serving(group); },
@@ -173,7 +173,7 @@ class StorageServer::Implementation final : private ConnectionHandler,
   const ServerOptions options_;
   FatalErrorHandler handle_fatal_error_;
   bool is_running_ = false;
-  wire::ServerStatistics counters_;
+  wire::TargetStatistics counters_;
   ManagerSession manager_;
   ClientTable clients_;
   std::unique_ptr<Replicator> replicator_;
@@ -193,7 +193,7 @@ StorageServer::~StorageServer() = default;
 
 void StorageServer::start(Callback<void> callback) { implementation_->start(std::move(callback)); }
 
-wire::ServerStatistics StorageServer::get_statistics() const {
+wire::TargetStatistics StorageServer::get_statistics() const {
   return implementation_->get_statistics();
 }
 

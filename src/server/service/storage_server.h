@@ -25,7 +25,7 @@ class StorageServer {
   // Opens the store and listens. Succeeds without waiting for a manager.
   void start(Callback<void> callback);
   // All zero until start() has succeeded.
-  [[nodiscard]] wire::ServerStatistics get_statistics() const;
+  [[nodiscard]] wire::TargetStatistics get_statistics() const;
 
  private:
   class Implementation;

@@ -7,7 +7,7 @@ namespace seamfs {
 void ClusterMap::apply_update(const wire::MapUpdate& update) {
   if (update.is_snapshot()) *this = {};
   revision = update.revision();
-  for (const auto& server : update.servers()) servers[server.id()] = server;
+  for (const auto& target : update.targets()) targets[target.id()] = target;
   for (const auto& group : update.groups()) groups[group.id()] = group;
   for (const auto& session : update.sessions()) {
     if (session.state() == wire::Session::ENDED) {
@@ -30,7 +30,7 @@ wire::MapUpdate ClusterMap::make_client_snapshot() const {
   wire::MapUpdate snapshot;
   snapshot.set_revision(revision);
   snapshot.set_is_snapshot(true);
-  for (const auto& [id, server] : servers) *snapshot.add_servers() = server;
+  for (const auto& [id, target] : targets) *snapshot.add_targets() = target;
   for (const auto& [id, group] : groups) *snapshot.add_groups() = group;
   return snapshot;
 }
@@ -46,9 +46,9 @@ wire::MapUpdate ClusterMap::make_snapshot() const {
 }
 
 bool ClusterMap::is_running(const wire::Member& member) const {
-  const auto server = servers.find(member.server());
-  return server != servers.end() && server->second.is_up() &&
-         server->second.incarnation() == member.incarnation();
+  const auto target = targets.find(member.target());
+  return target != targets.end() && target->second.is_up() &&
+         target->second.incarnation() == member.incarnation();
 }
 
 bool ClusterMap::is_fully_replicated(const wire::Group& group) const {

@@ -11,21 +11,21 @@ namespace seamfs {
 // The state that the control-plane log describes.
 struct ClusterMap {
   Revision revision = 0;
-  std::map<ServerId, wire::Server> servers;
+  std::map<TargetId, wire::Target> targets;
   std::map<GroupId, wire::Group> groups;  // IDs are 0 to size() - 1.
   std::map<SessionId, wire::Session> sessions;
   std::map<InodeId, wire::Truncation> truncations;
   RangeSet deleted_inodes;
 
   void apply_update(const wire::MapUpdate& update);
-  // Returns the servers and groups.
+  // Returns the targets and groups.
   [[nodiscard]] wire::MapUpdate make_client_snapshot() const;
   [[nodiscard]] wire::MapUpdate make_snapshot() const;
 
   [[nodiscard]] bool is_deleted(InodeId inode) const {
     return deleted_inodes.contains_value(inode);
   }
-  // True if the member's server is up and has not restarted since.
+  // True if the member's target is up and has not restarted since.
   [[nodiscard]] bool is_running(const wire::Member& member) const;
   // True if the group has a primary and kReplicaCount running in-sync members.
   [[nodiscard]] bool is_fully_replicated(const wire::Group& group) const;

@@ -45,6 +45,9 @@ class Runtime {
   // As run_exclusive(), but while the lock is busy it may return at once and leave `task` to
   // another thread. The tasks that one thread submits run in order.
   virtual void submit_exclusive(Task task) { run_exclusive(std::move(task)); }
+  // Has `task` run under this runtime's lock, later and in FIFO order. Never waits, so the caller
+  // may hold the lock of any runtime. The default suits a runtime without threads.
+  virtual void post(Task task) { schedule({}, std::move(task)); }
 };
 
 // A restartable one-shot timer that is cancelled on destruction.

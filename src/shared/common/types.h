@@ -7,13 +7,24 @@
 
 namespace seamfs {
 
-// Identifiers have the integer types of their wire fields. Except for GroupId and ServerId,
-// which count from 0, the value 0 means "none".
+// Identifiers have the integer types of their wire fields. Except for GroupId, ServerId and
+// TargetId, which count from 0, the value 0 means "none".
 using InodeId = uint64_t;
 using SessionId = uint64_t;
 using GroupId = uint32_t;
 using ServerId = uint32_t;
+using TargetId = uint32_t;  // One disk of a server.
 using Revision = uint64_t;  // Position in the control-plane log.
+
+inline constexpr uint32_t kServerIdCount = 65'536;
+inline constexpr uint32_t kMaxDisksPerServer = 64;
+
+// Part of the stored format. A server's first disk has the server's ID.
+constexpr TargetId make_target_id(ServerId server, uint32_t disk_index) {
+  return server + disk_index * kServerIdCount;
+}
+constexpr ServerId get_server_id(TargetId target) { return target % kServerIdCount; }
+constexpr uint32_t get_disk_index(TargetId target) { return target / kServerIdCount; }
 
 using Duration = std::chrono::nanoseconds;
 using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;

@@ -9,7 +9,7 @@
 namespace seamfs {
 namespace {
 
-using PrimaryCounts = std::map<ServerId, int>;
+using PrimaryCounts = std::map<TargetId, int>;
 
 bool has_running_primary(const ClusterMap& map, const wire::Group& group) {
   wire::Member primary;
@@ -17,32 +17,32 @@ bool has_running_primary(const ClusterMap& map, const wire::Group& group) {
   return group.lease_epoch() != 0 && map.is_running(primary);
 }
 
-void set_primary(const ClusterMap& map, ServerId server, Revision revision, wire::Group& group) {
-  group.set_primary(server);
-  group.set_primary_incarnation(map.servers.at(server).incarnation());
+void set_primary(const ClusterMap& map, TargetId target, Revision revision, wire::Group& group) {
+  group.set_primary(target);
+  group.set_primary_incarnation(map.targets.at(target).incarnation());
   group.set_lease_epoch(revision);
 }
 
 // Prefers a member that has not restarted, because it can recover alone (R4).
-std::optional<ServerId> elect_primary(const ClusterMap& map, const wire::Group& group,
+std::optional<TargetId> elect_primary(const ClusterMap& map, const wire::Group& group,
                                       PrimaryCounts& primary_counts) {
-  std::vector<ServerId> candidates;
-  std::vector<ServerId> restarted;
+  std::vector<TargetId> candidates;
+  std::vector<TargetId> restarted;
   for (const wire::Member& member : group.in_sync()) {
-    if (!map.servers.at(member.server()).is_up()) continue;
-    (map.is_running(member) ? candidates : restarted).push_back(member.server());
+    if (!map.targets.at(member.target()).is_up()) continue;
+    (map.is_running(member) ? candidates : restarted).push_back(member.target());
   }
   if (candidates.empty() && restarted.size() >= kMinInSyncCount) candidates = restarted;
   if (candidates.empty()) return std::nullopt;
-  return std::ranges::min(candidates, {}, [&](ServerId server) {
-    return std::tuple(server != group.targets(0), !is_target(group, server),
-                      primary_counts[server]);
+  return std::ranges::min(candidates, {}, [&](TargetId target) {
+    return std::tuple(target != group.targets(0), !is_assigned(group, target),
+                      primary_counts[target]);
   });
 }
 
 bool are_targets_in_sync(const ClusterMap& map, const wire::Group& group) {
   return std::ranges::count_if(group.in_sync(), [&](const wire::Member& member) {
-           return map.is_running(member) && is_target(group, member.server());
+           return map.is_running(member) && is_assigned(group, member.target());
          }) == group.targets_size();
 }
 
@@ -66,20 +66,20 @@ bool update_primary(const ClusterMap& map, Revision revision, PrimaryCounts& pri
 wire::Group make_empty_group(const ClusterMap& map, GroupId id, const Targets& targets) {
   wire::Group group;
   group.set_id(id);
-  for (const ServerId server : targets) {
-    encode_member({server, map.servers.at(server).incarnation()}, group.add_in_sync());
+  for (const TargetId target : targets) {
+    encode_member({target, map.targets.at(target).incarnation()}, group.add_in_sync());
   }
   return group;
 }
 
 bool are_valid_members(const wire::Group& group, const wire::InSyncRequest& request) {
-  std::set<ServerId> servers;
+  std::set<TargetId> targets;
   for (const wire::Member& member : request.members()) {
-    if (!is_holder(group, member.server())) return false;
-    if (!servers.insert(member.server()).second) return false;
+    if (!is_holder(group, member.target())) return false;
+    if (!targets.insert(member.target()).second) return false;
   }
-  const ServerId primary = request.has_successor() ? request.successor().server() : group.primary();
-  return servers.size() >= kMinInSyncCount && servers.contains(primary);
+  const TargetId primary = request.has_successor() ? request.successor().target() : group.primary();
+  return targets.size() >= kMinInSyncCount && targets.contains(primary);
 }
 
 }  // namespace
@@ -105,7 +105,7 @@ std::vector<wire::Group> plan_group_changes(const ClusterMap& map, uint32_t grou
   return changes;
 }
 
-std::optional<wire::Group> apply_in_sync_request(const ClusterMap& map, ServerId sender,
+std::optional<wire::Group> apply_in_sync_request(const ClusterMap& map, TargetId sender,
                                                  const wire::InSyncRequest& request,
                                                  Revision revision) {
   const auto found = map.groups.find(request.group());
@@ -117,7 +117,7 @@ std::optional<wire::Group> apply_in_sync_request(const ClusterMap& map, ServerId
   if (!are_valid_members(group, request)) return std::nullopt;
   if (request.has_successor()) {
     if (!map.is_running(request.successor())) return std::nullopt;
-    set_primary(map, request.successor().server(), revision, group);
+    set_primary(map, request.successor().target(), revision, group);
   }
   *group.mutable_in_sync() = request.members();
   group.set_epoch(revision);

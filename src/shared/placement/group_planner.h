@@ -10,14 +10,14 @@
 // that will carry the result.
 namespace seamfs {
 
-// Returns the groups that must change, given the servers in `map`: failover, replacement,
+// Returns the groups that must change, given the targets in `map`: failover, replacement,
 // draining and balancing. Creates groups up to `group_count` once three hosts are up. The
-// manager calls it in the update that changes a server, and after in-sync changes.
+// manager calls it in the update that changes a target, and after in-sync changes.
 std::vector<wire::Group> plan_group_changes(const ClusterMap& map, uint32_t group_count,
                                             Revision revision);
 
 // Returns the changed group, or nothing if the request is outdated or breaks a rule.
-std::optional<wire::Group> apply_in_sync_request(const ClusterMap& map, ServerId sender,
+std::optional<wire::Group> apply_in_sync_request(const ClusterMap& map, TargetId sender,
                                                  const wire::InSyncRequest& request,
                                                  Revision revision);
 

@@ -10,9 +10,9 @@ namespace seamfs {
 
 inline constexpr size_t kMinInSyncCount = 2;
 
-// One process of a storage server.
+// A target during one process of its server.
 struct MemberId {
-  ServerId server = 0;
+  TargetId target = 0;
   uint64_t incarnation = 0;
   auto operator<=>(const MemberId&) const = default;
 };
@@ -20,11 +20,11 @@ struct MemberId {
 using MemberSet = std::set<MemberId>;
 
 inline MemberId decode_member(const wire::Member& member) {
-  return {member.server(), member.incarnation()};
+  return {member.target(), member.incarnation()};
 }
 
 inline void encode_member(MemberId member, wire::Member* output) {
-  output->set_server(member.server);
+  output->set_target(member.target);
   output->set_incarnation(member.incarnation);
 }
 
@@ -32,24 +32,24 @@ inline MemberId get_primary(const wire::Group& group) {
   return {group.primary(), group.primary_incarnation()};
 }
 
-inline bool is_target(const wire::Group& group, ServerId server) {
-  return std::ranges::find(group.targets(), server) != group.targets().end();
+inline bool is_assigned(const wire::Group& group, TargetId target) {
+  return std::ranges::find(group.targets(), target) != group.targets().end();
 }
 
-// True if any process of `server` is in the in-sync set.
-inline bool is_in_sync(const wire::Group& group, ServerId server) {
-  return std::ranges::find(group.in_sync(), server, &wire::Member::server) != group.in_sync().end();
+// True if any incarnation of `target` is in the in-sync set.
+inline bool is_in_sync(const wire::Group& group, TargetId target) {
+  return std::ranges::find(group.in_sync(), target, &wire::Member::target) != group.in_sync().end();
 }
 
-// True if `server` holds the group or should.
-inline bool is_holder(const wire::Group& group, ServerId server) {
-  return is_target(group, server) || is_in_sync(group, server);
+// True if `target` holds the group or should.
+inline bool is_holder(const wire::Group& group, TargetId target) {
+  return is_assigned(group, target) || is_in_sync(group, target);
 }
 
-inline std::set<ServerId> list_holders(const wire::Group& group) {
-  std::set<ServerId> servers(group.targets().begin(), group.targets().end());
-  for (const wire::Member& member : group.in_sync()) servers.insert(member.server());
-  return servers;
+inline std::set<TargetId> list_holders(const wire::Group& group) {
+  std::set<TargetId> targets(group.targets().begin(), group.targets().end());
+  for (const wire::Member& member : group.in_sync()) targets.insert(member.target());
+  return targets;
 }
 
 }  // namespace seamfs

@@ -9,7 +9,7 @@
 namespace seamfs {
 
 struct PlannedNode {
-  ServerId id = 0;
+  TargetId id = 0;
   size_t host = 0;
   bool is_eligible = false;   // May keep its replicas.
   bool is_available = false;  // May receive replicas.

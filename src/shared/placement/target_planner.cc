@@ -9,8 +9,8 @@
 namespace seamfs {
 namespace {
 
-// New groups take their backups within this distance of the primary on a ring of the servers,
-// which limits a server to four times as many peers.
+// New groups take their backups within this distance of the primary on a ring of the targets,
+// which limits a target to four times as many peers.
 constexpr size_t kRingRadius = 4;
 
 // Works on indexes into `nodes_`.
@@ -18,26 +18,26 @@ class TargetPlanner {
  public:
   explicit TargetPlanner(const ClusterMap& map) {
     std::map<std::string_view, size_t> host_indexes;
-    std::map<ServerId, size_t> node_indexes;
-    for (const auto& [id, server] : map.servers) {
-      const bool is_eligible = !server.is_out() && !server.is_draining();
+    std::map<TargetId, size_t> node_indexes;
+    for (const auto& [id, target] : map.targets) {
+      const bool is_eligible = !target.is_out() && !target.is_draining();
       node_indexes[id] = nodes_.size();
       nodes_.push_back(
           {.id = id,
-           .host = host_indexes.try_emplace(server.host(), host_indexes.size()).first->second,
+           .host = host_indexes.try_emplace(target.host(), host_indexes.size()).first->second,
            .is_eligible = is_eligible,
-           .is_available = is_eligible && server.is_up()});
+           .is_available = is_eligible && target.is_up()});
     }
     groups_.resize(map.groups.size());
     for (const auto& [id, group] : map.groups) {
-      for (const ServerId server : group.targets()) add_replica(id, node_indexes.at(server));
+      for (const TargetId target : group.targets()) add_replica(id, node_indexes.at(target));
     }
   }
 
   std::vector<Targets> plan(uint32_t group_count) {
     create_groups(group_count);
     replace_replicas();
-    // A server that is down returns or is replaced soon, and moves made now would be undone.
+    // A target that is down returns or is replaced soon, and moves made now would be undone.
     if (std::ranges::all_of(nodes_, [](auto& n) { return n.is_available == n.is_eligible; })) {
       while (move_one_replica()) {
       }
@@ -150,7 +150,7 @@ class TargetPlanner {
     }
   }
 
-  // Also separates replicas whose servers have come to share a host.
+  // Also separates replicas whose targets have come to share a host.
   void replace_replicas() {
     for (GroupId group = 0; group < groups_.size(); ++group) {
       for (const size_t node : std::vector(groups_[group])) {

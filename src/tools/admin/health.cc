@@ -8,7 +8,7 @@ namespace seamfs {
 namespace {
 
 std::string get_server_state(const ServerHealth& health) {
-  const wire::Server& server = health.server;
+  const wire::Target& server = health.server;
   if (!server.is_up()) return server.is_out() ? "out" : "down";
   if (server.is_draining()) return health.group_count == 0 ? "drained" : "draining";
   return "up";
@@ -17,7 +17,7 @@ std::string get_server_state(const ServerHealth& health) {
 void assess_server(const ServerHealth& server, Health& health) {
   const std::string name =
       fmt::format("server-{} ({})", server.server.id(), server.server.address());
-  const wire::ServerStatistics& statistics = server.statistics;
+  const wire::TargetStatistics& statistics = server.statistics;
   if (!server.server.is_up()) {
     if (server.state == "down" && !server.server.is_draining()) {
       health.problems.push_back(fmt::format(
@@ -51,19 +51,19 @@ Health assess_health(const wire::ClusterStatus& status) {
 
   uint64_t serving_count = 0;
   uint64_t pending_chunk_count = 0;
-  for (const auto& [id, server] : map.servers) {
+  for (const auto& [id, server] : map.targets) {
     ServerHealth& entry = health.servers[id] = {.server = server};
-    const auto statistics = status.server_statistics().find(id);
-    if (!server.is_up() || statistics == status.server_statistics().end()) continue;
+    const auto statistics = status.target_statistics().find(id);
+    if (!server.is_up() || statistics == status.target_statistics().end()) continue;
     entry.statistics = statistics->second;
     serving_count += entry.statistics.serving_groups();
     pending_chunk_count += entry.statistics.resync_pending_chunks();
   }
   for (const auto& [id, group] : map.groups) {
-    for (const auto& member : group.in_sync()) ++health.servers[member.server()].group_count;
+    for (const auto& member : group.in_sync()) ++health.servers[member.target()].group_count;
     if (group.lease_epoch() != 0) ++health.servers[group.primary()].primary_count;
     const auto is_in_sync = [&group](ServerId target) {
-      return std::ranges::count(group.in_sync(), target, &wire::Member::server) > 0;
+      return std::ranges::count(group.in_sync(), target, &wire::Member::target) > 0;
     };
     if (!map.is_fully_replicated(group)) {
       ++health.degraded_group_count;

@@ -10,8 +10,8 @@
 namespace seamfs {
 
 struct ServerHealth {
-  wire::Server server;
-  wire::ServerStatistics statistics;
+  wire::Target server;
+  wire::TargetStatistics statistics;
   std::string state;       // up, draining, drained, down or out.
   size_t group_count = 0;  // Groups in which it is an in-sync member.
   size_t primary_count = 0;

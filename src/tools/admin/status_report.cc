@@ -11,7 +11,7 @@ namespace seamfs {
 namespace {
 
 using Json = nlohmann::ordered_json;
-using Statistics = wire::ServerStatistics;
+using Statistics = wire::TargetStatistics;
 
 double to_gigabytes(uint64_t byte_count) { return static_cast<double>(byte_count) / 1e9; }
 
@@ -126,8 +126,8 @@ std::string format_rates(const wire::ClusterStatus& previous, const wire::Cluste
   Increase total;
   std::string rows;
   for (const auto& [id, server] : health.servers) {
-    const auto before = previous.server_statistics().find(id);
-    if (before == previous.server_statistics().end()) continue;
+    const auto before = previous.target_statistics().find(id);
+    if (before == previous.target_statistics().end()) continue;
     Increase increase;
     increase.add_server(before->second, server.statistics);
     total.add_server(before->second, server.statistics);

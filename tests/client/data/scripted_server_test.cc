@@ -17,7 +17,7 @@ class ScriptedServerTest : public testing::Test, SessionView, ConnectionHandler 
   static constexpr InodeId kInode = 7;
 
   void SetUp() override {
-    map.servers[0].set_address("server");
+    map.targets[0].set_address("server");
     map.groups[0].set_lease_epoch(1);
     ASSERT_TRUE(server_node.get_network().listen("server", *this));
     run_on_client([&] {

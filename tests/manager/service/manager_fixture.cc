@@ -117,6 +117,7 @@ TestPeer& ManagerCluster::add_server(ServerId id, const std::string& name) {
   TestPeer& server = add_peer(name.empty() ? fmt::format("server-{}", id) : name, Role::kServer);
   wire::ServerHeartbeat& heartbeat = server.heartbeat.emplace();
   heartbeat.set_server(id);
+  heartbeat.add_targets()->set_disk_index(0);
   heartbeat.set_address(server.node.get_name());
   heartbeat.set_host(server.node.get_name());
   heartbeat.set_process_nonce(simulation.get_random().generate());

@@ -15,7 +15,7 @@ class ServerTest : public ManagerTest {
     ManagerTest::SetUp();
     simulation.get_fabric().set_observer([this](const MessageView& message) {
       const wire::MapUpdate& update = message.header.manager_response().map_update();
-      for (const wire::Server& server : update.servers()) {
+      for (const wire::Target& server : update.targets()) {
         if (server.is_up()) continue;
         failed_servers.insert(server.id());
         if (message.destination == "client") ++down_update_count;
@@ -25,14 +25,14 @@ class ServerTest : public ManagerTest {
 
   void add_report(ServerId reporter, ServerId suspect) {
     wire::Member& member = *servers[reporter]->failure_reports.emplace_back().mutable_suspect();
-    member.set_server(suspect);
+    member.set_target(suspect);
     member.set_incarnation(get_server(suspect).incarnation());
   }
   void break_link(ServerId first, ServerId second) {
     add_report(first, second);
     add_report(second, first);
   }
-  const wire::Server& get_server(ServerId id) { return client->map.servers.at(id); }
+  const wire::Target& get_server(ServerId id) { return client->map.targets.at(id); }
 
   std::set<ServerId> failed_servers;
   int down_update_count = 0;
@@ -82,7 +82,7 @@ TEST_F(ServerTest, FirstGrantHasIncarnation) {
   const TestPeer& server = add_server(6);
   ASSERT_TRUE(simulation.run_until([&] { return server.server_grant.timeout_ms() != 0; }));
   EXPECT_EQ(server.server_grant.incarnation(), 1);
-  EXPECT_EQ(server.map.servers.at(6).incarnation(), 1);
+  EXPECT_EQ(server.map.targets.at(6).incarnation(), 1);
 }
 
 TEST_F(ServerTest, SilentServerGoesDownThenOutAndReturnsWithNewIncarnation) {

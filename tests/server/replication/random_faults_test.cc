@@ -161,9 +161,9 @@ class RandomFaultRun {
       case 8:
         return stop_all_servers();
       case 9:
-        if (!cluster_.get_map().servers.contains(id)) return;
+        if (!cluster_.get_map().targets.contains(id)) return;
         return cluster_.change_map([&](ClusterMap& map) {
-          map.servers[id].set_is_draining(!map.servers[id].is_draining());
+          map.targets[id].set_is_draining(!map.targets[id].is_draining());
         });
       case 10:
         cluster_.change_map(

@@ -74,7 +74,7 @@ void ReplicatedCluster::create_replicator(ServerId server, Process& process) {
                                            .network = process.node.get_network(),
                                            .store = *process.store,
                                            .map = process.map,
-                                           .server = server,
+                                           .target = server,
                                            .send_to_manager = send_to_manager,
                                            .handle_group_serving = [](GroupId) {}});
   SEAMFS_CHECK(process.node.get_network().listen(get_name(server), process));
@@ -96,7 +96,7 @@ void ReplicatedCluster::set_paused(ServerId server, bool is_paused) {
 void ReplicatedCluster::change_map(const std::function<void(ClusterMap&)>& change) {
   ++map_.revision;
   change(map_);
-  const uint32_t group_count = map_.servers.size() == servers_.size() ? options_.group_count : 0;
+  const uint32_t group_count = map_.targets.size() == servers_.size() ? options_.group_count : 0;
   for (const wire::Group& group : plan_group_changes(map_, group_count, map_.revision)) {
     map_.groups[group.id()] = group;
   }
@@ -112,9 +112,9 @@ void ReplicatedCluster::handle_manager_request(ServerId sender,
     return;
   }
   const MemberId suspect = decode_member(request.failure_report().suspect());
-  if (suspect.incarnation != map_.servers.at(suspect.server).incarnation()) return;
-  servers_[suspect.server].report_times[sender] = simulation.get_time();
-  check_server(suspect.server);
+  if (suspect.incarnation != map_.targets.at(suspect.target).incarnation()) return;
+  servers_[suspect.target].report_times[sender] = simulation.get_time();
+  check_server(suspect.target);
 }
 
 bool ReplicatedCluster::is_in_contact(ServerId server) const {
@@ -137,7 +137,7 @@ void ReplicatedCluster::check_server(ServerId id) {
   if (is_in_contact(id) && !std::exchange(server.process->is_registered, true)) {
     server.report_times.clear();
     change_map([&](ClusterMap& map) {
-      wire::Server& entry = map.servers[id];
+      wire::Target& entry = map.targets[id];
       entry.set_id(id);
       entry.set_address(get_name(id));
       entry.set_host(get_name(id));
@@ -146,20 +146,20 @@ void ReplicatedCluster::check_server(ServerId id) {
       entry.set_is_out(false);
     });
   }
-  if (!map_.servers.contains(id)) return;
+  if (!map_.targets.contains(id)) return;
 
   std::erase_if(server.report_times,
                 [&](auto& entry) { return now > entry.second + kReportLifetime; });
   const Duration silence = now - server.last_contact_time;
   const bool is_up = server.report_times.size() < 2 && !server.report_times.contains(id) &&
                      silence < (server.report_times.empty() ? 5s : 1s) &&
-                     (map_.servers[id].is_up() || is_in_contact(id));
+                     (map_.targets[id].is_up() || is_in_contact(id));
   if (is_up) server.last_up_time = now;
   const bool is_out = now > server.last_up_time + options_.replacement_timeout;
-  if (is_up == map_.servers[id].is_up() && is_out == map_.servers[id].is_out()) return;
+  if (is_up == map_.targets[id].is_up() && is_out == map_.targets[id].is_out()) return;
   change_map([&](ClusterMap& map) {
-    map.servers[id].set_is_up(is_up);
-    map.servers[id].set_is_out(is_out);
+    map.targets[id].set_is_up(is_up);
+    map.targets[id].set_is_out(is_out);
   });
 }
 
@@ -205,7 +205,7 @@ bool ReplicatedCluster::is_converged() {
   for (ServerId server = 0; server < servers_.size(); ++server) {
     const auto& process = servers_[server].process;
     if (process && process->map.revision != map_.revision) return false;
-    if (!process && map_.servers.at(server).is_up()) return false;
+    if (!process && map_.targets.at(server).is_up()) return false;
   }
   return !map_.groups.empty();
 }

@@ -183,7 +183,7 @@ TEST_F(ReplicatorTest, PrimaryDropsBackupThatOnlyItCannotReach) {
   fabric.block_direction("server-2", "server-0");
   commit_write(0, 7);
   EXPECT_EQ(get_group().in_sync_size(), 2);
-  EXPECT_TRUE(cluster.get_map().servers.at(2).is_up());
+  EXPECT_TRUE(cluster.get_map().targets.at(2).is_up());
   fabric.heal_partitions();
   expect_equal_replicas();
 }
@@ -302,7 +302,7 @@ TEST_F(ReplicatorTest, RepairsCorruptionOnPrimaryAndBackup) {
   cluster.simulation.run_for(5s);
   EXPECT_EQ(test_hooks::path_counts["replication.chunk_repaired"], 2);
   for (const ServerId server : {0, 1, 2}) {
-    wire::ServerStatistics statistics;
+    wire::TargetStatistics statistics;
     cluster.run_on_server(
         server, [&](auto& process) { process.replicator->collect_statistics(statistics); });
     const uint64_t expected_count = server == 2 ? 0 : 1;
@@ -377,14 +377,14 @@ TEST_F(ReplicatorTest, FullBackupRefusesWritesButNotReadsOrTruncates) {
 TEST_F(ReplicatorTest, HungDiskTakesServerOutUntilItRecovers) {
   cluster.get_server(2).disk.set_hung(true);
   commit_write(0, 7);
-  EXPECT_FALSE(cluster.get_map().servers.at(2).is_up());
+  EXPECT_FALSE(cluster.get_map().targets.at(2).is_up());
   cluster.get_server(2).disk.set_hung(false);
   expect_equal_replicas();
 }
 
 TEST_F(ReplicatorTest, StatisticsIgnoreOnlyShortInterruptions) {
   const auto count_serving_groups = [&] {
-    wire::ServerStatistics statistics;
+    wire::TargetStatistics statistics;
     cluster.run_on_server(
         0, [&](auto& process) { process.replicator->collect_statistics(statistics); });
     return statistics.serving_groups();

@@ -37,7 +37,7 @@ ProtocolClient::ProtocolClient(simulation::Simulation& simulation, const Cluster
 void ProtocolClient::open_connection() {
   is_closed = false;
   is_refused = false;
-  const std::string& address = map_.servers.at(map_.groups.at(group_).primary()).address();
+  const std::string& address = map_.targets.at(map_.groups.at(group_).primary()).address();
   node.get_runtime().run_exclusive([&] {
     connection = node.get_network().connect(address, Role::kServer, TrafficClass::kData, *this);
   });

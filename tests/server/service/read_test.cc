@@ -147,7 +147,7 @@ TEST_F(ReadTest, StopsReadingForClientThatDoesNotReceive) {
   uint64_t last_read = 0;
   for (uint64_t index = 0; index < kReadCount; ++index) last_read = second.read({0, kChunkBytes});
   simulation.run_for(1s);
-  EXPECT_LE(manager.last_heartbeats[get_primary()].statistics().reads_total(), 4);
+  EXPECT_LE(manager.last_heartbeats[get_primary()].targets(0).statistics().reads_total(), 4);
 
   simulation.get_fabric().heal_partitions();
   ASSERT_TRUE(simulation.run_until([&] { return second.get_error(last_read) == 0; }));

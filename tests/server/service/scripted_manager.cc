@@ -28,8 +28,8 @@ void ScriptedManager::set_session_state(SessionId session, wire::Session::State 
 
 void ScriptedManager::mark_server_down(ServerId server) {
   wire::MapUpdate update;
-  *update.add_servers() = map_.servers.at(server);
-  update.mutable_servers(0)->set_is_up(false);
+  *update.add_targets() = map_.targets.at(server);
+  update.mutable_targets(0)->set_is_up(false);
   publish(std::move(update));
 }
 
@@ -62,9 +62,9 @@ void ScriptedManager::handle_heartbeat(ConnectionId connection,
   const wire::ServerHeartbeat& heartbeat = request.heartbeat();
   last_heartbeats[heartbeat.server()] = heartbeat;
   if (!is_answering_heartbeats) return;
-  if (!map_.servers.contains(heartbeat.server())) {
+  if (!map_.targets.contains(heartbeat.server())) {
     wire::MapUpdate update;
-    wire::Server& server = *update.add_servers();
+    wire::Target& server = *update.add_targets();
     server.set_id(heartbeat.server());
     server.set_address(heartbeat.address());
     server.set_host(heartbeat.host());

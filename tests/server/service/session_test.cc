@@ -203,7 +203,7 @@ TEST_F(SessionTest, IgnoresManagerWhoseMapIsOlderThanPersistedRevision) {
 TEST_F(SessionTest, NewScrubGenerationStartsScrub) {
   first.save(0, std::string(kMaxExtentBytes, 'a'));
   const auto get_scrubbed_bytes = [this] {
-    return manager.last_heartbeats[get_primary()].statistics().scrubbed_bytes_total();
+    return manager.last_heartbeats[get_primary()].targets(0).statistics().scrubbed_bytes_total();
   };
   ASSERT_EQ(get_scrubbed_bytes(), 0);
   ++manager.scrub_generation;

@@ -113,7 +113,7 @@ TEST_F(TruncationTest, DeletionFailsWaitingAndLaterRequestsAndFreesData) {
   EXPECT_EQ(head.get_error(head.query_size()), ESTALE);
   EXPECT_TRUE(manager.unresponsive_sessions.empty());
   for (const auto& [id, heartbeat] : manager.last_heartbeats) {
-    EXPECT_EQ(heartbeat.statistics().stored_bytes(), 0);
+    EXPECT_EQ(heartbeat.targets(0).statistics().stored_bytes(), 0);
   }
 }
 

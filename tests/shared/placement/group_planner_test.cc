@@ -21,7 +21,7 @@ class PlannedCluster {
   }
 
   void add_server(ServerId id, uint32_t host) {
-    wire::Server& server = map.servers[id];
+    wire::Target& server = map.targets[id];
     server.set_id(id);
     server.set_host(std::to_string(host));
     server.set_incarnation(1);
@@ -41,8 +41,8 @@ class PlannedCluster {
     request.set_epoch(map.groups.at(group).epoch());
     for (const ServerId server : servers) {
       wire::Member& member = *request.add_members();
-      member.set_server(server);
-      member.set_incarnation(map.servers.at(server).incarnation());
+      member.set_target(server);
+      member.set_incarnation(map.targets.at(server).incarnation());
     }
     return request;
   }
@@ -85,7 +85,7 @@ int get_spread(const std::map<ServerId, int>& counts) {
 void expect_valid_placement(const ClusterMap& map) {
   for (const auto& [id, group] : map.groups) {
     std::set<std::string> hosts;
-    for (const ServerId server : group.targets()) hosts.insert(map.servers.at(server).host());
+    for (const ServerId server : group.targets()) hosts.insert(map.targets.at(server).host());
     EXPECT_EQ(hosts.size(), 3) << "group=" << id;
     EXPECT_TRUE(map.is_fully_replicated(group)) << "group=" << id;
     EXPECT_EQ(group.primary(), group.targets(0)) << "group=" << id;
@@ -100,7 +100,7 @@ void expect_balanced_placement(const ClusterMap& map) {
   std::map<ServerId, int> replica_counts;
   std::map<ServerId, int> primary_counts;
   std::map<ServerId, std::set<ServerId>> peers;
-  for (const auto& [id, server] : map.servers) {
+  for (const auto& [id, server] : map.targets) {
     if (!server.is_out() && !server.is_draining()) replica_counts[id] = primary_counts[id] = 0;
   }
   for (const auto& [id, group] : map.groups) {
@@ -125,16 +125,16 @@ TEST_P(PlacementTest, StaysBalancedWithFewMovesThroughAddDrainReplaceAndReturn) 
   expect_balanced_placement(cluster.map);
 
   const std::vector<std::function<void()>> changes = {
-      [&] { cluster.add_server(cluster.map.servers.size(), cluster.map.servers.size()); },
-      [&] { cluster.map.servers[1].set_is_draining(true); },
-      [&] { cluster.map.servers[1].set_is_draining(false); },
+      [&] { cluster.add_server(cluster.map.targets.size(), cluster.map.targets.size()); },
+      [&] { cluster.map.targets[1].set_is_draining(true); },
+      [&] { cluster.map.targets[1].set_is_draining(false); },
       [&] {
-        cluster.map.servers[2].set_is_up(false);
-        cluster.map.servers[2].set_is_out(true);
+        cluster.map.targets[2].set_is_up(false);
+        cluster.map.targets[2].set_is_out(true);
       },
       [&] {
-        cluster.map.servers[2].set_is_up(true);
-        cluster.map.servers[2].set_is_out(false);
+        cluster.map.targets[2].set_is_up(true);
+        cluster.map.targets[2].set_is_out(false);
       }};
   for (size_t index = 0; index < changes.size(); ++index) {
     SCOPED_TRACE(index);
@@ -166,14 +166,14 @@ TEST(GroupPlannerTest, CreatesNoGroupBelowThreeHosts) {
 
 TEST(GroupPlannerTest, KeepsDrainingServerThatHasNoReplacement) {
   PlannedCluster cluster(3, 3, 6);
-  cluster.map.servers[0].set_is_draining(true);
+  cluster.map.targets[0].set_is_draining(true);
   EXPECT_EQ(cluster.converge(), 0);
 }
 
 TEST(GroupPlannerTest, FailoverChangesOnlyThePrimariesOfTheFailedServer) {
   PlannedCluster cluster(6, 6, 48);
   const auto old_groups = cluster.map.groups;
-  cluster.map.servers[0].set_is_up(false);
+  cluster.map.targets[0].set_is_up(false);
   std::set<ServerId> successors;
   const auto changes = cluster.apply_plan();
   EXPECT_EQ(changes.size(), 8);
@@ -189,17 +189,17 @@ TEST(GroupPlannerTest, FailoverChangesOnlyThePrimariesOfTheFailedServer) {
 TEST(GroupPlannerTest, PrefersSurvivorAndNeverElectsRestartedServerAlone) {
   PlannedCluster cluster(3, 3, 1);
   const wire::Group& group = cluster.map.groups.at(0);
-  cluster.map.servers[0].set_incarnation(2);
-  cluster.map.servers[1].set_is_up(false);
+  cluster.map.targets[0].set_incarnation(2);
+  cluster.map.targets[1].set_is_up(false);
   cluster.apply_plan();
   EXPECT_EQ(group.primary(), 2);
 
-  cluster.map.servers[2].set_is_up(false);
+  cluster.map.targets[2].set_is_up(false);
   cluster.apply_plan();
   EXPECT_EQ(group.lease_epoch(), 0);
 
-  cluster.map.servers[1].set_is_up(true);
-  cluster.map.servers[1].set_incarnation(2);
+  cluster.map.targets[1].set_is_up(true);
+  cluster.map.targets[1].set_incarnation(2);
   cluster.apply_plan();
   EXPECT_EQ(group.lease_epoch(), cluster.map.revision);
   EXPECT_EQ(group.primary(), 0);
@@ -229,7 +229,7 @@ TEST(InSyncRequestTest, RefusesRequestsThatBreakARule) {
   wire::InSyncRequest request = cluster.make_request(0, {0, 1});
   *request.mutable_successor() = cluster.make_request(0, {3}).members(0);
   EXPECT_FALSE(is_accepted(0, request));
-  request.mutable_successor()->set_server(1);
+  request.mutable_successor()->set_target(1);
   EXPECT_TRUE(is_accepted(0, request));
   request.set_epoch(request.epoch() - 1);
   EXPECT_FALSE(is_accepted(0, request));

@@ -198,8 +198,8 @@ void SimulatedCluster::observe_message(const MessageView& message) {
     const wire::ServerHeartbeat& heartbeat = message.header.manager_request().heartbeat();
     // The first snapshot that a process applies has its incarnation.
     ServerProcess& process = servers_.at(heartbeat.server());
-    const auto entry = map_.servers.find(heartbeat.server());
-    if (heartbeat.applied_revision() != 0 && entry != map_.servers.end()) {
+    const auto entry = map_.targets.find(heartbeat.server());
+    if (heartbeat.applied_revision() != 0 && entry != map_.targets.end()) {
       process.incarnation = entry->second.incarnation();
     }
   }
@@ -211,8 +211,8 @@ bool SimulatedCluster::is_fully_replicated() const {
     const wire::Group& group = entry.second;
     return map_.is_fully_replicated(group) && group.in_sync_size() == group.targets_size() &&
            std::ranges::all_of(group.in_sync(), [&](const wire::Member& member) {
-             return servers_.at(member.server()).incarnation == member.incarnation() &&
-                    std::ranges::count(group.targets(), member.server()) == 1;
+             return servers_.at(member.target()).incarnation == member.incarnation() &&
+                    std::ranges::count(group.targets(), member.target()) == 1;
            });
   };
   return !map_.groups.empty() && std::ranges::all_of(map_.groups, is_complete);

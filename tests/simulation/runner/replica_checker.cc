@@ -64,18 +64,18 @@ Result<std::vector<std::string>> describe_replica(SimulatedCluster& cluster, Ser
 }
 
 Status compare_members(SimulatedCluster& cluster, const wire::Group& group) {
-  const ServerId first = group.in_sync(0).server();
+  const ServerId first = group.in_sync(0).target();
   const auto expected = describe_replica(cluster, first, group.id());
   SEAMFS_RETURN_IF_ERROR(expected);
   for (const wire::Member& member : group.in_sync()) {
-    if (member.server() == first) continue;
-    const auto actual = describe_replica(cluster, member.server(), group.id());
+    if (member.target() == first) continue;
+    const auto actual = describe_replica(cluster, member.target(), group.id());
     SEAMFS_RETURN_IF_ERROR(actual);
     if (*actual == *expected) continue;
     const auto [left, right] = std::ranges::mismatch(*expected, *actual);
     return make_violation("replicas differ\n  group={}\n  server-{}: {}\n  server-{}: {}",
                           group.id(), first, left == expected->end() ? "nothing" : *left,
-                          member.server(), right == actual->end() ? "nothing" : *right);
+                          member.target(), right == actual->end() ? "nothing" : *right);
   }
   return {};
 }

@@ -78,7 +78,7 @@ WorkloadOptions draw_workload_options(Random& random, const ClusterOptions& clus
 
 std::string describe_map(const ClusterMap& map) {
   std::string text;
-  for (const auto& [id, server] : map.servers) {
+  for (const auto& [id, server] : map.targets) {
     text += "\n  server " + server.ShortDebugString();
   }
   for (const auto& [id, group] : map.groups) {

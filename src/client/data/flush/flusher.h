@@ -77,7 +77,7 @@ class Flusher {
   RequestScope scope_;
   std::pmr::unsynchronized_pool_resource node_pool_;
   std::pmr::map<ChunkKey, Chunk> chunks_{&node_pool_};  // Those with unsaved bytes.
-  std::map<std::optional<ServerId>, ServerQueue> queues_;
+  std::map<std::optional<TargetId>, ServerQueue> queues_;
   uint64_t unqueued_bytes_ = 0;  // The sum of Chunk::written_bytes.
   Timer timer_;
   int idle_period_count_ = 0;

@@ -50,13 +50,13 @@ bool Router::apply_map() {
 }
 
 void Router::update_links(const std::vector<GroupId>& changed_groups) {
-  absl::btree_set<ServerId> primaries;
+  absl::btree_set<TargetId> primaries;
   for (const Route& route : routes_) {
     if (route.lease_epoch != 0) primaries.insert(route.primary);
   }
   primary_count_ = primaries.size();
   ServerLink::Listener& link_listener = *this;
-  for (const ServerId server : primaries) {
+  for (const TargetId server : primaries) {
     links_.try_emplace(server, runtime_, network_, session_, link_listener, server);
   }
   for (auto& [server, link] : links_) {
@@ -64,7 +64,7 @@ void Router::update_links(const std::vector<GroupId>& changed_groups) {
   }
   // A link that connects below reports for all of its groups.
   restart_groups(changed_groups);
-  for (const ServerId server : primaries) {
+  for (const TargetId server : primaries) {
     if (ServerLink& link = links_.at(server); !link.is_connected()) link.connect();
   }
 }
@@ -146,7 +146,7 @@ void Router::send_lazy_releases(TimePoint deadline) {
   }
 }
 
-void Router::handle_connect(ServerId server) {
+void Router::handle_connect(TargetId server) {
   std::vector<GroupId> groups;
   for (GroupId group = 0; group < routes_.size(); ++group) {
     if (routes_[group].lease_epoch == 0 || routes_[group].primary != server) continue;
@@ -178,7 +178,7 @@ void Router::restart_groups(const std::vector<GroupId>& groups) {
   for (const RequestId id : cancelled_requests) fail_cancelled_request(id);
 }
 
-void Router::handle_batch(ServerId server, const wire::ServerBatch& batch, Buffer payload) {
+void Router::handle_batch(TargetId server, const wire::ServerBatch& batch, Buffer payload) {
   const uint64_t frame_bytes = payload.get_allocation_size();
   ++frame_sequence_;
   PayloadReader payload_reader(std::move(payload));
@@ -278,7 +278,7 @@ void Router::start_lazy_timer() {
 void Router::start_liveness_timer() {
   if (liveness_timer_.is_pending() || (pending_.empty() && !is_idle_probing_)) return;
   liveness_timer_.start(ServerLink::kLivenessInterval, [this] {
-    absl::btree_set<ServerId> busy_servers;
+    absl::btree_set<TargetId> busy_servers;
     for (const auto& [id, pending] : pending_) {
       busy_servers.insert(get_route(pending.request.group()).primary);
     }

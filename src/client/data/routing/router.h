@@ -35,7 +35,7 @@ class RequestScope {
 
 struct Route {
   uint64_t lease_epoch = 0;  // 0 while the group has no primary.
-  ServerId primary = 0;
+  TargetId primary = 0;
   uint64_t version = 0;  // Increases with each new lease epoch or connection generation.
   bool operator==(const Route&) const = default;
 };
@@ -91,8 +91,8 @@ class Router : private ServerLink::Listener {
   };
   using PendingMap = std::map<RequestId, PendingRequest>;
 
-  void handle_connect(ServerId server) override;
-  void handle_batch(ServerId server, const wire::ServerBatch& batch, Buffer payload) override;
+  void handle_connect(TargetId server) override;
+  void handle_batch(TargetId server, const wire::ServerBatch& batch, Buffer payload) override;
   void handle_response(const wire::DataResponse& response, Result<Reply> result);
   void update_links(const std::vector<GroupId>& changed_groups);
   void restart_groups(const std::vector<GroupId>& groups);
@@ -110,7 +110,7 @@ class Router : private ServerLink::Listener {
   Listener& listener_;
   std::vector<Route> routes_;  // By group.
   // Never erased, so that a server's connection generation only increases.
-  std::map<ServerId, ServerLink> links_;
+  std::map<TargetId, ServerLink> links_;
   size_t primary_count_ = 0;
 
   PendingMap pending_;

@@ -18,7 +18,7 @@ constexpr int kMaxProbeTimeout = 12;
 }  // namespace
 
 ServerLink::ServerLink(Runtime& runtime, Network& network, SessionView& session, Listener& listener,
-                       ServerId server)
+                       TargetId server)
     : runtime_(runtime),
       network_(network),
       session_(session),
@@ -30,8 +30,8 @@ ServerLink::ServerLink(Runtime& runtime, Network& network, SessionView& session,
 
 void ServerLink::connect() {
   disconnect();
-  const auto server = session_.get_map().servers.find(server_);
-  if (server == session_.get_map().servers.end()) return;
+  const auto server = session_.get_map().targets.find(server_);
+  if (server == session_.get_map().targets.end()) return;
   incarnation_ = server->second.incarnation();
   connection_ =
       network_.connect(server->second.address(), Role::kServer, TrafficClass::kData, *this);
@@ -55,8 +55,8 @@ void ServerLink::disconnect() {
 }
 
 bool ServerLink::has_server_restarted() const {
-  const auto server = session_.get_map().servers.find(server_);
-  return server != session_.get_map().servers.end() && server->second.incarnation() != incarnation_;
+  const auto server = session_.get_map().targets.find(server_);
+  return server != session_.get_map().targets.end() && server->second.incarnation() != incarnation_;
 }
 
 void ServerLink::send(wire::DataRequest request, const BufferList& payload) {

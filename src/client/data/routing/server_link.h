@@ -16,12 +16,12 @@ class ServerLink : private ConnectionHandler {
    public:
     virtual ~Listener() = default;
     // A new connection generation has begun. Requests of older ones may or may not have arrived.
-    virtual void handle_connect(ServerId server) = 0;
-    virtual void handle_batch(ServerId server, const wire::ServerBatch& batch, Buffer payload) = 0;
+    virtual void handle_connect(TargetId server) = 0;
+    virtual void handle_batch(TargetId server, const wire::ServerBatch& batch, Buffer payload) = 0;
   };
 
   ServerLink(Runtime& runtime, Network& network, SessionView& session, Listener& listener,
-             ServerId server);
+             TargetId server);
   ServerLink(const ServerLink&) = delete;
   ServerLink& operator=(const ServerLink&) = delete;
 
@@ -54,7 +54,7 @@ class ServerLink : private ConnectionHandler {
   Network& network_;
   SessionView& session_;
   Listener& listener_;
-  ServerId server_;
+  TargetId server_;
   ConnectionId connection_ = 0;
   uint64_t generation_ = 0;
   uint64_t incarnation_ = 0;
