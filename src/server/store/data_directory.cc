@@ -3,6 +3,8 @@
 #include <sys/file.h>
 #include <toml++/toml.h>
 
+#include <charconv>
+#include <random>
 #include <sstream>
 
 #include "shared/common/durable_file.h"
@@ -14,23 +16,29 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kIdentityName = "identity.toml";
 
-Status write_identity(const fs::path& path, const std::string& cluster_id, ServerId server_id) {
+// Writes `identity` in the current format, with a new disk ID.
+Status write_identity(const fs::path& path, toml::table identity, bool is_migrated) {
+  std::random_device random;
+  const DiskId id = make_disk_id(std::uniform_int_distribution<uint64_t>()(random), is_migrated);
+  identity.insert_or_assign("format_version", kDiskFormatVersion);
+  identity.insert_or_assign("disk_id", fmt::format("{:016x}", id));
   std::ostringstream text;
-  text << toml::table{{"format_version", kDiskFormatVersion},
-                      {"cluster_id", cluster_id},
-                      {"server_id", server_id}}
-       << '\n';
+  text << identity << '\n';
   return replace_file(path / kIdentityName, text.view(), 0600);
 }
 
-Status check_identity(const fs::path& path, const std::string& cluster_id, ServerId server_id) {
+Result<toml::table> read_identity(const fs::path& path) {
   const std::string identity_path = path / kIdentityName;
-  toml::table identity;
   try {
-    identity = toml::parse_file(identity_path);
+    return toml::parse_file(identity_path);
   } catch (const toml::parse_error& error) {
     return make_error(EBADMSG, "cannot read {}: {}", identity_path, error.description());
   }
+}
+
+Status check_identity(const fs::path& path, const toml::table& identity,
+                      const std::string& cluster_id, ServerId server_id) {
+  const std::string identity_path = path / kIdentityName;
   const auto stored_version = identity["format_version"].value<uint32_t>();
   const auto stored_cluster = identity["cluster_id"].value<std::string>();
   const auto stored_server = identity["server_id"].value<ServerId>();
@@ -38,7 +46,7 @@ Status check_identity(const fs::path& path, const std::string& cluster_id, Serve
     return make_error(ENOTSUP, "data directory {} has disk format {}, newer than the supported {}",
                       path.string(), *stored_version, kDiskFormatVersion);
   }
-  if (stored_version != kDiskFormatVersion || !stored_cluster || !stored_server) {
+  if (stored_version.value_or(0) == 0 || !stored_cluster || !stored_server) {
     return make_error(EBADMSG, "{} lacks format_version, cluster_id or server_id", identity_path);
   }
   if (*stored_cluster != cluster_id) {
@@ -71,13 +79,38 @@ Result<PosixFile> claim_data_directory(const fs::path& path, const std::string& 
     return entry.filename() == "lost+found" || is_temporary;
   });
   if (entries->empty()) {
-    SEAMFS_RETURN_IF_ERROR(write_identity(path, cluster_id, server_id));
+    const toml::table identity{{"cluster_id", cluster_id}, {"server_id", server_id}};
+    SEAMFS_RETURN_IF_ERROR(write_identity(path, identity, /*is_migrated=*/false));
   } else if (std::ranges::count(*entries, path / kIdentityName) == 0) {
     return make_error(ENOTEMPTY, "data directory {} is not empty and has no {}", path.string(),
                       kIdentityName);
   }
-  SEAMFS_RETURN_IF_ERROR(check_identity(path, cluster_id, server_id));
+  const auto identity = read_identity(path);
+  SEAMFS_RETURN_IF_ERROR(identity);
+  SEAMFS_RETURN_IF_ERROR(check_identity(path, *identity, cluster_id, server_id));
+  if ((*identity)["format_version"] == 1) {
+    SEAMFS_RETURN_IF_ERROR(write_identity(path, *identity, /*is_migrated=*/true));
+  }
+  SEAMFS_RETURN_IF_ERROR(read_disk_id(path));
   return directory;
+}
+
+Result<DiskId> read_disk_id(const fs::path& path) {
+  const auto identity = read_identity(path);
+  SEAMFS_RETURN_IF_ERROR(identity);
+  const std::string text = (*identity)["disk_id"].value_or("");
+  const char* const end = text.data() + text.size();
+  DiskId id = 0;
+  if (std::from_chars(text.data(), end, id, 16).ptr != end || id == 0) {
+    return make_error(EBADMSG, "{} has no valid disk_id", (path / kIdentityName).string());
+  }
+  return id;
+}
+
+Status renew_disk_id(const fs::path& path) {
+  const auto identity = read_identity(path);
+  SEAMFS_RETURN_IF_ERROR(identity);
+  return write_identity(path, *identity, /*is_migrated=*/false);
 }
 
 }  // namespace seamfs::store

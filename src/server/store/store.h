@@ -8,15 +8,9 @@
 #include "shared/common/range_set.h"
 #include "shared/common/result.h"
 #include "shared/common/types.h"
+#include "shared/common/version.h"
 
 namespace seamfs {
-
-// Orders the mutations of one group. The default value precedes all of them.
-struct Version {
-  uint64_t epoch = 0;
-  uint64_t sequence = 0;
-  auto operator<=>(const Version&) const = default;
-};
 
 struct ChunkId {
   GroupId group = 0;

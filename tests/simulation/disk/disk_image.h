@@ -5,6 +5,7 @@
 
 #include "server/store/segment_device.h"
 #include "shared/common/buffer.h"
+#include "shared/common/disk_id.h"
 
 namespace seamfs {
 
@@ -37,6 +38,7 @@ struct DiskImage {
   std::map<store::SegmentId, SegmentImage> segments;
   std::vector<SegmentImage> removed_segments;  // Recycled with their stale bytes.
   std::map<std::string, std::string> index_rows;
+  DiskId disk_id = 0;  // 0 until the disk is formatted.
 };
 
 }  // namespace seamfs

@@ -163,7 +163,9 @@ class SimulatedDisk::MemoryIndex final : public store::Index {
 };
 
 SimulatedDisk::SimulatedDisk(uint64_t seed, SimulatedDiskOptions options)
-    : options_(options), random_(seed) {}
+    : options_(options), random_(seed), identity_random_(~seed) {
+  renew_disk_id();
+}
 
 std::unique_ptr<Store> SimulatedDisk::create_store(Runtime& runtime) {
   crash();
@@ -183,6 +185,7 @@ void SimulatedDisk::crash() {
 void SimulatedDisk::restore_image(DiskImage image) {
   crash();
   image_ = std::move(image);
+  if (image_.disk_id == 0) renew_disk_id();
 }
 
 uint64_t SimulatedDisk::get_used_bytes() const {

@@ -43,6 +43,8 @@ class SimulatedDisk {
   [[nodiscard]] const DiskImage& get_image() const { return image_; }
   // Calls crash(), then replaces the contents: an old disk, or with {} an empty one.
   void restore_image(DiskImage image);
+  [[nodiscard]] DiskId get_disk_id() const { return image_.disk_id; }
+  void renew_disk_id() { image_.disk_id = make_disk_id(identity_random_(), /*is_migrated=*/false); }
 
   // Inverts one random byte of file data, which may be dead. False if there is none. The store
   // detects it on a read or scrub. If it hits the last frames before a crash (within
@@ -76,6 +78,7 @@ class SimulatedDisk {
 
   SimulatedDiskOptions options_;
   std::mt19937_64 random_;
+  std::mt19937_64 identity_random_;
   DiskImage image_;
   std::map<uint64_t, Operation> operations_;  // In progress, by ID.
   uint64_t next_operation_id_ = 0;

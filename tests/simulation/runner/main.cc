@@ -89,6 +89,13 @@ int main(int argc, char** argv) {
   app.add_option("--max-failures", arguments.pool.max_failure_count, "Stop after this many");
   app.add_option("--faults", arguments.pool.run.fault_filter,
                  "Inject only faults whose names contain this, such as disk or none");
+  app.add_option_function<std::string>(
+         "--mode",
+         [&](const std::string& mode) {
+           arguments.pool.run.is_beyond_fault_model = mode == "beyond";
+         },
+         "Whether the disk faults stay within the fault model (default) or go beyond it")
+      ->check(CLI::IsMember({"within", "beyond"}));
   app.add_option("--disable-rule", arguments.disabled_rule, "Turn off a safety rule, such as L4");
   app.add_flag("--expect-failure", arguments.is_failure_expected,
                "Succeed once a seed fails without the disabled rule and passes with it");

@@ -10,6 +10,8 @@ namespace seamfs::simulation {
 struct RunOptions {
   bool is_tracing = false;
   std::string fault_filter;  // Only faults whose names contain it are injected.
+  // Any number of disks may be blank, old or late at once (P9).
+  bool is_beyond_fault_model = false;
 };
 
 struct RunResult {
