@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(seamfs VERSION 0.1.0 LANGUAGES C CXX)
+project(seamfs VERSION 0.2.0 LANGUAGES C CXX)
 
 option(SEAMFS_BUILD_TESTS "Build the tests, with the hooks of common/test_hooks.h" OFF)
 set(SEAMFS_SANITIZERS "" CACHE STRING "Value of -fsanitize=")

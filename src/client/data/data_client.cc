@@ -99,6 +99,12 @@ class SessionDataClient : public DataClient {
         });
   }
 
+  void flush_all_files(Callback<void> callback) override {
+    if (!path_) return callback(std::unexpected(make_session_error()));
+    path_->get_context().flusher.flush_all_files(
+        [callback = track_callback(nullptr, std::move(callback))]() mutable { callback({}); });
+  }
+
   void hint_writes(HandleId id, const StridedRange& pattern) override {
     const auto handle = handles_.find(id);
     if (handle != handles_.end()) handle->second.get_file().get_writer().add_hint(pattern);

@@ -83,6 +83,8 @@ class DataClient {
   // Succeeds once every earlier write of this client to the file is saved. If accepted bytes of
   // the file were lost while the handle was open, it fails, now and on every later call (P7).
   virtual void sync(HandleId handle, Callback<void> callback) = 0;
+  // Succeeds once every earlier write of this client to any file is saved or lost.
+  virtual void flush_all_files(Callback<void> callback) = 0;
   // Leases these future writes ahead.
   virtual void hint_writes(HandleId handle, const StridedRange& pattern) = 0;
 

@@ -11,7 +11,7 @@ OperationId HeldLocks::request_lock(const FileLayout& layout, wire::LockRequest 
   Operation& operation = operations_[id] = {owner, std::move(request), std::move(callback)};
   if (is_reduction(operation) && operation.request.lock().kind() != wire::FileLock::APPEND) {
     operation.is_flushing = true;
-    flusher_.flush_range(layout.inode, kWholeFile, std::nullopt, [this, id, owner] {
+    flusher_.flush_all_files([this, id, owner] {
       if (const auto entry = operations_.find(id); entry != operations_.end()) {
         entry->second.is_flushing = false;
       }

@@ -16,7 +16,7 @@ class HeldLocks {
 
   HeldLocks(Router& router, Flusher& flusher) : router_(router), flusher_(flusher) {}
 
-  // As DataClient::lock(). Before an unlock or a downgrade, it saves the file's writes.
+  // As DataClient::lock(). Before an unlock or a downgrade, it saves the writes to all files.
   OperationId request_lock(const FileLayout& layout, wire::LockRequest request,
                            LockCallback callback);
   void cancel_request(OperationId operation);

@@ -144,6 +144,29 @@ void Client::sync(HandleId handle, Callback<void> callback) {
   run_on_handle(handle, std::move(callback), &DataClient::sync);
 }
 
+void Client::sync_all_files(Callback<void> callback) {
+  struct Progress {
+    size_t remaining_count = 0;
+    Callback<void> callback;
+    Status status;
+  };
+  const auto progress =
+      std::make_shared<Progress>(Progress{handles_.size() + 1, std::move(callback)});
+  const auto add_result = [progress](Status status) {
+    if (progress->status) progress->status = std::move(status);
+    if (--progress->remaining_count == 0) progress->callback(progress->status);
+  };
+  for (const auto& [id, handle] : handles_) sync(id, add_result);
+  flush_all_files([add_result] { add_result({}); });
+}
+
+void Client::flush_all_files(Task task) {
+  if (get_session_id() == 0) return runtime_.defer(std::move(task));
+  // The handles of the affected files report a loss (P7).
+  get_data_client().flush_all_files(
+      make_deferred<void>(runtime_, [task = std::move(task)](const Status&) mutable { task(); }));
+}
+
 void Client::hint_writes(HandleId handle, const StridedRange& pattern) {
   if (const auto found = find_handle(handle)) {
     get_data_client().hint_writes(found->data_handle, pattern);

@@ -57,6 +57,11 @@ class Client {
   // afterwards. Fails if a file could not be saved, or not within 30 s.
   void disconnect(Callback<void> callback);
 
+  // As sync() on every open handle. Also waits for the files that are being closed.
+  void sync_all_files(Callback<void> callback);
+
+  // Each call that changes the namespace, an attribute or a size first waits until this client's
+  // earlier writes to all files are saved or lost. So does an unlock.
   void lookup(InodeId parent, std::string name, Callback<wire::Inode> callback);
   // May miss another node's changes of the last second, unless lookup() has returned them.
   void get_inode(InodeId inode, Callback<wire::Inode> callback);
@@ -126,9 +131,13 @@ class Client {
   [[nodiscard]] Result<Handle> find_handle(HandleId handle) const;
   void release_file(InodeId inode);
   void finish_disconnect();
+  // Defers `task` until every earlier write is saved or lost.
+  void flush_all_files(Task task);
 
   void call_namespace(wire::NamespaceRequest request, Callback<wire::NamespaceReply> callback,
                       SessionId required_session = 0);
+  void send_namespace_request(wire::NamespaceRequest request,
+                              Callback<wire::NamespaceReply> callback, SessionId required_session);
   void change_namespace(wire::NamespaceRequest request, Callback<void> callback,
                         SessionId required_session = 0);
   void resize_file(HandleId handle, uint64_t size, bool is_grow_only, Callback<void> callback);

@@ -66,6 +66,21 @@ void Client::call_namespace(Request request, Callback<Reply> callback, SessionId
   if (const Status status = validate_request(request); !status) {
     return make_deferred(runtime_, std::move(callback))(std::unexpected(status.error()));
   }
+  if (is_read_only(request)) {
+    return send_namespace_request(std::move(request), std::move(callback), required_session);
+  }
+  // Another node may take the change as the signal that this node's files are complete.
+  flush_all_files([this, request = std::move(request), callback = std::move(callback),
+                   required_session]() mutable {
+    if (required_session != 0 && required_session != get_session_id()) {
+      return callback(std::unexpected(make_expiry_error(required_session)));
+    }
+    send_namespace_request(std::move(request), std::move(callback), required_session);
+  });
+}
+
+void Client::send_namespace_request(Request request, Callback<Reply> callback,
+                                    SessionId required_session) {
   const bool is_change = !is_read_only(request);
   wire::ManagerRequest envelope;
   *envelope.mutable_namespace_request() = std::move(request);

@@ -75,8 +75,7 @@ void Flusher::flush_range(InodeId inode, ByteRange range, std::optional<GroupId>
   const auto barrier = std::make_shared<Barrier>(Barrier{0, std::move(task)});
   const auto attach_barrier = [&](Batch& batch) {
     if (!batch.bounds.overlaps(range)) return false;
-    batch.barriers.push_back(barrier);
-    ++barrier->remaining_count;
+    batch.attach_barrier(barrier);
     return true;
   };
   const auto end = chunks_.upper_bound({inode, get_chunk_index(range.end)});
@@ -91,6 +90,16 @@ void Flusher::flush_range(InodeId inode, ByteRange range, std::optional<GroupId>
     flush_chunk(key, chunk);
   }
   if (barrier->remaining_count == 0) barrier->task();
+}
+
+void Flusher::flush_all_files(Task task) {
+  const auto barrier = std::make_shared<Barrier>(Barrier{0, std::move(task)});
+  for (auto& [key, chunk] : chunks_) {
+    for (Batch& batch : chunk.in_flight) batch.attach_barrier(barrier);
+    if (chunk.dirty) chunk.dirty->attach_barrier(barrier);
+  }
+  if (barrier->remaining_count == 0) return barrier->task();
+  flush_all();
 }
 
 void Flusher::flush_all() {

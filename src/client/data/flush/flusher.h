@@ -35,6 +35,8 @@ class Flusher {
   // Flushes the bytes of `range` (in `group`, if given) that are unsaved now, and runs `task` when
   // each has been acknowledged or lost, which may be at once.
   void flush_range(InodeId inode, ByteRange range, std::optional<GroupId> group, Task task);
+  // As flush_range(), for all files.
+  void flush_all_files(Task task);
   void flush_all();
   void handle_route_change();
 
@@ -51,6 +53,11 @@ class Flusher {
   struct Batch {
     ByteRange bounds;
     std::vector<std::shared_ptr<Barrier>> barriers;
+
+    void attach_barrier(const std::shared_ptr<Barrier>& barrier) {
+      barriers.push_back(barrier);
+      ++barrier->remaining_count;
+    }
   };
   struct Chunk {
     FlushSource* source = nullptr;
