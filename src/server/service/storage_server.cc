@@ -61,6 +61,12 @@ class StorageServer::Implementation final : private ConnectionHandler,
     statistics.set_scrubbed_bytes_total(store.scrubbed_bytes);
     statistics.set_compacted_bytes_total(store.compacted_bytes);
     statistics.set_scrubs_running(store.is_scrubbing ? 1 : 0);
+    statistics.set_damaged_segments(store.damaged_segment_count);
+    const DiskWriteStatistics& writes = store.disk_writes;
+    statistics.set_disk_writes_total(writes.write_count);
+    statistics.set_disk_written_bytes_total(writes.byte_count);
+    statistics.set_disk_write_microseconds_total(writes.latency_sum / std::chrono::microseconds(1));
+    statistics.set_disk_busy_microseconds_total(writes.busy_time / std::chrono::microseconds(1));
     statistics.set_client_connections(clients_.get_connection_count());
     replicator_->collect_statistics(statistics);
     return statistics;

@@ -1,12 +1,14 @@
 #include "server/store/checkpointer.h"
 
+#include <spdlog/spdlog.h>
+
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::store {
 namespace {
 
 // Sequence numbers jump at each recovery. If the index ever falls back to a checkpoint of an
-// earlier process, replay then finds a gap below a durable frame and reports corruption.
+// earlier process, replay then finds a gap below a durable frame and reports a loss.
 constexpr uint64_t kSequenceJump = uint64_t{1} << 32;
 // The writer pauses at this multiple of the checkpoint limits.
 constexpr uint64_t kPauseFactor = 8;
@@ -25,26 +27,50 @@ Checkpointer::Checkpointer(StoreContext& context, SegmentTable& segments, Catalo
 
 void Checkpointer::recover_store(Task on_recovered) {
   const std::vector<SegmentDevice::SegmentInfo> segments = context_.device.list_segments();
-  if (const CheckpointRow* row = rows_.find({})) {
-    checkpoint_ = *row;
-  } else if (segments.empty()) {
-    checkpoint_ = {.nonce = context_.runtime.generate_random() | 1, .position = {.sequence = 1}};
-  } else {
-    return context_.report_failure(
-        {EBADMSG, fmt::format("the index has no checkpoint for its {} segments; empty the data "
-                              "directory to rebuild this server",
-                              segments.size())});
-  }
+  const CheckpointRow* row = rows_.find({});
+  const bool has_checkpoint = row != nullptr;
+  checkpoint_ = row != nullptr ? *row
+                               : CheckpointRow{.nonce = context_.runtime.generate_random() | 1,
+                                               .position = {.sequence = 1}};
   segments_.load_usage();
   for (const SegmentDevice::SegmentInfo& segment : segments) segments_.add_segment(segment.id);
   catalog_.load_state(checkpoint_.next_file_id);
-  auto finish_replay = [this, on_recovered = std::move(on_recovered)](
-                           const Result<LogReplay::Outcome>& outcome) mutable {
+  if (context_.has_failed) return;
+  // A new disk cannot be told from one that has lost all files but its identity.
+  if (!has_checkpoint) {
+    return accept_loss(
+        {.next_sequence = 1, .loss_cause = segments.empty() ? "" : "the index has no checkpoint"},
+        std::move(on_recovered));
+  }
+  auto finish_replay = [this, segments, on_recovered = std::move(on_recovered)](
+                           Result<LogReplay::Outcome> outcome) mutable {
     if (!outcome) return context_.report_failure(outcome.error());
+    segments_.mark_missing_segments(segments);
+    // The log may begin in a segment that does not exist yet, but then the last live one exists.
+    if (segments_.get_last_live_segment() > (segments.empty() ? 0 : segments.back().id)) {
+      outcome->loss_cause = "the newest segments are missing";
+    }
+    if (!outcome->loss_cause.empty()) return accept_loss(*outcome, std::move(on_recovered));
     start_new_log(*outcome, std::move(on_recovered));
   };
   replay_.replay_log(segments, checkpoint_.position, checkpoint_.nonce,
                      context_.guard_callback(std::move(finish_replay)));
+}
+
+void Checkpointer::accept_loss(const LogReplay::Outcome& outcome, Task on_recovered) {
+  if (!outcome.loss_cause.empty()) {
+    spdlog::error(
+        "the log is unusable from frame {} on: {}. This disk continues under a new identity, and "
+        "the replicas restore what it lacks. Do not empty its data directory",
+        outcome.next_sequence, outcome.loss_cause);
+  }
+  auto continue_recovery = [this, outcome,
+                            on_recovered = std::move(on_recovered)](const Status& status) mutable {
+    if (!status) return context_.report_failure(status.error());
+    start_new_log(outcome, std::move(on_recovered));
+  };
+  context_.device.record_loss(get_segment(checkpoint_.position.address),
+                              context_.guard_callback(std::move(continue_recovery)));
 }
 
 // Intact frames after the torn one stay behind in old segments, which no replay reads again.
@@ -92,16 +118,21 @@ void Checkpointer::commit_checkpoint(LogPosition position, Task on_committed) {
   rows_.modify({}) = checkpoint_;
   auto dead_segments =
       segments_.take_dead_segments(get_segment(position.address), SegmentTable::kNotLogged);
+  const SegmentId first_needed_segment = get_segment_offset(position.address) > 0
+                                             ? get_segment(position.address)
+                                             : segments_.get_last_live_segment();
+  first_needed_segment_ = std::min(first_needed_segment_, first_needed_segment);
   const std::array<CheckpointedTable*, 3> tables{&catalog_, &segments_, &rows_};
   IndexBatch batch;
   for (CheckpointedTable* table : tables) table->collect_changes(batch);
 
-  auto finish_commit = [this, tables, dead_segments = std::move(dead_segments),
+  auto finish_commit = [this, tables, first_needed_segment,
+                        dead_segments = std::move(dead_segments),
                         on_committed = std::move(on_committed)](const Status& status) mutable {
     if (!status) return context_.report_failure(status.error());
     for (CheckpointedTable* table : tables) table->finish_checkpoint();
     for (const SegmentId segment : dead_segments) segments_.release_segment(segment);
-    replay_segment_ = get_segment(checkpoint_.position.address);
+    first_needed_segment_ = first_needed_segment;
     is_running_ = is_committing_ = false;
     on_committed();
   };
@@ -114,7 +145,7 @@ void Checkpointer::commit_checkpoint(LogPosition position, Task on_committed) {
 
 void Checkpointer::release_segments_early() {
   for (const SegmentId segment :
-       segments_.take_dead_segments(replay_segment_, writer_.get_durable_sequence())) {
+       segments_.take_dead_segments(first_needed_segment_, writer_.get_durable_sequence())) {
     SEAMFS_COVER("store.early_segment_release");
     segments_.release_segment(segment);
   }

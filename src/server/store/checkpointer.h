@@ -39,6 +39,9 @@ class Checkpointer {
   void release_segments_early();
 
  private:
+  // Renews the disk's identity, preserves the unusable part of the log, and continues from the
+  // state before it.
+  void accept_loss(const LogReplay::Outcome& outcome, Task on_recovered);
   void start_new_log(const LogReplay::Outcome& outcome, Task on_recovered);
   void start_checkpoint();
   // Commits the current state once the frames before `position` are durable.
@@ -54,8 +57,8 @@ class Checkpointer {
   Task handle_checkpoint_;
   LogReplay replay_;
   IndexTable<CheckpointRow> rows_;
-  CheckpointRow checkpoint_;      // The last one that was started.
-  SegmentId replay_segment_ = 0;  // Where replay would start after a crash.
+  CheckpointRow checkpoint_;            // The last one that was started.
+  SegmentId first_needed_segment_ = 0;  // Recovery reports a loss if this one is missing.
   uint64_t checkpointed_log_bytes_ = 0;
   bool is_running_ = false;
   bool is_committing_ = false;

@@ -11,7 +11,8 @@
 
 // The encoding of log records and index rows. Integers, enumerations and booleans are LEB128
 // varints. A string or sequence is its length followed by its elements. A struct is the members
-// that its static tie_fields() returns, in order.
+// that its static tie_fields() returns, in order. An index row may also have a static
+// get_extension(), which returns a last member that is encoded only if it is not the default.
 
 namespace seamfs::store {
 
@@ -33,6 +34,10 @@ void encode_value(const T& value, std::string& output) {
   } else {
     std::apply([&](const auto&... fields) { (encode_value(fields, output), ...); },
                T::tie_fields(value));
+    if constexpr (requires { T::get_extension(value); }) {
+      const auto& extension = T::get_extension(value);
+      if (extension != std::remove_cvref_t<decltype(extension)>{}) encode_value(extension, output);
+    }
   }
 }
 
@@ -71,8 +76,13 @@ template <typename T>
     }
     return true;
   } else {
-    return std::apply([&](auto&... fields) { return (decode_value(input, fields) && ...); },
-                      T::tie_fields(value));
+    const bool is_valid =
+        std::apply([&](auto&... fields) { return (decode_value(input, fields) && ...); },
+                   T::tie_fields(value));
+    if constexpr (requires { T::get_extension(value); }) {
+      if (is_valid && !input.empty()) return decode_value(input, T::get_extension(value));
+    }
+    return is_valid;
   }
 }
 

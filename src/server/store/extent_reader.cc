@@ -99,8 +99,10 @@ void ExtentReader::start_disk_read(ExtentBatch extents) {
       }
     }
   };
-  auto finish_read = [this, batch](const Result<Buffer>& bytes) {
-    if (!bytes) spdlog::warn("{}", bytes.error().message);
+  auto finish_read = [this, batch, begin](const Result<Buffer>& bytes) {
+    if (!bytes && !segments_.is_damaged(get_segment(begin))) {
+      spdlog::warn("{}", bytes.error().message);
+    }
     --read_count_;
     progress_time_ = context_.runtime.get_time();
     start_disk_reads();
@@ -117,6 +119,7 @@ void ExtentReader::finish_extent(const RequestedExtent& extent) {
   segments_.unpin_segment(get_segment(address));
   if (request.payloads[extent.index].empty()) {
     SEAMFS_COVER("store.corrupt_extent");
+    segments_.mark_damaged(get_segment(address));
   } else if (request.mode == Mode::kCached) {
     read_cache_.insert(address, request.payloads[extent.index]);
   }

@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "server/store/data_directory.h"
 #include "server/store/segment_files.h"
 #include "server/store/worker_pool.h"
 #include "shared/common/huge_pages.h"
@@ -87,6 +88,19 @@ class FileDevice final : public SegmentDevice {
       Result<Buffer> bytes = read_bytes(segment, offset, size);
       if (bytes && inspector) inspector(*bytes);
       complete_operation(std::move(callback), std::move(bytes));
+    });
+  }
+
+  void record_loss(SegmentId first, Callback<void> callback) override {
+    allocator_.submit([this, first, callback = std::move(callback)]() mutable {
+      const Status status = files_.preserve_segments(first);
+      complete_operation(std::move(callback), status ? renew_disk_id(lock_.get_path()) : status);
+    });
+  }
+
+  void check_segments(Callback<std::vector<SegmentId>> callback) override {
+    allocator_.submit([this, callback = std::move(callback)]() mutable {
+      complete_operation<std::vector<SegmentId>>(std::move(callback), files_.check_segments());
     });
   }
 

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "shared/common/result.h"
@@ -13,24 +14,42 @@ struct IndexRow {
   std::string value;
 };
 
+using IndexRows = std::vector<IndexRow>;
+
+struct IndexQuery {
+  enum class Kind {
+    kGet,   // The row with the key `begin`.
+    kScan,  // The first `max_count` rows in [begin, end).
+    kLast,  // The last row in [begin, end).
+  };
+
+  Kind kind = Kind::kGet;
+  std::string begin;
+  std::string end;
+  size_t max_count = 1;
+
+  auto operator<=>(const IndexQuery&) const = default;
+};
+
 struct IndexChange {
   std::string key;
-  std::optional<std::string> value;  // Absent: erases the key.
+  std::string value;  // Empty: erases the key.
+
+  static auto tie_fields(auto& self) { return std::tie(self.key, self.value); }
 };
 
 using IndexBatch = std::vector<IndexChange>;
 
-// A durable, ordered key-value map. Methods require the runtime lock. Key ranges are half-open.
+// A durable, ordered key-value map. Methods require the runtime lock. Callbacks run under it,
+// never from within the call.
 class Index {
  public:
   virtual ~Index() = default;
 
-  virtual Result<std::optional<std::string>> get(const std::string& key) = 0;
-  // Returns the first `max_count` rows of the range.
-  virtual Result<std::vector<IndexRow>> scan(const std::string& begin, const std::string& end,
-                                             size_t max_count) = 0;
-  virtual Result<std::optional<std::string>> find_last_key(const std::string& begin,
-                                                           const std::string& end) = 0;
+  // Returns nothing if the query needs the disk, or more work than its rows account for.
+  virtual std::optional<IndexRows> read_cached(const IndexQuery& query) = 0;
+  virtual void start_read(IndexQuery query, Callback<IndexRows> callback) = 0;
+  virtual Result<IndexRows> read_blocking(const IndexQuery& query) = 0;
   // Applies `batch` atomically and succeeds once it is durable. Until then reads return the old
   // or the new rows. Waits for space instead of failing with ENOSPC. One commit at a time.
   virtual void commit(IndexBatch batch, Callback<void> callback) = 0;

@@ -81,7 +81,8 @@ class IndexTable final : public CheckpointedTable {
   std::vector<KeyedRow> scan(RowKey begin, RowKey end, size_t max_count) {
     std::vector<KeyedRow> rows;
     while (begin < end && rows.size() < max_count) {
-      const auto page = take_result(context_.index.scan(encode(begin), encode(end), max_count));
+      const auto page = take_result(context_.index.read_blocking(
+          {IndexQuery::Kind::kScan, encode(begin), encode(end), max_count}));
       const RowKey page_end =
           page.size() < max_count ? end : decode_row_key(page.back().key).get_successor();
       auto cached = entries_.lower_bound(begin);
@@ -112,11 +113,13 @@ class IndexTable final : public CheckpointedTable {
     }
     // Stored rows above `last` are either not cached or erased.
     const std::string lower_bound = encode(last ? last->get_successor() : begin);
-    while (auto stored = take_result(context_.index.find_last_key(lower_bound, encode(end)))) {
-      end = decode_row_key(*stored);
+    while (true) {
+      const IndexRows stored = take_result(
+          context_.index.read_blocking({IndexQuery::Kind::kLast, lower_bound, encode(end)}));
+      if (stored.empty()) return last;
+      end = decode_row_key(stored.front().key);
       if (!entries_.contains(end)) return end;
     }
-    return last;
   }
 
   [[nodiscard]] size_t get_changed_count() const { return changed_.size(); }
@@ -190,9 +193,9 @@ class IndexTable final : public CheckpointedTable {
       return position;
     }
     evict_entries();
-    const auto value = take_result(context_.index.get(encode(key)));
+    const IndexRows stored = take_result(context_.index.read_blocking({.begin = encode(key)}));
     const auto position = insert_entry(key);
-    if (value) position->second.row = decode_row(key, *value);
+    if (!stored.empty()) position->second.row = decode_row(key, stored.front().value);
     mark_evictable(position);
     return position;
   }

@@ -14,16 +14,19 @@ class LogReplay {
   struct Outcome {
     uint64_t next_sequence = 0;  // Of the first frame that was not applied.
     Revision seen_revision = 0;
+    // Not empty if frames from `next_sequence` on may have been durable: why they are unusable.
+    std::string loss_cause;
   };
 
   LogReplay(StoreContext& context, Catalog& catalog) : context_(context), catalog_(catalog) {}
 
-  // Fails with EBADMSG if a frame is unusable although a later one says that it was durable.
   void replay_log(const std::vector<SegmentDevice::SegmentInfo>& segments, LogPosition start,
                   uint64_t nonce, Callback<Outcome> callback);
 
  private:
   void read_next_segment();
+  void accept_segment(SegmentDevice::SegmentInfo segment, LogAddress address,
+                      std::span<const std::byte> bytes);
   void accept_frame(ParsedFrame frame);
   void apply_frame(const ParsedFrame& frame);
   void finish_replay();

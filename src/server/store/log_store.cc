@@ -1,7 +1,10 @@
 #include "server/store/log_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include "server/store/checkpointer.h"
 #include "server/store/scrubber.h"
+#include "server/store/segment_auditor.h"
 #include "server/store/space_reclaimer.h"
 
 namespace seamfs::store {
@@ -22,7 +25,9 @@ class LogStore final : public Store {
                       [this] { reclaimer_.resume_reclamation(); }),
         reclaimer_(context_, segments_, catalog_, writer_, reader_, checkpointer_),
         scrubber_(context_, catalog_, reader_),
-        maintenance_timer_(runtime) {}
+        auditor_(context_, segments_, catalog_, reader_),
+        maintenance_timer_(runtime),
+        audit_timer_(runtime) {}
 
   void open(Observer observer, Callback<void> callback) override {
     open_callback_ = std::move(callback);
@@ -33,6 +38,7 @@ class LogStore final : public Store {
       checkpointer_.recover_store([this, observer] {
         context_.observer = observer;
         schedule_maintenance();
+        schedule_audit();
         scrubber_.schedule_first_scrub();
         reclaimer_.resume_deletion();
         std::exchange(open_callback_, nullptr)({});
@@ -139,6 +145,8 @@ class LogStore final : public Store {
         .scrubbed_bytes = scrubber_.get_scrubbed_bytes(),
         .compacted_bytes = reclaimer_.get_compacted_bytes(),
         .is_scrubbing = scrubber_.is_scrubbing(),
+        .damaged_segment_count = segments_.get_damaged_count(),
+        .disk_writes = writer_.get_statistics(),
         .oldest_pending_age = std::max(writer_.get_oldest_pending_age(), reader_.get_stall_time())};
   }
 
@@ -188,6 +196,30 @@ class LogStore final : public Store {
     }));
   }
 
+  void schedule_audit() {
+    audit_timer_.start(context_.options.audit_interval, context_.guard_callback([this] {
+      auditor_.start_pass();
+      device_->check_segments(
+          context_.guard_callback([this](const Result<std::vector<SegmentId>>& damaged) {
+            if (damaged && !damaged->empty()) handle_missing_segments(*damaged);
+            schedule_audit();
+          }));
+    }));
+  }
+
+  void handle_missing_segments(const std::vector<SegmentId>& damaged) {
+    spdlog::error(
+        "{} segment files from number {} on were deleted, replaced or shortened; "
+        "repairing them from the replicas",
+        damaged.size(), damaged.front());
+    // Until the frames in progress are durable, verification would read them from memory.
+    writer_.wait_for_durability([this, damaged] {
+      for (const SegmentId segment : damaged) segments_.mark_damaged(segment);
+    });
+    // Replay must not depend on the lost frames.
+    checkpointer_.request_checkpoint();
+  }
+
   std::unique_ptr<SegmentDevice> device_;
   std::unique_ptr<Index> index_;
   StoreContext context_;
@@ -198,7 +230,9 @@ class LogStore final : public Store {
   Checkpointer checkpointer_;
   SpaceReclaimer reclaimer_;
   Scrubber scrubber_;
+  SegmentAuditor auditor_;
   Timer maintenance_timer_;
+  Timer audit_timer_;
   Callback<void> open_callback_;
 };
 

@@ -48,6 +48,10 @@ struct LogStoreOptions {
   uint64_t step_bytes = 2 * kMiB;
   uint64_t compaction_bytes_per_second = 128 * kMiB;  // Not applied while space is low.
   uint64_t scrub_bytes_per_second = 64 * kMiB;
+  // Segments are checked for missing files at this interval, and damaged ones verified at this
+  // rate.
+  Duration audit_interval = std::chrono::seconds(1);
+  uint64_t audit_bytes_per_second = 256 * kMiB;
   Duration scrub_interval = std::chrono::hours(7 * 24);
 };
 

@@ -118,7 +118,7 @@ void LogWriter::write_next_frame() {
                            .seen_revision = seen_revision_};
   needs_marker_ = false;
   frame.start_time = context_.runtime.get_time();
-  ++write_count_;
+  if (write_count_++ == 0) busy_start_time_ = frame.start_time;
   context_.device.write(
       get_segment(frame.address), get_segment_offset(frame.address),
       encode_frame(header, frame.payloads, frame.records, context_.options.block_bytes),
@@ -130,7 +130,13 @@ void LogWriter::write_next_frame() {
 void LogWriter::finish_write(uint64_t sequence, const Status& status) {
   if (!status) return context_.report_failure(status.error());
   --write_count_;
-  frames_[sequence - durable_sequence_ - 1].is_written = true;
+  Frame& written = frames_[sequence - durable_sequence_ - 1];
+  written.is_written = true;
+  const TimePoint now = context_.runtime.get_time();
+  ++statistics_.write_count;
+  statistics_.byte_count += get_padded_size(written.unpadded_size);
+  statistics_.latency_sum += now - written.start_time;
+  statistics_.busy_time += now - std::exchange(busy_start_time_, now);
   while (!frames_.empty() && frames_.front().is_written) {
     Frame frame = std::move(frames_.front());
     frames_.pop_front();

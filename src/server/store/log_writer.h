@@ -44,6 +44,7 @@ class LogWriter {
   [[nodiscard]] int64_t get_spare_bytes() const;
   // Returns for how long the oldest frame that is not durable has been written or has waited.
   [[nodiscard]] Duration get_oldest_pending_age() const;
+  [[nodiscard]] const DiskWriteStatistics& get_statistics() const { return statistics_; }
 
  private:
   struct Frame {
@@ -85,6 +86,8 @@ class LogWriter {
   uint64_t durable_bytes_ = 0;
   bool is_write_scheduled_ = false;
   bool is_paused_ = false;
+  DiskWriteStatistics statistics_;
+  TimePoint busy_start_time_;  // Of the busy time that `statistics_` does not have yet.
 
   Revision seen_revision_ = 0;
   bool needs_marker_ = false;  // No frame header has the current watermark and revision yet.

@@ -16,7 +16,7 @@ Result<std::unique_ptr<Store>> open_disk(Runtime& runtime, const StoreOptions& o
                                          const std::filesystem::path& path, uint64_t cache_bytes) {
   auto lock = store::claim_data_directory(path, options.cluster_id, options.server_id);
   SEAMFS_RETURN_IF_ERROR(lock);
-  auto index = store::open_rocksdb_index(runtime, path / "index", cache_bytes / 16);
+  auto index = store::open_rocksdb_index(runtime, path, cache_bytes / 16);
   SEAMFS_RETURN_IF_ERROR(index);
   auto device = store::open_file_device(runtime, path / "segments", std::move(*lock));
   SEAMFS_RETURN_IF_ERROR(device);

@@ -4,6 +4,7 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include <charconv>
 #include <climits>
 
 #include "shared/common/durable_file.h"
@@ -102,6 +103,39 @@ Result<DiskSpace> PosixFile::get_disk_space() const {
 Result<PosixFile> create_directory_durably(const fs::path& path) {
   SEAMFS_RETURN_IF_ERROR(create_synced_directories(path));
   return PosixFile::open(path, O_RDONLY | O_DIRECTORY);
+}
+
+fs::path PosixFile::get_numbered_path(uint64_t number, std::string_view suffix) const {
+  return path_ / fmt::format("{:012}{}", number, suffix);
+}
+
+Result<PosixFile> create_quarantine_directory(const fs::path& data_directory) {
+  for (uint64_t number = 1;; ++number) {
+    const fs::path path = data_directory / "damaged" / std::to_string(number);
+    if (access(path.c_str(), F_OK) != 0) return create_directory_durably(path);
+  }
+}
+
+Status remove_directory(const fs::path& path) {
+  std::error_code error;
+  fs::remove_all(path, error);
+  if (error) return make_file_error(error.value(), "delete", path);
+  return {};
+}
+
+std::optional<uint64_t> parse_file_number(const fs::path& path) {
+  const std::string text = path.stem();
+  uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc() || end != text.data() + text.size()) return std::nullopt;
+  return number;
+}
+
+Result<uint64_t> measure_file(const fs::path& path) {
+  std::error_code error;
+  const uint64_t size = fs::file_size(path, error);
+  if (error) return make_file_error(error.value(), "measure", path);
+  return size;
 }
 
 Status rename_file(const fs::path& source, const fs::path& target) {

@@ -3,6 +3,7 @@
 #include <sys/uio.h>
 
 #include <filesystem>
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -36,6 +37,9 @@ class PosixFile {
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  // Returns the path of a numbered file in this directory.
+  [[nodiscard]] std::filesystem::path get_numbered_path(uint64_t number,
+                                                        std::string_view suffix) const;
 
  private:
   PosixFile(int descriptor, std::filesystem::path path)
@@ -49,6 +53,14 @@ class PosixFile {
 
 // Creates the directory and its parents durably if they are missing, and opens it.
 Result<PosixFile> create_directory_durably(const std::filesystem::path& path);
+// Creates a new directory below `data_directory`/damaged, for files that may have the only copy
+// of some data although the store cannot use them.
+Result<PosixFile> create_quarantine_directory(const std::filesystem::path& data_directory);
+// Removes the directory with its contents, if it exists.
+Status remove_directory(const std::filesystem::path& path);
+// The inverse of PosixFile::get_numbered_path().
+std::optional<uint64_t> parse_file_number(const std::filesystem::path& path);
+Result<uint64_t> measure_file(const std::filesystem::path& path);
 Status rename_file(const std::filesystem::path& source, const std::filesystem::path& target);
 Result<std::vector<std::filesystem::path>> list_directory(const std::filesystem::path& path);
 

@@ -1,172 +1,188 @@
 #include "server/store/rocksdb_index.h"
 
-#include <rocksdb/db.h>
-#include <rocksdb/filter_policy.h>
-#include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include <array>
+#include <algorithm>
 #include <atomic>
-#include <cstdio>
+#include <shared_mutex>
 
-#include "server/store/posix_file.h"
+#include "server/store/index_database.h"
 #include "server/store/worker_pool.h"
+#include "shared/common/interruptible_sleep.h"
 
 namespace seamfs::store {
 namespace {
 
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
 // The size of a file whose deletion lets checkpoints continue on a full file system.
 constexpr uint64_t kReserveFileBytes = 16 * kMiB;
-constexpr Duration kNoSpaceRetryDelay = std::chrono::milliseconds(200);
+constexpr Duration kNoSpaceRetryDelay = 200ms;
+constexpr size_t kReadThreadCount = 8;
+// Each verification of the database and the journal is followed by a pause of at least this
+// interval, and of this multiple of its duration.
+constexpr Duration kMinVerificationInterval = 10s;
+constexpr int kVerificationPauseFactor = 1000;
 
-// RocksDB's own recovery from ENOSPC waits for more free space than a checkpoint needs, and
-// makes Resume() fail meanwhile.
-class ManualRecoveryListener final : public rocksdb::EventListener {
- public:
-  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*error*/,
-                            bool* auto_recovery) override {
-    *auto_recovery = false;
-  }
-};
-
-// Replaces RocksDB's log file, whose writer fails an assertion after ENOSPC. Errors that matter
-// also arrive as a status, so these lines are only for debugging.
-class DebugLogger final : public rocksdb::Logger {
- public:
-  DebugLogger() : Logger(rocksdb::WARN_LEVEL) {}
-
-  using Logger::Logv;
-  void Logv(const char* format, va_list arguments) override {
-    std::array<char, 1024> line{};
-    std::vsnprintf(line.data(), line.size(), format, arguments);
-    spdlog::debug("rocksdb: {}", line.data());
-  }
-};
-
-rocksdb::Options make_database_options(uint64_t block_cache_bytes) {
-  rocksdb::BlockBasedTableOptions table;
-  table.block_cache = rocksdb::NewLRUCache(block_cache_bytes, 2);
-  table.cache_index_and_filter_blocks = true;
-  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
-
-  rocksdb::Options options;
-  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
-  options.create_if_missing = true;
-  options.compression = rocksdb::kNoCompression;  // The rows are varints and checksums.
-  // Each checkpoint spans the whole key space, so a small first level keeps compactions small.
-  options.level_compaction_dynamic_level_bytes = true;
-  options.max_bytes_for_level_base = 32 * kMiB;
-  options.target_file_size_base = 8 * kMiB;
-  // These keep the time to open, and the memory, independent of the database's size and age.
-  options.max_manifest_file_size = 8 * kMiB;
-  options.max_open_files = 256;
-  options.skip_stats_update_on_db_open = true;
-  options.allow_fallocate = false;
-  options.avoid_flush_during_shutdown = true;
-  options.info_log = std::make_shared<DebugLogger>();
-  options.stats_dump_period_sec = 0;
-  options.stats_persist_period_sec = 0;
-  options.listeners.push_back(std::make_shared<ManualRecoveryListener>());
-  return options;
-}
+Status ignore_batch(const IndexBatch& /*batch*/) { return {}; }
 
 class RocksdbIndex final : public Index {
  public:
-  RocksdbIndex(Runtime& runtime, PosixFile directory)
-      : runtime_(runtime), directory_(std::move(directory)) {}
+  RocksdbIndex(Runtime& runtime, PosixFile root, PosixFile journal_directory,
+               uint64_t block_cache_bytes)
+      : runtime_(runtime),
+        root_(std::move(root)),
+        database_path_(root_.get_path() / "index"),
+        block_cache_bytes_(block_cache_bytes),
+        journal_(std::move(journal_directory)) {}
   ~RocksdbIndex() override { is_stopping_ = true; }
 
-  Status open(uint64_t block_cache_bytes) {
+  Status open() {
+    SEAMFS_RETURN_IF_ERROR(journal_.load_files());
+    last_commit_ = journal_.get_last_commit();
     adjust_reserve_file();
-    rocksdb::DB* database = nullptr;
-    const rocksdb::Status status = rocksdb::DB::Open(make_database_options(block_cache_bytes),
-                                                     directory_.get_path(), &database);
-    database_.reset(database);
-    return convert_status(status);
+    if (const Status status = open_database(); !status) {
+      SEAMFS_RETURN_IF_ERROR(rebuild_database(status.error()));
+    }
+    if (!journal_.has_snapshot()) write_snapshot();
+    SEAMFS_RETURN_IF_ERROR(failure_);
+    maintainer_ = std::jthread([this](const std::stop_token& stop) { run_maintenance(stop); });
+    return {};
   }
 
-  Result<std::optional<std::string>> get(const std::string& key) override {
-    std::string value;
-    const rocksdb::Status status = database_->Get({}, key, &value);
-    if (status.IsNotFound()) return std::nullopt;
-    SEAMFS_RETURN_IF_ERROR(convert_status(status));
-    return value;
+  [[nodiscard]] bool is_abandoned() const { return is_abandoned_; }
+
+  std::optional<IndexRows> read_cached(const IndexQuery& query) override {
+    const std::shared_lock lock(database_mutex_, std::try_to_lock);
+    if (!lock || !failure_) return std::nullopt;
+    Result<IndexRows> rows = database_->read_rows(query, /*may_block=*/false);
+    return rows ? std::optional(std::move(*rows)) : std::nullopt;
   }
 
-  Result<std::vector<IndexRow>> scan(const std::string& begin, const std::string& end,
-                                     size_t max_count) override {
-    std::vector<IndexRow> rows;
-    SEAMFS_RETURN_IF_ERROR(iterate_range(begin, end, [&](rocksdb::Iterator& iterator) {
-      for (iterator.Seek(begin); iterator.Valid(); iterator.Next()) {
-        rows.push_back({iterator.key().ToString(), iterator.value().ToString()});
-        if (rows.size() >= max_count) break;
-      }
-    }));
-    return rows;
+  void start_read(IndexQuery query, Callback<IndexRows> callback) override {
+    readers_.submit([this, query = std::move(query), callback = std::move(callback)]() mutable {
+      runtime_.submit_exclusive(
+          [rows = read_blocking(query), callback = std::move(callback)]() mutable {
+            callback(std::move(rows));
+          });
+    });
   }
 
-  Result<std::optional<std::string>> find_last_key(const std::string& begin,
-                                                   const std::string& end) override {
-    std::optional<std::string> key;
-    SEAMFS_RETURN_IF_ERROR(iterate_range(begin, end, [&](rocksdb::Iterator& iterator) {
-      iterator.SeekToLast();
-      if (iterator.Valid()) key = iterator.key().ToString();
-    }));
-    return key;
+  Result<IndexRows> read_blocking(const IndexQuery& query) override {
+    return run_with_repair([&] { return database_->read_rows(query, /*may_block=*/true); });
   }
 
   void commit(IndexBatch batch, Callback<void> callback) override {
     committer_.submit([this, batch = std::move(batch), callback = std::move(callback)]() mutable {
-      runtime_.run_exclusive([status = write_batch(std::move(batch)),
+      runtime_.run_exclusive([status = write_commit(std::move(batch)),
                               callback = std::move(callback)]() mutable { callback(status); });
     });
   }
 
  private:
-  Status convert_status(const rocksdb::Status& status) const {
-    if (status.ok()) return {};
-    const int code = status.IsCorruption() ? EBADMSG : status.IsNoSpace() ? ENOSPC : EIO;
-    return make_error(code, "index {} failed: {}", directory_.get_path().string(),
-                      status.ToString());
+  // The journal is written first, so that after a crash the database may lack its last commit.
+  Status open_database() {
+    database_ = std::make_unique<IndexDatabase>(database_path_);
+    SEAMFS_RETURN_IF_ERROR(database_->open(block_cache_bytes_));
+    const Result<uint64_t> commit = database_->get_last_commit();
+    SEAMFS_RETURN_IF_ERROR(commit);
+    if (*commit >= last_commit_) {
+      last_commit_ = *commit;
+      return {};
+    }
+    if (*commit + 1 < last_commit_ || database_->get_stored_bytes() == 0) {
+      return make_error(EBADMSG, "index {} has only {} of {} checkpoints", database_path_.string(),
+                        *commit, last_commit_.load());
+    }
+    return journal_.read_commit(last_commit_, [this](const IndexBatch& batch) {
+      return database_->write_commit(last_commit_, batch);
+    });
   }
 
-  template <typename Function>
-  Status iterate_range(const rocksdb::Slice& begin, const rocksdb::Slice& end, Function iterate) {
-    if (begin.compare(end) >= 0) return {};
-    rocksdb::ReadOptions options;
-    options.iterate_lower_bound = &begin;
-    options.iterate_upper_bound = &end;
-    const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
-    iterate(*iterator);
-    return convert_status(iterator->status());
+  // Runs `operation` on the database. If that is damaged, rebuilds it and runs `operation` again.
+  template <typename Operation>
+  std::invoke_result_t<Operation> run_with_repair(Operation operation) {
+    std::shared_lock shared_lock(database_mutex_);
+    SEAMFS_RETURN_IF_ERROR(failure_);
+    auto result = operation();
+    if (result || (result.error().code != EBADMSG && result.error().code != EIO)) return result;
+    const uint64_t rebuild_count = rebuild_count_;
+    shared_lock.unlock();
+    ++waiting_rebuild_count_;
+    const std::lock_guard exclusive_lock(database_mutex_);
+    --waiting_rebuild_count_;
+    if (rebuild_count_ == rebuild_count) failure_ = rebuild_database(result.error());
+    SEAMFS_RETURN_IF_ERROR(failure_);
+    return operation();
   }
 
-  // A write batch goes into one memtable, and a flush installs a memtable atomically.
-  Status write_batch(IndexBatch batch) {
+  // Deletes the database only after the whole journal has been verified. The number of the last
+  // commit is written last, so that the next start repeats an interrupted rebuild.
+  Status rebuild_database(const Error& cause) {
+    ++rebuild_count_;
+    if (cause.code == ENOSPC) return std::unexpected(cause);
+    database_.reset();
+    if (const Status history = journal_.read_history(last_commit_, ignore_batch); !history) {
+      const Error error{cause.code, fmt::format("{}, and it cannot be rebuilt: {}", cause.message,
+                                                history.error().message)};
+      if (cause.code == EBADMSG && history.error().code == EBADMSG) {
+        SEAMFS_RETURN_IF_ERROR(abandon_files(error));
+      }
+      return std::unexpected(error);
+    }
+    spdlog::warn("{}; rebuilding it from the log", cause.message);
+    const fs::path new_path = database_path_.string() + ".new";
+    SEAMFS_RETURN_IF_ERROR(remove_directory(database_path_));
+    SEAMFS_RETURN_IF_ERROR(remove_directory(new_path));
+    {
+      IndexDatabase database(new_path);
+      SEAMFS_RETURN_IF_ERROR(database.open(block_cache_bytes_));
+      SEAMFS_RETURN_IF_ERROR(journal_.read_history(
+          last_commit_, [&](const IndexBatch& batch) { return database.write_rows(batch); }));
+      SEAMFS_RETURN_IF_ERROR(database.write_commit(last_commit_, {}));
+    }
+    SEAMFS_RETURN_IF_ERROR(rename_file(new_path, database_path_));
+    SEAMFS_RETURN_IF_ERROR(root_.sync());
+    spdlog::info("rebuilt index {}; no data was lost", database_path_.string());
+    return open_database();
+  }
+
+  Status abandon_files(const Error& cause) {
+    const Result<PosixFile> target = create_quarantine_directory(root_.get_path());
+    SEAMFS_RETURN_IF_ERROR(target);
+    spdlog::error("{}; moving both to {}", cause.message, target->get_path().string());
+    const Status moved = rename_file(database_path_, target->get_path() / "index");
+    if (!moved && moved.error().code != ENOENT) return std::unexpected(moved.error());
+    SEAMFS_RETURN_IF_ERROR(root_.sync());
+    SEAMFS_RETURN_IF_ERROR(journal_.move_files(*target));
+    is_abandoned_ = true;
+    return {};
+  }
+
+  Status write_commit(IndexBatch batch) {
     // The memtable inserts ascending keys fastest.
     std::ranges::sort(batch, {}, &IndexChange::key);
-    rocksdb::WriteBatch changes;
-    for (const IndexChange& change : std::exchange(batch, {})) {
-      SEAMFS_RETURN_IF_ERROR(convert_status(change.value ? changes.Put(change.key, *change.value)
-                                                         : changes.Delete(change.key)));
-    }
-    rocksdb::WriteOptions options;
-    options.disableWAL = true;
-    rocksdb::Status status;
+    const uint64_t commit = last_commit_ + 1;
     while (true) {
-      adjust_reserve_file();
-      if (status.IsNoSpace()) status = database_->Resume();
-      if (status.ok()) status = database_->Write(options, &changes);
-      if (status.ok()) status = database_->Flush({});
-      if (!status.IsNoSpace() || is_stopping_) return convert_status(status);
+      Status journal_status;
+      const Status database_status = run_with_repair([&]() -> Status {
+        adjust_reserve_file();
+        if (last_commit_ < commit) journal_status = journal_.append_commit(commit, batch);
+        if (!journal_status) return {};
+        last_commit_ = commit;
+        return database_->write_commit(commit, batch);
+      });
+      const Status& status = journal_status ? database_status : journal_status;
+      if (status || status.error().code != ENOSPC || is_stopping_) return status;
       std::this_thread::sleep_for(kNoSpaceRetryDelay);
     }
   }
 
   void adjust_reserve_file() {
-    const std::filesystem::path path = directory_.get_path() / "reserve";
-    const Result<DiskSpace> space = directory_.get_disk_space();
+    const fs::path path = database_path_ / "reserve";
+    const Result<DiskSpace> space = root_.get_disk_space();
     if (!space) return;
     if (space->free_bytes < kReserveFileBytes) {
       if (unlink(path.c_str()) == 0) spdlog::warn("the disk is full: deleted {}", path.string());
@@ -175,23 +191,100 @@ class RocksdbIndex final : public Index {
     }
   }
 
+  void run_maintenance(const std::stop_token& stop) {
+    using Clock = std::chrono::steady_clock;
+    Clock::time_point verification_time;
+    do {
+      const Clock::time_point start_time = Clock::now();
+      if (start_time >= verification_time) {
+        verify_copies();
+        const Duration pause = (Clock::now() - start_time) * kVerificationPauseFactor;
+        verification_time = Clock::now() + std::max(pause, kMinVerificationInterval);
+      }
+      if (journal_.is_snapshot_due()) write_snapshot();
+    } while (sleep_unless_stopped(stop, 1s));
+  }
+
+  void verify_copies() {
+    const auto check_batch = [this](const IndexBatch& /*batch*/) { return check_cancellation(); };
+    Status journal_status;
+    const Status status = run_with_repair([&] {
+      journal_status = journal_.read_history(last_commit_, check_batch);
+      return database_->export_rows([&](uint64_t /*commit*/, IndexJournal::BatchSource list_rows) {
+        return list_rows(check_batch);
+      });
+    });
+    if (!status || journal_status || journal_status.error().code == ECANCELED) return;
+    spdlog::warn("{}; replacing it from the index", journal_status.error().message);
+    write_snapshot();
+  }
+
+  // A snapshot that fails is repeated by run_maintenance().
+  void write_snapshot() {
+    std::ignore = run_with_repair([this] {
+      Status database_status;
+      const Result<DiskSpace> space = root_.get_disk_space();
+      if (!space || space->free_bytes < 2 * database_->get_stored_bytes() + kReserveFileBytes) {
+        return database_status;
+      }
+      const auto write_rows = [&](uint64_t commit, IndexJournal::BatchSource list_rows) {
+        return journal_.write_snapshot(commit, [&](IndexJournal::BatchHandler write_batch) {
+          Status write_status;
+          Status status = list_rows([&](const IndexBatch& batch) {
+            write_status = check_cancellation();
+            if (write_status) write_status = write_batch(batch);
+            return write_status;
+          });
+          if (write_status) database_status = status;
+          return status;
+        });
+      };
+      const Status status = database_->export_rows(write_rows);
+      if (!status && status.error().code != ECANCELED) spdlog::warn("{}", status.error().message);
+      return database_status;
+    });
+  }
+
+  Status check_cancellation() const {
+    if (!is_stopping_ && waiting_rebuild_count_ == 0) return {};
+    return make_error(ECANCELED, "index maintenance was cancelled");
+  }
+
   Runtime& runtime_;
-  PosixFile directory_;
-  std::unique_ptr<rocksdb::DB> database_;
+  const PosixFile root_;
+  const fs::path database_path_;
+  const uint64_t block_cache_bytes_;
+  IndexJournal journal_;
+  std::atomic<uint64_t> last_commit_ = 0;
+
+  std::shared_mutex database_mutex_;  // Exclusive during a rebuild, which changes the next four.
+  std::unique_ptr<IndexDatabase> database_;
+  Status failure_;  // Of a rebuild. The database is unusable afterwards.
+  uint64_t rebuild_count_ = 0;
+  bool is_abandoned_ = false;
+
+  std::atomic<size_t> waiting_rebuild_count_ = 0;
   std::atomic<bool> is_stopping_ = false;
   WorkerPool committer_{"store-index", 1};
+  WorkerPool readers_{"store-lookup", kReadThreadCount};
+  std::jthread maintainer_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Index>> open_rocksdb_index(Runtime& runtime,
-                                                  const std::filesystem::path& directory,
+Result<std::unique_ptr<Index>> open_rocksdb_index(Runtime& runtime, const fs::path& data_directory,
                                                   uint64_t block_cache_bytes) {
-  Result<PosixFile> opened = create_directory_durably(directory);
-  SEAMFS_RETURN_IF_ERROR(opened);
-  auto index = std::make_unique<RocksdbIndex>(runtime, std::move(*opened));
-  SEAMFS_RETURN_IF_ERROR(index->open(block_cache_bytes));
-  return index;
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    Result<PosixFile> root = create_directory_durably(data_directory);
+    SEAMFS_RETURN_IF_ERROR(root);
+    Result<PosixFile> journal_directory = create_directory_durably(data_directory / "segments");
+    SEAMFS_RETURN_IF_ERROR(journal_directory);
+    auto index = std::make_unique<RocksdbIndex>(runtime, std::move(*root),
+                                                std::move(*journal_directory), block_cache_bytes);
+    const Status status = index->open();
+    if (status) return index;
+    if (!index->is_abandoned() || !is_first_attempt) return std::unexpected(status.error());
+  }
 }
 
 }  // namespace seamfs::store

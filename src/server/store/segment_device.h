@@ -42,6 +42,13 @@ class SegmentDevice {
   // Returns exactly `size` bytes. `inspector` may be empty.
   virtual void read(SegmentId segment, uint64_t offset, uint64_t size, Inspector inspector,
                     Callback<Buffer> callback) = 0;
+  // Durably gives the disk a new identity, and keeps the contents of the segments from `first` on
+  // where remove() does not affect them. They must not be written again.
+  virtual void record_loss(SegmentId first, Callback<void> callback) = 0;
+  // Returns, once each, segments that another program has deleted, replaced or shortened. One call
+  // checks the newest segments and a part of the others. Writes to a damaged segment that started
+  // before the callback may be lost.
+  virtual void check_segments(Callback<std::vector<SegmentId>> callback) = 0;
   // May be a fraction of a second out of date.
   [[nodiscard]] virtual DiskSpace get_space() const = 0;
 };

@@ -3,11 +3,11 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <charconv>
 #include <ranges>
 
 namespace seamfs::store {
@@ -20,16 +20,10 @@ constexpr std::string_view kRemovedSuffix = ".free";
 constexpr size_t kMaxOpenFileCount = 128;
 // Exceeds the spare segments plus those that the writes in progress can span.
 constexpr size_t kSyncedSegmentCount = 24;
+constexpr size_t kCheckedSegmentCount = 4096;
 constexpr Duration kRemovedFileLifetime = std::chrono::seconds(20);
 // Segments leave this much of the file system to the index.
 constexpr uint64_t kIndexHeadroomBytes = 32 * kMiB;
-
-std::optional<SegmentId> parse_segment_id(const std::string& text) {
-  SegmentId id = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), id);
-  return error == std::errc() && end == text.data() + text.size() ? std::optional(id)
-                                                                  : std::nullopt;
-}
 
 }  // namespace
 
@@ -39,12 +33,12 @@ Result<std::vector<SegmentDevice::SegmentInfo>> SegmentFiles::load_segments() {
   SEAMFS_RETURN_IF_ERROR(paths);
   std::vector<SegmentDevice::SegmentInfo> segments;
   for (const fs::path& path : *paths) {
-    const std::optional<SegmentId> id = parse_segment_id(path.stem());
+    const std::optional<SegmentId> id = parse_file_number(path);
     if (id && path.extension() == kRemovedSuffix) add_removed_file(path);
     if (!id || path.extension() != kSegmentSuffix) continue;
-    std::error_code error;
-    segments.push_back({*id, fs::file_size(path, error)});
-    if (error) return make_file_error(error.value(), "measure", path);
+    identities_[*id] = identify_file(*id);
+    segments.push_back({*id, identities_[*id].size});
+    if (identities_[*id].inode == 0) return make_file_error(errno, "measure", path);
   }
   std::ranges::sort(segments, {}, &SegmentDevice::SegmentInfo::id);
   for (size_t count = std::min(segments.size(), kSyncedSegmentCount); count > 0; --count) {
@@ -69,8 +63,72 @@ bool SegmentFiles::detect_direct_io() const {
   return file || file.error().code != EINVAL;
 }
 
-fs::path SegmentFiles::get_path(SegmentId segment, std::string_view suffix) const {
-  return directory_.get_path() / fmt::format("{:012}{}", segment, suffix);
+SegmentFiles::FileIdentity SegmentFiles::identify_file(SegmentId segment) const {
+  struct stat attributes{};
+  if (stat(directory_.get_numbered_path(segment, kSegmentSuffix).c_str(), &attributes) != 0)
+    return {};
+  return {attributes.st_ino, static_cast<uint64_t>(attributes.st_size)};
+}
+
+std::vector<SegmentId> SegmentFiles::check_segments() {
+  absl::btree_map<SegmentId, bool> segments;  // True for those that the log may still write.
+  {
+    const std::lock_guard lock(mutex_);
+    auto entry = identities_.lower_bound(next_checked_segment_);
+    for (; entry != identities_.end() && segments.size() < kCheckedSegmentCount; ++entry) {
+      segments[entry->first] = false;
+    }
+    next_checked_segment_ = entry != identities_.end() ? entry->first : 0;
+    auto newest = identities_.rbegin();
+    for (size_t count = std::min(identities_.size(), kSyncedSegmentCount); count > 0; --count) {
+      segments[(newest++)->first] = true;
+    }
+  }
+  std::vector<SegmentId> damaged_segments;
+  for (const auto& [segment, may_be_written] : segments) {
+    if (!update_identity(segment, may_be_written)) damaged_segments.push_back(segment);
+  }
+  return damaged_segments;
+}
+
+bool SegmentFiles::update_identity(SegmentId segment, bool may_be_written) {
+  FileIdentity current = identify_file(segment);
+  std::unique_lock lock(mutex_);
+  const FileIdentity previous = std::exchange(identities_[segment], current);
+  if (current.inode == previous.inode && current.size >= previous.size) return true;
+  lock.unlock();
+  // If this fails, so does the next write.
+  if (may_be_written &&
+      PosixFile::preallocate(directory_.get_numbered_path(segment, kSegmentSuffix),
+                             previous.size) &&
+      directory_.sync()) {
+    current = identify_file(segment);
+  }
+  lock.lock();
+  identities_[segment] = current;
+  // A deleted file would stay readable through its descriptor until the process ends.
+  open_files_.erase(segment);
+  return false;
+}
+
+Status SegmentFiles::preserve_segments(SegmentId first) {
+  if (const std::lock_guard lock(mutex_); identities_.lower_bound(first) == identities_.end()) {
+    return {};
+  }
+  const Result<PosixFile> target = create_quarantine_directory(directory_.get_path().parent_path());
+  SEAMFS_RETURN_IF_ERROR(target);
+  const auto paths = list_directory(directory_.get_path());
+  SEAMFS_RETURN_IF_ERROR(paths);
+  for (const fs::path& path : *paths) {
+    if (path.extension() != kSegmentSuffix || parse_file_number(path) < first) continue;
+    if (link(path.c_str(), (target->get_path() / path.filename()).c_str()) != 0) {
+      return make_file_error(errno, "link", path);
+    }
+  }
+  spdlog::warn(
+      "{} keeps the unusable part of the log. Delete it only after `seamfs status` exits with 0",
+      target->get_path().string());
+  return target->sync();
 }
 
 Status SegmentFiles::allocate_segment(SegmentId segment, uint64_t size) {
@@ -80,7 +138,12 @@ Status SegmentFiles::allocate_segment(SegmentId segment, uint64_t size) {
   if (!status) unlink(path->c_str());
   measure_space();
   SEAMFS_RETURN_IF_ERROR(status);
-  SEAMFS_RETURN_IF_ERROR(rename_file(*path, get_path(segment, kSegmentSuffix)));
+  SEAMFS_RETURN_IF_ERROR(rename_file(*path, directory_.get_numbered_path(segment, kSegmentSuffix)));
+  {
+    const FileIdentity identity = identify_file(segment);
+    const std::lock_guard lock(mutex_);
+    identities_[segment] = {identity.inode, size};
+  }
   // The segment exists now, so that a failure must not be retried as ENOSPC.
   if (const Status synced = directory_.sync(); !synced) {
     return std::unexpected(Error{EIO, synced.error().message});
@@ -96,7 +159,7 @@ Result<fs::path> SegmentFiles::take_free_file(SegmentId segment, uint64_t size) 
     return std::move(file.path);
   }
   measure_space();
-  fs::path path = get_path(segment, kRemovedSuffix);
+  fs::path path = directory_.get_numbered_path(segment, kRemovedSuffix);
   if (available_bytes_ < size + kIndexHeadroomBytes) return make_file_error(ENOSPC, "create", path);
   return path;
 }
@@ -105,10 +168,13 @@ void SegmentFiles::remove_segment(SegmentId segment) {
   {
     const std::lock_guard lock(mutex_);
     open_files_.erase(segment);
+    identities_.erase(segment);
   }
-  const fs::path path = get_path(segment, kSegmentSuffix);
-  const fs::path removed_path = get_path(segment, kRemovedSuffix);
-  if (rename_file(path, removed_path)) {
+  const fs::path path = directory_.get_numbered_path(segment, kSegmentSuffix);
+  const fs::path removed_path = directory_.get_numbered_path(segment, kRemovedSuffix);
+  // Reuse would overwrite the file for its other links too.
+  std::error_code error;
+  if (fs::hard_link_count(path, error) == 1 && rename_file(path, removed_path)) {
     add_removed_file(removed_path);
   } else if (unlink(path.c_str()) != 0 && errno != ENOENT) {
     spdlog::warn("{}", make_file_error(errno, "delete", path).error().message);
@@ -146,7 +212,7 @@ bool SegmentFiles::delete_unused_file() {
 Result<std::shared_ptr<const PosixFile>> SegmentFiles::open_segment(SegmentId segment) {
   if (const std::lock_guard lock(mutex_); open_files_.contains(segment))
     return open_files_[segment];
-  Result<PosixFile> opened = PosixFile::open(get_path(segment, kSegmentSuffix),
+  Result<PosixFile> opened = PosixFile::open(directory_.get_numbered_path(segment, kSegmentSuffix),
                                              O_RDWR | O_DSYNC | (is_direct_ ? O_DIRECT : 0));
   SEAMFS_RETURN_IF_ERROR(opened);
   auto file = std::make_shared<const PosixFile>(std::move(*opened));

@@ -30,6 +30,11 @@ class SegmentFiles {
   // Deletes one removed file if it is old or space is low. Returns whether it did.
   bool delete_unused_file();
   void measure_space();
+  // Links the segments from `first` on into a quarantine directory.
+  Status preserve_segments(SegmentId first);
+  // Checks that the newest segments, and a further part of the others, still have their files.
+  // Returns those that do not. Must not run concurrently with remove_segment().
+  std::vector<SegmentId> check_segments();
 
   [[nodiscard]] DiskSpace get_space() const;
   [[nodiscard]] bool is_direct() const { return is_direct_; }
@@ -41,7 +46,15 @@ class SegmentFiles {
     std::chrono::steady_clock::time_point removal_time;
   };
 
-  [[nodiscard]] std::filesystem::path get_path(SegmentId segment, std::string_view suffix) const;
+  // Both are 0 for a missing file.
+  struct FileIdentity {
+    uint64_t inode = 0;
+    uint64_t size = 0;
+  };
+
+  [[nodiscard]] FileIdentity identify_file(SegmentId segment) const;
+  // Returns false if the file is not the one that the previous call saw, or is shorter.
+  bool update_identity(SegmentId segment, bool may_be_written);
   [[nodiscard]] bool detect_direct_io() const;
   void add_removed_file(const std::filesystem::path& path);
   // Returns the path of a file for the segment, which may not exist yet.
@@ -55,6 +68,8 @@ class SegmentFiles {
   std::mutex mutex_;
   std::deque<RemovedFile> removed_files_;  // Oldest first.
   absl::btree_map<SegmentId, std::shared_ptr<const PosixFile>> open_files_;
+  absl::btree_map<SegmentId, FileIdentity> identities_;
+  SegmentId next_checked_segment_ = 0;
 };
 
 }  // namespace seamfs::store

@@ -54,6 +54,7 @@ std::vector<SegmentId> SegmentTable::take_dead_segments(SegmentId end, uint64_t 
   }
   for (const SegmentId segment : dead_segments) {
     segments_.erase(segment);
+    damage_.erase(segment);
     usage_rows_.erase({segment});
     chunks_.erase({segment});
   }
@@ -95,6 +96,40 @@ std::optional<SegmentId> SegmentTable::select_compaction_source(SegmentId end,
   }
   if (source) segments_[*source].selected_live_bytes = max_live_bytes + 1;
   return source;
+}
+
+SegmentId SegmentTable::get_last_live_segment() const {
+  const auto last = std::find_if(segments_.rbegin(), segments_.rend(),
+                                 [](const auto& entry) { return entry.second.live_bytes > 0; });
+  return last != segments_.rend() ? last->first : 0;
+}
+
+void SegmentTable::mark_damaged(SegmentId segment) {
+  const auto entry = segments_.find(segment);
+  if (entry != segments_.end() && entry->second.live_bytes > 0) ++damage_[segment];
+}
+
+void SegmentTable::mark_missing_segments(
+    const std::vector<SegmentDevice::SegmentInfo>& stored_segments) {
+  for (const auto& [segment, usage] : segments_) {
+    const auto stored =
+        std::ranges::lower_bound(stored_segments, segment, {}, &SegmentDevice::SegmentInfo::id);
+    if (stored == stored_segments.end() || stored->id != segment ||
+        stored->size < context_.options.segment_bytes) {
+      mark_damaged(segment);
+    }
+  }
+}
+
+std::optional<SegmentTable::Damage> SegmentTable::find_damage(SegmentId first) const {
+  const auto entry = damage_.lower_bound(first);
+  if (entry == damage_.end()) return std::nullopt;
+  return Damage{entry->first, entry->second};
+}
+
+void SegmentTable::clear_damage(Damage damage) {
+  const auto entry = damage_.find(damage.segment);
+  if (entry != damage_.end() && entry->second == damage.mark_count) damage_.erase(entry);
 }
 
 void SegmentTable::collect_changes(IndexBatch& batch) {

@@ -17,6 +17,11 @@ class SegmentTable final : public CheckpointedTable {
   // As a `frame_sequence`: replay does not repeat the change, so only a checkpoint persists it.
   static constexpr uint64_t kNotLogged = UINT64_MAX;
 
+  struct Damage {
+    SegmentId segment = 0;
+    uint64_t mark_count = 0;
+  };
+
   explicit SegmentTable(StoreContext& context);
 
   // Loads the checkpointed state.
@@ -43,10 +48,23 @@ class SegmentTable final : public CheckpointedTable {
   // A segment is returned again only after its live bytes have changed.
   std::optional<SegmentId> select_compaction_source(SegmentId end, uint64_t max_live_bytes);
 
+  // Records that live bytes of the segment may be corrupt or missing.
+  void mark_damaged(SegmentId segment);
+  // Marks the segments that have live bytes and are not whole in `stored_segments`, which ascend.
+  void mark_missing_segments(const std::vector<SegmentDevice::SegmentInfo>& stored_segments);
+  // Returns the first damaged segment from `first` on.
+  [[nodiscard]] std::optional<Damage> find_damage(SegmentId first) const;
+  // Has no effect if the segment was marked again after find_damage().
+  void clear_damage(Damage damage);
+  [[nodiscard]] bool is_damaged(SegmentId segment) const { return damage_.contains(segment); }
+  [[nodiscard]] size_t get_damaged_count() const { return damage_.size(); }
+
   [[nodiscard]] size_t get_segment_count() const { return segments_.size(); }
   [[nodiscard]] SegmentId get_last_segment() const {
     return segments_.empty() ? 0 : segments_.rbegin()->first;
   }
+  // Returns 0 if no segment has live bytes.
+  [[nodiscard]] SegmentId get_last_live_segment() const;
   [[nodiscard]] uint64_t get_live_bytes() const { return live_bytes_; }
 
   void collect_changes(IndexBatch& batch) override;
@@ -67,6 +85,7 @@ class SegmentTable final : public CheckpointedTable {
   StoreContext& context_;
   absl::btree_map<SegmentId, Usage> segments_;
   absl::flat_hash_map<SegmentId, Pin> pins_;
+  absl::btree_map<SegmentId, uint64_t> damage_;  // Counts the calls of mark_damaged().
   IndexTable<uint64_t> usage_rows_;
   IndexTable<std::vector<RowKey>> chunks_;
   uint64_t live_bytes_ = 0;

@@ -78,6 +78,15 @@ struct ChunkData {
   std::vector<SessionId> writers;  // One for each extent.
 };
 
+// Counters of the log's completed writes since the store was opened. Between two samples, the mean
+// latency is `latency_sum` / `write_count`, and the service rate is `byte_count` / `busy_time`.
+struct DiskWriteStatistics {
+  uint64_t write_count = 0;
+  uint64_t byte_count = 0;
+  Duration latency_sum{};  // From the submission of each write until it is durable.
+  Duration busy_time{};    // With at least one write in progress.
+};
+
 struct StoreStatistics {
   uint64_t capacity_bytes = 0;
   uint64_t free_bytes = 0;
@@ -86,6 +95,9 @@ struct StoreStatistics {
   uint64_t scrubbed_bytes = 0;
   uint64_t compacted_bytes = 0;
   bool is_scrubbing = false;
+  // Segments whose files are missing or short, or that have corrupt bytes which await repair.
+  uint64_t damaged_segment_count = 0;
+  DiskWriteStatistics disk_writes;
   Duration oldest_pending_age{};  // Of the oldest disk operation in progress; detects a hung disk.
 };
 
@@ -105,7 +117,8 @@ class Store {
 
   virtual ~Store() = default;
 
-  // Recovers the stored state. No other method may be called before it succeeds.
+  // Recovers the stored state. No other method may be called before it succeeds. If durable
+  // mutations are lost, each group has a shorter prefix, and the disk has a new identity.
   virtual void open(Observer observer, Callback<void> callback) = 0;
 
   // `on_durable` runs once this and all earlier mutations of the group are durable. Never fails

@@ -33,6 +33,12 @@ void assess_server(const ServerHealth& server, Health& health) {
         "server.",
         name, static_cast<double>(statistics.free_bytes()) / 1e9));
   }
+  if (statistics.damaged_segments() > 0) {
+    health.problems.push_back(fmt::format(
+        "{} has {} segment files with missing or corrupt data, and is repairing them from the "
+        "replicas. Do not stop another server, and do not empty a data directory.",
+        name, statistics.damaged_segments()));
+  }
   if (statistics.corrupt_chunks_total() > 0) {
     health.warnings.push_back(fmt::format(
         "{} found {} corrupt chunks and repaired {}. Check its disk, and run `seamfs scrub`.", name,
@@ -51,6 +57,7 @@ Health assess_health(const wire::ClusterStatus& status) {
 
   uint64_t serving_count = 0;
   uint64_t pending_chunk_count = 0;
+  uint64_t damaged_segment_count = 0;
   for (const auto& [id, server] : map.targets) {
     ServerHealth& entry = health.servers[id] = {.server = server};
     const auto statistics = status.target_statistics().find(id);
@@ -58,6 +65,7 @@ Health assess_health(const wire::ClusterStatus& status) {
     entry.statistics = statistics->second;
     serving_count += entry.statistics.serving_groups();
     pending_chunk_count += entry.statistics.resync_pending_chunks();
+    damaged_segment_count += entry.statistics.damaged_segments();
   }
   for (const auto& [id, group] : map.groups) {
     for (const auto& member : group.in_sync()) ++health.servers[member.target()].group_count;
@@ -79,7 +87,8 @@ Health assess_health(const wire::ClusterStatus& status) {
   // A group whose primary has just moved may be counted twice.
   const uint64_t inactive_count = map.groups.size() - std::min(serving_count, map.groups.size());
   health.is_serving = !map.groups.empty() && inactive_count == 0;
-  health.is_fully_replicated = !map.groups.empty() && health.degraded_group_count == 0;
+  health.is_fully_replicated =
+      !map.groups.empty() && health.degraded_group_count == 0 && damaged_segment_count == 0;
   if (inactive_count > 0) {
     health.problems.push_back(fmt::format(
         "{} groups do not serve, so reads and writes wait. They recover once two of their "

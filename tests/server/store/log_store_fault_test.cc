@@ -38,6 +38,20 @@ class LogStoreFaultTest : public testing::Test, protected SimulatedStore {
     return frame_index * round_up(kRecordBytes + 100, 512);
   }
 
+  void restart_with_loss() {
+    const DiskImage image = disk.get_image();
+    ASSERT_TRUE(restart());
+    EXPECT_NE(disk.get_disk_id(), image.disk_id);
+    EXPECT_EQ(disk.get_image().preserved_segments.size(), image.segments.size());
+  }
+
+  void remove_first_segment() {
+    crash();
+    DiskImage image = disk.get_image();
+    image.segments.erase(image.segments.begin());
+    disk.restore_image(std::move(image));
+  }
+
   void damage_first_segment(uint64_t offset) {
     crash();
     DiskImage image = disk.get_image();
@@ -46,17 +60,55 @@ class LogStoreFaultTest : public testing::Test, protected SimulatedStore {
   }
 };
 
-TEST_F(LogStoreFaultTest, RefusesToRollBackOverDamagedHeader) {
+TEST_F(LogStoreFaultTest, ReportsLossAndPreservesLogAfterDamagedHeader) {
   write_records(3);
   damage_first_segment(get_frame_offset(1) + 20);
-  EXPECT_EQ(restart().error().code, EBADMSG);
+  ASSERT_NO_FATAL_FAILURE(restart_with_loss());
+  EXPECT_TRUE(has_record(0));
+  EXPECT_EQ(store->list_chunks({0, kInode, 0}, 10).size(), 1);
+
+  const DiskId disk_id = disk.get_disk_id();
+  write_records(3);
+  ASSERT_TRUE(restart());
+  EXPECT_EQ(disk.get_disk_id(), disk_id);
+  EXPECT_TRUE(has_record(2));
 }
 
-TEST_F(LogStoreFaultTest, RefusesToRollBackOverDamagedRecordOfIdleLog) {
+TEST_F(LogStoreFaultTest, ReportsLossAfterDamagedRecordOfIdleLog) {
   write_records(1);
   simulation.run_for(100ms);
   damage_first_segment(sizeof(store::FrameHeader) + kRecordBytes + 2);
-  EXPECT_EQ(restart().error().code, EBADMSG);
+  restart_with_loss();
+}
+
+TEST_F(LogStoreFaultTest, ReportsLossOfMissingTailSegment) {
+  write_records(3);
+  simulation.run_for(100ms);
+  remove_first_segment();
+  restart_with_loss();
+}
+
+TEST_F(LogStoreFaultTest, ReportsChunksOfMissingSegmentUntilTheyAreRepaired) {
+  write_records(40);
+  simulation.run_for(3s);
+  remove_first_segment();
+  const DiskId disk_id = disk.get_disk_id();
+  ASSERT_TRUE(restart());
+  EXPECT_EQ(disk.get_disk_id(), disk_id);
+  EXPECT_EQ(store->get_statistics().damaged_segment_count, 1);
+  simulation.run_for(3s);
+  corrupt_chunks.clear();
+  simulation.run_for(3s);
+  EXPECT_EQ(store->get_statistics().damaged_segment_count, 1);
+
+  for (const ChunkId chunk : std::vector(corrupt_chunks)) {
+    Mutation repair = make_record(chunk.index);
+    repair.kind = Mutation::Kind::kReplaceChunk;
+    ASSERT_TRUE(append_durably(repair));
+  }
+  simulation.run_for(3s);
+  EXPECT_EQ(store->get_statistics().damaged_segment_count, 0);
+  for (uint64_t index = 0; index < 40; ++index) EXPECT_TRUE(has_record(index)) << index;
 }
 
 TEST_F(LogStoreFaultTest, ReplaysPastCorruptPayloadAndRepairsIt) {
@@ -82,7 +134,7 @@ TEST_F(LogStoreFaultTest, DetectsIndexOlderThanLog) {
   DiskImage image = disk.get_image();
   image.index_rows = old_rows;
   disk.restore_image(std::move(image));
-  EXPECT_EQ(restart().error().code, EBADMSG);
+  restart_with_loss();
 }
 
 TEST_F(LogStoreFaultTest, IgnoresPayloadThatImitatesFrame) {
@@ -113,6 +165,7 @@ TEST_F(LogStoreFaultTest, MergesReadsOfNeighboringChunksAndFailsOnlyTheCorruptOn
   write_records(3);
   damage_first_segment(get_frame_offset(1) + kRecordBytes / 2);
   ASSERT_TRUE(restart());
+  simulation.run_for(200ms);  // The allocation of the spare segments counts as operations too.
   const uint64_t initial_operation_count = disk.get_operation_count();
   std::map<uint64_t, Result<ChunkData>> results;
   for (const uint64_t index : {1, 2, 0}) {
@@ -162,6 +215,22 @@ TEST_F(LogStoreFaultTest, FailedWriteIsFinal) {
   disk.set_failed(false);
   EXPECT_FALSE(append_durably(make_record(2)));
   EXPECT_EQ(failures.size(), 1);
+}
+
+TEST_F(LogStoreFaultTest, CountsLatencyAndBusyTimeOfOverlappingWrites) {
+  simulation.run_for(1s);
+  disk.set_hung(true);
+  for (uint64_t index = 0; index < 2; ++index) {
+    store->append(make_record(index), {});
+    simulation.run_for(1s);
+  }
+  disk.set_hung(false);
+  ASSERT_TRUE(simulation.run_until([&] { return store->get_statistics().pending_bytes == 0; }));
+  const DiskWriteStatistics writes = store->get_statistics().disk_writes;
+  EXPECT_EQ(writes.write_count, 2);
+  EXPECT_EQ(writes.byte_count, get_frame_offset(2));
+  EXPECT_EQ(std::chrono::round<std::chrono::seconds>(writes.latency_sum), 3s);
+  EXPECT_EQ(std::chrono::round<std::chrono::seconds>(writes.busy_time), 2s);
 }
 
 TEST_F(LogStoreFaultTest, ReportsAgeOfHungWrite) {

@@ -153,6 +153,7 @@ class PropertyRun {
   }
 
   void crash_and_recover() {
+    const DiskId disk_id = subject_.disk.get_disk_id();
     while (random_.draw_boolean(0.3)) {
       subject_.start_opening();
       subject_.simulation.run_for(random_.draw_duration({}, 8ms));
@@ -160,6 +161,7 @@ class PropertyRun {
     const Status status = subject_.restart();
     ASSERT_TRUE(status) << status.error().message;
     read_count_ = 0;
+    EXPECT_EQ(subject_.disk.get_disk_id(), disk_id);
     EXPECT_GE(get_store().get_seen_revision(), durable_revision_);
     for (GroupId group_id = 0; group_id < kGroupCount; ++group_id) {
       Group& group = groups_[group_id];

@@ -147,14 +147,6 @@ TEST_P(RealDiskTest, RefusesForeignLockedOrNewerDirectory) {
   EXPECT_THAT(get_restart_error(), HasSubstr("is not empty"));
 }
 
-TEST_P(RealDiskTest, RefusesSegmentsWithoutIndex) {
-  ASSERT_EQ(get_restart_error(), "");
-  write_chunks(2, 1);
-  subject_.reset();
-  fs::remove_all(options_.data_directories[0] / "index");
-  EXPECT_THAT(get_restart_error(), HasSubstr("has no checkpoint"));
-}
-
 INSTANTIATE_TEST_SUITE_P(FileSystems, RealDiskTest, testing::Values("/var/tmp", "/dev/shm"));
 
 }  // namespace

@@ -37,6 +37,7 @@ class SegmentImage {
 struct DiskImage {
   std::map<store::SegmentId, SegmentImage> segments;
   std::vector<SegmentImage> removed_segments;  // Recycled with their stale bytes.
+  std::map<store::SegmentId, SegmentImage> preserved_segments;
   std::map<std::string, std::string> index_rows;
   DiskId disk_id = 0;  // 0 until the disk is formatted.
 };

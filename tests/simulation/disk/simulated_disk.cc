@@ -102,10 +102,27 @@ class SimulatedDisk::Device final : public store::SegmentDevice {
     start_operation({[](bool /*is_torn*/) { return Status(); }, std::move(complete)});
   }
 
+  void record_loss(SegmentId first, Callback<void> callback) override {
+    auto apply = [&disk = disk_, &image = disk_.image_, first](bool /*is_torn*/) {
+      disk.renew_disk_id();
+      image.preserved_segments.insert(image.segments.lower_bound(first), image.segments.end());
+      return Status();
+    };
+    start_operation({apply, std::move(callback)});
+  }
+
+  // No fault of the simulated disk removes a segment from a running store.
+  void check_segments(Callback<std::vector<SegmentId>> callback) override {
+    runtime_.defer([callback = std::move(callback)]() mutable { callback({}); });
+  }
+
   [[nodiscard]] store::DiskSpace get_space() const override {
     const uint64_t capacity_bytes = disk_.options_.capacity_bytes;
     return {capacity_bytes, capacity_bytes - std::min(capacity_bytes, disk_.get_used_bytes())};
   }
+
+  bool draw_cache_miss() { return disk_.random_() % 100 < disk_.options_.index_miss_percent; }
+  void count_blocking_read() { ++disk_.blocking_read_count_; }
 
   void start_operation(Operation operation) {
     if (generation_ == disk_.generation_) disk_.start_operation(runtime_, std::move(operation));
@@ -121,33 +138,31 @@ class SimulatedDisk::MemoryIndex final : public store::Index {
  public:
   MemoryIndex(Device& device, DiskImage& image) : device_(device), rows_(image.index_rows) {}
 
-  Result<std::optional<std::string>> get(const std::string& key) override {
-    const auto row = rows_.find(key);
-    return row == rows_.end() ? std::nullopt : std::optional(row->second);
+  std::optional<store::IndexRows> read_cached(const store::IndexQuery& query) override {
+    if (device_.draw_cache_miss()) return std::nullopt;
+    return find_rows(query);
   }
 
-  Result<std::vector<store::IndexRow>> scan(const std::string& begin, const std::string& end,
-                                            size_t max_count) override {
-    std::vector<store::IndexRow> rows;
-    for (auto row = rows_.lower_bound(begin);
-         row != rows_.end() && row->first < end && rows.size() < max_count; ++row) {
-      rows.push_back({row->first, row->second});
-    }
-    return rows;
+  // The rows are those of the start, which is the oldest state that a real read can return.
+  void start_read(store::IndexQuery query, Callback<store::IndexRows> callback) override {
+    auto complete = [rows = find_rows(query),
+                     callback = std::move(callback)](const Status& status) mutable {
+      if (!status) return callback(std::unexpected(status.error()));
+      callback(std::move(rows));
+    };
+    device_.start_operation({[](bool /*is_torn*/) { return Status(); }, std::move(complete)});
   }
 
-  Result<std::optional<std::string>> find_last_key(const std::string& begin,
-                                                   const std::string& end) override {
-    const auto next = rows_.lower_bound(end);
-    if (next == rows_.begin() || std::prev(next)->first < begin) return std::nullopt;
-    return std::prev(next)->first;
+  Result<store::IndexRows> read_blocking(const store::IndexQuery& query) override {
+    device_.count_blocking_read();
+    return find_rows(query);
   }
 
   void commit(store::IndexBatch batch, Callback<void> callback) override {
     auto apply = [&rows = rows_, batch = std::move(batch)](bool /*is_torn*/) mutable {
       for (store::IndexChange& change : batch) {
-        if (change.value) {
-          rows.insert_or_assign(std::move(change.key), std::move(*change.value));
+        if (!change.value.empty()) {
+          rows.insert_or_assign(std::move(change.key), std::move(change.value));
         } else {
           rows.erase(change.key);
         }
@@ -158,6 +173,20 @@ class SimulatedDisk::MemoryIndex final : public store::Index {
   }
 
  private:
+  [[nodiscard]] store::IndexRows find_rows(const store::IndexQuery& query) const {
+    using Kind = store::IndexQuery::Kind;
+    const std::string end = query.kind == Kind::kGet ? query.begin + '\0' : query.end;
+    auto row = rows_.lower_bound(query.kind == Kind::kLast ? end : query.begin);
+    if (query.kind == Kind::kLast && row != rows_.begin()) --row;
+    store::IndexRows rows;
+    for (; row != rows_.end() && row->first >= query.begin && row->first < end &&
+           rows.size() < query.max_count;
+         ++row) {
+      rows.push_back({row->first, row->second});
+    }
+    return rows;
+  }
+
   Device& device_;
   std::map<std::string, std::string>& rows_;
 };

@@ -20,6 +20,7 @@ struct SimulatedDiskOptions {
   Duration min_latency = std::chrono::microseconds(100);
   Duration max_latency = std::chrono::milliseconds(2);
   uint64_t capacity_bytes = 1024 * kGiB;
+  uint64_t index_miss_percent = 10;  // Of the index queries, those that need the disk.
   store::LogStoreOptions store = get_simulated_store_options();
 };
 
@@ -50,7 +51,7 @@ class SimulatedDisk {
   // detects it on a read or scrub. If it hits the last frames before a crash (within
   // LogStoreOptions::marker_delay), recovery takes them for a torn write, as from an old disk.
   bool corrupt_payload() { return corrupt_random_byte(true); }
-  // As corrupt_payload(), for a frame header or record. The next open() may fail with EBADMSG.
+  // As corrupt_payload(), for a frame header or record. The next open() may renew the disk ID.
   bool corrupt_metadata() { return corrupt_random_byte(false); }
   // While failed, operations complete with EIO.
   void set_failed(bool is_failed) { is_failed_ = is_failed; }
@@ -61,6 +62,8 @@ class SimulatedDisk {
   void set_capacity(uint64_t capacity_bytes) { options_.capacity_bytes = capacity_bytes; }
   [[nodiscard]] uint64_t get_used_bytes() const;
   [[nodiscard]] uint64_t get_operation_count() const { return next_operation_id_; }
+  // Returns the number of index reads that would have waited for the disk under the runtime lock.
+  [[nodiscard]] uint64_t get_blocking_read_count() const { return blocking_read_count_; }
 
  private:
   class Device;
@@ -82,6 +85,7 @@ class SimulatedDisk {
   DiskImage image_;
   std::map<uint64_t, Operation> operations_;  // In progress, by ID.
   uint64_t next_operation_id_ = 0;
+  uint64_t blocking_read_count_ = 0;
   uint64_t generation_ = 0;  // Counts crashes. Devices of an older generation have no effect.
   bool is_failed_ = false;
   bool is_hung_ = false;
