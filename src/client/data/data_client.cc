@@ -57,12 +57,8 @@ class SessionDataClient : public DataClient {
   void write(HandleId id, ExtentList extents, Callback<void> callback) override {
     const Handle* handle = find_handle(id, callback);
     if (handle == nullptr) return;
-    if (const Status status = handle->check_no_loss(); !status || extents.empty()) {
+    if (const Status status = handle->check_write(extents); !status || extents.empty()) {
       callback(status);
-    } else if (extents.front().offset >= kMaxFileBytes ||
-               extents.back().get_range().end > kMaxFileBytes) {
-      callback(make_error(EFBIG, "write beyond the maximum file size: offset={}",
-                          extents.front().offset));
     } else if (FileWriter& writer = handle->get_file().get_writer(); writer.try_write(extents)) {
       callback({});
     } else {
@@ -74,8 +70,11 @@ class SessionDataClient : public DataClient {
   void write_exclusive(HandleId id, ExtentList extents, Callback<void> callback) override {
     const Handle* handle = start_operation(id, callback);
     if (handle == nullptr) return;
-    if (const Status status = handle->check_no_loss(); !status) return callback(status);
-    handle->get_file().get_writer().write_exclusive(std::move(extents), std::move(callback));
+    if (const Status status = handle->check_write(extents); !status || extents.empty()) {
+      callback(status);
+    } else {
+      handle->get_file().get_writer().write_exclusive(std::move(extents), std::move(callback));
+    }
   }
 
   void append(HandleId id, Buffer data, bool is_lock_held, Callback<uint64_t> callback) override {
@@ -119,6 +118,13 @@ class SessionDataClient : public DataClient {
     } else {
       handle->get_file().get_reader().read(range, std::move(callback));
     }
+  }
+
+  void lease_for_external_cache(HandleId id, ByteRange piece, ExternalCache* cache,
+                                Callback<void> callback) override {
+    const Handle* handle = start_operation(id, callback);
+    if (handle == nullptr) return;
+    handle->get_file().get_external_leases().lease_piece(piece, cache, std::move(callback));
   }
 
   void read_when_saved(HandleId id, ByteRange range, Duration timeout,
@@ -183,6 +189,14 @@ class SessionDataClient : public DataClient {
     [[nodiscard]] const FileLayout& get_layout() const { return entry->file->get_layout(); }
     [[nodiscard]] Status check_no_loss() const {
       return entry->file->check_no_loss_since(loss_count);
+    }
+    [[nodiscard]] Status check_write(const ExtentList& extents) const {
+      if (!extents.empty() && (extents.front().offset >= kMaxFileBytes ||
+                               extents.back().get_range().end > kMaxFileBytes)) {
+        return make_error(EFBIG, "write beyond the maximum file size: offset={}",
+                          extents.front().offset);
+      }
+      return check_no_loss();
     }
   };
 

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/data/external_cache.h"
 #include "client/data/options.h"
 #include "client/data/routing/file_layout.h"
 #include "client/data/routing/session_view.h"
@@ -74,7 +75,7 @@ class DataClient {
   // `extents` are contiguous, from copy_to_extents(), and at most 4 MiB in total. Succeeds once
   // they are cached under write leases.
   virtual void write(HandleId handle, ExtentList extents, Callback<void> callback) = 0;
-  // As write(), but fails with EEXIST if another write has saved a byte of the range.
+  // As write(), but fails with EEXIST unless the whole range is a hole.
   virtual void write_exclusive(HandleId handle, ExtentList extents, Callback<void> callback) = 0;
   // Writes `data` at the end of the file, atomically across nodes, saves it and returns its offset.
   // With `is_lock_held` the caller has the file's APPEND lock, which keeps several calls adjacent.
@@ -90,6 +91,10 @@ class DataClient {
 
   // A coherent read (P6), short only at the end of the file.
   virtual void read(HandleId handle, ByteRange range, Callback<ReadResult> callback) = 0;
+  // Takes a read lease on `piece`, which is in one chunk, and tells `cache` when the lease begins
+  // and ends. All calls pass the same `cache`, which must outlive the session.
+  virtual void lease_for_external_cache(HandleId handle, ByteRange piece, ExternalCache* cache,
+                                        Callback<void> callback) = 0;
   // Waits until every byte of `range` is saved, then reads it. Fails with ETIMEDOUT.
   virtual void read_when_saved(HandleId handle, ByteRange range, Duration timeout,
                                Callback<ReadResult> callback) = 0;

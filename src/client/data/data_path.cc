@@ -99,7 +99,7 @@ void DataPath::handle_callback(const wire::DataResponse& response) {
       complete();
     } else if (is_revoke) {
       entry->file->get_leases().record_early_revoke(callback.lease_id(), range);
-      entry->file->get_writer().revoke(group, range, std::move(complete));
+      entry->file->revoke(group, range, std::move(complete));
     } else {
       flusher_.flush_range(inode, range, group, std::move(complete));
     }

@@ -102,7 +102,10 @@ void FileWriter::start_write(Write write) {
   write.id = next_write_id_++;
   Write& waiting = writes_.emplace_back(std::move(write));
   waiting.is_in_stream = is_predictable && speculator_.observe_write(range, is_leased);
-  if (is_leased) return check_hole(waiting);
+  if (is_leased) {
+    check_hole(waiting);
+    return;
+  }
   ++context_.statistics.lease_waits;
   if (const auto expired = rewrites_.record_unleased_write(range)) release_unused_range(*expired);
   request_missing_leases(waiting, {waiting.pinned_end, range.end});
@@ -112,27 +115,33 @@ void FileWriter::start_write(Write write) {
 void FileWriter::check_hole(Write& write) {
   if (write.hole_check != HoleCheck::kRequired) return;
   write.hole_check = HoleCheck::kRunning;
-  list_file_extents(
-      context_.router, scope_, layout_, get_written_range(write.extents), false,
-      [this, id = write.id, unpin_count = write.unpin_count](const Result<ExtentListing>& listing) {
-        const auto checked = std::ranges::find(writes_, id, &Write::id);
-        if (checked == writes_.end()) return;
-        checked->hole_check = HoleCheck::kRequired;
-        const bool is_hole = listing && listing->entries.empty();
-        if (!is_hole || (checked->unpin_count == unpin_count && context_.gate.is_open())) {
-          Write finished = std::move(*checked);
-          writes_.erase(checked);
-          if (is_hole) {
-            commit_write(finished);
-          } else {
-            release_unused_range(finished.leased_range);
-            finished.callback(listing ? make_error(EEXIST, "the range at offset={} has saved bytes",
-                                                   finished.leased_range.begin)
-                                      : std::unexpected(listing.error()));
-          }
-        }
-        advance_waiters();
-      });
+  list_file_extents(context_.router, scope_, layout_, get_written_range(write.extents), false,
+                    [this, id = write.id, unpin_count = write.unpin_count](const auto& listing) {
+                      handle_listing(id, unpin_count, listing);
+                      advance_waiters();
+                    });
+}
+
+void FileWriter::handle_listing(uint64_t write_id, int unpin_count,
+                                const Result<ExtentListing>& listing) {
+  const auto write = std::ranges::find(writes_, write_id, &Write::id);
+  if (write == writes_.end()) return;
+  const ByteRange range = get_written_range(write->extents);
+  bool is_hole = listing && listing->entries.empty();
+  cache_.for_each_unsaved_range(range, [&](ByteRange /*unsaved*/) { is_hole = false; });
+  if (is_hole && (write->unpin_count != unpin_count || !context_.gate.is_open())) {
+    write->hole_check = HoleCheck::kRequired;
+    return;
+  }
+  Write checked = std::move(*write);
+  writes_.erase(write);
+  if (is_hole) {
+    commit_write(checked);
+  } else {
+    release_unused_range(checked.leased_range);
+    checked.callback(listing ? make_error(EEXIST, "the range at offset={} has data", range.begin)
+                             : std::unexpected(listing.error()));
+  }
 }
 
 bool FileWriter::is_being_revoked(ByteRange piece) const {

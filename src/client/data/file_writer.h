@@ -23,8 +23,8 @@ class FileWriter : private Speculator::Listener {
   // `extents` are contiguous and not empty. An append passes the revision of the size that gave its
   // offset, and fails with EAGAIN if a truncation may have come between that and its leases.
   void write(ExtentList extents, std::optional<Revision> size_revision, Callback<void> callback);
-  // As write(), but fails with EEXIST if a byte of the range is saved already. The check and the
-  // write are under the same leases.
+  // As write(), but fails with EEXIST unless the whole range is a hole, as an append does too. The
+  // check and the write are under the same leases.
   void write_exclusive(ExtentList extents, Callback<void> callback);
   // As write(), if that would not have to wait. Otherwise returns false and leaves `extents`
   // intact.
@@ -67,6 +67,7 @@ class FileWriter : private Speculator::Listener {
   void admit_write(ExtentList extents, Write write);
   void start_write(Write write);
   void check_hole(Write& write);
+  void handle_listing(uint64_t write_id, int unpin_count, const Result<ExtentListing>& listing);
   [[nodiscard]] bool is_being_revoked(ByteRange piece) const;
   [[nodiscard]] uint64_t find_usable_end(ByteRange range) const;
   void pin_prefix(Write& write) const;

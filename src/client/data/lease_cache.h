@@ -12,6 +12,8 @@
 namespace seamfs::client {
 
 using StreamId = uint64_t;
+// Marks the read leases of ExternalLeases.
+inline constexpr StreamId kExternalCacheStream = UINT64_MAX;
 
 // The leases that this client holds on one file. Each mirrors the server's record exactly: it
 // changes only by the releases that are also sent.

@@ -25,6 +25,7 @@ OpenFile::OpenFile(const Context& context, const FileLayout& layout, SizeQueries
       layout_(layout),
       cache_(context.budget),
       leases_(context.router, layout_),
+      external_leases_(context, layout_, leases_),
       read_cache_(context, layout_, cache_, leases_),
       writer_(context, layout_, cache_, leases_, read_cache_, *this),
       reader_(context, layout_, cache_, read_cache_, sizes) {}
@@ -87,6 +88,11 @@ void OpenFile::get_size(Callback<FileSize> callback) {
   });
 }
 
+void OpenFile::revoke(GroupId group, ByteRange range, Task task) {
+  external_leases_.revoke(range, std::bind_front(&FileWriter::revoke, &writer_, group, range),
+                          std::move(task));
+}
+
 Status OpenFile::check_no_loss_since(uint64_t loss_count) const {
   if (loss_count == loss_count_ || !SEAMFS_RULE("P7")) return {};
   return std::unexpected(last_loss_);
@@ -122,6 +128,7 @@ void OpenFile::finish_flush(const std::vector<ByteRange>& ranges, const Status& 
   if (!status) {
     SEAMFS_COVER("client.flush_failed");
     ++loss_count_;
+    external_leases_.invalidate({ranges.front().begin, ranges.back().end}, [] {});
     const int code = status.error().code;
     last_loss_ = {code == ENOSPC || code == ESTALE ? code : EIO,
                   fmt::format("written bytes were lost: inode={} offset={}: {}", layout_.inode,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/data/external_leases.h"
 #include "client/data/file_reader.h"
 #include "client/data/file_writer.h"
 #include "client/data/held_locks.h"
@@ -16,11 +17,14 @@ class OpenFile : private FlushSource {
   FileWriter& get_writer() { return writer_; }
   FileReader& get_reader() { return reader_; }
   LeaseCache& get_leases() { return leases_; }
+  ExternalLeases& get_external_leases() { return external_leases_; }
   [[nodiscard]] uint64_t get_unsaved_byte_count() const { return cache_.get_unsaved_byte_count(); }
 
   // Runs `callback` with the offset once `data` is saved or lost.
   void append(Buffer data, bool is_lock_held, Callback<uint64_t> callback);
   void get_size(Callback<FileSize> callback);
+  // Gives up the leases of `group` on `range`, then runs `task`.
+  void revoke(GroupId group, ByteRange range, Task task);
 
   // Counts the flushes that failed.
   [[nodiscard]] uint64_t get_loss_count() const { return loss_count_; }
@@ -39,6 +43,7 @@ class OpenFile : private FlushSource {
   FileLayout layout_;
   FileCache cache_;
   LeaseCache leases_;
+  ExternalLeases external_leases_;
   ReadCache read_cache_;
   FileWriter writer_;
   FileReader reader_;

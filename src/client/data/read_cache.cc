@@ -87,7 +87,9 @@ void ReadCache::evict_range(ByteRange range) {
   cache_.erase_clean(range);
   leases_.release_ranges(layout_.get_group(range.begin), range, true,
                          [range](GroupId, const LeaseCache::Lease& lease) {
-                           return lease.is_write ? std::vector<ByteRange>{} : std::vector{range};
+                           const bool is_kept =
+                               lease.is_write || lease.stream == kExternalCacheStream;
+                           return is_kept ? std::vector<ByteRange>{} : std::vector{range};
                          });
 }
 

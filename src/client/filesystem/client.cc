@@ -177,6 +177,11 @@ void Client::read(HandleId handle, ByteRange range, Callback<ReadResult> callbac
   run_on_handle(handle, std::move(callback), &DataClient::read, range);
 }
 
+void Client::lease_for_external_cache(HandleId handle, ByteRange piece, ExternalCache* cache,
+                                      Callback<void> callback) {
+  run_on_handle(handle, std::move(callback), &DataClient::lease_for_external_cache, piece, cache);
+}
+
 void Client::read_when_saved(HandleId handle, ByteRange range, Duration timeout,
                              Callback<ReadResult> callback) {
   run_on_handle(handle, std::move(callback), &DataClient::read_when_saved, range, timeout);

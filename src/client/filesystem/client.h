@@ -93,6 +93,8 @@ class Client {
   void sync(HandleId handle, Callback<void> callback);
   void hint_writes(HandleId handle, const StridedRange& pattern);
   void read(HandleId handle, ByteRange range, Callback<ReadResult> callback);
+  void lease_for_external_cache(HandleId handle, ByteRange piece, ExternalCache* cache,
+                                Callback<void> callback);
   void read_when_saved(HandleId handle, ByteRange range, Duration timeout,
                        Callback<ReadResult> callback);
   void list_extents(HandleId handle, ByteRange range, bool is_coherent,

@@ -14,8 +14,8 @@ ByteRange get_needed(const Request& request) {
   return decode_range(request.message.lease().needed());
 }
 
-Access get_write_access(const Request& request) {
-  return {request.get_session(), request.get_inode(), true};
+Access get_access(const Request& request) {
+  return {request.get_session(), request.get_inode(), !request.message.lease().is_shared()};
 }
 
 }  // namespace
@@ -32,7 +32,7 @@ void LeaseService::handle_request(Request request) {
   const InodeId inode = request.get_inode();
   const ByteRange needed = get_needed(request);
   if (group_.can_grant(inode) && !is_needed_by_queue(inode, needed) &&
-      revoke_conflicts(get_write_access(request), needed)) {
+      revoke_conflicts(get_access(request), needed)) {
     grant(request);
   } else {
     queues_.push(std::move(request));
@@ -130,7 +130,7 @@ void LeaseService::process_queue(InodeId inode, WaitQueues::Queue& queue) {
   RangeSet needed_earlier;
   for (auto entry = queue.begin(); entry != queue.end();) {
     const ByteRange needed = get_needed(*entry);
-    if (needed_earlier.overlaps(needed) || !revoke_conflicts(get_write_access(*entry), needed)) {
+    if (needed_earlier.overlaps(needed) || !revoke_conflicts(get_access(*entry), needed)) {
       needed_earlier.insert(needed);
       ++entry;
       continue;
@@ -146,7 +146,7 @@ void LeaseService::mark_overwritable_requests(const Request& granted,
                                               WaitQueues::Queue& queue) const {
   const ByteRange needed = get_needed(granted);
   // Under an earlier lease, the session may have cached bytes that are older than the requests.
-  if (needed.empty() ||
+  if (needed.empty() || granted.message.lease().is_shared() ||
       !table_.list_conflicts({.inode = granted.get_inode(), .is_write = true}, needed).empty()) {
     return;
   }
@@ -196,7 +196,7 @@ void LeaseService::finish_revoke(LeaseKey key, ByteRange range) {
 }
 
 void LeaseService::grant(const Request& request) {
-  const Access access = get_write_access(request);
+  const Access access = get_access(request);
   const ByteRange needed = get_needed(request);
   const LeaseKey key{access.session, request.message.request_id()};
   if (const Status status = check_new_lease(key, 1); !status) {
@@ -207,7 +207,7 @@ void LeaseService::grant(const Request& request) {
   LeaseRegion region{pattern, RangeSet(crop_speculation(access, pattern, needed))};
   wire::DataResponse response;
   if (!region.empty()) {
-    add_lease({key, access.inode, true, std::move(region)}, *response.mutable_lease());
+    add_lease({key, access.inode, access.is_write, std::move(region)}, *response.mutable_lease());
   }
   request.respond(std::move(response));
 }
