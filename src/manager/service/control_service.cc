@@ -112,7 +112,7 @@ void ControlService::complete_batch() {
 }
 
 void ControlService::execute_server_report(const Request& request) {
-  const auto sender = servers_.find_sender(request.connection);
+  const auto sender = servers_.find_sender(request);
   if (!sender) return;
   const ManagerRequest& message = request.message;
   if (message.has_failure_report()) {
@@ -124,7 +124,7 @@ void ControlService::execute_server_report(const Request& request) {
   } else if (message.has_truncation()) {
     truncations_.handle_progress(*sender, message.truncation());
   } else {
-    const std::string reason = fmt::format("it does not answer server {}", *sender);
+    const std::string reason = fmt::format("it does not answer server {}", get_server_id(*sender));
     std::ignore = sessions_.evict_session(message.report_unresponsive().session(), reason);
   }
 }

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "shared/common/types.h"
 
@@ -10,22 +11,24 @@ namespace seamfs {
 
 inline constexpr Duration kFailureReportLifetime = std::chrono::milliseconds(1200);
 
-// Decides from the servers' reports about each other which one has failed (R2).
+// Decides from the targets' reports about each other which have failed (R2). The targets of a
+// server share its process and network, so reports are weighed between servers.
 class FailureDetector {
  public:
-  void add_report(ServerId reporter, ServerId suspect, TimePoint now);
-  // Drops the reports by and about `server`.
-  void remove_reports(ServerId server);
+  void add_report(TargetId reporter, TargetId suspect, TimePoint now);
+  // Drops the reports by and about `target`.
+  void remove_reports(TargetId target);
 
-  // Returns a server to mark down, if there is one. `is_unresponsive` tells whether the manager
-  // has lost contact with a server itself.
-  std::optional<ServerId> find_failed_server(TimePoint now,
-                                             const std::function<bool(ServerId)>& is_unresponsive);
+  // Returns targets of one server to mark down, or none. `is_unresponsive` tells whether the
+  // manager has lost contact with a server itself.
+  std::set<TargetId> find_failed_targets(TimePoint now,
+                                         const std::function<bool(ServerId)>& is_unresponsive);
 
  private:
+  // Between two targets, or two servers.
   struct Link {
-    ServerId suspect = 0;
-    ServerId reporter = 0;
+    uint32_t suspect = 0;
+    uint32_t reporter = 0;
     auto operator<=>(const Link&) const = default;
   };
   struct Report {
@@ -37,12 +40,15 @@ class FailureDetector {
     int suspect_count = 0;   // Servers that this one reports.
   };
   using DegreeMap = std::map<ServerId, Degree>;
+  using ReportMap = std::map<Link, Report>;
 
-  [[nodiscard]] std::optional<ServerId> find_confirmed_suspect(TimePoint now,
-                                                               const DegreeMap& degrees) const;
-  [[nodiscard]] std::optional<ServerId> find_broken_link_endpoint(const DegreeMap& degrees) const;
+  static std::optional<ServerId> find_confirmed_suspect(const ReportMap& reports, TimePoint now,
+                                                        const DegreeMap& degrees);
+  static std::optional<ServerId> find_broken_link_endpoint(const ReportMap& reports,
+                                                           const DegreeMap& degrees);
+  [[nodiscard]] std::set<TargetId> list_targets(ServerId server, bool includes_reporters) const;
 
-  std::map<Link, Report> reports_;
+  ReportMap reports_;  // Between targets.
 };
 
 }  // namespace seamfs

@@ -159,8 +159,12 @@ void Leader::check_heartbeat(const wire::ServerHeartbeat& heartbeat) {
   for (const Revision seen : {heartbeat.newest_seen_revision(), heartbeat.applied_revision()}) {
     refuse_service(RevisionCheck::compare_revisions(witness, seen, state_.head));
   }
-  if (!state_.head.is_serving() && state_.map.targets.contains(heartbeat.server())) {
-    revision_check_.record_server(heartbeat.server());
+  if (state_.head.is_serving()) return;
+  for (const wire::TargetReport& report : heartbeat.targets()) {
+    const TargetId target = make_target_id(heartbeat.server(), report.disk_index());
+    if (report.state() == wire::TargetReport::RUNNING && state_.map.targets.contains(target)) {
+      revision_check_.record_server(target);
+    }
   }
 }
 

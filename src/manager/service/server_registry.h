@@ -2,13 +2,17 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "manager/service/control_state.h"
 #include "manager/service/failure_detector.h"
 
 namespace seamfs {
 
-// The servers and groups of the map: registration, manager leases, failures and placement.
+// Outlasts an etcd election followed by a manager takeover.
+inline constexpr Duration kServerLease = std::chrono::seconds(10);
+
+// The servers, targets and groups of the map: registration, manager leases, failures and placement.
 class ServerRegistry {
  public:
   explicit ServerRegistry(ControlState& state) : state_(state) {}
@@ -17,19 +21,20 @@ class ServerRegistry {
   void load_group(const wire::Group& group) { state_.map.groups[group.id()] = group; }
 
   Status handle_heartbeat(const Request& request);
-  void handle_failure_report(ServerId sender, const wire::FailureReport& report);
-  void handle_in_sync_request(ServerId sender, const wire::InSyncRequest& request);
+  void handle_failure_report(TargetId sender, const wire::FailureReport& report);
+  void handle_in_sync_request(TargetId sender, const wire::InSyncRequest& request);
+  // These apply to all targets of the server.
   Status set_draining(ServerId id, bool is_draining);
   Status remove_server(ServerId id);
 
-  // Marks silent servers down and absent ones out. Called periodically.
+  // Marks the targets of silent servers down, and absent ones out. Called periodically.
   void check_timeouts();
-  // Acts on failure reports, and changes the groups if a server or an in-sync set has changed.
+  // Acts on failure reports, and changes the groups if a target or an in-sync set has changed.
   void update_groups();
 
-  // Returns the server whose current process uses the connection.
-  [[nodiscard]] std::optional<ServerId> find_sender(ConnectionId connection) const;
-  // True if every server that is up has applied `revision` or has lost its manager lease.
+  // Returns the target that sent `request`, unless its process has been replaced.
+  [[nodiscard]] std::optional<TargetId> find_sender(const Request& request) const;
+  // True if every target that is up has applied `revision` or has lost its manager lease.
   [[nodiscard]] bool is_revision_applied(Revision revision) const;
   // True if most servers are silent or all are down, which suggests that this manager is cut off.
   [[nodiscard]] bool is_majority_silent() const;
@@ -40,29 +45,57 @@ class ServerRegistry {
 
  private:
   // Times are active times. The default is the start of the term.
-  struct Server {
+  struct Target {
     metadata::TargetRecord record;
-    ConnectionId connection = 0;  // 0 until the first heartbeat of this term.
-    uint64_t connection_sequence = 0;
-    TimePoint heartbeat_time;
     Revision applied_revision = 0;
     wire::TargetStatistics statistics;
-    std::optional<TimePoint> recovery_time;  // When this process was last marked up again.
+    std::string failure;                     // Why its server does not run it.
+    std::optional<TimePoint> recovery_time;  // When this incarnation was last marked up again.
     TimePoint outage_start;                  // Of the series of failures that flap_count counts.
     TimePoint hold_down_end;
     int flap_count = 0;
-    std::map<ServerId, TimePoint> report_times;  // By reporter, while the server is down.
-    std::optional<TimePoint> conflict_time;      // Of the last heartbeat from a second process.
+    std::map<TargetId, TimePoint> report_times;  // By reporter, while the target is down.
+  };
+  struct Server {
+    // Never empty. Their records agree on the process: nonces, incarnation, address and host.
+    std::map<TargetId, Target> targets;
+    ConnectionId connection = 0;  // 0 until the first heartbeat of this term.
+    uint64_t connection_sequence = 0;
+    TimePoint heartbeat_time;
+    std::vector<wire::TargetReport> unknown_failed_disks;  // They have never been targets.
+    // A series of processes, each of which except the last ran only briefly.
+    int start_count = 0;
+    TimePoint first_start_time;
+    TimePoint last_start_time;
+    std::optional<TimePoint> conflict_time;  // Of the last heartbeat from a second process.
     std::string conflict_address;
+
+    [[nodiscard]] const metadata::TargetRecord& get_process_record() const {
+      return targets.begin()->second.record;
+    }
+    [[nodiscard]] bool is_up() const;
   };
 
-  Status start_incarnation(Server& server, const wire::ServerHeartbeat& heartbeat);
-  bool is_held_down(Server& server) const;
-  void mark_up(Server& server);
+  // Heartbeats, in server_heartbeats.cc.
+  Status admit_process(Server& server, const Request& request);
+  void start_incarnation(Server& server, const wire::ServerHeartbeat& heartbeat);
+  void assign_format_1_groups(const Server& server, const wire::ServerHeartbeat& heartbeat);
+  void update_targets(Server& server, const wire::ServerHeartbeat& heartbeat, bool is_new_process);
+  void apply_report(Target& target, const wire::TargetReport& report, bool is_new_process);
+  [[nodiscard]] bool is_crash_looping(const Server& server) const;
+
+  void fill_disk_status(const Server& server, wire::ClusterStatus& status) const;
+
+  bool is_held_down(Target& target) const;
+  void mark_up(Target& target);
+  void mark_down(Target& target, std::string_view reason);
   void mark_down(Server& server, std::string_view reason);
-  void save_server(const Server& server);
+  void update_out_state(Target& target);
+  void save_target(const Target& target);
   void save_group(const wire::Group& group);
   Result<Server*> find_server(ServerId id);
+  Target* find_target(TargetId id);
+  Server& get_server(const Target& target) { return servers_.at(target.record.target().server()); }
   [[nodiscard]] Duration get_silence(const Server& server) const;
   [[nodiscard]] bool is_disconnected(const Server& server) const;
   [[nodiscard]] bool is_unresponsive(const Server& server) const;

@@ -5,14 +5,18 @@ namespace seamfs {
 namespace {
 
 constexpr Duration kConflictReportPeriod = std::chrono::seconds(10);
+constexpr Duration kCrashLoopReportPeriod = std::chrono::seconds(60);
 
 }  // namespace
 
 void ServerRegistry::fill_capacity(wire::NamespaceReply& reply) const {
   for (const auto& [id, server] : servers_) {
-    if (server.record.target().is_out() || server.record.target().is_draining()) continue;
-    reply.set_total_bytes(reply.total_bytes() + server.statistics.capacity_bytes() / kReplicaCount);
-    reply.set_free_bytes(reply.free_bytes() + server.statistics.free_bytes() / kReplicaCount);
+    for (const auto& [target_id, target] : server.targets) {
+      if (target.record.target().is_out() || target.record.target().is_draining()) continue;
+      reply.set_total_bytes(reply.total_bytes() +
+                            target.statistics.capacity_bytes() / kReplicaCount);
+      reply.set_free_bytes(reply.free_bytes() + target.statistics.free_bytes() / kReplicaCount);
+    }
   }
 }
 
@@ -24,23 +28,46 @@ void ServerRegistry::fill_status(wire::ClusterStatus& status) const {
         servers_.size(), state_.context.options.initial_server_count, kReplicaCount));
   }
   for (const auto& [id, server] : servers_) {
-    const wire::Target& entry = server.record.target();
-    if (server.connection != 0) (*status.mutable_target_statistics())[id] = server.statistics;
-    if (entry.is_up() && (server.connection == 0 || is_unresponsive(server))) {
+    if (server.is_up() && (server.connection == 0 || is_unresponsive(server))) {
       status.add_problems(
           fmt::format("server {} sends no heartbeats: check its process and its network", id));
     }
-    if (!entry.is_up() && server.connection != 0 && !is_unresponsive(server)) {
-      status.add_problems(fmt::format(
-          "server {} reaches the manager but was reported as failed: check its disks and its "
-          "network to the other servers",
-          id));
+    if (is_crash_looping(server) && now - server.last_start_time < kCrashLoopReportPeriod) {
+      status.add_warnings(fmt::format(
+          "server {} has started {} times in a row, so its data is rebuilt elsewhere: read its log",
+          id, server.start_count));
     }
+    for (const auto& [target_id, target] : server.targets) {
+      (*status.mutable_target_directories())[target_id] = target.record.directory();
+    }
+    if (server.connection != 0) fill_disk_status(server, status);
     if (server.conflict_time && now - *server.conflict_time < kConflictReportPeriod) {
       status.add_problems(fmt::format(
           "the processes at {} and {} both use server ID {}: stop the second, or change its ID",
-          entry.address(), server.conflict_address, id));
+          server.get_process_record().target().address(), server.conflict_address, id));
     }
+  }
+}
+
+void ServerRegistry::fill_disk_status(const Server& server, wire::ClusterStatus& status) const {
+  for (const auto& [id, target] : server.targets) {
+    (*status.mutable_target_statistics())[id] = target.statistics;
+    if (target.record.target().is_up() || is_unresponsive(server)) continue;
+    if (!target.failure.empty()) {
+      (*status.mutable_target_failures())[id] = target.failure;
+      continue;
+    }
+    status.add_problems(
+        fmt::format("server {} reaches the manager but its disk {:?} was reported as failed: check "
+                    "that disk, and the "
+                    "network to the other servers",
+                    get_server_id(id), target.record.directory()));
+  }
+  if (is_unresponsive(server)) return;
+  for (const wire::TargetReport& report : server.unknown_failed_disks) {
+    status.add_warnings(fmt::format(
+        "server {} cannot use data directory {:?} ({:?}): correct that and restart the server",
+        server.get_process_record().target().server(), report.directory(), report.failure()));
   }
 }
 

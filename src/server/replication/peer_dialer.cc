@@ -1,5 +1,7 @@
 #include "server/replication/peer_dialer.h"
 
+#include "shared/cluster/target_address.h"
+
 namespace seamfs::replication {
 namespace {
 
@@ -24,7 +26,8 @@ void PeerDialer::set_peers(const PeerTable& peers) {
   });
   for (const auto& [id, target] : peers) {
     if (links_.contains(id)) continue;
-    connect(links_[id] = {.peer = {id, target->incarnation()}, .address = target->address()});
+    connect(
+        links_[id] = {.peer = {id, target->incarnation()}, .address = get_target_address(*target)});
   }
 }
 

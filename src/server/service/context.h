@@ -9,8 +9,9 @@
 
 namespace seamfs::server {
 
-// The parts of a storage server that its groups share.
+// The parts of a target that its groups share.
 struct ServerContext {
+  TargetId target = 0;
   Runtime& runtime;
   Store& store;
   Replicator& replicator;
@@ -28,7 +29,7 @@ struct ServerContext {
   }
 };
 
-// One group that this server leads at one lease epoch, as the group's components see it.
+// One group that this target leads at one lease epoch, as the group's components see it.
 class GroupContext {
  public:
   GroupContext(ServerContext& server_context, GroupId group, uint64_t epoch)

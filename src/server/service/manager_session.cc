@@ -1,7 +1,5 @@
 #include "server/service/manager_session.h"
 
-#include <spdlog/spdlog.h>
-
 #include "shared/cluster/revision_signature.h"
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
@@ -9,7 +7,6 @@
 namespace seamfs::server {
 namespace {
 
-constexpr size_t kMaxUnansweredHeartbeats = 64;
 constexpr int kResponsiveHeartbeatCount = 4;
 // Clock rates differ by at most 1%.
 constexpr int kUsableLeasePercent = 98;
@@ -36,43 +33,16 @@ MapChange describe_update(const wire::MapUpdate& update) {
 
 }  // namespace
 
-ManagerSession::ManagerSession(Runtime& runtime, Network& network, Store& store,
-                               const ServerOptions& options, Observer& observer)
-    : runtime_(runtime),
-      store_(store),
-      options_(options),
-      observer_(observer),
-      link_(runtime, network, options.manager_addresses, *this) {}
-
-void ManagerSession::start() {
-  process_nonce_ = runtime_.generate_random();
-  link_.start();
-}
-
-void ManagerSession::stop() {
-  link_.stop();
-  lease_end_ = TimePoint::min();
-}
-
 void ManagerSession::send_heartbeat() {
-  if (!link_.is_connected()) return;
   wire::ManagerRequest request;
-  request.set_request_id(++last_request_id_);
   wire::ServerHeartbeat& heartbeat = *request.mutable_heartbeat();
-  heartbeat.set_server(options_.id);
-  heartbeat.set_address(options_.advertised_address);
-  heartbeat.set_host(options_.host);
-  heartbeat.set_process_nonce(process_nonce_);
-  heartbeat.set_applied_revision(map_.revision);
   heartbeat.set_newest_seen_revision(store_.get_seen_revision());
-  wire::TargetReport& report = *heartbeat.add_targets();
-  report.set_disk_index(0);
+  wire::TargetReport& report = *heartbeat.add_targets() = observer_.make_report();
   report.set_applied_revision(map_.revision);
-  *report.mutable_statistics() = observer_.get_statistics();
-
-  if (unanswered_heartbeats_.size() == kMaxUnansweredHeartbeats) unanswered_heartbeats_.pop_front();
-  unanswered_heartbeats_.push_back({last_request_id_, runtime_.get_time()});
-  link_.send(std::move(request));
+  if (map_.revision == 0) {
+    for (const GroupId group : store_.list_groups()) report.add_stored_groups(group);
+  }
+  send(std::move(request));
 }
 
 bool ManagerSession::has_lease() const {
@@ -97,44 +67,20 @@ Status ManagerSession::record_creation_revision(Revision revision, uint64_t sign
   return {};
 }
 
-void ManagerSession::handle_manager_connect() {
-  min_snapshot_revision_ = store_.get_seen_revision();
-  is_manager_outdated_ = false;
-  unanswered_heartbeats_.clear();
-  send_heartbeat();
-}
-
-void ManagerSession::handle_manager_response(wire::ManagerResponse response) {
-  if (response.has_error()) {
-    handle_heartbeat_error(decode_error(response.error()));
-  } else if (is_manager_outdated_) {
-    SEAMFS_COVER("server.outdated_manager_ignored");
-  } else if (response.has_map_update()) {
+void ManagerSession::handle_response(const wire::ManagerResponse& response,
+                                     TimePoint heartbeat_time) {
+  if (response.has_map_update()) {
     apply_map_update(response.map_update());
   } else if (response.has_server()) {
-    handle_grant(response.request_id(), response.server());
+    handle_grant(response.server(), heartbeat_time);
   }
 }
 
-void ManagerSession::handle_heartbeat_error(const Error& error) {
-  if (error.code == EEXIST) {
-    observer_.handle_replacement(error);
-  } else if (std::exchange(last_logged_error_, error.message) != error.message) {
-    spdlog::warn("the manager refused a heartbeat: {}", error.message);
-  }
-}
-
-void ManagerSession::handle_grant(uint64_t request_id, const wire::ServerGrant& grant) {
-  const auto heartbeat =
-      std::ranges::find(unanswered_heartbeats_, request_id, &SentHeartbeat::request_id);
-  if (heartbeat == unanswered_heartbeats_.end() || incarnation_ == 0) return;
+void ManagerSession::handle_grant(const wire::ServerGrant& grant, TimePoint heartbeat_time) {
   const bool had_lease = has_lease();
   const Duration timeout = std::chrono::milliseconds(grant.timeout_ms());
-  lease_end_ = std::max(lease_end_, heartbeat->send_time + timeout * kUsableLeasePercent / 100);
-  responsive_until_ =
-      heartbeat->send_time + kResponsiveHeartbeatCount * options_.heartbeat_interval;
-  unanswered_heartbeats_.erase(unanswered_heartbeats_.begin(), std::next(heartbeat));
-  last_logged_error_.clear();
+  lease_end_ = std::max(lease_end_, heartbeat_time + timeout * kUsableLeasePercent / 100);
+  responsive_until_ = heartbeat_time + kResponsiveHeartbeatCount * options_.heartbeat_interval;
   last_grant_ = grant;
 
   if (scrub_generation_ && grant.scrub_generation() > *scrub_generation_) store_.start_scrub();
@@ -143,13 +89,6 @@ void ManagerSession::handle_grant(uint64_t request_id, const wire::ServerGrant& 
 }
 
 void ManagerSession::apply_map_update(const wire::MapUpdate& update) {
-  // The manager is deposed, or its etcd has lost changes (M3).
-  if (update.revision() < std::max(map_.revision, min_snapshot_revision_) && SEAMFS_RULE("M3")) {
-    spdlog::warn("ignoring a manager with an old map: revision={} seen_revision={}",
-                 update.revision(), store_.get_seen_revision());
-    is_manager_outdated_ = true;
-    return;
-  }
   MapChange change = describe_update(update);
   std::map<SessionId, wire::Session> previous_sessions;
   if (update.is_snapshot()) previous_sessions = std::move(map_.sessions);
@@ -158,21 +97,6 @@ void ManagerSession::apply_map_update(const wire::MapUpdate& update) {
     if (!map_.sessions.contains(id)) change.ended_sessions.push_back(id);
   }
   store_.raise_seen_revision(map_.revision);
-
-  const auto server = map_.targets.find(options_.id);
-  const uint64_t incarnation = server == map_.targets.end() ? 0 : server->second.incarnation();
-  if (incarnation == 0) {
-    spdlog::error("the manager's map lacks server {}: revision={}", options_.id, map_.revision);
-    return;
-  }
-  if (incarnation_ != 0 && incarnation != incarnation_) {
-    observer_.handle_replacement(
-        make_error(EEXIST, "another process runs as server {}: incarnation={} own_incarnation={}",
-                   options_.id, incarnation, incarnation_)
-            .error());
-    return;
-  }
-  incarnation_ = incarnation;
   observer_.handle_map_change(change);
   // The expiry completes once every primary has acknowledged that it refuses the session (L5).
   if (!change.expiring_sessions.empty()) send_heartbeat();

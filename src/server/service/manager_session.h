@@ -1,12 +1,13 @@
 #pragma once
 
-#include <deque>
+#include <optional>
 #include <vector>
 
 #include "server/service/options.h"
 #include "server/store/store.h"
 #include "shared/cluster/cluster_map.h"
-#include "shared/cluster/manager_link.h"
+#include "shared/common/runtime.h"
+#include "shared/protocol/control.pb.h"
 
 namespace seamfs::server {
 
@@ -20,9 +21,9 @@ struct MapChange {
   RangeSet deleted_inodes;
 };
 
-// A storage server's relationship with the manager: heartbeats, the manager lease (L6), the
-// cluster map, and the newest revision seen (M3).
-class ManagerSession : private ManagerLink::Listener {
+// A target's view of the manager: the manager lease (L6), the cluster map, and the newest revision
+// seen (M3). Its messages travel on the server's ManagerConnection.
+class ManagerSession {
  public:
   class Observer {
    public:
@@ -30,21 +31,21 @@ class ManagerSession : private ManagerLink::Listener {
     virtual void handle_map_change(const MapChange& change) = 0;
     // has_lease() has become true.
     virtual void handle_lease_start() = 0;
-    // Another process has registered with this server's ID.
-    virtual void handle_replacement(const Error& error) = 0;
-    [[nodiscard]] virtual wire::TargetStatistics get_statistics() const = 0;
+    virtual void send_to_manager(wire::ManagerRequest request) = 0;
+    // Returns the disk ID and the statistics.
+    [[nodiscard]] virtual wire::TargetReport make_report() const = 0;
   };
 
-  ManagerSession(Runtime& runtime, Network& network, Store& store, const ServerOptions& options,
-                 Observer& observer);
+  ManagerSession(Runtime& runtime, Store& store, const ServerOptions& options, Observer& observer)
+      : runtime_(runtime), store_(store), options_(options), observer_(observer) {}
 
-  // Requires an open store.
-  void start();
-  // Also releases the lease.
-  void stop();
+  // Sends this target's part of the server's next heartbeat.
   void send_heartbeat();
   // May lose the request.
-  void send(wire::ManagerRequest request) { link_.send(std::move(request)); }
+  void send(wire::ManagerRequest request) { observer_.send_to_manager(std::move(request)); }
+  // The first response is a snapshot that has this target's incarnation. `heartbeat_time` is when
+  // the last answered heartbeat was sent.
+  void handle_response(const wire::ManagerResponse& response, TimePoint heartbeat_time);
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   // While this is true, no session that the map shows as active can have lost its leases.
@@ -57,35 +58,18 @@ class ManagerSession : private ManagerLink::Listener {
   Status record_creation_revision(Revision revision, uint64_t signature);
 
  private:
-  struct SentHeartbeat {
-    uint64_t request_id = 0;
-    TimePoint send_time;
-  };
-
-  void handle_manager_connect() override;
-  void handle_manager_response(wire::ManagerResponse response) override;
-  void handle_heartbeat_error(const Error& error);
-  void handle_grant(uint64_t request_id, const wire::ServerGrant& grant);
+  void handle_grant(const wire::ServerGrant& grant, TimePoint heartbeat_time);
   void apply_map_update(const wire::MapUpdate& update);
 
   Runtime& runtime_;
   Store& store_;
   const ServerOptions& options_;
   Observer& observer_;
-  ManagerLink link_;
   ClusterMap map_;
-  uint64_t process_nonce_ = 0;
-  uint64_t incarnation_ = 0;
-  uint64_t last_request_id_ = 0;
-  std::deque<SentHeartbeat> unanswered_heartbeats_;
   TimePoint lease_end_ = TimePoint::min();
   TimePoint responsive_until_ = TimePoint::min();
   std::optional<uint64_t> scrub_generation_;
-  std::string last_logged_error_;
   wire::ServerGrant last_grant_;
-  // Of the current connection.
-  Revision min_snapshot_revision_ = 0;
-  bool is_manager_outdated_ = false;
 };
 
 }  // namespace seamfs::server

@@ -13,8 +13,8 @@ struct ServerOptions {
   std::string advertised_address;
   std::string host;  // The failure domain.
   std::vector<std::string> manager_addresses;
-  // Above this many bytes of queued requests and uncommitted flushes, clients are not read from.
-  // Read replies in progress have a budget of the same size.
+  // Above this many bytes of queued requests and uncommitted flushes, a target does not read from
+  // its clients. Read replies in progress have a budget of the same size.
   uint64_t max_pending_bytes = 256 * kMiB;
   // Also the period of the server's timeout checks.
   Duration heartbeat_interval = std::chrono::milliseconds(500);

@@ -61,7 +61,7 @@ void Primary::check_timeouts() {
 
 void Primary::update_groups() {
   for (const auto& [id, group] : server_.map.groups) {
-    if (group.lease_epoch() == 0 || group.primary() != server_.options.id) {
+    if (group.lease_epoch() == 0 || group.primary() != server_.target) {
       groups_.erase(id);
       continue;
     }

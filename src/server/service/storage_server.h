@@ -1,35 +1,49 @@
 #pragma once
 
+#include <deque>
 #include <functional>
-#include <memory>
+#include <vector>
 
-#include "server/service/options.h"
-#include "server/store/store.h"
-#include "shared/common/runtime.h"
-#include "shared/protocol/network.h"
+#include "server/service/manager_connection.h"
+#include "server/service/target_handle.h"
 
 namespace seamfs {
 
-// One storage server: its link to the manager, its replicas, and the primary's side of
-// data.proto. Every method except the constructor and destructor requires the runtime lock.
-class StorageServer {
+// One storage server process: a target for each disk, and their common connection and heartbeat
+// to the manager. Every method except the constructor and destructor requires the lock of
+// `runtime`, under which no disk is accessed.
+class StorageServer : private server::ManagerConnection::Observer {
  public:
-  // Called at most once, after a successful start. The process should then exit.
+  // Called at most once: no disk is left, or another process has replaced this one. The process
+  // should then exit.
   using FatalErrorHandler = std::function<void(const Error&)>;
 
-  // `store` is not open yet. The references must outlive this object.
-  StorageServer(Runtime& runtime, Network& network, Store& store, ServerOptions options,
+  // The references, also those in `disks`, must outlive this object.
+  StorageServer(Runtime& runtime, Network& network, std::vector<Disk> disks, ServerOptions options,
                 FatalErrorHandler handle_fatal_error);
-  ~StorageServer();
 
-  // Opens the store and listens. Succeeds without waiting for a manager.
-  void start(Callback<void> callback);
-  // All zero until start() has succeeded.
-  [[nodiscard]] wire::TargetStatistics get_statistics() const;
+  void start();
+  // Returns one report for each disk, at most one heartbeat interval old.
+  [[nodiscard]] std::vector<wire::TargetReport> list_reports() const;
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  void handle_manager_connect() override;
+  void handle_manager_response(wire::ManagerResponse response) override;
+  void handle_replacement(const Error& error) override { stop_after_error(error); }
+
+  void handle_report();
+  void start_heartbeats();
+  void run_periodic_work();
+  void send_heartbeat();
+  void stop_after_error(const Error& error);
+
+  const ServerOptions options_;
+  FatalErrorHandler handle_fatal_error_;  // Empty once it has been called.
+  server::ManagerConnection manager_;
+  std::deque<server::TargetHandle> targets_;
+  Timer open_timer_;
+  Timer periodic_timer_;
+  Timer report_timer_;
 };
 
 }  // namespace seamfs

@@ -63,7 +63,7 @@ Status check_identity(const fs::path& path, const toml::table& identity,
 }  // namespace
 
 Result<PosixFile> claim_data_directory(const fs::path& path, const std::string& cluster_id,
-                                       ServerId server_id) {
+                                       ServerId server_id, uint32_t disk_index) {
   Result<PosixFile> directory = create_directory_durably(path);
   SEAMFS_RETURN_IF_ERROR(directory);
   if (flock(directory->get_descriptor(), LOCK_EX | LOCK_NB) != 0) {
@@ -79,20 +79,38 @@ Result<PosixFile> claim_data_directory(const fs::path& path, const std::string& 
     return entry.filename() == "lost+found" || is_temporary;
   });
   if (entries->empty()) {
-    const toml::table identity{{"cluster_id", cluster_id}, {"server_id", server_id}};
+    const toml::table identity{
+        {"cluster_id", cluster_id}, {"server_id", server_id}, {"disk_index", disk_index}};
     SEAMFS_RETURN_IF_ERROR(write_identity(path, identity, /*is_migrated=*/false));
   } else if (std::ranges::count(*entries, path / kIdentityName) == 0) {
     return make_error(ENOTEMPTY, "data directory {} is not empty and has no {}", path.string(),
                       kIdentityName);
   }
-  const auto identity = read_identity(path);
+  auto identity = read_identity(path);
   SEAMFS_RETURN_IF_ERROR(identity);
   SEAMFS_RETURN_IF_ERROR(check_identity(path, *identity, cluster_id, server_id));
   if ((*identity)["format_version"] == 1) {
+    identity->insert("disk_index", disk_index);
     SEAMFS_RETURN_IF_ERROR(write_identity(path, *identity, /*is_migrated=*/true));
   }
   SEAMFS_RETURN_IF_ERROR(read_disk_id(path));
   return directory;
+}
+
+Result<std::optional<uint32_t>> read_disk_index(const fs::path& path) {
+  std::error_code error;
+  if (!fs::exists(path / kIdentityName, error)) {
+    if (error) return make_file_error(error.value(), "read", path / kIdentityName);
+    return std::nullopt;
+  }
+  const auto identity = read_identity(path);
+  SEAMFS_RETURN_IF_ERROR(identity);
+  if (!identity->contains("disk_index")) return std::nullopt;
+  const auto index = (*identity)["disk_index"].value<uint32_t>();
+  if (index.value_or(kMaxDisksPerServer) >= kMaxDisksPerServer) {
+    return make_error(EBADMSG, "{} has no valid disk_index", (path / kIdentityName).string());
+  }
+  return index;
 }
 
 Result<DiskId> read_disk_id(const fs::path& path) {

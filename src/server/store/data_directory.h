@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 
 #include "server/store/posix_file.h"
@@ -13,7 +14,11 @@ inline constexpr uint32_t kDiskFormatVersion = 2;
 // Locks `path` and checks its identity file, or writes one if the directory is missing or empty.
 // Migrates an identity of format 1. The lock lasts as long as the result.
 Result<PosixFile> claim_data_directory(const std::filesystem::path& path,
-                                       const std::string& cluster_id, ServerId server_id);
+                                       const std::string& cluster_id, ServerId server_id,
+                                       uint32_t disk_index);
+
+// Returns nothing for a directory that is missing, empty or of format 1.
+Result<std::optional<uint32_t>> read_disk_index(const std::filesystem::path& path);
 
 // The next two require a claimed directory.
 Result<DiskId> read_disk_id(const std::filesystem::path& path);

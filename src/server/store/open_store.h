@@ -4,7 +4,6 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "server/store/store.h"
 #include "shared/common/runtime.h"
@@ -12,18 +11,18 @@
 namespace seamfs {
 
 struct StoreOptions {
-  // One for each disk, in any order. Directories may be added.
-  std::vector<std::filesystem::path> data_directories;
+  std::filesystem::path data_directory;
   std::string cluster_id;
   ServerId server_id = 0;
-  // For the payload cache, the extent-map cache, write buffers and RocksDB, over all disks.
+  uint32_t disk_index = 0;  // Stored in a directory that has none yet.
+  // For the payload cache, the extent-map cache, write buffers and RocksDB.
   uint64_t memory_budget_bytes = kGiB;
-  // For the segments of each directory. Without it, the file system's free space is the limit.
+  // For the segments. Without it, the file system's free space is the limit.
   std::optional<uint64_t> capacity_limit_bytes;
 };
 
-// Locks the data directories, formats those that are missing or empty, and starts their I/O
-// threads. Blocks, so call it without the runtime lock; Store::open() then replays the log.
+// Locks the data directory, formats it if it is missing or empty, and starts its I/O threads.
+// Blocks, so call it without the runtime lock; Store::open() then replays the log.
 // Fails for a directory of another cluster or server, a newer format, and a directory that a
 // running server has locked. Destroy the store after `runtime` has stopped and before `runtime`
 // is destroyed.

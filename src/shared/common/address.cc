@@ -18,4 +18,18 @@ Result<HostAndPort> parse_address(std::string_view address) {
   return HostAndPort{std::string(host), port};
 }
 
+std::string make_endpoint_address(const std::string& socket_address, uint8_t endpoint_index) {
+  if (endpoint_index == 0) return socket_address;
+  return fmt::format("{}/{}", socket_address, endpoint_index);
+}
+
+EndpointAddress split_endpoint_address(std::string_view address) {
+  const size_t slash = address.rfind('/');
+  if (slash == std::string_view::npos) return {std::string(address)};
+  uint8_t index = 0;
+  const auto [end, error] = std::from_chars(address.begin() + slash + 1, address.end(), index);
+  if (error != std::errc() || end != address.end()) return {std::string(address)};
+  return {std::string(address.substr(0, slash)), index};
+}
+
 }  // namespace seamfs

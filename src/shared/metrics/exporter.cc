@@ -14,13 +14,19 @@ class CollectorAdapter : public prometheus::Collectable {
 
   std::vector<prometheus::MetricFamily> Collect() const override {
     std::vector<prometheus::MetricFamily> families;
+    std::map<std::string, size_t> family_indexes;
     for (const Metric& metric : collect_()) {
       prometheus::ClientMetric sample;
       sample.counter.value = sample.gauge.value = static_cast<double>(metric.value);
-      families.push_back({.name = metric.name,
-                          .type = metric.name.ends_with("_total") ? prometheus::MetricType::Counter
-                                                                  : prometheus::MetricType::Gauge,
-                          .metric = {sample}});
+      for (const auto& [name, value] : metric.labels) sample.label.push_back({name, value});
+      const auto [entry, is_new] = family_indexes.try_emplace(metric.name, families.size());
+      if (is_new) {
+        families.push_back({.name = metric.name,
+                            .type = metric.name.ends_with("_total")
+                                        ? prometheus::MetricType::Counter
+                                        : prometheus::MetricType::Gauge});
+      }
+      families[entry->second].metric.push_back(sample);
     }
     return families;
   }

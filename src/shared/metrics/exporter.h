@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -21,6 +22,7 @@ namespace seamfs {
 struct Metric {
   std::string name;
   uint64_t value = 0;
+  std::map<std::string, std::string> labels;
 };
 
 // Returns one metric, named `prefix` + field name, for each field of `statistics`, which must

@@ -9,7 +9,7 @@
 
 namespace seamfs::rpc {
 
-inline constexpr uint8_t kProtocolVersion = 1;
+inline constexpr uint8_t kProtocolVersion = 2;
 
 // The start of a frame, little-endian. The header and the payload follow it.
 struct FramePrefix {

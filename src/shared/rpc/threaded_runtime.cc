@@ -24,6 +24,7 @@ std::mt19937_64 create_random_engine() {
 
 ThreadedRuntime::ThreadedRuntime(EventLoop& timer_loop, EventLoop* task_loop)
     : random_engine_(create_random_engine()),
+      timer_loop_(timer_loop),
       task_loop_(task_loop),
       timer_descriptor_(timer_loop.get_context(),
                         timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)) {
@@ -96,6 +97,16 @@ void ThreadedRuntime::submit_exclusive(Task task) {
   }
 }
 
+void ThreadedRuntime::post(Task task) {
+  if (is_stopped_) return;
+  timer_loop_.post_task(
+      [this, task = std::move(task)]() mutable { run_exclusive(std::move(task)); });
+}
+
+void ThreadedRuntime::run_unless_stopped(Task task) const {
+  if (!is_stopped_.load(std::memory_order_relaxed)) task();
+}
+
 void ThreadedRuntime::run_submitted_tasks() {
   run_exclusive([this] {
     std::unique_lock submitted_lock(submitted_mutex_);
@@ -104,7 +115,7 @@ void ThreadedRuntime::run_submitted_tasks() {
     submitted_lock.unlock();
     if (tasks.size() >= kMinBusyTaskCount) busy_until_ = get_time() + kBusyPeriod;
     for (Task& task : tasks) {
-      std::exchange(task, nullptr)();
+      run_unless_stopped(std::exchange(task, nullptr));
       run_deferred_tasks();
     }
   });
@@ -118,7 +129,7 @@ void ThreadedRuntime::run_and_unlock(std::unique_lock<std::mutex> lock, Task tas
   std::exchange(task, nullptr)();
   run_deferred_tasks();
   for (; !output_tasks_.empty(); output_tasks_.pop_front()) {
-    std::exchange(output_tasks_.front(), nullptr)();
+    run_unless_stopped(std::exchange(output_tasks_.front(), nullptr));
     run_deferred_tasks();
   }
   lock_owner_.store({}, std::memory_order_relaxed);
@@ -139,7 +150,7 @@ void ThreadedRuntime::run_after_unlock(Task task) {
 void ThreadedRuntime::run_deferred_tasks() {
   // The tasks append to the vector.
   for (size_t index = 0; index < deferred_tasks_.size(); ++index) {
-    std::exchange(deferred_tasks_[index], nullptr)();
+    run_unless_stopped(std::exchange(deferred_tasks_[index], nullptr));
   }
   deferred_tasks_.clear();
 }
@@ -171,7 +182,7 @@ void ThreadedRuntime::wait_for_deadline() {
 
 void ThreadedRuntime::run_due_timers() {
   const TimePoint now = get_time();
-  while (!timers_.empty() && timers_.begin()->first.first <= now) {
+  while (!is_stopped_ && !timers_.empty() && timers_.begin()->first.first <= now) {
     timer_deadlines_.erase(timers_.begin()->first.second);
     timers_.extract(timers_.begin()).mapped()();
     run_deferred_tasks();

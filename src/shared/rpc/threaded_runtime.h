@@ -37,12 +37,15 @@ class ThreadedRuntime final : public Runtime {
   void run_exclusive(Task task) override { run_exclusive(std::move(task), Output::kHandedOver); }
   void run_exclusive(Task task, Output output);
   void submit_exclusive(Task task) override;
+  void post(Task task) override;
 
   // Returns the choice of the thread that holds the lock.
   [[nodiscard]] Output get_output_mode() const { return output_mode_; }
   void set_output_mode(Output output) { output_mode_ = output; }
   // Ends an event, for a task that handles several under one acquisition of the lock.
   void run_deferred_tasks();
+  // Requires the lock. No task runs after the current one.
+  void halt() { is_stopped_ = true; }
   // Waits for the running task. No task runs afterwards.
   void stop();
 
@@ -51,6 +54,7 @@ class ThreadedRuntime final : public Runtime {
 
   void run_and_unlock(std::unique_lock<std::mutex> lock, Task task, Output output);
   void run_submitted_tasks();
+  void run_unless_stopped(Task task) const;
   void check_lock_is_held() const;
   void wait_for_deadline();
   void run_due_timers();
@@ -69,6 +73,7 @@ class ThreadedRuntime final : public Runtime {
   std::shared_mutex after_unlock_mutex_;  // Shared while those tasks run, so that stop() can wait.
   std::mt19937_64 random_engine_;
 
+  EventLoop& timer_loop_;
   EventLoop* task_loop_;
   std::mutex submitted_mutex_;
   std::vector<Task> submitted_tasks_;

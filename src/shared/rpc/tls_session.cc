@@ -14,6 +14,7 @@ struct EncodedGreeting {
   uint8_t version = kProtocolVersion;
   uint8_t is_data_connection = 0;
   uint8_t encrypt_payload = 1;
+  uint8_t endpoint_index = 0;
 };
 
 // libssl exports traffic secrets only as key log lines: "LABEL client_random secret".
@@ -135,6 +136,7 @@ SessionParameters TlsSession::get_parameters() const {
       peer_greeting_.encrypt_payload) {
     parameters.secrets = secrets_;
   }
+  parameters.endpoint_index = peer_greeting_.endpoint_index;
   return parameters;
 }
 
@@ -157,7 +159,8 @@ Result<TlsSession::Progress> TlsSession::authenticate_peer() {
 Result<TlsSession::Progress> TlsSession::send_greeting() {
   const EncodedGreeting encoded{
       .is_data_connection = greeting_.traffic_class == TrafficClass::kData,
-      .encrypt_payload = greeting_.encrypt_payload};
+      .encrypt_payload = greeting_.encrypt_payload,
+      .endpoint_index = greeting_.endpoint_index};
   SSL_set_mode(session_.get(), SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
   const int size = SSL_write(session_.get(), &encoded, sizeof(encoded));
   return size > 0 ? Progress::kDone : classify_failure(size);
@@ -167,16 +170,18 @@ Result<TlsSession::Progress> TlsSession::receive_greeting() {
   EncodedGreeting encoded;
   const int size = SSL_read(session_.get(), &encoded, sizeof(encoded));
   if (size <= 0) return classify_failure(size);
-  const bool has_magic = size == sizeof(encoded) && encoded.magic == EncodedGreeting().magic;
+  // The greetings of other versions have other sizes.
+  const bool has_magic =
+      size > std::ssize(encoded.magic) && encoded.magic == EncodedGreeting().magic;
   if (has_magic && encoded.version != kProtocolVersion) {
     return make_error(EPROTO, "the peer has protocol version {}, expected {}", encoded.version,
                       kProtocolVersion);
   }
-  if (!has_magic || SSL_pending(session_.get()) != 0) {
+  if (!has_magic || size != sizeof(encoded) || SSL_pending(session_.get()) != 0) {
     return make_error(EPROTO, "the peer is not a SeamFS node: malformed greeting");
   }
   peer_greeting_ = {encoded.is_data_connection != 0 ? TrafficClass::kData : TrafficClass::kControl,
-                    encoded.encrypt_payload != 0};
+                    encoded.encrypt_payload != 0, encoded.endpoint_index};
   return Progress::kDone;
 }
 

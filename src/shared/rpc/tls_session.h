@@ -16,6 +16,7 @@ Result<OpensslPointer<SSL_CTX>> create_tls_context(const TlsFiles& files);
 struct Greeting {
   TrafficClass traffic_class = TrafficClass::kControl;  // Only from the connecting side.
   bool encrypt_payload = true;
+  uint8_t endpoint_index = 0;  // Only from the connecting side.
 };
 
 struct SessionSecrets {
@@ -28,6 +29,7 @@ struct SessionParameters {
   Role peer_role = Role::kClient;
   TrafficClass traffic_class = TrafficClass::kControl;
   std::optional<SessionSecrets> secrets;  // Absent if frames travel without TLS.
+  uint8_t endpoint_index = 0;             // Only on the accepting side.
 };
 
 // Runs the TLS handshake and the exchange of greetings on a non-blocking socket, and reads no

@@ -2,9 +2,9 @@
 
 #include <map>
 
-#include "shared/common/process.h"
+#include "shared/common/address.h"
 #include "shared/rpc/connection.h"
-#include "shared/rpc/listener.h"
+#include "shared/rpc/listener_table.h"
 #include "shared/rpc/threaded_runtime.h"
 #include "shared/rpc/transport_loops.h"
 
@@ -20,15 +20,33 @@ ConnectionId allocate_connection_id() {
 
 class TcpTransport final : public Transport, private FrameInbox::Receiver {
  public:
-  TcpTransport(const TransportOptions& options, OpensslPointer<SSL_CTX> tls_context)
+  // Without `parent_listeners`, the transport has listening sockets of its own.
+  static Result<std::unique_ptr<Transport>> start(const TransportOptions& options,
+                                                  std::shared_ptr<SSL_CTX> tls_context,
+                                                  ListenerTable* parent_listeners) {
+    try {
+      return std::make_unique<TcpTransport>(options, std::move(tls_context), parent_listeners);
+    } catch (const std::system_error& error) {
+      return make_error(error.code().value(), "cannot start the network threads: {}", error.what());
+    }
+  }
+
+  TcpTransport(const TransportOptions& options, std::shared_ptr<SSL_CTX> tls_context,
+               ListenerTable* parent_listeners)
       : encrypt_payload_(options.encrypt_payload),
         tls_context_(std::move(tls_context)),
-        loops_(options.data_thread_count) {
+        loops_(options.data_thread_count),
+        listeners_(parent_listeners != nullptr ? *parent_listeners : own_listeners_) {
     FrameInbox::Receiver& receiver = *this;
     for (EventLoop* loop : loops_.list_connection_loops())
       inboxes_.try_emplace(loop, *loop, runtime_, receiver);
   }
   ~TcpTransport() override { TcpTransport::stop(); }
+
+  Result<std::unique_ptr<Transport>> create_child(unsigned data_thread_count) override {
+    return start({.encrypt_payload = encrypt_payload_, .data_thread_count = data_thread_count},
+                 tls_context_, &listeners_);
+  }
 
   [[nodiscard]] TimePoint get_time() const override { return runtime_.get_time(); }
   [[nodiscard]] int64_t get_wall_time_ns() const override { return runtime_.get_wall_time_ns(); }
@@ -46,11 +64,19 @@ class TcpTransport final : public Transport, private FrameInbox::Receiver {
   }
   void send_directly() override { runtime_.set_output_mode(Output::kDirect); }
   void submit_exclusive(Task task) override { runtime_.submit_exclusive(std::move(task)); }
+  void post(Task task) override { runtime_.post(std::move(task)); }
+
+  void halt() override {
+    remove_endpoints();
+    while (!connections_.empty()) close(connections_.begin()->first);
+    runtime_.halt();
+  }
 
   void stop() override {
     runtime_.stop();
+    remove_endpoints();
     loops_.stop();
-    listeners_.clear();
+    own_listeners_.close_sockets();
     for (const auto& [id, entry] : connections_) {
       entry.connection->close_socket();
       if (const auto handshake = entry.handshake.lock()) handshake->cancel();
@@ -59,18 +85,15 @@ class TcpTransport final : public Transport, private FrameInbox::Receiver {
   }
 
   Status listen(const std::string& address, ConnectionHandler& handler) override {
-    raise_descriptor_limit();  // A server has a connection for each client.
-    auto socket = open_listening_socket(address);
-    SEAMFS_RETURN_IF_ERROR(socket);
-    listeners_.push_back(std::make_unique<Listener>(
-        loops_.get_handshake_loop(), *tls_context_, Greeting{.encrypt_payload = encrypt_payload_},
-        std::move(*socket), [this, &handler](AuthenticatedSocket accepted) {
-          const SessionParameters& parameters = accepted.parameters;
-          EventLoop& loop = loops_.select_loop(parameters.traffic_class, parameters.peer_role);
-          loop.post_task([this, &loop, &handler, accepted = std::move(accepted)]() mutable {
-            adopt_socket(loop, std::move(accepted), handler);
-          });
-        }));
+    const auto handle_accept = [this, &handler](AuthenticatedSocket accepted) {
+      const SessionParameters& parameters = accepted.parameters;
+      EventLoop& loop = loops_.select_loop(parameters.traffic_class, parameters.peer_role);
+      loop.post_task([this, &loop, &handler, accepted = std::move(accepted)]() mutable {
+        adopt_socket(loop, std::move(accepted), handler);
+      });
+    };
+    SEAMFS_RETURN_IF_ERROR(listeners_.add_endpoint(address, handle_accept));
+    endpoint_addresses_.push_back(address);
     return {};
   }
 
@@ -79,16 +102,18 @@ class TcpTransport final : public Transport, private FrameInbox::Receiver {
     const ConnectionId id = allocate_connection_id();
     EventLoop& loop = loops_.select_loop(traffic_class, std::nullopt);
     auto connection = create_connection(id, loop);
+    const EndpointAddress endpoint = split_endpoint_address(address);
     auto handshake = std::make_shared<Handshake>(
-        loops_.get_handshake_loop(), *tls_context_, Greeting{traffic_class, encrypt_payload_},
+        loops_.get_handshake_loop(), *tls_context_,
+        Greeting{traffic_class, encrypt_payload_, endpoint.endpoint_index},
         [&loop, connection](Result<AuthenticatedSocket> socket) {
           loop.post_task([connection, socket = std::move(socket)]() mutable {
             connection->start(std::move(socket));
           });
         });
     connections_.emplace(id, Entry{std::move(connection), &handler, handshake});
-    post_to_handshake_loop([handshake = std::move(handshake), address, expected_role] {
-      handshake->start_as_client(address, expected_role);
+    post_to_handshake_loop([handshake = std::move(handshake), endpoint, expected_role] {
+      handshake->start_as_client(endpoint.socket_address, expected_role);
     });
     return id;
   }
@@ -133,6 +158,12 @@ class TcpTransport final : public Transport, private FrameInbox::Receiver {
     std::weak_ptr<Handshake> handshake;
   };
 
+  void remove_endpoints() {
+    for (const auto& address : std::exchange(endpoint_addresses_, {})) {
+      listeners_.remove_endpoint(address);
+    }
+  }
+
   void dispatch_message(ReceivedMessage message) override {
     if (const Entry* entry = find_entry(message.connection))
       entry->handler->handle_message(std::move(message));
@@ -159,11 +190,13 @@ class TcpTransport final : public Transport, private FrameInbox::Receiver {
   void adopt_socket(EventLoop& loop, AuthenticatedSocket socket, ConnectionHandler& handler) {
     const ConnectionId id = allocate_connection_id();
     const auto connection = create_connection(id, loop);
+    bool is_adopted = false;  // Stays false after halt().
     run_exclusive([&] {
+      is_adopted = true;
       connections_.emplace(id, Entry{connection, &handler});
       handler.handle_accept(id, socket.parameters.peer_role);
     });
-    connection->start(std::move(socket));
+    if (is_adopted) connection->start(std::move(socket));
   }
 
   void wake_after_unlock(std::shared_ptr<Connection> connection) {
@@ -177,13 +210,16 @@ class TcpTransport final : public Transport, private FrameInbox::Receiver {
   }
 
   const bool encrypt_payload_;
-  OpensslPointer<SSL_CTX> tls_context_;
+  std::shared_ptr<SSL_CTX> tls_context_;
   std::map<const EventLoop*, FrameInbox> inboxes_;
   TransportLoops loops_;
   ThreadedRuntime runtime_{loops_.get_control_loop(), loops_.get_task_loop()};
+  ListenerTable own_listeners_{
+      loops_.get_handshake_loop(), *tls_context_, {.encrypt_payload = encrypt_payload_}};
+  ListenerTable& listeners_;
 
   // Guarded by the runtime lock.
-  std::vector<std::unique_ptr<Listener>> listeners_;
+  std::vector<std::string> endpoint_addresses_;
   absl::flat_hash_map<ConnectionId, Entry> connections_;
 };
 
@@ -195,11 +231,7 @@ namespace seamfs {
 Result<std::unique_ptr<Transport>> Transport::create(const TransportOptions& options) {
   auto tls_context = rpc::create_tls_context(options.tls);
   SEAMFS_RETURN_IF_ERROR(tls_context);
-  try {
-    return std::make_unique<rpc::TcpTransport>(options, std::move(*tls_context));
-  } catch (const std::system_error& error) {
-    return make_error(error.code().value(), "cannot start the network threads: {}", error.what());
-  }
+  return rpc::TcpTransport::start(options, std::move(*tls_context), nullptr);
 }
 
 }  // namespace seamfs

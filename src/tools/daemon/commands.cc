@@ -14,10 +14,14 @@
 #include "shared/common/durable_file.h"
 #include "shared/metrics/exporter.h"
 #include "shared/rpc/transport.h"
+#include "tools/daemon/disk_set.h"
 #include "tools/daemon/node_config.h"
+#include "tools/daemon/server_metrics.h"
 
 namespace seamfs {
 namespace {
+
+constexpr unsigned kShutdownTimeoutSeconds = 20;
 
 // Blocks the termination signals in this thread and in those that it starts later.
 class TerminationSignals {
@@ -58,20 +62,21 @@ Result<std::unique_ptr<MetricsExporter>> export_statistics(const std::string& ad
 
 Status run_server(const ServerConfig& config, Transport& transport,
                   const TerminationSignals& signals) {
-  const auto store = open_store(transport, config.store);
-  SEAMFS_RETURN_IF_ERROR(store);
-  StorageServer server(transport, transport, **store, config.server, exit_on_error);
-  const absl::Cleanup stop_transport = [&] { transport.stop(); };
-
-  const auto exporter =
-      export_statistics(config.metrics_address, "seamfs_server_", transport, server);
-  SEAMFS_RETURN_IF_ERROR(exporter);
-  transport.run_exclusive([&] {
-    server.start([](const Status& status) {
-      if (!status) exit_on_error(status.error());
-    });
+  const auto disks = DiskSet::open(config, transport);
+  SEAMFS_RETURN_IF_ERROR(disks);
+  StorageServer server(transport, transport, (*disks)->get_disks(), config.server, exit_on_error);
+  const auto exporter = MetricsExporter::start(config.metrics_address, [&] {
+    std::vector<wire::TargetReport> reports;
+    transport.run_exclusive([&] { reports = server.list_reports(); });
+    return list_server_metrics(reports);
   });
+  SEAMFS_RETURN_IF_ERROR(exporter);
+  transport.run_exclusive([&] { server.start(); });
   signals.wait_for_signal();
+  // A hung disk must not keep the process alive. All that was acknowledged is durable.
+  alarm(kShutdownTimeoutSeconds);
+  (*disks)->stop();
+  transport.stop();
   return {};
 }
 

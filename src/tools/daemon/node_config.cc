@@ -18,8 +18,15 @@ void read_server_config(SettingsReader& settings, ServerConfig& config) {
   server.host = settings.get_string("failure_domain");
   server.manager_addresses = settings.get_addresses("managers");
 
+  config.data_directories = settings.get_paths("data_directories");
+  const size_t disk_count =
+      std::clamp<size_t>(config.data_directories.size(), 1, kMaxDisksPerServer);
+  if (disk_count != config.data_directories.size()) {
+    settings.reject("data_directories",
+                    fmt::format("must have 1 to {} entries", kMaxDisksPerServer));
+  }
+
   StoreOptions& store = config.store;
-  store.data_directories = settings.get_paths("data_directories");
   store.cluster_id = settings.get_string("cluster_id");
   store.server_id = server.id;
   const int64_t capacity_mib =
@@ -31,11 +38,14 @@ void read_server_config(SettingsReader& settings, ServerConfig& config) {
   const uint64_t memory_bytes =
       settings.get_integer("memory_mib", setting_bounds::kMemoryMiB, kDefaultServerMemoryMiB) *
       kMiB;
-  store.memory_budget_bytes = memory_bytes / 2;
-  server.max_pending_bytes = memory_bytes / 8;
+  store.memory_budget_bytes = memory_bytes / 2 / disk_count;
+  server.max_pending_bytes = memory_bytes / 8 / disk_count;
 
-  config.transport =
-      read_transport_options(settings, std::clamp(std::thread::hardware_concurrency(), 1U, 8U));
+  const auto max_thread_count = std::max<unsigned>(8, 4 * disk_count);
+  config.transport = read_transport_options(
+      settings, std::clamp(std::thread::hardware_concurrency(), 1U, max_thread_count));
+  // The server's own transport has only the connection to the manager.
+  config.network_thread_count = std::exchange(config.transport.data_thread_count, 0);
   config.metrics_address = settings.get_address("metrics_address");
 }
 

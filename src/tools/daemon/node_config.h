@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "manager/etcd/options.h"
 #include "manager/service/options.h"
@@ -14,7 +15,9 @@ namespace seamfs {
 
 struct ServerConfig {
   ServerOptions server;
-  StoreOptions store;
+  std::vector<std::filesystem::path> data_directories;
+  StoreOptions store;                 // For each directory.
+  unsigned network_thread_count = 0;  // For all directories together.
   TransportOptions transport;
   std::string metrics_address;
 };

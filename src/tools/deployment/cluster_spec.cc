@@ -13,7 +13,7 @@ namespace seamfs {
 namespace {
 
 constexpr size_t kManagerCount = 3;
-constexpr int64_t kGroupsPerServer = 8;
+constexpr int64_t kGroupsPerDisk = 8;
 
 class SpecParser {
  public:
@@ -31,9 +31,13 @@ class SpecParser {
     listen_host_ = settings.get_string("listen_host", "0.0.0.0");
     settings.read_tables("manager", [this](SettingsReader& table) { read_manager(table); });
     settings.read_tables("server", [this](SettingsReader& table) { read_server(table); });
-    spec_.group_count = settings.get_integer(
-        "group_count", setting_bounds::kGroupCount,
-        std::max<int64_t>(defaults.group_count, kGroupsPerServer * std::ssize(spec_.servers)));
+    int64_t disk_count = 0;
+    for (const ServerSpec& server : spec_.servers)
+      disk_count += std::ssize(server.data_directories);
+    spec_.group_count =
+        settings.get_integer("group_count", setting_bounds::kGroupCount,
+                             std::clamp<int64_t>(kGroupsPerDisk * disk_count, defaults.group_count,
+                                                 setting_bounds::kGroupCount.maximum));
 
     if (spec_.managers.size() != kManagerCount) {
       settings.reject("manager", fmt::format("has {} entries; expected {}", spec_.managers.size(),
@@ -95,6 +99,10 @@ class SpecParser {
     failure_domains_.insert(server.failure_domain);
     server.data_directories =
         table.get_strings("data_directories", std::vector{"/var/lib/seamfs/" + server.name});
+    if (server.data_directories.size() > kMaxDisksPerServer) {
+      table.reject("data_directories",
+                   fmt::format("must have 1 to {} entries", kMaxDisksPerServer));
+    }
     server.memory_mib = table.get_integer("memory_mib", setting_bounds::kMemoryMiB, 0);
     server.capacity_mib = table.get_integer("capacity_mib", setting_bounds::kCapacityMiB, 0);
     server.network_threads = table.get_integer("network_threads", {1, 64}, 0);

@@ -67,6 +67,9 @@ void TestPeer::send_periodic_requests() {
   wire::ManagerRequest request;
   if (heartbeat) {
     if (acknowledges_revisions) heartbeat->set_applied_revision(map.revision);
+    for (wire::TargetReport& report : *heartbeat->mutable_targets()) {
+      report.set_applied_revision(heartbeat->applied_revision());
+    }
     heartbeat->set_newest_seen_revision(std::max(heartbeat->newest_seen_revision(), map.revision));
     *request.mutable_heartbeat() = *heartbeat;
   } else if (session != 0) {

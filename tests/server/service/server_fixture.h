@@ -6,7 +6,7 @@
 #include "server/service/scripted_manager.h"
 #include "server/service/storage_server.h"
 #include "shared/common/byte_model.h"
-#include "simulation/disk/simulated_disk.h"
+#include "simulation/cluster/simulated_target.h"
 
 namespace seamfs::server {
 
@@ -56,7 +56,7 @@ class ServerFixture : public testing::Test {
 
   struct ServerProcess {
     simulation::SimulatedNode* node = nullptr;
-    std::unique_ptr<Store> store;
+    std::optional<simulation::SimulatedTarget> target;
     std::unique_ptr<StorageServer> server;
     std::optional<Error> fatal_error;
   };
@@ -73,13 +73,13 @@ class ServerFixture : public testing::Test {
     ServerProcess& process = servers.emplace_back();
     process.node = &simulation.add_node(name, Role::kServer);
     Runtime& runtime = process.node->get_runtime();
-    process.store = disks.emplace_back(id).create_store(runtime);
+    const Disk disk =
+        process.target.emplace(*process.node, disks.emplace_back(id)).describe_disk(0);
     process.server = std::make_unique<StorageServer>(
-        runtime, process.node->get_network(), *process.store,
+        runtime, process.node->get_network(), std::vector{disk},
         ServerOptions{id, name, name, name, {"manager"}, kMaxPendingBytes},
         [&process](const Error& error) { process.fatal_error = error; });
-    runtime.run_exclusive(
-        [&] { process.server->start([](Status status) { SEAMFS_CHECK(status.has_value()); }); });
+    runtime.run_exclusive([&] { process.server->start(); });
   }
 };
 

@@ -187,7 +187,8 @@ TEST_F(SessionTest, IgnoresManagerWhoseMapIsOlderThanPersistedRevision) {
   first.save(0, "abc");
   const Revision applied_revision = manager.get_map().revision;
   for (ServerProcess& process : servers) {
-    process.node->get_runtime().run_exclusive([&] { process.store->raise_seen_revision(5000); });
+    process.target->node.get_runtime().run_exclusive(
+        [&] { process.target->store->raise_seen_revision(5000); });
   }
   simulation.get_fabric().reset_connections("manager");
   simulation.run_for(2s);

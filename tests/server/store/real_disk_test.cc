@@ -19,7 +19,7 @@ class RealDiskTest : public testing::TestWithParam<std::string> {
   void SetUp() override {
     if (fs::space(GetParam()).available < kGiB) GTEST_SKIP() << "needs 1 GiB in " << GetParam();
     root_ = create_temporary_directory(GetParam());
-    options_ = {.data_directories = {root_ / "disk-0"}, .cluster_id = "cluster-a", .server_id = 3};
+    options_ = {.data_directory = root_ / "disk-0", .cluster_id = "cluster-a", .server_id = 3};
   }
 
   void TearDown() override {
@@ -111,26 +111,13 @@ TEST_P(RealDiskTest, FailsReadOfDamagedOrMissingSegment) {
   write_chunks(2, 40);
   ASSERT_EQ(get_restart_error(), "");
   subject_.reset();
-  const fs::path segments = options_.data_directories[0] / "segments";
+  const fs::path segments = options_.data_directory / "segments";
   std::fstream(segments / "000000000001.segment").seekp(1000) << "damaged bytes";
   ASSERT_TRUE(fs::remove(segments / "000000000002.segment"));
   ASSERT_EQ(get_restart_error(), "");
   EXPECT_EQ(subject_->read_chunk({0, 2, 0}).error().code, EBADMSG);
   EXPECT_EQ(subject_->read_chunk({3, 2, 39}).error().code, EBADMSG);
   EXPECT_TRUE(subject_->read_chunk({1, 2, 1}));
-}
-
-TEST_P(RealDiskTest, SpreadsGroupsOverDisksInAnyOrder) {
-  options_.data_directories.push_back(root_ / "disk-1");
-  ASSERT_EQ(get_restart_error(), "");
-  write_chunks(2, 8);
-  std::ranges::reverse(options_.data_directories);
-  ASSERT_EQ(get_restart_error(), "");
-  verify_chunks(2, 8);
-  EXPECT_THAT(subject_->call(std::mem_fn(&Store::list_groups)), testing::ElementsAre(0, 1, 2, 3));
-  options_.data_directories.pop_back();
-  ASSERT_EQ(get_restart_error(), "");
-  EXPECT_THAT(subject_->call(std::mem_fn(&Store::list_groups)), testing::ElementsAre(1, 3));
 }
 
 TEST_P(RealDiskTest, RefusesForeignLockedOrNewerDirectory) {
@@ -140,7 +127,7 @@ TEST_P(RealDiskTest, RefusesForeignLockedOrNewerDirectory) {
   EXPECT_THAT(get_restart_error(), HasSubstr("belongs to server 3, not to server 4"));
   options_.cluster_id = "cluster-b";
   EXPECT_THAT(get_restart_error(), HasSubstr("belongs to cluster cluster-a"));
-  const fs::path identity = options_.data_directories[0] / "identity.toml";
+  const fs::path identity = options_.data_directory / "identity.toml";
   std::ofstream(identity) << "format_version = 3\n";
   EXPECT_THAT(get_restart_error(), HasSubstr("disk format 3, newer"));
   fs::remove(identity);

@@ -29,7 +29,7 @@ class LibsslPeer {
   }
 
   bool exchange_greetings(char version = kProtocolVersion, bool encrypt_payload = true) {
-    const std::array<char, 8> greeting{'S', 'E', 'A', 'M', 'F', version, 1, encrypt_payload};
+    const std::array<char, 9> greeting{'S', 'E', 'A', 'M', 'F', version, 1, encrypt_payload, 0};
     return read_bytes(greeting.size()) && write_bytes(std::as_bytes(std::span(greeting)));
   }
   bool write_bytes(std::span<const std::byte> bytes) {

@@ -95,10 +95,15 @@ void SimulatedCluster::start_manager(size_t index) {
   });
 }
 
+void SimulatedCluster::add_disk(size_t index) {
+  servers_.at(index).disks.emplace_back(get_random().generate(), options_.disk);
+}
+
 void SimulatedCluster::start_server(size_t index) {
   if (index == servers_.size()) {
-    servers_.push_back(
-        {.disk = std::make_unique<SimulatedDisk>(get_random().generate(), options_.disk)});
+    servers_.emplace_back();
+    const uint32_t disk_count = options_.disk_counts[index % options_.disk_counts.size()];
+    while (get_disk_count(index) < disk_count) add_disk(index);
   }
   stop_server(index);
   ServerProcess& process = servers_.at(index);
@@ -108,15 +113,26 @@ void SimulatedCluster::start_server(size_t index) {
   process.node = &add_process_node(options.host, Role::kServer);
   process.error.reset();
   Runtime& runtime = process.node->get_runtime();
-  process.store = process.disk->create_store(runtime);
+  std::vector<Disk> disks;
+  disks.reserve(process.disks.size());
+  for (SimulatedDisk& disk : process.disks) {
+    disks.push_back(process.targets.emplace_back(*process.node, disk).describe_disk(disks.size()));
+  }
   process.server = std::make_unique<StorageServer>(
-      runtime, process.node->get_network(), *process.store, options,
+      runtime, process.node->get_network(), std::move(disks), options,
       [this, index](const Error& error) { exit_server(index, error); });
-  runtime.run_exclusive([&] {
-    process.server->start([this, index](Status status) {
-      servers_[index].is_ready = status.has_value();
-      if (!status) exit_server(index, status.error());
-    });
+  runtime.run_exclusive([&] { process.server->start(); });
+}
+
+bool SimulatedCluster::is_target_ready(TargetId id) const {
+  const auto& server = servers_.at(get_server_id(id)).server;
+  return server != nullptr &&
+         server->list_reports().at(get_disk_index(id)).state() == wire::TargetReport::RUNNING;
+}
+
+bool SimulatedCluster::has_failed_target(size_t index) const {
+  return std::ranges::any_of(servers_.at(index).targets, [](const SimulatedTarget& target) {
+    return target.node.is_crashed();
   });
 }
 
@@ -166,10 +182,9 @@ void SimulatedCluster::stop_manager(size_t index, StopMode mode) {
 void SimulatedCluster::stop_server(size_t index, StopMode mode) {
   ServerProcess& process = servers_.at(index);
   stop_node(process.node, mode);
-  process.disk->crash();
+  for (SimulatedDisk& disk : process.disks) disk.crash();
   process.server.reset();
-  process.store.reset();
-  process.is_ready = false;
+  process.targets.clear();
   process.incarnation = 0;
 }
 
@@ -211,7 +226,9 @@ bool SimulatedCluster::is_fully_replicated() const {
     const wire::Group& group = entry.second;
     return map_.is_fully_replicated(group) && group.in_sync_size() == group.targets_size() &&
            std::ranges::all_of(group.in_sync(), [&](const wire::Member& member) {
-             return servers_.at(member.target()).incarnation == member.incarnation() &&
+             const ServerProcess& process = servers_.at(get_server_id(member.target()));
+             return process.incarnation == member.incarnation() &&
+                    !process.targets.at(get_disk_index(member.target())).node.is_crashed() &&
                     std::ranges::count(group.targets(), member.target()) == 1;
            });
   };

@@ -8,7 +8,7 @@
 #include "manager/service/manager.h"
 #include "server/service/storage_server.h"
 #include "shared/cluster/cluster_map.h"
-#include "simulation/disk/simulated_disk.h"
+#include "simulation/cluster/simulated_target.h"
 #include "simulation/metadata/simulated_metadata.h"
 #include "simulation/runtime/simulation.h"
 
@@ -21,6 +21,8 @@ struct ClusterOptions {
   uint64_t seed = 1;
   size_t server_count = 3;
   size_t client_count = 3;
+  // Server i has disk_counts[i % size] disks.
+  std::vector<uint32_t> disk_counts{1};
   int64_t max_drift_ppm = 0;
   Duration max_output_delay{};
   NetworkOptions network;
@@ -75,16 +77,29 @@ class SimulatedCluster : public Simulation {
   SimulatedNode& get_client_node(size_t index) { return *clients_.at(index).node; }
   // These require a running process, and calls to the result require its runtime lock.
   StorageServer& get_server(size_t index) { return *servers_.at(index).server; }
-  Store& get_store(size_t index) { return *servers_.at(index).store; }
+  SimulatedTarget& get_target(TargetId id) {
+    return servers_.at(get_server_id(id)).targets.at(get_disk_index(id));
+  }
+  Store& get_store(TargetId id) { return *get_target(id).store; }
   Client& get_client(size_t index) { return *clients_.at(index).client; }
 
-  // True if the server is running and has opened its store.
-  [[nodiscard]] bool is_server_ready(size_t index) const { return servers_.at(index).is_ready; }
+  // True if the target's server is running, and has opened the store, which has not failed.
+  [[nodiscard]] bool is_target_ready(TargetId id) const;
+  // True if the server is running without one of its disks.
+  [[nodiscard]] bool has_failed_target(size_t index) const;
   // Returns why the server's newest process exited by itself, if it did.
   [[nodiscard]] const std::optional<Error>& get_server_error(size_t index) const {
     return servers_.at(index).error;
   }
-  SimulatedDisk& get_disk(size_t index) { return *servers_.at(index).disk; }
+  // A server's first disk has the server's index as its ID.
+  SimulatedDisk& get_disk(TargetId id) {
+    return servers_.at(get_server_id(id)).disks.at(get_disk_index(id));
+  }
+  [[nodiscard]] uint32_t get_disk_count(size_t index) const {
+    return servers_.at(index).disks.size();
+  }
+  // The server uses the disk from its next start on.
+  void add_disk(size_t index);
   SimulatedMetadata& get_metadata() { return metadata_; }
   [[nodiscard]] size_t get_server_count() const { return servers_.size(); }
   [[nodiscard]] const ClusterOptions& get_options() const { return options_; }
@@ -107,10 +122,9 @@ class SimulatedCluster : public Simulation {
   };
   struct ServerProcess {
     SimulatedNode* node = nullptr;
-    std::unique_ptr<SimulatedDisk> disk;
-    std::unique_ptr<Store> store;
+    std::deque<SimulatedDisk> disks;
+    std::deque<SimulatedTarget> targets;
     std::unique_ptr<StorageServer> server;
-    bool is_ready = false;
     std::optional<Error> error;
     uint64_t incarnation = 0;  // 0 until a manager has granted one to this process.
   };

@@ -26,15 +26,15 @@ std::string describe_extents(const ExtentList& extents) {
   return text;
 }
 
-// Returns one line for each file and chunk that `server` stores for `group`.
-Result<std::vector<std::string>> describe_replica(SimulatedCluster& cluster, ServerId server,
+// Returns one line for each file and chunk that `target` stores for `group`.
+Result<std::vector<std::string>> describe_replica(SimulatedCluster& cluster, TargetId target,
                                                   GroupId group) {
-  if (!cluster.is_server_ready(server)) return make_violation("server-{} is not running", server);
-  Store& store = cluster.get_store(server);
+  if (!cluster.is_target_ready(target)) return make_violation("target={} is not running", target);
+  Store& store = cluster.get_store(target);
   std::vector<std::string> lines;
   std::vector<std::pair<ChunkId, PendingCall<ChunkData>>> reads;
   std::optional<InodeId> deleted_inode;
-  cluster.get_server_node(server).get_runtime().run_exclusive([&] {
+  cluster.get_target(target).node.get_runtime().run_exclusive([&] {
     for (const FileState& file : store.list_files(group, 0, kMaxListCount)) {
       if (cluster.get_map().is_deleted(file.inode)) deleted_inode = file.inode;
       if (file.get_size() == 0) continue;
@@ -48,14 +48,14 @@ Result<std::vector<std::string>> describe_replica(SimulatedCluster& cluster, Ser
     }
   });
   if (deleted_inode) {
-    return make_violation("a deleted file is still stored\n  server-{} group={} inode={}", server,
+    return make_violation("a deleted file is still stored\n  target={} group={} inode={}", target,
                           group, *deleted_inode);
   }
   for (const auto& [id, call] : reads) {
     const Result<ChunkData> data = call.wait_for_result(5s);
     if (!data) {
-      return make_violation("a replica is unreadable\n  server-{} group={} inode={} chunk={}: {}",
-                            server, group, id.inode, id.index, data.error().message);
+      return make_violation("a replica is unreadable\n  target={} group={} inode={} chunk={}: {}",
+                            target, group, id.inode, id.index, data.error().message);
     }
     lines.push_back(
         fmt::format("inode={} chunk={}{}", id.inode, id.index, describe_extents(data->extents)));
@@ -64,7 +64,7 @@ Result<std::vector<std::string>> describe_replica(SimulatedCluster& cluster, Ser
 }
 
 Status compare_members(SimulatedCluster& cluster, const wire::Group& group) {
-  const ServerId first = group.in_sync(0).target();
+  const TargetId first = group.in_sync(0).target();
   const auto expected = describe_replica(cluster, first, group.id());
   SEAMFS_RETURN_IF_ERROR(expected);
   for (const wire::Member& member : group.in_sync()) {
@@ -73,7 +73,7 @@ Status compare_members(SimulatedCluster& cluster, const wire::Group& group) {
     SEAMFS_RETURN_IF_ERROR(actual);
     if (*actual == *expected) continue;
     const auto [left, right] = std::ranges::mismatch(*expected, *actual);
-    return make_violation("replicas differ\n  group={}\n  server-{}: {}\n  server-{}: {}",
+    return make_violation("replicas differ\n  group={}\n  target={}: {}\n  target={}: {}",
                           group.id(), first, left == expected->end() ? "nothing" : *left,
                           member.target(), right == actual->end() ? "nothing" : *right);
   }

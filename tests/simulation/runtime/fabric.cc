@@ -21,11 +21,17 @@ void Fabric::heal_partitions() {
   retry_stalled_deliveries();
 }
 
+std::vector<Fabric::EndpointHandle> Fabric::list_endpoints(const std::string& node_name) {
+  std::vector<EndpointHandle> endpoints;
+  for (const SimulatedNetwork* network : newest_networks_[node_name]) {
+    for (const auto& [id, endpoint] : network->endpoints_) endpoints.push_back(endpoint);
+  }
+  return endpoints;
+}
+
 void Fabric::reset_connections(const std::string& first, const std::string& second) {
   loop_.print_trace("FAULT reset connections '{}' <-> '{}'", first, second);
-  const auto found = newest_networks_.find(first);
-  if (found == newest_networks_.end()) return;
-  for (const auto& [id, local] : found->second->endpoints_) {
+  for (const EndpointHandle& local : list_endpoints(first)) {
     const EndpointHandle remote = local.get_peer();
     if (!second.empty() && get_node_name(remote) != second) continue;
     for (const EndpointHandle& endpoint : {local, remote}) {
@@ -40,9 +46,7 @@ void Fabric::reset_connections(const std::string& first, const std::string& seco
 void Fabric::stall_connections(const std::string& source, const std::string& destination,
                                Duration duration) {
   loop_.print_trace("FAULT stall '{}' -> '{}' for {}", source, destination, format_time(duration));
-  const auto found = newest_networks_.find(source);
-  if (found == newest_networks_.end()) return;
-  for (const auto& [id, local] : found->second->endpoints_) {
+  for (const EndpointHandle& local : list_endpoints(source)) {
     const EndpointHandle remote = local.get_peer();
     if (get_node_name(remote) == destination) remote->stall_end = loop_.get_time() + duration;
   }

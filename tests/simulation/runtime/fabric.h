@@ -121,6 +121,7 @@ class Fabric {
     ConnectionHandler* handler = nullptr;
   };
 
+  std::vector<EndpointHandle> list_endpoints(const std::string& node_name);
   void transmit_packet(const EndpointHandle& receiver, Packet packet);
   void transmit_close(const EndpointHandle& receiver, int code);
   void lose_tail(const EndpointHandle& receiver);
@@ -135,8 +136,9 @@ class Fabric {
 
   EventLoop& loop_;
   NetworkOptions options_;
-  absl::flat_hash_map<std::string, Listener> listeners_;                 // By address.
-  absl::flat_hash_map<std::string, SimulatedNetwork*> newest_networks_;  // By node name.
+  absl::flat_hash_map<std::string, Listener> listeners_;  // By address.
+  // By node name: those of its newest process.
+  absl::flat_hash_map<std::string, std::vector<SimulatedNetwork*>> newest_networks_;
   absl::btree_set<std::pair<std::string, std::string>> blocked_directions_;
   absl::btree_map<HoldId, MessageFilter> holds_;
   HoldId next_hold_ = 1;

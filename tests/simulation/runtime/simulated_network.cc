@@ -19,10 +19,13 @@ Buffer concatenate_buffers(BufferList buffers) {
 SimulatedNetwork::SimulatedNetwork(Fabric& fabric, SimulatedRuntime& runtime, std::string name,
                                    Role role)
     : fabric_(fabric), runtime_(runtime), name_(std::move(name)), role_(role) {
-  SimulatedNetwork* predecessor = std::exchange(fabric_.newest_networks_[name_], this);
-  if (predecessor != nullptr && std::exchange(predecessor->is_powered_off_, false)) {
-    resume_deliveries();
+  std::vector<SimulatedNetwork*>& networks = fabric_.newest_networks_[name_];
+  if (!networks.empty() && networks.front()->runtime_.is_stopped()) {
+    for (SimulatedNetwork* predecessor : std::exchange(networks, {})) {
+      if (std::exchange(predecessor->is_powered_off_, false)) resume_deliveries();
+    }
   }
+  networks.push_back(this);
 }
 
 Status SimulatedNetwork::listen(const std::string& address, ConnectionHandler& handler) {

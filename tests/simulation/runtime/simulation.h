@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <string>
 
 #include "simulation/runtime/event_loop.h"
@@ -15,7 +16,14 @@ namespace seamfs::simulation {
 class SimulatedNode {
  public:
   SimulatedNode(EventLoop& loop, Fabric& fabric, std::string name, Role role, ClockOptions clock)
-      : loop_(loop), runtime_(loop, clock), network_(fabric, runtime_, std::move(name), role) {}
+      : loop_(loop),
+        clock_(clock),
+        runtime_(loop, clock),
+        network_(fabric, runtime_, std::move(name), role) {}
+
+  // Returns a further runtime and network of this process, as Transport::create_child() does.
+  // It pauses and stops with this node, and its crash() stops only itself.
+  SimulatedNode& add_child();
 
   SimulatedRuntime& get_runtime() { return runtime_; }
   SimulatedNetwork& get_network() { return network_; }
@@ -31,11 +39,16 @@ class SimulatedNode {
   void lose_power() { stop(true); }
 
  private:
+  friend class Simulation;
+
   void stop(bool is_power_loss);
+  void stop_runtimes();
 
   EventLoop& loop_;
+  ClockOptions clock_;
   SimulatedRuntime runtime_;
   SimulatedNetwork network_;
+  std::list<SimulatedNode> children_;
 };
 
 // A deterministic, single-threaded world of nodes. Declare it before the state machines that

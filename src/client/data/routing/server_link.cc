@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "shared/cluster/target_address.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::client {
@@ -33,8 +34,8 @@ void ServerLink::connect() {
   const auto server = session_.get_map().targets.find(server_);
   if (server == session_.get_map().targets.end()) return;
   incarnation_ = server->second.incarnation();
-  connection_ =
-      network_.connect(server->second.address(), Role::kServer, TrafficClass::kData, *this);
+  connection_ = network_.connect(get_target_address(server->second), Role::kServer,
+                                 TrafficClass::kData, *this);
   wire::ClientHello* hello = batch_.mutable_client_batch()->mutable_hello();
   hello->set_session(session_.get_id());
   hello->set_session_revision(session_.get_creation_revision());

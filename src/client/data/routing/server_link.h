@@ -8,8 +8,8 @@
 
 namespace seamfs::client {
 
-// The connection of one session to one storage server. Batches requests, reconnects with
-// exponential back-off and replaces a connection that does not answer probes.
+// The connection of one session to one target of a storage server. Batches requests, reconnects
+// with exponential back-off and replaces a connection that does not answer probes.
 class ServerLink : private ConnectionHandler {
  public:
   class Listener {

@@ -1,0 +1,109 @@
+#include "server/service/manager_connection.h"
+
+#include <spdlog/spdlog.h>
+
+#include "shared/common/test_hooks.h"
+#include "shared/protocol/conversions.h"
+
+namespace seamfs::server {
+namespace {
+
+constexpr size_t kMaxUnansweredHeartbeats = 64;
+
+}  // namespace
+
+ManagerConnection::ManagerConnection(Runtime& runtime, Network& network,
+                                     const ServerOptions& options, Observer& observer)
+    : runtime_(runtime),
+      options_(options),
+      observer_(observer),
+      link_(runtime, network, options.manager_addresses, *this) {}
+
+void ManagerConnection::start() {
+  process_nonce_ = runtime_.generate_random();
+  link_.start();
+}
+
+void ManagerConnection::send_heartbeat(wire::ServerHeartbeat heartbeat) {
+  if (!link_.is_connected()) return;
+  if (!min_snapshot_revision_) min_snapshot_revision_ = heartbeat.newest_seen_revision();
+  heartbeat.set_server(options_.id);
+  heartbeat.set_address(options_.advertised_address);
+  heartbeat.set_host(options_.host);
+  heartbeat.set_process_nonce(process_nonce_);
+  heartbeat.set_applied_revision(map_.revision);
+  wire::ManagerRequest request;
+  request.set_request_id(++last_request_id_);
+  *request.mutable_heartbeat() = std::move(heartbeat);
+
+  if (unanswered_heartbeats_.size() == kMaxUnansweredHeartbeats) unanswered_heartbeats_.pop_front();
+  unanswered_heartbeats_.push_back({last_request_id_, runtime_.get_time()});
+  link_.send(std::move(request));
+}
+
+void ManagerConnection::handle_manager_connect() {
+  min_snapshot_revision_.reset();
+  is_manager_outdated_ = false;
+  unanswered_heartbeats_.clear();
+  observer_.handle_manager_connect();
+}
+
+void ManagerConnection::handle_manager_response(wire::ManagerResponse response) {
+  if (response.has_error()) return handle_heartbeat_error(decode_error(response.error()));
+  if (is_manager_outdated_) {
+    SEAMFS_COVER("server.outdated_manager_ignored");
+    return;
+  }
+  if (response.has_map_update() && !accept_map_update(response.map_update())) return;
+  if (response.has_server() && !accept_grant(response.request_id())) return;
+  observer_.handle_manager_response(std::move(response));
+}
+
+void ManagerConnection::handle_heartbeat_error(const Error& error) {
+  if (error.code == EEXIST) {
+    observer_.handle_replacement(error);
+  } else if (std::exchange(last_logged_error_, error.message) != error.message) {
+    spdlog::warn("the manager refused a heartbeat: {}", error.message);
+  }
+}
+
+bool ManagerConnection::accept_grant(uint64_t request_id) {
+  const auto heartbeat =
+      std::ranges::find(unanswered_heartbeats_, request_id, &SentHeartbeat::request_id);
+  if (heartbeat == unanswered_heartbeats_.end() || incarnation_ == 0) return false;
+  heartbeat_time_ = heartbeat->send_time;
+  unanswered_heartbeats_.erase(unanswered_heartbeats_.begin(), std::next(heartbeat));
+  last_logged_error_.clear();
+  return true;
+}
+
+bool ManagerConnection::accept_map_update(const wire::MapUpdate& update) {
+  // The manager is deposed, or its etcd has lost changes (M3).
+  const Revision seen_revision = std::max(map_.revision, min_snapshot_revision_.value_or(0));
+  if (update.revision() < seen_revision && SEAMFS_RULE("M3")) {
+    spdlog::warn("ignoring a manager with an old map: revision={} seen_revision={}",
+                 update.revision(), seen_revision);
+    is_manager_outdated_ = true;
+    return false;
+  }
+  map_.apply_update(update);
+
+  // All targets of a server have the incarnation of its newest process.
+  for (const wire::Target& target : update.targets()) {
+    if (get_server_id(target.id()) != options_.id) continue;
+    if (incarnation_ != 0 && target.incarnation() != incarnation_) {
+      observer_.handle_replacement(
+          make_error(EEXIST, "another process runs as server {}: incarnation={} own_incarnation={}",
+                     options_.id, target.incarnation(), incarnation_)
+              .error());
+      return false;
+    }
+    incarnation_ = target.incarnation();
+  }
+  if (incarnation_ == 0) {
+    spdlog::error("the manager's map lacks server {}: revision={}", options_.id, map_.revision);
+  }
+  return incarnation_ != 0;
+}
+
+}  // namespace seamfs::server

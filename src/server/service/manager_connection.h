@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "server/service/options.h"
+#include "shared/cluster/cluster_map.h"
+#include "shared/cluster/manager_link.h"
+
+namespace seamfs::server {
+
+// A server process's connection to the manager, which its targets share. Registers the process,
+// follows the map, and ignores a manager whose state is too old (M3).
+class ManagerConnection : private ManagerLink::Listener {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    // The manager expects a heartbeat.
+    virtual void handle_manager_connect() = 0;
+    // get_map() includes the response's update, if it has one.
+    virtual void handle_manager_response(wire::ManagerResponse response) = 0;
+    // Another process has registered with this server's ID.
+    virtual void handle_replacement(const Error& error) = 0;
+  };
+
+  ManagerConnection(Runtime& runtime, Network& network, const ServerOptions& options,
+                    Observer& observer);
+
+  void start();
+  void stop() { link_.stop(); }
+  // Adds the fields that describe the process.
+  void send_heartbeat(wire::ServerHeartbeat heartbeat);
+  // May lose the request.
+  void send(wire::ManagerRequest request) { link_.send(std::move(request)); }
+
+  [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+  // Returns when the last answered heartbeat was sent.
+  [[nodiscard]] TimePoint get_heartbeat_time() const { return heartbeat_time_; }
+
+ private:
+  struct SentHeartbeat {
+    uint64_t request_id = 0;
+    TimePoint send_time;
+  };
+
+  void handle_manager_connect() override;
+  void handle_manager_response(wire::ManagerResponse response) override;
+  void handle_heartbeat_error(const Error& error);
+  // These return false if the response must be dropped.
+  bool accept_grant(uint64_t request_id);
+  bool accept_map_update(const wire::MapUpdate& update);
+
+  Runtime& runtime_;
+  const ServerOptions& options_;
+  Observer& observer_;
+  ManagerLink link_;
+  ClusterMap map_;
+  uint64_t process_nonce_ = 0;
+  uint64_t incarnation_ = 0;
+  uint64_t last_request_id_ = 0;
+  std::deque<SentHeartbeat> unanswered_heartbeats_;
+  TimePoint heartbeat_time_ = TimePoint::min();
+  std::string last_logged_error_;
+  // Of the current connection.
+  std::optional<Revision> min_snapshot_revision_;  // From its first heartbeat.
+  bool is_manager_outdated_ = false;
+};
+
+}  // namespace seamfs::server

@@ -1,0 +1,156 @@
+#include "server/service/target.h"
+
+#include <spdlog/spdlog.h>
+
+#include "shared/common/address.h"
+
+namespace seamfs::server {
+namespace {
+
+// A backup can receive a file's last mutations after its tombstone, so deletions are repeated
+// once, after one to two of these intervals.
+constexpr Duration kDeletionRepeatInterval = std::chrono::seconds(10);
+
+}  // namespace
+
+Target::Target(TargetId id, TargetResources resources, const ServerOptions& options,
+               Observer observer)
+    : id_(id),
+      resources_(std::move(resources)),
+      options_(options),
+      observer_(std::move(observer)),
+      manager_(runtime_, store_, options_, *this),
+      clients_(runtime_, network_, manager_.get_map(), options_, *this),
+      deletion_timer_(runtime_) {}
+
+void Target::start() {
+  Store::Observer observer{
+      .handle_failure = [this](const Error& error) { stop_after_error(error); },
+      .handle_corruption =
+          [this](ChunkId chunk) {
+            if (replicator_ && !has_failed_) replicator_->repair_chunk(chunk);
+          },
+  };
+  store_.open(std::move(observer), [this](Status status) {
+    if (status) status = start_serving();
+    if (!status) stop_after_error(status.error());
+  });
+}
+
+Status Target::start_serving() {
+  const Result<DiskId> disk_id = resources_.read_disk_id();
+  SEAMFS_RETURN_IF_ERROR(disk_id);
+  disk_id_ = *disk_id;
+  SEAMFS_RETURN_IF_ERROR(
+      network_.listen(make_endpoint_address(options_.listen_address, get_disk_index(id_)), *this));
+  replicator_ = Replicator::create({
+      .runtime = runtime_,
+      .network = network_,
+      .store = store_,
+      .map = manager_.get_map(),
+      .target = id_,
+      .send_to_manager =
+          [this](wire::ManagerRequest request) { manager_.send(std::move(request)); },
+      .handle_group_serving = [this](GroupId group) { primary_->handle_group_serving(group); },
+  });
+  primary_.emplace(ServerContext{id_, runtime_, store_, *replicator_, manager_, manager_.get_map(),
+                                 clients_, options_, counters_});
+  manager_.send_heartbeat();
+  return {};
+}
+
+void Target::stop_after_error(const Error& error) {
+  if (std::exchange(has_failed_, true)) return;
+  resources_.halt_executor();
+  observer_.handle_failure(error);
+}
+
+void Target::run_periodic_work() {
+  manager_.send_heartbeat();
+  clients_.check_timeouts();
+  primary_->check_timeouts();
+}
+
+void Target::send_to_manager(wire::ManagerRequest request) {
+  request.set_disk_index(get_disk_index(id_));
+  if (!has_failed_) observer_.send_to_manager(std::move(request));
+}
+
+wire::TargetReport Target::make_report() const {
+  wire::TargetReport report;
+  report.set_disk_id(disk_id_);
+  wire::TargetStatistics& statistics = *report.mutable_statistics() = counters_;
+  const StoreStatistics store = store_.get_statistics();
+  statistics.set_capacity_bytes(store.capacity_bytes);
+  statistics.set_free_bytes(store.free_bytes);
+  statistics.set_stored_bytes(store.stored_bytes);
+  statistics.set_scrubbed_bytes_total(store.scrubbed_bytes);
+  statistics.set_compacted_bytes_total(store.compacted_bytes);
+  statistics.set_scrubs_running(store.is_scrubbing ? 1 : 0);
+  statistics.set_damaged_segments(store.damaged_segment_count);
+  const DiskWriteStatistics& writes = store.disk_writes;
+  statistics.set_disk_writes_total(writes.write_count);
+  statistics.set_disk_written_bytes_total(writes.byte_count);
+  statistics.set_disk_write_microseconds_total(writes.latency_sum / std::chrono::microseconds(1));
+  statistics.set_disk_busy_microseconds_total(writes.busy_time / std::chrono::microseconds(1));
+  statistics.set_client_connections(clients_.get_connection_count());
+  replicator_->collect_statistics(statistics);
+  return report;
+}
+
+void Target::delete_files(const RangeSet& inodes) {
+  store_.delete_files(inodes);
+  for (const ByteRange range : inodes.list_ranges()) recent_deletions_.insert(range);
+  if (!deletion_timer_.is_pending()) schedule_repeated_deletion();
+}
+
+void Target::schedule_repeated_deletion() {
+  if (recent_deletions_.empty()) return;
+  deletion_timer_.start(kDeletionRepeatInterval,
+                        [this, inodes = std::exchange(recent_deletions_, {})] {
+                          store_.delete_files(inodes);
+                          schedule_repeated_deletion();
+                        });
+}
+
+void Target::handle_accept(ConnectionId connection, Role peer_role) {
+  if (peer_role == Role::kClient) {
+    clients_.handle_accept(connection);
+  } else if (peer_role == Role::kServer) {
+    peer_connections_.insert(connection);
+  } else {
+    spdlog::warn("closing connection {}: only clients and servers may connect", connection);
+    network_.close(connection);
+  }
+}
+
+void Target::handle_message(ReceivedMessage message) {
+  if (message.peer_role == Role::kClient) {
+    clients_.handle_message(std::move(message));
+  } else if (message.peer_role == Role::kServer && message.header.has_peer_message()) {
+    replicator_->handle_peer_message(std::move(message));
+  } else {
+    spdlog::warn("closing connection {}: its role may not send message kind {}", message.connection,
+                 static_cast<int>(message.header.body_case()));
+    network_.close(message.connection);
+    handle_close(message.connection, {});
+  }
+}
+
+void Target::handle_close(ConnectionId connection, const Error& /*reason*/) {
+  if (peer_connections_.erase(connection) == 0) {
+    clients_.close(connection);
+  } else {
+    replicator_->handle_peer_close(connection);
+  }
+}
+
+void Target::handle_map_change(const MapChange& change) {
+  clients_.refuse_expired_sessions(change);
+  if (!change.deleted_inodes.empty()) delete_files(change.deleted_inodes);
+  replicator_->handle_map_change();
+  primary_->handle_map_change(change);
+  clients_.resume_after_map_change();
+}
+
+}  // namespace seamfs::server

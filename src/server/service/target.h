@@ -1,0 +1,74 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "server/service/disk.h"
+#include "server/service/primary.h"
+
+namespace seamfs::server {
+
+// One disk of a storage server: its store, its replicas, the primary's side of data.proto, and
+// the connections that clients and peers open to it. It shares no state with other targets.
+// Every method except the constructor and destructor requires the lock of its own runtime.
+class Target final : private ConnectionHandler,
+                     private ManagerSession::Observer,
+                     private ClientTable::Observer {
+ public:
+  // Called under the target's lock.
+  struct Observer {
+    // The first request is a heartbeat, and shows that the target has started.
+    std::function<void(wire::ManagerRequest)> send_to_manager;
+    // The target has stopped for the rest of the process's life.
+    std::function<void(const Error&)> handle_failure;
+  };
+
+  Target(TargetId id, TargetResources resources, const ServerOptions& options, Observer observer);
+
+  // Opens the store and listens.
+  void start();
+  // To be called once per heartbeat interval, after the target has started.
+  void run_periodic_work();
+  ManagerSession& get_manager_session() { return manager_; }
+  // Halts the executor, because a store call that has failed returns a meaningless result.
+  void stop_after_error(const Error& error);
+
+ private:
+  Status start_serving();
+  void delete_files(const RangeSet& inodes);
+  void schedule_repeated_deletion();
+
+  void handle_accept(ConnectionId connection, Role peer_role) override;
+  void handle_message(ReceivedMessage message) override;
+  void handle_close(ConnectionId connection, const Error& reason) override;
+  void handle_map_change(const MapChange& change) override;
+  void handle_lease_start() override { primary_->handle_manager_lease_start(); }
+  void send_to_manager(wire::ManagerRequest request) override;
+  [[nodiscard]] wire::TargetReport make_report() const override;
+  void handle_request(Request request) override { primary_->handle_request(std::move(request)); }
+  void handle_disconnect(ConnectionId connection) override {
+    primary_->handle_disconnect(connection);
+  }
+
+  const TargetId id_;
+  const TargetResources resources_;
+  Runtime& runtime_ = resources_.runtime;
+  Network& network_ = resources_.network;
+  Store& store_ = resources_.store;
+  const ServerOptions& options_;
+  const Observer observer_;
+  DiskId disk_id_ = 0;
+  bool has_failed_ = false;
+  wire::TargetStatistics counters_;
+  ManagerSession manager_;
+  ClientTable clients_;
+  std::unique_ptr<Replicator> replicator_;
+  std::optional<Primary> primary_;
+  std::set<ConnectionId> peer_connections_;
+  RangeSet recent_deletions_;
+  Timer deletion_timer_;
+};
+
+}  // namespace seamfs::server

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "shared/protocol/control.pb.h"
+
+namespace seamfs {
+
+// Adds the statistics of a target to those of its server. Only the counters of a target that does
+// not run are added, so that the server's counters never decrease.
+void add_target_statistics(const wire::TargetStatistics& target, bool is_running,
+                           wire::TargetStatistics& total);
+
+}  // namespace seamfs
