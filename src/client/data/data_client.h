@@ -6,8 +6,8 @@
 
 #include "client/data/external_cache.h"
 #include "client/data/options.h"
-#include "client/data/routing/file_layout.h"
 #include "client/data/routing/session_view.h"
+#include "shared/cluster/file_layout.h"
 #include "shared/common/buffer.h"
 #include "shared/common/runtime.h"
 #include "shared/common/strided_range.h"

@@ -62,7 +62,7 @@ void list_file_extents(Router& router, const RequestScope& scope, const FileLayo
   const auto listing =
       std::make_shared<Listing>(Listing{range, std::move(callback), groups.size()});
   for (const GroupId group : groups) {
-    wire::DataRequest request = make_request(group, layout.inode);
+    wire::DataRequest request = make_request(group, layout);
     wire::ExtentListRequest* list = request.mutable_list_extents();
     encode_range(range, list->mutable_range());
     list->set_max_count(

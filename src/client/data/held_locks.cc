@@ -8,7 +8,7 @@ OperationId HeldLocks::request_lock(const FileLayout& layout, wire::LockRequest 
   request.mutable_lock()->set_inode(layout.inode);
   const OwnerKey owner{layout.get_group(0), layout.inode, request.lock().kind(),
                        request.lock().owner()};
-  Operation& operation = operations_[id] = {owner, std::move(request), std::move(callback)};
+  Operation& operation = operations_[id] = {owner, layout, std::move(request), std::move(callback)};
   if (is_reduction(operation) && operation.request.lock().kind() != wire::FileLock::APPEND) {
     operation.is_flushing = true;
     flusher_.flush_all_files([this, id, owner] {
@@ -74,7 +74,7 @@ void HeldLocks::send_requests(const OwnerKey& owner) {
   for (auto& [id, operation] : operations_) {
     if (operation.owner != owner || operation.request_id != 0) continue;
     if (operation.is_flushing) return;
-    wire::DataRequest request = make_request(owner.group, owner.inode);
+    wire::DataRequest request = make_request(owner.group, operation.layout);
     *request.mutable_lock() = operation.request;
     operation.request_id =
         router_.submit(scope_, std::move(request),

@@ -39,6 +39,7 @@ class HeldLocks {
   };
   struct Operation {
     OwnerKey owner;
+    FileLayout layout;
     wire::LockRequest request;
     LockCallback callback;
     RequestId request_id = 0;  // 0 until it is sent.

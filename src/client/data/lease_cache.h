@@ -6,8 +6,8 @@
 #include <map>
 #include <span>
 
-#include "client/data/routing/file_layout.h"
 #include "client/data/routing/router.h"
+#include "shared/cluster/file_layout.h"
 
 namespace seamfs::client {
 

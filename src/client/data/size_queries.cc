@@ -36,11 +36,11 @@ void SizeQueries::start_next_query(Query& query) {
 void SizeQueries::send_requests(Query& query) {
   abandon_requests(query);
   std::map<TargetId, wire::DataRequest> requests;
-  for (GroupId group = 0; group < query.layout.group_count; ++group) {
+  for (const GroupId group : query.layout.list_all_groups()) {
     const Route route = router_.get_route(group);
     if (route.lease_epoch == 0) return;  // Until the next route change.
     const auto [entry, is_new] = requests.try_emplace(route.primary);
-    if (is_new) entry->second = make_request(group, query.layout.inode);
+    if (is_new) entry->second = make_request(group, query.layout);
     entry->second.mutable_size()->add_groups(group);
     entry->second.mutable_size()->add_lease_epochs(route.lease_epoch);
   }

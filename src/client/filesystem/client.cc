@@ -14,9 +14,7 @@ constexpr std::chrono::seconds kDisconnectTimeout{30};
 
 }  // namespace
 
-FileLayout get_file_layout(const wire::Inode& inode) {
-  return {inode.id(), inode.group_count(), inode.creation_revision(), inode.creation_signature()};
-}
+FileLayout get_file_layout(const wire::Inode& inode) { return decode_layout(inode.layout()); }
 
 Client::Client(Runtime& runtime, Network& network, ClientOptions options)
     : runtime_(runtime),

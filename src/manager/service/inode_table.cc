@@ -3,7 +3,7 @@
 #include <sys/stat.h>
 
 #include "manager/service/keys.h"
-#include "shared/cluster/revision_signature.h"
+#include "shared/cluster/file_layout.h"
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
 
@@ -14,6 +14,11 @@ constexpr uint64_t kInodesPerTombstoneRecord = 1024;  // Part of the format.
 constexpr uint32_t kRootMode = S_IFDIR | 01777;
 
 }  // namespace
+
+FileLayout get_stored_layout(const wire::Inode& inode) {
+  if (inode.has_layout()) return decode_layout(inode.layout());
+  return {inode.id(), inode.format1_group_count(), inode.format1_creation_revision()};
+}
 
 void InodeTable::load_orphan(const metadata::OrphanRecord& record) {
   orphans_[record.session()].insert(record.inode());
@@ -34,7 +39,11 @@ Result<metadata::InodeRecord> InodeTable::find_inode(InodeId id) {
   if (id <= state_.head.last_inode() && !state_.map.is_deleted(id)) {
     auto record = state_.find_record<metadata::InodeRecord>(keys::make_key(keys::kInode, id));
     SEAMFS_RETURN_IF_ERROR(record);
-    if (*record) return std::move(**record);
+    if (*record) {
+      wire::Inode& inode = *(*record)->mutable_inode();
+      if (S_ISREG(inode.mode())) issue_layout(get_stored_layout(inode), inode);
+      return std::move(**record);
+    }
   }
   return make_error(ESTALE, "inode={} does not exist", id);
 }
@@ -50,11 +59,17 @@ metadata::InodeRecord InodeTable::allocate_inode(uint32_t mode) {
   inode.set_access_time_ns(now_ns);
   inode.set_modification_time_ns(now_ns);
   inode.set_change_time_ns(now_ns);
-  inode.set_creation_revision(state_.get_next_revision());
-  inode.set_creation_signature(
-      sign_revision(state_.head.revision_key(), inode.creation_revision()));
-  if (S_ISREG(mode)) inode.set_group_count(state_.map.groups.size());
+  if (S_ISREG(mode)) {
+    const auto group_count = static_cast<uint32_t>(state_.map.groups.size());
+    issue_layout({inode.id(), group_count, state_.get_next_revision()}, inode);
+  }
   return record;
+}
+
+void InodeTable::issue_layout(const FileLayout& layout, wire::Inode& inode) const {
+  encode_layout(sign_layout(state_.head.revision_key(), layout), inode.mutable_layout());
+  inode.clear_format1_group_count();
+  inode.clear_format1_creation_revision();
 }
 
 void InodeTable::save_inode(const metadata::InodeRecord& record) {

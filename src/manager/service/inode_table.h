@@ -4,8 +4,12 @@
 #include <set>
 
 #include "manager/service/control_state.h"
+#include "shared/cluster/file_layout.h"
 
 namespace seamfs {
+
+// Returns the layout in a regular file's record of any format. Its signature may be outdated.
+FileLayout get_stored_layout(const wire::Inode& inode);
 
 // The life of inodes: allocation, storage, orphans and tombstones (M4).
 class InodeTable {
@@ -31,6 +35,8 @@ class InodeTable {
   void collect_garbage();
 
  private:
+  void issue_layout(const FileLayout& layout, wire::Inode& inode) const;
+
   ControlState& state_;
   std::map<SessionId, std::set<InodeId>> orphans_;
 };

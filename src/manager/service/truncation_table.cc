@@ -17,8 +17,11 @@ constexpr size_t kMaxOperationsPerBatch = 2000;
 void TruncationTable::load_truncation(const metadata::TruncationRecord& record) {
   SEAMFS_COVER("manager.truncation_resumed");
   const InodeId inode = record.truncation().inode();
-  files_[inode].running = record;
-  state_.map.truncations[inode] = record.truncation();
+  wire::Truncation& truncation = *files_[inode].running.emplace(record).mutable_truncation();
+  if (!truncation.has_layout()) {
+    encode_layout({inode, truncation.format1_group_count()}, truncation.mutable_layout());
+  }
+  state_.map.truncations[inode] = truncation;
   for (const auto& caller : record.callers()) {
     connection_by_call_[{caller.session(), caller.request_id()}] = 0;
   }
@@ -56,9 +59,10 @@ void TruncationTable::handle_progress(TargetId sender, const wire::TruncationPro
   File& file = entry->second;
   const wire::Truncation& truncation = file.running->truncation();
   if (truncation.phase() != progress.phase()) return;
+  const FileLayout layout = decode_layout(truncation.layout());
   for (const GroupId id : progress.groups()) {
     const auto group = state_.map.groups.find(id);
-    if (id >= truncation.group_count() || group == state_.map.groups.end()) continue;
+    if (!layout.contains_group(id) || group == state_.map.groups.end()) continue;
     if (group->second.lease_epoch() == 0 || group->second.primary() != sender) continue;
     file.completed_groups[id] = group->second.lease_epoch();
   }
@@ -123,7 +127,7 @@ void TruncationTable::start_truncation(InodeId inode, File& file) {
   state_.head.set_last_truncation(state_.head.last_truncation() + 1);
   truncation.set_id(state_.head.last_truncation());
   truncation.set_inode(inode);
-  truncation.set_group_count(attributes.group_count());
+  *truncation.mutable_layout() = attributes.layout();
   file.running = std::move(running);
   set_phase(file, wire::Truncation::FREEZING);
 }
@@ -152,7 +156,7 @@ void TruncationTable::set_phase(File& file, wire::Truncation::Phase phase) {
 }
 
 bool TruncationTable::is_phase_complete(const File& file) const {
-  return file.completed_groups.size() == file.running->truncation().group_count() &&
+  return file.completed_groups.size() == file.running->truncation().layout().group_count() &&
          std::ranges::all_of(file.completed_groups, [this](const auto& entry) {
            return state_.map.groups.at(entry.first).lease_epoch() == entry.second;
          });

@@ -5,6 +5,7 @@
 
 #include "server/replication/replicator.h"
 #include "server/service/client_table.h"
+#include "server/service/layout_verifier.h"
 #include "server/service/manager_session.h"
 
 namespace seamfs::server {
@@ -22,6 +23,12 @@ struct ServerContext {
   wire::TargetStatistics& counters;
   // Inodes share entries. A collision costs a client at most a repeated size query.
   std::array<Revision, 256> thaw_revisions{};
+  LayoutVerifier layout_verifier;
+
+  // Requires that one of the request's groups can serve.
+  Status verify_layout(const wire::DataRequest& request) {
+    return layout_verifier.verify_request(manager.get_layout_key(), request);
+  }
 
   // At or above the revision at which the file's last truncation ended.
   Revision& get_thaw_revision(InodeId inode) {

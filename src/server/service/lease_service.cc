@@ -26,8 +26,8 @@ LeaseService::LeaseService(GroupContext& group, CallbackTracker& callbacks)
 void LeaseService::handle_request(Request request) {
   wire::TargetStatistics& counters = group_.server.counters;
   counters.set_lease_requests_total(counters.lease_requests_total() + 1);
-  const Status recorded = group_.server.manager.record_creation_revision(
-      request.message.lease().creation_revision(), request.message.lease().creation_signature());
+  const Status recorded =
+      group_.server.manager.record_creation_revision(request.message.layout().creation_revision());
   if (!recorded) return request.fail(recorded.error());
   const InodeId inode = request.get_inode();
   const ByteRange needed = get_needed(request);

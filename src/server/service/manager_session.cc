@@ -1,6 +1,5 @@
 #include "server/service/manager_session.h"
 
-#include "shared/cluster/revision_signature.h"
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
 
@@ -53,17 +52,14 @@ bool ManagerSession::is_manager_responsive() const {
   return runtime_.get_time() < responsive_until_;
 }
 
-Status ManagerSession::record_creation_revision(Revision revision, uint64_t signature) {
+Status ManagerSession::record_creation_revision(Revision revision) {
   if (contains_value(last_grant_.skipped_revisions(), revision)) {
     SEAMFS_COVER("server.lost_file_refused");
     return make_error(ESTALE, "etcd has lost the creation of the file: creation_revision={}",
                       revision);
   }
   // The manager refuses to serve until it has reached a persisted revision.
-  if (revision > store_.get_seen_revision() &&
-      signature == sign_revision(last_grant_.revision_key(), revision)) {
-    store_.raise_seen_revision(revision);
-  }
+  if (revision > store_.get_seen_revision()) store_.raise_seen_revision(revision);
   return {};
 }
 

@@ -53,9 +53,11 @@ class ManagerSession {
   // True if a recent heartbeat was answered, so that clients can be expected to have the map.
   [[nodiscard]] bool is_manager_responsive() const;
 
-  // Persists the creation revision that a client states for its file, if the manager has
-  // signed it. Fails with ESTALE if it belongs to a history that etcd has lost (M3).
-  Status record_creation_revision(Revision revision, uint64_t signature);
+  // For sign_layout(). Known from the first grant on, before which no group may serve.
+  [[nodiscard]] uint64_t get_layout_key() const { return last_grant_.revision_key(); }
+  // Persists the creation revision of a verified layout. Fails with ESTALE if it belongs to a
+  // history that etcd has lost (M3).
+  Status record_creation_revision(Revision revision);
 
  private:
   void handle_grant(const wire::ServerGrant& grant, TimePoint heartbeat_time);

@@ -104,6 +104,11 @@ void PrimaryGroup::advance() {
 
 void PrimaryGroup::process_request(Request request) {
   const wire::DataRequest& message = request.message;
+  if (has_response(message)) {
+    if (const Status status = server.verify_layout(message); !status) {
+      return request.fail(status.error());
+    }
+  }
   if (has_response(message) && server.map.is_deleted(message.inode())) {
     request.fail(make_deleted_file_error(message.inode()));
   } else if (message.has_flush()) {
@@ -160,8 +165,8 @@ void PrimaryGroup::submit_flush(Request request) {
       return;
     }
   }
-  const Status recorded = server.manager.record_creation_revision(
-      request.message.flush().creation_revision(), request.message.flush().creation_signature());
+  const Status recorded =
+      server.manager.record_creation_revision(request.message.layout().creation_revision());
   if (!recorded) return request.fail(recorded.error());
 
   std::vector<Request> overwritten = leases_.take_overwritten_requests(request);

@@ -22,6 +22,8 @@ void SizeService::handle_request(Request request) {
   if (server_.map.is_deleted(request.get_inode())) {
     request.fail(make_deleted_file_error(request.get_inode()));
   } else if (readiness == Readiness::kReady) {
+    const Status status = server_.verify_layout(request.message);
+    if (!status) return request.fail(status.error());
     answer_after_commit(std::move(request));
   } else {
     // Waiting must not pause the connection, because a truncation may need its replies.

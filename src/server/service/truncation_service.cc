@@ -17,7 +17,8 @@ TruncationService::TruncationService(GroupContext& group, LeaseService& leases,
 
 void TruncationService::advance() {
   for (const auto& [inode, truncation] : group_.server.map.truncations) {
-    if (group_.id >= truncation.group_count() || started_phases_.contains(inode)) continue;
+    const FileLayout layout = decode_layout(truncation.layout());
+    if (!layout.contains_group(group_.id) || started_phases_.contains(inode)) continue;
     if (!group_.can_serve()) return;
     if (truncation.phase() == wire::Truncation::APPLYING) {
       apply(truncation);
@@ -45,7 +46,7 @@ void TruncationService::reset_finished_phases() {
 void TruncationService::apply(const wire::Truncation& truncation) {
   const ServerContext& server = group_.server;
   const InodeId inode = truncation.inode();
-  const bool records_size = get_chunk_group(inode, truncation.group_count(), 0) == group_.id;
+  const bool records_size = decode_layout(truncation.layout()).get_group(0) == group_.id;
   const FileState state = server.store.get_file_state(group_.id, inode);
   const uint64_t size =
       truncation.is_grow_only() ? std::max(truncation.size(), state.get_size()) : truncation.size();

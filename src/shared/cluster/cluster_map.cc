@@ -57,10 +57,4 @@ bool ClusterMap::is_fully_replicated(const wire::Group& group) const {
   return group.lease_epoch() != 0 && running_count >= kReplicaCount;
 }
 
-GroupId get_chunk_group(InodeId inode, uint32_t group_count, uint64_t chunk_index) {
-  // Part of the disk format. Fibonacci hashing spreads the first chunks of consecutive inodes.
-  const uint64_t first_group = (inode * 0x9e3779b97f4a7c15) >> 32;
-  return (first_group + chunk_index) % group_count;
-}
-
 }  // namespace seamfs

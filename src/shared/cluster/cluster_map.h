@@ -33,7 +33,4 @@ struct ClusterMap {
 
 inline constexpr int kReplicaCount = 3;
 
-// Any `group_count` consecutive chunks of a file are in different groups.
-GroupId get_chunk_group(InodeId inode, uint32_t group_count, uint64_t chunk_index);
-
 }  // namespace seamfs

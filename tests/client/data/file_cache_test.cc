@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-#include "client/data/routing/file_layout.h"
+#include "shared/cluster/file_layout.h"
 #include "simulation/runtime/simulation.h"
 
 namespace seamfs::client {

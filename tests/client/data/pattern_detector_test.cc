@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "client/data/routing/file_layout.h"
+#include "shared/cluster/file_layout.h"
 #include "simulation/runtime/random.h"
 
 namespace seamfs::client {

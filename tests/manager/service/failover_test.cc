@@ -1,6 +1,6 @@
 #include "manager/service/keys.h"
 #include "manager/service/manager_fixture.h"
-#include "shared/cluster/revision_signature.h"
+#include "shared/cluster/file_layout.h"
 
 namespace seamfs::simulation {
 namespace {
@@ -8,7 +8,7 @@ namespace {
 class FailoverTest : public ManagerTest {
  protected:
   Revision create_file_and_get_revision(const std::string& name) {
-    return call_namespace(make_create(kRootInode, name)).inode().creation_revision();
+    return call_namespace(make_create(kRootInode, name)).inode().layout().creation_revision();
   }
   // Restarts all managers on `contents`, and all servers but the last `missing_count`.
   void start_cold(SimulatedMetadata::Contents contents, uint32_t missing_count) {
@@ -45,7 +45,7 @@ TEST_F(FailoverTest, ServersCanVerifyCreationSignatureAfterColdStart) {
   simulation.run_for(5s);
   const uint64_t key = servers[0]->server_grant.revision_key();
   EXPECT_NE(key, 0);
-  EXPECT_EQ(file.creation_signature(), sign_revision(key, file.creation_revision()));
+  EXPECT_EQ(file.layout().signature(), sign_layout(key, decode_layout(file.layout())).signature);
 }
 
 TEST_F(FailoverTest, ColdStartDoesNotWaitForMissingServer) {

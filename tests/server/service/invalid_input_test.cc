@@ -134,6 +134,7 @@ TEST_F(InvalidInputTest, LimitsUnansweredRequestsOfOneConnection) {
   constexpr uint64_t kLimit = 65'536;
   wire::DataRequest request = make_read_request({10, 20}, wire::ReadRequest::WAIT);
   request.set_inode(kInode);
+  encode_layout(second.get_layout(), request.mutable_layout());
   request.set_lease_epoch(manager.get_map().groups.at(0).lease_epoch());
   wire::Envelope envelope;
   for (uint64_t request_id = 1; request_id <= kLimit + 1; ++request_id) {

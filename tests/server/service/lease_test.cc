@@ -26,6 +26,7 @@ TEST_F(LeaseTest, HoldsAFlushAcknowledgementForItsSiblingForALimitedTime) {
     request.set_request_id(request_id);
     request.set_lease_epoch(lease_epoch);
     request.set_inode(kInode);
+    encode_layout(first.get_layout(), request.mutable_layout());
     encode_extents(copy_to_extents(0, std::as_bytes(std::span("data"))),
                    request.mutable_flush()->mutable_extents(), payload);
   };

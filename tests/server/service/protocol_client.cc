@@ -1,5 +1,7 @@
 #include "server/service/protocol_client.h"
 
+#include "server/service/scripted_manager.h"
+
 namespace seamfs::server {
 
 wire::DataRequest make_lease_request(StridedRange pattern, ByteRange needed) {
@@ -71,6 +73,7 @@ uint64_t ProtocolClient::send(wire::DataRequest request, BufferList payload) {
   request.set_group(group_);
   if (request.lease_epoch() == 0) request.set_lease_epoch(map_.groups.at(group_).lease_epoch());
   request.set_inode(kInode);
+  if (!request.has_layout()) encode_layout(get_layout(), request.mutable_layout());
   wire::Envelope envelope;
   *envelope.mutable_client_batch()->add_requests() = std::move(request);
   send_envelope(std::move(envelope), std::move(payload));
@@ -118,6 +121,11 @@ void ProtocolClient::save(uint64_t offset, std::string_view bytes) {
   SEAMFS_CHECK(simulation_.run_until([&] { return get_error(flush_id) == 0; }), "error={}",
                get_error(flush_id));
   release(lease_id);
+}
+
+FileLayout ProtocolClient::get_layout(Revision creation_revision) const {
+  return sign_layout(kRevisionKey,
+                     {kInode, static_cast<uint32_t>(map_.groups.size()), creation_revision});
 }
 
 int ProtocolClient::get_error(uint64_t request_id) const {

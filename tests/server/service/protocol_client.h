@@ -4,6 +4,7 @@
 #include <map>
 
 #include "shared/cluster/cluster_map.h"
+#include "shared/cluster/file_layout.h"
 #include "shared/protocol/conversions.h"
 #include "simulation/runtime/simulation.h"
 
@@ -47,6 +48,8 @@ class ProtocolClient : private ConnectionHandler {
   // Acquires, flushes and releases.
   void save(uint64_t offset, std::string_view bytes);
 
+  // Returns the signed layout of kInode, which send() adds to a request that has none.
+  [[nodiscard]] FileLayout get_layout(Revision creation_revision = 0) const;
   // Returns 0, an errno value or kPending.
   [[nodiscard]] int get_error(uint64_t request_id) const;
   [[nodiscard]] const wire::DataResponse& get_response(uint64_t request_id) const {

@@ -1,5 +1,5 @@
 #include "server/service/server_fixture.h"
-#include "shared/cluster/revision_signature.h"
+#include "shared/cluster/file_layout.h"
 
 namespace seamfs::server {
 namespace {
@@ -149,8 +149,7 @@ TEST_F(SessionTest, ReportedLockSurvivesFailover) {
 
 TEST_F(SessionTest, HeartbeatCarriesCreationRevisionOfLeasedFile) {
   wire::DataRequest request = make_lease_request({0, 3});
-  request.mutable_lease()->set_creation_revision(5000);
-  request.mutable_lease()->set_creation_signature(sign_revision(kRevisionKey, 5000));
+  encode_layout(first.get_layout(5000), request.mutable_layout());
   first.send(request);
   simulation.run_for(1s);
   EXPECT_EQ(manager.last_heartbeats[get_primary()].newest_seen_revision(), 5000);
@@ -158,7 +157,8 @@ TEST_F(SessionTest, HeartbeatCarriesCreationRevisionOfLeasedFile) {
 
 TEST_F(SessionTest, DoesNotPersistImplausibleCreationRevision) {
   wire::DataRequest request = make_lease_request({0, 3});
-  request.mutable_lease()->set_creation_revision(UINT64_MAX);
+  encode_layout(first.get_layout(1), request.mutable_layout());
+  request.mutable_layout()->set_creation_revision(UINT64_MAX);
   first.send(request);
   simulation.run_for(1s);
   EXPECT_EQ(manager.last_heartbeats[get_primary()].newest_seen_revision(),
@@ -167,8 +167,8 @@ TEST_F(SessionTest, DoesNotPersistImplausibleCreationRevision) {
 
 TEST_F(SessionTest, DoesNotPersistWrongCreationRevisionJustAheadOfManager) {
   wire::DataRequest request = make_lease_request({0, 3});
-  request.mutable_lease()->set_creation_revision(manager.get_map().revision + 1);
-  request.mutable_lease()->set_creation_signature(sign_revision(kRevisionKey, 1));
+  encode_layout(first.get_layout(1), request.mutable_layout());
+  request.mutable_layout()->set_creation_revision(manager.get_map().revision + 1);
   first.send(request);
   simulation.run_for(1s);
   EXPECT_EQ(manager.last_heartbeats[get_primary()].newest_seen_revision(),
@@ -179,7 +179,7 @@ TEST_F(SessionTest, RefusesFileWhoseCreationWasLost) {
   manager.skipped_revisions = {4000, 6000};
   simulation.run_for(1s);
   wire::DataRequest request = make_lease_request({0, 3});
-  request.mutable_lease()->set_creation_revision(5000);
+  encode_layout(first.get_layout(5000), request.mutable_layout());
   EXPECT_EQ(first.get_error(first.send(request)), ESTALE);
 }
 

@@ -9,6 +9,7 @@ using Truncation = wire::Truncation;
 class TruncationTest : public ServerFixture {
  protected:
   static constexpr uint32_t kGroupCount = 2;
+  static constexpr FileLayout kLayout{kInode, kGroupCount};
 
   TruncationTest() : ServerFixture(kGroupCount) {}
 
@@ -17,7 +18,7 @@ class TruncationTest : public ServerFixture {
     Truncation& truncation = *update.add_truncations();
     truncation.set_id(truncation_id);
     truncation.set_inode(kInode);
-    truncation.set_group_count(kGroupCount);
+    encode_layout(kLayout, truncation.mutable_layout());
     truncation.set_size(size);
     truncation.set_phase(phase);
     truncation.set_is_grow_only(is_grow_only);
@@ -39,8 +40,8 @@ class TruncationTest : public ServerFixture {
   uint64_t get_file_size() { return std::max(query_size(head).size(), query_size(tail).size()); }
 
   uint64_t truncation_id = 1;
-  const GroupId head_group = get_chunk_group(kInode, kGroupCount, 0);
-  const GroupId tail_group = get_chunk_group(kInode, kGroupCount, 1);
+  const GroupId head_group = kLayout.get_group(0);
+  const GroupId tail_group = kLayout.get_group(kChunkBytes);
   ProtocolClient& head = connect_client(head_group);
   ProtocolClient& tail = connect_client(tail_group);
 };

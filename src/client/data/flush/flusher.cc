@@ -164,9 +164,7 @@ void Flusher::send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue) {
   chunk.dirty.reset();
   unqueued_bytes_ -= std::exchange(chunk.written_bytes, 0);
 
-  wire::DataRequest request = make_request(chunk.group, key.first);
-  request.mutable_flush()->set_creation_revision(source.get_layout().creation_revision);
-  request.mutable_flush()->set_creation_signature(source.get_layout().creation_signature);
+  wire::DataRequest request = make_request(chunk.group, source.get_layout());
   BufferList payload;
   encode_merged_extents(extents, *request.mutable_flush()->mutable_extents(), payload);
   // The minimum per request also bounds the number of requests in flight.

@@ -11,9 +11,15 @@ wire::DataRequest make_request(GroupId group, InodeId inode) {
   return request;
 }
 
+wire::DataRequest make_request(GroupId group, const FileLayout& layout) {
+  wire::DataRequest request = make_request(group, layout.inode);
+  encode_layout(layout, request.mutable_layout());
+  return request;
+}
+
 wire::DataRequest make_read_request(const FileLayout& layout, ByteRange piece,
                                     wire::ReadRequest::Mode mode) {
-  wire::DataRequest request = make_request(layout.get_group(piece.begin), layout.inode);
+  wire::DataRequest request = make_request(layout.get_group(piece.begin), layout);
   encode_range(piece, request.mutable_read()->mutable_range());
   request.mutable_read()->set_mode(mode);
   return request;
@@ -21,11 +27,8 @@ wire::DataRequest make_read_request(const FileLayout& layout, ByteRange piece,
 
 wire::DataRequest make_lease_request(const FileLayout& layout, GroupId group,
                                      const StridedRange& pattern) {
-  wire::DataRequest request = make_request(group, layout.inode);
-  wire::LeaseRequest& lease = *request.mutable_lease();
-  encode_pattern(pattern, lease.mutable_pattern());
-  lease.set_creation_revision(layout.creation_revision);
-  lease.set_creation_signature(layout.creation_signature);
+  wire::DataRequest request = make_request(group, layout);
+  encode_pattern(pattern, request.mutable_lease()->mutable_pattern());
   return request;
 }
 

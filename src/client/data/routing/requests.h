@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/data/routing/file_layout.h"
+#include "shared/cluster/file_layout.h"
 #include "shared/common/strided_range.h"
 #include "shared/protocol/data.pb.h"
 
@@ -8,7 +8,9 @@ namespace seamfs::client {
 
 // The Router sets the ID and the lease epoch of these requests.
 
+// For a request without a response.
 wire::DataRequest make_request(GroupId group, InodeId inode);
+wire::DataRequest make_request(GroupId group, const FileLayout& layout);
 
 // `piece` is in one chunk.
 wire::DataRequest make_read_request(const FileLayout& layout, ByteRange piece,

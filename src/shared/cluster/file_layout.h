@@ -1,0 +1,52 @@
+#pragma once
+
+#include <vector>
+
+#include "shared/common/strided_range.h"
+#include "shared/protocol/common.pb.h"
+
+namespace seamfs {
+
+// The immutable attributes of a file that locate its chunks. No other code maps a file to groups.
+struct FileLayout {
+  InodeId inode = 0;
+  uint32_t group_count = 0;
+  Revision creation_revision = 0;
+  uint64_t signature = 0;
+
+  // Returns the group of the byte at `offset`. Any `group_count` consecutive chunks are in
+  // different groups.
+  [[nodiscard]] GroupId get_group(uint64_t offset) const;
+  // Returns all groups of the file, ascending.
+  [[nodiscard]] std::vector<GroupId> list_all_groups() const;
+  [[nodiscard]] bool contains_group(GroupId group) const { return group < group_count; }
+
+  bool operator==(const FileLayout&) const = default;
+};
+
+FileLayout decode_layout(const wire::FileLayout& layout);
+void encode_layout(const FileLayout& layout, wire::FileLayout* output);
+
+// Returns `layout` with the signature that proves to a server that the manager has issued it.
+// Only managers and servers know `key`.
+FileLayout sign_layout(uint64_t key, FileLayout layout);
+
+// Returns the groups that hold a byte of `slots`, ascending. For many slots, it returns all.
+std::vector<GroupId> list_groups(const FileLayout& layout, const StridedRange& slots);
+
+// Returns the part of `range` that is in the chunk of range.begin.
+constexpr ByteRange get_first_piece(ByteRange range) {
+  return range.intersect(get_chunk_range(get_chunk_index(range.begin)));
+}
+
+// Calls `visit` with each non-empty part of `range` that is in one chunk, ascending.
+template <typename Visitor>
+void for_each_piece(ByteRange range, Visitor visit) {
+  while (!range.empty()) {
+    const ByteRange piece = get_first_piece(range);
+    visit(piece);
+    range.begin = piece.end;
+  }
+}
+
+}  // namespace seamfs
