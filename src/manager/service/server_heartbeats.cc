@@ -217,7 +217,8 @@ void ServerRegistry::update_targets(Server& server, const wire::ServerHeartbeat&
         report = &candidate;
       }
     }
-    if (report != nullptr && is_running(*report)) {
+    target.is_running = report != nullptr && is_running(*report);
+    if (target.is_running) {
       apply_report(target, *report, is_new_process);
       continue;
     }
@@ -228,6 +229,8 @@ void ServerRegistry::update_targets(Server& server, const wire::ServerHeartbeat&
     target.failure = describe_failure(report);
     mark_down(target, target.failure);
     if (is_new_process) save_target(target);
+    // An operator has retired the disk.
+    if (report == nullptr && target.record.target().is_out()) target.failure.clear();
   }
 }
 

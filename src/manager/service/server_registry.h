@@ -49,7 +49,8 @@ class ServerRegistry {
     metadata::TargetRecord record;
     Revision applied_revision = 0;
     wire::TargetStatistics statistics;
-    std::string failure;                     // Why its server does not run it.
+    bool is_running = false;                 // According to its server.
+    std::string failure;                     // Why it is not running.
     std::optional<TimePoint> recovery_time;  // When this incarnation was last marked up again.
     TimePoint outage_start;                  // Of the series of failures that flap_count counts.
     TimePoint hold_down_end;

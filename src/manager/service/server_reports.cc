@@ -55,13 +55,13 @@ void ServerRegistry::fill_disk_status(const Server& server, wire::ClusterStatus&
     if (target.record.target().is_up() || is_unresponsive(server)) continue;
     if (!target.failure.empty()) {
       (*status.mutable_target_failures())[id] = target.failure;
-      continue;
+    } else if (target.is_running) {
+      status.add_problems(fmt::format(
+          "server {} reaches the manager but its disk {:?} was reported as failed: check "
+          "that disk, and the "
+          "network to the other servers",
+          get_server_id(id), target.record.directory()));
     }
-    status.add_problems(
-        fmt::format("server {} reaches the manager but its disk {:?} was reported as failed: check "
-                    "that disk, and the "
-                    "network to the other servers",
-                    get_server_id(id), target.record.directory()));
   }
   if (is_unresponsive(server)) return;
   for (const wire::TargetReport& report : server.unknown_failed_disks) {

@@ -3,30 +3,35 @@
 #include <fmt/format.h>
 
 #include "shared/cluster/cluster_map.h"
+#include "shared/cluster/statistics.h"
 
 namespace seamfs {
 namespace {
 
-std::string get_server_state(const ServerHealth& health) {
-  const wire::Target& server = health.server;
-  if (!server.is_up()) return server.is_out() ? "out" : "down";
-  if (server.is_draining()) return health.group_count == 0 ? "drained" : "draining";
+std::string get_state(bool is_up, bool is_out, bool is_draining, size_t group_count) {
+  if (!is_up) return is_out ? "out" : "down";
+  if (is_draining) return group_count == 0 ? "drained" : "draining";
   return "up";
 }
 
-void assess_server(const ServerHealth& server, Health& health) {
-  const std::string name =
-      fmt::format("server-{} ({})", server.server.id(), server.server.address());
-  const wire::TargetStatistics& statistics = server.statistics;
-  if (!server.server.is_up()) {
-    if (server.state == "down" && !server.server.is_draining()) {
-      health.problems.push_back(fmt::format(
-          "{} is down. Read its log and restart it. Otherwise its data is rebuilt elsewhere after "
-          "the replacement timeout, or at once with `seamfs remove-server ADMIN_FILE {}`.",
-          name, server.server.id()));
-    }
-    return;
+void assess_failed_disk(const DiskHealth& disk, const std::string& name, Health& health) {
+  if (disk.target.is_out() || disk.target.is_draining()) {
+    health.warnings.push_back(
+        fmt::format("{} has failed: {:?}. Replace it, or remove it from data_directories, and "
+                    "restart the server.",
+                    name, disk.failure));
+  } else {
+    health.problems.push_back(fmt::format(
+        "{} has failed: {:?}. Repair it and restart the server. Otherwise its data is rebuilt "
+        "elsewhere "
+        "after the replacement timeout, or at once with `seamfs remove-server ADMIN_FILE {}`.",
+        name, disk.failure, disk.target.server()));
   }
+}
+
+void assess_disk(const DiskHealth& disk, const std::string& name, Health& health) {
+  if (!disk.failure.empty()) return assess_failed_disk(disk, name, health);
+  const wire::TargetStatistics& statistics = disk.statistics;
   if (statistics.free_bytes() < statistics.stored_bytes() / 9) {
     health.warnings.push_back(fmt::format(
         "{} has {:.1f} GB free; writes fail with ENOSPC when it is full. Delete files or add a "
@@ -46,6 +51,30 @@ void assess_server(const ServerHealth& server, Health& health) {
   }
 }
 
+void assess_server(ServerHealth& server, Health& health) {
+  const wire::Target& entry = server.get_entry();
+  const std::string name = fmt::format("server-{} ({})", entry.server(), entry.address());
+  bool is_up = false;
+  bool is_out = true;
+  for (const DiskHealth& disk : server.disks) {
+    is_up |= disk.target.is_up();
+    is_out &= disk.target.is_out();
+    server.group_count += disk.group_count;
+    server.primary_count += disk.primary_count;
+    add_target_statistics(disk.statistics, disk.target.is_up(), server.statistics);
+    assess_disk(disk,
+                server.disks.size() == 1 ? name : fmt::format("{} disk {:?}", name, disk.directory),
+                health);
+  }
+  server.state = get_state(is_up, is_out, entry.is_draining(), server.group_count);
+  if (server.state == "down" && !entry.is_draining()) {
+    health.problems.push_back(fmt::format(
+        "{} is down. Read its log and restart it. Otherwise its data is rebuilt elsewhere after "
+        "the replacement timeout, or at once with `seamfs remove-server ADMIN_FILE {}`.",
+        name, entry.server()));
+  }
+}
+
 }  // namespace
 
 Health assess_health(const wire::ClusterStatus& status) {
@@ -58,19 +87,23 @@ Health assess_health(const wire::ClusterStatus& status) {
   uint64_t serving_count = 0;
   uint64_t pending_chunk_count = 0;
   uint64_t damaged_segment_count = 0;
-  for (const auto& [id, server] : map.targets) {
-    ServerHealth& entry = health.servers[id] = {.server = server};
+  std::map<TargetId, DiskHealth> disks;
+  for (const auto& [id, directory] : status.target_directories()) disks[id].directory = directory;
+  for (const auto& [id, failure] : status.target_failures()) disks[id].failure = failure;
+  for (const auto& [id, target] : map.targets) {
+    DiskHealth& entry = disks[id];
+    entry.target = target;
     const auto statistics = status.target_statistics().find(id);
-    if (!server.is_up() || statistics == status.target_statistics().end()) continue;
+    if (!target.is_up() || statistics == status.target_statistics().end()) continue;
     entry.statistics = statistics->second;
     serving_count += entry.statistics.serving_groups();
     pending_chunk_count += entry.statistics.resync_pending_chunks();
     damaged_segment_count += entry.statistics.damaged_segments();
   }
   for (const auto& [id, group] : map.groups) {
-    for (const auto& member : group.in_sync()) ++health.servers[member.target()].group_count;
-    if (group.lease_epoch() != 0) ++health.servers[group.primary()].primary_count;
-    const auto is_in_sync = [&group](ServerId target) {
+    for (const auto& member : group.in_sync()) ++disks[member.target()].group_count;
+    if (group.lease_epoch() != 0) ++disks[group.primary()].primary_count;
+    const auto is_in_sync = [&group](TargetId target) {
       return std::ranges::count(group.in_sync(), target, &wire::Member::target) > 0;
     };
     if (!map.is_fully_replicated(group)) {
@@ -79,10 +112,12 @@ Health assess_health(const wire::ClusterStatus& status) {
       ++health.moving_group_count;
     }
   }
-  for (auto& [id, server] : health.servers) {
-    server.state = get_server_state(server);
-    assess_server(server, health);
+  for (auto& [id, disk] : disks) {
+    const wire::Target& target = disk.target;
+    disk.state = get_state(target.is_up(), target.is_out(), target.is_draining(), disk.group_count);
+    health.servers[get_server_id(id)].disks.push_back(std::move(disk));
   }
+  for (auto& [id, server] : health.servers) assess_server(server, health);
 
   // A group whose primary has just moved may be counted twice.
   const uint64_t inactive_count = map.groups.size() - std::min(serving_count, map.groups.size());

@@ -9,12 +9,26 @@
 
 namespace seamfs {
 
-struct ServerHealth {
-  wire::Target server;
+struct DiskHealth {
+  wire::Target target;
+  std::string directory;
+  std::string failure;  // Why its server, which runs, does not use it.
   wire::TargetStatistics statistics;
   std::string state;       // up, draining, drained, down or out.
   size_t group_count = 0;  // Groups in which it is an in-sync member.
   size_t primary_count = 0;
+};
+
+// The sums over its disks. It is up if one of them is, and out if all are.
+struct ServerHealth {
+  std::vector<DiskHealth> disks;
+  wire::TargetStatistics statistics;
+  std::string state;
+  size_t group_count = 0;
+  size_t primary_count = 0;
+
+  // Returns an entry with the server's ID, address, failure domain and incarnation.
+  [[nodiscard]] const wire::Target& get_entry() const { return disks.front().target; }
 };
 
 struct Health {

@@ -47,7 +47,7 @@ struct Increase {
   double resync_bytes = 0;
   uint64_t resync_pending_chunks = 0;
 
-  void add_server(const Statistics& previous, const Statistics& current) {
+  void add_disk(const Statistics& previous, const Statistics& current) {
     const auto subtract = [&](uint64_t (Statistics::*get_counter)() const) {
       const uint64_t before = (previous.*get_counter)();
       const uint64_t after = (current.*get_counter)();
@@ -72,6 +72,31 @@ struct Increase {
   }
 };
 
+// `unit` is a ServerHealth or a DiskHealth.
+std::string format_status_row(const std::string& name, const std::string& location,
+                              const auto& unit) {
+  return fmt::format("{:<10} {:<23} {:<9}{:>7}{:>10}{:>11.1f}{:>10.1f}{}\n", name, location,
+                     unit.state, unit.group_count, unit.primary_count,
+                     to_gigabytes(unit.statistics.stored_bytes()),
+                     to_gigabytes(unit.statistics.free_bytes()),
+                     unit.statistics.scrubs_running() > 0 ? "  scrubbing" : "");
+}
+
+Json convert_disks(const ServerHealth& server) {
+  Json disks = Json::array();
+  for (const DiskHealth& disk : server.disks) {
+    disks.push_back({{"index", get_disk_index(disk.target.id())},
+                     {"target", disk.target.id()},
+                     {"directory", disk.directory},
+                     {"state", disk.state},
+                     {"failure", disk.failure},
+                     {"groups", disk.group_count},
+                     {"primary_groups", disk.primary_count},
+                     {"statistics", convert_statistics(disk.statistics)}});
+  }
+  return disks;
+}
+
 std::string get_session_state(const wire::Session& session) {
   return session.state() == wire::Session::ACTIVE ? "active" : "expiring";
 }
@@ -84,11 +109,12 @@ std::string format_status_text(const wire::ClusterStatus& status) {
   text += fmt::format("\n{:<11}{:<24}{:<9}{:>7}{:>10}{:>11}{:>10}\n", "SERVER", "ADDRESS", "STATE",
                       "GROUPS", "PRIMARY", "STORED GB", "FREE GB");
   for (const auto& [id, server] : health.servers) {
-    text += fmt::format("server-{:<4}{:<24}{:<9}{:>7}{:>10}{:>11.1f}{:>10.1f}{}\n", id,
-                        server.server.address(), server.state, server.group_count,
-                        server.primary_count, to_gigabytes(server.statistics.stored_bytes()),
-                        to_gigabytes(server.statistics.free_bytes()),
-                        server.statistics.scrubs_running() > 0 ? "  scrubbing" : "");
+    text += format_status_row(fmt::format("server-{}", id), server.get_entry().address(), server);
+    if (server.disks.size() == 1) continue;
+    for (const DiskHealth& disk : server.disks) {
+      text += format_status_row(fmt::format("  disk {}", get_disk_index(disk.target.id())),
+                                fmt::format("{:?}", disk.directory), disk);
+    }
   }
   return text;
 }
@@ -98,13 +124,14 @@ std::string format_status_json(const wire::ClusterStatus& status) {
   Json servers = Json::array();
   for (const auto& [id, server] : health.servers) {
     servers.push_back({{"id", id},
-                       {"address", server.server.address()},
-                       {"failure_domain", server.server.host()},
+                       {"address", server.get_entry().address()},
+                       {"failure_domain", server.get_entry().host()},
                        {"state", server.state},
-                       {"incarnation", server.server.incarnation()},
+                       {"incarnation", server.get_entry().incarnation()},
                        {"groups", server.group_count},
                        {"primary_groups", server.primary_count},
-                       {"statistics", convert_statistics(server.statistics)}});
+                       {"statistics", convert_statistics(server.statistics)},
+                       {"disks", convert_disks(server)}});
   }
   return dump_json({{"serving", health.is_serving},
                     {"fully_replicated", health.is_fully_replicated},
@@ -126,11 +153,13 @@ std::string format_rates(const wire::ClusterStatus& previous, const wire::Cluste
   Increase total;
   std::string rows;
   for (const auto& [id, server] : health.servers) {
-    const auto before = previous.target_statistics().find(id);
-    if (before == previous.target_statistics().end()) continue;
     Increase increase;
-    increase.add_server(before->second, server.statistics);
-    total.add_server(before->second, server.statistics);
+    for (const DiskHealth& disk : server.disks) {
+      const auto before = previous.target_statistics().find(disk.target.id());
+      if (before == previous.target_statistics().end()) continue;
+      increase.add_disk(before->second, disk.statistics);
+      total.add_disk(before->second, disk.statistics);
+    }
     rows += increase.format_row(fmt::format("server-{}", id), seconds);
   }
   return format_summary(current, health) +

@@ -1,5 +1,6 @@
 #include "tools/deployment/commands.h"
 
+#include "shared/common/types.h"
 #include "shared/config/setting_bounds.h"
 #include "tools/deployment/cluster_files.h"
 #include "tools/deployment/local_cluster.h"
@@ -54,7 +55,9 @@ void add_local_command(CLI::App& app) {
       ->check(CLI::Range(3, 256));
   up.add_flag("!--no-payload-encryption", arguments->options.encrypt_payload,
               "For a new cluster: authenticate data connections without encrypting them");
-  up.add_option("--capacity-mib", arguments->options.capacity_mib, "Disk space of each new server")
+  up.add_option("--disks", arguments->options.disk_count, "Data directories of each new server")
+      ->check(CLI::Range(1U, kMaxDisksPerServer));
+  up.add_option("--capacity-mib", arguments->options.capacity_mib, "Space of each new disk")
       ->check(
           CLI::Range(setting_bounds::kCapacityMiB.minimum, setting_bounds::kCapacityMiB.maximum));
   set_action(up, [arguments]() -> Result<int> {

@@ -84,12 +84,16 @@ Status write_spec_file(const fs::path& path, const LocalClusterOptions& options)
   }
   const int network_threads =
       std::clamp<int>(static_cast<int>(std::thread::hardware_concurrency()) / server_count, 1, 8);
+  toml::array data_directories{"data"};
+  for (uint32_t index = 1; index < options.disk_count; ++index) {
+    data_directories.push_back(fmt::format("data-{}", index));
+  }
   for (int64_t id = std::ssize(servers); id < server_count; ++id) {
     toml::table server{{"id", id},
                        {"host", "127.0.0.1"},
                        {"port", ports.allocate_block()},
                        {"failure_domain", fmt::format("server-{}", id)},
-                       {"data_directories", toml::array{"data"}},
+                       {"data_directories", data_directories},
                        {"network_threads", network_threads}};
     if (options.capacity_mib != 0) server.insert("capacity_mib", options.capacity_mib);
     servers.push_back(std::move(server));

@@ -14,7 +14,8 @@ namespace seamfs {
 struct LocalClusterOptions {
   std::optional<int> server_count;
   bool encrypt_payload = true;
-  int64_t capacity_mib = 0;  // For each server. 0: the free space of the file system.
+  uint32_t disk_count = 1;   // Data directories of each server.
+  int64_t capacity_mib = 0;  // For each disk. 0: the free space of the file system.
 };
 
 // Creates the cluster if necessary, starts the nodes that are not running, and returns when

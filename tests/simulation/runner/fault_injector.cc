@@ -27,6 +27,9 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::list_fault_kinds() {
       {"fault.failed_disk", &FaultInjector::inject_failed_disk},
       {"fault.hung_disk", &FaultInjector::inject_hung_disk},
       {"fault.full_disk", &FaultInjector::inject_full_disk},
+      {"fault.disk_loss", &FaultInjector::inject_disk_loss},
+      {"fault.disk_addition", &FaultInjector::inject_disk_addition},
+      {"fault.crash_loop", &FaultInjector::inject_crash_loop},
       {"fault.manager_crash", &FaultInjector::inject_manager_crash},
       {"fault.manager_pause", &FaultInjector::inject_manager_pause},
       {"fault.manager_isolation", &FaultInjector::inject_manager_isolation},
@@ -107,6 +110,7 @@ void FaultInjector::end_faults() {
 void FaultInjector::restart_exited_servers() {
   for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
     if (cluster_.get_server_error(index)) restart_server(index);
+    restart_failed_targets(index);
   }
   cluster_.schedule(700ms, [this] { restart_exited_servers(); });
 }
@@ -131,13 +135,15 @@ void FaultInjector::replace_blocking_disk() {
   const auto is_running = [&](const wire::Member& member) { return map.is_running(member); };
   const auto is_blocked = [&](const auto& entry) {
     const wire::Group& group = entry.second;
-    return group.primary() == *damaged_server_ && group.in_sync_size() == 2 &&
+    return get_server_id(group.primary()) == *damaged_server_ && group.in_sync_size() == 2 &&
            std::ranges::none_of(group.in_sync(), is_running);
   };
   if (std::ranges::none_of(map.groups, is_blocked)) return;
   SEAMFS_COVER("fault.operator_emptied_disk");
   cluster_.stop_server(*damaged_server_);
-  cluster_.get_disk(*damaged_server_).restore_image({});
+  for (uint32_t index = 0; index < cluster_.get_disk_count(*damaged_server_); ++index) {
+    cluster_.get_disk(make_target_id(*damaged_server_, index)).restore_image({});
+  }
   restart_server(*damaged_server_);
 }
 

@@ -69,6 +69,10 @@ class FaultInjector {
   void stop_servers_and_managers();
   void drain_server(size_t index);
   void set_draining(size_t server, bool is_draining);
+  TargetId draw_target(size_t server);
+  // Runs `after_failure` when the disk works again.
+  void fail_disk(TargetId target, Task after_failure);
+  void restart_failed_targets(size_t index);
 
   void inject_server_crash();
   void inject_server_pause();
@@ -87,6 +91,9 @@ class FaultInjector {
   void inject_failed_disk();
   void inject_hung_disk();
   void inject_full_disk();
+  void inject_disk_loss();
+  void inject_disk_addition();
+  void inject_crash_loop();
   void inject_manager_crash();
   void inject_manager_pause();
   void inject_manager_isolation();
@@ -116,6 +123,7 @@ class FaultInjector {
   std::optional<size_t> damaged_server_;
   bool has_bit_rot_ = false;  // It may be latent, so no other server is damaged afterwards.
   std::set<size_t> servers_with_disk_errors_;
+  std::set<TargetId> failed_disks_;
   std::set<size_t> draining_servers_;
   Status status_;
 };

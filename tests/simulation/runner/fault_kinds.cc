@@ -130,11 +130,12 @@ void FaultInjector::inject_slow_network() {
 
 void FaultInjector::inject_old_disk() {
   const size_t index = choose_damaged_server();
-  schedule_recovery([this, index, image = cluster_.get_disk(index).get_image()]() mutable {
+  const TargetId target = draw_target(index);
+  schedule_recovery([this, index, target, image = cluster_.get_disk(target).get_image()]() mutable {
     if (damaged_server_ != index) return;
     cluster_.print_trace("FAULT old disk {}", get_server_name(index));
     cluster_.stop_server(index, draw_stop_mode());
-    cluster_.get_disk(index).restore_image(std::move(image));
+    cluster_.get_disk(target).restore_image(std::move(image));
     // With all servers restarted, no running member can tell which disk is old.
     if (random_.draw_boolean(0.4)) inject_all_servers_crash();
     schedule_recovery([this, index] { restart_server(index); });
@@ -145,7 +146,7 @@ void FaultInjector::inject_empty_disk() {
   const size_t index = choose_damaged_server();
   cluster_.print_trace("FAULT empty disk {}", get_server_name(index));
   cluster_.stop_server(index, draw_stop_mode());
-  cluster_.get_disk(index).restore_image({});
+  cluster_.get_disk(draw_target(index)).restore_image({});
   if (random_.draw_boolean(0.3)) inject_all_servers_crash();
   schedule_recovery([this, index] { restart_server(index); });
 }
@@ -156,7 +157,7 @@ void FaultInjector::inject_bit_rot() {
   has_bit_rot_ = true;
   History& history = workload_.get_history();
   history.corruption_start = std::min(history.corruption_start, history.last_tick);
-  SimulatedDisk& disk = cluster_.get_disk(index);
+  SimulatedDisk& disk = cluster_.get_disk(draw_target(index));
   for (int count = random_.choose_value({1, 5, 30}); count > 0; --count) disk.corrupt_payload();
   if (random_.draw_boolean(0.15)) disk.corrupt_metadata();
   if (random_.draw_boolean(0.3)) {
@@ -167,25 +168,21 @@ void FaultInjector::inject_bit_rot() {
 }
 
 void FaultInjector::inject_failed_disk() {
-  const size_t index = draw_server();
-  cluster_.print_trace("FAULT failed disk {}", get_server_name(index));
-  servers_with_disk_errors_.insert(index);
-  cluster_.get_disk(index).set_failed(true);
-  schedule_recovery([this, index] { cluster_.get_disk(index).set_failed(false); });
+  fail_disk(draw_target(draw_server()), [] {});
 }
 
 void FaultInjector::inject_hung_disk() {
-  const size_t index = draw_server();
-  cluster_.print_trace("FAULT hung disk {}", get_server_name(index));
-  cluster_.get_disk(index).set_hung(true);
-  schedule_recovery([this, index] { cluster_.get_disk(index).set_hung(false); });
+  const TargetId target = draw_target(draw_server());
+  cluster_.print_trace("FAULT hung disk, target={}", target);
+  cluster_.get_disk(target).set_hung(true);
+  schedule_recovery([this, target] { cluster_.get_disk(target).set_hung(false); });
 }
 
 void FaultInjector::inject_full_disk() {
   const size_t index = draw_server();
   cluster_.print_trace("FAULT full disk {}", get_server_name(index));
   workload_.permit_space_refusals();
-  SimulatedDisk& disk = cluster_.get_disk(index);
+  SimulatedDisk& disk = cluster_.get_disk(draw_target(index));
   disk.set_capacity(disk.get_used_bytes() + random_.choose_value({0UL, kMiB, 2 * kMiB}));
   schedule_recovery(
       [this, &disk] { disk.set_capacity(cluster_.get_options().disk.capacity_bytes); });

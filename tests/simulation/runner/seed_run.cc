@@ -44,6 +44,10 @@ class LogRedirection {
 ClusterOptions draw_cluster_options(Random& random) {
   ClusterOptions options{.seed = random.generate()};
   options.server_count = random.choose_value({3, 3, 4, 4, 5});
+  if (random.draw_boolean(0.4)) {
+    options.disk_counts.resize(options.server_count);
+    for (uint32_t& count : options.disk_counts) count = random.choose_value({1, 2, 2, 4});
+  }
   options.client_count = random.draw_integer(2, 4);
   options.max_drift_ppm = random.choose_value({0, 4900});
   options.max_output_delay = std::chrono::microseconds(random.choose_value({0, 50, 2000}));
@@ -78,8 +82,8 @@ WorkloadOptions draw_workload_options(Random& random, const ClusterOptions& clus
 
 std::string describe_map(const ClusterMap& map) {
   std::string text;
-  for (const auto& [id, server] : map.targets) {
-    text += "\n  server " + server.ShortDebugString();
+  for (const auto& [id, target] : map.targets) {
+    text += "\n  target " + target.ShortDebugString();
   }
   for (const auto& [id, group] : map.groups) {
     text += "\n  group " + group.ShortDebugString();
