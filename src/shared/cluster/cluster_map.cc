@@ -1,5 +1,7 @@
 #include "shared/cluster/cluster_map.h"
 
+#include <set>
+
 #include "shared/protocol/conversions.h"
 
 namespace seamfs {
@@ -52,9 +54,11 @@ bool ClusterMap::is_running(const wire::Member& member) const {
 }
 
 bool ClusterMap::is_fully_replicated(const wire::Group& group) const {
-  const auto running_count = std::ranges::count_if(
-      group.in_sync(), [this](const wire::Member& member) { return is_running(member); });
-  return group.lease_epoch() != 0 && running_count >= kReplicaCount;
+  std::set<ServerId> running_servers;
+  for (const wire::Member& member : group.in_sync()) {
+    if (is_running(member)) running_servers.insert(get_server_id(member.target()));
+  }
+  return group.lease_epoch() != 0 && std::ssize(running_servers) >= kReplicaCount;
 }
 
 }  // namespace seamfs

@@ -27,7 +27,7 @@ struct ClusterMap {
   }
   // True if the member's target is up and has not restarted since.
   [[nodiscard]] bool is_running(const wire::Member& member) const;
-  // True if the group has a primary and kReplicaCount running in-sync members.
+  // True if the group has a primary and running in-sync members on kReplicaCount servers.
   [[nodiscard]] bool is_fully_replicated(const wire::Group& group) const;
 };
 

@@ -32,7 +32,7 @@ std::optional<TargetId> elect_primary(const ClusterMap& map, const wire::Group& 
     if (!map.targets.at(member.target()).is_up()) continue;
     (map.is_running(member) ? candidates : restarted).push_back(member.target());
   }
-  if (candidates.empty() && restarted.size() >= kMinInSyncCount) candidates = restarted;
+  if (candidates.empty() && count_servers(restarted) >= kMinInSyncCount) candidates = restarted;
   if (candidates.empty()) return std::nullopt;
   return std::ranges::min(candidates, {}, [&](TargetId target) {
     return std::tuple(target != group.targets(0), !is_assigned(group, target),
@@ -79,7 +79,7 @@ bool are_valid_members(const wire::Group& group, const wire::InSyncRequest& requ
     if (!targets.insert(member.target()).second) return false;
   }
   const TargetId primary = request.has_successor() ? request.successor().target() : group.primary();
-  return targets.size() >= kMinInSyncCount && targets.contains(primary);
+  return count_servers(targets) >= kMinInSyncCount && targets.contains(primary);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "shared/common/types.h"
@@ -8,7 +9,7 @@
 
 namespace seamfs {
 
-inline constexpr size_t kMinInSyncCount = 2;
+inline constexpr size_t kMinInSyncCount = 2;  // Servers, not targets.
 
 // A target during one process of its server.
 struct MemberId {
@@ -26,6 +27,13 @@ inline MemberId decode_member(const wire::Member& member) {
 inline void encode_member(MemberId member, wire::Member* output) {
   output->set_target(member.target);
   output->set_incarnation(member.incarnation);
+}
+
+// While a group moves between two disks of a server, both are members, and they fail together.
+inline size_t count_servers(const std::ranges::range auto& targets) {
+  std::set<ServerId> servers;
+  for (const TargetId target : targets) servers.insert(get_server_id(target));
+  return servers.size();
 }
 
 inline MemberId get_primary(const wire::Group& group) {
