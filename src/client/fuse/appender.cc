@@ -19,8 +19,9 @@ wire::LockRequest make_append_lock_request(HandleId handle, int type) {
 
 }  // namespace
 
-Status Appender::append_piece(const AppendPiece& piece) {
-  SplitCall call = take_call(piece);
+Result<uint64_t> Appender::append_piece(const WritePiece& piece,
+                                        std::optional<uint64_t> call_byte_count) {
+  SplitCall call = take_call(piece, call_byte_count);
   if (call.kernel_end != call.kernel_begin && !call.is_locked) {
     return make_error(ETIMEDOUT, "the append to inode={} paused for more than {} s", piece.inode,
                       kNextPieceTimeout.count());
@@ -34,17 +35,38 @@ Status Appender::append_piece(const AppendPiece& piece) {
         client_.lock(call.handle, make_append_lock_request(call.handle, F_WRLCK)));
     call.is_locked = true;
   }
-  const auto offset =
-      client_.call(&Client::append, call.handle, Buffer::copy_from(piece.bytes), call.is_locked);
+  auto offset = save_piece(call, piece);
   if (offset && expects_piece) {
+    call.file_end = *offset + piece.bytes.size();
     call.deadline = std::chrono::steady_clock::now() + kNextPieceTimeout;
     const std::lock_guard lock(mutex_);
     calls_[piece.inode] = call;
   } else {
     unlock_file(call);
   }
-  SEAMFS_RETURN_IF_ERROR(offset);
-  return {};
+  return offset;
+}
+
+// An ambiguous write takes no lock. If one gets between two pieces, the call ends short.
+Result<uint64_t> Appender::save_piece(const SplitCall& call, const WritePiece& piece) {
+  if (call.file_end == 0 || !call.byte_count) {
+    return client_.call(&Client::append, call.handle, Buffer::copy_from(piece.bytes),
+                        call.is_locked);
+  }
+  const Status status = client_.call(&Client::write_exclusive, call.handle,
+                                     copy_to_extents(call.file_end, piece.bytes));
+  if (!status && status.error().code == EEXIST) {
+    return make_error(ESTALE, "another node has written at offset={}", call.file_end);
+  }
+  SEAMFS_RETURN_IF_ERROR(status);
+  SEAMFS_RETURN_IF_ERROR(client_.call(&Client::sync, call.handle));
+  return call.file_end;
+}
+
+bool Appender::is_next_piece(const WritePiece& piece) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = calls_.find(piece.inode);
+  return entry != calls_.end() && entry->second.byte_count && entry->second.continues_with(piece);
 }
 
 void Appender::wait_for_next_piece(InodeId inode) {
@@ -71,19 +93,16 @@ void Appender::release_handle(InodeId inode, HandleId handle) {
   call_removed_.notify_all();
 }
 
-Appender::SplitCall Appender::take_call(const AppendPiece& piece) {
+Appender::SplitCall Appender::take_call(const WritePiece& piece,
+                                        std::optional<uint64_t> byte_count) {
   const std::lock_guard lock(mutex_);
   if (const auto node = calls_.extract(piece.inode)) {
     call_removed_.notify_all();
     SplitCall& call = node.mapped();
-    if (call.handle == piece.handle && call.thread_id == piece.thread_id &&
-        call.byte_count == piece.call_byte_count && call.kernel_end == piece.kernel_offset) {
-      return call;
-    }
+    if (call.continues_with(piece) && call.byte_count == byte_count) return call;
     unlock_file(call);
   }
-  return {piece.handle, piece.thread_id, piece.call_byte_count, piece.kernel_offset,
-          piece.kernel_offset};
+  return {piece.handle, piece.thread_id, byte_count, piece.kernel_offset, piece.kernel_offset};
 }
 
 // Does not wait. An unlock fails only when the session or the file has ended, and with it the lock.

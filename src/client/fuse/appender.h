@@ -5,28 +5,21 @@
 #include <mutex>
 
 #include "client/api/blocking_client.h"
+#include "client/fuse/write_call.h"
 
 namespace seamfs {
 
-// One WRITE request of an append. The kernel splits a call after 256 pages or segments.
-struct AppendPiece {
-  InodeId inode = 0;
-  HandleId handle = 0;
-  pid_t thread_id = 0;
-  uint64_t kernel_offset = 0;               // Stale, but consecutive within a call.
-  std::optional<uint64_t> call_byte_count;  // Of all pieces, if known.
-  std::span<const std::byte> bytes;
-};
-
 // Keeps the pieces of an append contiguous, by holding the file's append lock between them.
-// Thread-safe. The kernel serializes the writes to one inode.
+// Thread-safe, but the pieces of one inode must come one at a time.
 class Appender {
  public:
   explicit Appender(BlockingClient& client) : client_(client) {}
 
-  // Saves the piece. Fails with ETIMEDOUT if its call has lost the lock, so that the call returns
-  // the count of the earlier pieces.
-  Status append_piece(const AppendPiece& piece);
+  // Saves the piece and returns its offset in the file. Fails with ETIMEDOUT if its call has lost
+  // the lock, so that the call returns the count of the earlier pieces.
+  Result<uint64_t> append_piece(const WritePiece& piece, std::optional<uint64_t> call_byte_count);
+  // Returns whether a call of known length expects `piece`.
+  bool is_next_piece(const WritePiece& piece);
   // Call after the reply to a piece. Unlocks if an expected piece does not come in time, because
   // nothing reports that a call has ended early.
   void wait_for_next_piece(InodeId inode);
@@ -40,12 +33,19 @@ class Appender {
     std::optional<uint64_t> byte_count;
     uint64_t kernel_begin = 0;
     uint64_t kernel_end = 0;  // Of the saved pieces.
+    uint64_t file_end = 0;
     std::chrono::steady_clock::time_point deadline;
     bool is_locked = false;
+
+    [[nodiscard]] bool continues_with(const WritePiece& piece) const {
+      return handle == piece.handle && thread_id == piece.thread_id &&
+             kernel_end == piece.kernel_offset;
+    }
   };
 
   // Removes and returns the call that `piece` continues, or returns a new one.
-  SplitCall take_call(const AppendPiece& piece);
+  SplitCall take_call(const WritePiece& piece, std::optional<uint64_t> byte_count);
+  Result<uint64_t> save_piece(const SplitCall& call, const WritePiece& piece);
   void unlock_file(SplitCall& call);
 
   BlockingClient& client_;

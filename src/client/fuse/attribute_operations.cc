@@ -10,12 +10,18 @@ namespace {
 
 constexpr double kDirectoryAttributeSeconds = 1;
 
-Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* /*file*/) {
-  const auto attributes = request.mount.client.call(&Client::get_attributes, inode);
+int send_attributes(fuse_req_t request, const FileAttributes& attributes) {
+  const struct stat result = make_stat(attributes);
+  return fuse_reply_attr(request, &result, get_attribute_timeout(attributes));
+}
+
+// Every open() sends one for its permission check. That of SEEK_END has a `file`.
+Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* file) {
+  if (file != nullptr) record_locked_request(request, inode);
+  const auto attributes = refresh_size(request, inode);
   SEAMFS_RETURN_IF_ERROR(attributes);
-  request.mount.inodes.record_size(inode, attributes->size);
-  const struct stat result = make_stat(*attributes);
-  request.reply(fuse_reply_attr, &result, get_attribute_timeout(*attributes));
+  if (file != nullptr) record_locked_request(request, inode);
+  request.reply(send_attributes, std::cref(*attributes));
   return {};
 }
 
@@ -40,31 +46,57 @@ wire::NamespaceRequest::SetAttributes make_changes(const struct stat& values, in
 
 // After a failed asynchronous write, the kernel truncates the file to its cached size, which would
 // erase other nodes' bytes. The request equals that of ftruncate(), and its error is ignored.
-bool is_write_rollback(MountState& mount, InodeId inode, pid_t thread_id, uint64_t size) {
-  const bool follows_failed_write = mount.inodes.take_failed_write(inode, thread_id);
-  if (!mount.inodes.is_possible_size(inode, size)) return false;
-  const auto call = read_system_call(thread_id);
-  if (!call) return follows_failed_write;
-  return call->number == SYS_io_submit || call->number == SYS_io_uring_enter;
+bool may_be_write_rollback(Request& request, KernelInode& inode, HandleId handle, uint64_t size) {
+  if (!inode.size.start_truncation(request.origin, handle, size)) return false;
+  const auto call = read_system_call(request.caller.pid, true);
+  return !call || call->number != SYS_ftruncate || call->arguments[1] != size;
+}
+
+// Fails if the file is longer than `size`. The retry of an ftruncate() is then unambiguous.
+Status truncate_without_loss(Request& request, InodeId inode, HandleId handle, uint64_t size) {
+  BlockingClient& client = request.mount.client;
+  // The listing saves other nodes' writes beyond `size`.
+  SEAMFS_RETURN_IF_ERROR(
+      client.call(&Client::list_extents, handle, ByteRange{size, kMaxFileBytes}, true));
+  const auto attributes = refresh_size(request, inode);
+  SEAMFS_RETURN_IF_ERROR(attributes);
+  if (attributes->size < size) return client.call(&Client::extend_file, handle, size);
+  if (attributes->size == size) return {};
+  record_locked_request(request, inode);
+  return make_error(ESTALE, "the size of inode={} is no longer {}", inode, size);
+}
+
+Status change_size(Request& request, KernelInode& inode, const fuse_file_info* file,
+                   uint64_t size) {
+  BlockingClient& client = request.mount.client;
+  const bool is_ambiguous =
+      file != nullptr && may_be_write_rollback(request, inode, file->fh, size);
+  SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
+  record_locked_request(request, inode.id);
+  if (is_ambiguous) return truncate_without_loss(request, inode.id, file->fh, size);
+  return file != nullptr ? client.call(&Client::truncate_file, file->fh, size)
+                         : client.call(&Client::truncate, inode.id, size);
 }
 
 Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, int fields,
                       fuse_file_info* file) {
   BlockingClient& client = request.mount.client;
+  const auto kernel_inode = request.mount.inodes.get_inode(inode);
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
-    if (file != nullptr &&
-        is_write_rollback(request.mount, inode, request.caller.pid, values->st_size)) {
-      return make_error(EOPNOTSUPP, "asynchronous truncation of inode={} is refused", inode);
-    }
-    SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
-    SEAMFS_RETURN_IF_ERROR(file != nullptr
-                               ? client.call(&Client::truncate_file, file->fh, values->st_size)
-                               : client.call(&Client::truncate, inode, values->st_size));
+    SEAMFS_RETURN_IF_ERROR(change_size(request, *kernel_inode, file, values->st_size));
   }
   if (const auto changes = make_changes(*values, fields); changes.ByteSizeLong() > 0) {
     SEAMFS_RETURN_IF_ERROR(client.call(&Client::set_attributes, inode, changes));
   }
-  return handle_getattr(request, inode, file);
+  auto attributes = request.mount.sizes.query_attributes(*kernel_inode);
+  SEAMFS_RETURN_IF_ERROR(attributes);
+  // No notification of an older size may follow the reply.
+  const std::lock_guard lock(kernel_inode->raise_mutex);
+  request.reply([&](fuse_req_t fuse_request) {
+    attributes->size = kernel_inode->size.record_setattr_reply(request.origin);
+    return send_attributes(fuse_request, *attributes);
+  });
+  return {};
 }
 
 Status handle_statfs(Request& request, fuse_ino_t /*inode*/) {
@@ -76,6 +108,16 @@ Status handle_statfs(Request& request, fuse_ino_t /*inode*/) {
 }
 
 }  // namespace
+
+std::shared_ptr<KernelInode> record_locked_request(Request& request, InodeId inode) {
+  auto kernel_inode = request.mount.inodes.get_inode(inode);
+  if (request.check_unanswered()) kernel_inode->size.record_locked_request();
+  return kernel_inode;
+}
+
+Result<FileAttributes> refresh_size(Request& request, InodeId inode) {
+  return request.mount.sizes.refresh_size(*request.mount.inodes.get_inode(inode), request.origin);
+}
 
 double get_attribute_timeout(const FileAttributes& attributes) {
   return S_ISREG(attributes.inode.mode()) ? 0 : kDirectoryAttributeSeconds;

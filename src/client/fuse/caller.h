@@ -8,8 +8,7 @@
 #include "shared/common/result.h"
 
 // Reads from /proc what a FUSE request omits about the system call that caused it. `thread_id` is
-// the request's, and that thread must be waiting for the reply. Its system call is visible only
-// with the permission to trace it, which root has.
+// the request's. Its system call is visible only with the permission to trace it, which root has.
 
 namespace seamfs {
 
@@ -19,16 +18,15 @@ struct SystemCall {
 };
 
 // Returns nothing if the call is not visible. An io_uring worker appears as io_uring_enter().
-std::optional<SystemCall> read_system_call(pid_t thread_id);
+// Without `is_waiting`, the thread may have left the call that sent the request.
+std::optional<SystemCall> read_system_call(pid_t thread_id, bool is_waiting);
 
-struct WriteCall {
-  bool is_append = false;
-  std::optional<uint64_t> byte_count;  // Of a whole append, if known.
+struct DescriptorState {
+  uint64_t inode = 0;
+  uint64_t position = 0;  // Before the current call.
 };
 
-// Describes the call that caused a WRITE request at `offset`. If the call or its flags are not
-// visible, `has_append_flag`, the descriptor's O_APPEND, decides.
-Result<WriteCall> inspect_write_call(pid_t thread_id, uint64_t offset, bool has_append_flag);
+std::optional<DescriptorState> read_descriptor(pid_t thread_id, int descriptor);
 
 // True if a fatal signal is ending the thread, which then ignores the reply. Needs no permission.
 bool is_thread_killed(pid_t thread_id);

@@ -30,6 +30,7 @@ Status set_lock(Request& request, InodeId inode, HandleId handle, wire::LockRequ
                         is_blocking ? request.watch_interrupts() : std::stop_token()));
   if (lock.mode() != wire::FileLock::UNLOCKED) {
     mount.locks.insert({inode, lock.kind(), lock.owner()}, {handle, lock.mode()});
+    SEAMFS_RETURN_IF_ERROR(refresh_size(request, inode));
   }
   return {};
 }
@@ -48,13 +49,13 @@ Status handle_setlk(Request& request, fuse_ino_t inode, fuse_file_info* file, st
   return set_lock(request, inode, file->fh, std::move(*lock_request), is_blocking != 0);
 }
 
-Status handle_getlk(Request& request, fuse_ino_t /*inode*/, fuse_file_info* file,
-                    struct flock* lock) {
+Status handle_getlk(Request& request, fuse_ino_t inode, fuse_file_info* file, struct flock* lock) {
   auto lock_request = convert_lock(*file, *lock);
   SEAMFS_RETURN_IF_ERROR(lock_request);
   lock_request->set_is_test(true);
   const auto conflict = request.mount.client.lock(file->fh, std::move(*lock_request));
   SEAMFS_RETURN_IF_ERROR(conflict);
+  SEAMFS_RETURN_IF_ERROR(refresh_size(request, inode));
   lock->l_type = F_UNLCK;
   if (conflict->has_value()) {
     const wire::FileLock& held = **conflict;

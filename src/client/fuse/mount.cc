@@ -14,7 +14,8 @@ namespace {
 
 // Every blocked request occupies a worker, so this is the limit of concurrent system calls.
 constexpr unsigned kMaxWorkerCount = 10'000;
-constexpr unsigned kMaxIdleWorkerCount = 32;
+constexpr unsigned kMaxIdleWorkerCount = 128;
+constexpr unsigned kMaxAsynchronousRequestCount = 4096;
 constexpr int kLoopEndSignal = SIGUSR1;
 constexpr int kLoopWakeSignal = SIGUSR2;
 
@@ -31,13 +32,14 @@ void record_fuse_message(fuse_log_level /*level*/, const char* format, va_list a
   spdlog::debug("{}", last_fuse_message);
 }
 
-void negotiate_capabilities(void* state, fuse_conn_info* connection) {
+void negotiate_capabilities(void* /*state*/, fuse_conn_info* connection) {
   connection->want &= ~(FUSE_CAP_WRITEBACK_CACHE | FUSE_CAP_HANDLE_KILLPRIV);
   // With this flag, each read of a private mapping would be preceded by a size query.
   connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
-  // With this flag, the pieces of an asynchronous append would arrive in any order, and the caller
-  // of a request could be in a later system call. It gives asynchronous reads their queue depth.
-  if (!static_cast<MountState*>(state)->is_read_only) connection->want &= ~FUSE_CAP_ASYNC_DIO;
+  // O_TRUNC then arrives as SETATTR, under the inode lock, so the cached size is known exactly.
+  connection->want &= ~FUSE_CAP_ATOMIC_O_TRUNC;
+  connection->want &= ~FUSE_CAP_SPLICE_READ;  // It would bypass the DeviceFilter.
+  connection->max_background = kMaxAsynchronousRequestCount;
   connection->max_write = kChunkBytes;
 }
 
@@ -52,6 +54,7 @@ Result<FuseSession> create_session(const MountOptions& options, MountState& stat
   add_attribute_operations(operations);
   add_listing_operations(operations);
   add_file_operations(operations);
+  add_write_operations(operations);
   add_lock_operations(operations);
 
   char* option_list = nullptr;
@@ -84,7 +87,7 @@ sigset_t block_stop_signals() {
   return signals;
 }
 
-Status serve_requests(fuse_session* session, BlockingClient& client, const sigset_t& signals) {
+Status serve_requests(fuse_session* session, MountState& mount, const sigset_t& signals) {
   std::atomic<bool> has_loop_ended = false;
   std::jthread loop([&] {
     fuse_loop_config* config = fuse_loop_cfg_create();
@@ -98,7 +101,8 @@ Status serve_requests(fuse_session* session, BlockingClient& client, const sigse
   int signal = kLoopEndSignal;
   while (signal == kLoopEndSignal && !has_loop_ended) sigwait(&signals, &signal);
 
-  Status status = client.disconnect();  // Also ends the requests that are blocked.
+  Status status = mount.client.disconnect();  // Also ends the requests that are blocked.
+  mount.notifier.set_session(nullptr);        // A notification may need the workers to finish.
   fuse_session_exit(session);
   // libfuse notices the exit when a signal interrupts its wait, which may not have begun yet.
   struct sigaction interrupt{};
@@ -127,12 +131,14 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
     exporter = export_client_metrics(options.metrics_address, **client);
     SEAMFS_RETURN_IF_ERROR(exporter);
   }
-  MountState state{.client = **client, .is_read_only = is_read_only(options)};
+  MountState state{.client = **client, .probe = SizeProbe(options.mount_point)};
   const auto session = create_session(options, state);
   SEAMFS_RETURN_IF_ERROR(session);
   state.poller.set_device(fuse_session_fd(session->get()));
+  state.notifier.set_session(session->get());
+  SEAMFS_RETURN_IF_ERROR(state.device.install(session->get(), is_read_only(options)));
   on_mounted();
-  return serve_requests(session->get(), **client, signals);
+  return serve_requests(session->get(), state, signals);
 }
 
 }  // namespace seamfs

@@ -7,8 +7,6 @@
 namespace seamfs {
 namespace {
 
-constexpr int kMaxLookupAttempts = 4;
-
 Status reply_entry(Request& request, const Result<FileAttributes>& attributes) {
   SEAMFS_RETURN_IF_ERROR(attributes);
   const fuse_entry_param entry = register_entry(request.mount, *attributes);
@@ -16,25 +14,14 @@ Status reply_entry(Request& request, const Result<FileAttributes>& attributes) {
   return {};
 }
 
-// The kernel sends GETATTR before it shows a size or opens a file, so a lookup need not ask the
-// servers. An open file is the exception: mappings and asynchronous reads use the size at once.
-Result<FileAttributes> get_lookup_attributes(MountState& mount, const wire::Inode& inode) {
-  bool is_open = false;
-  mount.client.run_exclusive([&](Client& client) { is_open = client.is_open(inode.id()); });
-  if (is_open || !S_ISREG(inode.mode()))
-    return mount.client.call(&Client::get_attributes, inode.id());
-  return FileAttributes{inode, mount.inodes.get_last_size(inode.id())};
-}
-
+// The kernel sends GETATTR before it shows a size or opens a file, so this asks no server.
 Status handle_lookup(Request& request, fuse_ino_t parent, const char* name) {
   BlockingClient& client = request.mount.client;
-  for (int attempt = 1;; ++attempt) {
-    const auto inode = client.call(&Client::lookup, parent, name);
-    SEAMFS_RETURN_IF_ERROR(inode);
-    const auto attributes = get_lookup_attributes(request.mount, *inode);
-    const bool was_replaced = !attributes && attributes.error().code == ESTALE;
-    if (!was_replaced || attempt == kMaxLookupAttempts) return reply_entry(request, attributes);
-  }
+  const auto probed_inode = request.mount.probe.parse_name(name);
+  const auto inode = probed_inode ? client.call(&Client::get_inode, *probed_inode)
+                                  : client.call(&Client::lookup, parent, name);
+  SEAMFS_RETURN_IF_ERROR(inode);
+  return reply_entry(request, FileAttributes{*inode, inode->symlink_target().size()});
 }
 
 void handle_forget(fuse_req_t request, fuse_ino_t inode, uint64_t lookup_count) {
@@ -85,8 +72,9 @@ Status handle_rename(Request& request, fuse_ino_t parent, const char* name, fuse
 
 }  // namespace
 
-fuse_entry_param register_entry(MountState& mount, const FileAttributes& attributes) {
-  mount.inodes.add_lookup(attributes.inode.id(), attributes.size);
+fuse_entry_param register_entry(MountState& mount, FileAttributes attributes) {
+  const auto inode = mount.inodes.add_lookup(attributes.inode.id());
+  if (S_ISREG(attributes.inode.mode())) attributes.size = inode->size.get_known_size();
   // The kernel caches no names, so every path resolution sees other nodes' renames (P3).
   return {.ino = attributes.inode.id(),
           .attr = make_stat(attributes),

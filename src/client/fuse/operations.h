@@ -2,10 +2,13 @@
 
 #include "client/api/blocking_client.h"
 #include "client/fuse/appender.h"
+#include "client/fuse/device_filter.h"
 #include "client/fuse/kernel_inodes.h"
 #include "client/fuse/lock_registry.h"
+#include "client/fuse/page_cache.h"
 #include "client/fuse/request.h"
 #include "client/fuse/request_poller.h"
+#include "client/fuse/size_refresher.h"
 
 // The FUSE request handlers. Each blocks its worker thread, and libfuse starts another worker when
 // all are busy. FUSE node IDs are inode numbers and file handles are the Client's.
@@ -15,9 +18,14 @@ namespace seamfs {
 // The user data of the FUSE session.
 struct MountState {
   BlockingClient& client;
-  bool is_read_only = false;
+  SizeProbe probe;
+  DeviceFilter device;
+  KernelNotifier notifier;
   LockRegistry locks;
   KernelInodes inodes;
+  SizePublisher sizes{client, notifier, probe};
+  SizeRefresher refresher{inodes, sizes};
+  PageCache pages{client, notifier, sizes};
   Appender appender{client};
   RequestTable requests;
   RequestPoller poller;
@@ -34,16 +42,22 @@ void run_handler(fuse_req_t fuse_request, fuse_ino_t inode, Arguments... argumen
   RequestTable& requests = request.mount.requests;
   const uint64_t id =
       requests.insert(request, kKind == HandlerKind::kChange ? std::optional(inode) : std::nullopt);
+  DeviceFilter::wait_for_earlier_requests();
   const Status status = kHandler(request, inode, arguments...);
   request.reply(fuse_reply_err, status ? 0 : status.error().code);
+  request.mount.device.finish_request();
   requests.erase(id);
   request.mount.poller.finish_request(is_back_to_back);
 }
 
+// For a request whose caller holds the kernel's inode lock, which shows that no write is under way.
+std::shared_ptr<KernelInode> record_locked_request(Request& request, InodeId inode);
+// Makes every later call on this node use the file's current size.
+Result<FileAttributes> refresh_size(Request& request, InodeId inode);
 // The size of a regular file changes without notice, so the kernel must not cache it (P4).
 double get_attribute_timeout(const FileAttributes& attributes);
 // Returns the entry for a reply, and counts the reference that the kernel takes with it.
-fuse_entry_param register_entry(MountState& mount, const FileAttributes& attributes);
+fuse_entry_param register_entry(MountState& mount, FileAttributes attributes);
 // Creates `name` for the request's user. Fails with EEXIST.
 Result<FileAttributes> create_entry(Request& request, InodeId parent, const char* name, mode_t mode,
                                     const char* symlink_target = "");
@@ -57,6 +71,7 @@ void add_namespace_operations(fuse_lowlevel_ops& operations);
 void add_attribute_operations(fuse_lowlevel_ops& operations);
 void add_listing_operations(fuse_lowlevel_ops& operations);
 void add_file_operations(fuse_lowlevel_ops& operations);
+void add_write_operations(fuse_lowlevel_ops& operations);
 void add_lock_operations(fuse_lowlevel_ops& operations);
 
 }  // namespace seamfs

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "client/fuse/caller.h"
+#include "client/fuse/device_filter.h"
 
 namespace seamfs {
 namespace {
@@ -14,6 +15,7 @@ constexpr auto kPollInterval = std::chrono::milliseconds(500);
 Request::Request(fuse_req_t request)
     : mount(*static_cast<MountState*>(fuse_req_userdata(request))),
       caller(*fuse_req_ctx(request)),
+      origin{caller.pid, DeviceFilter::get_request_id()},
       request_(request) {}
 
 Status Request::check_unanswered() {

@@ -8,6 +8,7 @@
 #include <optional>
 #include <thread>
 
+#include "client/fuse/kernel_size.h"
 #include "shared/common/result.h"
 #include "shared/common/types.h"
 
@@ -22,6 +23,7 @@ class Request {
 
   MountState& mount;
   const fuse_ctx caller;
+  const RequestOrigin origin;
 
   // Calls `send(request, arguments...)` with a fuse_reply_* function, unless a reply has been
   // sent. Returns whether the kernel has taken this one.

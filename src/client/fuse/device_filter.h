@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <fuse_lowlevel.h>
+
+#include <future>
+#include <mutex>
+
+#include "shared/common/file_descriptor.h"
+#include "shared/common/result.h"
+#include "shared/common/types.h"
+
+namespace seamfs {
+
+// Reads and writes /dev/fuse for libfuse, and adds what libfuse 3.14 cannot express: the order of
+// requests, newer capabilities, and SYNCFS, which arrives as FSYNCDIR with handle 0. Thread-safe.
+class DeviceFilter {
+ public:
+  // Call after fuse_session_mount(). The session's user data must be the MountState of this object.
+  Status install(fuse_session* session, bool is_read_only);
+
+  // Returns the ID of the request that this thread handles.
+  static uint64_t get_request_id();
+  // The kernel sends the pieces of an asynchronous write without waiting. If this thread's request
+  // was sent under an inode lock, waits for the earlier such requests of that inode.
+  static void wait_for_earlier_requests();
+  // Lets the next of those requests run. Does nothing when repeated.
+  void finish_request();
+
+ private:
+  struct LastRequest {
+    uint64_t request_id = 0;
+    std::future<void> finished;
+  };
+
+  ssize_t read_request(int device, void* buffer, size_t size);
+  ssize_t try_read_request(int device, void* buffer, size_t size);
+  ssize_t write_reply(int device, iovec* parts, int part_count) const;
+
+  uint64_t requested_flags_ = 0;
+  FileDescriptor epoll_;
+  std::mutex read_mutex_;
+  std::mutex order_mutex_;
+  absl::flat_hash_map<InodeId, LastRequest> last_requests_;
+};
+
+}  // namespace seamfs

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <condition_variable>
+#include <list>
+#include <mutex>
+
+#include "client/fuse/request.h"
+#include "client/fuse/size_publisher.h"
+
+namespace seamfs {
+
+// The policy for the kernel's page cache. read() and write() bypass it, but mappings use it, and on
+// some kernels splices too. Its pages are kept under read leases, and dropped before those end.
+// Thread-safe.
+class PageCache final : private ExternalCache {
+ public:
+  PageCache(BlockingClient& client, KernelNotifier& notifier, SizePublisher& sizes)
+      : client_(client), notifier_(notifier), sizes_(sizes) {}
+  // The client must be disconnected.
+  ~PageCache();
+
+  // Sets the caching flags of the reply to OPEN or CREATE.
+  static void set_open_flags(fuse_file_info& file);
+  static bool is_page_read(const fuse_file_info& file) { return file.lock_owner == 0; }
+
+  // Reads `range` for the page cache. The caller replies at once.
+  Result<ReadResult> read_pages(Request& request, KernelInode& inode, HandleId handle,
+                                ByteRange range);
+  // Call after this node has written `range`, and before the reply.
+  void drop_written_pages(const KernelInode& inode, ByteRange range);
+
+ private:
+  // A READ in progress. The kernel keeps its pages locked and invalid until the reply.
+  struct Fill {
+    Request* request = nullptr;
+    InodeId inode = 0;
+    ByteRange range;
+    uint64_t leased_end = 0;
+    Duration timeout{};  // For which an invalidation waits for it.
+    bool is_outdated = false;
+  };
+  using Lock = std::unique_lock<std::mutex>;
+
+  void handle_grant(InodeId inode, ByteRange piece) override;
+  void invalidate(InodeId inode, ByteRange range, Task task) override;
+
+  Result<ReadResult> read_under_lease(KernelInode& inode, HandleId handle, ByteRange range);
+  void drop_pages(InodeId inode, ByteRange range);
+  void wait_for_fills(Lock& lock, InodeId inode, ByteRange range);
+  RangeSet list_locked_ranges(InodeId inode, ByteRange range);
+  // Requires `mutex_`.
+  void start_thread(Task task);
+
+  BlockingClient& client_;
+  KernelNotifier& notifier_;
+  SizePublisher& sizes_;
+  std::mutex mutex_;
+  std::condition_variable state_changed_;
+  std::list<Fill> fills_;
+  TimePoint last_fill_time_;
+  size_t thread_count_ = 0;
+};
+
+}  // namespace seamfs

@@ -1,0 +1,146 @@
+#include "client/fuse/write_call.h"
+
+#include <fcntl.h>
+#include <linux/aio_abi.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <climits>
+#include <vector>
+
+#include "client/fuse/caller.h"
+
+namespace seamfs {
+namespace {
+
+constexpr uint64_t kNoAppendFlag = 0x20;            // RWF_NOAPPEND, of Linux 6.9.
+constexpr uint64_t kMaxCallBytes = 0x7fff'f000;     // Linux shortens a longer write.
+constexpr uint64_t kMaxControlBlockCount = 65'536;  // The default of fs.aio-max-nr.
+constexpr uint64_t kFilePosition = UINT64_MAX;      // As the offset -1 of pwritev2().
+
+// Copies `count` values from the thread's memory. Returns none on failure.
+template <typename T>
+std::vector<T> read_array(pid_t thread_id, uint64_t address, size_t count) {
+  std::vector<T> values(count);
+  const iovec local{values.data(), count * sizeof(T)};
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  const iovec remote{reinterpret_cast<void*>(address), local.iov_len};
+  if (process_vm_readv(thread_id, &local, 1, &remote, 1, 0) !=
+      static_cast<ssize_t>(local.iov_len)) {
+    values.clear();
+  }
+  return values;
+}
+
+struct Segment {  // As iovec, in the caller's address space.
+  uint64_t address = 0;
+  uint64_t length = 0;
+};
+
+std::vector<Segment> read_segments(pid_t thread_id, bool is_vectored, uint64_t address,
+                                   uint64_t count) {
+  if (!is_vectored) return {{address, count}};
+  return read_array<Segment>(thread_id, address, std::min<uint64_t>(count, IOV_MAX));
+}
+
+// The arguments of one write, of which a system call has one or several.
+struct WriteArguments {
+  uint64_t descriptor = 0;
+  std::vector<Segment> segments;
+  uint64_t offset = kFilePosition;
+  uint64_t flags = 0;
+
+  [[nodiscard]] bool is_append(int open_flags) const {
+    return (flags & RWF_APPEND) != 0 ||
+           ((open_flags & O_APPEND) != 0 && (flags & kNoAppendFlag) == 0);
+  }
+
+  [[nodiscard]] uint64_t get_byte_count() const {
+    uint64_t byte_count = 0;
+    for (const Segment& segment : segments) byte_count += std::min(segment.length, kMaxCallBytes);
+    return std::min(byte_count, kMaxCallBytes);
+  }
+};
+
+std::vector<WriteArguments> list_aio_writes(pid_t thread_id, const SystemCall& submit) {
+  std::vector<WriteArguments> writes;
+  const uint64_t count = std::min(submit.arguments[1], kMaxControlBlockCount);
+  for (const uint64_t address : read_array<uint64_t>(thread_id, submit.arguments[2], count)) {
+    for (const iocb& block : read_array<iocb>(thread_id, address, 1)) {
+      const bool is_vectored = block.aio_lio_opcode == IOCB_CMD_PWRITEV;
+      if (!is_vectored && block.aio_lio_opcode != IOCB_CMD_PWRITE) continue;
+      writes.push_back(
+          {block.aio_fildes, read_segments(thread_id, is_vectored, block.aio_buf, block.aio_nbytes),
+           static_cast<uint64_t>(block.aio_offset), static_cast<uint64_t>(block.aio_rw_flags)});
+    }
+  }
+  return writes;
+}
+
+std::vector<WriteArguments> list_writes(pid_t thread_id, const SystemCall& call) {
+  const auto& arguments = call.arguments;
+  const auto get_segments = [&](bool is_vectored) {
+    return read_segments(thread_id, is_vectored, arguments[1], arguments[2]);
+  };
+  switch (call.number) {
+    case SYS_write:
+    case SYS_writev:
+      return {{arguments[0], get_segments(call.number == SYS_writev)}};
+    case SYS_pwrite64:
+    case SYS_pwritev:
+      return {{arguments[0], get_segments(call.number == SYS_pwritev), arguments[3]}};
+    case SYS_pwritev2:
+      return {{arguments[0], get_segments(true), arguments[3], arguments[5]}};
+    case SYS_sendfile:
+      return {{arguments[0], {{0, arguments[3]}}}};
+    case SYS_splice:
+    case SYS_copy_file_range: {
+      const auto offset = read_array<uint64_t>(thread_id, arguments[3], 1);
+      return {{arguments[2], {{0, arguments[4]}}, offset.empty() ? kFilePosition : offset[0]}};
+    }
+    case SYS_io_submit:
+      return list_aio_writes(thread_id, call);
+    default:
+      return {};
+  }
+}
+
+// An append matches by the bytes of its first piece, and any other write by its range.
+bool matches_piece(const WriteArguments& write, const WritePiece& piece, bool is_caller_waiting) {
+  const auto descriptor = read_descriptor(piece.thread_id, static_cast<int>(write.descriptor));
+  if (!descriptor || descriptor->inode != piece.inode || write.segments.empty()) return false;
+  if (!write.is_append(piece.open_flags)) {
+    const uint64_t begin = write.offset == kFilePosition ? descriptor->position : write.offset;
+    return piece.kernel_offset - begin < write.get_byte_count();
+  }
+  if (is_caller_waiting) return true;
+  const Segment first = write.segments.front();
+  const auto expected = piece.bytes.first(std::min<uint64_t>(first.length, piece.bytes.size()));
+  return std::ranges::equal(read_array<std::byte>(piece.thread_id, first.address, expected.size()),
+                            expected);
+}
+
+}  // namespace
+
+WriteCall inspect_write_call(const WritePiece& piece, bool is_caller_waiting) {
+  const WriteCall unproven{(piece.open_flags & O_APPEND) != 0 ? WriteKind::kAppend
+                                                              : WriteKind::kAmbiguous};
+  const auto system_call = read_system_call(piece.thread_id, is_caller_waiting);
+  if (!system_call) return unproven;
+  // A linked io_uring write with O_DIRECT runs inside any other system call of its thread.
+  const bool is_cause = is_caller_waiting && (piece.open_flags & O_DIRECT) == 0 &&
+                        system_call->number != SYS_io_submit;
+  std::optional<WriteCall> result;
+  for (const WriteArguments& write : list_writes(piece.thread_id, *system_call)) {
+    if (!is_cause && !matches_piece(write, piece, is_caller_waiting)) continue;
+    WriteCall call{WriteKind::kPositioned};
+    if (write.is_append(piece.open_flags)) call = {WriteKind::kAppend, write.get_byte_count()};
+    if (result && result->kind != call.kind) return unproven;
+    if (result && result->byte_count != call.byte_count) call.byte_count.reset();
+    result = call;
+  }
+  return result.value_or(unproven);
+}
+
+}  // namespace seamfs

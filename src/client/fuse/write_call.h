@@ -1,0 +1,33 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <span>
+
+#include "client/data/data_client.h"
+
+namespace seamfs {
+
+// One WRITE request. The kernel splits a call after 256 pages or segments.
+struct WritePiece {
+  InodeId inode = 0;
+  HandleId handle = 0;
+  int open_flags = 0;
+  pid_t thread_id = 0;
+  uint64_t kernel_offset = 0;  // Stale for an append, but consecutive within a call.
+  std::span<const std::byte> bytes;
+};
+
+enum class WriteKind { kPositioned, kAppend, kAmbiguous };
+
+struct WriteCall {
+  WriteKind kind = WriteKind::kAmbiguous;
+  std::optional<uint64_t> byte_count;  // Of a whole append, if known.
+};
+
+// Describes the system call that caused `piece`, from /proc. Without `is_caller_waiting`, the
+// thread may have left that call. If nothing proves the kind, O_APPEND makes it an append.
+WriteCall inspect_write_call(const WritePiece& piece, bool is_caller_waiting);
+
+}  // namespace seamfs
