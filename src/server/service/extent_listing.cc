@@ -5,8 +5,10 @@
 namespace seamfs::server {
 namespace {
 
-// The store is queried under the runtime lock, so a reply covers a limited number of chunks.
+// The store is queried under the runtime lock, so a reply covers a limited number of chunks
+// and stored extents.
 constexpr size_t kMaxChunksPerReply = 256;
+constexpr size_t kMaxExtentsPerReply = 65'536;
 constexpr uint32_t kMaxEntriesPerReply = 16'384;
 
 // Returns false if `written` needs an entry and the reply is full.
@@ -40,11 +42,13 @@ wire::ExtentListReply list_extents(Store& store, GroupId group, InodeId inode,
     reply.set_listed_end(std::min(range.end, get_chunk_range(chunks.back().index).begin));
     chunks.pop_back();
   }
+  size_t remaining_count = kMaxExtentsPerReply;
   for (const ChunkInfo& chunk : chunks) {
     if (get_chunk_range(chunk.index).begin >= range.end) break;
-    for (WrittenRange written : store.list_written_ranges({group, inode, chunk.index})) {
-      written.range = written.range.intersect(range);
-      if (!written.range.empty() && !add_entry(written, max_count, reply)) {
+    const ChunkId id{group, inode, chunk.index};
+    store.prefetch_chunk(id, {});
+    for (const WrittenRange& written : store.list_written_ranges(id, range, remaining_count + 1)) {
+      if (remaining_count-- == 0 || !add_entry(written, max_count, reply)) {
         reply.set_listed_end(written.range.begin);
         return reply;
       }
@@ -54,9 +58,9 @@ wire::ExtentListReply list_extents(Store& store, GroupId group, InodeId inode,
 }
 
 std::optional<uint64_t> find_first_hole(Store& store, ChunkId chunk, ByteRange range) {
-  for (const WrittenRange& written : store.list_written_ranges(chunk)) {
+  for (const WrittenRange& written : store.list_written_ranges(chunk, range, SIZE_MAX)) {
     if (written.range.begin > range.begin) break;
-    range.begin = std::max(range.begin, written.range.end);
+    range.begin = written.range.end;
   }
   if (range.empty()) return std::nullopt;
   return range.begin;

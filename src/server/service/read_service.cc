@@ -135,7 +135,7 @@ void ReadService::continue_read(Read& read) {
   } else if (group_.is_frozen(request.get_inode()) ||
              (read.needs_flush && group_.is_in_grace_period())) {
     blocked_.insert(make_reference(read).key);
-  } else if (!flush_holders(read) || suspend_if_incomplete(read)) {
+  } else if (!flush_holders(read) || !load_index(read) || suspend_if_incomplete(read)) {
     return;
   } else if (!request.connection->has_read_budget()) {
     request.connection->wait_for_read_budget(make_continuation(read));
@@ -176,6 +176,24 @@ bool ReadService::flush_holders(Read& read) {
                                 });
   }
   return holders.empty();
+}
+
+bool ReadService::load_index(const Read& read) {
+  const Request& request = read.request;
+  Store& store = group_.server.store;
+  const ChunkId chunk = get_chunk(request);
+  const auto on_loaded =
+      group_.bind_to_lifetime([this, reference = make_reference(read)] { resume(reference); });
+  if (request.message.has_read()) {
+    return store.query_or_load(
+        [&store, chunk, range = get_range(request)] { store.prefetch_chunk(chunk, range); },
+        on_loaded);
+  }
+  return store.query_or_load(
+      [&store, chunk, listing = request.message.list_extents()] {
+        list_extents(store, chunk.group, chunk.inode, listing);
+      },
+      on_loaded);
 }
 
 bool ReadService::suspend_if_incomplete(Read& read) {

@@ -53,6 +53,8 @@ class ReadService {
   void continue_read(Read& read);
   // Returns true if no holder has to flush.
   bool flush_holders(Read& read);
+  // Returns true if the index rows of the read are in memory. Otherwise the read continues later.
+  bool load_index(const Read& read);
   bool suspend_if_incomplete(Read& read);
   void start_store_read(Read& read);
   void finish_store_read(Read& read, Version version, ExtentList extents);

@@ -97,7 +97,10 @@ void Checkpointer::enforce_limits() {
 
 void Checkpointer::request_checkpoint() {
   is_requested_ = is_running_;
-  if (!is_running_ && (get_log_bytes() > 0 || catalog_.get_change_count() > 0)) start_checkpoint();
+  if (!is_running_ && (get_log_bytes() > 0 || catalog_.get_change_count() > 0 ||
+                       segments_.has_dead_segment(writer_.get_tail_segment()))) {
+    start_checkpoint();
+  }
 }
 
 void Checkpointer::start_checkpoint() {
@@ -115,7 +118,7 @@ void Checkpointer::commit_checkpoint(LogPosition position, Task on_committed) {
   is_running_ = true;
   checkpoint_.position = position;
   checkpoint_.next_file_id = catalog_.get_next_file_id();
-  rows_.modify({}) = checkpoint_;
+  rows_.replace({}) = checkpoint_;
   auto dead_segments =
       segments_.take_dead_segments(get_segment(position.address), SegmentTable::kNotLogged);
   const SegmentId first_needed_segment = get_segment_offset(position.address) > 0
@@ -130,6 +133,7 @@ void Checkpointer::commit_checkpoint(LogPosition position, Task on_committed) {
                         dead_segments = std::move(dead_segments),
                         on_committed = std::move(on_committed)](const Status& status) mutable {
     if (!status) return context_.report_failure(status.error());
+    context_.index_reader.invalidate_rows();
     for (CheckpointedTable* table : tables) table->finish_checkpoint();
     for (const SegmentId segment : dead_segments) segments_.release_segment(segment);
     first_needed_segment_ = first_needed_segment;

@@ -13,12 +13,14 @@ ExtentLocation ExtentLocation::crop(ByteRange range) const {
   return part;
 }
 
-void ExtentMap::insert(const ExtentLocation& extent, RemovalHandler handle_removal) {
-  replace_range(extent.get_range(), &extent, handle_removal);
+void ExtentMap::insert(std::span<const ExtentLocation> extents, ChangeHandler handle_change) {
+  cover_ranges(extents, /*is_insertion=*/true, handle_change);
 }
 
-void ExtentMap::erase(ByteRange range, RemovalHandler handle_removal) {
-  if (!range.empty()) replace_range(range, nullptr, handle_removal);
+void ExtentMap::erase(ByteRange range, ChangeHandler handle_change) {
+  const ExtentLocation hole{static_cast<uint32_t>(range.begin),
+                            static_cast<uint32_t>(range.size())};
+  if (!range.empty()) cover_ranges({&hole, 1}, /*is_insertion=*/false, handle_change);
 }
 
 std::span<const ExtentLocation> ExtentMap::find_overlapping(ByteRange range) const {
@@ -32,18 +34,34 @@ std::span<const ExtentLocation> ExtentMap::find_overlapping(ByteRange range) con
   return {first, last};
 }
 
-void ExtentMap::replace_range(ByteRange range, const ExtentLocation* replacement,
-                              RemovalHandler handle_removal) {
-  const std::span<const ExtentLocation> overlapping = find_overlapping(range);
-  for (const ExtentLocation& extent : overlapping) handle_removal(extent.crop(range));
-
-  absl::InlinedVector<ExtentLocation, 3> inserted;
-  if (!overlapping.empty() && overlapping.front().offset < range.begin) {
-    inserted.push_back(overlapping.front().crop({0, range.begin}));
+void ExtentMap::cover_ranges(std::span<const ExtentLocation> covers, bool is_insertion,
+                             ChangeHandler handle_change) {
+  const std::span<const ExtentLocation> overlapping =
+      find_overlapping({covers.front().offset, covers.back().get_range().end});
+  absl::InlinedVector<ExtentLocation, 8> inserted;
+  absl::InlinedVector<bool, 32> is_unchanged(overlapping.size());
+  size_t next_index = 0;
+  const auto keep_range = [&](ByteRange range) {
+    for (; next_index < overlapping.size(); ++next_index) {
+      const ExtentLocation& extent = overlapping[next_index];
+      if (range.overlaps(extent.get_range())) {
+        inserted.push_back(extent.crop(range));
+        is_unchanged[next_index] = inserted.back() == extent;
+        if (!is_unchanged[next_index]) handle_change(inserted.back(), /*is_added=*/true);
+      }
+      if (extent.get_range().end > range.end) return;
+    }
+  };
+  uint64_t gap_begin = 0;
+  for (const ExtentLocation& cover : covers) {
+    keep_range({std::exchange(gap_begin, cover.get_range().end), cover.offset});
+    if (!is_insertion) continue;
+    inserted.push_back(cover);
+    handle_change(cover, /*is_added=*/true);
   }
-  if (replacement != nullptr) inserted.push_back(*replacement);
-  if (!overlapping.empty() && overlapping.back().get_range().end > range.end) {
-    inserted.push_back(overlapping.back().crop({range.end, kChunkBytes}));
+  keep_range({gap_begin, kChunkBytes});
+  for (size_t index = 0; index < overlapping.size(); ++index) {
+    if (!is_unchanged[index]) handle_change(overlapping[index], /*is_added=*/false);
   }
 
   // Reuses the removed slots, so that an exact overwrite moves no other extent.

@@ -38,13 +38,15 @@ struct ExtentLocation {
 // Maps the bytes of one chunk to the log. Ranges are relative to the chunk.
 class ExtentMap {
  public:
-  // Receives the parts that a change removes.
-  using RemovalHandler = absl::FunctionRef<void(const ExtentLocation&)>;
+  // Receives the extents that a change adds, and then those that it removes. An extent that is
+  // covered in part is removed, and its remainders are added.
+  using ChangeHandler = absl::FunctionRef<void(const ExtentLocation&, bool is_added)>;
 
   static auto tie_fields(auto& self) { return std::tie(self.extents_); }
 
-  void insert(const ExtentLocation& extent, RemovalHandler handle_removal);
-  void erase(ByteRange range, RemovalHandler handle_removal);
+  // `extents` are ascending, disjoint and not empty.
+  void insert(std::span<const ExtentLocation> extents, ChangeHandler handle_change);
+  void erase(ByteRange range, ChangeHandler handle_change);
 
   // Ascending and disjoint.
   [[nodiscard]] const std::vector<ExtentLocation>& get_extents() const { return extents_; }
@@ -52,10 +54,13 @@ class ExtentMap {
   [[nodiscard]] std::span<const ExtentLocation> find_overlapping(ByteRange range) const;
   [[nodiscard]] bool empty() const { return extents_.empty(); }
   [[nodiscard]] uint64_t get_end() const { return empty() ? 0 : extents_.back().get_range().end; }
+  [[nodiscard]] uint64_t get_heap_bytes() const {
+    return extents_.capacity() * sizeof(ExtentLocation);
+  }
 
  private:
-  void replace_range(ByteRange range, const ExtentLocation* replacement,
-                     RemovalHandler handle_removal);
+  void cover_ranges(std::span<const ExtentLocation> covers, bool is_insertion,
+                    ChangeHandler handle_change);
 
   std::vector<ExtentLocation> extents_;
 };

@@ -28,8 +28,17 @@ void ExtentReader::read_extents(std::vector<ExtentLocation> locations, Mode mode
   request->locations = std::move(locations);
   request->mode = mode;
   request->handler = std::move(handler);
+  absl::flat_hash_map<LogAddress, size_t> cropped_indexes;
   for (size_t index = 0; index < request->locations.size(); ++index) {
-    const LogAddress address = request->locations[index].address;
+    const ExtentLocation& location = request->locations[index];
+    const LogAddress address = location.address;
+    // Overwrites can split an extent into thousands of parts. It is read and verified once.
+    if (location.length != location.stored_bytes) {
+      if (const auto [first, is_new] = cropped_indexes.try_emplace(address, index); !is_new) {
+        request->duplicates.emplace_back(index, first->second);
+        continue;
+      }
+    }
     if (const Buffer* payload = find_in_memory(address, mode)) {
       request->payloads[index] = *payload;
     } else {
@@ -127,6 +136,7 @@ void ExtentReader::finish_extent(const RequestedExtent& extent) {
 }
 
 void ExtentReader::Request::run_handler() {
+  for (const auto& [index, first_index] : duplicates) payloads[index] = payloads[first_index];
   // Moved out, so that the handler is destroyed under the runtime lock.
   std::exchange(handler, nullptr)(locations, std::move(payloads));
 }

@@ -43,6 +43,8 @@ class ExtentReader {
     Payloads payloads;
     Mode mode = Mode::kCached;
     PayloadHandler handler;
+    // Each location that shares its stored extent with an earlier one, and that one's index.
+    std::vector<std::pair<size_t, size_t>> duplicates;
     size_t unread_count = 0;  // Extents that are queued or in a disk read.
 
     void run_handler();

@@ -70,7 +70,9 @@ class FileDevice final : public SegmentDevice {
   }
 
   void remove(SegmentId segment) override {
-    allocator_.submit([this, segment] { files_.remove_segment(segment); });
+    allocator_.submit([this, segment, size = files_.announce_removal(segment)] {
+      files_.remove_segment(segment, size);
+    });
   }
 
   void write(SegmentId segment, uint64_t offset, BufferList data,

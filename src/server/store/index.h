@@ -20,7 +20,7 @@ struct IndexQuery {
   enum class Kind {
     kGet,   // The row with the key `begin`.
     kScan,  // The first `max_count` rows in [begin, end).
-    kLast,  // The last row in [begin, end).
+    kLast,  // The last `max_count` rows in [begin, end), descending.
   };
 
   Kind kind = Kind::kGet;

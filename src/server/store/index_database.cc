@@ -125,8 +125,9 @@ Result<IndexRows> IndexDatabase::read_rows(const IndexQuery& query, bool may_blo
   options.iterate_lower_bound = &begin;
   options.iterate_upper_bound = &end;
   const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
-  query.kind == IndexQuery::Kind::kLast ? iterator->SeekToLast() : iterator->Seek(begin);
-  for (; iterator->Valid(); iterator->Next()) {
+  const bool is_descending = query.kind == IndexQuery::Kind::kLast;
+  is_descending ? iterator->SeekToLast() : iterator->Seek(begin);
+  for (; iterator->Valid(); is_descending ? iterator->Prev() : iterator->Next()) {
     rows.push_back({iterator->key().ToString(), iterator->value().ToString()});
     if (rows.size() >= query.max_count) break;
   }

@@ -15,9 +15,11 @@ namespace seamfs::store {
 // The first byte of an index key.
 enum class TableTag : char {
   kChunks = 'C',
-  kDeletedFiles = 'D',
+  kDroppedChunks = 'D',
+  kDroppedFileSets = 'E',
   kFiles = 'F',
   kGroups = 'G',
+  kPages = 'P',
   kSegmentChunks = 'R',
   kCheckpoint = 'S',
   kSegmentUsage = 'U',
@@ -54,7 +56,7 @@ class CheckpointedTable {
 
 // A write-back cache of the index rows with one tag. Changed rows stay in memory until a
 // checkpoint has committed them; the others are evicted in LRU order beyond `cache_bytes`.
-// An unreadable row fails the store and is treated as absent.
+// A row that a probe misses appears absent. So does an unreadable one, which fails the store.
 template <typename Row>
 class IndexTable final : public CheckpointedTable {
  public:
@@ -63,40 +65,54 @@ class IndexTable final : public CheckpointedTable {
   IndexTable(StoreContext& context, TableTag tag, uint64_t cache_bytes)
       : context_(context), tag_(tag), cache_bytes_(cache_bytes) {}
 
-  // The result is valid until the next call on this table.
+  // The result is valid until the current task ends.
   const Row* find(RowKey key) {
-    const Entry& entry = load_entry(key)->second;
-    return entry.row ? &*entry.row : nullptr;
+    const auto position = load_entry(key);
+    if (position == entries_.end()) return nullptr;
+    const std::optional<Row>& row = position->second.row;
+    return row ? &*row : nullptr;
   }
 
   // Creates the row if it is absent. The result is valid until the next checkpoint.
   Row& modify(RowKey key) {
-    std::optional<Row>& row = mark_changed(load_entry(key));
+    const auto position = load_entry(key);
+    if (position == entries_.end()) return replace(key);
+    std::optional<Row>& row = mark_changed(position);
     return row ? *row : row.emplace();
   }
 
+  // As modify(), but returns a default row without looking up the old one.
+  Row& replace(RowKey key) { return mark_changed(insert_entry(key)).emplace(); }
+
   void erase(RowKey key) { mark_changed(insert_entry(key)).reset(); }
 
-  // Returns the first `max_count` rows in [begin, end), without caching them.
   std::vector<KeyedRow> scan(RowKey begin, RowKey end, size_t max_count) {
+    return scan(begin, end, max_count, [](RowKey /*key*/) { return true; });
+  }
+
+  // Returns the first `max_count` selected rows in [begin, end), without caching them.
+  std::vector<KeyedRow> scan(RowKey begin, RowKey end, size_t max_count,
+                             absl::FunctionRef<bool(RowKey)> is_selected) {
     std::vector<KeyedRow> rows;
-    while (begin < end && rows.size() < max_count) {
-      const auto page = take_result(context_.index.read_blocking(
-          {IndexQuery::Kind::kScan, encode(begin), encode(end), max_count}));
+    for (size_t page_size = max_count; begin < end && rows.size() < max_count; page_size *= 2) {
+      const IndexRows* page = context_.index_reader.read_rows(
+          {IndexQuery::Kind::kScan, encode(begin), encode(end), page_size});
+      if (page == nullptr) break;
       const RowKey page_end =
-          page.size() < max_count ? end : decode_row_key(page.back().key).get_successor();
+          page->size() < page_size ? end : decode_row_key(page->back().key).get_successor();
       auto cached = entries_.lower_bound(begin);
       const auto append_cached_rows = [&](RowKey limit) {
         for (; cached != entries_.end() && cached->first < limit; ++cached) {
           if (rows.size() == max_count) return;
-          if (cached->second.row) rows.emplace_back(cached->first, *cached->second.row);
+          const std::optional<Row>& row = cached->second.row;
+          if (row && is_selected(cached->first)) rows.emplace_back(cached->first, *row);
         }
       };
-      for (const IndexRow& stored : page) {
+      for (const IndexRow& stored : *page) {
         const RowKey key = decode_row_key(stored.key);
         append_cached_rows(key);
         if (rows.size() == max_count) break;
-        if (cached != entries_.end() && cached->first == key) continue;
+        if ((cached != entries_.end() && cached->first == key) || !is_selected(key)) continue;
         if (auto row = decode_row(key, stored.value)) rows.emplace_back(key, std::move(*row));
       }
       append_cached_rows(page_end);
@@ -112,20 +128,24 @@ class IndexTable final : public CheckpointedTable {
       if (cached->second.row) last = cached->first;
     }
     // Stored rows above `last` are either not cached or erased.
-    const std::string lower_bound = encode(last ? last->get_successor() : begin);
-    while (true) {
-      const IndexRows stored = take_result(
-          context_.index.read_blocking({IndexQuery::Kind::kLast, lower_bound, encode(end)}));
-      if (stored.empty()) return last;
-      end = decode_row_key(stored.front().key);
-      if (!entries_.contains(end)) return end;
+    for (size_t page_size = 1;; page_size *= 2) {
+      const IndexRows* page = context_.index_reader.read_rows(
+          {IndexQuery::Kind::kLast, encode(begin), encode(end), page_size});
+      if (page == nullptr || page->empty()) return last;
+      for (const IndexRow& stored : *page) {
+        end = decode_row_key(stored.key);
+        if (last && end <= *last) return last;
+        if (!entries_.contains(end)) return end;
+      }
     }
   }
 
-  [[nodiscard]] size_t get_changed_count() const { return changed_.size(); }
+  // A large row counts several times, because a checkpoint encodes all of it.
+  [[nodiscard]] uint64_t get_change_count() const { return change_count_; }
 
   void collect_changes(IndexBatch& batch) override {
     committing_ = std::exchange(changed_, {});
+    change_count_ = 0;
     for (const Iterator& position : committing_) {
       Entry& entry = position->second;
       entry.is_changed = false;
@@ -157,13 +177,6 @@ class IndexTable final : public CheckpointedTable {
 
   [[nodiscard]] std::string encode(RowKey key) const { return encode_row_key(tag_, key); }
 
-  template <typename T>
-  T take_result(Result<T> result) {
-    if (result) return std::move(*result);
-    context_.report_failure(result.error());
-    return {};
-  }
-
   std::optional<Row> decode_row(RowKey key, const std::string& value) {
     if (auto row = decode_from_string<Row>(value)) return row;
     context_.report_failure(
@@ -184,6 +197,7 @@ class IndexTable final : public CheckpointedTable {
     entries_.erase(position);
   }
 
+  // Returns the end of `entries_` if the row is unavailable.
   Iterator load_entry(RowKey key) {
     if (const auto slot = positions_.find(key); slot != positions_.end()) {
       const auto position = slot->second;
@@ -192,28 +206,44 @@ class IndexTable final : public CheckpointedTable {
         lru_keys_.splice(lru_keys_.end(), lru_keys_, entry.lru_position);
       return position;
     }
-    evict_entries();
-    const IndexRows stored = take_result(context_.index.read_blocking({.begin = encode(key)}));
+    const IndexRows* stored = context_.index_reader.read_rows({.begin = encode(key)});
+    if (stored == nullptr) return entries_.end();
     const auto position = insert_entry(key);
-    if (!stored.empty()) position->second.row = decode_row(key, stored.front().value);
+    if (!stored->empty()) position->second.row = decode_row(key, stored->front().value);
+    // Deferred, so that the rows of a probe are still there for the operation that follows it.
+    if (!std::exchange(is_eviction_deferred_, true)) {
+      context_.runtime.defer([this] {
+        is_eviction_deferred_ = false;
+        evict_entries();
+      });
+    }
     mark_evictable(position);
     return position;
   }
 
   std::optional<Row>& mark_changed(Iterator position) {
+    constexpr uint64_t kBytesPerChange = 2 * kKiB;
+    SEAMFS_CHECK(!context_.index_reader.is_probing());
     Entry& entry = position->second;
+    if (!std::exchange(entry.is_changed, true)) {
+      changed_.push_back(position);
+      change_count_ += 1 + get_heap_bytes(entry) / kBytesPerChange;
+    }
     if (entry.charged_bytes != 0) unlink_entry(entry);
-    if (!std::exchange(entry.is_changed, true)) changed_.push_back(position);
     return entry.row;
+  }
+
+  static uint64_t get_heap_bytes(const Entry& entry) {
+    if constexpr (requires { entry.row->get_heap_bytes(); }) {
+      if (entry.row) return entry.row->get_heap_bytes();
+    }
+    return 0;
   }
 
   void mark_evictable(Iterator position) {
     constexpr uint64_t kNodeOverheadBytes = 160;  // Of the tree, hash table and list.
     Entry& entry = position->second;
-    entry.charged_bytes = sizeof(Entry) + kNodeOverheadBytes;
-    if constexpr (requires { entry.row->get_heap_bytes(); }) {
-      if (entry.row) entry.charged_bytes += entry.row->get_heap_bytes();
-    }
+    entry.charged_bytes = sizeof(Entry) + kNodeOverheadBytes + get_heap_bytes(entry);
     evictable_bytes_ += entry.charged_bytes;
     entry.lru_position = lru_keys_.insert(lru_keys_.end(), position->first);
   }
@@ -241,6 +271,8 @@ class IndexTable final : public CheckpointedTable {
   std::vector<Iterator> committing_;
   std::list<RowKey> lru_keys_;
   uint64_t evictable_bytes_ = 0;
+  uint64_t change_count_ = 0;
+  bool is_eviction_deferred_ = false;
 };
 
 }  // namespace seamfs::store

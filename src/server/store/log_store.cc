@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "server/store/checkpointer.h"
+#include "server/store/chunk_read.h"
+#include "server/store/operation_queues.h"
 #include "server/store/scrubber.h"
 #include "server/store/segment_auditor.h"
 #include "server/store/space_reclaimer.h"
@@ -22,9 +24,10 @@ class LogStore final : public Store {
         writer_(context_, segments_, [this] { handle_disk_full(); }),
         reader_(context_, segments_, writer_),
         checkpointer_(context_, segments_, catalog_, writer_,
-                      [this] { reclaimer_.resume_reclamation(); }),
+                      [this] { reclaimer_.handle_checkpoint(); }),
         reclaimer_(context_, segments_, catalog_, writer_, reader_, checkpointer_),
-        scrubber_(context_, catalog_, reader_),
+        queues_(context_, [this] { return reclaimer_.must_wait_for_space(); }),
+        scrubber_(context_, segments_, catalog_, reader_),
         auditor_(context_, segments_, catalog_, reader_),
         maintenance_timer_(runtime),
         audit_timer_(runtime) {}
@@ -38,6 +41,7 @@ class LogStore final : public Store {
       checkpointer_.recover_store([this, observer] {
         context_.observer = observer;
         schedule_maintenance();
+        for (const auto& [group, row] : catalog_.get_groups()) groups_.insert(group);
         schedule_audit();
         scrubber_.schedule_first_scrub();
         reclaimer_.resume_deletion();
@@ -47,84 +51,106 @@ class LogStore final : public Store {
   }
 
   void append(Mutation mutation, Task on_durable) override {
-    if (context_.has_failed) return;
-    LogAddress address =
-        append_record(LogRecord::from_mutation(mutation), mutation.extents, std::move(on_durable));
-    if (!mutation.is_cached) return;
-    for (const Extent& extent : mutation.extents) {
-      reader_.cache_appended_payload(address, extent.data);
-      address += extent.data.size();
-    }
+    LogRecord record = LogRecord::from_mutation(mutation);
+    const bool is_cached =
+        mutation.is_cached && mutation.extents.size() <= context_.options.max_row_extent_count;
+    submit_append(
+        {std::move(record), std::move(mutation.extents), is_cached, std::move(on_durable)});
   }
 
-  [[nodiscard]] bool has_space(GroupId /*group*/) const override { return reclaimer_.has_space(); }
+  [[nodiscard]] bool has_space(GroupId /*group*/) const override {
+    return reclaimer_.has_space(queues_.get_queued_bytes());
+  }
 
   void delete_files(const RangeSet& inodes) override {
-    catalog_.delete_files(inodes);
-    reclaimer_.resume_deletion();
+    catalog_.get_eraser().hide_inodes(inodes);
+    queues_.run_after_queued_operations([this, inodes] {
+      catalog_.get_eraser().drop_inodes(inodes);
+      reclaimer_.resume_deletion();
+    });
   }
 
   void delete_group(GroupId group, Task on_durable) override {
-    if (context_.has_failed) return;
-    append_record({.kind = RecordKind::kDeleteGroup, .group = group}, {}, std::move(on_durable));
+    submit_append({.record = {.kind = RecordKind::kDeleteGroup, .group = group},
+                   .on_durable = std::move(on_durable)});
   }
 
   void read(ChunkId chunk, ByteRange range, Callback<ChunkData> callback) override {
-    const ByteRange chunk_range = get_chunk_range(chunk.index);
-    const ByteRange overlap = range.intersect(chunk_range);
-    const ChunkRow* row = catalog_.find_chunk(chunk);
-    std::vector<ExtentLocation> locations;
-    if (row != nullptr && !overlap.empty()) {
-      const ByteRange window{overlap.begin - chunk_range.begin, overlap.end - chunk_range.begin};
-      for (const ExtentLocation& location : row->extents.find_overlapping(window)) {
-        locations.push_back(location.crop(window));
-      }
+    if (catalog_.get_eraser().is_dropped(chunk.inode)) {
+      return start_chunk_read(context_, segments_, reader_,
+                              {.chunk = chunk, .callback = std::move(callback)});
     }
-    reader_.read_extents(
-        std::move(locations), ExtentReader::Mode::kCached,
-        [this, chunk, version = row != nullptr ? row->version : Version{},
-         callback = std::move(callback)](const auto& locations, const auto& payloads) mutable {
-          Result<ChunkData> data = assemble_chunk_data(chunk, version, locations, payloads);
-          if (!data) context_.observer.handle_corruption(chunk);
-          if (!context_.has_failed) callback(std::move(data));
+    const ByteRange window = get_chunk_window(chunk, range);
+    const auto query_rows = [this, chunk, window] {
+      if (const auto [key, row] = catalog_.find_chunk(chunk); row != nullptr && row->is_paged()) {
+        catalog_.get_chunks().prefetch_range(key, window);
+      }
+    };
+    auto start_read = [this, chunk, window, callback = std::move(callback)]() mutable {
+      ChunkRead read{.chunk = chunk, .callback = std::move(callback)};
+      if (const auto [key, row] = catalog_.find_chunk(chunk); row != nullptr) {
+        read.version = row->version;
+        read.locations = list_extents(key, window, SIZE_MAX);
+      }
+      start_chunk_read(context_, segments_, reader_, std::move(read));
+    };
+    if (queues_.can_run(chunk.group, 0, query_rows)) return start_read();
+    queues_.add_operation(chunk.group, {query_rows, std::move(start_read)});
+  }
+
+  bool can_query(absl::FunctionRef<void()> queries) override {
+    return context_.index_reader.probe(queries);
+  }
+
+  void load_index(Task queries, Task on_loaded) override {
+    context_.runtime.defer(
+        [this, queries = std::move(queries), on_loaded = std::move(on_loaded)]() mutable {
+          context_.run_when_loaded(std::move(queries), std::move(on_loaded));
         });
   }
 
-  std::vector<GroupId> list_groups() override { return catalog_.list_groups(); }
-
-  Version get_group_version(GroupId group) override {
-    const GroupRow* row = catalog_.find_group(group);
-    return row != nullptr ? row->version : Version{};
+  void prefetch_chunk(ChunkId chunk, ByteRange range) override {
+    const auto [key, row] = find_chunk(chunk);
+    if (row == nullptr || !row->is_paged() || !context_.index_reader.is_probing()) return;
+    const Duration delay = fragmented_work_end_ - context_.runtime.get_time();
+    if (delay <= Duration{}) {
+      return catalog_.get_chunks().prefetch_range(key, get_chunk_window(chunk, range));
+    }
+    context_.index_reader.suspend_probe(
+        [this, delay](Task task) { context_.runtime.schedule(delay, std::move(task)); });
   }
 
-  std::string get_group_metadata(GroupId group) override {
-    const GroupRow* row = catalog_.find_group(group);
-    return row != nullptr ? row->metadata : std::string();
-  }
+  std::vector<GroupId> list_groups() override { return {groups_.begin(), groups_.end()}; }
+
+  Version get_group_version(GroupId group) override { return get_group(group).version; }
+  std::string get_group_metadata(GroupId group) override { return get_group(group).metadata; }
 
   FileState get_file_state(GroupId group, InodeId inode) override {
-    return catalog_.get_file_state(group, inode);
+    return queues_.drain_queue(group) ? catalog_.get_file_state(group, inode) : FileState{};
   }
 
   Version get_chunk_version(ChunkId chunk) override {
-    const ChunkRow* row = catalog_.find_chunk(chunk);
+    const ChunkRow* row = find_chunk(chunk).second;
     return row != nullptr ? row->version : Version{};
   }
 
   std::vector<FileState> list_files(GroupId group, InodeId first_inode, size_t max_count) override {
+    if (!queues_.drain_queue(group)) return {};
     return catalog_.list_files(group, first_inode, max_count);
   }
 
   std::vector<ChunkInfo> list_chunks(ChunkId first, size_t max_count) override {
+    if (!queues_.drain_queue(first.group)) return {};
     return catalog_.list_chunks(first, max_count);
   }
 
-  std::vector<WrittenRange> list_written_ranges(ChunkId chunk) override {
+  std::vector<WrittenRange> list_written_ranges(ChunkId chunk, ByteRange range,
+                                                size_t max_count) override {
     std::vector<WrittenRange> ranges;
-    const ChunkRow* row = catalog_.find_chunk(chunk);
+    const auto [key, row] = find_chunk(chunk);
     if (row == nullptr) return ranges;
-    ranges.reserve(row->extents.get_extents().size());
-    for (const ExtentLocation& location : row->extents.get_extents()) {
+    for (const ExtentLocation& location :
+         list_extents(key, get_chunk_window(chunk, range), max_count)) {
       const uint64_t offset = get_chunk_range(chunk.index).begin + location.offset;
       ranges.push_back({{offset, offset + location.length}, location.writer});
     }
@@ -141,45 +167,87 @@ class LogStore final : public Store {
         .capacity_bytes = space.capacity_bytes,
         .free_bytes = space.free_bytes,
         .stored_bytes = segments_.get_live_bytes(),
-        .pending_bytes = writer_.get_pending_bytes(),
+        .pending_bytes = writer_.get_pending_bytes() + queues_.get_queued_bytes(),
         .scrubbed_bytes = scrubber_.get_scrubbed_bytes(),
         .compacted_bytes = reclaimer_.get_compacted_bytes(),
         .is_scrubbing = scrubber_.is_scrubbing(),
         .damaged_segment_count = segments_.get_damaged_count(),
         .disk_writes = writer_.get_statistics(),
-        .oldest_pending_age = std::max(writer_.get_oldest_pending_age(), reader_.get_stall_time())};
+        .oldest_pending_age = std::max({writer_.get_oldest_pending_age(), reader_.get_stall_time(),
+                                        context_.index_reader.get_stall_time()})};
   }
 
  private:
-  static Result<ChunkData> assemble_chunk_data(ChunkId chunk, Version version,
-                                               const std::vector<ExtentLocation>& locations,
-                                               const ExtentReader::Payloads& payloads) {
-    ChunkData data{.version = version};
-    data.extents.reserve(locations.size());
-    data.writers.reserve(locations.size());
-    for (size_t index = 0; index < locations.size(); ++index) {
-      const ExtentLocation& location = locations[index];
-      if (payloads[index].empty()) {
-        return make_error(EBADMSG, "corrupt extent: group={} inode={} chunk={} segment={}",
-                          chunk.group, chunk.inode, chunk.index, get_segment(location.address));
-      }
-      data.extents.push_back(
-          make_extent(location, payloads[index], get_chunk_range(chunk.index).begin));
-      data.writers.push_back(location.writer);
-    }
-    return data;
+  struct Append {
+    LogRecord record;
+    ExtentList extents;
+    bool is_cached = false;
+    Task on_durable;
+  };
+
+  // Returns the part of the file range `range` that is in the chunk, relative to the chunk.
+  static ByteRange get_chunk_window(ChunkId chunk, ByteRange range) {
+    const ByteRange chunk_range = get_chunk_range(chunk.index);
+    const ByteRange overlap = range.intersect(chunk_range);
+    if (overlap.empty()) return {};
+    return {overlap.begin - chunk_range.begin, overlap.end - chunk_range.begin};
   }
 
-  // Returns the address of the payload.
-  LogAddress append_record(const LogRecord& record, const ExtentList& extents, Task on_durable) {
+  GroupRow get_group(GroupId group) {
+    if (!queues_.drain_queue(group)) return {};
+    const auto entry = catalog_.get_groups().find(group);
+    return entry != catalog_.get_groups().end() ? entry->second : GroupRow{};
+  }
+
+  std::pair<RowKey, const ChunkRow*> find_chunk(ChunkId chunk) {
+    if (chunk.inode == 0 || catalog_.get_eraser().is_dropped(chunk.inode)) return {};
+    if (!queues_.drain_queue(chunk.group)) return {};
+    return catalog_.find_chunk(chunk);
+  }
+
+  std::vector<ExtentLocation> list_extents(RowKey key, ByteRange window, size_t max_count) {
+    std::vector<ExtentLocation> extents =
+        catalog_.get_chunks().list_extents(key, window, max_count);
+    const LogStoreOptions& options = context_.options;
+    if (extents.size() > options.max_row_extent_count && !context_.index_reader.is_probing()) {
+      fragmented_work_end_ =
+          std::max(fragmented_work_end_, context_.runtime.get_time()) +
+          compute_transfer_time(extents.size(), options.fragmented_extents_per_second);
+    }
+    return extents;
+  }
+
+  void submit_append(Append append) {
+    if (context_.has_failed) return;
+    const LogRecord& record = append.record;
     SEAMFS_CHECK(record.is_valid(), "group={} inode={} chunk_index={}", record.group, record.inode,
                  record.chunk_index);
-    const LogAddress address = writer_.append_record(record, extents);
-    if (on_durable) writer_.wait_for_durability(std::move(on_durable));
-    catalog_.apply_record(record, address, writer_.get_last_sequence());
+    if (record.kind == RecordKind::kDeleteGroup) {
+      groups_.erase(record.group);
+    } else {
+      groups_.insert(record.group);
+    }
+    const uint64_t payload_bytes = record.get_payload_bytes();
+    if (queues_.can_run(record.group, payload_bytes, [&] { catalog_.prefetch_record(record); })) {
+      return run_append(append);
+    }
+    const auto queued = std::make_shared<Append>(std::move(append));
+    queues_.add_operation(queued->record.group,
+                          {[this, queued] { catalog_.prefetch_record(queued->record); },
+                           [this, queued] { run_append(*queued); }, payload_bytes});
+  }
+
+  void run_append(Append& append) {
+    LogAddress address = writer_.append_record(append.record, append.extents);
+    if (append.on_durable) writer_.wait_for_durability(std::move(append.on_durable));
+    catalog_.apply_record(append.record, address, writer_.get_last_sequence());
     checkpointer_.enforce_limits();
     reclaimer_.resume_deletion();
-    return address;
+    if (!append.is_cached) return;
+    for (const Extent& extent : append.extents) {
+      reader_.cache_appended_payload(address, extent.data);
+      address += extent.data.size();
+    }
   }
 
   void handle_disk_full() {
@@ -229,10 +297,13 @@ class LogStore final : public Store {
   ExtentReader reader_;
   Checkpointer checkpointer_;
   SpaceReclaimer reclaimer_;
+  OperationQueues queues_;
   Scrubber scrubber_;
   SegmentAuditor auditor_;
   Timer maintenance_timer_;
   Timer audit_timer_;
+  TimePoint fragmented_work_end_;  // Until then, no further read of a fragmented chunk is admitted.
+  absl::btree_set<GroupId> groups_;  // As after the queued operations.
   Callback<void> open_callback_;
 };
 

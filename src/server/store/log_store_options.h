@@ -36,6 +36,11 @@ struct LogStoreOptions {
   uint64_t read_cache_bytes = 64 * kMiB;      // For extents that were read from disk.
   uint64_t row_cache_bytes = 64 * kMiB;       // For decoded index rows.
 
+  // A chunk with more extents is fragmented, and gets one index row for each page.
+  size_t max_row_extent_count = 512;
+  // Reads and listings of fragmented chunks are admitted at this rate.
+  uint64_t fragmented_extents_per_second = 1'000'000;
+
   // A soft limit on the segments' total size: it affects has_space(), and never stalls the log.
   std::optional<uint64_t> capacity_limit_bytes;
   // has_space() is false once less than an eighth of the capacity, clamped to this, is free.
@@ -44,6 +49,8 @@ struct LogStoreOptions {
 
   // Chunks that one step of deletion, compaction or scrubbing visits under the runtime lock.
   size_t step_chunk_count = 128;
+  // Extents that one step of compaction, scrubbing or a read of a fragmented chunk visits.
+  size_t step_extent_count = 4096;
   // Bytes after which a step of compaction or scrubbing takes no further chunk.
   uint64_t step_bytes = 2 * kMiB;
   uint64_t compaction_bytes_per_second = 128 * kMiB;  // Not applied while space is low.

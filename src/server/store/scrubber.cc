@@ -10,8 +10,7 @@ void Scrubber::schedule_first_scrub() {
 }
 
 void Scrubber::start_scrub() {
-  chunks_.clear();
-  next_key_ = {};
+  is_start_requested_ = true;
   if (!std::exchange(is_scrubbing_, true)) schedule_step({});
 }
 
@@ -24,30 +23,16 @@ void Scrubber::schedule_step(Duration delay) {
 }
 
 void Scrubber::run_step() {
-  const LogStoreOptions& options = context_.options;
-  if (chunks_.empty()) {
-    const std::vector<RowKey> keys = catalog_.list_chunk_keys(next_key_, options.step_chunk_count);
-    if (keys.empty()) {
-      SEAMFS_COVER("store.scrub_complete");
-      is_scrubbing_ = false;
-      return schedule_scrub(options.scrub_interval);
-    }
-    chunks_.assign(keys.begin(), keys.end());
-    next_key_ = keys.back().get_successor();
+  if (std::exchange(is_start_requested_, false)) scan_.start_scan(std::nullopt);
+  if (scan_.is_finished()) {
+    SEAMFS_COVER("store.scrub_complete");
+    is_scrubbing_ = false;
+    return schedule_scrub(context_.options.scrub_interval);
   }
-  ChunkBatch batch =
-      take_chunk_batch(chunks_, catalog_, options, [](const ExtentLocation&) { return true; });
-  // Each extent costs at least one block, which also limits the rate of requests.
-  const uint64_t cost_bytes = batch.byte_count + batch.locations.size() * options.block_bytes;
-  std::vector<ExtentLocation> locations = batch.locations;
-  reader_.read_extents(
-      std::move(locations), ExtentReader::Mode::kUncached,
-      [this, cost_bytes, batch = std::move(batch)](const auto& /*locations*/,
-                                                   ExtentReader::Payloads payloads) {
-        scrubbed_bytes_ += batch.byte_count;
-        schedule_step(compute_transfer_time(cost_bytes, context_.options.scrub_bytes_per_second));
-        report_corrupt_chunks(batch, payloads, catalog_, context_);
-      });
+  scan_.run_step([this](const ExtentScan::Step& step) {
+    scrubbed_bytes_ += step.byte_count;
+    schedule_step(compute_transfer_time(step.cost_bytes, context_.options.scrub_bytes_per_second));
+  });
 }
 
 }  // namespace seamfs::store

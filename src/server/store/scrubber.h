@@ -1,16 +1,14 @@
 #pragma once
 
-#include <deque>
-
-#include "server/store/chunk_batch.h"
+#include "server/store/extent_scan.h"
 
 namespace seamfs::store {
 
 // Reads and verifies every stored extent at a limited rate, and reports the corrupt chunks.
 class Scrubber {
  public:
-  Scrubber(StoreContext& context, Catalog& catalog, ExtentReader& reader)
-      : context_(context), catalog_(catalog), reader_(reader), timer_(context.runtime) {}
+  Scrubber(StoreContext& context, SegmentTable& segments, Catalog& catalog, ExtentReader& reader)
+      : context_(context), scan_(context, segments, catalog, reader), timer_(context.runtime) {}
 
   // Schedules the first periodic scrub at a random point of the interval, so that the servers
   // do not scrub together and restarts do not postpone it forever.
@@ -27,12 +25,10 @@ class Scrubber {
   void run_step();
 
   StoreContext& context_;
-  Catalog& catalog_;
-  ExtentReader& reader_;
+  ExtentScan scan_;
   Timer timer_;
   bool is_scrubbing_ = false;
-  std::deque<RowKey> chunks_;
-  RowKey next_key_;  // The first that has not been put into `chunks_`.
+  bool is_start_requested_ = false;
   uint64_t scrubbed_bytes_ = 0;
 };
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "server/store/chunk_batch.h"
+#include "server/store/extent_scan.h"
 
 namespace seamfs::store {
 
@@ -12,24 +12,21 @@ class SegmentAuditor {
                  ExtentReader& reader)
       : context_(context),
         segments_(segments),
-        catalog_(catalog),
-        reader_(reader),
+        scan_(context, segments, catalog, reader),
         timer_(context.runtime) {}
 
   // Starts a pass over the damaged segments, unless one is in progress.
   void start_pass();
 
  private:
-  void start_next_segment();
-  void run_step();
+  void start_next_segment(SegmentId first);
+  void run_step(SegmentTable::Damage damage);
 
   StoreContext& context_;
   SegmentTable& segments_;
-  Catalog& catalog_;
-  ExtentReader& reader_;
+  ExtentScan scan_;
   Timer timer_;
-  std::optional<SegmentTable::Damage> damage_;  // Of the segment in progress.
-  std::deque<RowKey> chunks_;
+  bool is_running_ = false;
 };
 
 }  // namespace seamfs::store

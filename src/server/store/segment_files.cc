@@ -164,7 +164,15 @@ Result<fs::path> SegmentFiles::take_free_file(SegmentId segment, uint64_t size) 
   return path;
 }
 
-void SegmentFiles::remove_segment(SegmentId segment) {
+uint64_t SegmentFiles::announce_removal(SegmentId segment) {
+  const std::lock_guard lock(mutex_);
+  const auto identity = identities_.find(segment);
+  const uint64_t size = identity != identities_.end() ? identity->second.size : 0;
+  removed_bytes_ += size;
+  return size;
+}
+
+void SegmentFiles::remove_segment(SegmentId segment, uint64_t announced_bytes) {
   {
     const std::lock_guard lock(mutex_);
     open_files_.erase(segment);
@@ -179,6 +187,7 @@ void SegmentFiles::remove_segment(SegmentId segment) {
   } else if (unlink(path.c_str()) != 0 && errno != ENOENT) {
     spdlog::warn("{}", make_file_error(errno, "delete", path).error().message);
   }
+  removed_bytes_ -= announced_bytes;
 }
 
 void SegmentFiles::add_removed_file(const fs::path& path) {

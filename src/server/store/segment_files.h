@@ -23,8 +23,10 @@ class SegmentFiles {
   Result<std::vector<SegmentDevice::SegmentInfo>> load_segments();
 
   Status allocate_segment(SegmentId segment, uint64_t size);
+  // Counts the segment as free space until remove_segment(), which must follow. Does not block.
+  [[nodiscard]] uint64_t announce_removal(SegmentId segment);
   // Keeps the file for reuse, because overwriting is faster than filling unwritten extents.
-  void remove_segment(SegmentId segment);
+  void remove_segment(SegmentId segment, uint64_t announced_bytes);
   // Returns the file, opened with O_DSYNC, and with O_DIRECT if is_direct().
   Result<std::shared_ptr<const PosixFile>> open_segment(SegmentId segment);
   // Deletes one removed file if it is old or space is low. Returns whether it did.

@@ -7,6 +7,8 @@ namespace {
 
 // Leaves the runtime lock to other work between two steps.
 constexpr Duration kDeletionStepDelay = std::chrono::milliseconds(2);
+// Reclamation stalls if another user of the file system leaves no space for a checkpoint.
+constexpr Duration kStallTimeout = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -16,7 +18,7 @@ SpaceReclaimer::SpaceReclaimer(StoreContext& context, SegmentTable& segments, Ca
       segments_(segments),
       catalog_(catalog),
       writer_(writer),
-      reader_(reader),
+      scan_(context, segments, catalog, reader),
       checkpointer_(checkpointer),
       deletion_timer_(context.runtime),
       compaction_timer_(context.runtime) {}
@@ -37,11 +39,51 @@ DiskSpace SpaceReclaimer::get_space() const {
   return space;
 }
 
-bool SpaceReclaimer::has_space(uint64_t reserve_count) const {
+uint64_t SpaceReclaimer::get_reserve_bytes(const DiskSpace& space) const {
+  return std::clamp(space.capacity_bytes / 8, context_.options.min_reserve_bytes,
+                    context_.options.max_reserve_bytes);
+}
+
+bool SpaceReclaimer::is_space_low() const {
   const DiskSpace space = get_space();
-  return space.free_bytes > reserve_count * std::clamp(space.capacity_bytes / 8,
-                                                       context_.options.min_reserve_bytes,
-                                                       context_.options.max_reserve_bytes);
+  return space.free_bytes <= 2 * get_reserve_bytes(space);
+}
+
+bool SpaceReclaimer::has_spare_segment() const {
+  return writer_.get_spare_bytes() >= static_cast<int64_t>(context_.options.segment_bytes);
+}
+
+uint64_t SpaceReclaimer::get_reclaimable_bytes() const {
+  if (wait_start_time_ && context_.runtime.get_time() > *wait_start_time_ + kStallTimeout) return 0;
+  const SegmentId tail = writer_.get_tail_segment();
+  const bool can_compact =
+      is_compacting_ || has_spare_segment() ||
+      context_.device.get_space().free_bytes >= 3 * context_.options.segment_bytes;
+  return segments_.get_dead_bytes(tail) + (can_compact ? segments_.get_compactable_bytes(tail) : 0);
+}
+
+bool SpaceReclaimer::has_space(uint64_t queued_bytes) const {
+  const DiskSpace space = get_space();
+  const uint64_t needed_bytes = get_reserve_bytes(space) + queued_bytes;
+  return space.free_bytes > needed_bytes ||
+         space.free_bytes + get_reclaimable_bytes() > needed_bytes;
+}
+
+bool SpaceReclaimer::must_wait_for_space() {
+  if (const DiskSpace space = get_space(); space.free_bytes > get_reserve_bytes(space)) {
+    wait_start_time_.reset();
+    return false;
+  }
+  if (!has_space(0)) return false;
+  if (!wait_start_time_) wait_start_time_ = context_.runtime.get_time();
+  free_dead_segments();
+  start_compaction();
+  return true;
+}
+
+void SpaceReclaimer::handle_checkpoint() {
+  wait_start_time_.reset();
+  resume_reclamation();
 }
 
 void SpaceReclaimer::resume_reclamation() {
@@ -49,93 +91,81 @@ void SpaceReclaimer::resume_reclamation() {
   start_compaction();
 }
 
+void SpaceReclaimer::free_dead_segments() {
+  if (segments_.has_dead_segment(writer_.get_tail_segment())) checkpointer_.request_checkpoint();
+}
+
 void SpaceReclaimer::resume_deletion() {
-  if (!catalog_.has_deleted_chunks() || deletion_timer_.is_pending()) return;
-  deletion_timer_.start(kDeletionStepDelay,
-                        context_.guard_callback([this] { run_deletion_step(); }));
+  if (is_deleting_ || !catalog_.get_eraser().has_work()) return;
+  is_deleting_ = true;
+  deletion_timer_.start(kDeletionStepDelay, context_.guard_callback([this] {
+    context_.run_when_loaded([this] { catalog_.get_eraser().run_step(); },
+                             [this] { run_deletion_step(); });
+  }));
 }
 
 void SpaceReclaimer::run_deletion_step() {
-  const LogStoreOptions& options = context_.options;
+  is_deleting_ = false;
   // Erased rows take memory until a checkpoint, whose completion resumes the deletion. A log
   // that waits for space allows no checkpoint, and depends on the deletion instead.
-  if (catalog_.get_change_count() >= 2 * options.checkpoint_change_count &&
+  if (catalog_.get_change_count() >= 2 * context_.options.checkpoint_change_count &&
       writer_.get_spare_bytes() >= 0) {
     return;
   }
-  catalog_.erase_deleted_chunks(options.step_chunk_count);
+  catalog_.get_eraser().run_step();
   checkpointer_.enforce_limits();
-  if (!catalog_.has_deleted_chunks() && segments_.has_dead_segment(writer_.get_tail_segment())) {
-    checkpointer_.request_checkpoint();
-  }
-  resume_deletion();
+  if (!catalog_.get_eraser().has_work()) free_dead_segments();
+  resume_reclamation();
 }
 
 void SpaceReclaimer::start_compaction() {
-  const uint64_t segment_bytes = context_.options.segment_bytes;
-  if (source_segment_ || catalog_.has_deleted_chunks()) return;
-  // The copies lose up to one extent's size at the end of each segment, and must still gain.
-  const uint64_t max_live_bytes = is_space_low() && segment_bytes >= 4 * kMaxExtentBytes
-                                      ? segment_bytes / 10 * 9 - kMaxExtentBytes
-                                      : segment_bytes / 2;
-  if (writer_.get_spare_bytes() < static_cast<int64_t>(segment_bytes)) return;
-  source_segment_ = segments_.select_compaction_source(writer_.get_tail_segment(), max_live_bytes);
-  if (!source_segment_) return;
+  // A deletion in progress may empty the source, but waiting writes cannot depend on that.
+  const bool awaits_deletion = catalog_.get_eraser().has_work() && !wait_start_time_;
+  if (is_compacting_ || awaits_deletion || !has_spare_segment()) return;
+  // A segment is worth copying if it is half empty, or emptier than the disk.
+  const DiskSpace space = get_space();
+  const double free_fraction = is_space_low()
+                                   ? 0
+                                   : std::min(0.5, static_cast<double>(space.free_bytes) /
+                                                       static_cast<double>(space.capacity_bytes));
+  const std::optional<SegmentId> source = segments_.select_compaction_source(
+      writer_.get_tail_segment(),
+      static_cast<uint64_t>(static_cast<double>(context_.options.segment_bytes) *
+                            (1 - free_fraction)));
+  if (!source) return;
   SEAMFS_COVER("store.compaction");
-  const std::vector<RowKey> chunks = segments_.list_chunks(*source_segment_);
-  source_chunks_.assign(chunks.begin(), chunks.end());
-  run_compaction_step();
+  is_compacting_ = true;
+  scan_.start_scan(source);
+  run_compaction_step(*source);
 }
 
-void SpaceReclaimer::run_compaction_step() {
-  if (source_chunks_.empty()) {
-    source_segment_.reset();
-    if (is_space_low()) checkpointer_.request_checkpoint();
+void SpaceReclaimer::run_compaction_step(SegmentId source) {
+  if (scan_.is_finished()) {
+    is_compacting_ = false;
+    segments_.finish_compaction(source);
+    if (is_space_low()) free_dead_segments();
     return start_compaction();
   }
-  ChunkBatch batch = take_chunk_batch(source_chunks_, catalog_, context_.options,
-                                      [this](const ExtentLocation& location) {
-                                        return get_segment(location.address) == source_segment_;
-                                      });
-  std::vector<ExtentLocation> locations = batch.locations;
-  reader_.read_extents(
-      std::move(locations), ExtentReader::Mode::kUncached,
-      [this, batch = std::move(batch)](const auto& /*locations*/, ExtentReader::Payloads payloads) {
-        finish_compaction_step(batch, payloads);
-      });
-}
-
-void SpaceReclaimer::finish_compaction_step(const ChunkBatch& batch,
-                                            const ExtentReader::Payloads& payloads) {
-  report_corrupt_chunks(batch, payloads, catalog_, context_);
-  for (size_t index = 0; index < payloads.size(); ++index) {
-    if (payloads[index].empty()) continue;
-    relocate_extent(batch.chunks[index], batch.locations[index], payloads[index]);
-  }
-  checkpointer_.enforce_limits();
-  const Duration delay =
-      is_space_low()
-          ? Duration{}
-          : compute_transfer_time(batch.byte_count, context_.options.compaction_bytes_per_second);
-  writer_.wait_for_durability([this, delay] {
-    compaction_timer_.start(delay, context_.guard_callback([this] { run_compaction_step(); }));
+  scan_.run_step([this, source](const ExtentScan::Step& step) {
+    for (const ExtentScan::LiveExtent& extent : step.extents) relocate_extent(extent);
+    checkpointer_.enforce_limits();
+    const uint64_t rate = context_.options.compaction_bytes_per_second;
+    const Duration delay =
+        is_space_low() ? Duration{} : compute_transfer_time(step.cost_bytes, rate);
+    writer_.wait_for_durability([this, source, delay] {
+      compaction_timer_.start(
+          delay, context_.guard_callback([this, source] { run_compaction_step(source); }));
+    });
   });
 }
 
-void SpaceReclaimer::relocate_extent(RowKey key, const ExtentLocation& location,
-                                     const Buffer& payload) {
-  const ChunkRow* chunk = catalog_.find_chunk(key);
-  if (chunk == nullptr) return;
-  const auto current = chunk->extents.find_overlapping(location.get_range());
-  if (current.empty() || current.front() != location) {
-    SEAMFS_COVER("store.overwrite_during_compaction");
-    return;
-  }
-  const Extent extent = make_extent(location, payload, 0);
+void SpaceReclaimer::relocate_extent(const ExtentScan::LiveExtent& live) {
+  const ExtentLocation& location = live.location;
+  const Extent extent = make_extent(location, live.payload, 0);
   const RecordExtent copy{location.offset, location.length, extent.checksum, location.writer};
   const LogAddress address =
       writer_.append_record({.kind = RecordKind::kRelocation, .extents = {copy}}, {extent});
-  catalog_.relocate_extent(key, ExtentLocation::from_record(copy, address));
+  catalog_.get_chunks().relocate_extent(live.chunk, ExtentLocation::from_record(copy, address));
   compacted_bytes_ += location.length;
 }
 

@@ -1,9 +1,7 @@
 #pragma once
 
-#include <deque>
-
 #include "server/store/checkpointer.h"
-#include "server/store/chunk_batch.h"
+#include "server/store/extent_scan.h"
 
 namespace seamfs::store {
 
@@ -17,30 +15,38 @@ class SpaceReclaimer {
   // Starts deletion and compaction if they are idle and have work.
   void resume_reclamation();
   void resume_deletion();
+  void handle_checkpoint();
 
   [[nodiscard]] DiskSpace get_space() const;
-  // True if more than `reserve_count` times the reserve is free.
-  [[nodiscard]] bool has_space(uint64_t reserve_count = 1) const;
+  // True if more than the reserve is free or can be reclaimed after `queued_bytes` are written.
+  [[nodiscard]] bool has_space(uint64_t queued_bytes) const;
+  // True if only the reserve is free and reclamation will change that. Hastens it.
+  [[nodiscard]] bool must_wait_for_space();
   [[nodiscard]] uint64_t get_compacted_bytes() const { return compacted_bytes_; }
 
  private:
-  [[nodiscard]] bool is_space_low() const { return !has_space(2); }
+  [[nodiscard]] uint64_t get_reserve_bytes(const DiskSpace& space) const;
+  [[nodiscard]] bool is_space_low() const;
+  [[nodiscard]] uint64_t get_reclaimable_bytes() const;
+  [[nodiscard]] bool has_spare_segment() const;
+  void free_dead_segments();
   void run_deletion_step();
   void start_compaction();
-  void run_compaction_step();
-  void finish_compaction_step(const ChunkBatch& batch, const ExtentReader::Payloads& payloads);
-  void relocate_extent(RowKey key, const ExtentLocation& location, const Buffer& payload);
+  void run_compaction_step(SegmentId source);
+  void relocate_extent(const ExtentScan::LiveExtent& live);
 
   StoreContext& context_;
   SegmentTable& segments_;
   Catalog& catalog_;
   LogWriter& writer_;
-  ExtentReader& reader_;
+  ExtentScan scan_;
   Checkpointer& checkpointer_;
   Timer deletion_timer_;
   Timer compaction_timer_;
-  std::optional<SegmentId> source_segment_;  // The one that is being compacted.
-  std::deque<RowKey> source_chunks_;
+  bool is_deleting_ = false;
+  bool is_compacting_ = false;
+  // Since when writes have waited for space without a checkpoint completing.
+  std::optional<TimePoint> wait_start_time_;
   uint64_t compacted_bytes_ = 0;
 };
 

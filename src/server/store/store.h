@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <string>
 #include <vector>
@@ -25,6 +27,8 @@ struct FileState {
   uint64_t data_end = 0;    // The end of the last stored byte. Derived from the extents.
   uint64_t size_floor = 0;  // Set by the last truncate.
   int64_t modification_time_ns = 0;
+  // The written bytes. An upper bound for a file of format 1, and soon after a large truncate.
+  uint64_t stored_bytes = 0;
 
   [[nodiscard]] uint64_t get_size() const { return std::max(data_end, size_floor); }
 };
@@ -124,16 +128,35 @@ class Store {
   // `on_durable` runs once this and all earlier mutations of the group are durable. Never fails
   // for lack of space: it waits for compaction. Callers admit new data by has_space().
   virtual void append(Mutation mutation, Task on_durable) = 0;
-  // False if only the reserve for compaction, deletion and mutations in flight is left.
+  // False if even after compaction only the reserve for it and for mutations in flight is left.
   [[nodiscard]] virtual bool has_space(GroupId group) const = 0;
   // Deletes these files from all groups. May be undone by a crash, so the caller repeats it,
-  // which is cheap. Until then, reading them may fail with EBADMSG.
+  // which is cheap. Until then, reading them may fail with EBADMSG. Later mutations of them may
+  // be deleted too.
   virtual void delete_files(const RangeSet& inodes) = 0;
   // Deletes the group's files, version and metadata.
   virtual void delete_group(GroupId group, Task on_durable) = 0;
 
   // Reads the bytes of `range` as they are at the time of this call. EBADMSG: they are corrupt.
   virtual void read(ChunkId chunk, ByteRange range, Callback<ChunkData> callback) = 0;
+
+  // The queries below block if they need index rows from disk, which a running server must avoid.
+  // can_query() runs `queries`, which may call them and must change nothing. If it returns true,
+  // their results were valid, and repeating them now does not block. If it returns false, their
+  // results were meaningless, and the caller passes them to load_index().
+  [[nodiscard]] virtual bool can_query(absl::FunctionRef<void()> queries) = 0;
+  // Runs `on_loaded` at a moment at which can_query() is true for `queries`.
+  virtual void load_index(Task queries, Task on_loaded) = 0;
+  // Returns can_query(), and calls load_index() if that is false.
+  template <typename Queries, typename Continuation>
+  [[nodiscard]] bool query_or_load(Queries queries, Continuation on_loaded) {
+    if (can_query(queries)) return true;
+    load_index(std::move(queries), std::move(on_loaded));
+    return false;
+  }
+  // A query for what read() and list_written_ranges() need. With it, can_query() also limits the
+  // share of the server's time that fragmented chunks get.
+  virtual void prefetch_chunk(ChunkId chunk, ByteRange range) = 0;
 
   [[nodiscard]] virtual std::vector<GroupId> list_groups() = 0;
   [[nodiscard]] virtual Version get_group_version(GroupId group) = 0;
@@ -144,7 +167,10 @@ class Store {
   [[nodiscard]] virtual std::vector<FileState> list_files(GroupId group, InodeId first_inode,
                                                           size_t max_count) = 0;
   [[nodiscard]] virtual std::vector<ChunkInfo> list_chunks(ChunkId first, size_t max_count) = 0;
-  [[nodiscard]] virtual std::vector<WrittenRange> list_written_ranges(ChunkId chunk) = 0;
+  // The result is cropped to `range`.
+  [[nodiscard]] virtual std::vector<WrittenRange> list_written_ranges(ChunkId chunk,
+                                                                      ByteRange range,
+                                                                      size_t max_count) = 0;
 
   // The newest control-plane revision that this server has seen (M3). It is durable no later
   // than any mutation appended afterwards, and soon without one.

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "server/store/index.h"
+#include "server/store/index_reader.h"
 #include "server/store/log_store_options.h"
 #include "server/store/segment_device.h"
 #include "server/store/store.h"
@@ -18,6 +18,7 @@ struct StoreContext {
   LogStoreOptions options;
   Store::Observer observer;
   bool has_failed = false;
+  IndexReader index_reader{runtime, index, [this](const Error& error) { report_failure(error); }};
 
   // Takes the store out of service for good.
   void report_failure(const Error& error) {
@@ -30,6 +31,11 @@ struct StoreContext {
     return [this, function = std::move(function)](auto&&... arguments) mutable {
       if (!has_failed) function(std::forward<decltype(arguments)>(arguments)...);
     };
+  }
+
+  // As IndexReader::run_when_loaded(), unless the store has failed by then.
+  void run_when_loaded(Task queries, Task task) {
+    index_reader.run_when_loaded(std::move(queries), guard_callback(std::move(task)));
   }
 };
 

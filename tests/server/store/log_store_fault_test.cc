@@ -265,7 +265,14 @@ TEST_F(LogStoreFaultTest, TruncatesAndDeletesManyChunksAcrossCrash) {
   }
   ASSERT_TRUE(append_durably(
       {.kind = Mutation::Kind::kTruncate, .inode = kInode, .truncate_size = 400 * kChunkBytes}));
-  EXPECT_EQ(store->get_statistics().stored_bytes, 400 * bytes.size());
+  EXPECT_EQ(store->list_chunks({0, kInode, 0}, 1000).size(), 400);
+  EXPECT_GT(store->get_statistics().stored_bytes, 400 * bytes.size());  // It is incremental.
+  ASSERT_TRUE(append_durably(make_write(0, kInode, 999 * kChunkBytes + 50, bytes)));
+  ASSERT_TRUE(restart());
+  EXPECT_EQ(store->list_chunks({0, kInode, 0}, 1000).size(), 401);
+  EXPECT_EQ(concatenate_extents(read_chunk({0, kInode, 999}).value()), bytes);
+  simulation.run_for(2s);
+  EXPECT_EQ(store->get_statistics().stored_bytes, 401 * bytes.size());
   ASSERT_TRUE(append_durably({.kind = Mutation::Kind::kTruncate, .inode = kInode}));
   ASSERT_TRUE(append_durably(make_record(399)));
   simulation.run_for(100ms);

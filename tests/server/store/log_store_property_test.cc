@@ -32,6 +32,7 @@ class PropertyRun {
     subject_.disk.set_capacity(kGiB);
     verify_store();
     subject_.run_scrub();
+    verify_stored_bytes();
     verify_space_is_reclaimed();
     EXPECT_TRUE(subject_.failures.empty());
     EXPECT_TRUE(subject_.corrupt_chunks.empty());
@@ -41,6 +42,7 @@ class PropertyRun {
   struct Group {
     GroupModel visible;
     GroupModel durable;
+    Revision durable_revision = 0;
     std::deque<std::optional<Mutation>> pending;  // Absent: delete_group().
   };
 
@@ -64,6 +66,7 @@ class PropertyRun {
   void run_step() {
     const auto group = static_cast<GroupId>(random_.draw_index(kGroupCount));
     const uint64_t choice = random_.draw_index(1000);
+    const uint64_t blocking_read_count = subject_.disk.get_blocking_read_count();
     if (choice < 600) {
       append_change(group, draw_mutation(group));
     } else if (choice < 750) {
@@ -73,7 +76,7 @@ class PropertyRun {
     } else if (choice < 960) {
       subject_.simulation.run_for(random_.choose_value<Duration>({100us, 1ms, 5ms, 40ms}));
     } else if (choice < 970) {
-      verify_metadata(group);
+      return verify_metadata(group);
     } else if (choice < 980) {
       subject_.disk.set_capacity(random_.choose_value<uint64_t>({0, 4 * kMiB, kGiB}));
     } else if (choice < 986) {
@@ -81,8 +84,9 @@ class PropertyRun {
     } else if (choice < 988) {
       append_change(group, std::nullopt);
     } else {
-      crash_and_recover();
+      return crash_and_recover();
     }
+    EXPECT_EQ(subject_.disk.get_blocking_read_count(), blocking_read_count) << "choice=" << choice;
   }
 
   Mutation draw_mutation(GroupId group) {
@@ -132,7 +136,8 @@ class PropertyRun {
     Task on_durable = [this, &group, revision = sequence_] {
       apply_change(group.durable, group.pending.front());
       group.pending.pop_front();
-      EXPECT_GE(revision, std::exchange(durable_revision_, revision));
+      EXPECT_GE(revision, std::exchange(group.durable_revision, revision));
+      durable_revision_ = std::max(durable_revision_, revision);
     };
     if (change) {
       get_store().append(*change, std::move(on_durable));
@@ -231,7 +236,8 @@ class PropertyRun {
       EXPECT_EQ(chunk.version, model.version);
       EXPECT_EQ(get_store().get_chunk_version({group, inode, index}), model.version);
       uint64_t written_bytes = 0;
-      for (const WrittenRange& written : get_store().list_written_ranges({group, inode, index})) {
+      for (const WrittenRange& written :
+           get_store().list_written_ranges({group, inode, index}, kWholeFile, SIZE_MAX)) {
         const uint64_t position = written.range.begin - GroupModel::get_window(index).begin;
         EXPECT_EQ(model.cells.at(position) >> 8, written.writer);
         written_bytes += written.range.size();
@@ -250,6 +256,19 @@ class PropertyRun {
       }
     }
     EXPECT_TRUE(subject_.simulation.run_until([this] { return read_count_ == 0; }));
+  }
+
+  void verify_stored_bytes() {
+    subject_.simulation.run_for(10s);
+    for (GroupId group = 0; group < kGroupCount; ++group) {
+      for (const auto& [inode, file] : groups_[group].visible.files) {
+        uint64_t expected_bytes = 0;
+        for (const auto& [index, chunk] : file.chunks) {
+          expected_bytes += chunk.cells.size() - std::ranges::count(chunk.cells, 0);
+        }
+        EXPECT_EQ(get_store().get_file_state(group, inode).stored_bytes, expected_bytes);
+      }
+    }
   }
 
   void verify_space_is_reclaimed() {
@@ -283,8 +302,9 @@ TEST(LogStorePropertyTest, MatchesByteArrayModelAcrossCrashes) {
   }
   for (const char* path :
        {"store.checkpoint", "store.compaction", "store.overwrite_during_compaction",
-        "store.torn_tail", "store.torn_payload", "store.disk_full",
-        "store.early_segment_release"}) {
+        "store.torn_tail", "store.torn_payload", "store.disk_full", "store.early_segment_release",
+        "store.paged_chunk", "store.new_chunk_run", "store.index_miss",
+        "store.write_waits_for_space"}) {
     EXPECT_GT(test_hooks::path_counts[path], 0) << path;
   }
 }

@@ -21,9 +21,12 @@ store::LogStoreOptions get_simulated_store_options() {
           .payload_cache_bytes = 256 * kKiB,
           .read_cache_bytes = 64 * kKiB,
           .row_cache_bytes = 8 * kKiB,
+          .max_row_extent_count = 8,
+          .fragmented_extents_per_second = 20'000,
           .min_reserve_bytes = 2 * kMiB,
           .max_reserve_bytes = 2 * kMiB,
           .step_chunk_count = 3,
+          .step_extent_count = 16,
           .step_bytes = 128 * kKiB,
           .compaction_bytes_per_second = 16 * kMiB,
           .scrub_bytes_per_second = 16 * kMiB,
@@ -176,13 +179,12 @@ class SimulatedDisk::MemoryIndex final : public store::Index {
   [[nodiscard]] store::IndexRows find_rows(const store::IndexQuery& query) const {
     using Kind = store::IndexQuery::Kind;
     const std::string end = query.kind == Kind::kGet ? query.begin + '\0' : query.end;
-    auto row = rows_.lower_bound(query.kind == Kind::kLast ? end : query.begin);
-    if (query.kind == Kind::kLast && row != rows_.begin()) --row;
+    auto first = rows_.lower_bound(query.begin);
+    auto last = rows_.lower_bound(std::max(query.begin, end));
     store::IndexRows rows;
-    for (; row != rows_.end() && row->first >= query.begin && row->first < end &&
-           rows.size() < query.max_count;
-         ++row) {
-      rows.push_back({row->first, row->second});
+    while (first != last && rows.size() < query.max_count) {
+      const auto& [key, value] = query.kind == Kind::kLast ? *--last : *first++;
+      rows.push_back({key, value});
     }
     return rows;
   }

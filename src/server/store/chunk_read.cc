@@ -1,0 +1,122 @@
+#include "server/store/chunk_read.h"
+
+#include <absl/container/btree_set.h>
+
+#include <cstring>
+
+namespace seamfs::store {
+namespace {
+
+// Leaves the runtime lock to other work between two steps.
+constexpr Duration kStepDelay = std::chrono::microseconds(200);
+
+Extent join_extents(std::span<const ExtentLocation> locations, std::span<const Buffer> payloads,
+                    uint64_t chunk_offset) {
+  if (locations.size() == 1) return make_extent(locations.front(), payloads.front(), chunk_offset);
+  const uint64_t begin = locations.front().offset;
+  Buffer bytes = Buffer::allocate(locations.back().get_range().end - begin);
+  for (size_t index = 0; index < locations.size(); ++index) {
+    const ExtentLocation& location = locations[index];
+    std::memcpy(&bytes.get_mutable_bytes()[location.offset - begin],
+                payloads[index].data() + location.skipped_bytes, location.length);
+  }
+  const uint32_t checksum = compute_crc32c(bytes.get_bytes());
+  return {chunk_offset + begin, std::move(bytes), checksum};
+}
+
+// No joined extent is larger than `max_joined_bytes`.
+Status append_extents(ChunkId chunk, std::span<const ExtentLocation> locations,
+                      std::span<const Buffer> payloads, uint64_t max_joined_bytes,
+                      ChunkData& data) {
+  if (const auto corrupt = std::ranges::find_if(payloads, &Buffer::empty);
+      corrupt != payloads.end()) {
+    return make_error(EBADMSG, "corrupt extent: group={} inode={} chunk={} segment={}", chunk.group,
+                      chunk.inode, chunk.index,
+                      get_segment(locations[corrupt - payloads.begin()].address));
+  }
+  for (size_t begin = 0, end = 0; begin < locations.size(); begin = end) {
+    const ExtentLocation& first = locations[begin];
+    for (++end; end < locations.size(); ++end) {
+      const ExtentLocation& next = locations[end];
+      if (next.offset != locations[end - 1].get_range().end || next.writer != first.writer ||
+          next.get_range().end - first.offset > max_joined_bytes) {
+        break;
+      }
+    }
+    data.extents.push_back(join_extents(locations.subspan(begin, end - begin),
+                                        payloads.subspan(begin),
+                                        get_chunk_range(chunk.index).begin));
+    data.writers.push_back(first.writer);
+  }
+  return {};
+}
+
+void finish_read(StoreContext& context, ChunkRead& read, const Status& status, ChunkData data) {
+  if (status) return read.callback(std::move(data));
+  context.observer.handle_corruption(read.chunk);
+  if (!context.has_failed) read.callback(std::unexpected(status.error()));
+}
+
+class FragmentedRead : public std::enable_shared_from_this<FragmentedRead> {
+ public:
+  FragmentedRead(StoreContext& context, SegmentTable& segments, ExtentReader& reader,
+                 ChunkRead read)
+      : context_(context),
+        segments_(segments),
+        reader_(reader),
+        read_(std::move(read)),
+        data_{.version = read_.version},
+        unread_(read_.locations) {
+    for (const ExtentLocation& location : unread_) pinned_.insert(get_segment(location.address));
+    for (const SegmentId segment : pinned_) segments_.pin_segment(segment);
+  }
+
+  void run_step() {
+    const auto step = unread_.first(std::min(unread_.size(), context_.options.step_extent_count));
+    unread_ = unread_.subspan(step.size());
+    reader_.read_extents({step.begin(), step.end()}, ExtentReader::Mode::kUncached,
+                         std::bind_front(&FragmentedRead::finish_step, shared_from_this()));
+  }
+
+ private:
+  void finish_step(const std::vector<ExtentLocation>& locations,
+                   const ExtentReader::Payloads& payloads) {
+    const Status status = append_extents(read_.chunk, locations, payloads, kMaxExtentBytes, data_);
+    if (status && !unread_.empty()) {
+      context_.runtime.schedule(
+          kStepDelay, context_.guard_callback([self = shared_from_this()] { self->run_step(); }));
+      return;
+    }
+    for (const SegmentId segment : pinned_) segments_.unpin_segment(segment);
+    finish_read(context_, read_, status, std::move(data_));
+  }
+
+  StoreContext& context_;
+  SegmentTable& segments_;
+  ExtentReader& reader_;
+  ChunkRead read_;
+  ChunkData data_;
+  std::span<const ExtentLocation> unread_;
+  absl::btree_set<SegmentId> pinned_;
+};
+
+}  // namespace
+
+void start_chunk_read(StoreContext& context, SegmentTable& segments, ExtentReader& reader,
+                      ChunkRead read) {
+  if (read.locations.size() > context.options.max_row_extent_count) {
+    return std::make_shared<FragmentedRead>(context, segments, reader, std::move(read))->run_step();
+  }
+  std::vector<ExtentLocation> requested = std::exchange(read.locations, {});
+  reader.read_extents(
+      std::move(requested), ExtentReader::Mode::kCached,
+      [&context, read = std::move(read)](const auto& locations, const auto& payloads) mutable {
+        ChunkData data{.version = read.version};
+        data.extents.reserve(locations.size());
+        data.writers.reserve(locations.size());
+        const Status status = append_extents(read.chunk, locations, payloads, 0, data);
+        finish_read(context, read, status, std::move(data));
+      });
+}
+
+}  // namespace seamfs::store
