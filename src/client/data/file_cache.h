@@ -48,6 +48,10 @@ class FileCache {
   ExtentMap clean_{budget_.get_node_pool()};
 };
 
+#ifdef SEAMFS_TEST_HOOKS
+inline thread_local void (*before_flush_hook)(FileCache& cache, uint64_t chunk_index) = nullptr;
+#endif
+
 // Appends the parts of `extent` that are in `missing` to `output`, without checksums, and erases
 // them from `missing`.
 void fill_missing_ranges(const Extent& extent, RangeSet& missing, ExtentList& output);

@@ -1,7 +1,5 @@
 #include "client/data/open_file.h"
 
-#include "shared/common/arithmetic.h"
-
 namespace seamfs::client {
 namespace {
 
@@ -99,25 +97,10 @@ Status OpenFile::check_no_loss_since(uint64_t loss_count) const {
 }
 
 ExtentList OpenFile::begin_flush(uint64_t chunk_index) {
-  if (!SEAMFS_RULE("C2")) pad_flush_to_page(chunk_index);
+#ifdef SEAMFS_TEST_HOOKS
+  if (before_flush_hook != nullptr) before_flush_hook(cache_, chunk_index);
+#endif
   return cache_.begin_flush(chunk_index);
-}
-
-// The fault that C2 rules out, for the simulator only: a page cache fills the rest of a dirty
-// page with zeros and crops it at the local size.
-void OpenFile::pad_flush_to_page(uint64_t chunk_index) {
-  constexpr uint64_t kPageBytes = 4 * kKiB;
-  RangeSet unsaved;
-  cache_.for_each_unsaved_range(get_chunk_range(chunk_index),
-                                [&](ByteRange range) { unsaved.insert(range); });
-  for (const ByteRange run : unsaved.list_ranges()) {
-    const uint64_t page_end = round_up(run.end, kPageBytes);
-    for (const ByteRange gap :
-         unsaved.list_gaps({run.end, std::min(page_end, cache_.get_unsaved_end())})) {
-      const std::vector<std::byte> zeros(gap.size());
-      cache_.write({copy_to_extents(gap.begin, zeros).front()});
-    }
-  }
 }
 
 void OpenFile::finish_flush(const std::vector<ByteRange>& ranges, const Status& status) {

@@ -34,7 +34,6 @@ class OpenFile : private FlushSource {
  private:
   ExtentList begin_flush(uint64_t chunk_index) override;
   void finish_flush(const std::vector<ByteRange>& ranges, const Status& status) override;
-  void pad_flush_to_page(uint64_t chunk_index);
   void write_at_end(Buffer data, Callback<uint64_t> callback);
   void save_at_size(Buffer data, const SizeSample& size, Callback<uint64_t> callback);
 

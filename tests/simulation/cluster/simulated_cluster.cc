@@ -1,6 +1,7 @@
 #include "simulation/cluster/simulated_cluster.h"
 
 #include "shared/cluster/manager_link.h"
+#include "simulation/cluster/page_padding_fault.h"
 #include "simulation/cluster/scripted_file.h"
 
 namespace seamfs::simulation {
@@ -49,6 +50,7 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
       options_(std::move(options)),
       metadata_(add_node("metadata", Role::kManager).get_runtime()),
       managers_(kManagerCount) {
+  install_page_padding_fault();
   for (size_t index = 0; index < kManagerCount; ++index) {
     options_.server.manager_addresses.push_back(get_manager_name(index));
   }
