@@ -10,6 +10,10 @@ groups:
         expr: max(seamfs_manager_is_leader) < 1 or absent(seamfs_manager_is_leader)
         for: 15s
         annotations: {summary: "No manager leads. Two of the three managers must run."}
+      - alert: SeamfsEtcdHalfFull
+        expr: seamfs_manager_etcd_used_bytes > seamfs_manager_etcd_quota_bytes / 2
+        for: 5m
+        annotations: {summary: "etcd is half full, and file creation fails at 75%. Delete files that are no longer needed."}
       - alert: SeamfsGroupsUnavailable
         expr: sum(seamfs_server_inactive_groups) > 0
         for: 15s

@@ -3,24 +3,43 @@
 #include <mutex>
 #include <thread>
 
-#include "manager/etcd/options.h"
+#include "manager/etcd/cluster_client.h"
 
 namespace seamfs {
 
-// Probes every etcd member once a second, on a thread of its own. Thread-safe.
+// Probes every etcd member once a second, on a thread of its own. The monitor beside etcd's leader
+// also defragments the members and clears their NOSPACE alarms. Thread-safe.
 class MemberMonitor {
  public:
+  struct Report {
+    std::vector<std::string> warnings;
+    // The maximum over the members that answered.
+    uint64_t database_bytes = 0;
+    uint64_t used_bytes = 0;
+    uint64_t quota_bytes = 0;  // 0 until a member has answered.
+    // The remaining space is reserved for sessions, the cluster map and deletions.
+    bool is_full = false;
+  };
+
   explicit MemberMonitor(EtcdOptions options);
 
-  // Returns a warning for each member that did not vote at its last probe.
-  [[nodiscard]] std::vector<std::string> list_warnings() const;
+  // Returns the result of the last probes.
+  [[nodiscard]] Report get_report() const;
 
  private:
-  void probe_members(const std::stop_token& stop);
+  struct ServingMember {
+    const EtcdMember* member;
+    EtcdClusterClient::MemberStatus status;
+  };
+
+  std::vector<ServingMember> update_report();
+  Status reclaim_space(const std::vector<ServingMember>& members);
 
   const EtcdOptions options_;
+  EtcdClusterClient client_{options_};
+  uint64_t quota_bytes_ = 0;
   mutable std::mutex mutex_;
-  std::vector<std::string> warnings_;
+  Report report_;
   std::jthread thread_;
 };
 

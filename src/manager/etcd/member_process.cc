@@ -22,7 +22,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kMaxLogFileBytes = 16 * kMiB;  // Checked at each start.
-constexpr uint64_t kBackendQuotaBytes = 8 * kGiB;
 
 }  // namespace
 
@@ -92,10 +91,9 @@ std::vector<std::string> MemberProcess::list_arguments(
       fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
       fmt::format("--initial-cluster-state={}", is_new_cluster ? "new" : "existing"),
       "--initial-cluster-token=" + options_.cluster_id, "--pre-vote=true",
-      // The check delays a new learner for 5 s. A supervisor only replaces a stopped member.
-      "--strict-reconfig-check=false", fmt::format("--max-txn-ops={}", kMaxTransactionOperations),
+      fmt::format("--max-txn-ops={}", kMaxTransactionOperations),
       fmt::format("--max-request-bytes={}", kMaxTransactionBytes),
-      fmt::format("--quota-backend-bytes={}", kBackendQuotaBytes),
+      fmt::format("--quota-backend-bytes={}", options_.quota_bytes),
       "--auto-compaction-mode=periodic", "--auto-compaction-retention=30s", "--snapshot-count=5000",
       "--max-snapshots=2", "--max-wals=2", "--logger=zap", "--log-outputs=stderr",
       // At the level "warn", etcd logs the certificate name of every gateway request.

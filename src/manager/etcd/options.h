@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "shared/common/result.h"
+#include "shared/common/types.h"
 #include "shared/rpc/options.h"
 
 namespace seamfs {
@@ -26,6 +27,7 @@ struct EtcdOptions {
   std::filesystem::path log_file;
   std::string cluster_id;
   std::string executable = "etcd";  // Searched in PATH.
+  uint64_t quota_bytes = 8 * kGiB;
 
   [[nodiscard]] const EtcdMember& get_local_member() const { return members[member_index]; }
 };

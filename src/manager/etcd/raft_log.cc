@@ -3,10 +3,15 @@
 #include <google/protobuf/unknown_field_set.h>
 
 #include <fstream>
+#include <map>
+#include <optional>
 #include <set>
 
+#include "manager/service/keys.h"
 #include "shared/common/arithmetic.h"
 #include "shared/common/buffer.h"
+#include "shared/protocol/etcd.pb.h"
+#include "shared/protocol/metadata.pb.h"
 
 namespace seamfs {
 namespace {
@@ -35,6 +40,11 @@ uint64_t get_integer(const UnknownFieldSet& message, int number) {
   return field == nullptr ? 0 : field->varint();
 }
 
+std::string get_bytes(const UnknownFieldSet& message, int number) {
+  const UnknownField* field = find_field(message, number, UnknownField::TYPE_LENGTH_DELIMITED);
+  return field == nullptr ? std::string() : field->length_delimited();
+}
+
 bool read_record(std::istream& file, UnknownFieldSet& record) {
   uint64_t length = 0;
   file.read(reinterpret_cast<char*>(&length), sizeof(length));
@@ -44,19 +54,45 @@ bool read_record(std::istream& file, UnknownFieldSet& record) {
   return file.read(frame.data(), frame.size()) && record.ParseFromArray(frame.data(), length);
 }
 
-struct LogSummary {
-  LogPosition last_entry;
-  LogPosition last_snapshot;
+// A write of the head by the manager. Its guard may have failed.
+struct HeadChange {
+  uint64_t guard_sequence = 0;
+  Revision guard_revision = 0;
+  Revision revision = 0;
 };
 
-LogSummary summarize_file(const std::filesystem::path& path) {
+// An entry's data (field 4) is an InternalRaftRequest, whose field 6 is a transaction.
+std::optional<HeadChange> decode_head_change(const UnknownFieldSet& entry) {
+  UnknownFieldSet request;
+  etcd::TransactionRequest transaction;
+  metadata::Head guard;
+  if (!request.ParseFromString(get_bytes(entry, 4)) ||
+      !transaction.ParseFromString(get_bytes(request, 6)) || transaction.comparisons().empty() ||
+      !guard.ParseFromString(transaction.comparisons(0).value())) {
+    return std::nullopt;
+  }
+  for (const etcd::Operation& operation : transaction.success()) {
+    metadata::Head head;
+    if (operation.put().key() == keys::kHead && head.ParseFromString(operation.put().value())) {
+      return HeadChange{guard.sequence(), guard.revision(), head.revision()};
+    }
+  }
+  return std::nullopt;
+}
+
+struct FileSummary {
+  LogPosition last_entry;
+  LogPosition last_snapshot;
+  std::map<uint64_t, HeadChange> changes;  // By entry index.
+};
+
+FileSummary summarize_file(const std::filesystem::path& path) {
   std::ifstream file(path, std::ios::binary);
-  LogSummary summary;
+  FileSummary summary;
   uint32_t checksum = 0;
   for (UnknownFieldSet record; read_record(file, record);) {
     const uint64_t type = get_integer(record, 1);
-    const UnknownField* field = find_field(record, 3, UnknownField::TYPE_LENGTH_DELIMITED);
-    const std::string data = field == nullptr ? std::string() : field->length_delimited();
+    const std::string data = get_bytes(record, 3);
     checksum = type == kChecksum ? get_integer(record, 2)
                                  : extend_crc32c(checksum, std::as_bytes(std::span(data)));
     if (checksum != get_integer(record, 2)) break;
@@ -64,6 +100,12 @@ LogSummary summarize_file(const std::filesystem::path& path) {
     if ((type != kEntry && type != kSnapshot) || !body.ParseFromString(data)) continue;
     if (type == kEntry) {
       summary.last_entry = {.term = get_integer(body, 2), .index = get_integer(body, 3)};
+      // An entry replaces those with the same or a higher index.
+      summary.changes.erase(summary.changes.lower_bound(summary.last_entry.index),
+                            summary.changes.end());
+      if (const auto change = decode_head_change(body)) {
+        summary.changes.emplace(summary.last_entry.index, *change);
+      }
     } else {
       summary.last_snapshot = {.term = get_integer(body, 2), .index = get_integer(body, 1)};
     }
@@ -73,20 +115,30 @@ LogSummary summarize_file(const std::filesystem::path& path) {
 
 }  // namespace
 
-LogPosition read_log_position(const std::filesystem::path& data_directory, size_t member_count) {
+LogSummary read_log_summary(const std::filesystem::path& member_directory, size_t member_count) {
   std::set<std::filesystem::path, std::greater<>> paths;  // Names start with a sequence number.
   std::error_code error;
-  for (const auto& entry :
-       std::filesystem::directory_iterator(data_directory / "member" / "wal", error)) {
+  for (const auto& entry : std::filesystem::directory_iterator(member_directory / "wal", error)) {
     if (entry.path().extension() == ".wal") paths.insert(entry.path());
   }
-  LogPosition position;
+  LogSummary log;
+  bool has_entry = false;
   for (const auto& path : paths) {
-    const LogSummary summary = summarize_file(path);
-    position = std::max(position, summary.last_snapshot);
-    if (summary.last_entry.index > member_count) return std::max(position, summary.last_entry);
+    const FileSummary file = summarize_file(path);
+    log.position = std::max(log.position, file.last_snapshot);
+    if (file.last_entry.index > member_count && !std::exchange(has_entry, true)) {
+      log.position = std::max(log.position, file.last_entry);
+    }
+    uint64_t sequence = 0;
+    for (const auto& [index, change] : file.changes) {
+      if (change.guard_sequence < sequence) continue;  // Another transaction replaced that head.
+      sequence = change.guard_sequence + 1;
+      log.committed_revision = change.guard_revision;
+      log.last_revision = change.revision;
+    }
+    if (!file.changes.empty()) break;
   }
-  return position;
+  return log;
 }
 
 }  // namespace seamfs

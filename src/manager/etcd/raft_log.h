@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <filesystem>
 
+#include "shared/common/types.h"
+
 namespace seamfs {
 
 // The last entry of a Raft log. Ordered as Raft orders logs in an election.
@@ -15,9 +17,19 @@ struct LogPosition {
   auto operator<=>(const LogPosition&) const = default;
 };
 
-// Reads the write-ahead log of a stopped etcd 3.4 member, up to its first damaged record. The
-// position is empty if there is no log, or if the member never got beyond the entries that add
-// the `member_count` initial members.
-LogPosition read_log_position(const std::filesystem::path& data_directory, size_t member_count);
+struct LogSummary {
+  LogPosition position;
+  // Head.revision after the last transaction, which etcd may not have committed. 0 if unknown.
+  Revision last_revision = 0;
+  // Head.revision in that transaction's guard, which the manager knew to be committed.
+  Revision committed_revision = 0;
+
+  bool operator==(const LogSummary&) const = default;
+};
+
+// Reads the write-ahead log in the directory "member" of a stopped etcd 3.4 member, up to its first
+// damaged record. The position is empty if there is no log, or if the member never got beyond the
+// entries that add the `member_count` initial members.
+LogSummary read_log_summary(const std::filesystem::path& member_directory, size_t member_count);
 
 }  // namespace seamfs

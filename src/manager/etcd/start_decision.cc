@@ -1,60 +1,141 @@
 #include "manager/etcd/start_decision.h"
 
+#include <algorithm>
+
+#include "shared/protocol/conversions.h"
+
 namespace seamfs {
 namespace {
 
 using namespace std::chrono_literals;
-using Kind = MemberState::Kind;
+using Kind = MemberProbe::Kind;
+using Peers = std::vector<PeerState>;
 
 constexpr Duration kMissingMemberTimeout = 3s;
-// The chosen members form no quorum if one of them is damaged, or was a learner.
+// Shorter, so that a member that is cut off has stopped before the others start without it.
+constexpr Duration kIsolationTimeout = 2s;
+// The chosen members form no quorum if one of them is damaged.
 constexpr Duration kQuorumTimeout = 10s;
 
-bool has_data(const MemberState& member) {
-  return member.kind == Kind::kStopped && !member.position.empty();
+bool has_kind(const Peers& peers, Kind kind) {
+  return std::ranges::any_of(peers, [kind](const auto& peer) { return peer.probe.kind == kind; });
 }
 
-bool is_new(const MemberState& member) {
-  return member.kind == Kind::kBootstrapping ||
-         (member.kind == Kind::kStopped && member.position.empty());
+// Such a log may also have entries that conflict with committed ones, which Raft cannot repair.
+bool lacks_committed_change(const DataSummary& data, const DataSummary& other) {
+  return !data.log.position.empty() && data.log.last_revision < other.log.committed_revision;
 }
 
-// A bootstrapping member may also be one that replays its log after a restore from a snapshot.
-bool is_voting(const MemberState& member) {
-  return member.kind == Kind::kVoter || member.kind == Kind::kBootstrapping;
+bool is_blank(const PeerState& peer) {
+  return peer.probe.kind != Kind::kUnreachable && peer.probe.data && peer.probe.data->is_blank();
+}
+
+StartDecision decide_rejoin(const DataSummary& own, const Peers& peers) {
+  const bool is_safe = std::ranges::all_of(peers, [&own](const PeerState& peer) {
+    return peer.probe.kind == Kind::kServing &&
+           peer.probe.head.revision() >= own.log.committed_revision;
+  });
+  return is_safe ? StartDecision::kRejoin : StartDecision::kWait;
+}
+
+// A member with an old disk could vote for a log that lacks a committed entry, so only the two
+// with the newest logs start.
+StartDecision decide_cold_start(const DataSummary& own, const Peers& peers, TimePoint now,
+                                bool is_forced) {
+  size_t voter_count = 0;  // These count peers.
+  size_t log_count = 0;
+  size_t preferred_count = 0;
+  bool is_member_missing = false;
+  bool is_log_running = false;
+  bool is_empty_member_running = false;
+  bool is_any_restored = own.is_restored;
+  Duration presence = Duration::max();
+  for (const PeerState& peer : peers) {
+    if (peer.probe.kind == Kind::kUnreachable) {
+      if (now - peer.contact_time < kMissingMemberTimeout) return StartDecision::kWait;
+      is_member_missing = true;
+      continue;
+    }
+    if (!peer.probe.data) return StartDecision::kWait;
+    const DataSummary& data = *peer.probe.data;
+    const bool is_running = peer.probe.kind == Kind::kRunning;
+    if (lacks_committed_change(own, data)) return StartDecision::kMoveAside;
+    if (lacks_committed_change(data, own) || (!is_running && !peer.has_read_own_data)) {
+      return StartDecision::kWait;
+    }
+    presence = std::min(presence, now - peer.arrival_time.value_or(now));
+    is_any_restored |= data.is_restored;
+    voter_count += !data.is_blank();
+    log_count += !data.log.position.empty();
+    preferred_count +=
+        data.log.position > own.log.position ||
+        (data.log.position == own.log.position && !data.is_blank() && peer.has_lower_index);
+    if (is_running) (data.log.position.empty() ? is_empty_member_running : is_log_running) = true;
+  }
+  if (own.is_blank()) {
+    const bool is_needed = is_forced && !is_member_missing && log_count == 1;
+    return is_needed ? StartDecision::kMoveAside : StartDecision::kWait;
+  }
+  // A member without a log gets the member list from a running one. Two of them could elect
+  // each other.
+  const bool has_source = !own.log.position.empty() || (is_log_running && !is_empty_member_running);
+  const bool has_evidence =
+      !is_member_missing || (!is_any_restored && presence >= kMissingMemberTimeout);
+  const bool is_chosen =
+      preferred_count < peers.size() || (!is_any_restored && presence >= kQuorumTimeout);
+  return voter_count > 0 && has_source && has_evidence && is_chosen ? StartDecision::kStartAsVoter
+                                                                    : StartDecision::kWait;
 }
 
 }  // namespace
 
-bool is_quorum_possible(const std::vector<MemberState>& members) {
-  const size_t count = std::ranges::count_if(
-      members, [](const MemberState& member) { return is_voting(member) || has_data(member); });
-  return count > members.size() / 2;
+void PeerState::record_probe(MemberProbe new_probe, bool was_read, TimePoint now) {
+  // A supervisor forgets what it has read when its member starts or its data changes.
+  const bool is_unchanged = probe.kind == Kind::kStopped && new_probe.kind == Kind::kStopped &&
+                            probe.data == new_probe.data;
+  has_read_own_data = is_unchanged && (has_read_own_data || was_read);
+  if (new_probe.kind != Kind::kUnreachable) {
+    contact_time = now;
+    arrival_time = arrival_time.value_or(now);
+  } else if (now - contact_time >= kMissingMemberTimeout) {
+    arrival_time.reset();
+  }
+  if (new_probe.kind == Kind::kServing) arrival_time.reset();
+  if (!new_probe.data && arrival_time) new_probe.data = probe.data;
+  probe = std::move(new_probe);
 }
 
-StartDecision decide_start(const std::vector<MemberState>& members, size_t own_index,
-                           Duration since_quorum_possible) {
-  if (std::ranges::all_of(members, is_new)) return StartDecision::kBootstrap;
-  const MemberState& own = members[own_index];
-  if (!has_data(own) || !is_quorum_possible(members)) return StartDecision::kWait;
-  if (since_quorum_possible >= kQuorumTimeout) return StartDecision::kStartWithData;
-
-  // If no member runs, the wait for a missing one starts when a majority is present.
-  const bool has_majority_waited =
-      since_quorum_possible >= kMissingMemberTimeout || std::ranges::any_of(members, is_voting);
-  size_t preferred_count = 0;
-  for (size_t index = 0; index < members.size(); ++index) {
-    const MemberState& member = members[index];
-    if (member.kind == Kind::kUnreachable &&
-        (!has_majority_waited || member.unreachable_duration < kMissingMemberTimeout)) {
-      return StartDecision::kWait;
-    }
-    const bool is_newer =
-        member.position > own.position || (member.position == own.position && index < own_index);
-    if (is_voting(member) || (has_data(member) && is_newer)) ++preferred_count;
+StartDecision decide_start(const DataSummary& own, const Peers& peers, TimePoint now,
+                           bool is_forced) {
+  if (has_kind(peers, Kind::kServing)) return decide_rejoin(own, peers);
+  if (own.is_blank() && std::ranges::all_of(peers, is_blank)) {
+    const bool is_announced = std::ranges::all_of(peers, [](const PeerState& peer) {
+      return peer.has_read_own_data || peer.probe.kind == Kind::kRunning;
+    });
+    return is_announced ? StartDecision::kBootstrap : StartDecision::kWait;
   }
-  return preferred_count > members.size() / 2 ? StartDecision::kWait
-                                              : StartDecision::kStartWithData;
+  return decide_cold_start(own, peers, now, is_forced);
+}
+
+bool should_stop(const RunningMember& own, const Peers& peers, TimePoint now) {
+  if (own.revision) {
+    return std::ranges::any_of(peers, [revision = *own.revision](const PeerState& peer) {
+      return peer.probe.kind == Kind::kStopped && peer.probe.data &&
+             peer.probe.data->log.committed_revision > revision;
+    });
+  }
+  if (has_kind(peers, Kind::kServing) && (own.is_catching_up || own.has_served)) return false;
+  const bool is_isolated = own.has_served && !has_kind(peers, Kind::kRunning);
+  return now - own.service_time >= (is_isolated ? kIsolationTimeout : kQuorumTimeout);
+}
+
+bool is_contained_in_history(const LogSummary& log, const metadata::Head& head) {
+  const Revision revision = log.last_revision;
+  const auto& skipped_ranges = head.skipped_revisions();
+  // The head records only the latest skipped ranges.
+  const bool is_recorded = skipped_ranges.empty() || revision + 1 >= skipped_ranges[0].begin();
+  return revision != 0 && revision <= head.revision() && is_recorded &&
+         !contains_value(skipped_ranges, revision);
 }
 
 }  // namespace seamfs

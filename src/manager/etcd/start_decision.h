@@ -1,35 +1,81 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "manager/etcd/raft_log.h"
 #include "shared/common/types.h"
+#include "shared/protocol/metadata.pb.h"
+
+// When an etcd member starts and stops, and which copies of its data may be deleted (M2).
 
 namespace seamfs {
 
-// What a supervisor has found out about a member.
-struct MemberState {
-  enum class Kind {
-    kUnreachable,
-    kStopped,        // Its supervisor reports `position`.
-    kBootstrapping,  // Running in a cluster that has never had a quorum.
-    kLearner,        // Running without a vote.
-    kVoter,
-  };
-  Kind kind = Kind::kUnreachable;
-  LogPosition position;
-  Duration unreachable_duration{};
+// The contents of a member's data directory.
+struct DataSummary {
+  LogSummary log;
+  // Its supervisor has moved its data aside. Unlike a blank member it may vote, because another
+  // member had every committed entry of that data.
+  bool is_catching_up = false;
+  // The directory was restored from a copy, so it may lack entries that the member acknowledged.
+  bool is_restored = false;
+
+  [[nodiscard]] bool is_blank() const { return log.position.empty() && !is_catching_up; }
+  bool operator==(const DataSummary&) const = default;
 };
 
-enum class StartDecision { kWait, kBootstrap, kStartWithData };
+// The result of one probe of a member.
+struct MemberProbe {
+  enum class Kind {
+    kUnreachable,
+    kStopped,  // Its supervisor reports `data`.
+    kRunning,  // It has no quorum, or has not caught up.
+    kServing,  // It answered a linearizable read of `head`.
+  };
+  Kind kind = Kind::kUnreachable;
+  std::optional<DataSummary> data;
+  metadata::Head head;
+};
 
-// True if the members that run or have data are a majority.
-bool is_quorum_possible(const std::vector<MemberState>& members);
+// What a supervisor has observed of another member since its own member stopped or started.
+struct PeerState {
+  // `was_read`: it has fetched the local member's DataSummary since the previous call.
+  void record_probe(MemberProbe new_probe, bool was_read, TimePoint now);
 
-// Decides for the stopped member `own_index`, while the others have no quorum (M2). A member
-// with an old disk could vote for a log that lacks an acknowledged write, so only the majority
-// with the newest logs starts. `since_quorum_possible` is how long is_quorum_possible() has held.
-StartDecision decide_start(const std::vector<MemberState>& members, size_t own_index,
-                           Duration since_quorum_possible);
+  // A member that starts keeps the `data` that it last reported, until it serves or is missing.
+  MemberProbe probe;
+  TimePoint contact_time;  // Initially the start of the observation.
+  // The start of its current presence. The unreachable interval of a start does not end it.
+  std::optional<TimePoint> arrival_time;
+  bool has_lower_index = false;
+  bool has_read_own_data = false;
+};
+
+enum class StartDecision {
+  kWait,
+  kBootstrap,    // Create the cluster.
+  kRejoin,       // The others serve: make them elect a leader, move the data aside, and start.
+  kMoveAside,    // Move the data aside, and decide again.
+  kStartAsVoter  // Start with the current data, to form a quorum.
+};
+
+// Decides for a stopped member. `is_forced` means that an operator accepts the loss of the blank
+// members' data.
+StartDecision decide_start(const DataSummary& own, const std::vector<PeerState>& peers,
+                           TimePoint now, bool is_forced = false);
+
+struct RunningMember {
+  // Read after the probes of the peers. Absent if the member does not serve.
+  std::optional<Revision> revision;
+  bool has_served = false;  // Since it started.
+  bool is_catching_up = false;
+  TimePoint service_time;  // When it last served, or else started.
+};
+
+// True if a running member must stop, so that it takes part in a new comparison of the logs.
+bool should_stop(const RunningMember& own, const std::vector<PeerState>& peers, TimePoint now);
+
+// True if the history that ends in `head` is known to contain every change in `log`.
+bool is_contained_in_history(const LogSummary& log, const metadata::Head& head);
 
 }  // namespace seamfs

@@ -2,44 +2,40 @@
 
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <thread>
 
+#include "manager/etcd/cluster_client.h"
+#include "manager/etcd/data_directory.h"
 #include "manager/etcd/member_process.h"
-#include "manager/etcd/membership.h"
-#include "manager/etcd/position_server.h"
+#include "manager/etcd/summary_server.h"
 #include "shared/common/interruptible_sleep.h"
 
 namespace seamfs {
 namespace {
 
 using namespace std::chrono_literals;
-using Clock = std::chrono::steady_clock;
-using Kind = MemberState::Kind;
+using Kind = MemberProbe::Kind;
 
 constexpr Duration kPollInterval = 100ms;
-constexpr Duration kVoterCheckInterval = 2s;
+constexpr Duration kServiceCheckInterval = 500ms;
 constexpr Duration kWaitLogInterval = 10s;
+constexpr Duration kForceDuration = 5s;
 // The restart delay doubles while the member exits within kStableRunTime.
 constexpr Duration kMaxRestartDelay = 2s;
 constexpr Duration kStableRunTime = 10s;
 
-std::string describe_state(const MemberState& state) {
-  if (state.kind == Kind::kUnreachable) return "unreachable";
-  if (state.kind != Kind::kStopped) return "running";
-  if (state.position.empty()) return "stopped without data";
-  return fmt::format("stopped at term={} index={}", state.position.term, state.position.index);
-}
+TimePoint get_time() { return std::chrono::steady_clock::now(); }
 
-// Keeps the replaced directory, which may be the newest copy if the other members lost data.
-Status move_data_aside(const std::filesystem::path& data_directory, bool has_data) try {
-  if (has_data) {
-    std::filesystem::remove_all(data_directory / "member.previous");
-    std::filesystem::rename(data_directory / "member", data_directory / "member.previous");
-  }
-  std::filesystem::remove_all(data_directory / "member");
-  return {};
-} catch (const std::filesystem::filesystem_error& error) {
-  return make_error(error.code().value(), "{}", error.what());
+std::string describe_probe(const MemberProbe& probe) {
+  if (probe.kind == Kind::kUnreachable) return "unreachable";
+  if (probe.kind == Kind::kServing) return fmt::format("at revision={}", probe.head.revision());
+  if (probe.kind == Kind::kRunning || !probe.data) return "running without a quorum";
+  const LogSummary& log = probe.data->log;
+  if (log.position.empty()) return "stopped without data";
+  return fmt::format("stopped at term={} index={} revision={}{}", log.position.term,
+                     log.position.index, log.last_revision,
+                     probe.data->is_restored ? " in a directory restored from a copy" : "");
 }
 
 class ThreadedSupervisor : public EtcdSupervisor {
@@ -50,7 +46,7 @@ class ThreadedSupervisor : public EtcdSupervisor {
   Status start_thread() {
     if (!process_.is_running()) {
       // A killed member holds its address for a moment after its command line has disappeared.
-      const auto server = PositionServer::start(options_, read_own_position());
+      const auto server = SummaryServer::start(options_, directory_.read_summary());
       if (!server && server.error().code != EADDRINUSE) return std::unexpected(server.error());
     }
     thread_ = std::jthread([this](std::stop_token stop) {
@@ -60,23 +56,20 @@ class ThreadedSupervisor : public EtcdSupervisor {
     return {};
   }
 
- private:
-  struct StartPlan {
-    StartDecision decision = StartDecision::kWait;
-    const EtcdMember* voter = nullptr;  // Has a quorum. Overrides `decision`.
-  };
+  void force_quorum() override { force_end_time_ = get_time() + kForceDuration; }
 
+ private:
   void supervise_member() {
     Duration restart_delay = kPollInterval;
     while (!stop_.stop_requested()) {
       const Status status = process_.is_running() ? Status() : start_member();
-      const Clock::time_point start_time = Clock::now();
+      const TimePoint start_time = get_time();
       if (status) {
         watch_member();
       } else {
         spdlog::warn("cannot start {}: {}", get_name(), status.error().message);
       }
-      restart_delay = Clock::now() - start_time > kStableRunTime
+      restart_delay = get_time() - start_time > kStableRunTime
                           ? kPollInterval
                           : std::min(2 * restart_delay, kMaxRestartDelay);
       sleep_unless_stopped(stop_, restart_delay);
@@ -84,94 +77,142 @@ class ThreadedSupervisor : public EtcdSupervisor {
     process_.stop();
   }
 
+  // Returns when the member has stopped.
   void watch_member() {
-    Clock::time_point next_check_time;
+    RunningMember own{.is_catching_up = directory_.is_catching_up(), .service_time = get_time()};
+    std::vector<PeerState> peers = create_peer_states();
     while (sleep_unless_stopped(stop_, kPollInterval)) {
       if (!process_.is_running()) {
         return spdlog::warn("{} has exited; see {}", get_name(), options_.log_file.string());
       }
-      if (Clock::now() >= next_check_time && membership_.promote_local_member()) {
-        next_check_time = Clock::now() + kVoterCheckInterval;
+      if (own.revision && get_time() - own.service_time < kServiceCheckInterval) continue;
+      probe_peers(peers, nullptr);
+      const bool was_serving = own.revision.has_value();
+      check_service(own);
+      // One failed read may be due to a pause of this process.
+      if ((own.revision || !was_serving) && should_stop(own, peers, get_time())) {
+        spdlog::warn("{} stops, because {}{}", get_name(),
+                     own.revision ? "another member has newer data" : "it has no quorum",
+                     describe_peers(peers));
+        return process_.stop();
       }
     }
+  }
+
+  void check_service(RunningMember& own) {
+    const auto head = client_.read_head(options_.get_local_member());
+    own.revision = head ? std::optional(head->revision()) : std::nullopt;
+    if (!head) return;
+    if (!std::exchange(own.has_served, true)) {
+      spdlog::info("{} has caught up: revision={}", get_name(), head->revision());
+      is_bootstrapping_ = false;
+      if (const Status status = directory_.finish_catch_up(*head); !status) {
+        spdlog::warn("cannot update the directory of {}: {}", get_name(), status.error().message);
+      }
+    }
+    own.service_time = get_time();
   }
 
   Status start_member() {
-    const LogPosition position = read_own_position();
-    // Holding the address also proves that no etcd process uses the data directory.
-    auto server = PositionServer::start(options_, position);
-    SEAMFS_RETURN_IF_ERROR(server);
-    const StartPlan plan = wait_for_plan(position);
-    if (stop_.stop_requested()) return {};
-
-    std::vector<EtcdMember> members = options_.members;
-    if (plan.voter != nullptr) {
-      spdlog::info("{} rejoins as a learner through {}", get_name(), plan.voter->name);
-      const auto current_members = membership_.replace_with_learner(*plan.voter);
-      SEAMFS_RETURN_IF_ERROR(current_members);
-      members = *current_members;
-    } else if (read_own_position() != position) {
-      return make_error(EAGAIN, "{} has changed", options_.data_directory.string());
-    } else {
-      spdlog::info("{} starts: term={} index={}", get_name(), position.term, position.index);
+    while (true) {
+      const DataSummary data = directory_.read_summary();
+      // Holding the address also proves that no etcd process uses the data directory.
+      auto server = SummaryServer::start(options_, data);
+      SEAMFS_RETURN_IF_ERROR(server);
+      const StartDecision decision = wait_for_decision(data, **server);
+      if (stop_.stop_requested()) return {};
+      if (directory_.read_summary() != data) continue;  // A disk was mounted meanwhile.
+      if (decision == StartDecision::kMoveAside) {
+        spdlog::warn("{} lacks data that another member has, and will copy it", get_name());
+        SEAMFS_RETURN_IF_ERROR(directory_.move_data_aside());
+      } else if (decision != StartDecision::kWait) {
+        const auto members = prepare_start(decision, data.log);
+        SEAMFS_RETURN_IF_ERROR(members);
+        server->reset();
+        return process_.start(*members, decision == StartDecision::kBootstrap);
+      }
     }
-    if (plan.decision != StartDecision::kStartWithData) {
-      SEAMFS_RETURN_IF_ERROR(
-          move_data_aside(options_.data_directory, !read_own_position().empty()));
-    }
-    server->reset();
-    return process_.start(members, plan.decision == StartDecision::kBootstrap);
   }
 
-  StartPlan wait_for_plan(LogPosition position) {
-    std::vector<MemberState> states(options_.members.size());
-    states[options_.member_index] = {Kind::kStopped, position};
-    Clock::time_point possible_time = Clock::now();
-    Clock::time_point log_time = possible_time;
-    std::vector<Clock::time_point> contact_times(states.size(), possible_time);
-    bool was_possible = false;
+  // Returns the initial members.
+  Result<std::vector<EtcdMember>> prepare_start(StartDecision decision, const LogSummary& log) {
+    if (decision == StartDecision::kBootstrap) {
+      spdlog::info("{} starts a new cluster", get_name());
+      if (!is_bootstrapping_) SEAMFS_RETURN_IF_ERROR(directory_.prepare_bootstrap());
+      is_bootstrapping_ = true;
+      return options_.members;
+    }
+    if (decision == StartDecision::kRejoin) {
+      spdlog::info("{} rejoins and copies the data of the others", get_name());
+      SEAMFS_RETURN_IF_ERROR(client_.prepare_rejoin());
+      SEAMFS_RETURN_IF_ERROR(directory_.move_data_aside());
+      SEAMFS_RETURN_IF_ERROR(directory_.record_identity());
+      return client_.list_current_members();
+    }
+    spdlog::info("{} starts: term={} index={} revision={}", get_name(), log.position.term,
+                 log.position.index, log.last_revision);
+    if (log.position.empty()) return client_.list_current_members();
+    return options_.members;
+  }
+
+  // Returns kWait if the supervisor stops, or if the directory no longer holds `data`.
+  StartDecision wait_for_decision(const DataSummary& data, SummaryServer& server) {
+    std::vector<PeerState> peers = create_peer_states();
+    TimePoint log_time = get_time();
     do {
-      for (size_t index = 0; index < states.size(); ++index) {
-        if (index == options_.member_index) continue;
-        const EtcdMember& member = options_.members[index];
-        states[index] = membership_.probe_member(member);
-        const Kind kind = states[index].kind;
-        if (kind == Kind::kVoter && membership_.has_quorum(member)) return {.voter = &member};
-        if (kind != Kind::kUnreachable) contact_times[index] = Clock::now();
-        states[index].unreachable_duration = Clock::now() - contact_times[index];
-      }
-      const Clock::time_point now = Clock::now();
-      if (!std::exchange(was_possible, is_quorum_possible(states))) possible_time = now;
-      const StartDecision decision =
-          decide_start(states, options_.member_index, now - possible_time);
-      if (decision != StartDecision::kWait) return {.decision = decision};
-      if (now - log_time >= kWaitLogInterval) {
-        log_wait(states);
-        log_time = now;
-      }
+      probe_peers(peers, &server);
+      const TimePoint now = get_time();
+      const StartDecision decision = decide_start(data, peers, now, now < force_end_time_.load());
+      if (decision != StartDecision::kWait) return decision;
+      if (now - log_time < kWaitLogInterval) continue;
+      if (directory_.read_summary() != data) break;
+      spdlog::warn("{} is {}{}. Start every manager, with its etcd directory mounted.", get_name(),
+                   describe_probe({.kind = Kind::kStopped, .data = data}), describe_peers(peers));
+      log_time = now;
     } while (sleep_unless_stopped(stop_, kPollInterval));
-    return {};
+    return StartDecision::kWait;
   }
 
-  void log_wait(const std::vector<MemberState>& states) const {
-    std::string description;
-    for (size_t index = 0; index < states.size(); ++index) {
-      description +=
-          fmt::format("; {} is {}", options_.members[index].name, describe_state(states[index]));
+  [[nodiscard]] std::vector<PeerState> create_peer_states() const {
+    return {options_.members.size() - 1, PeerState{.contact_time = get_time()}};
+  }
+
+  [[nodiscard]] size_t get_member_index(size_t peer_index) const {
+    return peer_index + (peer_index >= options_.member_index);
+  }
+
+  // `server` is null while the local member runs.
+  void probe_peers(std::vector<PeerState>& peers, SummaryServer* server) {
+    for (size_t peer_index = 0; peer_index < peers.size(); ++peer_index) {
+      const size_t index = get_member_index(peer_index);
+      PeerState& peer = peers[peer_index];
+      const bool was_stopped = peer.probe.data && peer.probe.kind != Kind::kRunning;
+      MemberProbe probe = server != nullptr
+                              ? client_.probe_peer(options_.members[index], was_stopped)
+                              : client_.probe_member(options_.members[index]);
+      peer.record_probe(std::move(probe), server != nullptr && server->take_read_flag(index),
+                        get_time());
+      peer.has_lower_index = index < options_.member_index;
     }
-    spdlog::warn("{} waits for a majority of members with data, or all without{}", get_name(),
-                 description);
   }
 
-  [[nodiscard]] LogPosition read_own_position() const {
-    return read_log_position(options_.data_directory, options_.members.size());
+  [[nodiscard]] std::string describe_peers(const std::vector<PeerState>& peers) const {
+    std::string description;
+    for (size_t index = 0; index < peers.size(); ++index) {
+      description += fmt::format("; {} is {}", options_.members[get_member_index(index)].name,
+                                 describe_probe(peers[index].probe));
+    }
+    return description;
   }
 
   [[nodiscard]] const std::string& get_name() const { return options_.get_local_member().name; }
 
   const EtcdOptions options_;
   MemberProcess process_{options_};
-  Membership membership_{options_};
+  EtcdDirectory directory_{options_};
+  EtcdClusterClient client_{options_};
+  bool is_bootstrapping_ = false;  // member/ is from this supervisor's attempt to create a cluster.
+  std::atomic<TimePoint> force_end_time_ = TimePoint::min();
   std::stop_token stop_;
   std::jthread thread_;
 };

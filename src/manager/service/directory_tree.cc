@@ -102,6 +102,9 @@ Result<wire::NamespaceReply> DirectoryTree::create(const wire::NamespaceRequest&
     if (!create.is_exclusive()) return make_reply(*entry->target);
     return make_error(EEXIST, "directory={} already has the entry", request.inode());
   }
+  if (const auto& is_full = state_.context.options.is_store_full; is_full && is_full()) {
+    return make_error(ENOSPC, "etcd has no space for the metadata of further files");
+  }
 
   InodeRecord record = inodes_.allocate_inode(create.mode() & (S_IFMT | ALLPERMS));
   wire::Inode& inode = *record.mutable_inode();

@@ -21,6 +21,8 @@ struct ManagerOptions {
   uint64_t cache_bytes = 64 * kMiB;  // For inodes and directory entries.
   // Optional. Returns the conditions of the metadata store for a status report, without blocking.
   std::function<std::vector<std::string>()> list_store_warnings;
+  // Optional. True if the metadata store has no space for further files. Does not block.
+  std::function<bool()> is_store_full;
 };
 
 }  // namespace seamfs

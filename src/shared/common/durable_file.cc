@@ -13,6 +13,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
+fs::path get_parent(const fs::path& path) {
+  return path.has_parent_path() ? path.parent_path() : ".";
+}
+
+}  // namespace
+
 Status sync_directory(const fs::path& path) {
   const FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!directory.is_open() || fsync(directory.get()) != 0) {
@@ -21,12 +27,6 @@ Status sync_directory(const fs::path& path) {
   }
   return {};
 }
-
-fs::path get_parent(const fs::path& path) {
-  return path.has_parent_path() ? path.parent_path() : ".";
-}
-
-}  // namespace
 
 Status create_synced_directories(const fs::path& path) {
   std::error_code error;

@@ -11,6 +11,8 @@
 
 namespace seamfs {
 
+// Persists the creations, renames and deletions of entries in the directory `path`.
+Status sync_directory(const std::filesystem::path& path);
 // Creates the directory `path` and its missing ancestors.
 Status create_synced_directories(const std::filesystem::path& path);
 // Replaces or creates the file `path` atomically, and creates its missing directories. A crash

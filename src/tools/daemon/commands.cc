@@ -86,12 +86,21 @@ Status run_manager(const ManagerConfig& config, Transport& transport,
   SEAMFS_RETURN_IF_ERROR(store);
   const MemberMonitor monitor(config.etcd);
   ManagerOptions options = config.manager;
-  options.list_store_warnings = [&monitor] { return monitor.list_warnings(); };
+  options.list_store_warnings = [&monitor] { return monitor.get_report().warnings; };
+  options.is_store_full = [&monitor] { return monitor.get_report().is_full; };
   Manager manager(transport, transport, **store, std::move(options));
   const absl::Cleanup stop_transport = [&] { transport.stop(); };
 
-  const auto exporter =
-      export_statistics(config.metrics_address, "seamfs_manager_", transport, manager);
+  const auto exporter = MetricsExporter::start(config.metrics_address, [&] {
+    std::vector<Metric> metrics;
+    transport.run_exclusive(
+        [&] { metrics = list_metrics("seamfs_manager_", manager.get_statistics()); });
+    const MemberMonitor::Report report = monitor.get_report();
+    metrics.push_back({"seamfs_manager_etcd_database_bytes", report.database_bytes});
+    metrics.push_back({"seamfs_manager_etcd_used_bytes", report.used_bytes});
+    metrics.push_back({"seamfs_manager_etcd_quota_bytes", report.quota_bytes});
+    return metrics;
+  });
   SEAMFS_RETURN_IF_ERROR(exporter);
   Status started;
   transport.run_exclusive([&] { started = manager.start(); });

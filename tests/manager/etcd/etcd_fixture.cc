@@ -9,6 +9,7 @@
 #include <random>
 #include <thread>
 
+#include "manager/service/keys.h"
 #include "shared/common/temporary_directory.h"
 #include "shared/rpc/certificates.h"
 
@@ -33,7 +34,12 @@ std::string allocate_address() {
   }
 }
 
-std::string format_counter(int counter) { return counter == 0 ? "" : std::to_string(counter); }
+std::string format_counter(int counter) {
+  metadata::Head head;
+  head.set_sequence(counter);
+  head.set_revision(counter);
+  return head.SerializeAsString();
+}
 
 }  // namespace
 
@@ -53,6 +59,7 @@ void EtcdTest::SetUp() {
     const std::filesystem::path base = directory / members[index].name;
     std::filesystem::create_directory(base);
     options.at(index) = {index, members, tls, base / "data", base / "pid", base / "log", "test"};
+    options.at(index).quota_bytes = quota_bytes;
     start_supervisor(index);
   }
   transport = Transport::create({.tls = tls}).value();
@@ -86,20 +93,13 @@ void EtcdTest::send_signal(uint32_t index, int signal) {
   ASSERT_EQ(kill(pid, signal), 0);
 }
 
-uint64_t EtcdTest::get_voter_id(uint32_t index) {
-  Membership membership(options.at(index));
-  const EtcdMember& member = options.at(index).get_local_member();
-  if (!membership.has_quorum(member)) return 0;
-  for (const auto& entry :
-       membership.list_members(member).value_or(std::vector<Membership::Entry>())) {
-    if (entry.peer_url.ends_with(member.peer_address) && !entry.is_learner) return entry.id;
-  }
-  return 0;
+bool EtcdTest::is_serving(uint32_t index) {
+  return EtcdClusterClient(options[0]).read_head(options[0].members[index]).has_value();
 }
 
 void EtcdTest::wait_for_all_voters() {
   for (uint32_t index = 0; index < kMemberCount; ++index) {
-    ASSERT_TRUE(wait_until([&] { return get_voter_id(index) != 0; })) << directory << index;
+    ASSERT_TRUE(wait_until([&] { return is_serving(index); })) << directory << index;
   }
 }
 
@@ -127,15 +127,15 @@ ReadResults EtcdTest::execute_transaction(const Transaction& transaction) {
 }
 
 void EtcdTest::increment_counter() {
-  execute_transaction({.guard = {"counter", format_counter(counter)},
-                       .puts = {{"counter", format_counter(counter + 1)}}});
+  execute_transaction({.guard = {keys::kHead, format_counter(counter)},
+                       .puts = {{keys::kHead, format_counter(counter + 1)}}});
   ++counter;
   expect_counter();
 }
 
 void EtcdTest::expect_counter() {
-  const ReadResults expected_results = {{{"counter", format_counter(counter)}}};
-  EXPECT_EQ(execute_transaction({.reads = {{"counter"}}}), expected_results);
+  const ReadResults expected_results = {{{keys::kHead, format_counter(counter)}}};
+  EXPECT_EQ(execute_transaction({.reads = {{keys::kHead}}}), expected_results);
 }
 
 }  // namespace seamfs

@@ -4,8 +4,8 @@
 
 #include <array>
 
+#include "manager/etcd/cluster_client.h"
 #include "manager/etcd/etcd_store.h"
-#include "manager/etcd/membership.h"
 #include "manager/etcd/supervisor.h"
 #include "shared/rpc/transport.h"
 
@@ -24,13 +24,13 @@ class EtcdTest : public testing::Test {
   // Returns 0 if the member has no pid file.
   pid_t read_pid(uint32_t index);
   void send_signal(uint32_t index, int signal);
-  // Returns 0 unless `index` is a voter with a quorum.
-  uint64_t get_voter_id(uint32_t index);
+  bool is_serving(uint32_t index);
   void wait_for_all_voters();
   static bool wait_until(const std::function<bool()>& is_done);
 
   // Repeats the transaction until it returns results.
   ReadResults execute_transaction(const Transaction& transaction);
+  // The counter is the revision of the head record.
   void increment_counter();
   void expect_counter();
 
@@ -40,6 +40,7 @@ class EtcdTest : public testing::Test {
   std::unique_ptr<Transport> transport;
   std::unique_ptr<MetadataStore> store;
   int counter = 0;
+  uint64_t quota_bytes = EtcdOptions().quota_bytes;
 };
 
 }  // namespace seamfs

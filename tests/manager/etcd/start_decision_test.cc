@@ -2,51 +2,86 @@
 
 #include <gtest/gtest.h>
 
+#include "shared/protocol/conversions.h"
+
 namespace seamfs {
 namespace {
 
 using namespace std::chrono_literals;
-using Kind = MemberState::Kind;
+using Kind = MemberProbe::Kind;
 
-constexpr MemberState kEmpty{Kind::kStopped};
-constexpr MemberState kOld{Kind::kStopped, {.term = 2, .index = 900}};
-constexpr MemberState kNew{Kind::kStopped, {.term = 3, .index = 100}};
-constexpr MemberState kMissing{Kind::kUnreachable};
-constexpr MemberState kVoter{Kind::kVoter};
+constexpr DataSummary kBlank;
+constexpr DataSummary kCatchingUp{.is_catching_up = true};
+constexpr DataSummary kOutdated{.log = {{.term = 9, .index = 50}, 6, 6}};
+constexpr DataSummary kLagging{.log = {{.term = 2, .index = 900}, 7, 7}};
+constexpr DataSummary kRestored{.log = kLagging.log, .is_restored = true};
+constexpr DataSummary kNewest{.log = {{.term = 3, .index = 100}, 8, 7}};
+constexpr std::nullopt_t kMissing = std::nullopt;
 
-// Returns a letter per member: waits, bootstraps, starts with its data, or '-' if not stopped.
-std::string decide_all(std::vector<MemberState> members, Duration elapsed = 0s) {
-  for (MemberState& member : members) member.unreachable_duration = elapsed;
+// Returns a letter per stopped member: waits, bootstraps, rejoins, moves its data aside or starts.
+std::string decide_all(const std::vector<std::optional<DataSummary>>& members,
+                       Duration elapsed = 0s, bool is_forced = false) {
   std::string letters;
-  for (size_t index = 0; index < members.size(); ++index) {
-    letters += members[index].kind == Kind::kStopped
-                   ? "wbs"[static_cast<int>(decide_start(members, index, elapsed))]
-                   : '-';
+  for (const auto& own : members) {
+    std::vector<PeerState> peers;
+    for (const auto& data : members) {
+      if (&data == &own) continue;
+      peers.push_back({.has_lower_index = &data < &own});
+      peers.back().record_probe({data ? Kind::kStopped : Kind::kUnreachable, data}, true,
+                                TimePoint());
+      peers.back().has_read_own_data = true;
+    }
+    letters +=
+        own ? "wbrms"[static_cast<int>(decide_start(*own, peers, TimePoint(elapsed), is_forced))]
+            : '-';
   }
   return letters;
 }
 
-TEST(StartDecisionTest, BootstrapsOnlyIfAllMembersAreKnownToBeEmpty) {
-  EXPECT_EQ(decide_all({kEmpty, kEmpty, kEmpty}), "bbb");
-  EXPECT_EQ(decide_all({kEmpty, {Kind::kBootstrapping}, kEmpty}), "b-b");
-  EXPECT_EQ(decide_all({kEmpty, kEmpty, kMissing}, 1h), "ww-");
-  EXPECT_EQ(decide_all({kEmpty, kEmpty, kVoter}, 1h), "ww-");
-  EXPECT_EQ(decide_all({kEmpty, kEmpty, kOld}, 1h), "www");
+TEST(StartDecisionTest, BootstrapsOnlyIfAllMembersAreKnownToBeBlank) {
+  EXPECT_EQ(decide_all({kBlank, kBlank, kBlank}), "bbb");
+  EXPECT_EQ(decide_all({kBlank, kBlank, kMissing}, 1h), "ww-");
+  EXPECT_EQ(decide_all({kBlank, kBlank, kCatchingUp}, 1h), "www");
+  EXPECT_EQ(decide_all({kBlank, kBlank, kLagging}, 1h), "www");
 }
 
-TEST(StartDecisionTest, StartsMajorityWithNewestLogs) {
-  EXPECT_EQ(decide_all({kOld, kOld, kNew}), "sws");
-  EXPECT_EQ(decide_all({kEmpty, kOld, kNew}), "wss");
-  EXPECT_EQ(decide_all({kVoter, kOld, kNew}), "-ws");
-  EXPECT_EQ(decide_all({kVoter, kVoter, kNew}), "--w");
-  EXPECT_EQ(decide_all({kVoter, {Kind::kLearner}, kOld}), "--s");
+TEST(StartDecisionTest, StartsTheTwoNewestLogsAndLaterTheThird) {
+  EXPECT_EQ(decide_all({kLagging, kNewest, kNewest}), "wss");
+  EXPECT_EQ(decide_all({kLagging, kNewest, kNewest}, 10s), "sss");
+  EXPECT_EQ(decide_all({kLagging, kLagging, kNewest}), "sws");
+  EXPECT_EQ(decide_all({kRestored, kNewest, kNewest}, 1h), "wss");
+  EXPECT_EQ(decide_all({kBlank, kLagging, kNewest}, 1h), "wss");
 }
 
-TEST(StartDecisionTest, WaitsBoundedTimeForMissingMemberAndForQuorum) {
-  EXPECT_EQ(decide_all({kOld, kNew, kMissing}), "ww-");
-  EXPECT_EQ(decide_all({kOld, kNew, kMissing}, 3s), "ss-");
-  EXPECT_EQ(decide_all({kNew, kMissing, kMissing}, 1h), "w--");
-  EXPECT_EQ(decide_all({kVoter, kVoter, kOld}, 10s), "--s");
+TEST(StartDecisionTest, LogWithoutCommittedChangeIsMovedAsideDespiteItsHigherTerm) {
+  EXPECT_EQ(decide_all({kOutdated, kOutdated, kNewest}), "mmw");
+  EXPECT_EQ(decide_all({kCatchingUp, kCatchingUp, kNewest}), "wws");
+}
+
+TEST(StartDecisionTest, StartsWithoutMissingMemberUnlessADirectoryIsRestored) {
+  EXPECT_EQ(decide_all({kLagging, kNewest, kMissing}), "ww-");
+  EXPECT_EQ(decide_all({kLagging, kNewest, kMissing}, 3s), "ss-");
+  EXPECT_EQ(decide_all({kRestored, kNewest, kMissing}, 1h), "ww-");
+  EXPECT_EQ(decide_all({kBlank, kNewest, kMissing}, 1h), "ww-");
+  EXPECT_EQ(decide_all({kNewest, kMissing, kMissing}, 1h), "w--");
+}
+
+TEST(StartDecisionTest, ForcedQuorumNeedsAllMembersAndASingleLog) {
+  EXPECT_EQ(decide_all({kBlank, kBlank, kNewest}, 0s, true), "mmw");
+  EXPECT_EQ(decide_all({kBlank, kMissing, kNewest}, 1h, true), "w-w");
+  EXPECT_EQ(decide_all({kBlank, kLagging, kNewest}, 0s, true), "wss");
+}
+
+TEST(StartDecisionTest, CopyIsRedundantOnlyIfItsRevisionIsKnownToBeInTheHistory) {
+  metadata::Head head;
+  head.set_revision(300);
+  encode_range({100, 200}, head.add_skipped_revisions());
+  for (const Revision revision : {99, 200, 300}) {
+    EXPECT_TRUE(is_contained_in_history({.last_revision = revision}, head)) << revision;
+  }
+  for (const Revision revision : {0, 98, 100, 199, 301}) {
+    EXPECT_FALSE(is_contained_in_history({.last_revision = revision}, head)) << revision;
+  }
 }
 
 }  // namespace

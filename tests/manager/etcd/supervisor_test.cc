@@ -1,8 +1,10 @@
 #include <csignal>
+#include <thread>
 
+#include "manager/etcd/data_directory.h"
 #include "manager/etcd/etcd_fixture.h"
 #include "manager/etcd/member_process.h"
-#include "manager/etcd/position_server.h"
+#include "manager/etcd/summary_server.h"
 
 namespace seamfs {
 namespace {
@@ -20,16 +22,82 @@ class SupervisorTest : public EtcdTest {
     supervisors = {};
     for (const uint32_t index : indexes) start_supervisor(index);
   }
+  DataSummary read_summary(uint32_t index) {
+    return EtcdDirectory(options.at(index)).read_summary();
+  }
+  // Members 0 and 1 commit changes that member 2 misses. Then all stop, and `path`, which belongs
+  // to member 0, is replaced by an earlier copy.
+  void leave_changes_only_on_member_1(const fs::path& path) {
+    send_signal(0, SIGSTOP);
+    fs::copy(path, directory / "old", fs::copy_options::recursive);
+    send_signal(0, SIGCONT);
+    stop_with_old_disk(2);
+    increment_counter();
+    supervisors = {};
+    fs::remove_all(path);
+    fs::rename(directory / "old", path);
+  }
 };
 
-TEST_F(SupervisorTest, KilledMemberRejoinsWithNewIdentity) {
+TEST_F(SupervisorTest, KilledMemberRejoinsAndDeletesItsRedundantCopy) {
   for (uint32_t index = 0; index < kMemberCount; ++index) {
-    const uint64_t old_id = get_voter_id(index);
     send_signal(index, SIGKILL);
     increment_counter();
     wait_for_all_voters();
-    EXPECT_NE(get_voter_id(index), old_id);
+    EXPECT_TRUE(wait_until([&] {  // member/ and identity.
+      return std::distance(fs::directory_iterator(options.at(index).data_directory), {}) == 2;
+    }));
   }
+}
+
+TEST_F(SupervisorTest, RecoversIfADiskIsLostWhileAnotherMemberRejoins) {
+  stop_supervisor(0);
+  ASSERT_TRUE(
+      wait_until([&] { return EtcdClusterClient(options[0]).prepare_rejoin().has_value(); }));
+  ASSERT_TRUE(EtcdDirectory(options[0]).move_data_aside());
+  increment_counter();
+  stop_supervisor(1);
+  fs::remove_all(options[1].data_directory);
+  start_supervisor(0);
+  start_supervisor(1);
+  wait_for_all_voters();
+  expect_counter();
+}
+
+TEST_F(SupervisorTest, RestoredDirectoryWaitsForLateMember) {
+  leave_changes_only_on_member_1(options[0].data_directory);
+  EXPECT_EQ(read_summary(1).log.last_revision, counter);
+  EXPECT_EQ(read_summary(1).log.committed_revision, counter - 1);
+  restart_supervisors({0, 2});
+  std::this_thread::sleep_for(std::chrono::seconds(4));
+  EXPECT_EQ(read_pid(0) + read_pid(2), 0);
+  start_supervisor(1);
+  wait_for_all_voters();
+  expect_counter();
+}
+
+// The data directory keeps its identity, as after the rollback of a block device.
+TEST_F(SupervisorTest, ClusterWithOldDataYieldsToLateMember) {
+  leave_changes_only_on_member_1(options[0].data_directory / "member");
+  restart_supervisors({0, 2});
+  ASSERT_TRUE(wait_until([&] { return is_serving(0); }));
+  start_supervisor(1);
+  ASSERT_TRUE(wait_until([&] { return is_serving(1); }));
+  wait_for_all_voters();
+  expect_counter();
+}
+
+TEST_F(SupervisorTest, ForcedQuorumKeepsTheOnlyRemainingCopy) {
+  wait_for_all_voters();
+  supervisors = {};
+  for (const uint32_t index : {1, 2}) fs::remove_all(options.at(index).data_directory);
+  restart_supervisors({0, 1, 2});
+  ASSERT_TRUE(wait_until([&] {
+    for (const auto& supervisor : supervisors) supervisor->force_quorum();
+    return is_serving(0);
+  }));
+  wait_for_all_voters();
+  expect_counter();
 }
 
 TEST_F(SupervisorTest, MemberWithEmptyDiskRejoins) {
@@ -43,7 +111,7 @@ TEST_F(SupervisorTest, MemberWithEmptyDiskRejoins) {
 
 TEST_F(SupervisorTest, WaitsWhileAddressIsInUse) {
   stop_supervisor(1);
-  auto previous_listener = PositionServer::start(options[1], {});
+  auto previous_listener = SummaryServer::start(options[1], {});
   ASSERT_TRUE(previous_listener);
   ASSERT_NO_FATAL_FAILURE(start_supervisor(1));
   previous_listener->reset();
@@ -56,14 +124,12 @@ TEST_F(SupervisorTest, AdoptsRunningMember) {
   ASSERT_TRUE(process.start(options[2].members, /*is_new_cluster=*/false));
   wait_for_all_voters();
   const pid_t pid = read_pid(2);
-  const uint64_t id = get_voter_id(2);
 
   start_supervisor(2);
   increment_counter();
   EXPECT_EQ(read_pid(2), pid);
-  EXPECT_EQ(get_voter_id(2), id);
   send_signal(2, SIGKILL);
-  EXPECT_TRUE(wait_until([&] { return read_pid(2) != pid && get_voter_id(2) != 0; }));
+  EXPECT_TRUE(wait_until([&] { return read_pid(2) != pid && is_serving(2); }));
   EXPECT_FALSE(process.is_running());
 }
 
@@ -77,9 +143,7 @@ TEST_F(SupervisorTest, ColdStartKeepsWriteThatOnlyOneDiskHas) {
   supervisors = {};
   fs::remove_all(options[0].data_directory);
   fs::rename(directory / "old", options[0].data_directory);
-  const auto read_position = [this](uint32_t index) {
-    return read_log_position(options.at(index).data_directory, kMemberCount);
-  };
+  const auto read_position = [this](uint32_t index) { return read_summary(index).log.position; };
   ASSERT_GT(read_position(2), std::max(read_position(0), read_position(1)));
   ASSERT_FALSE(read_position(0).empty());
 

@@ -1,7 +1,8 @@
-#include "manager/etcd/position_server.h"
+#include "manager/etcd/summary_server.h"
 
 #include <asio.hpp>
 #include <asio/ssl.hpp>
+#include <atomic>
 #include <thread>
 
 #include "shared/common/address.h"
@@ -21,11 +22,21 @@ std::string format_response(std::string_view status, std::string_view body) {
                      body.size(), body);
 }
 
-class AsioPositionServer : public PositionServer {
+Json encode_summary(const DataSummary& data) {
+  return {{"term", data.log.position.term},
+          {"index", data.log.position.index},
+          {"last_revision", data.log.last_revision},
+          {"committed_revision", data.log.committed_revision},
+          {"is_catching_up", data.is_catching_up},
+          {"is_restored", data.is_restored}};
+}
+
+class AsioSummaryServer : public SummaryServer {
  public:
-  AsioPositionServer(const EtcdOptions& options, const tcp::endpoint& endpoint,
-                     LogPosition position)
-      : body_(fmt::format(R"({{"term":{},"index":{}}})", position.term, position.index)),
+  AsioSummaryServer(const EtcdOptions& options, const tcp::endpoint& endpoint,
+                    const DataSummary& data)
+      : body_(encode_summary(data).dump()),
+        is_answered_(options.members.size()),
         acceptor_(context_, endpoint) {
     tls_.load_verify_file(options.tls.authority);
     tls_.use_certificate_chain_file(options.tls.certificate);
@@ -35,7 +46,11 @@ class AsioPositionServer : public PositionServer {
     asio::co_spawn(context_, accept_connections(), asio::detached);
     thread_ = std::jthread([this] { context_.run(); });
   }
-  ~AsioPositionServer() override { context_.stop(); }
+  ~AsioSummaryServer() override { context_.stop(); }
+
+  bool take_read_flag(size_t reader_index) override {
+    return is_answered_[reader_index].exchange(false);
+  }
 
  private:
   using Stream = asio::ssl::stream<tcp::socket>;
@@ -67,14 +82,20 @@ class AsioPositionServer : public PositionServer {
     co_await asio::async_read_until(*stream, asio::dynamic_buffer(request, kMaxRequestBytes),
                                     "\r\n\r\n", asio::use_awaitable);
     const std::string response =
-        request.starts_with(fmt::format("GET {} ", kPositionPath))
+        request.starts_with(fmt::format("GET {}", kSummaryPath))
             ? format_response("200 OK", body_)
             : format_response("503 Service Unavailable", "the etcd member waits for the others");
     co_await asio::async_write(*stream, asio::buffer(response), asio::use_awaitable);
+    for (size_t index = 0; index < is_answered_.size(); ++index) {
+      if (request.starts_with(fmt::format("GET {} ", make_summary_path(index)))) {
+        is_answered_[index] = true;
+      }
+    }
     co_await stream->async_shutdown(asio::use_awaitable);
   }
 
   const std::string body_;
+  std::vector<std::atomic<bool>> is_answered_;  // By member index.
   asio::ssl::context tls_{asio::ssl::context::tlsv13_server};
   asio::io_context context_;
   tcp::acceptor acceptor_;
@@ -83,12 +104,26 @@ class AsioPositionServer : public PositionServer {
 
 }  // namespace
 
-Result<std::unique_ptr<PositionServer>> PositionServer::start(const EtcdOptions& options,
-                                                              LogPosition position) try {
+std::string make_summary_path(size_t reader_index) {
+  return fmt::format("{}?reader={}", kSummaryPath, reader_index);
+}
+
+std::optional<DataSummary> decode_summary(const Json& document) try {
+  return DataSummary{.log = {.position = {document.at("term"), document.at("index")},
+                             .last_revision = document.at("last_revision"),
+                             .committed_revision = document.at("committed_revision")},
+                     .is_catching_up = document.at("is_catching_up"),
+                     .is_restored = document.at("is_restored")};
+} catch (const Json::exception&) {
+  return std::nullopt;
+}
+
+Result<std::unique_ptr<SummaryServer>> SummaryServer::start(const EtcdOptions& options,
+                                                            const DataSummary& data) try {
   const auto address = parse_address(options.get_local_member().client_address);
   SEAMFS_RETURN_IF_ERROR(address);
   const tcp::endpoint endpoint(asio::ip::make_address(address->host), address->port);
-  return std::make_unique<AsioPositionServer>(options, endpoint, position);
+  return std::make_unique<AsioSummaryServer>(options, endpoint, data);
 } catch (const std::exception& error) {
   const auto* system_error = dynamic_cast<const std::system_error*>(&error);
   const bool is_in_use = system_error && system_error->code() == asio::error::address_in_use;

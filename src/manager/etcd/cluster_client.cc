@@ -1,0 +1,203 @@
+#include "manager/etcd/cluster_client.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
+#include "manager/etcd/summary_server.h"
+#include "manager/service/keys.h"
+
+namespace seamfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kQueryTimeout = 700ms;
+constexpr Duration kChangeTimeout = 3s;
+
+std::string get_peer_url(const EtcdMember& member) { return "https://" + member.peer_address; }
+
+// The gateway omits fields that have their default value.
+std::string get_string(const Json& document, const char* pointer) {
+  const Json::json_pointer path(pointer);
+  return document.contains(path) && document[path].is_string() ? document[path] : "";
+}
+
+// The gateway encodes 64-bit integers as strings.
+uint64_t get_integer(const Json& document, const char* pointer) {
+  uint64_t value = 0;
+  return absl::SimpleAtoi(get_string(document, pointer), &value) ? value : 0;
+}
+
+}  // namespace
+
+MemberProbe EtcdClusterClient::probe_member(const EtcdMember& member) {
+  return send_probe(member, kSummaryPath, false);
+}
+
+MemberProbe EtcdClusterClient::probe_peer(const EtcdMember& member, bool was_stopped) {
+  return send_probe(member, make_summary_path(options_.member_index), was_stopped);
+}
+
+MemberProbe EtcdClusterClient::send_probe(const EtcdMember& member, std::string_view summary_path,
+                                          bool was_stopped) {
+  using Kind = MemberProbe::Kind;
+  const auto entries = list_entries(member);
+  if (entries) {
+    if (was_stopped) return {.kind = Kind::kRunning};
+    auto head = read_head(member);
+    if (!head) return {.kind = Kind::kRunning};
+    return {.kind = Kind::kServing, .head = std::move(*head)};
+  }
+  if (entries.error().code != ECONNREFUSED) return {};
+  const auto summary = client_.send_request(member.client_address, summary_path, {}, kQueryTimeout);
+  const auto data = summary ? decode_summary(*summary) : std::nullopt;
+  return {.kind = data ? Kind::kStopped : Kind::kUnreachable, .data = data};
+}
+
+Result<metadata::Head> EtcdClusterClient::read_head(const EtcdMember& member) {
+  const auto response =
+      client_.send_request(member.client_address, "/v3/kv/range",
+                           Json::object({{"key", absl::Base64Escape(keys::kHead)}}), kQueryTimeout);
+  SEAMFS_RETURN_IF_ERROR(response);
+  std::string value;
+  metadata::Head head;
+  if (!absl::Base64Unescape(get_string(*response, "/kvs/0/value"), &value) ||
+      !head.ParseFromString(value)) {
+    return make_error(EBADMSG, "{} returned a corrupt head record", member.name);
+  }
+  return head;
+}
+
+Result<EtcdClusterClient::MemberStatus> EtcdClusterClient::read_status(const EtcdMember& member) {
+  const auto response = client_.send_request(member.client_address, "/v3/maintenance/status",
+                                             Json::object(), kQueryTimeout);
+  SEAMFS_RETURN_IF_ERROR(response);
+  const uint64_t id = get_integer(*response, "/header/member_id");
+  return MemberStatus{.id = id,
+                      .term = get_integer(*response, "/raftTerm"),
+                      .etcd_revision = get_integer(*response, "/header/revision"),
+                      .database_bytes = get_integer(*response, "/dbSize"),
+                      .used_bytes = get_integer(*response, "/dbSizeInUse"),
+                      .is_leader = id == get_integer(*response, "/leader"),
+                      .has_space_alarm = response->contains("errors") &&
+                                         response->at("errors").dump().contains("NOSPACE")};
+}
+
+Result<uint64_t> EtcdClusterClient::read_quota_bytes(const EtcdMember& member) {
+  const auto metrics = HttpClient(options_.tls, HttpClient::Protocol::kHttp1)
+                           .send_request(member.client_address, "/metrics", "", kQueryTimeout);
+  SEAMFS_RETURN_IF_ERROR(metrics);
+  for (absl::string_view line : absl::StrSplit(*metrics, '\n')) {
+    double value = 0;
+    if (absl::ConsumePrefix(&line, "etcd_server_quota_backend_bytes ") &&
+        absl::SimpleAtod(line, &value) && value > 0) {
+      return static_cast<uint64_t>(value);
+    }
+  }
+  return make_error(EIO, "the metrics of {} lack its quota", member.name);
+}
+
+// The client address is not served before the first quorum, but the peer address is.
+Result<std::vector<EtcdClusterClient::Entry>> EtcdClusterClient::list_entries(
+    const EtcdMember& source) try {
+  const auto response = client_.send_request(source.peer_address, "/members", {}, kQueryTimeout);
+  SEAMFS_RETURN_IF_ERROR(response);
+  std::vector<Entry> entries;
+  for (const Json& member : *response) {
+    entries.push_back({.id = member.at("id"),
+                       .peer_url = member.at("peerURLs").at(0),
+                       .is_learner = member.value("isLearner", false)});
+  }
+  return entries;
+} catch (const Json::exception& error) {
+  return make_error(EIO, "{} returned a malformed member list: {}", source.name, error.what());
+}
+
+Result<std::vector<EtcdMember>> EtcdClusterClient::list_current_members() {
+  for (const EtcdMember& source : options_.members) {
+    const auto entries = list_entries(source);
+    if (!entries || entries->empty()) continue;
+    std::vector<EtcdMember> members = options_.members;
+    std::erase_if(members, [&entries](const EtcdMember& member) {
+      return std::ranges::count(*entries, get_peer_url(member), &Entry::peer_url) == 0;
+    });
+    return members;
+  }
+  return make_error(EAGAIN, "no other member runs");
+}
+
+Status EtcdClusterClient::prepare_rejoin() {
+  const EtcdMember* leader = nullptr;
+  const EtcdMember* follower = nullptr;
+  uint64_t follower_id = 0;
+  uint64_t term = 0;
+  for (const EtcdMember& member : options_.members) {
+    if (&member == &options_.get_local_member()) continue;
+    const auto status = read_status(member);
+    SEAMFS_RETURN_IF_ERROR(status);
+    (status->is_leader ? leader : follower) = &member;
+    if (!status->is_leader) follower_id = status->id;
+    term = std::max(term, status->term);
+  }
+  if (leader == nullptr || follower == nullptr) {
+    return make_error(EAGAIN, "the other members are electing a leader");
+  }
+  SEAMFS_RETURN_IF_ERROR(restore_local_vote(*leader));
+  SEAMFS_RETURN_IF_ERROR(send_change(*leader, "/v3/maintenance/transfer-leadership",
+                                     Json::object({{"targetID", std::to_string(follower_id)}})));
+  // A leader answers a linearizable read only after it has committed an entry of its term.
+  SEAMFS_RETURN_IF_ERROR(read_head(*follower));
+  const auto status = read_status(*follower);
+  SEAMFS_RETURN_IF_ERROR(status);
+  if (status->term <= term) return make_error(EAGAIN, "etcd is still in term={}", term);
+  return {};
+}
+
+// Version 0.1.0 replaced a restarted member by a learner, and may have been stopped meanwhile.
+Status EtcdClusterClient::restore_local_vote(const EtcdMember& leader) {
+  const auto entries = list_entries(leader);
+  SEAMFS_RETURN_IF_ERROR(entries);
+  const std::string url = get_peer_url(options_.get_local_member());
+  if (const auto entry = std::ranges::find(*entries, url, &Entry::peer_url);
+      entry != entries->end()) {
+    if (!entry->is_learner) return {};
+    SEAMFS_RETURN_IF_ERROR(send_change(leader, "/v3/cluster/member/remove",
+                                       Json::object({{"ID", std::to_string(entry->id)}})));
+  }
+  return send_change(leader, "/v3/cluster/member/add",
+                     Json::object({{"peerURLs", Json::array({url})}}));
+}
+
+Status EtcdClusterClient::compact_history(const EtcdMember& member, uint64_t etcd_revision) {
+  return send_change(
+      member, "/v3/kv/compaction",
+      Json::object({{"revision", std::to_string(etcd_revision)}, {"physical", true}}));
+}
+
+Status EtcdClusterClient::defragment_database(const EtcdMember& member) {
+  return send_change(member, "/v3/maintenance/defragment", Json::object());
+}
+
+Status EtcdClusterClient::clear_space_alarms(const EtcdMember& member) {
+  constexpr std::string_view kPath = "/v3/maintenance/alarm";
+  const auto response =
+      client_.send_request(member.client_address, kPath, Json::object(), kChangeTimeout);
+  SEAMFS_RETURN_IF_ERROR(response);
+  if (!response->contains("alarms")) return {};
+  for (Json alarm : response->at("alarms")) {
+    if (get_string(alarm, "/alarm") != "NOSPACE") continue;
+    alarm["action"] = "DEACTIVATE";
+    SEAMFS_RETURN_IF_ERROR(send_change(member, kPath, alarm));
+  }
+  return {};
+}
+
+Status EtcdClusterClient::send_change(const EtcdMember& member, std::string_view path,
+                                      const Json& body) {
+  SEAMFS_RETURN_IF_ERROR(client_.send_request(member.client_address, path, body, kChangeTimeout));
+  return {};
+}
+
+}  // namespace seamfs

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "manager/etcd/json_client.h"
+#include "manager/etcd/options.h"
+#include "manager/etcd/start_decision.h"
+
+namespace seamfs {
+
+// Blocking administrative requests to etcd's members. Not thread-safe.
+class EtcdClusterClient {
+ public:
+  struct MemberStatus {
+    uint64_t id = 0;
+    uint64_t term = 0;
+    uint64_t etcd_revision = 0;  // Unrelated to Head.revision.
+    uint64_t database_bytes = 0;
+    uint64_t used_bytes = 0;  // Without the free pages of the database.
+    bool is_leader = false;
+    bool has_space_alarm = false;  // Of any member. etcd then refuses all writes.
+  };
+
+  explicit EtcdClusterClient(const EtcdOptions& options)
+      : options_(options), client_(options.tls) {}
+
+  MemberProbe probe_member(const EtcdMember& member);
+  // Also tells the supervisor of a stopped `member` that the local supervisor has its summary.
+  // A member that `was_stopped` at the previous probe is not asked for its head, because that
+  // request would time out before its first quorum.
+  MemberProbe probe_peer(const EtcdMember& member, bool was_stopped);
+  // A linearizable read. Fails unless `member` has a quorum and has caught up.
+  Result<metadata::Head> read_head(const EtcdMember& member);
+  Result<MemberStatus> read_status(const EtcdMember& member);
+  Result<uint64_t> read_quota_bytes(const EtcdMember& member);
+
+  // Returns the members as a running peer knows them. Needs no quorum.
+  Result<std::vector<EtcdMember>> list_current_members();
+  // Makes the other members elect a new leader while the local one is stopped. Each of them then
+  // has every committed entry, and none relies on an earlier vote or acknowledgement of it.
+  Status prepare_rejoin();
+
+  Status compact_history(const EtcdMember& member, uint64_t etcd_revision);
+  // `member` answers no request meanwhile.
+  Status defragment_database(const EtcdMember& member);
+  Status clear_space_alarms(const EtcdMember& member);
+
+ private:
+  struct Entry {
+    uint64_t id = 0;
+    std::string peer_url;
+    bool is_learner = false;
+  };
+
+  MemberProbe send_probe(const EtcdMember& member, std::string_view summary_path, bool was_stopped);
+  Result<std::vector<Entry>> list_entries(const EtcdMember& source);
+  Status restore_local_vote(const EtcdMember& leader);
+  Status send_change(const EtcdMember& member, std::string_view path, const Json& body);
+
+  const EtcdOptions& options_;
+  JsonClient client_;
+};
+
+}  // namespace seamfs

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "manager/etcd/options.h"
+#include "manager/etcd/start_decision.h"
+
+namespace seamfs {
+
+// The data directory of the local etcd member:
+//   member/           etcd's files
+//   member.previous/  the data that was moved aside, until the member has caught up
+//   member.kept-N/    data that is not known to be contained in the cluster's history
+//   identity          the inode number and creation time of the directory, which a copy lacks
+// All changes are durable. Those of member/ require that the member is stopped.
+class EtcdDirectory {
+ public:
+  explicit EtcdDirectory(const EtcdOptions& options)
+      : path_(options.data_directory), member_count_(options.members.size()) {}
+
+  [[nodiscard]] DataSummary read_summary() const;
+  [[nodiscard]] bool is_catching_up() const;
+
+  // Leaves the member without a log, and catching up.
+  Status move_data_aside();
+  // Leaves the member without any file. Requires that it has no readable log.
+  Status prepare_bootstrap();
+  // Clears DataSummary::is_restored.
+  Status record_identity();
+  // Ends the catching up of a member that serves `head`, and deletes the redundant copies.
+  Status finish_catch_up(const metadata::Head& head);
+
+ private:
+  // Renames `copy` to an unused member.kept-N. Throws filesystem_error.
+  void keep_copy(const std::filesystem::path& copy) const;
+
+  const std::filesystem::path path_;
+  const size_t member_count_;
+};
+
+}  // namespace seamfs
