@@ -4,6 +4,7 @@
 
 #include "tools/bench/survey.h"
 #include "tools/command/command.h"
+#include "tools/command/numbers.h"
 
 namespace seamfs::bench {
 namespace {
@@ -21,13 +22,6 @@ int print_report(const Json& report, bool prints_json) {
   return report["wrong_bytes"] == 0 && report["errors"] == 0 ? 0 : 1;
 }
 
-CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& value,
-                             const std::string& description) {
-  return command.add_option(name, value, description)
-      ->transform(CLI::AsSizeValue(true).description(""))
-      ->type_name("BYTES");
-}
-
 void add_slice_option(CLI::App& command, const std::string& name, std::optional<IndexRange>& slice,
                       const std::string& description) {
   command
@@ -35,7 +29,7 @@ void add_slice_option(CLI::App& command, const std::string& name, std::optional<
           name, [&slice](const auto& bounds) { slice = {bounds.first, bounds.second}; },
           description)
       ->delimiter(':')
-      ->type_name("BEGIN:END");
+      ->option_text("BEGIN:END");
 }
 
 void add_layout_options(CLI::App& command, SurveyArguments& arguments) {

@@ -1,0 +1,1 @@
+seamfs_add_test(command_test seamfs_command)
