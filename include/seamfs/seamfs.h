@@ -63,7 +63,10 @@ typedef struct seamfs_statistics {
 /* `options` may be NULL. */
 int seamfs_connect(const char* cluster_file, const seamfs_options* options, seamfs_client** client);
 /* Saves and closes the files that are still open, waiting at most 30 s. No other call on the
- * client may be in progress. */
+ * client may be in progress. Fails if writes to one of them may be lost, and frees `client` also
+ * then. exit() does the same for each remaining client, and reports a failure on stderr. */
+int seamfs_disconnect_checked(seamfs_client* client);
+/* As seamfs_disconnect_checked, without a result. Accepts NULL. */
 void seamfs_disconnect(seamfs_client* client);
 /* Describes the last failure of a call on this thread. */
 const char* seamfs_get_error_message(void);

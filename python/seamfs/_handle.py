@@ -39,7 +39,7 @@ class Handle:
         with self as address:
             return check_result(function(address, *arguments))
 
-    def close(self, free: Callable[[int], int | None]) -> None:
+    def close(self, free: Callable[[int], int]) -> None:
         """Calls `free(pointer)` once. A child process leaves its parent's objects alone."""
         if os.getpid() != self._process_id:
             return
@@ -48,4 +48,4 @@ class Handle:
                 return
             self.is_closed = True
             self._is_unused.wait_for(lambda: self._use_count == 0)
-        check_result(free(self._address) or 0)
+        check_result(free(self._address))

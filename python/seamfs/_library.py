@@ -81,7 +81,7 @@ Statistics = c_uint64 * 24
 _TRANSFER = (c_void_p, c_void_p, c_size_t, c_uint64)
 _SIGNATURES: dict[str, tuple[type | None, tuple[type, ...]]] = {
     "connect": (c_int, (c_char_p, c_void_p, c_void_p)),
-    "disconnect": (None, (c_void_p,)),
+    "disconnect_checked": (c_int, (c_void_p,)),
     "get_error_message": (c_char_p, ()),
     "get_statistics": (c_int, (c_void_p, c_void_p)),
     "open": (c_int, (c_void_p, c_char_p, c_int, c_uint32, c_void_p)),

@@ -78,7 +78,7 @@ class Client:
         """Saves and closes the open files, then disconnects. Also runs at interpreter exit."""
         atexit.unregister(self.close)
         with contextlib.ExitStack() as cleanup:
-            cleanup.callback(self._handle.close, self._library.seamfs_disconnect)
+            cleanup.callback(self._handle.close, self._library.seamfs_disconnect_checked)
             for file in list(self._files):
                 cleanup.callback(file.close)
 

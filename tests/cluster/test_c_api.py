@@ -25,6 +25,7 @@ from c_library import (
     write,
 )
 from local_cluster import LIBRARY, RECORD_SIZE, run_seamfs, wait_until
+from seamfs._library import Options
 
 MIB = 1 << 20
 OTHER_USER = 54321
@@ -273,7 +274,7 @@ def test_eviction_fails_old_handles_and_spares_new_ones(cluster, client, unique_
 
 
 def run_program(cluster, path, script):
-    """Runs Python code in a new process that has `client`, and `path` open as `file`."""
+    """Runs Python code in a new process with `client`, and `path` as `file`. Returns stderr."""
     prologue = """
 import ctypes, errno, os, signal, sys
 from c_library import LIBRARY, call, open_file, write
@@ -286,7 +287,11 @@ assert call("fsync", file) == 0
     command = [sys.executable, "-c", prologue + script, cluster.client_file, path]
     # With a fixed threshold, free() unmaps large blocks, so a use after free is a crash.
     variables = {"PYTHONPATH": os.pathsep.join(sys.path), "MALLOC_MMAP_THRESHOLD_": "65536"}
-    subprocess.run(command, env=os.environ | variables, check=True, timeout=120)
+    result = subprocess.run(
+        command, env=os.environ | variables, check=False, timeout=120, stderr=subprocess.PIPE
+    )
+    assert result.returncode == 0, result.stderr
+    return result.stderr.decode()
 
 
 def test_exit_handler_can_disconnect(cluster, client, unique_name):
@@ -296,6 +301,67 @@ write(file, b" second", 5)
 """
     run_program(cluster, unique_name, script)
     assert read(open_file(client, unique_name), 100, 0) == b"first second"
+
+
+def test_exit_saves_writes_and_releases_locks(cluster, client, unique_name):
+    script = f"""
+assert call("lock", file, {fcntl.F_WRLCK}, 0, 0, 1) == 0
+for index in range(32):
+    write(file, b"r" * {RECORD_SIZE}, index * 400 * {RECORD_SIZE})
+ctypes.CDLL(None).exit(0)
+"""
+    assert run_program(cluster, unique_name, script) == ""
+    file = open_file(client, unique_name)
+    assert call("lock", file, fcntl.F_WRLCK, 0, 0, 1) == 0
+    for index in range(32):
+        assert read(file, RECORD_SIZE, index * 400 * RECORD_SIZE) == b"r" * RECORD_SIZE
+
+
+@pytest.mark.parametrize("disconnects", [False, True])
+def test_exit_and_disconnect_report_a_loss(cluster, unique_name, disconnects):
+    script = f"""
+import json
+from local_cluster import run_seamfs, wait_until
+for entry in json.loads(run_seamfs("clients", sys.argv[1], "--json").stdout):
+    if entry["process_id"] == os.getpid():
+        run_seamfs("evict", {str(cluster.admin_file)!r}, entry["session"])
+wait_until(lambda: call("pwrite", file, b"lost", 4, 0) == -errno.EIO)
+if {disconnects}:
+    assert call("disconnect_checked", client) == -errno.EIO
+"""
+    assert ("not saved at exit" in run_program(cluster, unique_name, script)) != disconnects
+
+
+def test_child_can_connect_after_fork_during_a_connect(cluster, unique_name):
+    script = """
+import threading, time
+def reconnect():
+    other = ctypes.c_void_p()
+    result = call("connect", sys.argv[1], None, ctypes.byref(other))
+    return result or call("disconnect_checked", other)
+def reconnect_forever():
+    while True:
+        reconnect()
+threading.Thread(target=reconnect_forever, daemon=True).start()
+for index in range(100):
+    time.sleep(index % 30 / 10000)
+    if os.fork() == 0:
+        signal.alarm(60)
+        os._exit(reconnect() != 0)
+    assert os.wait()[1] == 0
+os._exit(0)
+"""
+    run_program(cluster, unique_name, script)
+
+
+def test_oversized_fields_do_not_disturb_the_session(cluster, unique_name):
+    client = ctypes.c_void_p()
+    options = Options(node_name=b"n" * 200_000)
+    assert call("connect", cluster.client_file, byref(options), byref(client)) == 0
+    assert call("symlink", client, "t" * 200_000, unique_name) == -errno.ENAMETOOLONG
+    assert call("symlink", client, "t" * 4095, unique_name) == 0
+    assert call("rename", client, unique_name, "n" * 200_000) == -errno.ENAMETOOLONG
+    assert call("disconnect_checked", client) == 0
 
 
 def test_forked_child_cannot_use_or_end_the_parents_session(cluster, client, unique_name):

@@ -34,7 +34,7 @@ BlockingClient::~BlockingClient() {
 }
 
 Status BlockingClient::disconnect() {
-  return std::exchange(is_connected_, false) ? call(&Client::disconnect) : Status{};
+  return is_connected_.exchange(false) ? call(&Client::disconnect) : Status{};
 }
 
 Status BlockingClient::write(HandleId handle, uint64_t offset, std::span<const std::byte> bytes) {

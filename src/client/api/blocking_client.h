@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <span>
 #include <stop_token>
 #include <tuple>
@@ -59,7 +60,7 @@ class BlockingClient {
  private:
   std::unique_ptr<Transport> transport_;
   Client client_;
-  bool is_connected_ = false;
+  std::atomic<bool> is_connected_ = false;
 };
 
 }  // namespace seamfs

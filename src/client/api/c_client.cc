@@ -1,5 +1,7 @@
 // The C API: connection, errors and statistics.
 #include "client/api/c_objects.h"
+#include "client/api/exit_handler.h"
+#include "shared/common/fork_guard.h"
 #include "shared/common/thread_instance.h"
 
 namespace seamfs {
@@ -25,6 +27,7 @@ Status apply_options(const seamfs_options& options, ClientOptions& output) {
 }  // namespace
 
 int report_error(const Error& error) {
+  block_during_exit();
   get_thread_instance<LastError>().message = error.message;
   return -error.code;
 }
@@ -36,13 +39,25 @@ using namespace seamfs;
 int seamfs_connect(const char* cluster_file, const seamfs_options* options,
                    seamfs_client** client) {
   return run_c_call({cluster_file, static_cast<void*>(client)}, [&]() -> Status {
-    auto config = load_client_config(cluster_file);
+    auto config = [&] {
+      const ForkGuard fork_guard;
+      return load_client_config(cluster_file);
+    }();
     SEAMFS_RETURN_IF_ERROR(config);
     if (options != nullptr) SEAMFS_RETURN_IF_ERROR(apply_options(*options, config->client));
     auto connected = BlockingClient::connect(*config);
     SEAMFS_RETURN_IF_ERROR(connected);
-    *client = new seamfs_client{.client = std::move(*connected)};
+    const std::shared_ptr<BlockingClient> shared = std::move(*connected);
+    disconnect_at_exit(shared);
+    *client = new seamfs_client{.client = shared};
     return {};
+  });
+}
+
+int seamfs_disconnect_checked(seamfs_client* client) {
+  return run_c_call({client}, [&] {
+    const std::unique_ptr<seamfs_client> owned(client);
+    return owned->client->disconnect();
   });
 }
 

@@ -20,8 +20,8 @@ struct seamfs_file {
 };
 
 struct seamfs_client {
-  std::unique_ptr<seamfs::BlockingClient> client;
-  std::mutex mutex;  // Guards `files`.
+  std::shared_ptr<seamfs::BlockingClient> client;  // Shared with a running exit handler.
+  std::mutex mutex;                                // Guards `files`.
   std::unordered_map<seamfs::HandleId, std::unique_ptr<seamfs_file>> files;
   seamfs::ForkDetector fork_detector;
 };

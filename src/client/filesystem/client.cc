@@ -8,11 +8,6 @@
 #include "client/filesystem/session_keeper.h"
 
 namespace seamfs {
-namespace {
-
-constexpr std::chrono::seconds kDisconnectTimeout{30};
-
-}  // namespace
 
 FileLayout get_file_layout(const wire::Inode& inode) { return decode_layout(inode.layout()); }
 

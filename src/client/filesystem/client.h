@@ -8,13 +8,14 @@
 
 #include "client/data/data_client.h"
 #include "shared/protocol/control.pb.h"
+#include "shared/protocol/limits.h"
 
 namespace seamfs {
 
 class InodeCache;
 class SessionKeeper;
 
-inline constexpr size_t kMaxNameBytes = 255;
+inline constexpr std::chrono::seconds kDisconnectTimeout{30};
 
 // The inode's modification and change times include the file's writes.
 struct FileAttributes {

@@ -34,6 +34,10 @@ Status validate_request(const Request& request) {
     return make_error(ENAMETOOLONG, "name has {} bytes, the limit is {}", name_bytes,
                       kMaxNameBytes);
   }
+  if (const size_t size = request.create().symlink_target().size(); size > kMaxSymlinkBytes) {
+    return make_error(ENAMETOOLONG, "link target has {} bytes, the limit is {}", size,
+                      kMaxSymlinkBytes);
+  }
   if (request.truncate().size() > kMaxFileBytes) {
     return make_error(EFBIG, "size {} exceeds the limit of {}", request.truncate().size(),
                       kMaxFileBytes);
@@ -241,6 +245,10 @@ void Client::get_capacity(Callback<Capacity> callback) {
 }
 
 void Client::list_sessions(std::vector<SessionId> sessions, Callback<wire::SessionList> callback) {
+  if (sessions.size() > kMaxListedSessions) {
+    return make_deferred(runtime_, std::move(callback))(
+        make_error(E2BIG, "session_count={} exceeds {}", sessions.size(), kMaxListedSessions));
+  }
   wire::ManagerRequest request;
   request.mutable_list_sessions()->mutable_sessions()->Add(sessions.begin(), sessions.end());
   sessions_->call(std::move(request), {.is_repeatable = true},

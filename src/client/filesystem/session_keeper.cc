@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "shared/protocol/conversions.h"
+#include "shared/protocol/limits.h"
 
 namespace seamfs {
 namespace {
@@ -142,7 +143,7 @@ void SessionKeeper::send_session_request() {
     request.mutable_renew_session();
   } else {
     wire::OpenSession& open = *request.mutable_open_session();
-    open.set_node_name(options_.node_name);
+    open.set_node_name(options_.node_name.substr(0, kMaxNodeNameBytes));
     open.set_process_id(options_.process_id);
     open.set_nonce(open_nonce_);
   }

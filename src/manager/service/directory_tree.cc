@@ -3,12 +3,11 @@
 #include <sys/stat.h>
 
 #include "manager/service/keys.h"
+#include "shared/protocol/limits.h"
 
 namespace seamfs {
 namespace {
 
-constexpr size_t kMaxNameBytes = 255;
-constexpr size_t kMaxSymlinkBytes = 4095;
 constexpr uint32_t kMaxListedEntries = 1000;
 
 Status validate_name(const std::string& name) {

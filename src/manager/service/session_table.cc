@@ -4,6 +4,7 @@
 
 #include "manager/service/keys.h"
 #include "shared/common/test_hooks.h"
+#include "shared/protocol/limits.h"
 
 namespace seamfs {
 namespace {
@@ -12,8 +13,6 @@ using namespace std::chrono_literals;
 
 constexpr size_t kMaxSessionCount = 20'000;
 constexpr uint64_t kSessionHistoryLength = 1'000'000;
-constexpr size_t kMaxNodeNameBytes = 255;
-constexpr int kMaxListedSessions = 2000;
 // Longer than the interval of a live client's renewals, which therefore cause no write.
 constexpr Duration kMinSavedSilence = 2s;
 // A new leader gives a client at least this long to find it.

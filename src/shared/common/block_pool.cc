@@ -1,5 +1,6 @@
 #include "shared/common/block_pool.h"
 
+#include <pthread.h>
 #include <sys/mman.h>
 
 #include "shared/common/arithmetic.h"
@@ -81,6 +82,18 @@ bool BlockPool::is_whole_region(std::byte* begin, size_t size) const {
   if (size < kRegionBytes) return false;
   const auto region = regions_.find(begin);
   return region != regions_.end() && region->second == size;
+}
+
+BlockPool& get_block_pool() {
+  constexpr size_t kMaxEmptyBytes = 256 * kMiB;
+  // Never destroyed: other threads may release buffers while the process exits.
+  static auto* const pool = [] {
+    // The child of a fork() may create its own client, so it must not inherit a locked pool.
+    const auto unlock_pool = [] { get_block_pool().unlock(); };
+    pthread_atfork([] { get_block_pool().lock(); }, unlock_pool, unlock_pool);
+    return new BlockPool(kMaxEmptyBytes);
+  }();
+  return *pool;
 }
 
 }  // namespace seamfs

@@ -53,4 +53,7 @@ class BlockPool {
   size_t empty_bytes_ = 0;
 };
 
+// Returns the pool of this process's buffers.
+BlockPool& get_block_pool();
+
 }  // namespace seamfs

@@ -1,7 +1,6 @@
 #include "shared/common/buffer.h"
 
 #include <isa-l/crc.h>
-#include <pthread.h>
 
 #include <cstdlib>
 #include <cstring>
@@ -17,18 +16,6 @@ constexpr size_t kMinPooledBytes = SIZE_MAX;  // The pool would hide a use after
 #else
 constexpr size_t kMinPooledBytes = 32 * kKiB;
 #endif
-
-BlockPool& get_block_pool() {
-  constexpr size_t kMaxEmptyBytes = 256 * kMiB;
-  // Never destroyed: other threads may release buffers while the process exits.
-  static auto* const pool = [] {
-    // The child of a fork() may create its own client, so it must not inherit a locked pool.
-    const auto unlock_pool = [] { get_block_pool().unlock(); };
-    pthread_atfork([] { get_block_pool().lock(); }, unlock_pool, unlock_pool);
-    return new BlockPool(kMaxEmptyBytes);
-  }();
-  return *pool;
-}
 
 }  // namespace
 

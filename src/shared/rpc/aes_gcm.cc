@@ -115,6 +115,7 @@ class IpsecAesGcm final : public AesGcm {
 }  // namespace
 
 std::unique_ptr<AesGcm> AesGcm::create(const Key& key, Direction direction) {
+  const ForkGuard fork_guard;
 #ifdef SEAMFS_HAS_IPSEC_MB
   static const IpsecFunctions functions = select_ipsec_functions();
   if (functions.expand_key != nullptr) {

@@ -1,8 +1,12 @@
 #include "shared/rpc/event_loop.h"
 
+#include <openssl/crypto.h>
+
 #include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
 #include <csignal>
+
+#include "shared/common/fork_guard.h"
 
 namespace seamfs::rpc {
 
@@ -17,6 +21,8 @@ EventLoop::EventLoop(const std::string& thread_name) {
     pthread_setname_np(pthread_self(), thread_name.c_str());
     const auto work_guard = asio::make_work_guard(context_);
     context_.run();
+    const ForkGuard fork_guard;
+    OPENSSL_thread_stop();
   });
   pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
 }

@@ -7,20 +7,26 @@
 #include <memory>
 #include <string>
 
+#include "shared/common/fork_guard.h"
 #include "shared/common/result.h"
 #include "shared/protocol/network.h"
 
 namespace seamfs::rpc {
 
 struct OpensslDeleter {
-  void operator()(BIO* bio) const { BIO_free(bio); }
-  void operator()(EVP_CIPHER_CTX* context) const { EVP_CIPHER_CTX_free(context); }
-  void operator()(EVP_PKEY* key) const { EVP_PKEY_free(key); }
-  void operator()(SSL* session) const { SSL_free(session); }
-  void operator()(SSL_CTX* context) const { SSL_CTX_free(context); }
-  void operator()(X509* certificate) const { X509_free(certificate); }
-  void operator()(X509_EXTENSION* extension) const { X509_EXTENSION_free(extension); }
-  void operator()(X509_STORE_CTX* context) const { X509_STORE_CTX_free(context); }
+  void operator()(auto* object) const {
+    const ForkGuard fork_guard;
+    free_object(object);
+  }
+
+  static void free_object(BIO* bio) { BIO_free(bio); }
+  static void free_object(EVP_CIPHER_CTX* context) { EVP_CIPHER_CTX_free(context); }
+  static void free_object(EVP_PKEY* key) { EVP_PKEY_free(key); }
+  static void free_object(SSL* session) { SSL_free(session); }
+  static void free_object(SSL_CTX* context) { SSL_CTX_free(context); }
+  static void free_object(X509* certificate) { X509_free(certificate); }
+  static void free_object(X509_EXTENSION* extension) { X509_EXTENSION_free(extension); }
+  static void free_object(X509_STORE_CTX* context) { X509_STORE_CTX_free(context); }
 };
 
 template <typename T>

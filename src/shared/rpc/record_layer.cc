@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "shared/common/fork_guard.h"
+
 namespace seamfs::rpc {
 namespace {
 
@@ -18,6 +20,7 @@ constexpr std::array kKeyUpdate{std::byte{24}, std::byte{0}, std::byte{0}, std::
 // HKDF-Expand-Label with an empty context (RFC 8446, section 7.1), for one block of output.
 template <size_t kSize>
 std::array<std::byte, kSize> expand_label(const TrafficSecret& secret, std::string_view label) {
+  const ForkGuard fork_guard;
   const std::string full_label = fmt::format("tls13 {}", label);
   std::string info{0, kSize, static_cast<char>(full_label.size())};
   info += full_label;

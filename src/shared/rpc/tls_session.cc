@@ -88,6 +88,7 @@ Result<OpensslPointer<SSL_CTX>> create_configured_context() {
 }  // namespace
 
 Result<OpensslPointer<SSL_CTX>> create_tls_context(const TlsFiles& files) {
+  const ForkGuard fork_guard;
   auto context = create_configured_context();
   SEAMFS_RETURN_IF_ERROR(context);
   const auto authority = read_certificate(files.authority);
@@ -109,12 +110,14 @@ Result<OpensslPointer<SSL_CTX>> create_tls_context(const TlsFiles& files) {
 TlsSession::TlsSession(SSL_CTX& context, int socket, Greeting greeting,
                        std::optional<Role> expected_role)
     : session_(SSL_new(&context)), greeting_(greeting), expected_role_(expected_role) {
+  const ForkGuard fork_guard;
   SEAMFS_CHECK(session_ && SSL_set_fd(session_.get(), socket) == 1);
   SSL_set_app_data(session_.get(), &secrets_);
   (expected_role ? SSL_set_connect_state : SSL_set_accept_state)(session_.get());
 }
 
 Result<TlsSession::Progress> TlsSession::advance_handshake() {
+  const ForkGuard fork_guard;
   // The connecting side reads first, so that it sees the alert if its certificate is refused.
   constexpr std::array kConnectSteps{&TlsSession::authenticate_peer, &TlsSession::receive_greeting,
                                      &TlsSession::send_greeting};

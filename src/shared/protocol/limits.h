@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstddef>
+
+// The limits of the variable-length fields that a client sends to the manager. Clients check them
+// too, because the manager closes a connection that carries an oversized request.
+namespace seamfs {
+
+inline constexpr size_t kMaxNameBytes = 255;
+inline constexpr size_t kMaxSymlinkBytes = 4095;
+inline constexpr size_t kMaxNodeNameBytes = 255;
+inline constexpr int kMaxListedSessions = 2000;
+
+}  // namespace seamfs
