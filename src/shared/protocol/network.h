@@ -6,6 +6,7 @@
 #include "shared/common/buffer.h"
 #include "shared/common/result.h"
 #include "shared/protocol/envelope.pb.h"
+#include "shared/protocol/features.h"
 
 namespace seamfs {
 
@@ -36,6 +37,7 @@ struct ReceivedMessage {
   Buffer payload;
   // Checked outside the runtime lock, in ascending order. May be incomplete.
   std::vector<VerifiedSlice> verified_slices;
+  FeatureSet features = kSupportedFeatures;  // Those that both ends of the connection support.
 };
 
 // Called under the runtime lock, never from within a call to Network.

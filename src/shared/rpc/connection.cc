@@ -59,6 +59,7 @@ void Connection::start(Result<AuthenticatedSocket> socket) {
   if (error) return fail({error.value(), error.message()});
   socket->socket.release();
   peer_role_ = socket->parameters.peer_role;
+  features_ = socket->parameters.features;
   process_requests();
 }
 
@@ -135,7 +136,7 @@ void Connection::read_frames() {
   std::vector<Frame> frames;
   for (int count = 0; count < kMaxTransfersPerTurn && !is_closed_ && !is_paused_; ++count) {
     const Result<bool> has_more = reader_.read_from_socket(socket_.native_handle(), frames);
-    if (!frames.empty()) inbox_.add_frames(id_, peer_role_, std::exchange(frames, {}));
+    if (!frames.empty()) inbox_.add_frames(id_, peer_role_, features_, std::exchange(frames, {}));
     if (!has_more) return fail(has_more.error());
     if (!*has_more) return;
   }

@@ -66,6 +66,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Only for the loop's thread.
   Role peer_role_ = Role::kClient;
+  FeatureSet features_ = 0;
   FrameReader reader_;
   bool is_closed_ = false;
   bool is_waiting_to_read_ = false;

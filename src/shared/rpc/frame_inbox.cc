@@ -10,12 +10,14 @@ constexpr size_t kMaxInboxBytes = kMiB;
 
 }  // namespace
 
-void FrameInbox::add_frames(ConnectionId connection, Role peer_role, std::vector<Frame> frames) {
+void FrameInbox::add_frames(ConnectionId connection, Role peer_role, FeatureSet features,
+                            std::vector<Frame> frames) {
   if (frames_.empty()) loop_.post_task([this] { submit_frames(); });
   for (Frame& frame : frames) {
     payload_bytes_ += frame.payload.size();
     auto verified_slices = verify_slices(frame.header.get_bytes(), frame.payload);
-    frames_.push_back({connection, peer_role, std::move(frame), std::move(verified_slices)});
+    frames_.push_back(
+        {connection, peer_role, features, std::move(frame), std::move(verified_slices)});
   }
   if (payload_bytes_ >= kMaxInboxBytes) submit_frames();
 }
@@ -45,7 +47,8 @@ void FrameInbox::dispatch_frame(ReceivedFrame received, Receiver& receiver) {
   ReceivedMessage message{.connection = received.connection,
                           .peer_role = received.peer_role,
                           .payload = std::move(received.frame.payload),
-                          .verified_slices = std::move(received.verified_slices)};
+                          .verified_slices = std::move(received.verified_slices),
+                          .features = received.features};
   const Status status = decode_frame_header(received.frame.header, message.header);
   if (!status) return receiver.dispatch_failure(received.connection, status.error());
   receiver.dispatch_message(std::move(message));

@@ -23,13 +23,15 @@ class alignas(64) FrameInbox {
   FrameInbox(EventLoop& loop, ThreadedRuntime& runtime, Receiver& receiver)
       : loop_(loop), runtime_(runtime), receiver_(receiver) {}
 
-  void add_frames(ConnectionId connection, Role peer_role, std::vector<Frame> frames);
+  void add_frames(ConnectionId connection, Role peer_role, FeatureSet features,
+                  std::vector<Frame> frames);
   void add_failure(ConnectionId connection, const Error& reason);
 
  private:
   struct ReceivedFrame {
     ConnectionId connection = 0;
     Role peer_role = Role::kClient;
+    FeatureSet features = 0;
     Frame frame;
     std::vector<VerifiedSlice> verified_slices;
   };

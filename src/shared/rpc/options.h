@@ -3,6 +3,8 @@
 #include <filesystem>
 #include <string>
 
+#include "shared/protocol/features.h"
+
 namespace seamfs {
 
 // PEM files.
@@ -19,6 +21,7 @@ struct TransportOptions {
   // Threads for data connections, besides the one for timers and control connections. With 0,
   // that thread serves all connections.
   unsigned data_thread_count = 0;
+  FeatureOffer features;
 };
 
 }  // namespace seamfs

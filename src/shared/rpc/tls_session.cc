@@ -15,7 +15,21 @@ struct EncodedGreeting {
   uint8_t is_data_connection = 0;
   uint8_t encrypt_payload = 1;
   uint8_t endpoint_index = 0;
+  std::array<uint8_t, 7> reserved{};  // Ignored by the receiver.
+  FeatureOffer features;
 };
+static_assert(sizeof(EncodedGreeting) == 32);
+
+Status check_features(const FeatureOffer& own, const FeatureOffer& peer) {
+  if (const FeatureSet missing = own.required & ~peer.supported; missing != 0) {
+    return make_error(EPROTO, "the peer lacks protocol features {:#x}: upgrade the peer", missing);
+  }
+  if (const FeatureSet missing = peer.required & ~own.supported; missing != 0) {
+    return make_error(EPROTO, "the peer requires protocol features {:#x}: upgrade this node",
+                      missing);
+  }
+  return {};
+}
 
 // libssl exports traffic secrets only as key log lines: "LABEL client_random secret".
 void capture_secret(const SSL* session, const char* line) {
@@ -129,6 +143,8 @@ Result<TlsSession::Progress> TlsSession::advance_handshake() {
     auto progress = (this->*steps[step_index_])();
     if (progress != Progress::kDone) return progress;
   }
+  // Both greetings have been sent, so both sides can name the cause.
+  SEAMFS_RETURN_IF_ERROR(check_features(greeting_.features, peer_greeting_.features));
   return Progress::kDone;
 }
 
@@ -139,6 +155,7 @@ SessionParameters TlsSession::get_parameters() const {
       peer_greeting_.encrypt_payload) {
     parameters.secrets = secrets_;
   }
+  parameters.features = greeting_.features.supported & peer_greeting_.features.supported;
   parameters.endpoint_index = peer_greeting_.endpoint_index;
   return parameters;
 }
@@ -163,7 +180,8 @@ Result<TlsSession::Progress> TlsSession::send_greeting() {
   const EncodedGreeting encoded{
       .is_data_connection = greeting_.traffic_class == TrafficClass::kData,
       .encrypt_payload = greeting_.encrypt_payload,
-      .endpoint_index = greeting_.endpoint_index};
+      .endpoint_index = greeting_.endpoint_index,
+      .features = greeting_.features};
   SSL_set_mode(session_.get(), SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
   const int size = SSL_write(session_.get(), &encoded, sizeof(encoded));
   return size > 0 ? Progress::kDone : classify_failure(size);
@@ -177,14 +195,15 @@ Result<TlsSession::Progress> TlsSession::receive_greeting() {
   const bool has_magic =
       size > std::ssize(encoded.magic) && encoded.magic == EncodedGreeting().magic;
   if (has_magic && encoded.version != kProtocolVersion) {
-    return make_error(EPROTO, "the peer has protocol version {}, expected {}", encoded.version,
-                      kProtocolVersion);
+    return make_error(EPROTO, "the peer has protocol version {}, expected {}: upgrade {}",
+                      encoded.version, kProtocolVersion,
+                      encoded.version < kProtocolVersion ? "the peer" : "this node");
   }
   if (!has_magic || size != sizeof(encoded) || SSL_pending(session_.get()) != 0) {
     return make_error(EPROTO, "the peer is not a SeamFS node: malformed greeting");
   }
   peer_greeting_ = {encoded.is_data_connection != 0 ? TrafficClass::kData : TrafficClass::kControl,
-                    encoded.encrypt_payload != 0, encoded.endpoint_index};
+                    encoded.encrypt_payload != 0, encoded.endpoint_index, encoded.features};
   return Progress::kDone;
 }
 

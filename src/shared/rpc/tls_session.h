@@ -17,6 +17,7 @@ struct Greeting {
   TrafficClass traffic_class = TrafficClass::kControl;  // Only from the connecting side.
   bool encrypt_payload = true;
   uint8_t endpoint_index = 0;  // Only from the connecting side.
+  FeatureOffer features;
 };
 
 struct SessionSecrets {
@@ -30,6 +31,7 @@ struct SessionParameters {
   TrafficClass traffic_class = TrafficClass::kControl;
   std::optional<SessionSecrets> secrets;  // Absent if frames travel without TLS.
   uint8_t endpoint_index = 0;             // Only on the accepting side.
+  FeatureSet features = 0;
 };
 
 // Runs the TLS handshake and the exchange of greetings on a non-blocking socket, and reads no
@@ -44,7 +46,7 @@ class TlsSession {
   TlsSession& operator=(const TlsSession&) = delete;
 
   // Fails with EACCES if either side refuses the other's certificate, and with EPROTO if the peer
-  // speaks another protocol or version.
+  // speaks another protocol or version, or if either side lacks a required feature.
   Result<Progress> advance_handshake();
   // Requires Progress::kDone.
   [[nodiscard]] SessionParameters get_parameters() const;

@@ -34,6 +34,7 @@ class TcpTransport final : public Transport, private FrameInbox::Receiver {
   TcpTransport(const TransportOptions& options, std::shared_ptr<SSL_CTX> tls_context,
                ListenerTable* parent_listeners)
       : encrypt_payload_(options.encrypt_payload),
+        features_(options.features),
         tls_context_(std::move(tls_context)),
         loops_(options.data_thread_count),
         listeners_(parent_listeners != nullptr ? *parent_listeners : own_listeners_) {
@@ -44,7 +45,9 @@ class TcpTransport final : public Transport, private FrameInbox::Receiver {
   ~TcpTransport() override { TcpTransport::stop(); }
 
   Result<std::unique_ptr<Transport>> create_child(unsigned data_thread_count) override {
-    return start({.encrypt_payload = encrypt_payload_, .data_thread_count = data_thread_count},
+    return start({.encrypt_payload = encrypt_payload_,
+                  .data_thread_count = data_thread_count,
+                  .features = features_},
                  tls_context_, &listeners_);
   }
 
@@ -105,7 +108,7 @@ class TcpTransport final : public Transport, private FrameInbox::Receiver {
     const EndpointAddress endpoint = split_endpoint_address(address);
     auto handshake = std::make_shared<Handshake>(
         loops_.get_handshake_loop(), *tls_context_,
-        Greeting{traffic_class, encrypt_payload_, endpoint.endpoint_index},
+        Greeting{traffic_class, encrypt_payload_, endpoint.endpoint_index, features_},
         [&loop, connection](Result<AuthenticatedSocket> socket) {
           loop.post_task([connection, socket = std::move(socket)]() mutable {
             connection->start(std::move(socket));
@@ -210,12 +213,14 @@ class TcpTransport final : public Transport, private FrameInbox::Receiver {
   }
 
   const bool encrypt_payload_;
+  const FeatureOffer features_;
   std::shared_ptr<SSL_CTX> tls_context_;
   std::map<const EventLoop*, FrameInbox> inboxes_;
   TransportLoops loops_;
   ThreadedRuntime runtime_{loops_.get_control_loop(), loops_.get_task_loop()};
-  ListenerTable own_listeners_{
-      loops_.get_handshake_loop(), *tls_context_, {.encrypt_payload = encrypt_payload_}};
+  ListenerTable own_listeners_{loops_.get_handshake_loop(),
+                               *tls_context_,
+                               {.encrypt_payload = encrypt_payload_, .features = features_}};
   ListenerTable& listeners_;
 
   // Guarded by the runtime lock.

@@ -29,7 +29,7 @@ class LibsslPeer {
   }
 
   bool exchange_greetings(char version = kProtocolVersion, bool encrypt_payload = true) {
-    const std::array<char, 9> greeting{'S', 'E', 'A', 'M', 'F', version, 1, encrypt_payload, 0};
+    const std::array<char, 32> greeting{'S', 'E', 'A', 'M', 'F', version, 1, encrypt_payload, 0};
     return read_bytes(greeting.size()) && write_bytes(std::as_bytes(std::span(greeting)));
   }
   bool write_bytes(std::span<const std::byte> bytes) {
@@ -141,6 +141,42 @@ TEST_F(TlsTest, RefusesAnotherProtocolVersion) {
   ASSERT_TRUE(peer.exchange_greetings(kProtocolVersion + 1));
   EXPECT_FALSE(peer.read_bytes(1));
   EXPECT_TRUE(server.accepted.empty());
+}
+
+TEST_F(TlsTest, RefusesVersion1AfterAGreetingFromWhichItCanReadTheVersion) {
+  LibsslPeer peer = connect_peer(server, client_files);
+  const std::array<char, 8> greeting{'S', 'E', 'A', 'M', 'F', 1, 1, 1};
+  const auto received = peer.read_bytes(greeting.size());
+  ASSERT_TRUE(received);
+  EXPECT_EQ(std::string_view(reinterpret_cast<const char*>(received->data()), 6), "SEAMF\2");
+  ASSERT_TRUE(peer.read_bytes(SSL_pending(peer.get_session())));
+  peer.write_bytes(std::as_bytes(std::span(greeting)));
+  EXPECT_FALSE(peer.read_bytes(1));
+  EXPECT_TRUE(server.accepted.empty());
+}
+
+TEST_F(TlsTest, BothEndsLearnTheirCommonFeaturesOrTheMissingOnes) {
+  const auto make_node = [this](Role role, FeatureOffer features) {
+    TransportOptions options = make_options(role);
+    options.features = features;
+    return TestNode(options);
+  };
+  TestNode listener = make_node(Role::kServer, {.supported = 0b0111, .required = 0b0001});
+  const std::string address = listener.start_listening();
+
+  TestNode compatible = make_node(Role::kClient, {.supported = 0b1011, .required = 0});
+  compatible.send_message(compatible.connect_to(address), make_header(1));
+  const ReceivedMessage request = listener.messages.pop_value();
+  EXPECT_EQ(request.features, 0b0011);
+  listener.send_message(request.connection, make_header(2));
+  EXPECT_EQ(compatible.messages.pop_value().features, 0b0011);
+
+  TestNode older = make_node(Role::kClient, {.supported = 0, .required = 0});
+  older.connect_to(address);
+  EXPECT_THAT(older.close_reasons.pop_value(), is_error(EPROTO, "0x1: upgrade this node"));
+  TestNode newer = make_node(Role::kClient, {.supported = 0b1111, .required = 0b1001});
+  newer.connect_to(address);
+  EXPECT_THAT(newer.close_reasons.pop_value(), is_error(EPROTO, "0x8: upgrade the peer"));
 }
 
 TEST_F(TlsTest, OverridesSystemDefaultsThatWouldBreakTheRecordLayer) {

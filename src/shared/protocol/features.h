@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+
+namespace seamfs {
+
+// Each bit is an addition to protocol version 2 that a node may use only if its peer has it too.
+// A bit keeps its meaning forever. docs/transport.md says how to add one.
+using FeatureSet = uint64_t;
+
+inline constexpr FeatureSet kSupportedFeatures = 0;
+inline constexpr FeatureSet kRequiredFeatures = 0;
+
+// What a node states in its greeting.
+struct FeatureOffer {
+  FeatureSet supported = kSupportedFeatures;
+  FeatureSet required = kRequiredFeatures;  // A peer that lacks one of these is refused.
+};
+
+}  // namespace seamfs
