@@ -239,10 +239,15 @@ void Client::get_size(const FileLayout& layout, Callback<FileSize> callback) {
 }
 
 void Client::save_writes(InodeId inode, Callback<void> callback) {
-  if (!open_files_.contains(inode)) return callback({});
-  open(inode, on_success<HandleId>(std::move(callback), [this](HandleId handle, auto done) {
-         close(handle, std::move(done));
-       }));
+  // A coherent listing has the holders of all write leases in its range flush.
+  auto list_and_close = [this](HandleId handle, Callback<void> done) {
+    list_extents(handle, kWholeFile, /*is_coherent=*/true,
+                 [this, handle, done = std::move(done)](const auto& listing) mutable {
+                   close(handle, [](const Status&) {});
+                   done(listing ? Status{} : std::unexpected(listing.error()));
+                 });
+  };
+  open(inode, on_success<HandleId>(std::move(callback), std::move(list_and_close)));
 }
 
 }  // namespace seamfs

@@ -77,7 +77,7 @@ class Client {
               Callback<void> callback);
   // Lists the next entries after `previous_name`, in byte order.
   void read_directory(InodeId inode, std::string previous_name, Callback<DirectoryPage> callback);
-  // A new modification time supersedes this client's earlier writes and all saved writes.
+  // A new modification time supersedes the earlier writes of all nodes, which are saved for it.
   void set_attributes(InodeId inode, wire::NamespaceRequest::SetAttributes changes,
                       Callback<void> callback);
   void truncate(InodeId inode, uint64_t size, Callback<void> callback);
@@ -148,7 +148,7 @@ class Client {
   void release_orphan(InodeId inode);
   void get_size(const FileLayout& layout, Callback<FileSize> callback);
   void save_writes(InodeId inode, Callback<void> callback);
-  // Saves this client's writes to the file and returns the time of the newest saved write.
+  // Saves all nodes' writes to the file and returns the time of the newest saved write.
   void get_write_time(InodeId inode, Callback<int64_t> callback);
 
   Runtime& runtime_;
