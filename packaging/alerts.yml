@@ -22,10 +22,13 @@ groups:
         expr: max(seamfs_manager_degraded_groups * seamfs_manager_is_leader) > 0
         for: 10m
         annotations: {summary: "Groups have fewer than three replicas. Run seamfs status."}
+      - alert: SeamfsDiskFailed
+        expr: seamfs_disk_is_failed > 0
+        annotations: {summary: "{{ $labels.directory }} on {{ $labels.instance }} has failed. Run seamfs status."}
       - alert: SeamfsDiskNearlyFull
-        expr: seamfs_server_free_bytes < seamfs_server_stored_bytes / 9
+        expr: seamfs_disk_free_bytes < seamfs_disk_stored_bytes / 9
         for: 1m
-        annotations: {summary: "{{ $labels.instance }} is 90% full. Delete files or add a server."}
+        annotations: {summary: "{{ $labels.directory }} on {{ $labels.instance }} is 90% full. Delete files or add a server."}
       - alert: SeamfsCorruptChunks
         expr: increase(seamfs_server_corrupt_chunks_total[1h]) > 0
         annotations: {summary: "{{ $labels.instance }} found corrupt data. Check its disk."}

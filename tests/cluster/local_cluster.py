@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -66,8 +67,18 @@ class LocalCluster:
 
     def remove_data(self):
         """Deletes the data directories of all servers and etcd members, which must be stopped."""
-        for data_directory in self.directory.glob("*/data"):
+        for data_directory in [*self.directory.glob("*/data"), *self.directory.glob("*/data-*/")]:
             shutil.rmtree(data_directory)
+
+    def set_data_directories(self, server_id, names):
+        """Edits cluster.toml. Takes effect with the next start() of the stopped server."""
+        path = self.directory / "cluster.toml"
+        tables = path.read_text().split("[[server]]")
+        setting = f"data_directories = {json.dumps(names)}"
+        tables[server_id + 1] = re.sub(
+            r"data_directories = \[[^]]*]", setting, tables[server_id + 1]
+        )
+        path.write_text("[[server]]".join(tables))
 
     def start_node(self, node):
         run_seamfs("local", "start", self.directory, node)

@@ -3,7 +3,8 @@
 
 Run `sudo tests/cluster/stored_cluster.py tests/cluster/stored_clusters/VERSION.tar.xz` for each
 release that changes a format. Never regenerate an existing archive. An archive contains
-manifest.json, an etcd snapshot and the data directories of three servers, and no keys.
+manifest.json, an etcd snapshot and the data directories of three servers, and no keys. In an
+archive named VERSION-disks.tar.xz, each server has three data directories.
 """
 
 import hashlib
@@ -21,6 +22,7 @@ from pathlib import Path
 from local_cluster import RECORD_SIZE, LocalCluster, run_seamfs
 
 SERVERS = ["server-0", "server-1", "server-2"]
+DATA_DIRECTORIES = ["data", "data-1", "data-2"]
 MIB = 1 << 20
 HASHED_BYTES = 4 * MIB  # At each end of a file. Only sparse files are larger.
 CHECKPOINT_WAIT_SECONDS = 8  # Above the store's checkpoint interval.
@@ -91,6 +93,8 @@ def write_checkpointed_files(roots):
     os.chmod(root / "attributes", 0o754)
     os.utime(root / "attributes", ns=(0, 1_500_000_000_123_456_789))
     (root / "empty-file").touch()
+    for index in range(60):  # They begin in different groups, and so on different disks.
+        write_range(root / f"small-{index}", index, 100)
 
 
 def write_replayed_files(roots):
@@ -111,8 +115,22 @@ def run_etcdctl(*arguments, directory):
     subprocess.run(["etcdctl", *arguments], cwd=directory, check=True, capture_output=True)
 
 
-def write_archive(archive, cluster, reference_directory):
+def list_data_directories(archive):
+    return DATA_DIRECTORIES if "-disks." in archive.name else DATA_DIRECTORIES[:1]
+
+
+def configure_cluster(archive, cluster):
+    """Leaves `cluster` stopped and without data."""
     cluster.start("--servers", len(SERVERS))
+    cluster.stop()
+    cluster.remove_data()
+    for server_id in range(len(SERVERS)):
+        cluster.set_data_directories(server_id, list_data_directories(archive))
+
+
+def write_archive(archive, cluster, reference_directory):
+    configure_cluster(archive, cluster)
+    cluster.start()
     mounts = [cluster.mount("-o", f"node_name=boat-{index}") for index in range(2)]
     for roots in ([reference_directory], mounts):
         write_checkpointed_files(roots)
@@ -133,16 +151,14 @@ def write_archive(archive, cluster, reference_directory):
         directory=manager_directory,
     )
     members = ["manifest.json", "etcd.db", "authority/identity.toml"]
-    members += [f"{server}/data" for server in SERVERS]
+    members += [f"{server}/{name}" for server in SERVERS for name in list_data_directories(archive)]
     command = ["tar", "--create", "--xz", "--sparse", "--hole-detection=raw", "--exclude=LOG*"]
     subprocess.run([*command, "--file", archive, *members], cwd=cluster.directory, check=True)
 
 
 def restore_archive(archive, cluster):
     """Starts `cluster` on the state in `archive`, with new ports and keys. Returns the manifest."""
-    cluster.start("--servers", len(SERVERS))
-    cluster.stop()
-    cluster.remove_data()
+    configure_cluster(archive, cluster)
     with tarfile.open(archive) as members:
         members.extractall(cluster.directory)
     urls = list_etcd_urls(cluster.directory / "manager-0", "etcd_peer_addresses")

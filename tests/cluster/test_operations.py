@@ -149,6 +149,6 @@ def test_top_has_a_row_for_each_server(cluster):
 
 def test_alert_rules_use_exported_metrics(cluster):
     metrics = fetch_metrics(cluster, "server-0") + fetch_metrics(cluster, "manager-0")
-    exported = set(re.findall(r"^(seamfs_\w+) ", metrics, re.MULTILINE))
+    exported = set(re.findall(r"^(seamfs_\w+)[ {]", metrics, re.MULTILINE))
     used = set(re.findall(r"seamfs_\w+", (REPOSITORY / "packaging" / "alerts.yml").read_text()))
     assert used and used <= exported

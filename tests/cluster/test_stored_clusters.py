@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 from stored_cluster import create_manifest, restore_archive
 
-RELEASES = ["0.1.0"]
+RELEASES = ["0.1.0", "0.1.0-disks"]
 
 
 @pytest.mark.parametrize("release", RELEASES)

@@ -239,7 +239,8 @@ void ServerRegistry::apply_report(Target& target, const TargetReport& report, bo
   target.statistics = report.statistics();
   target.failure.clear();
   wire::Target& entry = *target.record.mutable_target();
-  if (entry.is_up() || is_held_down(target)) return;
+  // A target answers its peers only once it has a map, which it gets only once it is up.
+  if (entry.is_up() || (report.applied_revision() != 0 && is_held_down(target))) return;
   if (!is_new_process) target.recovery_time = state_.get_active_time();
   target.record.set_directory(report.directory());
   entry.set_disk_id(report.disk_id());

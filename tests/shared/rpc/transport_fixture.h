@@ -48,6 +48,7 @@ class BlockingQueue {
 struct TestNode : ConnectionHandler {
   explicit TestNode(const TransportOptions& options)
       : transport(Transport::create(options).value()) {}
+  explicit TestNode(std::unique_ptr<Transport> child) : transport(std::move(child)) {}
   ~TestNode() override { transport->stop(); }
 
   void handle_accept(ConnectionId connection, Role /*peer_role*/) override {

@@ -27,6 +27,41 @@ class TransferTest : public CertificateFixture,
 INSTANTIATE_TEST_SUITE_P(Encryption, TransferTest,
                          testing::Combine(testing::Bool(), testing::Bool()));
 
+TEST_F(TransportTest, ChildServesItsEndpointWhileItsParentIsLocked) {
+  TestNode child(server.transport->create_child(1).value());
+  ASSERT_TRUE(child.listen_on(address + "/3"));
+  EXPECT_EQ(child.listen_on(address).error().code, EADDRINUSE);
+  server.transport->run_exclusive([&] {
+    const std::jthread sender(
+        [&] { client.send_message(client.connect_to(address + "/3"), make_header(7)); });
+    EXPECT_EQ(get_request_id(child.messages.pop_value().header), 7);
+  });
+  EXPECT_TRUE(server.accepted.empty());
+}
+
+TEST_F(TransportTest, HaltedChildClosesItsConnectionsAndRunsNoTask) {
+  TestNode child(server.transport->create_child(1).value());
+  ASSERT_TRUE(child.listen_on(address + "/1"));
+  client.connect_to(address + "/1");
+  child.accepted.pop_value();
+  std::atomic<int> task_count = 0;
+  child.transport->post([&] {
+    child.transport->defer([&] { ++task_count; });
+    child.transport->schedule(0s, [&] { ++task_count; });
+    child.transport->post([&] { ++task_count; });
+    child.transport->halt();
+  });
+  client.close_reasons.pop_value();
+  client.connect_to(address + "/1");
+  client.close_reasons.pop_value();
+
+  client.send_message(client.connect_to(address), make_header(7));
+  EXPECT_EQ(get_request_id(server.messages.pop_value().header), 7);
+  child.transport->stop();
+  EXPECT_EQ(task_count, 0);
+  EXPECT_TRUE(child.accepted.empty());
+}
+
 TEST_P(TransferTest, DeliversPayloadsOfAllSizesInOrderInBothDirections) {
   const std::vector<size_t> sizes{0, 1, 4095, 4096, 16384, 16385, 47008, 0, kMiB, kMaxPayloadBytes,
                                   7};
