@@ -105,6 +105,9 @@ int seamfs_hint_writes(seamfs_file* file, uint64_t offset, uint64_t length, uint
                        uint64_t count);
 /* Raises the size to `size` unless it is larger. Safe while other nodes write. */
 int seamfs_extend(seamfs_file* file, uint64_t size);
+/* As seamfs_extend to offset + length, but returns -ENOSPC if the range exceeds the free capacity.
+ * Reserves nothing. */
+int seamfs_fallocate(seamfs_file* file, uint64_t offset, uint64_t length);
 /* Return the first written or unwritten offset from `offset` on, as SEEK_DATA and SEEK_HOLE. */
 int64_t seamfs_seek_data(seamfs_file* file, uint64_t offset);
 int64_t seamfs_seek_hole(seamfs_file* file, uint64_t offset);

@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "client/api/allocation.h"
 #include "client/api/batch_read.h"
 #include "client/api/c_objects.h"
 #include "client/api/open_path.h"
@@ -177,6 +178,13 @@ int seamfs_extend(seamfs_file* file, uint64_t size) {
   return run_c_call({file}, [&]() -> Status {
     SEAMFS_RETURN_IF_ERROR(check_writable(file));
     return get_client(file).call(&Client::extend_file, file->handle, size);
+  });
+}
+
+int seamfs_fallocate(seamfs_file* file, uint64_t offset, uint64_t length) {
+  return run_c_call({file}, [&]() -> Status {
+    SEAMFS_RETURN_IF_ERROR(check_writable(file));
+    return allocate_range(get_client(file), file->handle, offset, length, /*keeps_size=*/false);
   });
 }
 

@@ -18,6 +18,16 @@ timespec convert_to_timespec(int64_t nanoseconds) {
   return {.tv_sec = seconds.count(), .tv_nsec = (time - seconds).count()};
 }
 
+// cp and tar look for holes only if st_blocks is below st_size / 512, so a file that may have even
+// a small hole gets fewer. tar takes a file without blocks for one hole, unsaved bytes included.
+uint64_t count_blocks(const FileAttributes& attributes) {
+  const uint64_t block_count =
+      divide_rounding_up(std::min(attributes.stored_bytes, attributes.size), kStatBlockBytes);
+  if (attributes.stored_bytes == attributes.size || attributes.size == 0) return block_count;
+  const uint64_t max_sparse_count = std::max<uint64_t>(attributes.size / kStatBlockBytes, 2) - 1;
+  return std::clamp<uint64_t>(block_count, 1, max_sparse_count);
+}
+
 }  // namespace
 
 struct stat make_stat(const FileAttributes& attributes) {
@@ -31,7 +41,7 @@ struct stat make_stat(const FileAttributes& attributes) {
   result.st_size = attributes.size;
   // stdio and Python read st_blksize bytes for each small read, so it stays small.
   result.st_blksize = kMaxExtentBytes;
-  result.st_blocks = divide_rounding_up(attributes.size, kStatBlockBytes);
+  result.st_blocks = count_blocks(attributes);
   result.st_atim = convert_to_timespec(inode.access_time_ns());
   result.st_mtim = convert_to_timespec(inode.modification_time_ns());
   result.st_ctim = convert_to_timespec(inode.change_time_ns());

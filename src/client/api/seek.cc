@@ -1,11 +1,25 @@
 #include "client/api/seek.h"
 
 namespace seamfs {
+namespace {
+
+// The listed range grows with the distance from `origin`, so that the cost of a seek follows the
+// distance that it covers.
+Result<ExtentListing> list_next_extents(BlockingClient& client, HandleId handle, uint64_t origin,
+                                        uint64_t position) {
+  constexpr uint64_t kGrowthFactor = 16;
+  const uint64_t distance =
+      std::clamp(position - origin, kMaxExtentBytes, kMaxFileBytes / kGrowthFactor);
+  return client.call(&Client::list_extents, handle,
+                     ByteRange{position, position + distance * kGrowthFactor},
+                     /*is_coherent=*/true);
+}
+
+}  // namespace
 
 Result<uint64_t> find_data(BlockingClient& client, HandleId handle, uint64_t offset) {
   for (uint64_t position = offset; position < kMaxFileBytes;) {
-    const auto listing =
-        client.call(&Client::list_extents, handle, ByteRange{position, kMaxFileBytes}, true);
+    const auto listing = list_next_extents(client, handle, offset, position);
     SEAMFS_RETURN_IF_ERROR(listing);
     if (!listing->entries.empty()) return std::max(offset, listing->entries[0].range().begin());
     position = listing->listed_end;
@@ -16,8 +30,7 @@ Result<uint64_t> find_data(BlockingClient& client, HandleId handle, uint64_t off
 Result<uint64_t> find_hole(BlockingClient& client, HandleId handle, uint64_t offset) {
   uint64_t position = offset;
   while (position < kMaxFileBytes) {
-    const auto listing =
-        client.call(&Client::list_extents, handle, ByteRange{position, kMaxFileBytes}, true);
+    const auto listing = list_next_extents(client, handle, offset, position);
     SEAMFS_RETURN_IF_ERROR(listing);
     for (const auto& entry : listing->entries) {
       if (entry.range().begin() > position) break;

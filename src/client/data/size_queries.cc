@@ -65,6 +65,7 @@ void SizeQueries::handle_reply(Query& query, const Result<Reply>& reply) {
     sample.size = std::max(sample.size, size.size());
     sample.modification_time_ns =
         std::max(sample.modification_time_ns, size.modification_time_ns());
+    sample.stored_bytes = std::min(sample.stored_bytes + size.stored_bytes(), kMaxFileBytes);
     sample.revision = std::min(sample.revision, size.revision());
     sample.thaw_revision = std::max(sample.thaw_revision, size.thaw_revision());
     if (--query.unanswered_count > 0) return;

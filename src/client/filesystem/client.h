@@ -21,6 +21,7 @@ inline constexpr std::chrono::seconds kDisconnectTimeout{30};
 struct FileAttributes {
   wire::Inode inode;
   uint64_t size = 0;
+  uint64_t stored_bytes = 0;  // As in FileSize.
 };
 
 struct CreateResult {

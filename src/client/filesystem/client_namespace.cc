@@ -61,7 +61,7 @@ FileAttributes merge_attributes(wire::Inode inode, const FileSize& size) {
     }
     inode.set_change_time_ns(std::max(inode.change_time_ns(), write_time));
   }
-  return {std::move(inode), size.size};
+  return {std::move(inode), size.size, size.stored_bytes};
 }
 
 }  // namespace
@@ -156,7 +156,7 @@ void Client::get_attributes(InodeId inode, Callback<FileAttributes> callback) {
   auto add_size = [this](wire::Inode file, Callback<FileAttributes> done) {
     if (!S_ISREG(file.mode())) {
       const uint64_t size = file.symlink_target().size();
-      return done(FileAttributes{std::move(file), size});
+      return done(FileAttributes{std::move(file), size, size});
     }
     const FileLayout layout = get_file_layout(file);
     get_size(layout, on_success<FileSize>(std::move(done), [file = std::move(file)](

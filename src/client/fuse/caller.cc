@@ -75,6 +75,12 @@ std::optional<DescriptorState> read_descriptor(pid_t thread_id, int descriptor) 
   return state.inode != 0 ? std::optional(state) : std::nullopt;
 }
 
+std::optional<std::string> read_program_name(pid_t thread_id) {
+  const std::string line = read_proc_file(thread_id, "comm");
+  if (line.empty()) return std::nullopt;
+  return line.substr(0, line.size() - 1);
+}
+
 bool is_thread_killed(pid_t thread_id) {
   const std::string status = read_proc_file(thread_id, "status");
   const auto get_set = std::bind_front(parse_field, std::cref(status), 16);

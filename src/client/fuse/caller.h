@@ -28,6 +28,9 @@ struct DescriptorState {
 
 std::optional<DescriptorState> read_descriptor(pid_t thread_id, int descriptor);
 
+// Returns the name of the thread's program, unless /proc hides the thread. Needs no permission.
+std::optional<std::string> read_program_name(pid_t thread_id);
+
 // True if a fatal signal is ending the thread, which then ignores the reply. Needs no permission.
 bool is_thread_killed(pid_t thread_id);
 

@@ -3,9 +3,10 @@
 
 #include <climits>
 
+#include "client/api/allocation.h"
 #include "client/api/batch_read.h"
 #include "client/api/open_path.h"
-#include "client/api/seek.h"
+#include "client/fuse/hole_seek.h"
 #include "client/fuse/operations.h"
 
 namespace seamfs {
@@ -106,19 +107,14 @@ Status handle_release(Request& request, fuse_ino_t inode, fuse_file_info* file) 
   return close_handle(mount, inode, file->fh);
 }
 
-// The store is a log, so no space can be reserved.
 Status handle_fallocate(Request& request, fuse_ino_t inode, int mode, off_t offset, off_t length,
                         fuse_file_info* file) {
-  if (mode == FALLOC_FL_KEEP_SIZE) return {};
-  if (mode != 0) return make_error(EOPNOTSUPP, "fallocate mode {:#x}", mode);
-  BlockingClient& client = request.mount.client;
+  const bool keeps_size = mode == FALLOC_FL_KEEP_SIZE;
+  if (mode != 0 && !keeps_size) return make_error(EOPNOTSUPP, "fallocate mode {:#x}", mode);
+  SEAMFS_RETURN_IF_ERROR(
+      allocate_range(request.mount.client, file->fh, offset, length, keeps_size));
+  if (keeps_size) return {};
   const uint64_t end = offset + length;
-  const auto attributes = client.call(&Client::get_file_attributes, file->fh);
-  SEAMFS_RETURN_IF_ERROR(attributes);
-  // Extending freezes the file on all nodes, so it is skipped when it would change nothing.
-  if (attributes->size < end) {
-    SEAMFS_RETURN_IF_ERROR(client.call(&Client::extend_file, file->fh, end));
-  }
   const auto kernel_inode = record_locked_request(request, inode);
   kernel_inode->size.record_growth(end);
   request.reply([&](fuse_req_t fuse_request) {
@@ -130,8 +126,8 @@ Status handle_fallocate(Request& request, fuse_ino_t inode, int mode, off_t offs
 
 Status handle_lseek(Request& request, fuse_ino_t inode, off_t offset, int whence,
                     fuse_file_info* file) {
-  const auto find = whence == SEEK_DATA ? find_data : find_hole;
-  const auto position = find(request.mount.client, file->fh, offset);
+  const auto position =
+      seek_for_caller(request.mount.client, file->fh, offset, whence, request.caller.pid);
   record_locked_request(request, inode);
   SEAMFS_RETURN_IF_ERROR(refresh_size(request, inode));
   SEAMFS_RETURN_IF_ERROR(position);

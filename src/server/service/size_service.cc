@@ -68,6 +68,7 @@ void SizeService::answer_after_commit(Request request) {
   reply.set_thaw_revision(server_.get_thaw_revision(inode));
   for (const GroupId group : pending->request.message.size().groups()) {
     const FileState state = server_.store.get_file_state(group, inode);
+    reply.set_stored_bytes(std::min(reply.stored_bytes() + state.stored_bytes, kMaxFileBytes));
     if (state.get_size() <= reply.size() &&
         state.modification_time_ns <= reply.modification_time_ns()) {
       continue;

@@ -9,9 +9,9 @@ namespace {
 constexpr FileSetId kFirstFileSet = uint64_t{1} << 32;
 
 FileState make_file_state(InodeId inode, const FileRow& file) {
-  const uint64_t stored_bytes = file.extension.stored_bytes;
+  const uint64_t stored_bytes = std::min(file.extension.stored_bytes, file.data_end);
   return {inode, file.data_end, file.size_floor, file.modification_time_ns,
-          stored_bytes == 0 ? file.data_end : std::min(stored_bytes, file.data_end)};
+          stored_bytes == 0 && file.data_end > 0 ? kMaxFileBytes : stored_bytes};
 }
 
 }  // namespace

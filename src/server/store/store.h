@@ -27,7 +27,7 @@ struct FileState {
   uint64_t data_end = 0;    // The end of the last stored byte. Derived from the extents.
   uint64_t size_floor = 0;  // Set by the last truncate.
   int64_t modification_time_ns = 0;
-  // The written bytes. An upper bound for a file of format 1, and soon after a large truncate.
+  // The written bytes. kMaxFileBytes for a file of format 1. Too high soon after a large truncate.
   uint64_t stored_bytes = 0;
 
   [[nodiscard]] uint64_t get_size() const { return std::max(data_end, size_floor); }

@@ -1,0 +1,83 @@
+"""Holes survive copies, and preallocation respects the capacity."""
+
+import errno
+import os
+import subprocess
+
+import pytest
+from c_library import call, connect, get_status, open_file
+from local_cluster import RECORD_SIZE, expect_errno
+
+
+def list_data_ranges(path):
+    ranges, position = [], 0
+    with open(path, "rb") as file:
+        while position < os.fstat(file.fileno()).st_size:
+            begin = os.lseek(file.fileno(), position, os.SEEK_DATA)
+            position = os.lseek(file.fileno(), begin, os.SEEK_HOLE)
+            ranges.append((begin, position))
+    return ranges
+
+
+def round_to_tar_blocks(ranges):
+    rounded = []
+    for begin, end in ranges:
+        block_begin = begin // 512 * 512
+        if rounded and rounded[-1][1] >= block_begin:
+            block_begin = rounded.pop()[0]
+        rounded.append((block_begin, min(end + -end % 512, ranges[-1][1])))
+    return rounded
+
+
+def list_record_ranges(indexes):
+    return [(index * RECORD_SIZE, (index + 1) * RECORD_SIZE) for index in indexes]
+
+
+@pytest.mark.parametrize(
+    "ranges",
+    [list_record_ranges([0, 1000]), list_record_ranges(range(1, 60, 2)), [(0, 5000), (5001, 9000)]],
+    ids=["distant_records", "alternate_records", "one_byte_hole"],
+)
+@pytest.mark.parametrize(
+    "command",
+    [
+        "cp -a file output",
+        "tar -Scf copy.tar file next && tar -tf copy.tar next && tar -C output -xf copy.tar",
+    ],
+    ids=["cp", "tar"],
+)
+def test_copy_keeps_holes(directories, descriptors, command, ranges):
+    for begin, end in ranges:
+        os.pwrite(descriptors[0], os.urandom(end - begin), begin)
+    os.fsync(descriptors[0])
+    (directories[1] / "output").mkdir()
+    (directories[1] / "next").write_text("next member")
+    subprocess.run(["sh", "-c", command], cwd=directories[1], check=True)
+    copy = directories[2] / "output" / "file"
+    assert list_data_ranges(copy) == (round_to_tar_blocks(ranges) if "tar" in command else ranges)
+    assert copy.read_bytes() == (directories[2] / "file").read_bytes()
+
+
+def test_block_count_follows_the_written_bytes(descriptors):
+    assert os.fstat(descriptors[1]).st_blocks == 0
+    for offset, expected_count in ((0, 4096), (0, 4096), (1 << 40, 8192)):
+        os.pwrite(descriptors[0], os.urandom(2 << 20), offset)
+        os.fsync(descriptors[0])
+        assert os.fstat(descriptors[1]).st_blocks == expected_count
+
+
+def test_fallocate_beyond_the_capacity_fails(descriptors):
+    capacity = os.fstatvfs(descriptors[0])
+    with expect_errno(errno.ENOSPC):
+        os.posix_fallocate(descriptors[0], 0, 10 * capacity.f_blocks * capacity.f_frsize)
+    assert os.fstat(descriptors[1]).st_size == 0
+
+
+@pytest.mark.loads_library
+def test_c_fallocate_checks_the_capacity_of_a_presized_file(cluster, unique_name):
+    with connect(cluster) as client:
+        file = open_file(client, unique_name)
+        assert call("fallocate", file, 1 << 60, RECORD_SIZE) == 0
+        assert get_status("fstat", file).size == (1 << 60) + RECORD_SIZE
+        assert call("fallocate", file, 0, 1 << 60) == -errno.ENOSPC
+        assert call("fallocate", file, 1 << 62, 1) == -errno.EFBIG
