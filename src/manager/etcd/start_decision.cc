@@ -135,7 +135,8 @@ bool is_contained_in_history(const LogSummary& log, const metadata::Head& head) 
   // The head records only the latest skipped ranges.
   const bool is_recorded = skipped_ranges.empty() || revision + 1 >= skipped_ranges[0].begin();
   return revision != 0 && revision <= head.revision() && is_recorded &&
-         !contains_value(skipped_ranges, revision);
+         !contains_value(skipped_ranges, revision) &&
+         !contains_value(head.replaced_revisions(), revision);
 }
 
 }  // namespace seamfs

@@ -58,6 +58,12 @@ void Committer::read(std::vector<RangeRead> reads, Handler handler) {
   store_.execute(std::move(transaction), lifetime_.guard(std::move(handle_result)));
 }
 
+void Committer::resign(std::string reason) {
+  SEAMFS_CHECK(!is_busy_);
+  is_busy_ = true;
+  handle_loss_(std::move(reason));
+}
+
 void Committer::send_commit() {
   store_.execute(transaction_, lifetime_.guard([this](Result<ReadResults> results) {
     handle_commit_result(std::move(results));

@@ -21,6 +21,8 @@ class Committer {
   // Both require !is_busy(). The results are those of the state that `head` describes.
   void commit(metadata::Head head, Transaction transaction, Handler handler);
   void read(std::vector<RangeRead> reads, Handler handler);
+  // Ends the term. Requires !is_busy().
+  void resign(std::string reason);
 
   [[nodiscard]] bool is_busy() const { return is_busy_; }
   // True if no other manager can have claimed a later term yet.

@@ -42,6 +42,12 @@ void ControlState::write_value(const std::string& key, std::string value) {
   batch_.writes[key] = std::move(value);
 }
 
+std::shared_ptr<RecordMap> ControlState::track_writes() {
+  auto writes = std::make_shared<RecordMap>();
+  write_trackers_.push_back(writes);
+  return writes;
+}
+
 void ControlState::change_map(wire::MapUpdate change) {
   mark_changed();
   change.set_revision(get_next_revision());
@@ -107,7 +113,9 @@ void ControlState::submit_batch(bool is_commit_due, Task handle_completion) {
   };
   if (!needs_commit) return committer_.read(std::move(transaction.reads), std::move(handler));
 
+  std::erase_if(write_trackers_, [](const auto& tracker) { return tracker.expired(); });
   for (auto& [key, value] : std::exchange(batch_.writes, {})) {
+    for (const auto& tracker : write_trackers_) (*tracker.lock())[key] = value;
     if (value.empty()) {
       transaction.deletes.push_back(key);
     } else {

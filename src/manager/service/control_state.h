@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 
@@ -28,6 +29,8 @@ struct ManagerContext {
   const ManagerOptions& options;
   wire::ManagerStatistics& statistics;
 };
+
+using RecordMap = std::map<std::string, std::string>;  // Values by key.
 
 template <typename Record>
 Result<Record> parse_record(const std::string& key, const std::string& value) {
@@ -60,6 +63,10 @@ class ControlState {
   // Sets the key to `record`, which has a field that is not the default.
   void put_record(const std::string& key, const google::protobuf::MessageLite& record);
   void delete_record(const std::string& key) { write_value(key, {}); }
+  // An empty `value` deletes the key.
+  void write_value(const std::string& key, std::string value);
+  // Returns a map to which each batch adds its writes when it is submitted.
+  [[nodiscard]] std::shared_ptr<RecordMap> track_writes();
   // Applies `change` to the map and publishes it with the batch. The caller persists it.
   void change_map(wire::MapUpdate change);
   // For a change of `head` alone.
@@ -102,7 +109,7 @@ class ControlState {
     bool is_grant = false;
   };
   struct Batch {
-    std::map<std::string, std::string> writes;  // An empty value deletes the key.
+    RecordMap writes;  // An empty value deletes the key.
     size_t byte_count = 0;
     bool is_changed = false;
     std::optional<wire::MapUpdate> map_update;
@@ -113,7 +120,6 @@ class ControlState {
     size_t range_key_count = 0;
   };
 
-  void write_value(const std::string& key, std::string value);
   [[nodiscard]] std::vector<RangeRead> list_reads() const;
   void complete_commit();
   void complete_reads(ReadResults results);
@@ -121,6 +127,7 @@ class ControlState {
   Committer& committer_;
   RecordCache cache_;
   Batch batch_;
+  std::vector<std::weak_ptr<RecordMap>> write_trackers_;
   TimePoint active_time_;
   TimePoint last_advance_time_;
 };

@@ -84,8 +84,8 @@ Result<metadata::Head> Election::parse_head(const std::string& value) const {
   metadata::Head head;
   if (value.empty()) return head;
   if (!head.ParseFromString(value)) return make_error(EBADMSG, "the head record is corrupt");
-  if (head.format_version() != keys::kFormatVersion) {
-    return make_error(EPROTO, "the metadata has format_version={}, this program supports {}",
+  if (head.format_version() == 0 || head.format_version() > keys::kFormatVersion) {
+    return make_error(EPROTO, "the metadata has format_version={}, this program supports 1 to {}",
                       head.format_version(), keys::kFormatVersion);
   }
   if (head.cluster_id() != options_.cluster_id) {

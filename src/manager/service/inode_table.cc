@@ -10,7 +10,6 @@
 namespace seamfs {
 namespace {
 
-constexpr uint64_t kInodesPerTombstoneRecord = 1024;  // Part of the format.
 constexpr uint32_t kRootMode = S_IFDIR | 01777;
 
 }  // namespace
@@ -18,6 +17,29 @@ constexpr uint32_t kRootMode = S_IFDIR | 01777;
 FileLayout get_stored_layout(const wire::Inode& inode) {
   if (inode.has_layout()) return decode_layout(inode.layout());
   return {inode.id(), inode.format1_group_count(), inode.format1_creation_revision()};
+}
+
+metadata::InodeRecord make_inode(InodeId id, uint32_t mode, uint32_t cluster_group_count,
+                                 Revision revision, int64_t now_ns) {
+  metadata::InodeRecord record;
+  wire::Inode& inode = *record.mutable_inode();
+  inode.set_id(id);
+  inode.set_mode(mode);
+  inode.set_link_count(S_ISDIR(mode) ? 2 : 1);
+  inode.set_access_time_ns(now_ns);
+  inode.set_modification_time_ns(now_ns);
+  inode.set_change_time_ns(now_ns);
+  if (S_ISREG(mode)) encode_layout({id, cluster_group_count, revision}, inode.mutable_layout());
+  return record;
+}
+
+metadata::TombstoneRecord make_tombstone_record(const RangeSet& deleted_inodes, InodeId first) {
+  metadata::TombstoneRecord record;
+  for (const ByteRange range :
+       deleted_inodes.list_ranges({first, first + kInodesPerTombstoneRecord})) {
+    encode_range(range, record.add_inodes());
+  }
+  return record;
 }
 
 void InodeTable::load_orphan(const metadata::OrphanRecord& record) {
@@ -50,19 +72,10 @@ Result<metadata::InodeRecord> InodeTable::find_inode(InodeId id) {
 
 metadata::InodeRecord InodeTable::allocate_inode(uint32_t mode) {
   state_.head.set_last_inode(state_.head.last_inode() + 1);
-  const int64_t now_ns = state_.context.runtime.get_wall_time_ns();
-  metadata::InodeRecord record;
-  wire::Inode& inode = *record.mutable_inode();
-  inode.set_id(state_.head.last_inode());
-  inode.set_mode(mode);
-  inode.set_link_count(S_ISDIR(mode) ? 2 : 1);
-  inode.set_access_time_ns(now_ns);
-  inode.set_modification_time_ns(now_ns);
-  inode.set_change_time_ns(now_ns);
-  if (S_ISREG(mode)) {
-    const auto group_count = static_cast<uint32_t>(state_.map.groups.size());
-    issue_layout({inode.id(), group_count, state_.get_next_revision()}, inode);
-  }
+  metadata::InodeRecord record =
+      make_inode(state_.head.last_inode(), mode, state_.map.groups.size(),
+                 state_.get_next_revision(), state_.context.runtime.get_wall_time_ns());
+  if (S_ISREG(mode)) issue_layout(get_stored_layout(record.inode()), *record.mutable_inode());
   return record;
 }
 
@@ -84,12 +97,8 @@ void InodeTable::delete_inode(InodeId id) {
   state_.change_map(std::move(change));
 
   const InodeId first = id - id % kInodesPerTombstoneRecord;
-  metadata::TombstoneRecord record;
-  for (const ByteRange range :
-       state_.map.deleted_inodes.list_ranges({first, first + kInodesPerTombstoneRecord})) {
-    encode_range(range, record.add_inodes());
-  }
-  state_.put_record(keys::make_key(keys::kTombstone, first), record);
+  state_.put_record(keys::make_key(keys::kTombstone, first),
+                    make_tombstone_record(state_.map.deleted_inodes, first));
 }
 
 void InodeTable::add_orphan(SessionId session, InodeId id) {

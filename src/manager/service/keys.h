@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <charconv>
 #include <string>
 #include <string_view>
 
@@ -10,7 +11,8 @@
 // The keys of the metadata store. Identifiers are fixed-width, so keys sort numerically.
 namespace seamfs::keys {
 
-inline constexpr uint32_t kFormatVersion = 1;
+// Format 2 only adds keys and fields, so a manager migrates format 1 by claiming a term.
+inline constexpr uint32_t kFormatVersion = 2;
 inline constexpr const char* kHead = "head";
 
 // A new leader loads all keys with this prefix.
@@ -30,6 +32,13 @@ inline constexpr std::string_view kSessionHistory = "history/";
 
 inline std::string make_key(std::string_view prefix, uint64_t id) {
   return fmt::format("{}{:016x}", prefix, id);
+}
+
+// Returns the identifier that follows `prefix` in `key`.
+inline uint64_t parse_id(std::string_view prefix, std::string_view key) {
+  uint64_t id = 0;
+  std::from_chars(key.data() + prefix.size(), key.data() + key.size(), id, 16);
+  return id;
 }
 
 inline std::string make_entry_key(InodeId directory, std::string_view name) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "manager/service/keys.h"
+#include "shared/common/test_hooks.h"
 
 namespace seamfs {
 namespace {
@@ -17,6 +18,10 @@ constexpr Duration kRevisionCheckTimeout = 12s;
 constexpr uint32_t kKeysPerPage = 2000;
 constexpr size_t kMaxRequestsPerConnection = 8192;
 
+bool is_recovery_request(const wire::ManagerRequest& message) {
+  return message.has_recover() || message.has_upload_backup();
+}
+
 }  // namespace
 
 Leader::Leader(const ManagerContext& context, const ElectionResult& election,
@@ -27,8 +32,13 @@ Leader::Leader(const ManagerContext& context, const ElectionResult& election,
       service_(state_),
       revision_check_(election.is_warm),
       tick_timer_(context.runtime) {
-  refuse_service(RevisionCheck::compare_revisions("this manager", election.newest_seen_revision,
-                                                  election.head));
+  if (election.head.is_recovering()) {
+    refuse_service(std::unexpected(RevisionCheck::make_refusal("a recovery was interrupted")));
+  }
+  if (election.newest_seen_revision > election.head.last_recovery().revision()) {
+    refuse_service(RevisionCheck::compare_revisions("this manager", election.newest_seen_revision,
+                                                    election.head));
+  }
   load_page(std::string(keys::kState));
 }
 
@@ -61,6 +71,9 @@ wire::ManagerStatistics Leader::get_statistics() const {
   wire::ManagerStatistics statistics = context_.statistics;
   const ClusterMap& map = state_.map;
   statistics.set_is_leader(1);
+  statistics.set_backup_age_seconds(
+      std::chrono::ceil<std::chrono::seconds>(backup_.get_age()).count());
+  statistics.set_backup_copies(backup_.get_copy_count());
   statistics.set_sessions(map.sessions.size());
   statistics.set_degraded_groups(std::ranges::count_if(
       map.groups, [&map](const auto& entry) { return !map.is_fully_replicated(entry.second); }));
@@ -113,6 +126,9 @@ void Leader::run_step() {
     drop_abandoned_requests(held_queue_);
   }
   if (state_.head.is_serving()) service_.complete_batch();
+  if (is_tick_due) disks_.check_timeouts();
+  if (is_tick_due && state_.head.is_serving()) backup_.advance_backup();
+  if (recovery_.advance_recovery()) return committer_.resign("it has recovered the metadata");
 
   const Duration commit_age = context_.runtime.get_time() - committer_.get_last_commit_start();
   state_.submit_batch(commit_age >= kCommitInterval, [this] { handle_batch_completion(); });
@@ -143,14 +159,28 @@ void Leader::execute_queue(RequestQueue& queue) {
 
 void Leader::execute_request(Request request) {
   if (request.message.has_get_status()) return respond_with_status(request.get_caller());
-  if (request.message.has_heartbeat()) check_heartbeat(request.message.heartbeat());
-  if (refusal_) return state_.respond_with_error(request.get_caller(), *refusal_);
-  if (!state_.head.is_serving()) return held_queue_.push_back(std::move(request));
+  if (request.message.has_disk_reply()) return disks_.handle_reply(std::move(request));
+  if (request.message.has_heartbeat()) {
+    check_heartbeat(request.message.heartbeat());
+    disks_.record_heartbeat(request);
+  }
+  if (!refusal_ && !state_.head.is_serving() && !is_recovery_request(request.message)) {
+    return held_queue_.push_back(std::move(request));
+  }
 
-  const Status status = service_.execute_request(request);
+  const Status status = dispatch_request(request);
   if (status) return;
   if (status.error().code == kCacheMiss) return retries_.push_back(std::move(request));
   state_.respond_with_error(request.get_caller(), status.error());
+}
+
+Status Leader::dispatch_request(const Request& request) {
+  if (is_recovery_request(request.message)) {
+    return recovery_.execute_request(request, refusal_.has_value());
+  }
+  if (refusal_) return std::unexpected(*refusal_);
+  if (request.message.has_read_backup()) return backup_.read_backup(request);
+  return service_.execute_request(request);
 }
 
 void Leader::check_heartbeat(const wire::ServerHeartbeat& heartbeat) {
@@ -159,10 +189,17 @@ void Leader::check_heartbeat(const wire::ServerHeartbeat& heartbeat) {
   for (const Revision seen : {heartbeat.newest_seen_revision(), heartbeat.applied_revision()}) {
     refuse_service(RevisionCheck::compare_revisions(witness, seen, state_.head));
   }
+  // Blank servers can raise the revision of a blank store above that of a young cluster.
+  const auto has_groups = [](const auto& target) { return !target.stored_groups().empty(); };
+  if (state_.map.groups.empty() && std::ranges::any_of(heartbeat.targets(), has_groups) &&
+      SEAMFS_RULE("M3")) {
+    refuse_service(std::unexpected(
+        RevisionCheck::make_refusal(fmt::format("etcd is empty although {} has data", witness))));
+  }
   if (state_.head.is_serving()) return;
   for (const wire::TargetReport& report : heartbeat.targets()) {
     const TargetId target = make_target_id(heartbeat.server(), report.disk_index());
-    if (report.state() == wire::TargetReport::RUNNING && state_.map.targets.contains(target)) {
+    if (report.state() == wire::TargetReport::RUNNING) {
       revision_check_.record_server(target);
     }
   }

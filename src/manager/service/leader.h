@@ -2,8 +2,10 @@
 
 #include <optional>
 
+#include "manager/service/backup_service.h"
 #include "manager/service/control_service.h"
 #include "manager/service/election.h"
+#include "manager/service/recovery_service.h"
 #include "manager/service/revision_check.h"
 
 namespace seamfs {
@@ -36,6 +38,7 @@ class Leader {
   void update_service_state();
   void execute_queue(RequestQueue& queue);
   void execute_request(Request request);
+  Status dispatch_request(const Request& request);
   void check_heartbeat(const wire::ServerHeartbeat& heartbeat);
   void refuse_service(const Status& status);
   void respond_with_status(Caller caller);
@@ -47,6 +50,9 @@ class Leader {
   Committer committer_;
   ControlState state_;
   ControlService service_;
+  DiskClient disks_{state_};
+  BackupService backup_{state_, disks_};
+  RecoveryService recovery_{state_, disks_};
   RevisionCheck revision_check_;
   std::optional<Error> refusal_;
 

@@ -57,8 +57,14 @@ class Manager::Implementation : private ConnectionHandler {
 
   void handle_message(ReceivedMessage message) override {
     const uint64_t sequence = connections_.get_greeting_sequence(message.connection);
+    if (message.header.manager_request().has_force_quorum() && message.peer_role == Role::kAdmin) {
+      if (!leader_ && options_.force_store_quorum) options_.force_store_quorum();
+      return;
+    }
+    const bool is_disk_reply =
+        message.header.manager_request().has_disk_reply() && message.peer_role == Role::kServer;
     if (!leader_ || sequence == 0 || !message.header.has_manager_request() ||
-        message.header.ByteSizeLong() > kMaxRequestBytes) {
+        (!is_disk_reply && message.header.ByteSizeLong() > kMaxRequestBytes)) {
       return connections_.close(message.connection);
     }
     statistics_.set_requests_total(statistics_.requests_total() + 1);

@@ -23,6 +23,9 @@ struct ManagerOptions {
   std::function<std::vector<std::string>()> list_store_warnings;
   // Optional. True if the metadata store has no space for further files. Does not block.
   std::function<bool()> is_store_full;
+  // Optional. An operator states that the store's blank members stay blank, so the store should
+  // form a quorum from what is left. Does not block.
+  std::function<void()> force_store_quorum;
 };
 
 }  // namespace seamfs

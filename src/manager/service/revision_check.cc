@@ -18,29 +18,46 @@ constexpr int kMaxSkippedRanges = 16;
 
 }  // namespace
 
+void append_revision_range(ByteRange range,
+                           google::protobuf::RepeatedPtrField<wire::Range>& ranges) {
+  encode_range(range, ranges.Add());
+  if (ranges.size() > kMaxSkippedRanges) ranges.erase(ranges.begin());
+}
+
+bool RevisionCheck::has_revision(const metadata::Head& head, Revision revision) {
+  return revision <= head.revision() && !contains_value(head.skipped_revisions(), revision);
+}
+
+Error RevisionCheck::make_refusal(std::string_view reason) {
+  return {ENOTRECOVERABLE,
+          fmt::format("{}, so the manager refuses to serve. If etcd's disks are not mounted, stop "
+                      "the managers, mount the disks and start the managers. Otherwise run "
+                      "`seamfs recover ADMIN_FILE`.",
+                      reason)};
+}
+
 Status RevisionCheck::compare_revisions(std::string_view witness, Revision seen,
                                         const metadata::Head& head) {
-  const bool is_lost = seen > head.revision() || contains_value(head.skipped_revisions(), seen);
-  if (!is_lost || !SEAMFS_RULE("M3")) return {};
+  if (has_revision(head, seen) || !SEAMFS_RULE("M3")) return {};
   SEAMFS_COVER("manager.old_state_refused");
-  return make_error(
-      ENOTRECOVERABLE,
-      "etcd has revision {} and lacks revision {}, which {} has seen, so the manager refuses to "
-      "serve: stop all managers and restore etcd from the newest copy of its data "
-      "(docs/control-plane.md)",
-      head.revision(), seen, witness);
+  return std::unexpected(
+      make_refusal(fmt::format("etcd has revision {} and lacks revision {}, which {} has seen",
+                               head.revision(), seen, witness)));
 }
 
 void RevisionCheck::skip_revisions(metadata::Head& head, uint64_t random_bits) {
   const uint64_t count = kMinSkippedRevisions + random_bits % kSkippedRevisionSpread;
-  auto& ranges = *head.mutable_skipped_revisions();
-  encode_range({head.revision() + 1, head.revision() + 1 + count}, ranges.Add());
-  if (ranges.size() > kMaxSkippedRanges) ranges.erase(ranges.begin());
+  append_revision_range({head.revision() + 1, head.revision() + 1 + count},
+                        *head.mutable_skipped_revisions());
   head.set_revision(head.revision() + count);
 }
 
 std::optional<std::string> RevisionCheck::find_reason_to_wait(const ClusterMap& map,
                                                               Duration elapsed) const {
+  // An empty store may be a new cluster or a lost one.
+  if (map.revision == 0 && checked_servers_.empty()) {
+    return "the manager waits for the storage servers: start them";
+  }
   size_t expected_count = 0;
   size_t checked_count = 0;
   for (const auto& [id, server] : map.targets) {

@@ -10,6 +10,10 @@
 
 namespace seamfs {
 
+// Appends `range` to a list in the head, and drops the oldest range of a full list.
+void append_revision_range(ByteRange range,
+                           google::protobuf::RepeatedPtrField<wire::Range>& ranges);
+
 // Compares a leader's revision with the newest ones that others have seen (M3). A state that is
 // older has lost committed changes, and could reuse inode numbers and epochs.
 class RevisionCheck {
@@ -17,6 +21,10 @@ class RevisionCheck {
   // After a warm takeover the leader waits only briefly for the servers.
   explicit RevisionCheck(bool is_warm) : is_warm_(is_warm) {}
 
+  // True if the history of `head` has reached `revision` and has not skipped it.
+  static bool has_revision(const metadata::Head& head, Revision revision);
+  // Returns ENOTRECOVERABLE, with `reason` and the remedy.
+  static Error make_refusal(std::string_view reason);
   // Fails with ENOTRECOVERABLE if `witness` has seen a revision that the history of `head` has
   // not reached, or has skipped.
   static Status compare_revisions(std::string_view witness, Revision seen,

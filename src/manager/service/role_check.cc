@@ -20,6 +20,7 @@ Status check_role(const ManagerRequest& request, Role role) {
     case ManagerRequest::kInSync:
     case ManagerRequest::kTruncation:
     case ManagerRequest::kReportUnresponsive:
+    case ManagerRequest::kDiskReply:
       if (role == Role::kServer) return {};
       return make_error(EACCES, "this request needs a server certificate");
     default:

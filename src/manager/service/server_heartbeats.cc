@@ -111,6 +111,8 @@ Status ServerRegistry::handle_heartbeat(const Request& request) {
   response.mutable_server()->set_timeout_ms(kServerLease / 1ms);
   response.mutable_server()->set_scrub_generation(state_.head.scrub_generation());
   response.mutable_server()->set_revision_key(state_.head.revision_key());
+  response.mutable_server()->set_last_inode(state_.head.last_inode());
+  response.mutable_server()->set_last_session(state_.head.last_session());
   *response.mutable_server()->mutable_skipped_revisions() = state_.head.skipped_revisions();
   state_.respond_with_grant(request.get_caller(), std::move(response), is_new_connection);
   return {};

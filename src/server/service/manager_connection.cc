@@ -50,7 +50,7 @@ void ManagerConnection::handle_manager_connect() {
 
 void ManagerConnection::handle_manager_response(wire::ManagerResponse response) {
   if (response.has_error()) return handle_heartbeat_error(decode_error(response.error()));
-  if (is_manager_outdated_) {
+  if (is_manager_outdated_ && !response.has_disk_command()) {
     SEAMFS_COVER("server.outdated_manager_ignored");
     return;
   }

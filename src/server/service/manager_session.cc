@@ -45,6 +45,7 @@ void ManagerSession::send_heartbeat() {
 }
 
 bool ManagerSession::has_lease() const {
+  if (is_stopped_for_recovery_) return false;
   return runtime_.get_time() < lease_end_ || !SEAMFS_RULE("L6.server");
 }
 
@@ -69,6 +70,9 @@ void ManagerSession::handle_response(const wire::ManagerResponse& response,
     apply_map_update(response.map_update());
   } else if (response.has_server()) {
     handle_grant(response.server(), heartbeat_time);
+  } else if (response.has_disk_command()) {
+    is_stopped_for_recovery_ |= response.disk_command().has_stop_serving();
+    keeper_.handle_command(response.disk_command());
   }
 }
 
@@ -78,6 +82,8 @@ void ManagerSession::handle_grant(const wire::ServerGrant& grant, TimePoint hear
   lease_end_ = std::max(lease_end_, heartbeat_time + timeout * kUsableLeasePercent / 100);
   responsive_until_ = heartbeat_time + kResponsiveHeartbeatCount * options_.heartbeat_interval;
   last_grant_ = grant;
+  is_stopped_for_recovery_ = false;
+  keeper_.handle_grant(grant);
 
   if (scrub_generation_ && grant.scrub_generation() > *scrub_generation_) store_.start_scrub();
   scrub_generation_ = grant.scrub_generation();
@@ -93,9 +99,20 @@ void ManagerSession::apply_map_update(const wire::MapUpdate& update) {
     if (!map_.sessions.contains(id)) change.ended_sessions.push_back(id);
   }
   store_.raise_seen_revision(map_.revision);
+  save_map(update, change.deleted_inodes);
   observer_.handle_map_change(change);
   // The expiry completes once every primary has acknowledged that it refuses the session (L5).
   if (!change.expiring_sessions.empty()) send_heartbeat();
+}
+
+void ManagerSession::save_map(const wire::MapUpdate& update, const RangeSet& deleted_inodes) {
+  if (!deleted_inodes.empty()) {
+    keeper_.save_state(
+        [this, deleted_inodes] { observer_.handle_saved_tombstones(deleted_inodes); });
+  } else if (!update.targets().empty() || !update.groups().empty() ||
+             !update.truncations().empty()) {
+    keeper_.save_state(nullptr);
+  }
 }
 
 }  // namespace seamfs::server

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "server/service/metadata_keeper.h"
 #include "server/service/options.h"
 #include "server/store/store.h"
 #include "shared/cluster/cluster_map.h"
@@ -29,6 +30,8 @@ class ManagerSession {
    public:
     virtual ~Observer() = default;
     virtual void handle_map_change(const MapChange& change) = 0;
+    // The tombstones of `inodes` are durable on this disk, so their data may be deleted (M5).
+    virtual void handle_saved_tombstones(const RangeSet& inodes) = 0;
     // has_lease() has become true.
     virtual void handle_lease_start() = 0;
     virtual void send_to_manager(wire::ManagerRequest request) = 0;
@@ -62,12 +65,16 @@ class ManagerSession {
  private:
   void handle_grant(const wire::ServerGrant& grant, TimePoint heartbeat_time);
   void apply_map_update(const wire::MapUpdate& update);
+  void save_map(const wire::MapUpdate& update, const RangeSet& deleted_inodes);
 
   Runtime& runtime_;
   Store& store_;
   const ServerOptions& options_;
   Observer& observer_;
   ClusterMap map_;
+  MetadataKeeper keeper_{runtime_, store_, map_,
+                         [this](wire::ManagerRequest request) { send(std::move(request)); }};
+  bool is_stopped_for_recovery_ = false;
   TimePoint lease_end_ = TimePoint::min();
   TimePoint responsive_until_ = TimePoint::min();
   std::optional<uint64_t> scrub_generation_;

@@ -98,7 +98,7 @@ wire::TargetReport Target::make_report() const {
   return report;
 }
 
-void Target::delete_files(const RangeSet& inodes) {
+void Target::handle_saved_tombstones(const RangeSet& inodes) {
   store_.delete_files(inodes);
   for (const ByteRange range : inodes.list_ranges()) recent_deletions_.insert(range);
   if (!deletion_timer_.is_pending()) schedule_repeated_deletion();
@@ -147,7 +147,6 @@ void Target::handle_close(ConnectionId connection, const Error& /*reason*/) {
 
 void Target::handle_map_change(const MapChange& change) {
   clients_.refuse_expired_sessions(change);
-  if (!change.deleted_inodes.empty()) delete_files(change.deleted_inodes);
   replicator_->handle_map_change();
   primary_->handle_map_change(change);
   clients_.resume_after_map_change();

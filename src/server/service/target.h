@@ -37,7 +37,7 @@ class Target final : private ConnectionHandler,
 
  private:
   Status start_serving();
-  void delete_files(const RangeSet& inodes);
+  void handle_saved_tombstones(const RangeSet& inodes) override;
   void schedule_repeated_deletion();
 
   void handle_accept(ConnectionId connection, Role peer_role) override;

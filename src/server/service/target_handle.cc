@@ -69,7 +69,9 @@ void TargetHandle::request_report() {
 void TargetHandle::forward_response(std::shared_ptr<const wire::ManagerResponse> response,
                                     const ClusterMap& map, TimePoint heartbeat_time) {
   if (!is_running()) return;
-  if (!has_map_) {
+  if (response->has_disk_command()) {
+    if (response->disk_command().target() != make_target_id(options_.id, disk_.index)) return;
+  } else if (!has_map_) {
     // The manager may have registered the process before this disk had opened.
     const auto entry = map.targets.find(make_target_id(options_.id, disk_.index));
     if (entry == map.targets.end() || !entry->second.is_up()) return;

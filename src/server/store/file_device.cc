@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "server/store/data_directory.h"
+#include "server/store/metadata_directory.h"
 #include "server/store/segment_files.h"
 #include "server/store/worker_pool.h"
 #include "shared/common/huge_pages.h"
@@ -61,6 +62,7 @@ class FileDevice final : public SegmentDevice {
     return {};
   }
 
+  MetadataFiles& get_metadata_files() override { return metadata_files_; }
   std::vector<SegmentInfo> list_segments() override { return initial_segments_; }
 
   void allocate(SegmentId segment, uint64_t size, Callback<void> callback) override {
@@ -150,6 +152,7 @@ class FileDevice final : public SegmentDevice {
   PosixFile lock_;
   SegmentFiles files_;
   std::vector<SegmentInfo> initial_segments_;
+  MetadataDirectory metadata_files_{runtime_, lock_.get_path() / "metadata"};
   WorkerPool allocator_{"store-allocate", 1};
   WorkerPool writers_{"store-write", kWriteThreadCount};
   WorkerPool readers_{"store-read", kReadThreadCount};

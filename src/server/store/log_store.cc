@@ -159,6 +159,7 @@ class LogStore final : public Store {
 
   void raise_seen_revision(Revision revision) override { writer_.raise_seen_revision(revision); }
   [[nodiscard]] Revision get_seen_revision() const override { return writer_.get_seen_revision(); }
+  MetadataFiles& get_metadata_files() override { return device_->get_metadata_files(); }
   void start_scrub() override { scrubber_.start_scrub(); }
 
   [[nodiscard]] StoreStatistics get_statistics() const override {

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "server/store/metadata_files.h"
 #include "shared/common/buffer.h"
 #include "shared/common/result.h"
 
@@ -28,6 +29,8 @@ class SegmentDevice {
 
   virtual ~SegmentDevice() = default;
 
+  // These are beside the segments, on the same disk.
+  [[nodiscard]] virtual MetadataFiles& get_metadata_files() = 0;
   // Returns the segments of the previous process, ascending. Their contents are durable.
   [[nodiscard]] virtual std::vector<SegmentInfo> list_segments() = 0;
   // Durably creates a segment with arbitrary contents, such as those of a removed segment.

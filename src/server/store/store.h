@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "server/store/metadata_files.h"
 #include "shared/common/buffer.h"
 #include "shared/common/range_set.h"
 #include "shared/common/result.h"
@@ -176,6 +177,7 @@ class Store {
   // than any mutation appended afterwards, and soon without one.
   virtual void raise_seen_revision(Revision revision) = 0;
   [[nodiscard]] virtual Revision get_seen_revision() const = 0;
+  [[nodiscard]] virtual MetadataFiles& get_metadata_files() = 0;
 
   virtual void start_scrub() = 0;
   [[nodiscard]] virtual StoreStatistics get_statistics() const = 0;

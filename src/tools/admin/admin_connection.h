@@ -27,6 +27,10 @@ class AdminConnection : private ManagerLink::Listener {
   std::vector<std::string> list_manager_warnings() {
     return probe_managers(*transport_, manager_addresses_);
   }
+  // Sends `request` to every manager, leading or not, without a response. May lose it.
+  void broadcast_request(const wire::ManagerRequest& request) {
+    probe_managers(*transport_, manager_addresses_, request);
+  }
 
  private:
   void handle_manager_connect() override;

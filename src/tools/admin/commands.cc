@@ -25,6 +25,10 @@ struct Arguments {
 
 Result<int> print_status(AdminConnection& admin, const Arguments& arguments) {
   auto status = admin.get_status();
+  if (!status && status.error().code == ETIMEDOUT) {
+    status.error().message +=
+        ". If two of etcd's three data directories are lost, run `seamfs recover ADMIN_FILE`";
+  }
   SEAMFS_RETURN_IF_ERROR(status);
   for (const std::string& warning : admin.list_manager_warnings()) status->add_warnings(warning);
   fmt::print("{}",

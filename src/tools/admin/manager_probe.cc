@@ -21,13 +21,18 @@ class CloseRecorder final : public ConnectionHandler {
 }  // namespace
 
 std::vector<std::string> probe_managers(Transport& transport,
-                                        const std::vector<std::string>& addresses) {
+                                        const std::vector<std::string>& addresses,
+                                        const std::optional<wire::ManagerRequest>& request) {
   CloseRecorder recorder;
   std::vector<ConnectionId> connections;
   transport.run_exclusive([&] {
     for (const std::string& address : addresses) {
       connections.push_back(
           transport.connect(address, Role::kManager, TrafficClass::kControl, recorder));
+      if (!request) continue;
+      wire::Envelope envelope;
+      *envelope.mutable_manager_request() = *request;
+      transport.send(connections.back(), std::move(envelope));
     }
   });
   std::this_thread::sleep_for(kProbeDuration);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -9,7 +10,9 @@ namespace seamfs {
 
 // Connects to every manager, and returns a warning for each connection that fails within 0.1 s.
 // A standby sends nothing, so a manager that is paused or cut off causes no warning. Blocks.
+// Sends `request`, if any, to each.
 std::vector<std::string> probe_managers(Transport& transport,
-                                        const std::vector<std::string>& addresses);
+                                        const std::vector<std::string>& addresses,
+                                        const std::optional<wire::ManagerRequest>& request = {});
 
 }  // namespace seamfs

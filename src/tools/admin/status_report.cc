@@ -106,6 +106,10 @@ std::string get_session_state(const wire::Session& session) {
 std::string format_status_text(const wire::ClusterStatus& status) {
   const Health health = assess_health(status);
   std::string text = format_summary(status, health);
+  if (const auto& manager = status.manager_statistics(); manager.backup_copies() != 0) {
+    text += fmt::format("Metadata backup: {} s old, on {} servers\n", manager.backup_age_seconds(),
+                        manager.backup_copies());
+  }
   text += fmt::format("\n{:<11}{:<24}{:<9}{:>7}{:>10}{:>11}{:>10}\n", "SERVER", "ADDRESS", "STATE",
                       "GROUPS", "PRIMARY", "STORED GB", "FREE GB");
   for (const auto& [id, server] : health.servers) {

@@ -4,6 +4,7 @@
 
 #include "client/fuse/mount_command.h"
 #include "shared/common/process.h"
+#include "tools/admin/backup_commands.h"
 #include "tools/admin/commands.h"
 #include "tools/bench/bench_command.h"
 #include "tools/command/numbers.h"
@@ -27,6 +28,7 @@ int main(int argument_count, char** arguments) {
   seamfs::add_holes_command(app);
   seamfs::add_extents_command(app);
   seamfs::add_admin_commands(app);
+  seamfs::add_backup_commands(app);
   seamfs::add_bench_command(app);
   seamfs::require_decimal_numbers(app);
   CLI11_PARSE(app, argument_count, arguments);

@@ -88,6 +88,10 @@ Status run_manager(const ManagerConfig& config, Transport& transport,
   ManagerOptions options = config.manager;
   options.list_store_warnings = [&monitor] { return monitor.get_report().warnings; };
   options.is_store_full = [&monitor] { return monitor.get_report().is_full; };
+  std::unique_ptr<EtcdSupervisor> supervisor;  // Guarded by the runtime lock.
+  options.force_store_quorum = [&supervisor] {
+    if (supervisor) supervisor->force_quorum();
+  };
   Manager manager(transport, transport, **store, std::move(options));
   const absl::Cleanup stop_transport = [&] { transport.stop(); };
 
@@ -106,8 +110,9 @@ Status run_manager(const ManagerConfig& config, Transport& transport,
   transport.run_exclusive([&] { started = manager.start(); });
   SEAMFS_RETURN_IF_ERROR(started);
   SEAMFS_RETURN_IF_ERROR(create_synced_directories(config.etcd.pid_file.parent_path()));
-  const auto supervisor = EtcdSupervisor::start(config.etcd);
-  SEAMFS_RETURN_IF_ERROR(supervisor);
+  auto started_supervisor = EtcdSupervisor::start(config.etcd);
+  SEAMFS_RETURN_IF_ERROR(started_supervisor);
+  transport.run_exclusive([&] { supervisor = std::move(*started_supervisor); });
   signals.wait_for_signal();
   return {};
 }

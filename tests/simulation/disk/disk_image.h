@@ -35,6 +35,7 @@ class SegmentImage {
 
 // The durable state of a simulated disk. Cheap to copy. The default value is an empty disk.
 struct DiskImage {
+  std::map<std::string, std::string> metadata_files;
   std::map<store::SegmentId, SegmentImage> segments;
   std::vector<SegmentImage> removed_segments;  // Recycled with their stale bytes.
   std::map<store::SegmentId, SegmentImage> preserved_segments;

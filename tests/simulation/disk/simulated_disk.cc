@@ -33,10 +33,12 @@ store::LogStoreOptions get_simulated_store_options() {
           .scrub_interval = 20s};
 }
 
-class SimulatedDisk::Device final : public store::SegmentDevice {
+class SimulatedDisk::Device final : public store::SegmentDevice, private MetadataFiles {
  public:
   Device(SimulatedDisk& disk, Runtime& runtime)
       : disk_(disk), runtime_(runtime), generation_(disk.generation_) {}
+
+  MetadataFiles& get_metadata_files() override { return *this; }
 
   std::vector<SegmentInfo> list_segments() override {
     std::vector<SegmentInfo> segments;
@@ -132,6 +134,31 @@ class SimulatedDisk::Device final : public store::SegmentDevice {
   }
 
  private:
+  void write_file(Write write, Callback<void> callback) override {
+    auto apply = [&disk = disk_, write = std::move(write)](bool is_torn) -> Status {
+      auto& files = disk.image_.metadata_files;
+      std::string& file = files[write.name];
+      file.resize(write.offset);
+      file.append(write.bytes, 0, is_torn ? disk.random_() % write.bytes.size() : SIZE_MAX);
+      if (!is_torn && !write.new_name.empty()) {
+        files[write.new_name] = std::move(files.extract(write.name).mapped());
+      }
+      return {};
+    };
+    start_operation({std::move(apply), std::move(callback)});
+  }
+
+  void read_file(std::string name, uint64_t offset, uint64_t max_size,
+                 Callback<std::string> callback) override {
+    auto complete = [&disk = disk_, name = std::move(name), offset, max_size,
+                     callback = std::move(callback)](const Status& status) mutable {
+      if (!status) return callback(std::unexpected(status.error()));
+      const std::string& file = disk.image_.metadata_files[name];
+      callback(file.substr(std::min(offset, file.size()), max_size));
+    };
+    start_operation({[](bool /*is_torn*/) { return Status(); }, std::move(complete)});
+  }
+
   SimulatedDisk& disk_;
   Runtime& runtime_;
   uint64_t generation_;

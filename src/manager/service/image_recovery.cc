@@ -1,0 +1,109 @@
+#include "manager/service/image_recovery.h"
+
+#include "manager/service/map_records.h"
+#include "manager/service/map_recovery.h"
+#include "manager/service/namespace_recovery.h"
+#include "manager/service/revision_check.h"
+#include "shared/common/test_hooks.h"
+#include "shared/protocol/conversions.h"
+
+namespace seamfs {
+namespace {
+
+// The lost history may have used identifiers that no disk knows. Each skip is from one to two
+// times its constant, at random, because that history may contain a recovery too.
+constexpr uint64_t kSkippedRevisions = uint64_t{1} << 40;  // More than any cold start skips.
+constexpr uint64_t kSkippedInodes = uint64_t{1} << 24;
+constexpr uint64_t kSkippedSessions = uint64_t{1} << 22;
+
+uint64_t draw_skip(Runtime& runtime, uint64_t count) {
+  return count + runtime.generate_random() % count;
+}
+
+void skip_identifiers(const DiskInventory& inventory, Runtime& runtime, metadata::Head& head) {
+  InodeId last_inode = head.last_inode();
+  SessionId last_session = head.last_session();
+  if (!inventory.files.empty()) last_inode = std::max(last_inode, inventory.files.rbegin()->first);
+  for (const auto& [id, entry] : inventory.disks) {
+    last_inode = std::max(last_inode, entry.description.state().last_inode());
+    last_session = std::max(last_session, entry.description.state().last_session());
+  }
+  head.set_last_inode(last_inode + draw_skip(runtime, kSkippedInodes));
+  head.set_last_session(last_session + draw_skip(runtime, kSkippedSessions));
+  head.set_last_truncation(head.revision());
+}
+
+// Every revision that a present disk has seen becomes valid. A missing disk that has seen a later
+// one ends the service when it returns (M3), so that a second recovery adds what it knows.
+void skip_revisions(const DiskInventory& inventory, Runtime& runtime, Revision store_revision,
+                    metadata::Head& head) {
+  auto& skipped = *head.mutable_skipped_revisions();
+  for (const auto& [id, entry] : inventory.disks) {
+    const Revision seen = entry.description.seen_revision();
+    for (wire::Range& range : skipped) {
+      if (decode_range(range).contains({seen, seen + 1})) range.set_begin(seen + 1);
+    }
+  }
+  const Revision last_valid = std::max(head.revision(), inventory.get_seen_revision());
+  const Revision revision =
+      std::max(last_valid, store_revision) + draw_skip(runtime, kSkippedRevisions);
+  append_revision_range({last_valid + 1, revision}, skipped);
+  append_revision_range({head.revision() + 1, revision}, *head.mutable_replaced_revisions());
+  head.set_revision(revision);
+}
+
+void keep_running_processes(const DiskInventory& inventory, MetadataImage& image) {
+  std::map<ServerId, uint64_t> nonces;
+  for (const auto& [id, entry] : inventory.disks) {
+    if (entry.description.is_state_live()) nonces[get_server_id(id)] = entry.disk.process_nonce;
+  }
+  for (auto& record : image.parse_records<metadata::TargetRecord>(keys::kServer)) {
+    const auto nonce = nonces.find(get_server_id(record.target().id()));
+    if (nonce == nonces.end()) continue;
+    record.set_process_nonce(nonce->second);
+    image.put_record(keys::make_key(keys::kServer, record.target().id()), record);
+  }
+}
+
+}  // namespace
+
+bool is_image_exact(const DiskInventory& inventory, const MetadataImage& image) {
+  return std::ranges::all_of(inventory.disks, [&image](const auto& entry) {
+    const wire::DiskDescription& description = entry.second.description;
+    return RevisionCheck::has_revision(image.head, description.seen_revision()) &&
+           (!description.is_state_live() ||
+            description.state().revision_key() == image.head.revision_key());
+  });
+}
+
+Status recover_image(const DiskInventory& inventory, const wire::RecoverRequest& request,
+                     Runtime& runtime, Revision store_revision, MetadataImage& image) {
+  constexpr int kMaxReportedTargets = 16;
+  ClusterMap map = inventory.find_newest_map(image);
+  wire::RecoveryReport report;
+  report.set_nonce(request.nonce());
+  report.set_is_exact(is_image_exact(inventory, image));
+  for (const TargetId target : inventory.list_missing_disks(map)) {
+    if (report.missing_targets_size() < kMaxReportedTargets) report.add_missing_targets(target);
+  }
+  skip_revisions(inventory, runtime, store_revision, image.head);
+  skip_identifiers(inventory, runtime, image.head);
+  report.set_revision(image.head.revision());
+
+  if (report.is_exact()) {
+    SEAMFS_COVER("recovery.exact");
+  } else {
+    SEAMFS_COVER("recovery.inexact");
+    recover_map(inventory, image, image.head.revision(), map);
+    write_map_records(map, image);
+    keep_running_processes(inventory, image);
+    image.erase_records(keys::kSession);
+    image.erase_records(keys::kResult);
+    SEAMFS_RETURN_IF_ERROR(
+        recover_namespace(inventory, map, request, runtime.get_wall_time_ns(), image, report));
+  }
+  *image.head.mutable_last_recovery() = std::move(report);
+  return {};
+}
+
+}  // namespace seamfs

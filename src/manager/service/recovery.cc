@@ -1,0 +1,266 @@
+#include "manager/service/recovery.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "manager/service/image_recovery.h"
+
+namespace seamfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Running servers have found a new leader after this long.
+constexpr Duration kContactDelay = 2s;
+// A disk that takes longer to open counts as missing.
+constexpr Duration kOpenTimeout = 30s;
+
+std::string join_disk_names(const std::vector<TargetId>& targets) {
+  std::vector<std::string> names;
+  std::ranges::transform(targets, std::back_inserter(names), describe_disk);
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+}  // namespace
+
+Recovery::Recovery(ControlState& state, DiskClient& disks, wire::RecoverRequest request,
+                   std::optional<MetadataImage> uploaded_image)
+    : state_(state),
+      disks_(disks),
+      request_(std::move(request)),
+      resume_time_(std::max(state.get_active_time(), TimePoint(kContactDelay))),
+      image_(std::move(uploaded_image)) {}
+
+void Recovery::advance() {
+  if (failure_ || is_finished() || pending_count_ != 0 || state_.get_active_time() < resume_time_) {
+    return;
+  }
+  if (const Status status = (this->*next_step_)(); !status) failure_ = status.error();
+}
+
+Status Recovery::describe_disks() {
+  if (disks_.is_disk_opening() && state_.get_active_time() < resume_time_ + kOpenTimeout) return {};
+  for (const auto& [id, disk] : disks_.list_disks()) inventory_.disks[id].disk = disk;
+  if (inventory_.disks.empty()) return make_error(ENXIO, "no storage server runs: start them");
+  request_descriptions();
+  next_step_ = &Recovery::list_backups;
+  return {};
+}
+
+Status Recovery::list_backups() {
+  revision_key_ = inventory_.find_revision_key();
+  const std::vector<TargetId> diverged_disks = inventory_.compare_histories(state_.head);
+  std::vector<TargetId> foreign_disks;
+  for (const auto& [id, entry] : inventory_.disks) {
+    const uint64_t key = entry.description.state().revision_key();
+    if (key != 0 && key != revision_key_ && !entry.description.copies().empty()) {
+      foreign_disks.push_back(id);
+    }
+    metadata::Head head;
+    if (!image_ && head.ParseFromString(entry.description.backup_head()) && is_usable(head)) {
+      unread_backups_.emplace(head.revision(), id);
+    }
+  }
+  if (!foreign_disks.empty()) {
+    return make_error(EINVAL,
+                      "these disks hold another file system than most disks: {}. Mount the right "
+                      "disks, or stop their servers",
+                      join_disk_names(foreign_disks));
+  }
+  if (!diverged_disks.empty() && !request_.accepts_loss()) {
+    return make_error(ENOTRECOVERABLE,
+                      "the cluster has served without changes that these disks have seen: {}. With "
+                      "--accept-loss, each group keeps the copy that served last",
+                      join_disk_names(diverged_disks));
+  }
+  if (image_ && !is_usable(image_->head)) {
+    return make_error(EINVAL, "the backup file is of another file system than the disks");
+  }
+  store_stream_.emplace(state_);
+  read_store({});
+  next_step_ = &Recovery::load_next_backup;
+  return {};
+}
+
+// The copies of one backup may end at different frames. Earlier backups end before it starts.
+Status Recovery::load_next_backup() {
+  if (unread_backups_.empty() || unread_backups_.begin()->first < loaded_backup_revision_) {
+    next_step_ = &Recovery::check_source;
+  } else {
+    read_backup(unread_backups_.begin()->second, {});
+  }
+  return {};
+}
+
+Status Recovery::check_source() {
+  if (!image_) {
+    return make_error(ENOENT,
+                      "none of the {} disks that are present has an intact metadata backup: start "
+                      "the other servers, or pass a backup file with --from",
+                      inventory_.disks.size());
+  }
+  // Two disks may share the only record of a change.
+  const auto missing_disks = inventory_.list_missing_disks(inventory_.find_newest_map(*image_));
+  if (missing_disks.size() >= 2 && !request_.accepts_loss()) {
+    return make_error(ENXIO,
+                      "these disks are missing: {}. Mount them and start their servers. If they "
+                      "are lost, repeat the command with --accept-loss",
+                      join_disk_names(missing_disks));
+  }
+  next_step_ = &Recovery::build_image;
+  if (is_image_exact(inventory_, *image_)) return {};
+
+  // All sessions end, so nothing may be saved after the listing, or be cached after the recovery.
+  wire::DiskCommand command;
+  command.set_stop_serving(true);
+  for (const auto& [id, entry] : inventory_.disks) {
+    send_command(id, command, [this](const wire::DiskReply& /*reply*/) {
+      resume_time_ =
+          state_.get_active_time() + add_drift_margin(state_.context.options.session_timeout);
+    });
+  }
+  next_step_ = &Recovery::list_files;
+  return {};
+}
+
+Status Recovery::list_files() {
+  const size_t group_count = inventory_.find_newest_map(*image_).groups.size();
+  for (const auto& [id, entry] : inventory_.disks) {
+    for (const auto& copy : entry.description.copies()) {
+      if (copy.group() < group_count) read_files(id, copy.group(), 0);
+    }
+  }
+  request_descriptions();
+  next_step_ = &Recovery::build_image;
+  return {};
+}
+
+Status Recovery::build_image() {
+  SEAMFS_RETURN_IF_ERROR(
+      recover_image(inventory_, request_, state_.context.runtime, state_.head.revision(), *image_));
+  image_->head.mutable_last_recovery()->set_source(source_name_);
+  // Only the difference is written, which for an old store is usually one transaction.
+  for (const auto& [key, value] : std::exchange(store_records_, {})) {
+    if (image_->records[key] == value) image_->records.erase(key);
+  }
+  next_step_ = &Recovery::write_records;
+  return {};
+}
+
+Status Recovery::write_records() {
+  RecordMap& records = image_->records;
+  while (!records.empty() && !state_.is_batch_full()) {
+    auto record = records.extract(records.begin());
+    state_.write_value(record.key(), std::move(record.mapped()));
+  }
+  state_.mark_changed();
+  state_.head.set_is_recovering(true);
+  if (!records.empty()) return {};
+
+  metadata::Head& head = image_->head;
+  head.set_format_version(keys::kFormatVersion);
+  head.set_term(std::max(head.term(), state_.head.term()));
+  head.set_term_nonce(state_.head.term_nonce());
+  head.set_is_serving(false);
+  head.set_revision(head.revision() - 1);  // The commit increments it.
+  state_.head = head;
+  next_step_ = &Recovery::finish;
+  return {};
+}
+
+Status Recovery::finish() {
+  spdlog::warn("the metadata was recovered from {}: revision={}", source_name_,
+               state_.head.revision());
+  next_step_ = nullptr;
+  return {};
+}
+
+void Recovery::send_command(TargetId target, wire::DiskCommand command,
+                            std::move_only_function<void(wire::DiskReply)> handler) {
+  ++pending_count_;
+  // A backup ends where it cannot be read, as it does at a corrupt frame.
+  const bool ignores_disk_errors = command.has_read_backup_offset();
+  auto handle_reply = [this, target, ignores_disk_errors,
+                       handler = std::move(handler)](Result<wire::DiskReply> reply) mutable {
+    --pending_count_;
+    if (reply || (ignores_disk_errors && reply.error().code == EIO)) {
+      return handler(std::move(reply).value_or(wire::DiskReply()));
+    }
+    failure_ = make_error(EIO, "{} failed during the recovery: {}. Run the command again",
+                          describe_disk(target), reply.error().message)
+                   .error();
+  };
+  disks_.send_command(inventory_.disks.at(target).disk, std::move(command),
+                      lifetime_.guard(std::move(handle_reply)));
+}
+
+void Recovery::request_descriptions() {
+  wire::DiskCommand command;
+  command.set_describe(true);
+  for (auto& [id, entry] : inventory_.disks) {
+    send_command(id, command, [&entry](wire::DiskReply reply) {
+      entry.description = std::move(*reply.mutable_description());
+    });
+  }
+}
+
+void Recovery::read_store(std::string bytes) {
+  ++pending_count_;
+  store_stream_->read_frame(
+      [this, bytes = std::move(bytes)](const BackupStream::Frame& frame) mutable {
+        --pending_count_;
+        bytes += frame.bytes;
+        if (!frame.is_consistent) return read_store(std::move(bytes));
+        if (auto image = decode_backup(bytes)) store_records_ = std::move(image->records);
+        consider_source(bytes, "etcd");
+        store_stream_.reset();
+      });
+}
+
+void Recovery::read_backup(TargetId target, std::string bytes) {
+  wire::DiskCommand command;
+  command.set_read_backup_offset(bytes.size());
+  auto handle_reply = [this, target, bytes = std::move(bytes)](wire::DiskReply reply) mutable {
+    bytes += reply.backup_bytes();
+    if (!reply.backup_bytes().empty()) return read_backup(target, std::move(bytes));
+    const Revision first_revision = unread_backups_.extract(unread_backups_.begin()).key();
+    if (consider_source(bytes, "the backup on " + describe_disk(target))) {
+      loaded_backup_revision_ = first_revision;
+    }
+  };
+  send_command(target, std::move(command), std::move(handle_reply));
+}
+
+void Recovery::read_files(TargetId target, GroupId group, InodeId first_inode) {
+  wire::DiskCommand command;
+  command.mutable_list_files()->set_group(group);
+  command.mutable_list_files()->set_first_inode(first_inode);
+  send_command(target, std::move(command), [this, target, group](const wire::DiskReply& reply) {
+    for (const wire::StoredFile& file : reply.files()) {
+      const std::string key = keys::make_key(keys::kInode, file.inode());
+      if (image_->get_record<metadata::InodeRecord>(key).inode().link_count() == 0) {
+        inventory_.files[file.inode()].push_back(file);
+      }
+    }
+    if (!reply.files().empty()) read_files(target, group, reply.files().rbegin()->inode() + 1);
+  });
+}
+
+bool Recovery::is_usable(const metadata::Head& head) const {
+  return head.cluster_id() == state_.head.cluster_id() && !head.is_recovering() &&
+         (revision_key_ == 0 || head.revision_key() == revision_key_) &&
+         head.revision() < inventory_.revision_limit;
+}
+
+bool Recovery::consider_source(std::string_view bytes, std::string name) {
+  auto image = decode_backup(bytes);
+  if (!image) spdlog::warn("the recovery skips {}: {}", name, image.error().message);
+  if (!image || !is_usable(image->head) || image->list_records(keys::kGroup).empty()) return false;
+  if (!request_.uses_upload() && (!image_ || image->head.revision() >= image_->head.revision())) {
+    image_ = std::move(*image);
+    source_name_ = std::move(name);
+  }
+  return true;
+}
+
+}  // namespace seamfs

@@ -1,0 +1,200 @@
+#include "server/service/metadata_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "shared/cluster/checksummed_frame.h"
+#include "shared/protocol/conversions.h"
+
+namespace seamfs::server {
+namespace {
+
+constexpr const char* kStateName = "state";
+constexpr const char* kNewStateName = "state.new";
+constexpr const char* kBackupName = "backup";
+constexpr const char* kNewBackupName = "backup.new";
+
+constexpr Duration kSavePause = std::chrono::milliseconds(500);
+// Far below the count of identifiers that a recovery skips.
+constexpr uint64_t kMaxUnsavedIdentifiers = 4096;
+constexpr uint64_t kMaxFirstFrameBytes = 64 * kKiB;
+constexpr size_t kFilesPerReply = 256;
+constexpr size_t kChunksPerFile = 8;
+
+uint64_t get_last_skipped_revision(const wire::ServerGrant& grant) {
+  return grant.skipped_revisions().empty() ? 0 : grant.skipped_revisions().rbegin()->end();
+}
+
+}  // namespace
+
+MetadataKeeper::MetadataKeeper(Runtime& runtime, Store& store, const ClusterMap& map,
+                               std::function<void(wire::ManagerRequest)> send_to_manager)
+    : runtime_(runtime),
+      store_(store),
+      map_(map),
+      send_to_manager_(std::move(send_to_manager)),
+      save_timer_(runtime) {}
+
+void MetadataKeeper::save_state(Task on_saved) {
+  if (on_saved) save_waiters_.push_back(std::move(on_saved));
+  is_save_due_ = true;
+  write_state();
+}
+
+void MetadataKeeper::handle_grant(const wire::ServerGrant& grant) {
+  if (grant.revision_key() == grant_.revision_key() &&
+      get_last_skipped_revision(grant) == get_last_skipped_revision(grant_) &&
+      grant.last_inode() < grant_.last_inode() + kMaxUnsavedIdentifiers &&
+      grant.last_session() < grant_.last_session() + kMaxUnsavedIdentifiers &&
+      grant_.timeout_ms() != 0) {
+    return;
+  }
+  grant_ = grant;
+  save_state(nullptr);
+}
+
+wire::SavedState MetadataKeeper::make_state() const {
+  wire::SavedState state;
+  *state.mutable_map() = map_.make_snapshot();
+  state.set_revision_key(grant_.revision_key());
+  *state.mutable_skipped_revisions() = grant_.skipped_revisions();
+  state.set_last_inode(grant_.last_inode());
+  state.set_last_session(grant_.last_session());
+  return state;
+}
+
+void MetadataKeeper::write_state() {
+  // The first grant follows the first map at once.
+  if (is_saving_ || !is_save_due_ || grant_.timeout_ms() == 0 || map_.revision == 0) return;
+  is_saving_ = true;
+  is_save_due_ = false;
+  store_.get_metadata_files().write_file(
+      {kNewStateName, 0, encode_checksummed_frame(make_state()), kStateName},
+      [this, waiters = std::exchange(save_waiters_, {})](const Status& status) mutable {
+        if (!status) spdlog::warn("cannot save the map: {}", status.error().message);
+        save_timer_.start(kSavePause, [this] {
+          is_saving_ = false;
+          write_state();
+        });
+        for (Task& waiter : waiters) waiter();
+      });
+}
+
+void MetadataKeeper::handle_command(const wire::DiskCommand& command) {
+  switch (command.body_case()) {
+    case wire::DiskCommand::kWriteBackup:
+      return write_backup(command.id(), command.write_backup());
+    case wire::DiskCommand::kReadBackupOffset:
+      return read_backup(command.id(), command.read_backup_offset());
+    case wire::DiskCommand::kDescribe:
+      return describe_disk(command.id());
+    case wire::DiskCommand::kStopServing:  // ManagerSession has executed it.
+      return send_reply(command.id(), {});
+    case wire::DiskCommand::kListFiles:
+      return send_reply(command.id(), list_files(command.list_files()));
+    case wire::DiskCommand::BODY_NOT_SET:
+      break;
+  }
+  send_reply(command.id(), make_error(ENOSYS, "command_id={} has an unknown type", command.id()));
+}
+
+void MetadataKeeper::write_backup(uint64_t id, const wire::DiskCommand::WriteBackup& write) {
+  const bool is_continuation = write.backup_id() == backup_id_ && write.offset() == backup_size_;
+  if (is_writing_backup_ || (write.offset() != 0 && !is_continuation)) {
+    return send_reply(
+        id, make_error(EBUSY, "the backup frame at offset={} is out of sequence", write.offset()));
+  }
+  if (write.offset() == 0) is_backup_renamed_ = false;
+  MetadataFiles::Write file_write{is_backup_renamed_ ? kBackupName : kNewBackupName, write.offset(),
+                                  write.frame()};
+  if (write.is_consistent() && !std::exchange(is_backup_renamed_, true)) {
+    file_write.new_name = kBackupName;
+  }
+  backup_id_ = write.backup_id();
+  backup_size_ = write.offset() + write.frame().size();
+  is_writing_backup_ = true;
+  store_.get_metadata_files().write_file(std::move(file_write), [this, id](const Status& status) {
+    is_writing_backup_ = false;
+    if (status) return send_reply(id, {});
+    backup_size_ = 0;
+    send_reply(id, std::unexpected(status.error()));
+  });
+}
+
+void MetadataKeeper::read_backup(uint64_t id, uint64_t offset) {
+  store_.get_metadata_files().read_file(kBackupName, offset, kMiB,
+                                        [this, id](Result<std::string> bytes) {
+                                          if (!bytes)
+                                            return send_reply(id, std::unexpected(bytes.error()));
+                                          wire::DiskReply reply;
+                                          reply.set_backup_bytes(std::move(*bytes));
+                                          send_reply(id, std::move(reply));
+                                        });
+}
+
+// An unreadable file counts as absent, because other disks have copies.
+void MetadataKeeper::describe_disk(uint64_t id) {
+  MetadataFiles& files = store_.get_metadata_files();
+  files.read_file(kStateName, 0, kMaxHeaderBytes, [this, id, &files](Result<std::string> state) {
+    files.read_file(kBackupName, 0, kMaxFirstFrameBytes,
+                    [this, id, state = std::move(state)](const Result<std::string>& backup) {
+                      wire::DiskReply reply;
+                      *reply.mutable_description() =
+                          make_description(state.value_or(""), backup.value_or(""));
+                      send_reply(id, std::move(reply));
+                    });
+  });
+}
+
+wire::DiskDescription MetadataKeeper::make_description(std::string_view state_file,
+                                                       std::string_view backup_start) const {
+  wire::DiskDescription description;
+  if (map_.revision != 0) {
+    *description.mutable_state() = make_state();
+    description.set_is_state_live(true);
+  } else if (!decode_checksummed_frame(state_file, *description.mutable_state())) {
+    description.clear_state();
+  }
+  description.set_seen_revision(
+      std::max(store_.get_seen_revision(), description.state().map().revision()));
+  for (const GroupId group : store_.list_groups()) {
+    const Version version = store_.get_group_version(group);
+    wire::DiskDescription::Copy& copy = *description.add_copies();
+    copy.set_group(group);
+    copy.set_epoch(version.epoch);
+    copy.set_sequence(version.sequence);
+  }
+  wire::BackupPage first_page;
+  if (decode_checksummed_frame(backup_start, first_page)) {
+    description.set_backup_head(first_page.head());
+  }
+  return description;
+}
+
+wire::DiskReply MetadataKeeper::list_files(const wire::DiskCommand::ListFiles& request) const {
+  wire::DiskReply reply;
+  for (const FileState& state :
+       store_.list_files(request.group(), request.first_inode(), kFilesPerReply)) {
+    wire::StoredFile& file = *reply.add_files();
+    file.set_inode(state.inode);
+    file.set_group(request.group());
+    file.set_modification_time_ns(state.modification_time_ns);
+    for (const ChunkInfo& chunk :
+         store_.list_chunks({request.group(), state.inode, 0}, kChunksPerFile)) {
+      file.add_first_chunks(chunk.index);
+    }
+  }
+  return reply;
+}
+
+void MetadataKeeper::send_reply(uint64_t id, Result<wire::DiskReply> reply) {
+  wire::ManagerRequest request;
+  if (reply) {
+    *request.mutable_disk_reply() = std::move(*reply);
+  } else {
+    encode_error(reply.error(), request.mutable_disk_reply()->mutable_error());
+  }
+  request.mutable_disk_reply()->set_id(id);
+  send_to_manager_(std::move(request));
+}
+
+}  // namespace seamfs::server

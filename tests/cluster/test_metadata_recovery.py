@@ -1,0 +1,112 @@
+"""Follows "Recover from the loss of etcd" in docs/operations.md."""
+
+import json
+import os
+import shutil
+import subprocess
+
+import pytest
+import seamfs
+from local_cluster import SEAMFS, run_seamfs, wait_until
+
+SURVEY = ("--file", "/survey", "--writers", 4, "--duration", 20, "--json")
+CONTROL_NODES = [f"{kind}-{index}" for kind in ("manager", "etcd") for index in range(3)]
+
+
+def wait_for_backup(cluster):
+    def is_current():
+        statistics = cluster.get_status()["manager_statistics"]
+        return (statistics["backup_copies"], statistics["backup_age_seconds"]) == (3, 0)
+
+    wait_until(is_current)
+
+
+def delete_etcd_directories(cluster, indexes):
+    for index in indexes:
+        shutil.rmtree(cluster.directory / f"etcd-{index}" / "data")
+
+
+def start_and_recover(cluster, nodes, *options):
+    for node in nodes:
+        if not node.startswith("etcd"):
+            cluster.start_node(node)
+
+    def is_command_named():
+        result = run_seamfs("status", cluster.client_file, check=False)
+        assert result.returncode == 1
+        return "`seamfs recover ADMIN_FILE`" in result.stdout + result.stderr
+
+    wait_until(is_command_named)
+    output = run_seamfs("recover", cluster.admin_file, *options).stdout
+    cluster.wait_until_healthy()
+    return output
+
+
+def write_file(cluster, path, data):
+    with seamfs.Client(cluster.client_file) as client, client.open(path, "w") as file:
+        file.write(data)
+        return client.stat(path).st_ino
+
+
+def read_file(cluster, path):
+    with seamfs.Client(cluster.client_file) as client, client.open(path, "r") as file:
+        return file.read()
+
+
+def test_survey_continues_after_all_etcd_directories_are_deleted(private_cluster, tmp_path):
+    private_cluster.start("--servers", 3)
+    saved_log = tmp_path / "saved"
+    command = ["bench", "survey", private_cluster.client_file, *SURVEY, "--saved-log", saved_log]
+    writer_options = ["--readers", 2, "--rate", "4MB", "--fsync-interval", 4, "--timeout", 300]
+    with subprocess.Popen(
+        [SEAMFS, *map(str, command + writer_options), "--keep"], stdout=subprocess.PIPE
+    ) as survey:
+        try:
+            wait_until(lambda: saved_log.exists() and any(map(int, saved_log.read_text().split())))
+            wait_for_backup(private_cluster)
+            private_cluster.kill_nodes(*CONTROL_NODES)
+            delete_etcd_directories(private_cluster, range(3))
+            assert "sessions continue" in start_and_recover(private_cluster, CONTROL_NODES)
+            report = json.loads(survey.communicate(timeout=300)[0])
+        finally:
+            survey.terminate()
+    assert (report["wrong_bytes"], report["errors"], survey.returncode) == (0, 0, 0)
+    run_seamfs(*command, "--verify")
+
+    refusal = run_seamfs("recover", private_cluster.admin_file, check=False)
+    assert refusal.returncode == 1
+    assert "nothing to recover" in refusal.stderr
+
+
+@pytest.mark.loads_library
+def test_backup_file_restores_names_and_newer_files_are_found(private_cluster, tmp_path):
+    private_cluster.start("--servers", 3)
+    old_data, new_data = os.urandom(3_000_000), os.urandom(60_000_000)
+    write_file(private_cluster, "/old", old_data)
+    write_file(private_cluster, "/deleted", old_data)
+    run_seamfs("backup", private_cluster.admin_file, tmp_path / "backup")
+    with seamfs.Client(private_cluster.client_file) as client:
+        client.unlink("/deleted")
+    new_inode = write_file(private_cluster, "/new", new_data)
+    nodes = private_cluster.list_nodes()
+    private_cluster.kill_nodes(*nodes)
+    delete_etcd_directories(private_cluster, range(3))
+
+    output = start_and_recover(private_cluster, nodes, "--from", tmp_path / "backup")
+    assert "1 files without a name are in /lost+found" in output
+    assert read_file(private_cluster, "/old") == old_data
+    assert read_file(private_cluster, f"/lost+found/{new_inode}") == new_data
+    with pytest.raises(FileNotFoundError):
+        read_file(private_cluster, "/deleted")
+    assert write_file(private_cluster, "/later", old_data) > new_inode
+
+
+@pytest.mark.loads_library
+def test_recovers_after_two_etcd_directories_are_deleted(private_cluster):
+    private_cluster.start("--servers", 3)
+    data = os.urandom(3_000_000)
+    write_file(private_cluster, "/survey", data)
+    private_cluster.kill_nodes(*CONTROL_NODES)
+    delete_etcd_directories(private_cluster, (1, 2))
+    start_and_recover(private_cluster, CONTROL_NODES)
+    assert read_file(private_cluster, "/survey") == data

@@ -1,0 +1,341 @@
+// Backups of the metadata, and recovery from a lost or old metadata store (M5).
+
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include "manager/service/metadata_image.h"
+#include "scenarios/scenario.h"
+#include "simulation/cluster/recovery_command.h"
+
+namespace seamfs::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr ByteRange kRange{0, 5 * kChunkBytes + 100};
+
+class MetadataRecoveryTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_OK(cluster.connect_clients()); }
+
+  template <typename T, typename... Parameters, typename... Arguments>
+  PendingCall<T> start_call(void (Client::*method)(Parameters...), Arguments... arguments) {
+    return start_client_call<T>(cluster, 0, [=](Client& client, Callback<T> callback) {
+      (client.*method)(arguments..., std::move(callback));
+    });
+  }
+  PendingCall<CreateResult> start_create(InodeId parent, const std::string& name, uint32_t type) {
+    wire::NamespaceRequest::Create request;
+    request.set_mode(type | 0755);
+    return start_call<CreateResult>(&Client::create, parent, name, request);
+  }
+  Result<wire::Inode> look_up(InodeId parent, const std::string& name) {
+    return start_call<wire::Inode>(&Client::lookup, parent, name).wait_for_result();
+  }
+  Status remove_entry(const std::string& name, bool is_directory = false) {
+    return start_call<void>(&Client::remove, kRootInode, name, is_directory).wait_for_result();
+  }
+  Status rename_entry(InodeId parent, const std::string& name, InodeId new_parent,
+                      const std::string& new_name) {
+    wire::NamespaceRequest::Rename request;
+    request.set_new_parent(new_parent);
+    request.set_new_name(new_name);
+    return start_call<void>(&Client::rename, parent, name, request).wait_for_result();
+  }
+
+  // Returns the inode number as text, which is the file's name in lost+found.
+  std::string save_file(const std::string& name, uint64_t version = 1) {
+    ScriptedFile file(cluster, 0, name);
+    EXPECT_TRUE(save_range(file, kRange, version));
+    EXPECT_TRUE(file.close());
+    return std::to_string(file.get_inode().id());
+  }
+  Status verify_file(const std::string& name, uint64_t version = 1) {
+    SEAMFS_RETURN_IF_ERROR(look_up(kRootInode, name));
+    ScriptedFile file(cluster, 0, name);
+    return verify_range(file, kRange, version);
+  }
+  Status verify_found_file(const std::string& name, uint64_t version = 1) {
+    const auto directory = look_up(kRootInode, "lost+found");
+    SEAMFS_RETURN_IF_ERROR(directory);
+    SEAMFS_RETURN_IF_ERROR(rename_entry(directory->id(), name, kRootInode, name));
+    return verify_file(name, version);
+  }
+
+  std::string get_backup(size_t server = 2) {
+    cluster.run_for(3s);
+    return cluster.get_disk(server).get_image().metadata_files.at("backup");
+  }
+  void expect_current_backup(size_t server) {
+    const auto image = decode_backup(get_backup(server));
+    ASSERT_OK(image);
+    auto expected_records = cluster.get_metadata().get_contents();
+    expected_records.erase(keys::kHead);
+    EXPECT_TRUE(image->records == expected_records);
+  }
+  // Restarts the server after `edit` has changed its metadata files.
+  void edit_metadata_files(size_t server, const std::function<void(RecordMap&)>& edit) {
+    cluster.stop_server(server, StopMode::kPowerLoss);
+    DiskImage image = cluster.get_disk(server).get_image();
+    edit(image.metadata_files);
+    cluster.get_disk(server).restore_image(std::move(image));
+    cluster.start_server(server);
+  }
+  void lose_store() { cluster.get_metadata().restore({}); }
+  void restart_servers() {
+    for (size_t index = 0; index < cluster.get_server_count(); ++index) cluster.start_server(index);
+  }
+  Result<wire::RecoveryReport> run_recovery(RecoveryCommand::Options options = {}) {
+    cluster.run_for(1s);
+    const PendingCall<wire::RecoveryReport> call(cluster);
+    command.start(std::move(options), call.make_callback());
+    return call.wait_for_result();
+  }
+  // Also replaces the client, whose session may have ended.
+  Result<wire::RecoveryReport> recover_and_reconnect(RecoveryCommand::Options options = {}) {
+    auto report = run_recovery(std::move(options));
+    if (report) SEAMFS_RETURN_IF_ERROR(cluster.connect_client(0));
+    return report;
+  }
+
+  SimulatedCluster cluster{{.client_count = 1}};
+  RecoveryCommand command{cluster};
+};
+
+TEST_F(MetadataRecoveryTest, BackupEqualsStoreThatChangesDuringItsScan) {
+  for (int index = 0; index < 3000; ++index) {
+    start_create(kRootInode, std::to_string(index), S_IFDIR);
+  }
+  cluster.run_for(2s);
+  cluster.start_manager(cluster.find_leader().value());
+  for (int index = 0; index < 300; ++index) {
+    ASSERT_OK(rename_entry(kRootInode, std::to_string(999 - index), kRootInode,
+                           std::to_string(1000 + index)));
+    cluster.run_for(10ms);
+    // Every backup that a disk has kept is a state in which each name has its inode.
+    const auto image = decode_backup(cluster.get_disk(2).get_image().metadata_files.at("backup"));
+    ASSERT_OK(image);
+    ASSERT_EQ(std::ranges::distance(image->list_records(keys::kEntry)) + 1,
+              std::ranges::distance(image->list_records(keys::kInode)));
+  }
+  for (size_t server = 0; server < 3; ++server) expect_current_backup(server);
+}
+
+TEST_F(MetadataRecoveryTest, BackupGrowsOnlyByChanges) {
+  for (int index = 0; index < 1000; ++index) {
+    start_create(kRootInode, std::to_string(index), S_IFDIR);
+  }
+  const std::string backup = get_backup();
+  cluster.run_for(30s);
+  EXPECT_EQ(get_backup(), backup);
+  ASSERT_OK(remove_entry("7", true));
+  EXPECT_TRUE(get_backup().starts_with(backup));
+  EXPECT_LT(get_backup().size(), backup.size() + kKiB);
+  expect_current_backup(2);
+}
+
+TEST_F(MetadataRecoveryTest, RefusesOnHealthyCluster) {
+  EXPECT_EQ(get_error_code(run_recovery()), EALREADY);
+  EXPECT_EQ(get_error_code(run_recovery({get_backup(), true})), EALREADY);
+}
+
+TEST_F(MetadataRecoveryTest, CurrentBackupKeepsSessionsAndOpenFiles) {
+  ScriptedFile file(cluster, 0, "survey");
+  ASSERT_OK(save_range(file, kRange));
+  cluster.run_for(3s);
+  lose_store();
+  const auto report = run_recovery();
+  ASSERT_OK(report);
+  EXPECT_TRUE(report->is_exact());
+  ASSERT_OK(verify_range(file, kRange));
+  ASSERT_OK(save_range(file, kRange, 2));
+  EXPECT_EQ(get_error_code(look_up(kRootInode, "lost+found")), ENOENT);
+}
+
+TEST_F(MetadataRecoveryTest, OldStoreIsReplacedByNewerBackup) {
+  const auto old_contents = cluster.get_metadata().get_contents();
+  save_file("survey");
+  cluster.run_for(3s);
+  cluster.get_metadata().restore(old_contents);
+  restart_servers();
+  ASSERT_OK(recover_and_reconnect());
+  ASSERT_OK(verify_file("survey"));
+}
+
+TEST_F(MetadataRecoveryTest, OldStoreIsUsedWithoutBackup) {
+  save_file("old");
+  const auto old_contents = cluster.get_metadata().get_contents();
+  const std::string found_name = save_file("new");
+  cluster.get_metadata().restore(old_contents);
+  for (size_t server = 0; server < 3; ++server) {
+    edit_metadata_files(server, [](RecordMap& files) { files.clear(); });
+  }
+  ASSERT_OK(recover_and_reconnect());
+  ASSERT_OK(verify_file("old"));
+  ASSERT_OK(verify_found_file(found_name));
+}
+
+TEST_F(MetadataRecoveryTest, CorruptBackupsAreNotUsed) {
+  save_file("survey");
+  std::string corrupt_backup = get_backup();
+  corrupt_backup[300] ^= 1;
+  lose_store();
+  for (const size_t server : {0, 2}) {
+    edit_metadata_files(server, [&](RecordMap& files) { files["backup"] = corrupt_backup; });
+  }
+  EXPECT_EQ(get_error_code(run_recovery({corrupt_backup})), EBADMSG);
+  const auto report = recover_and_reconnect();
+  ASSERT_OK(report);
+  EXPECT_THAT(report->source(), HasSubstr("server-1"));
+  ASSERT_OK(verify_file("survey"));
+}
+
+TEST_F(MetadataRecoveryTest, NewFilesAreFoundAndDeletedFilesStayDeleted) {
+  save_file("kept");
+  save_file("deleted");
+  const std::string moved_name = save_file("moved") + "-inner";
+  const auto directory = start_create(kRootInode, "directory", S_IFDIR).wait_for_result();
+  ASSERT_OK(rename_entry(kRootInode, "moved", directory->inode.id(), "inner"));
+  const std::string backup = get_backup();
+  ASSERT_OK(remove_entry("deleted"));
+  ASSERT_OK(rename_entry(directory->inode.id(), "inner", kRootInode, "moved"));
+  ASSERT_OK(remove_entry("directory", true));
+  const std::string new_name = save_file("new", 2);
+  cluster.run_for(5s);
+  lose_store();
+  restart_servers();
+
+  const auto report = recover_and_reconnect({backup});
+  ASSERT_OK(report);
+  EXPECT_EQ(report->found_file_count(), 2);
+  EXPECT_EQ(report->deleted_file_count(), 2);
+  EXPECT_EQ(get_error_code(look_up(kRootInode, "deleted")), ENOENT);
+  ASSERT_OK(verify_file("kept"));
+  ASSERT_OK(verify_found_file(new_name, 2));
+  ASSERT_OK(verify_found_file(moved_name));
+  ASSERT_OK(remove_entry("lost+found", true));
+  EXPECT_TRUE(cluster.wait_for_full_replication());
+}
+
+TEST_F(MetadataRecoveryTest, RepeatedRecoveryFromOneFileReusesNoIdentifier) {
+  const std::string backup = get_backup();
+  std::array<uint64_t, 3> previous{};
+  for (int round = 0; round < 4; ++round) {
+    const auto created = start_create(kRootInode, "empty", S_IFREG).wait_for_result();
+    ASSERT_OK(created);
+    const std::array<uint64_t, 3> current{
+        created->inode.id(), cluster.get_client(0).get_session_id(), cluster.get_map().revision};
+    EXPECT_THAT(current, testing::Pointwise(testing::Gt(), previous));
+    previous = current;
+    cluster.run_for(2s);
+    lose_store();
+    restart_servers();
+    ASSERT_OK(recover_and_reconnect({backup}));
+  }
+}
+
+TEST_F(MetadataRecoveryTest, TruncationInOldBackupDropsNoNewerBytes) {
+  ScriptedFile file(cluster, 0, "survey");
+  ASSERT_OK(save_range(file, kRange));
+  cluster.run_for(3s);
+  cluster.get_disk(0).set_hung(true);
+  const auto truncation = file.start_truncate(0);
+  const std::string backup = get_backup();
+  const std::string saved_state = cluster.get_disk(2).get_image().metadata_files.at("state");
+  ASSERT_FALSE(decode_backup(backup)->list_records(keys::kTruncation).empty());
+  ASSERT_EQ(cluster.get_map().truncations.begin()->second.phase(), wire::Truncation::APPLYING);
+  cluster.get_disk(0).set_hung(false);
+  ASSERT_OK(truncation.wait_for_result());
+  ASSERT_OK(save_range(file, kRange, 2));
+
+  lose_store();
+  for (size_t server = 0; server < 3; ++server) {
+    edit_metadata_files(server, [&](RecordMap& files) { files["state"] = saved_state; });
+  }
+  ASSERT_OK(recover_and_reconnect({backup}));
+  ASSERT_OK(verify_file("survey", 2));
+}
+
+TEST_F(MetadataRecoveryTest, OrphanInOldBackupKeepsItsData) {
+  ScriptedFile file(cluster, 0, "survey");
+  ASSERT_OK(remove_entry("survey"));
+  const std::string backup = get_backup();
+  ASSERT_OK(save_range(file, kRange));
+  save_file("other");
+  lose_store();
+  ASSERT_OK(recover_and_reconnect({backup}));
+  cluster.run_for(30s);
+  ASSERT_OK(verify_found_file(std::to_string(file.get_inode().id())));
+}
+
+TEST_F(MetadataRecoveryTest, MembershipFollowsDisksWhenAllMapsAreOld) {
+  save_file("survey");
+  const std::string backup = get_backup();
+  // The first three servers keep their outdated copies.
+  for (size_t server = 0; server < 3; ++server) {
+    cluster.stop_server(server);
+    cluster.start_server(3 + server);
+    cluster.run_for(10s);
+    ASSERT_TRUE(cluster.wait_for_full_replication());
+  }
+  save_file("survey", 2);
+  lose_store();
+  for (size_t server = 0; server < 6; ++server) {
+    edit_metadata_files(server, [](RecordMap& files) { files.clear(); });
+  }
+  ASSERT_OK(recover_and_reconnect({backup}));
+  ASSERT_OK(verify_file("survey", 2));
+}
+
+TEST_F(MetadataRecoveryTest, OneMissingDiskIsNamed) {
+  const std::string backup = get_backup();
+  const std::string found_name = save_file("survey");
+  lose_store();
+  cluster.stop_server(1);
+  const auto report = recover_and_reconnect({backup});
+  ASSERT_OK(report);
+  EXPECT_THAT(report->missing_targets(), testing::ElementsAre(1));
+  ASSERT_OK(verify_found_file(found_name));
+}
+
+TEST_F(MetadataRecoveryTest, GroupsWaitForTwoMissingDisks) {
+  save_file("survey");
+  cluster.run_for(3s);
+  cluster.stop_server(0);
+  save_file("survey", 2);
+  lose_store();
+  cluster.stop_server(1);
+  cluster.stop_server(2);
+  cluster.start_server(0);
+  const auto refusal = run_recovery();
+  ASSERT_EQ(get_error_code(refusal), ENXIO);
+  EXPECT_THAT(refusal.error().message, HasSubstr("disk 0 of server-1, disk 0 of server-2"));
+
+  ASSERT_OK(recover_and_reconnect({.accepts_loss = true}));
+  EXPECT_EQ(get_error_code(verify_file("survey", 2)), ETIME);
+  // They have seen a later revision, so the manager refuses again.
+  restart_servers();
+  ASSERT_OK(recover_and_reconnect());
+  ASSERT_OK(verify_file("survey", 2));
+}
+
+TEST_F(MetadataRecoveryTest, InterruptedRewriteIsRepeated) {
+  for (int index = 0; index < 3000; ++index) {
+    start_create(kRootInode, std::to_string(index), S_IFDIR);
+  }
+  save_file("survey");
+  cluster.run_for(3s);
+  lose_store();
+  cluster.run_for(1s);
+  const PendingCall<wire::RecoveryReport> call(cluster);
+  command.start({}, call.make_callback());
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_metadata().get_contents().size() > 9; }));
+  ASSERT_LT(cluster.get_metadata().get_contents().size(), 6000);
+  for (size_t index = 0; index < kManagerCount; ++index) cluster.start_manager(index);
+  ASSERT_OK(call.wait_for_result());
+  ASSERT_OK(look_up(kRootInode, "2999"));
+  ASSERT_OK(verify_file("survey"));
+}
+
+}  // namespace
+}  // namespace seamfs::simulation
