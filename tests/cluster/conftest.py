@@ -1,9 +1,10 @@
 import contextlib
 import os
+import subprocess
 import uuid
 
 import pytest
-from local_cluster import LIBRARY, LocalCluster
+from local_cluster import LIBRARY, SEAMFS, LocalCluster, wait_until
 
 os.environ["SEAMFS_LIBRARY"] = str(LIBRARY)
 
@@ -30,6 +31,22 @@ def cluster(tmp_path_factory):
 def mounts(cluster):
     """Three mounts of `cluster`."""
     return [cluster.mount() for _ in range(3)]
+
+
+@pytest.fixture(scope="session")
+def untraced_mounts(cluster, tmp_path_factory):
+    """Two mounts of `cluster` whose PID namespaces hide the callers."""
+    unshare = ["unshare", "--pid", "--fork"]
+    if subprocess.run([*unshare, "true"], check=False).returncode != 0:
+        pytest.skip("a PID namespace needs root")
+    paths = [tmp_path_factory.mktemp("untraced") for _ in range(2)]
+    with contextlib.ExitStack() as stack:
+        for path in paths:
+            command = [*unshare, SEAMFS, "mount", cluster.client_file, path, "--foreground"]
+            stack.enter_context(subprocess.Popen(command))
+            stack.callback(subprocess.run, ["fusermount3", "-uz", path], check=False)
+            wait_until(path.is_mount)
+        yield paths
 
 
 @pytest.fixture

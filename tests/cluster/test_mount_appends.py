@@ -6,12 +6,11 @@ import fcntl
 import mmap
 import os
 import random
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from linux_aio import write_with_aio
-from local_cluster import RECORD_SIZE, SEAMFS, expect_errno, wait_until
+from local_cluster import RECORD_SIZE, expect_errno
 
 MIB = 1 << 20
 RWF_NOAPPEND = 0x20
@@ -134,20 +133,10 @@ def test_failed_asynchronous_write_keeps_other_nodes_bytes(descriptors, data, of
 
 
 @pytest.fixture
-def untraced_descriptor(cluster, descriptors, unique_name, tmp_path):
+def untraced_descriptor(untraced_mounts, descriptors, unique_name):
     """The file of `descriptors`, on a mount whose PID namespace hides the callers."""
-    unshare = ["unshare", "--pid", "--fork"]
-    if subprocess.run([*unshare, "true"], check=False).returncode != 0:
-        pytest.skip("a PID namespace needs root")
-    with subprocess.Popen(
-        [*unshare, SEAMFS, "mount", cluster.client_file, tmp_path, "--foreground"]
-    ):
-        try:
-            wait_until(tmp_path.is_mount)
-            with open(tmp_path / unique_name / "file", "r+b", buffering=0) as file:
-                yield file.fileno()
-        finally:
-            subprocess.run(["fusermount3", "-uz", tmp_path], check=False)
+    with open(untraced_mounts[0] / unique_name / "file", "r+b", buffering=0) as file:
+        yield file.fileno()
 
 
 def test_large_append_of_untraced_caller_stays_contiguous(descriptors, untraced_descriptor):

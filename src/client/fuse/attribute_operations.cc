@@ -15,12 +15,10 @@ int send_attributes(fuse_req_t request, const FileAttributes& attributes) {
   return fuse_reply_attr(request, &result, get_attribute_timeout(attributes));
 }
 
-// Every open() sends one for its permission check. That of SEEK_END has a `file`.
-Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* file) {
-  if (file != nullptr) record_locked_request(request, inode);
+// Every open() sends one for its permission check, and so does SEEK_END.
+Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* /*file*/) {
   const auto attributes = refresh_size(request, inode);
   SEAMFS_RETURN_IF_ERROR(attributes);
-  if (file != nullptr) record_locked_request(request, inode);
   request.reply(send_attributes, std::cref(*attributes));
   return {};
 }
@@ -52,18 +50,22 @@ bool may_be_write_rollback(Request& request, KernelInode& inode, HandleId handle
   return !call || call->number != SYS_ftruncate || call->arguments[1] != size;
 }
 
-// Fails if the file is longer than `size`. The retry of an ftruncate() is then unambiguous.
-Status truncate_without_loss(Request& request, InodeId inode, HandleId handle, uint64_t size) {
-  BlockingClient& client = request.mount.client;
+// Fails unless the file has that `size`. The kernel then gets the true size, after which the retry
+// of an ftruncate() is unambiguous.
+Status confirm_size(Request& request, KernelInode& inode, HandleId handle, uint64_t size) {
+  MountState& mount = request.mount;
   // The listing saves other nodes' writes beyond `size`.
   SEAMFS_RETURN_IF_ERROR(
-      client.call(&Client::list_extents, handle, ByteRange{size, kMaxFileBytes}, true));
-  const auto attributes = refresh_size(request, inode);
+      mount.client.call(&Client::list_extents, handle, ByteRange{size, kMaxFileBytes}, true));
+  const auto attributes = mount.sizes.query_attributes(inode);
   SEAMFS_RETURN_IF_ERROR(attributes);
-  if (attributes->size < size) return client.call(&Client::extend_file, handle, size);
   if (attributes->size == size) return {};
-  record_locked_request(request, inode);
-  return make_error(ESTALE, "the size of inode={} is no longer {}", inode, size);
+  mount.sizes.raise_size(inode);
+  record_locked_request(request, inode.id);
+  request.reply(fuse_reply_err, ESTALE);
+  mount.device.finish_request();
+  SEAMFS_RETURN_IF_ERROR(mount.sizes.lower_size(inode));
+  return make_error(ESTALE, "the size of inode={} is no longer {}", inode.id, size);
 }
 
 Status change_size(Request& request, KernelInode& inode, const fuse_file_info* file,
@@ -73,7 +75,7 @@ Status change_size(Request& request, KernelInode& inode, const fuse_file_info* f
       file != nullptr && may_be_write_rollback(request, inode, file->fh, size);
   SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
   record_locked_request(request, inode.id);
-  if (is_ambiguous) return truncate_without_loss(request, inode.id, file->fh, size);
+  if (is_ambiguous) return confirm_size(request, inode, file->fh, size);
   return file != nullptr ? client.call(&Client::truncate_file, file->fh, size)
                          : client.call(&Client::truncate, inode.id, size);
 }
@@ -99,6 +101,12 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
   return {};
 }
 
+// InodeProbe::lock_inode() depends on this request, and the kernel sends no more after ENOSYS.
+Status handle_removexattr(Request& request, fuse_ino_t inode, const char* name) {
+  record_locked_request(request, inode);
+  return make_error(EOPNOTSUPP, "extended attribute {}", name);
+}
+
 Status handle_statfs(Request& request, fuse_ino_t /*inode*/) {
   const auto capacity = request.mount.client.call(&Client::get_capacity);
   SEAMFS_RETURN_IF_ERROR(capacity);
@@ -116,7 +124,11 @@ std::shared_ptr<KernelInode> record_locked_request(Request& request, InodeId ino
 }
 
 Result<FileAttributes> refresh_size(Request& request, InodeId inode) {
-  return request.mount.sizes.refresh_size(*request.mount.inodes.get_inode(inode), request.origin);
+  if (request.origin.has_inode_lock) record_locked_request(request, inode);
+  auto attributes =
+      request.mount.sizes.refresh_size(*request.mount.inodes.get_inode(inode), request.origin);
+  if (request.origin.has_inode_lock) record_locked_request(request, inode);
+  return attributes;
 }
 
 double get_attribute_timeout(const FileAttributes& attributes) {
@@ -126,6 +138,7 @@ double get_attribute_timeout(const FileAttributes& attributes) {
 void add_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.getattr = run_handler<handle_getattr, HandlerKind::kQuery>;
   operations.setattr = run_handler<handle_setattr>;
+  operations.removexattr = run_handler<handle_removexattr, HandlerKind::kQuery>;
   operations.statfs = run_handler<handle_statfs, HandlerKind::kQuery>;
 }
 

@@ -39,6 +39,7 @@ InodeId get_locked_inode(const fuse_in_header& header) {
     case FUSE_FSYNC:
     case FUSE_FALLOCATE:
     case FUSE_LSEEK:
+    case FUSE_REMOVEXATTR:
       return header.nodeid;
     case FUSE_GETATTR:  // Only that of SEEK_END has a handle.
       return (get_body<fuse_getattr_in>(header).getattr_flags & FUSE_GETATTR_FH) != 0
@@ -82,6 +83,8 @@ Status DeviceFilter::install(fuse_session* session, bool is_read_only) {
 }
 
 uint64_t DeviceFilter::get_request_id() { return current_request.id; }
+
+bool DeviceFilter::has_inode_lock() { return current_request.locked_inode != 0; }
 
 void DeviceFilter::wait_for_earlier_requests() {
   if (current_request.previous_finished.valid()) current_request.previous_finished.wait();

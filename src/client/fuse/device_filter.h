@@ -21,6 +21,8 @@ class DeviceFilter {
 
   // Returns the ID of the request that this thread handles.
   static uint64_t get_request_id();
+  // Returns whether the kernel held an inode lock when it sent that request.
+  static bool has_inode_lock();
   // The kernel sends the pieces of an asynchronous write without waiting. If this thread's request
   // was sent under an inode lock, waits for the earlier such requests of that inode.
   static void wait_for_earlier_requests();

@@ -128,7 +128,6 @@ Status handle_lseek(Request& request, fuse_ino_t inode, off_t offset, int whence
                     fuse_file_info* file) {
   const auto position =
       seek_for_caller(request.mount.client, file->fh, offset, whence, request.caller.pid);
-  record_locked_request(request, inode);
   SEAMFS_RETURN_IF_ERROR(refresh_size(request, inode));
   SEAMFS_RETURN_IF_ERROR(position);
   request.reply(fuse_reply_lseek, static_cast<off_t>(*position));

@@ -2,10 +2,22 @@
 
 namespace seamfs {
 
-std::shared_ptr<KernelInode> KernelInodes::add_lookup(InodeId inode) {
+void KernelInode::set_permissions(const Permissions& permissions) {
   const std::lock_guard lock(mutex_);
-  Entry& entry = entries_[inode];
-  if (entry.lookup_count++ == 0) entry.inode = std::make_shared<KernelInode>(inode);
+  permissions_ = permissions;
+}
+
+bool KernelInode::has_permissions(const Permissions& permissions) const {
+  const std::lock_guard lock(mutex_);
+  return permissions_ == permissions;
+}
+
+std::shared_ptr<KernelInode> KernelInodes::add_lookup(const wire::Inode& inode) {
+  const std::lock_guard lock(mutex_);
+  Entry& entry = entries_[inode.id()];
+  if (entry.lookup_count++ == 0) {
+    entry.inode = std::make_shared<KernelInode>(inode.id(), get_permissions(inode));
+  }
   return entry.inode;
 }
 

@@ -5,28 +5,45 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <tuple>
 
 #include "client/fuse/kernel_size.h"
 #include "client/fuse/shared_query.h"
 
 namespace seamfs {
 
-// The mount's state for an inode in the kernel's cache.
-struct KernelInode {
-  explicit KernelInode(InodeId inode_id) : id(inode_id) {}
+using Permissions = std::tuple<mode_t, uid_t, gid_t>;
+
+inline Permissions get_permissions(const wire::Inode& inode) {
+  return {inode.mode(), inode.uid(), inode.gid()};
+}
+
+// The mount's state for an inode in the kernel's cache. Thread-safe.
+class KernelInode {
+ public:
+  explicit KernelInode(InodeId inode_id, Permissions permissions = {})
+      : id(inode_id), permissions_(std::move(permissions)) {}
 
   const InodeId id;
   KernelSize size;
   SharedQuery attribute_query;
   std::mutex raise_mutex;  // Held from reading the known size until the kernel has it.
   std::atomic<bool> has_pages = false;
+
+  // Records what the kernel is known to have cached.
+  void set_permissions(const Permissions& permissions);
+  [[nodiscard]] bool has_permissions(const Permissions& permissions) const;
+
+ private:
+  mutable std::mutex mutex_;
+  Permissions permissions_;
 };
 
 // The inodes that the kernel references. Thread-safe.
 class KernelInodes {
  public:
   // Call before the reply with an entry, which the kernel references until forget_lookups().
-  std::shared_ptr<KernelInode> add_lookup(InodeId inode);
+  std::shared_ptr<KernelInode> add_lookup(const wire::Inode& inode);
   void forget_lookups(InodeId inode, uint64_t lookup_count);
   // Returns a temporary object for an inode without lookups, such as the root.
   [[nodiscard]] std::shared_ptr<KernelInode> get_inode(InodeId inode) const;

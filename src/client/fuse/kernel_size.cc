@@ -5,7 +5,6 @@
 namespace seamfs {
 namespace {
 
-constexpr Duration kForcedSizeTimeout = std::chrono::milliseconds(100);
 constexpr size_t kMaxBarrierCount = 4096;
 
 }  // namespace
@@ -36,17 +35,15 @@ KernelSize::Snapshot KernelSize::take_snapshot() {
           sizes_.has_current_size({known_size_ + 1, UINT64_MAX}), sizes_.advance_sequence()};
 }
 
-void KernelSize::wait_for_forced_size(RequestOrigin origin) {
-  std::unique_lock lock(mutex_);
-  if (!forced_size_) return;
-  const ForcedSize forced = *forced_size_;
-  if (origin.thread_id != 0 && origin.thread_id == forced.thread_id) {
+bool KernelSize::needs_locked_request(RequestOrigin origin) {
+  const std::lock_guard lock(mutex_);
+  if (origin.thread_id == 0) {
+    if (sizes_.has_superseded_size()) return true;
+  } else if (forced_size_ && forced_size_->thread_id == origin.thread_id) {
     clear_forced_size();
-  } else if (forced.size > known_size_ || (forced.can_lower && forced.size < known_size_)) {
-    forced_size_cleared_.wait_until(lock, forced.reply_time + kForcedSizeTimeout, [&] {
-      return !forced_size_ || forced_size_->reply_time != forced.reply_time;
-    });
   }
+  return forced_size_ && (forced_size_->size > known_size_ ||
+                          (forced_size_->can_lower && forced_size_->size < known_size_));
 }
 
 void KernelSize::record_raise(const Snapshot& snapshot) {
@@ -119,7 +116,7 @@ void KernelSize::record_write_reply(RequestOrigin origin, uint64_t end, bool is_
   sizes_.erase_superseded(end);
   if (sizes_.has_current_size({0, end})) {
     sizes_.insert(end);
-    forced_size_ = {end, false, origin.thread_id, std::chrono::steady_clock::now()};
+    forced_size_ = {end, false, origin.thread_id};
     if (is_locked) supersede_sizes({0, end}, sizes_.advance_sequence());
   }
   if (is_locked) sizes_.erase_superseded();
@@ -144,7 +141,7 @@ bool KernelSize::start_truncation(RequestOrigin origin, HandleId handle, uint64_
 
 uint64_t KernelSize::record_setattr_reply(RequestOrigin origin) {
   const std::lock_guard lock(mutex_);
-  forced_size_ = {known_size_, true, origin.thread_id, std::chrono::steady_clock::now()};
+  forced_size_ = {known_size_, true, origin.thread_id};
   supersede_sizes({0, UINT64_MAX}, sizes_.advance_sequence());
   sizes_.erase_superseded();
   last_piece_.reset();
@@ -162,7 +159,6 @@ void KernelSize::clear_forced_size() {
   if (!forced_size_) return;
   sizes_.insert(forced_size_->size);  // The kernel may have applied it just now.
   forced_size_.reset();
-  forced_size_cleared_.notify_all();
 }
 
 bool KernelSize::is_possible(RequestOrigin origin, HandleId handle, uint64_t size) const {

@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 #include <sys/types.h>
 
-#include <condition_variable>
 #include <mutex>
 #include <optional>
 
@@ -16,6 +15,7 @@ namespace seamfs {
 struct RequestOrigin {
   pid_t thread_id = 0;      // 0 outside the mount's PID namespace.
   uint64_t request_id = 0;  // Ascending in the order in which the kernel queued the requests.
+  bool has_inode_lock = false;
 };
 
 // Tracks the size of one file as the mount knows it, and what the kernel may have cached instead.
@@ -46,8 +46,9 @@ class KernelSize {
   void finish_query(uint64_t size);
 
   [[nodiscard]] Snapshot take_snapshot();
-  // Waits briefly if the kernel may still apply a reply that contradicts the known size.
-  void wait_for_forced_size(RequestOrigin origin);
+  // True if only a locked request can show that the kernel has applied an outdated reply, or that
+  // the caller's next write has not read a superseded size.
+  [[nodiscard]] bool needs_locked_request(RequestOrigin origin);
   // The cached size has become at least, or at most, the snapshot's known size.
   void record_raise(const Snapshot& snapshot);
   void record_lowering(const Snapshot& snapshot);
@@ -84,7 +85,6 @@ class KernelSize {
     uint64_t size = 0;
     bool can_lower = false;
     pid_t thread_id = 0;
-    TimePoint reply_time;
     bool is_reached = false;  // By a notification.
   };
 
@@ -103,7 +103,6 @@ class KernelSize {
   [[nodiscard]] bool is_possible(RequestOrigin origin, HandleId handle, uint64_t size) const;
 
   mutable std::mutex mutex_;
-  std::condition_variable forced_size_cleared_;
   uint64_t known_size_ = 0;  // Always among the current `sizes_`, because replies carry it.
   uint64_t growth_during_query_ = 0;
   PossibleSizes sizes_;

@@ -131,7 +131,7 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
     exporter = export_client_metrics(options.metrics_address, **client);
     SEAMFS_RETURN_IF_ERROR(exporter);
   }
-  MountState state{.client = **client, .probe = SizeProbe(options.mount_point)};
+  MountState state{.client = **client, .probe = InodeProbe(options.mount_point)};
   const auto session = create_session(options, state);
   SEAMFS_RETURN_IF_ERROR(session);
   state.poller.set_device(fuse_session_fd(session->get()));

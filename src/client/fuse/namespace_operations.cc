@@ -73,7 +73,7 @@ Status handle_rename(Request& request, fuse_ino_t parent, const char* name, fuse
 }  // namespace
 
 fuse_entry_param register_entry(MountState& mount, FileAttributes attributes) {
-  const auto inode = mount.inodes.add_lookup(attributes.inode.id());
+  const auto inode = mount.inodes.add_lookup(attributes.inode);
   if (S_ISREG(attributes.inode.mode())) attributes.size = inode->size.get_known_size();
   // The kernel caches no names, so every path resolution sees other nodes' renames (P3).
   return {.ino = attributes.inode.id(),

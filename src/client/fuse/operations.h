@@ -18,7 +18,7 @@ namespace seamfs {
 // The user data of the FUSE session.
 struct MountState {
   BlockingClient& client;
-  SizeProbe probe;
+  InodeProbe probe;
   DeviceFilter device;
   KernelNotifier notifier;
   LockRegistry locks;

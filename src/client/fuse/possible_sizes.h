@@ -25,6 +25,7 @@ class PossibleSizes {
   [[nodiscard]] bool contains(uint64_t size, Sequence start) const;
   // Includes superseded sizes.
   [[nodiscard]] uint64_t get_max_size() const;
+  [[nodiscard]] bool has_superseded_size() const { return !superseded_sizes_.empty(); }
   // True if a size in `range` is not superseded.
   [[nodiscard]] bool has_current_size(ByteRange range) const;
 

@@ -15,7 +15,7 @@ constexpr auto kPollInterval = std::chrono::milliseconds(500);
 Request::Request(fuse_req_t request)
     : mount(*static_cast<MountState*>(fuse_req_userdata(request))),
       caller(*fuse_req_ctx(request)),
-      origin{caller.pid, DeviceFilter::get_request_id()},
+      origin{caller.pid, DeviceFilter::get_request_id(), DeviceFilter::has_inode_lock()},
       request_(request) {}
 
 Status Request::check_unanswered() {

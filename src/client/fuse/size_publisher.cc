@@ -5,7 +5,7 @@
 namespace seamfs {
 namespace {
 
-constexpr Duration kLoweringTimeout = std::chrono::seconds(2);
+constexpr Duration kProbeTimeout = std::chrono::seconds(2);
 constexpr Duration kMinProbeTimeout = std::chrono::milliseconds(5);
 
 }  // namespace
@@ -21,40 +21,66 @@ Result<FileAttributes> SizePublisher::query_attributes(KernelInode& inode) {
   return attributes;
 }
 
-void SizePublisher::publish_size(KernelInode& inode) {
-  {
-    const std::lock_guard lock(inode.raise_mutex);
-    const KernelSize::Snapshot snapshot = inode.size.take_snapshot();
-    if (snapshot.may_be_smaller && snapshot.known_size > 0) {
-      notifier_.raise_size(inode.id, snapshot.known_size);
-      inode.size.record_raise(snapshot);
-    }
-  }
-  lower_size(inode);
+Status SizePublisher::publish_size(KernelInode& inode) {
+  raise_size(inode);
+  return lower_size(inode);
 }
 
-// The lookup that lowers the size then waits for locked pages. The next one does not.
-void SizePublisher::lower_size(KernelInode& inode) {
-  const TimePoint deadline = std::chrono::steady_clock::now() + kLoweringTimeout;
+void SizePublisher::raise_size(KernelInode& inode) {
+  const std::lock_guard lock(inode.raise_mutex);
+  const KernelSize::Snapshot snapshot = inode.size.take_snapshot();
+  if (!snapshot.may_be_smaller || snapshot.known_size == 0) return;
+  notifier_.raise_size(inode.id, snapshot.known_size);
+  inode.size.record_raise(snapshot);
+}
+
+Status SizePublisher::lower_size(KernelInode& inode) {
+  KernelSize::Snapshot snapshot = inode.size.take_snapshot();
+  if (!snapshot.may_be_larger) return {};
+  return repeat_lookup(inode.id, [&](const struct statx& cached) {
+    const KernelSize::Snapshot previous = std::exchange(snapshot, inode.size.take_snapshot());
+    if (cached.stx_size <= previous.known_size) inode.size.record_lowering(previous);
+    return cached.stx_size <= std::max(previous.known_size, snapshot.known_size);
+  });
+}
+
+// The kernel checks permissions against its cache, and ignores a reply after a notification.
+Status SizePublisher::publish_permissions(KernelInode& inode) {
+  return repeat_lookup(inode.id, [&](const struct statx& cached) {
+    const auto current = client_.call(&Client::get_inode, inode.id);
+    if (!current) return true;
+    const Permissions permissions{cached.stx_mode, cached.stx_uid, cached.stx_gid};
+    inode.set_permissions(permissions);
+    return permissions == get_permissions(*current);
+  });
+}
+
+// A lookup that changes the size then waits for locked pages. The next one does not. Without its
+// mount point, after a lazy unmount, the mount has only its replies.
+Status SizePublisher::repeat_lookup(InodeId inode,
+                                    absl::FunctionRef<bool(const struct statx&)> is_applied) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + kProbeTimeout;
   for (Duration timeout = kMinProbeTimeout; std::chrono::steady_clock::now() < deadline;) {
-    const KernelSize::Snapshot snapshot = inode.size.take_snapshot();
-    if (!snapshot.may_be_larger) return;
-    const Result<uint64_t> cached_size = probe_.probe_size(inode.id, timeout);
-    if (!cached_size && cached_size.error().code != ETIMEDOUT) return;
-    if (!cached_size) {
-      timeout *= 2;
-    } else if (*cached_size <= inode.size.get_known_size()) {
-      if (*cached_size <= snapshot.known_size) inode.size.record_lowering(snapshot);
-      return;
-    }
+    const auto cached = probe_.look_up_inode(inode, timeout);
+    if (cached ? is_applied(*cached) : cached.error().code != ETIMEDOUT) return {};
+    if (!cached) timeout *= 2;
   }
+  return make_error(ESTALE, "the kernel keeps outdated attributes of inode={}", inode);
 }
 
 Result<FileAttributes> SizePublisher::refresh_size(KernelInode& inode, RequestOrigin origin) {
   auto attributes = query_attributes(inode);
   if (!attributes || !S_ISREG(attributes->inode.mode())) return attributes;
-  inode.size.wait_for_forced_size(origin);
-  publish_size(inode);
+  SEAMFS_RETURN_IF_ERROR(publish_size(inode));
+  // The first round may only turn an outdated reply into a superseded size.
+  for (int round = 0;
+       round < 2 && !origin.has_inode_lock && inode.size.needs_locked_request(origin); ++round) {
+    probe_.lock_inode(inode.id, kProbeTimeout);
+    SEAMFS_RETURN_IF_ERROR(publish_size(inode));
+  }
+  if (!inode.has_permissions(get_permissions(attributes->inode))) {
+    SEAMFS_RETURN_IF_ERROR(publish_permissions(inode));
+  }
   inode.size.record_barrier(origin);
   attributes->size = inode.size.get_known_size();
   return attributes;

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "client/api/blocking_client.h"
+#include "client/fuse/inode_probe.h"
 #include "client/fuse/kernel_inodes.h"
 #include "client/fuse/kernel_notifier.h"
-#include "client/fuse/size_probe.h"
 
 namespace seamfs {
 
@@ -12,22 +12,28 @@ namespace seamfs {
 // Thread-safe.
 class SizePublisher {
  public:
-  SizePublisher(BlockingClient& client, KernelNotifier& notifier, const SizeProbe& probe)
+  SizePublisher(BlockingClient& client, KernelNotifier& notifier, InodeProbe& probe)
       : client_(client), notifier_(notifier), probe_(probe) {}
 
   // Asks the servers, and updates the known size.
   Result<FileAttributes> query_attributes(KernelInode& inode);
-  // Gives the kernel the known size.
-  void publish_size(KernelInode& inode);
-  // Only the part of publish_size() that does not wait for pages.
-  void lower_size(KernelInode& inode);
+  // Gives the kernel the known size, by the next two calls.
+  Status publish_size(KernelInode& inode);
+  // May wait for a READ request.
+  void raise_size(KernelInode& inode);
+  // Fails with ESTALE if the kernel keeps a larger size, as it does during a truncate or fallocate.
+  Status lower_size(KernelInode& inode);
   // query_attributes() and publish_size(). `origin` must be outside any write.
   Result<FileAttributes> refresh_size(KernelInode& inode, RequestOrigin origin = {});
 
  private:
+  Status publish_permissions(KernelInode& inode);
+  // No notification lowers a size, so this repeats a LOOKUP until the kernel has applied a reply.
+  Status repeat_lookup(InodeId inode, absl::FunctionRef<bool(const struct statx&)> is_applied);
+
   BlockingClient& client_;
   KernelNotifier& notifier_;
-  const SizeProbe& probe_;
+  InodeProbe& probe_;
 };
 
 }  // namespace seamfs

@@ -71,7 +71,7 @@ Status handle_write(Request& request, fuse_ino_t inode_id, const char* data, siz
       call ? write_piece(mount, *inode, piece, *call) : std::unexpected(call.error());
   if (file_offset) record_written_range(mount, *inode, {*file_offset, *file_offset + size});
   // If a piece of an asynchronous call fails, the kernel does not count the earlier ones.
-  if (file_offset != piece.kernel_offset) mount.sizes.publish_size(*inode);
+  if (file_offset != piece.kernel_offset) mount.sizes.raise_size(*inode);
   if (!call || call->kind != WriteKind::kPositioned) {
     inode->size.record_append_piece(end, !file_offset);
   }
