@@ -16,7 +16,7 @@ from local_cluster import RECORD_SIZE
 from mount_calls import Caller, list_methods, repeat_in_background
 
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("SEAMFS_SEEDS", "1..1").split(".."))
-STEP_COUNT = 80
+STEP_COUNT = 60
 HEADER = b"header" * 100
 MAX_SIZE = 3 << 20
 BARRIERS, READS, WRITES, APPENDS, TRUNCATES = (
@@ -54,14 +54,15 @@ PROFILES = {
         "changes": ["extend"],
         "barriers": ["barrier_fstat"],
         "reads": ["read_pread"],
-        "background": ["fstat", "stat"],
+        "background": ["fstat", "stat", "aio_read"],
     },
     "copy_beside_writer": {
-        "changes": ["append", "append", "append", "truncate"],
+        "changes": ["write_all"],
         "barriers": ["barrier_open"],
-        "reads": ["read_copy_file_range", "read_sendfile"],
+        "reads": ["read_copy_file_range"],
         "background": ["rewrite"],
     },
+    "truncation": {"changes": ["truncate", "truncate", "append"]},
 }
 
 

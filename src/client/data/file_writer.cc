@@ -71,6 +71,12 @@ void FileWriter::write(ExtentList extents, std::optional<Revision> size_revision
 }
 
 void FileWriter::write_exclusive(ExtentList extents, Callback<void> callback) {
+  if (!hole_.listing_write_id && hole_.release_count == leases_.get_release_count() &&
+      hole_.range.contains({extents.front().offset, extents.back().get_range().end}) &&
+      try_write(extents)) {
+    callback({});
+    return;
+  }
   admit_write(std::move(extents),
               {.callback = std::move(callback), .hole_check = HoleCheck::kRequired});
 }
@@ -111,11 +117,26 @@ void FileWriter::start_write(Write write) {
   request_missing_leases(waiting, {waiting.pinned_end, range.end});
 }
 
+// Returns `range` with some of the following bytes of its chunk that this client has leased.
+ByteRange FileWriter::extend_under_leases(ByteRange range) const {
+  uint64_t length = get_first_piece({range.end - 1, kMaxFileBytes}).end - range.end;
+  while (length > 0 && !leases_.is_writable({range.end, range.end + length})) length /= 2;
+  return {range.begin, range.end + length};
+}
+
+bool FileWriter::has_unsaved_bytes(ByteRange range) const {
+  bool is_found = false;
+  cache_.for_each_unsaved_range(range, [&](ByteRange /*unsaved*/) { is_found = true; });
+  return is_found;
+}
+
 // `write` is pinned. The listing is repeated if it loses its pins before the reply.
 void FileWriter::check_hole(Write& write) {
   if (write.hole_check != HoleCheck::kRequired) return;
   write.hole_check = HoleCheck::kRunning;
-  list_file_extents(context_.router, scope_, layout_, get_written_range(write.extents), false,
+  const ByteRange range = extend_under_leases(get_written_range(write.extents));
+  hole_ = {has_unsaved_bytes(range) ? ByteRange{} : range, leases_.get_release_count(), write.id};
+  list_file_extents(context_.router, scope_, layout_, range, false,
                     [this, id = write.id, unpin_count = write.unpin_count](const auto& listing) {
                       handle_listing(id, unpin_count, listing);
                       advance_waiters();
@@ -127,8 +148,11 @@ void FileWriter::handle_listing(uint64_t write_id, int unpin_count,
   const auto write = std::ranges::find(writes_, write_id, &Write::id);
   if (write == writes_.end()) return;
   const ByteRange range = get_written_range(write->extents);
-  bool is_hole = listing && listing->entries.empty();
-  cache_.for_each_unsaved_range(range, [&](ByteRange /*unsaved*/) { is_hole = false; });
+  const bool is_empty = listing && listing->entries.empty();
+  if (is_empty && hole_.listing_write_id == write_id) hole_.listing_write_id.reset();
+  const bool is_hole = listing && !has_unsaved_bytes(range) &&
+                       (is_empty || listing->entries.front().range().begin() >= range.end);
+
   if (is_hole && (write->unpin_count != unpin_count || !context_.gate.is_open())) {
     write->hole_check = HoleCheck::kRequired;
     return;
@@ -235,6 +259,7 @@ void FileWriter::commit_write(Write& write) {
 }
 
 void FileWriter::record_write(ByteRange range) {
+  if (hole_.range.overlaps(range)) hole_.range.begin = std::min(range.end, hole_.range.end);
   read_cache_.invalidate_pending_reads(range);
   last_write_time_ns_ = context_.runtime.get_wall_time_ns();
   context_.statistics.written_bytes += range.size();

@@ -41,6 +41,12 @@ class FileWriter : private Speculator::Listener {
 
  private:
   enum class HoleCheck { kNone, kRequired, kRunning };
+  // Spares sequential exclusive writes a listing each. Valid until the next release of a lease.
+  struct LeasedHole {
+    ByteRange range;
+    uint64_t release_count = 0;
+    std::optional<uint64_t> listing_write_id;  // Until the listing has confirmed the hole.
+  };
   struct Write {
     ByteRange leased_range;
     std::vector<CachedExtent> extents;
@@ -66,6 +72,8 @@ class FileWriter : private Speculator::Listener {
 
   void admit_write(ExtentList extents, Write write);
   void start_write(Write write);
+  [[nodiscard]] ByteRange extend_under_leases(ByteRange range) const;
+  [[nodiscard]] bool has_unsaved_bytes(ByteRange range) const;
   void check_hole(Write& write);
   void handle_listing(uint64_t write_id, int unpin_count, const Result<ExtentListing>& listing);
   [[nodiscard]] bool is_being_revoked(ByteRange piece) const;
@@ -92,6 +100,7 @@ class FileWriter : private Speculator::Listener {
   RequestScope scope_;
   Speculator speculator_;
   RewriteTracker rewrites_;
+  LeasedHole hole_;
   std::list<Write> writes_;  // Those that wait for a lease or for the session's renewal.
   std::list<Revoke> revokes_;
   uint64_t next_write_id_ = 1;
