@@ -32,6 +32,10 @@ groups:
       - alert: SeamfsCorruptChunks
         expr: increase(seamfs_server_corrupt_chunks_total[1h]) > 0
         annotations: {summary: "{{ $labels.instance }} found corrupt data. Check its disk."}
+      - alert: SeamfsDamagedSegments
+        expr: seamfs_server_damaged_segments > 0
+        for: 1m
+        annotations: {summary: "{{ $labels.instance }} lacks data. Do not stop another server."}
       - alert: SeamfsSessionsExpired
         expr: increase(seamfs_manager_expired_sessions_total[10m]) > 0
         annotations: {summary: "A client lost its session. Run seamfs holes on its files."}

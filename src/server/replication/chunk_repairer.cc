@@ -78,7 +78,11 @@ void ChunkRepairer::retry_fetches() {
     if (runtime_.get_time() >= repair.retry_time) expired.push_back(chunk);
   }
   for (const ChunkId chunk : expired) {
-    if (store_.get_chunk_version(chunk) == Version{}) {
+    Version version;
+    if (!store_.can_query([&] { version = store_.get_chunk_version(chunk); })) {
+      version = kIncompleteVersion;  // The chunk is assumed to exist.
+    }
+    if (version == Version{}) {
       finish_repair(chunk, {});
     } else if (running_.at(chunk).attempt_count < kMaxAttemptCount) {
       fetch_chunk(running_.at(chunk));
@@ -128,6 +132,14 @@ Status ChunkRepairer::handle_fetch_reply(const Route& route, Version version,
   const ChunkId chunk = found->first;
   Repair& repair = found->second;
   SEAMFS_RETURN_IF_ERROR(check_payload(chunk, payload));
+  const auto query_version = [this, chunk] { std::ignore = store_.get_chunk_version(chunk); };
+  if (!store_.can_query(query_version)) {
+    store_.load_index(query_version,
+                      [this, route, version, payload = std::move(payload)]() mutable {
+                        std::ignore = handle_fetch_reply(route, version, std::move(payload));
+                      });
+    return {};
+  }
 
   // Later entries are merged in memory: a crash between two appends would otherwise lose them.
   for (const LogEntry& entry : repair.entries) {

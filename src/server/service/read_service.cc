@@ -23,6 +23,13 @@ ChunkId get_chunk(const Request& request) {
   return {request.message.group(), request.get_inode(), get_chunk_index(get_range(request).begin)};
 }
 
+// Also false if the answer would have to wait for the index.
+bool has_version(Store& store, ChunkId chunk, Version expected_version) {
+  Version version;
+  return store.can_query([&] { version = store.get_chunk_version(chunk); }) &&
+         version == expected_version;
+}
+
 bool needs_lease(const Request& request) {
   return request.message.read().is_lease_requested() ||
          has_mode(request, wire::ReadRequest::READ_AHEAD);
@@ -235,7 +242,7 @@ void ReadService::finish_store_read(Read& read, Version version, ExtentList exte
   const bool is_read_ahead = has_mode(request, wire::ReadRequest::READ_AHEAD);
   // A lease promises that the bytes are current, and a flush may have passed this read.
   if (needs_lease(request) && group_.can_serve() &&
-      (group_.server.store.get_chunk_version(get_chunk(request)) == version ||
+      (has_version(group_.server.store, get_chunk(request), version) ||
        !SEAMFS_RULE("L3.version"))) {
     leases_.grant_read_lease(request, is_read_ahead, extents, reply);
   } else if (is_read_ahead) {

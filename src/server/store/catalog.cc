@@ -69,10 +69,8 @@ void Catalog::apply_record(const LogRecord& record, LogAddress payload_address,
   const auto [entry, is_new] = groups_.try_emplace(record.group);
   GroupRow& group = entry->second;
   if (is_new) group.file_set = kFirstFileSet + next_file_id_++;
-  if (record.sets_group_version) group.version = record.version;
-  if (record.kind == RecordKind::kSetGroupMetadata) {
-    group.metadata = record.group_metadata;
-  } else {
+  group.apply_record(record);
+  if (record.kind != RecordKind::kSetGroupMetadata) {
     apply_file_record({group.file_set, record.inode}, record, payload_address);
   }
   group_rows_.replace({record.group}) = group;

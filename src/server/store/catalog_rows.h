@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "server/store/index_table.h"
+#include "server/store/log_format.h"
 
 namespace seamfs::store {
 
@@ -24,6 +25,11 @@ struct GroupRow {
     return std::tie(self.version.epoch, self.version.sequence, self.metadata);
   }
   static auto& get_extension(auto& self) { return self.file_set; }
+
+  void apply_record(const LogRecord& record) {
+    if (record.sets_group_version) version = record.version;
+    if (record.kind == RecordKind::kSetGroupMetadata) metadata = record.group_metadata;
+  }
 };
 
 // The chunks from `first_index` up to the next run have the file ID `id`.

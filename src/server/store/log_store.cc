@@ -41,7 +41,7 @@ class LogStore final : public Store {
       checkpointer_.recover_store([this, observer] {
         context_.observer = observer;
         schedule_maintenance();
-        for (const auto& [group, row] : catalog_.get_groups()) groups_.insert(group);
+        groups_ = catalog_.get_groups();
         schedule_audit();
         scrubber_.schedule_first_scrub();
         reclaimer_.resume_deletion();
@@ -120,7 +120,11 @@ class LogStore final : public Store {
         [this, delay](Task task) { context_.runtime.schedule(delay, std::move(task)); });
   }
 
-  std::vector<GroupId> list_groups() override { return {groups_.begin(), groups_.end()}; }
+  std::vector<GroupId> list_groups() override {
+    std::vector<GroupId> groups;
+    for (const auto& [group, row] : groups_) groups.push_back(group);
+    return groups;
+  }
 
   Version get_group_version(GroupId group) override { return get_group(group).version; }
   std::string get_group_metadata(GroupId group) override { return get_group(group).metadata; }
@@ -195,9 +199,8 @@ class LogStore final : public Store {
   }
 
   GroupRow get_group(GroupId group) {
-    if (!queues_.drain_queue(group)) return {};
-    const auto entry = catalog_.get_groups().find(group);
-    return entry != catalog_.get_groups().end() ? entry->second : GroupRow{};
+    const auto entry = groups_.find(group);
+    return entry != groups_.end() ? entry->second : GroupRow{};
   }
 
   std::pair<RowKey, const ChunkRow*> find_chunk(ChunkId chunk) {
@@ -226,7 +229,7 @@ class LogStore final : public Store {
     if (record.kind == RecordKind::kDeleteGroup) {
       groups_.erase(record.group);
     } else {
-      groups_.insert(record.group);
+      groups_[record.group].apply_record(record);
     }
     const uint64_t payload_bytes = record.get_payload_bytes();
     if (queues_.can_run(record.group, payload_bytes, [&] { catalog_.prefetch_record(record); })) {
@@ -304,7 +307,7 @@ class LogStore final : public Store {
   Timer maintenance_timer_;
   Timer audit_timer_;
   TimePoint fragmented_work_end_;  // Until then, no further read of a fragmented chunk is admitted.
-  absl::btree_set<GroupId> groups_;  // As after the queued operations.
+  GroupRows groups_;               // As after the queued operations.
   Callback<void> open_callback_;
 };
 

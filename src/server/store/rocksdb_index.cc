@@ -88,11 +88,12 @@ class RocksdbIndex final : public Index {
     SEAMFS_RETURN_IF_ERROR(database_->open(block_cache_bytes_));
     const Result<uint64_t> commit = database_->get_last_commit();
     SEAMFS_RETURN_IF_ERROR(commit);
-    if (*commit >= last_commit_) {
+    const bool is_empty = database_->get_stored_bytes() == 0;
+    if (*commit >= last_commit_ && !(is_empty && journal_.has_snapshot())) {
       last_commit_ = *commit;
       return {};
     }
-    if (*commit + 1 < last_commit_ || database_->get_stored_bytes() == 0) {
+    if (*commit + 1 < last_commit_ || is_empty) {
       return make_error(EBADMSG, "index {} has only {} of {} checkpoints", database_path_.string(),
                         *commit, last_commit_.load());
     }

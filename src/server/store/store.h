@@ -141,6 +141,10 @@ class Store {
   // Reads the bytes of `range` as they are at the time of this call. EBADMSG: they are corrupt.
   virtual void read(ChunkId chunk, ByteRange range, Callback<ChunkData> callback) = 0;
 
+  [[nodiscard]] virtual std::vector<GroupId> list_groups() = 0;
+  [[nodiscard]] virtual Version get_group_version(GroupId group) = 0;
+  [[nodiscard]] virtual std::string get_group_metadata(GroupId group) = 0;
+
   // The queries below block if they need index rows from disk, which a running server must avoid.
   // can_query() runs `queries`, which may call them and must change nothing. If it returns true,
   // their results were valid, and repeating them now does not block. If it returns false, their
@@ -159,9 +163,6 @@ class Store {
   // share of the server's time that fragmented chunks get.
   virtual void prefetch_chunk(ChunkId chunk, ByteRange range) = 0;
 
-  [[nodiscard]] virtual std::vector<GroupId> list_groups() = 0;
-  [[nodiscard]] virtual Version get_group_version(GroupId group) = 0;
-  [[nodiscard]] virtual std::string get_group_metadata(GroupId group) = 0;
   [[nodiscard]] virtual FileState get_file_state(GroupId group, InodeId inode) = 0;
   [[nodiscard]] virtual Version get_chunk_version(ChunkId chunk) = 0;
   // The lists are ascending and begin at the given inode or chunk. Chunks are of one file.

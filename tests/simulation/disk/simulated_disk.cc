@@ -184,11 +184,12 @@ class SimulatedDisk::MemoryIndex final : public store::Index {
   }
 
   Result<store::IndexRows> read_blocking(const store::IndexQuery& query) override {
-    device_.count_blocking_read();
+    if (is_recovered_) device_.count_blocking_read();
     return find_rows(query);
   }
 
   void commit(store::IndexBatch batch, Callback<void> callback) override {
+    is_recovered_ = true;
     auto apply = [&rows = rows_, batch = std::move(batch)](bool /*is_torn*/) mutable {
       for (store::IndexChange& change : batch) {
         if (!change.value.empty()) {
@@ -218,6 +219,7 @@ class SimulatedDisk::MemoryIndex final : public store::Index {
 
   Device& device_;
   std::map<std::string, std::string>& rows_;
+  bool is_recovered_ = false;  // Recovery ends with the first commit.
 };
 
 SimulatedDisk::SimulatedDisk(uint64_t seed, SimulatedDiskOptions options)

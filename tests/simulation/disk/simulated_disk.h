@@ -62,7 +62,7 @@ class SimulatedDisk {
   void set_capacity(uint64_t capacity_bytes) { options_.capacity_bytes = capacity_bytes; }
   [[nodiscard]] uint64_t get_used_bytes() const;
   [[nodiscard]] uint64_t get_operation_count() const { return next_operation_id_; }
-  // Returns the number of index reads that would have waited for the disk under the runtime lock.
+  // Counts the index reads after recovery that would have blocked under the runtime lock.
   [[nodiscard]] uint64_t get_blocking_read_count() const { return blocking_read_count_; }
 
  private:

@@ -1,0 +1,41 @@
+"""Servers recover from damaged files in their data directories without an operator."""
+
+import shutil
+
+from local_cluster import run_seamfs, wait_until
+from test_operations import KEPT_SURVEY, run_survey
+
+SERVERS = ("server-0", "server-1", "server-2")
+
+
+def remove_segments(cluster, server):
+    for segment in (cluster.directory / server).glob("data/segments/*.segment"):
+        segment.unlink()
+
+
+def test_all_indexes_are_rebuilt_and_missing_segments_repaired(private_cluster):
+    private_cluster.start("--servers", 3)
+    run_survey(private_cluster, *KEPT_SURVEY, "--keep")
+    private_cluster.kill_nodes(*SERVERS)
+    remove_segments(private_cluster, "server-0")
+    for server in SERVERS:
+        shutil.rmtree(private_cluster.directory / server / "data/index")
+        private_cluster.start_node(server)
+    run_survey(private_cluster, *KEPT_SURVEY, "--verify")
+
+
+def test_status_reports_segments_that_no_replica_has(private_cluster):
+    private_cluster.start("--servers", 3)
+    run_survey(private_cluster, *KEPT_SURVEY, "--keep")
+    for server in SERVERS:
+        remove_segments(private_cluster, server)
+
+    def is_damage_reported():
+        status = run_seamfs("status", private_cluster.client_file, check=False)
+        return (
+            status.returncode == 1
+            and not status.stdout.startswith("Healthy")
+            and status.stdout.count("missing or corrupt data") == len(SERVERS)
+        )
+
+    wait_until(is_damage_reported)
