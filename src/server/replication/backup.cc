@@ -1,5 +1,7 @@
 #include "server/replication/backup.h"
 
+#include <spdlog/spdlog.h>
+
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::replication {
@@ -19,6 +21,60 @@ void Backup::reply_to_attach(const wire::Attach& attach) {
 }
 
 Status Backup::handle_request(const wire::GroupMessage& request, MessagePayload payload) {
+  if (held_requests_->empty() && load_index(request))
+    return apply_request(request, std::move(payload));
+  SEAMFS_COVER("replication.resync_awaits_index");
+  context_.accepted_connections.add_backlog(count_bytes(payload.extents));
+  held_requests_->emplace_back(request, std::move(payload));
+  return {};
+}
+
+bool Backup::load_index(const wire::GroupMessage& request) {
+  if (state_ != State::kResyncing) return true;
+  const auto resume = [&connections = context_.accepted_connections, weak = weak_from_this(),
+                       requests = held_requests_] {
+    if (const auto backup = weak.lock()) return backup->resume_held_requests();
+    for (const auto& held : *requests) connections.remove_backlog(count_bytes(held.second.extents));
+  };
+  Store& store = context_.store;
+  if (request.has_page()) {
+    return store.query_or_load(
+        [&store, &map = context_.map, group = route_.group,
+         begin = decode_key(request.page().begin())] {
+          read_listing_page(store, map, group, begin);
+        },
+        resume);
+  }
+  if (!request.has_entry() && !request.has_copy()) return true;
+  const wire::LogEntry& entry = request.entry();
+  ChunkId chunk{route_.group, entry.inode(), entry.chunk_index()};
+  if (entry.kind() == wire::LogEntry::TRUNCATE)
+    chunk.index = get_chunk_index(entry.truncate_size());
+  if (request.has_copy())
+    chunk = {route_.group, request.copy().chunk().inode(), request.copy().chunk().index()};
+  return store.query_or_load(
+      [&store, chunk] {
+        std::ignore = store.get_file_state(chunk.group, chunk.inode);
+        std::ignore = store.get_chunk_version(chunk);
+      },
+      resume);
+}
+
+void Backup::resume_held_requests() {
+  for (HeldRequests& held = *held_requests_; !held.empty() && load_index(held.front().first);
+       held.pop_front()) {
+    auto& [request, payload] = held.front();
+    context_.accepted_connections.remove_backlog(count_bytes(payload.extents));
+    if (state_ == State::kFailed) continue;
+    if (const Status status = apply_request(request, std::move(payload)); !status) {
+      spdlog::error("invalid message for group={}: {}", route_.group, status.error().message);
+      context_.accepted_connections.close_connection(route_.connection);
+      state_ = State::kFailed;
+    }
+  }
+}
+
+Status Backup::apply_request(const wire::GroupMessage& request, MessagePayload payload) {
   switch (request.body_case()) {
     case wire::GroupMessage::kEntry:
       return handle_entry(request.entry(), std::move(payload));
@@ -128,7 +184,11 @@ Status Backup::apply_copy(const wire::ChunkCopy& copy, MessagePayload payload) {
   const auto chunk = decode_chunk(route_.group, copy.chunk());
   SEAMFS_RETURN_IF_ERROR(chunk);
   SEAMFS_RETURN_IF_ERROR(check_payload(*chunk, payload));
-  set_file_state(chunk->inode, copy.size_floor(), copy.modification_time_ns());
+  const FileState file = context_.store.get_file_state(route_.group, chunk->inode);
+  if (file.size_floor != copy.size_floor() ||
+      file.modification_time_ns != copy.modification_time_ns()) {
+    set_file_state(chunk->inode, copy.size_floor(), copy.modification_time_ns());
+  }
   log_.apply_unordered(
       make_chunk_replacement(*chunk, decode_version(copy.version()), std::move(payload)),
       [&channels = context_.channels, route = route_] {
@@ -138,8 +198,6 @@ Status Backup::apply_copy(const wire::ChunkCopy& copy, MessagePayload payload) {
 }
 
 void Backup::set_file_state(InodeId inode, uint64_t size_floor, int64_t modification_time_ns) {
-  const FileState file = context_.store.get_file_state(route_.group, inode);
-  if (file.size_floor == size_floor && file.modification_time_ns == modification_time_ns) return;
   log_.apply_unordered({.kind = Mutation::Kind::kSetFileState,
                         .group = route_.group,
                         .inode = inode,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 
 #include "server/replication/group_log.h"
@@ -20,7 +21,13 @@ class Backup : public std::enable_shared_from_this<Backup> {
   void check_space();
 
  private:
-  enum class State { kAttached, kResyncing, kStreaming };
+  enum class State { kAttached, kResyncing, kStreaming, kFailed };
+  using HeldRequests = std::deque<std::pair<wire::GroupMessage, MessagePayload>>;
+
+  // Returns false if the request must wait for the store, which then resumes `held_requests_`.
+  bool load_index(const wire::GroupMessage& request);
+  void resume_held_requests();
+  Status apply_request(const wire::GroupMessage& request, MessagePayload payload);
 
   Status start_stream(Version version);
   Status handle_entry(const wire::LogEntry& header, MessagePayload payload);
@@ -37,6 +44,8 @@ class Backup : public std::enable_shared_from_this<Backup> {
   const wire::Group& view_;
   const Route route_;
   State state_ = State::kAttached;
+  // Shared with the load in progress, which removes them from the backlog if this backup ends.
+  const std::shared_ptr<HeldRequests> held_requests_ = std::make_shared<HeldRequests>();
   Version durable_version_;
   bool is_acknowledgement_scheduled_ = false;
   bool is_reported_full_ = false;

@@ -68,8 +68,7 @@ void Resync::set_conditions(bool is_urgent, bool is_backup_full) {
 bool Resync::start_step() {
   if (!is_comparing_ && cursor_ != kListingEnd && pending_chunks_.size() < kMaxPendingChunkCount) {
     is_comparing_ = true;
-    const ListingPage page = read_listing_page(context_.store, context_.map, route_.group, cursor_);
-    encode_page(page, context_.channels.add_message(route_).mutable_page());
+    send_page();
     return true;
   }
   // An urgent copy uses the backup's reserve, because a full cluster must still serve reads.
@@ -87,12 +86,36 @@ size_t Resync::get_pending_chunk_count() const {
          copy_send_times_.size();
 }
 
+void Resync::run_when_loaded(Task queries, Task task) {
+  context_.store.load_index(std::move(queries),
+                            [weak = weak_from_this(), task = std::move(task)]() mutable {
+                              if (const auto resync = weak.lock()) task();
+                            });
+}
+
+void Resync::send_page() {
+  const auto page = std::make_shared<ListingPage>();
+  run_when_loaded(
+      [&context = context_, group = route_.group, cursor = cursor_, page] {
+        *page = read_listing_page(context.store, context.map, group, cursor);
+      },
+      [this, page] { encode_page(*page, context_.channels.add_message(route_).mutable_page()); });
+}
+
 void Resync::read_chunk(ChunkId chunk) {
+  Store& store = context_.store;
+  const auto finish_read = [this, weak = weak_from_this(), &store, chunk](Result<ChunkData> data) {
+    if (weak.expired()) return;
+    run_when_loaded(
+        [&store, chunk] { std::ignore = store.get_file_state(chunk.group, chunk.inode); },
+        [this, chunk, data = std::move(data)] { send_copy(chunk, data); });
+  };
   reads_[chunk] = {};
-  context_.store.read(chunk, get_chunk_range(chunk.index),
-                      [weak = weak_from_this(), chunk](const Result<ChunkData>& data) {
-                        if (const auto resync = weak.lock()) resync->send_copy(chunk, data);
-                      });
+  run_when_loaded([&store, chunk] { store.prefetch_chunk(chunk, kWholeFile); },
+                  [this, &store, chunk, finish_read] {
+                    reads_[chunk] = {};  // The read sees the mutations so far.
+                    store.read(chunk, kWholeFile, finish_read);
+                  });
 }
 
 void Resync::send_copy(ChunkId chunk, const Result<ChunkData>& data) {

@@ -38,6 +38,9 @@ class Resync : public std::enable_shared_from_this<Resync> {
     bool is_truncated = false;
   };
 
+  // Runs `task` once `queries` need no disk, unless this resync has ended by then.
+  void run_when_loaded(Task queries, Task task);
+  void send_page();
   void read_chunk(ChunkId chunk);
   void send_copy(ChunkId chunk, const Result<ChunkData>& data);
   void repair_chunk(ChunkId chunk);

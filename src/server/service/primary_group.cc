@@ -37,7 +37,7 @@ void PrimaryGroup::handle_request(Request request) {
     callbacks_.handle_receipt(request.get_session(), message.callback_reply().id());
     if (!message.callback_reply().is_complete()) return;
   }
-  if (queue_.empty() && can_serve()) {
+  if (queue_.empty() && can_serve() && load_index(request)) {
     process_request(std::move(request));
   } else {
     SEAMFS_COVER("server.request_awaits_serving");
@@ -90,7 +90,7 @@ void PrimaryGroup::schedule_advance() {
 }
 
 void PrimaryGroup::advance() {
-  while (!queue_.empty() && can_serve()) {
+  while (!queue_.empty() && can_serve() && load_index(queue_.front())) {
     Request request = std::move(queue_.front());
     queue_.pop_front();
     if (!request.is_abandoned()) process_request(std::move(request));
@@ -130,6 +130,25 @@ void PrimaryGroup::process_request(Request request) {
     reads_.cancel(request);
     locks_.get_queues().cancel(request);
   }
+}
+
+bool PrimaryGroup::load_index(const Request& request) {
+  if (!request.message.has_flush()) return true;
+  if (is_loading_index_) return false;
+  const ChunkId chunk{id, request.get_inode(), get_chunk_index(request.extents.front().offset)};
+  const auto query = [&store = server.store, chunk] {
+    std::ignore = store.get_chunk_version(chunk);
+  };
+  const auto resume = [this] {
+    is_loading_index_ = false;
+    advance();
+  };
+  // The second load lets the queries that waited too go before the next flush.
+  is_loading_index_ =
+      !server.store.query_or_load(query, bind_to_lifetime([this, query, resume] {
+                                    server.store.load_index(query, bind_to_lifetime(resume));
+                                  }));
+  return !is_loading_index_;
 }
 
 Status PrimaryGroup::accept_report(const Request& request) {

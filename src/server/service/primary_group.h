@@ -30,6 +30,8 @@ class PrimaryGroup final : public GroupContext {
   void advance();
   void process_request(Request request);
   Status accept_report(const Request& request);
+  // Returns false if the request must wait for the store, which then calls advance().
+  bool load_index(const Request& request);
   void submit_flush(Request request);
   void end_session(SessionId session);
   void stop_awaiting_report(SessionId session);
@@ -43,6 +45,7 @@ class PrimaryGroup final : public GroupContext {
   std::map<SessionId, ReplyTimeout> missing_reports_;
   std::deque<Request> queue_;  // Requests that arrived while can_serve() was false.
   bool is_advance_scheduled_ = false;
+  bool is_loading_index_ = false;
 };
 
 }  // namespace seamfs::server

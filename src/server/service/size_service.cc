@@ -24,13 +24,27 @@ void SizeService::handle_request(Request request) {
   } else if (readiness == Readiness::kReady) {
     const Status status = server_.verify_layout(request.message);
     if (!status) return request.fail(status.error());
-    answer_after_commit(std::move(request));
+    if (load_index(request)) answer_after_commit(std::move(request));
   } else {
     // Waiting must not pause the connection, because a truncation may need its replies.
     request.message.DiscardUnknownFields();
     request.release_byte_charges();
     waiting_requests_.push_back(std::move(request));
   }
+}
+
+bool SizeService::load_index(Request& request) {
+  auto query_files = [&store = server_.store, inode = request.get_inode(),
+                      groups = request.message.size().groups()] {
+    for (const GroupId group : groups) std::ignore = store.get_file_state(group, inode);
+  };
+  if (server_.store.can_query(query_files)) return true;
+  const auto entry = loading_requests_.insert(loading_requests_.end(), std::move(request));
+  server_.store.load_index(std::move(query_files), [this, entry] {
+    handle_request(std::move(*entry));
+    loading_requests_.erase(entry);
+  });
+  return false;
 }
 
 void SizeService::handle_map_change(const MapChange& change) {

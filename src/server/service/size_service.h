@@ -23,11 +23,14 @@ class SizeService {
   enum class Readiness { kOutdated, kWaiting, kReady };
 
   [[nodiscard]] Readiness get_readiness(const Request& request) const;
+  // Returns false after taking the request, to handle it again once the index rows are loaded.
+  bool load_index(Request& request);
   void answer_after_commit(Request request);
 
   ServerContext& server_;
   const PrimaryGroups& groups_;
   std::list<Request> waiting_requests_;
+  std::list<Request> loading_requests_;
 };
 
 }  // namespace seamfs::server

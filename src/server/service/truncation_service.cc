@@ -47,6 +47,21 @@ void TruncationService::apply(const wire::Truncation& truncation) {
   const ServerContext& server = group_.server;
   const InodeId inode = truncation.inode();
   const bool records_size = decode_layout(truncation.layout()).get_group(0) == group_.id;
+  const ChunkId boundary{group_.id, inode, get_chunk_index(truncation.size())};
+  const auto query_rows = [&store = server.store, boundary] {
+    const uint64_t old_size = store.get_file_state(boundary.group, boundary.inode).get_size();
+    for (const uint64_t index : {boundary.index, get_chunk_index(old_size)}) {
+      std::ignore = store.get_chunk_version({boundary.group, boundary.inode, index});
+    }
+  };
+  const auto resume = group_.bind_to_lifetime([this, inode] {
+    loading_inodes_.erase(inode);
+    advance();
+  });
+  if (loading_inodes_.contains(inode) || !server.store.query_or_load(query_rows, resume)) {
+    loading_inodes_.insert(inode);
+    return;
+  }
   const FileState state = server.store.get_file_state(group_.id, inode);
   const uint64_t size =
       truncation.is_grow_only() ? std::max(truncation.size(), state.get_size()) : truncation.size();

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "server/service/lease_service.h"
 
@@ -16,7 +17,6 @@ class TruncationService {
 
   TruncationService(GroupContext& group, LeaseService& leases, ProgressHandler handle_progress);
 
-  // Requires can_serve().
   void advance();
   void repeat_progress();
   void reset_finished_phases();
@@ -35,6 +35,7 @@ class TruncationService {
   LeaseService& leases_;
   ProgressHandler handle_progress_;
   std::map<InodeId, Phase> started_phases_;
+  std::set<InodeId> loading_inodes_;  // Their truncation waits for the store's index.
 };
 
 }  // namespace seamfs::server

@@ -83,6 +83,21 @@ class ReplicatorTest : public ::testing::Test {
     for (ServerId server = 0; server < 3; ++server) cluster.stop_server(server, true);
   }
 
+  // Replay skips a frame that a checkpoint covers. Returns the value that was written last.
+  uint64_t commit_write_and_crash_before_checkpoint(ServerId server, uint64_t value) {
+    SimulatedDisk& disk = cluster.get_server(server).disk;
+    for (;; ++value) {
+      const auto index_rows = disk.get_image().index_rows;
+      commit_write(0, value);
+      if (disk.get_image().index_rows != index_rows) continue;
+      stop_all_servers();
+      DiskImage image = disk.get_image();
+      image.index_rows = index_rows;  // The crash drops a checkpoint in progress.
+      disk.restore_image(std::move(image));
+      return value;
+    }
+  }
+
   void corrupt_frame(ServerId server, uint64_t written_value, bool is_payload) {
     DiskImage image = cluster.get_server(server).disk.get_image();
     for (auto& [id, segment] : image.segments) {
@@ -224,8 +239,7 @@ TEST_F(ReplicatorTest, BitRotInLastFrameLosesNothingWhicheverTwoServersRestart) 
     for (const ServerId distance : {1, 2}) {
       for (const bool is_payload : {true, false}) {
         cluster.simulation.run_for(1s);
-        commit_write(0, ++value);
-        stop_all_servers();
+        value = commit_write_and_crash_before_checkpoint(damaged, value + 1);
         corrupt_frame(damaged, value, is_payload);
         cluster.start_server(damaged);
         cluster.simulation.run_for(10s);

@@ -131,6 +131,7 @@ class Scenario {
     SEAMFS_RETURN_IF_ERROR(workload_.read_all_files());
     faults_.end_faults();
     SEAMFS_RETURN_IF_ERROR(wait_for_full_replication());
+    SEAMFS_RETURN_IF_ERROR(check_no_blocking_read());
     SEAMFS_RETURN_IF_ERROR(check_replicas(cluster_));
 
     if (!has_final_faults || random_.draw_boolean(0.85)) return {};
@@ -147,6 +148,18 @@ class Scenario {
     }
     faults_.end_faults();
     cluster_.run_for(random_.choose_value<Duration>({0s, 1s}));
+  }
+
+  Status check_no_blocking_read() {
+    for (const auto& [id, target] : cluster_.get_map().targets) {
+      if (cluster_.get_disk(id).get_blocking_read_count() > 0) {
+        return make_violation(
+            "target {} read its index under the runtime lock: a store query lacks "
+            "Store::query_or_load()",
+            id);
+      }
+    }
+    return {};
   }
 
   Status wait_for_full_replication() {
