@@ -73,12 +73,12 @@ struct Increase {
 };
 
 // `unit` is a ServerHealth or a DiskHealth.
-std::string format_status_row(const std::string& name, const std::string& location,
-                              const auto& unit) {
-  return fmt::format("{:<10} {:<23} {:<9}{:>7}{:>10}{:>11.1f}{:>10.1f}{}\n", name, location,
+std::string format_status_row(const std::string& name, const std::string& address, const auto& unit,
+                              const std::string& suffix = "") {
+  return fmt::format("{:<10} {:<23} {:<9}{:>7}{:>10}{:>11.1f}{:>10.1f}{}{}\n", name, address,
                      unit.state, unit.group_count, unit.primary_count,
                      to_gigabytes(unit.statistics.stored_bytes()),
-                     to_gigabytes(unit.statistics.free_bytes()),
+                     to_gigabytes(unit.statistics.free_bytes()), suffix,
                      unit.statistics.scrubs_running() > 0 ? "  scrubbing" : "");
 }
 
@@ -116,8 +116,8 @@ std::string format_status_text(const wire::ClusterStatus& status) {
     text += format_status_row(fmt::format("server-{}", id), server.get_entry().address(), server);
     if (server.disks.size() == 1) continue;
     for (const DiskHealth& disk : server.disks) {
-      text += format_status_row(fmt::format("  disk {}", get_disk_index(disk.target.id())),
-                                fmt::format("{:?}", disk.directory), disk);
+      text += format_status_row(fmt::format("  disk {}", get_disk_index(disk.target.id())), "",
+                                disk, fmt::format("  {:?}", disk.directory));
     }
   }
   return text;

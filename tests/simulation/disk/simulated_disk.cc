@@ -129,6 +129,8 @@ class SimulatedDisk::Device final : public store::SegmentDevice, private Metadat
   bool draw_cache_miss() { return disk_.random_() % 100 < disk_.options_.index_miss_percent; }
   void count_blocking_read() { ++disk_.blocking_read_count_; }
 
+  [[nodiscard]] bool has_failed() const { return disk_.is_failed_; }
+
   void start_operation(Operation operation) {
     if (generation_ == disk_.generation_) disk_.start_operation(runtime_, std::move(operation));
   }
@@ -185,6 +187,7 @@ class SimulatedDisk::MemoryIndex final : public store::Index {
 
   Result<store::IndexRows> read_blocking(const store::IndexQuery& query) override {
     if (is_recovered_) device_.count_blocking_read();
+    if (device_.has_failed()) return make_error(EIO, "the simulated disk has failed");
     return find_rows(query);
   }
 
