@@ -177,7 +177,7 @@ class ExpiryState(NamedTuple):
 def check_expiry_rules(removed_rule):
     def advance_time(state, reaches_manager, reaches_servers, hears_servers):
         is_relayed = reaches_servers and hears_servers and removed_rule != "L10.relay"
-        is_restarted = not hears_servers and removed_rule != "M5"
+        is_restarted = not hears_servers and removed_rule != "L11"
         is_renewed = reaches_manager or is_relayed
         silence = 0 if is_renewed or is_restarted else state.counted_silence + 1
         is_isolated = hears_servers and not reaches_manager and not reaches_servers
@@ -216,7 +216,7 @@ RULES = {
         *("L7.declare", "L7.map_first", "L7.release_first", "L7.revision"),
         *("L9", "L9.inherit"),
     ],
-    check_expiry_rules: ["L10.relay", "L10.conflict", "L10.hard_timeout", "L10.recheck", "M5"],
+    check_expiry_rules: ["L10.relay", "L10.conflict", "L10.hard_timeout", "L10.recheck", "L11"],
 }
 
 

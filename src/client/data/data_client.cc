@@ -27,8 +27,12 @@ class SessionDataClient : public DataClient {
     if (path_) path_->handle_map_change();
   }
 
-  void handle_session_renewal() override {
-    if (path_) path_->handle_session_renewal();
+  void send_keepalive() override {
+    if (path_) path_->get_context().router.send_keepalive();
+  }
+
+  [[nodiscard]] bool is_file_in_use(InodeId inode) const override {
+    return path_ && path_->is_file_in_use(inode);
   }
 
   void handle_session_end() override {

@@ -62,8 +62,10 @@ class DataClient {
   virtual ~DataClient() = default;
 
   virtual void handle_map_change() = 0;
-  // SessionView::is_valid() has become true again.
-  virtual void handle_session_renewal() = 0;
+  // Has a few servers, others at each call, tell the manager that this session is live (L10).
+  virtual void send_keepalive() = 0;
+  // True if the session may hold leases or locks on the file.
+  [[nodiscard]] virtual bool is_file_in_use(InodeId inode) const = 0;
   // Drops the cache, closes the connections and fails all current and later operations with
   // EIO (P7). The object may be destroyed from a deferred task afterwards.
   virtual void handle_session_end() = 0;

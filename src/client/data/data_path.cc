@@ -7,7 +7,7 @@ DataPath::DataPath(Runtime& runtime, Network& network, SessionView& session,
     : router_(runtime, network, session, *this),
       flusher_(runtime, router_),
       budget_(runtime, options.cache_bytes, [this] { flusher_.flush_all(); }),
-      gate_(session),
+      gate_(runtime, router_, [this] { handle_renewal(); }),
       context_{runtime, router_, flusher_, budget_, gate_, statistics, read_streams_},
       sizes_(runtime, router_),
       saved_reads_(context_),
@@ -20,8 +20,7 @@ void DataPath::handle_map_change() {
   sizes_.handle_route_change();
 }
 
-void DataPath::handle_session_renewal() {
-  gate_.handle_renewal();
+void DataPath::handle_renewal() {
   for (auto& [inode, entry] : files_) entry.file->get_writer().advance_waiters();
 }
 
@@ -38,6 +37,10 @@ DataPath::FileEntry& DataPath::acquire_file(const FileLayout& layout) {
 DataPath::FileEntry* DataPath::find_file(InodeId inode) {
   const auto entry = files_.find(inode);
   return entry != files_.end() ? &entry->second : nullptr;
+}
+
+bool DataPath::is_file_in_use(InodeId inode) const {
+  return files_.contains(inode) || locks_.has_locks(inode);
 }
 
 void DataPath::release_file(FileEntry& entry) {

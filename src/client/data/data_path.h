@@ -23,13 +23,13 @@ class DataPath : private Router::Listener {
   ~DataPath() override { budget_.stop(); }
 
   void handle_map_change();
-  void handle_session_renewal();
   void close_connections() { router_.stop(); }
 
   // Opens the file if necessary, and adds a reference.
   FileEntry& acquire_file(const FileLayout& layout);
   // Returns null if the file is not open.
   FileEntry* find_file(InodeId inode);
+  [[nodiscard]] bool is_file_in_use(InodeId inode) const;
   // After the last reference, the file is saved, its leases are released and its cache is dropped.
   void release_file(FileEntry& entry);
 
@@ -47,6 +47,7 @@ class DataPath : private Router::Listener {
   void fill_report(GroupId group, wire::LeaseReport& report) override;
   void handle_callback(const wire::DataResponse& response) override;
   void send_callback_reply(CallbackKey key, InodeId inode, bool is_complete);
+  void handle_renewal();
   void close_unused_files();
 
   Router router_;

@@ -17,34 +17,39 @@ ExternalLeases::~ExternalLeases() {
 void ExternalLeases::lease_piece(ByteRange piece, ExternalCache* cache, Callback<void> callback) {
   SEAMFS_CHECK(cache_ == nullptr || cache_ == cache);
   cache_ = cache;
-  context_.gate.run_when_open([this, piece, callback = std::move(callback)]() mutable {
-    const auto overlaps_piece = [piece](ByteRange range) { return range.overlaps(piece); };
-    if (std::ranges::any_of(revoked_ranges_, overlaps_piece)) {
-      tasks_after_revoke_.emplace_back([this, piece, callback = std::move(callback)]() mutable {
-        lease_piece(piece, cache_, std::move(callback));
+  if (!context_.gate.try_pass(layout_, piece)) {
+    context_.gate.wait_for_renewal([this, piece, callback = std::move(callback)]() mutable {
+      lease_piece(piece, cache_, std::move(callback));
+    });
+    return;
+  }
+  const auto overlaps_piece = [piece](ByteRange range) { return range.overlaps(piece); };
+  if (std::ranges::any_of(revoked_ranges_, overlaps_piece)) {
+    tasks_after_revoke_.emplace_back([this, piece, callback = std::move(callback)]() mutable {
+      lease_piece(piece, cache_, std::move(callback));
+    });
+    return;
+  }
+  if (leased_ranges_.contains(piece)) {
+    cached_groups_.insert(layout_.get_group(piece.begin));
+    if (!validity_timer_.is_pending()) check_validity();
+    cache_->handle_grant(layout_.inode, piece);
+    callback({});
+    return;
+  }
+  wire::DataRequest request =
+      make_lease_request(layout_, layout_.get_group(piece.begin), StridedRange::from_range(piece));
+  encode_range(piece, request.mutable_lease()->mutable_needed());
+  request.mutable_lease()->set_is_shared(true);
+  context_.router.submit(
+      scope_, std::move(request),
+      [this, piece, callback = std::move(callback)](const Result<Reply>& reply) mutable {
+        if (reply) {
+          handle_grant(piece, *reply, std::move(callback));
+        } else {
+          callback(std::unexpected(reply.error()));
+        }
       });
-      return;
-    }
-    if (leased_ranges_.contains(piece)) {
-      if (!validity_timer_.is_pending()) check_validity();
-      cache_->handle_grant(layout_.inode, piece);
-      callback({});
-      return;
-    }
-    wire::DataRequest request = make_lease_request(layout_, layout_.get_group(piece.begin),
-                                                   StridedRange::from_range(piece));
-    encode_range(piece, request.mutable_lease()->mutable_needed());
-    request.mutable_lease()->set_is_shared(true);
-    context_.router.submit(
-        scope_, std::move(request),
-        [this, piece, callback = std::move(callback)](const Result<Reply>& reply) mutable {
-          if (reply) {
-            handle_grant(piece, *reply, std::move(callback));
-          } else {
-            callback(std::unexpected(reply.error()));
-          }
-        });
-  });
 }
 
 void ExternalLeases::handle_grant(ByteRange piece, const Reply& reply, Callback<void> callback) {
@@ -94,9 +99,11 @@ void ExternalLeases::release_all() {
 
 // The cache serves its bytes without asking the client, so the gate cannot hold them back.
 void ExternalLeases::check_validity() {
-  if (!context_.gate.is_open()) {
+  const auto is_renewed = [this](GroupId group) { return context_.gate.try_pass(group); };
+  if (leased_ranges_.empty() || !std::ranges::all_of(cached_groups_, is_renewed)) {
+    cached_groups_.clear();
     invalidate(kWholeFile, [] {});
-  } else if (!leased_ranges_.empty()) {
+  } else {
     validity_timer_.start(kValidityCheckInterval, [this] { check_validity(); });
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "client/data/context.h"
 #include "client/data/external_cache.h"
@@ -36,7 +37,8 @@ class ExternalLeases {
   LeaseCache& leases_;
   ExternalCache* cache_ = nullptr;
   RangeSet leased_ranges_;
-  size_t grant_count_ = 0;  // Since the last release_all().
+  std::set<GroupId> cached_groups_;  // The cache may hold bytes of these.
+  size_t grant_count_ = 0;           // Since the last release_all().
   std::list<ByteRange> revoked_ranges_;
   std::vector<Task> tasks_after_revoke_;
   RequestScope scope_;

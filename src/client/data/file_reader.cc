@@ -17,17 +17,16 @@ void FileReader::read(ByteRange range, Callback<ReadResult> callback) {
 }
 
 void FileReader::get_size(Callback<FileSize> callback) {
-  context_.gate.run_when_open([this, callback = std::move(callback)]() mutable {
-    sizes_.query_size(layout_, [this, unsaved_end = cache_.get_unsaved_end(),
-                                callback = std::move(callback)](Result<FileSize> size) mutable {
-      if (size && unsaved_end > std::max(size->size, cache_.get_unsaved_end())) {
-        // The last bytes were saved after their server answered, or truncated, or lost.
-        get_size(std::move(callback));
-        return;
-      }
-      if (size) size->size = std::max(size->size, unsaved_end);
-      callback(std::move(size));
-    });
+  // The cache needs no renewal here: the primaries do not answer an expiring session.
+  sizes_.query_size(layout_, [this, unsaved_end = cache_.get_unsaved_end(),
+                              callback = std::move(callback)](Result<FileSize> size) mutable {
+    if (size && unsaved_end > std::max(size->size, cache_.get_unsaved_end())) {
+      // The last bytes were saved after their server answered, or truncated, or lost.
+      get_size(std::move(callback));
+      return;
+    }
+    if (size) size->size = std::max(size->size, unsaved_end);
+    callback(std::move(size));
   });
 }
 
@@ -47,17 +46,27 @@ bool FileReader::record_read(ByteRange range) {
 }
 
 void FileReader::start_round(const ReadPointer& read) {
-  context_.gate.run_when_open([this, read] {
-    const size_t old_count = read->extents.size();
-    cache_.read(read->missing, read->extents);
-    for (const Extent& extent : std::span(read->extents).subspan(old_count)) {
-      context_.statistics.cache_hit_bytes += extent.data.size();
-    }
-    read->request_count = 0;
-    read->has_found_data = false;
-    send_requests(read);
-    if (read->request_count == 0) finish_round(read);
-  });
+  const size_t old_count = read->extents.size();
+  cache_.read(read->missing, read->extents);
+  const auto cached_extents = std::span(read->extents).subspan(old_count);
+  bool is_renewed = true;
+  for (const Extent& extent : cached_extents) {
+    is_renewed &= context_.gate.try_pass(layout_, extent.get_range());
+  }
+  if (!is_renewed) {
+    SEAMFS_COVER("client.read_awaits_renewal");
+    for (const Extent& extent : cached_extents) read->missing.insert(extent.get_range());
+    read->extents.resize(old_count);
+    context_.gate.wait_for_renewal([this, read] { start_round(read); });
+    return;
+  }
+  for (const Extent& extent : cached_extents) {
+    context_.statistics.cache_hit_bytes += extent.data.size();
+  }
+  read->request_count = 0;
+  read->has_found_data = false;
+  send_requests(read);
+  if (read->request_count == 0) finish_round(read);
 }
 
 // Sends one request per chunk, because a server reads a chunk atomically.

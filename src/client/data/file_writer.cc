@@ -52,7 +52,8 @@ FileWriter::FileWriter(const Context& context, const FileLayout& layout, FileCac
 
 bool FileWriter::try_write(ExtentList& extents) {
   const ByteRange range{extents.front().offset, extents.back().get_range().end};
-  if (!are_leases_byte_exact() || find_usable_end(range) != range.end || !context_.gate.is_open() ||
+  if (!are_leases_byte_exact() || find_usable_end(range) != range.end ||
+      !context_.gate.try_pass(layout_, range) ||
       !context_.budget.make_space(get_memory_bytes(extents))) {
     return false;
   }
@@ -100,7 +101,8 @@ void FileWriter::start_write(Write write) {
   write.pinned_end = range.begin;
   pin_prefix(write);
   const bool is_leased = write.pinned_end == range.end;
-  if (is_leased && context_.gate.is_open() && write.hole_check == HoleCheck::kNone) {
+  // A missing renewal is requested together with a missing lease.
+  if (context_.gate.try_pass(layout_, range) && is_leased && write.hole_check == HoleCheck::kNone) {
     if (is_predictable) speculator_.observe_write(range, true);
     commit_write(write);
     return;
@@ -153,7 +155,7 @@ void FileWriter::handle_listing(uint64_t write_id, int unpin_count,
   const bool is_hole = listing && !has_unsaved_bytes(range) &&
                        (is_empty || listing->entries.front().range().begin() >= range.end);
 
-  if (is_hole && (write->unpin_count != unpin_count || !context_.gate.is_open())) {
+  if (is_hole && (write->unpin_count != unpin_count || !context_.gate.try_pass(layout_, range))) {
     write->hole_check = HoleCheck::kRequired;
     return;
   }
@@ -233,9 +235,11 @@ void FileWriter::advance_waiters() {
     pin_prefix(*write);
     if (write->pinned_end < write->leased_range.end) {
       request_missing_leases(*write, get_first_piece({write->pinned_end, write->leased_range.end}));
-    } else if (context_.gate.is_open() && write->hole_check != HoleCheck::kNone) {
+    } else if (!context_.gate.try_pass(layout_, write->leased_range)) {
+      SEAMFS_COVER("client.write_awaits_renewal");
+    } else if (write->hole_check != HoleCheck::kNone) {
       check_hole(*write);
-    } else if (context_.gate.is_open()) {
+    } else {
       Write ready = std::move(*write);
       writes_.erase(write);
       commit_write(ready);

@@ -60,6 +60,11 @@ void HeldLocks::fill_report(GroupId group, wire::LeaseReport& report) {
   }
 }
 
+bool HeldLocks::has_locks(InodeId inode) const {
+  return std::ranges::any_of(holdings_,
+                             [inode](const auto& entry) { return entry.first.inode == inode; });
+}
+
 bool HeldLocks::is_reduction(const Operation& operation) const {
   const wire::FileLock& lock = operation.request.lock();
   const auto holding = holdings_.find(operation.owner);

@@ -21,6 +21,7 @@ class HeldLocks {
                            LockCallback callback);
   void cancel_request(OperationId operation);
   void fill_report(GroupId group, wire::LeaseReport& report);
+  [[nodiscard]] bool has_locks(InodeId inode) const;
 
  private:
   struct OwnerKey {

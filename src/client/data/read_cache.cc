@@ -11,6 +11,7 @@ void ReadCache::fetch(ByteRange piece, wire::ReadRequest::Mode mode, Callback<Re
   cache_.for_each_unsaved_range(piece, [&](ByteRange range) { read->outdated.insert(range); });
   wire::DataRequest request = make_read_request(layout_, piece, mode);
   request.mutable_read()->set_is_lease_requested(true);
+  context_.gate.renew_if_due(request.group());
   context_.router.submit(scope_, std::move(request),
                          [this, read, callback = std::move(callback)](Result<Reply> reply) mutable {
                            if (reply && reply->response->read().has_lease()) {

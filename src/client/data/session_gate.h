@@ -1,36 +1,55 @@
 #pragma once
 
-#include <utility>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <functional>
 #include <vector>
 
-#include "client/data/routing/session_view.h"
-#include "shared/common/result.h"
-#include "shared/common/test_hooks.h"
+#include "client/data/routing/router.h"
+#include "shared/cluster/file_layout.h"
 
 namespace seamfs::client {
 
-// Holds back the use of the cache while the session is not valid (L6).
+// Holds back the use of the cache for a group until its primary has renewed the session (L6).
+// Renewals are requested only when the cache is used, so an idle client sends none.
 class SessionGate {
  public:
-  explicit SessionGate(const SessionView& session) : session_(session) {}
+  // `on_renewal` runs after each renewal that a failed try_pass() has requested.
+  SessionGate(Runtime& runtime, Router& router, std::function<void()> on_renewal)
+      : runtime_(runtime),
+        router_(router),
+        on_renewal_(std::move(on_renewal)),
+        retry_timer_(runtime) {}
 
-  [[nodiscard]] bool is_open() const { return session_.is_valid() || !SEAMFS_RULE("L6"); }
-  // Runs `task` while the session is valid, possibly at once.
-  void run_when_open(Task task) {
-    if (is_open()) {
-      task();
-      return;
-    }
-    SEAMFS_COVER("client.session_invalid");
-    waiting_tasks_.push_back(std::move(task));
-  }
-  void handle_renewal() {
-    for (Task& task : std::exchange(waiting_tasks_, {})) run_when_open(std::move(task));
-  }
+  // Returns true if the cache may be used for `range` now. Requests the renewals that are missing
+  // or due.
+  bool try_pass(const FileLayout& layout, ByteRange range);
+  bool try_pass(GroupId group);
+  // Requests the group's renewal, if it is due, with the next message to its primary.
+  void renew_if_due(GroupId group);
+  // Runs `task` once, when a try_pass() that has just failed should be repeated.
+  void wait_for_renewal(Task task) { waiting_tasks_.push_back(std::move(task)); }
 
  private:
-  const SessionView& session_;
+  struct Renewal {
+    TimePoint end_time = TimePoint::min();
+    TimePoint due_time = TimePoint::min();
+    bool is_awaited = false;
+  };
+
+  void request_renewal(GroupId group, bool is_lazy);
+  void apply_renewal(const wire::Renewal& grant, TimePoint send_time);
+  void resume_waiters();
+
+  Runtime& runtime_;
+  Router& router_;
+  std::function<void()> on_renewal_;
+  RequestScope scope_;
+  absl::flat_hash_map<GroupId, Renewal> renewals_;
+  absl::flat_hash_set<TargetId> lazily_asked_primaries_;
   std::vector<Task> waiting_tasks_;
+  Timer retry_timer_;
 };
 
 }  // namespace seamfs::client

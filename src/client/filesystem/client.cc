@@ -55,8 +55,10 @@ SessionId Client::get_session_id() const {
 ClientStatistics Client::get_statistics() const { return sessions_->get_statistics(); }
 
 void Client::open(InodeId inode, Callback<HandleId> callback) {
-  const auto add_handle = [this](const FileLayout& layout, Session& session) -> Result<HandleId> {
+  const auto add_handle = [this](const wire::Inode& file, Session& session) -> Result<HandleId> {
     if (is_disconnecting_) return make_error(ENOTCONN, "the client is disconnecting");
+    const FileLayout layout = get_file_layout(file);
+    inodes_->pin(file);
     ++open_files_[layout.inode].handle_count;
     handles_[next_handle_] = {layout.inode, session.get_id(),
                               session.get_data_client().open(layout)};
@@ -67,11 +69,12 @@ void Client::open(InodeId inode, Callback<HandleId> callback) {
       return done(make_error(S_ISDIR(file.mode()) ? EISDIR : ELOOP,
                              "inode {} is not a regular file", file.id()));
     }
-    sessions_->wait_for_session(on_success<Session*>(
-        std::move(done),
-        [add_handle, layout = get_file_layout(file)](Session* session, Callback<HandleId> opened) {
-          opened(add_handle(layout, *session));
-        }));
+    sessions_->declare_file(
+        file.id(),
+        on_success<Session*>(std::move(done),
+                             [add_handle, file](Session* session, Callback<HandleId> opened) {
+                               opened(add_handle(file, *session));
+                             }));
   };
   get_inode(inode, on_success<wire::Inode>(std::move(callback), std::move(open_inode)));
 }
@@ -93,6 +96,7 @@ void Client::release_file(InodeId inode) {
   if (--file->second.handle_count > 0) return;
   const bool is_orphan = file->second.is_orphan;
   open_files_.erase(file);
+  inodes_->unpin(inode);
   if (is_orphan) release_orphan(inode);
   if (is_disconnecting_ && open_files_.empty()) runtime_.defer([this] { finish_disconnect(); });
 }

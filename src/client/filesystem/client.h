@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -157,6 +158,7 @@ class Client {
   std::unique_ptr<InodeCache> inodes_;
   std::map<HandleId, Handle> handles_;
   std::map<InodeId, OpenFile> open_files_;
+  std::set<InodeId> overdue_refreshes_;  // Open files whose inode the manager has not sent in time.
   HandleId next_handle_ = 1;
 
   bool is_disconnecting_ = false;

@@ -134,13 +134,18 @@ void Client::get_inode(InodeId inode, Callback<wire::Inode> callback) {
   if (stale == nullptr || !open_files_.contains(inode)) {
     return refresh_inode(inode, std::move(callback));
   }
-  // A manager failover must not stall open files. The first of the two results is used.
+  if (overdue_refreshes_.contains(inode))
+    return make_deferred(runtime_, std::move(callback))(*stale);
+  // Absent managers must not stall open files. The first of the two results is used.
   auto shared_callback = std::make_shared<Callback<wire::Inode>>(std::move(callback));
-  const TimerId timer = runtime_.schedule(kOpenFileRefreshTimeout, [shared_callback, old = *stale] {
-    SEAMFS_COVER("filesystem.stale_inode_used");
-    std::exchange(*shared_callback, nullptr)(old);
-  });
-  refresh_inode(inode, [this, shared_callback, timer](Result<wire::Inode> result) {
+  const TimerId timer =
+      runtime_.schedule(kOpenFileRefreshTimeout, [this, shared_callback, old = *stale] {
+        overdue_refreshes_.insert(old.id());
+        SEAMFS_COVER("filesystem.stale_inode_used");
+        std::exchange(*shared_callback, nullptr)(old);
+      });
+  refresh_inode(inode, [this, inode, shared_callback, timer](Result<wire::Inode> result) {
+    overdue_refreshes_.erase(inode);
     runtime_.cancel(timer);
     if (*shared_callback) (*shared_callback)(std::move(result));
   });

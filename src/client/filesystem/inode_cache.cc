@@ -9,8 +9,16 @@ constexpr size_t kMaxEntryCount = 4096;
 }  // namespace
 
 void InodeCache::insert(const wire::Inode& inode) {
-  if (entries_.size() >= kMaxEntryCount) entries_.clear();
+  if (entries_.size() >= kMaxEntryCount + pinned_inodes_.size()) {
+    std::erase_if(entries_,
+                  [this](const auto& entry) { return !pinned_inodes_.contains(entry.first); });
+  }
   entries_[inode.id()] = {inode, runtime_.get_time() + kEntryLifetime, generation_};
+}
+
+void InodeCache::pin(const wire::Inode& inode) {
+  pinned_inodes_.insert(inode.id());
+  entries_.try_emplace(inode.id(), Entry{inode, TimePoint::min()});
 }
 
 const wire::Inode* InodeCache::find_fresh(InodeId inode) const {

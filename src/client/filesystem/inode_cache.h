@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "shared/common/runtime.h"
 #include "shared/protocol/namespace.pb.h"
@@ -15,6 +16,9 @@ class InodeCache {
 
   void insert(const wire::Inode& inode);
   void erase(InodeId inode) { entries_.erase(inode); }
+  // Keeps the entry of an open file from being evicted.
+  void pin(const wire::Inode& inode);
+  void unpin(InodeId inode) { pinned_inodes_.erase(inode); }
   // Makes all current entries stale.
   void invalidate_all() { ++generation_; }
   // Returns null unless the entry is under a second old. Pointers are valid until the next change.
@@ -30,6 +34,7 @@ class InodeCache {
 
   const Runtime& runtime_;
   std::map<InodeId, Entry> entries_;
+  std::set<InodeId> pinned_inodes_;
   uint64_t generation_ = 0;
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "client/data/data_client.h"
@@ -10,25 +11,30 @@ namespace seamfs {
 // One session with its data path.
 class Session final : public SessionView {
  public:
-  // `on_refusal` is deferred when a server refuses the session.
+  // `on_refusal` is deferred when a server refuses the session, and `on_map` when one sends its
+  // map.
   Session(Runtime& runtime, const ClusterMap& map, SessionId id, Revision creation_revision,
-          Task on_refusal)
+          Task on_refusal, std::function<void(const wire::MapUpdate&)> on_map)
       : runtime_(runtime),
         map_(map),
         id_(id),
         creation_revision_(creation_revision),
-        on_refusal_(std::move(on_refusal)) {}
+        on_refusal_(std::move(on_refusal)),
+        on_map_(std::move(on_map)) {}
 
   [[nodiscard]] SessionId get_id() const override { return id_; }
   [[nodiscard]] Revision get_creation_revision() const override { return creation_revision_; }
-  [[nodiscard]] bool is_valid() const override {
-    return !is_refused_ && (runtime_.get_time() < valid_until_ || !SEAMFS_RULE("L6"));
-  }
   [[nodiscard]] const ClusterMap& get_map() const override { return map_; }
   void handle_refusal() override {
     if (!std::exchange(is_refused_, true)) runtime_.defer(std::move(on_refusal_));
   }
 
+  void handle_forwarded_map(const wire::MapUpdate& snapshot) override {
+    runtime_.defer([on_map = on_map_, snapshot] { on_map(snapshot); });
+  }
+
+  // True while the manager's last grant is valid. The data path does not depend on it.
+  [[nodiscard]] bool is_valid() const { return !is_refused_ && runtime_.get_time() < valid_until_; }
   void extend_validity(TimePoint valid_until) {
     valid_until_ = std::max(valid_until_, valid_until);
   }
@@ -47,6 +53,7 @@ class Session final : public SessionView {
   SessionId id_;
   Revision creation_revision_;
   Task on_refusal_;
+  std::function<void(const wire::MapUpdate&)> on_map_;
   TimePoint valid_until_;
   bool is_refused_ = false;
   std::unique_ptr<DataClient> data_client_;

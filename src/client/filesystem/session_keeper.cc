@@ -43,6 +43,7 @@ SessionKeeper::SessionKeeper(Runtime& runtime, Network& network, ClientOptions o
       options_(std::move(options)),
       link_(runtime, network, options_.manager_addresses, *this),
       calls_(runtime, link_),
+      files_(runtime, link_, calls_),
       renewal_interval_(kMaxRenewalInterval),
       renewal_timer_(runtime),
       deadline_timer_(runtime),
@@ -79,6 +80,7 @@ void SessionKeeper::stop(bool is_clean, Task on_stopped) {
   closing_session_ = is_clean && session_ ? session_->get_id() : 0;
   end_session();
   calls_.fail_all(make_stopped_error());
+  files_.fail_all(make_stopped_error());
   resume_waiters();
   if (start_callback_) {
     runtime_.defer([callback = std::exchange(start_callback_, nullptr)]() mutable {
@@ -103,10 +105,15 @@ void SessionKeeper::wait_for_session(Callback<Session*> callback) {
   resume_waiters();
 }
 
+void SessionKeeper::declare_file(InodeId inode, Callback<Session*> callback) {
+  files_.declare_file(inode, std::move(callback));
+  if (!is_running_) files_.fail_all(make_stopped_error());
+}
+
 void SessionKeeper::resume_waiters() {
   if (waiters_.empty()) return;
   runtime_.defer([this] {
-    if (is_running_ && !has_valid_session()) return;
+    if (is_running_ && !session_) return;
     for (auto& waiter : std::exchange(waiters_, {})) {
       if (!is_running_) {
         waiter(std::unexpected(make_stopped_error()));
@@ -152,10 +159,17 @@ void SessionKeeper::send_session_request() {
   }
   send_time_by_request_id_.emplace(request.request_id(), runtime_.get_time());
   link_.send(std::move(request));
-  renewal_timer_.start(renewal_interval_, [this] { send_session_request(); });
+  renewal_timer_.start(renewal_interval_, [this] { handle_renewal_timer(); });
+}
+
+void SessionKeeper::handle_renewal_timer() {
+  if (session_ && unanswered_renewal_count_++ > 0) session_->get_data_client().send_keepalive();
+  files_.withdraw_unused_files();
+  send_session_request();
 }
 
 void SessionKeeper::handle_manager_connect() {
+  files_.handle_reconnect();
   send_time_by_request_id_.clear();
   send_session_request();
   calls_.handle_reconnect();
@@ -166,7 +180,10 @@ void SessionKeeper::handle_manager_response(wire::ManagerResponse response) {
   if (response.has_map_update()) return handle_map_update(response.map_update());
   const bool is_session_ended = response.error().code() == ESHUTDOWN;
   const auto session_request = send_time_by_request_id_.extract(response.request_id());
-  if (!session_request) {
+  if (files_.is_pending(response.request_id())) {
+    if (!is_session_ended) return files_.handle_response(response);
+    handle_expiry(session_->get_id());
+  } else if (!session_request) {
     if (!is_session_ended) return calls_.handle_response(std::move(response));
     if (session_ && calls_.is_pending(response.request_id())) handle_expiry(session_->get_id());
   } else if (closing_session_ != 0) {
@@ -193,29 +210,27 @@ void SessionKeeper::handle_grant(const wire::SessionGrant& grant, TimePoint send
   const Duration timeout = std::chrono::milliseconds(grant.timeout_ms());
   const TimePoint valid_until = send_time + timeout - timeout / kDriftMarginDivisor;
   if (!session_) {
-    session_ = std::make_unique<Session>(runtime_, map_, grant.session(), grant.creation_revision(),
-                                         [this, id = grant.session()] { handle_expiry(id); });
+    session_ = std::make_unique<Session>(
+        runtime_, map_, grant.session(), grant.creation_revision(),
+        [this, id = grant.session()] { handle_expiry(id); },
+        std::bind_front(&SessionKeeper::handle_map_update, this));
     session_->extend_validity(valid_until);
     session_->start_data_client(network_, options_);
     renewal_interval_ =
         std::clamp<Duration>(timeout / kMinRenewalsPerTimeout, 10ms, kMaxRenewalInterval);
     send_time_by_request_id_.clear();
-    renewal_timer_.start(renewal_interval_, [this] { send_session_request(); });
+    renewal_timer_.start(renewal_interval_, [this] { handle_renewal_timer(); });
   } else if (grant.session() == session_->get_id()) {
-    const bool was_valid = session_->is_valid();
     session_->extend_validity(valid_until);
-    if (!was_valid && session_->is_valid()) {
-      SEAMFS_COVER("filesystem.session_revalidated");
-      session_->get_data_client().handle_session_renewal();
-    }
   }
   if (start_callback_) {
     deadline_timer_.cancel();
     runtime_.defer(
         [callback = std::exchange(start_callback_, nullptr)]() mutable { callback({}); });
   }
-  if (!has_valid_session()) return;
-  calls_.send_queued(session_->get_id());
+  unanswered_renewal_count_ = 0;
+  files_.handle_grant(*session_);
+  if (has_valid_session()) calls_.send_queued(session_->get_id());
   resume_waiters();
 }
 
@@ -235,6 +250,7 @@ void SessionKeeper::end_session() {
   if (!session_) return;
   Session& session = *ended_sessions_.emplace_back(std::move(session_));
   session.end();
+  files_.handle_session_end();
   add_counters(session.get_data_client().get_statistics(), ended_statistics_);
   // A timer runs after all tasks that the data path has deferred.
   cleanup_timer_.start(0s, [this] { ended_sessions_.clear(); });

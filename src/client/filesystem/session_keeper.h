@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "client/filesystem/declared_files.h"
 #include "client/filesystem/manager_calls.h"
 #include "client/filesystem/session.h"
 #include "shared/cluster/manager_link.h"
@@ -26,8 +27,13 @@ class SessionKeeper final : private ManagerLink::Listener {
 
   // Null while there is no session.
   [[nodiscard]] Session* get_session() const { return session_.get(); }
-  // Waits for a valid session, or fails with ENOTCONN after stop().
+  // Waits until there is a session, or fails with ENOTCONN after stop().
   void wait_for_session(Callback<Session*> callback);
+  // As wait_for_session(), and as DeclaredFiles::declare_file(). It needs no manager for a file
+  // that is open already.
+  void declare_file(InodeId inode, Callback<Session*> callback);
+  // Also happens with each renewal.
+  void withdraw_unused_files() { files_.withdraw_unused_files(); }
   // Calls are held while the session is not valid, so that they survive its expiry.
   void call(wire::ManagerRequest request, CallPolicy policy,
             Callback<wire::ManagerResponse> callback);
@@ -42,6 +48,7 @@ class SessionKeeper final : private ManagerLink::Listener {
   void handle_expiry(SessionId session);
 
   void send_session_request();
+  void handle_renewal_timer();
   void check_connect_progress(TimePoint start_time);
   void end_session();
   void resume_waiters();
@@ -53,6 +60,7 @@ class SessionKeeper final : private ManagerLink::Listener {
   ClientOptions options_;
   ManagerLink link_;
   ManagerCalls calls_;
+  DeclaredFiles files_;
   ClusterMap map_;
 
   std::unique_ptr<Session> session_;
@@ -61,6 +69,7 @@ class SessionKeeper final : private ManagerLink::Listener {
   uint64_t open_nonce_ = 0;
   std::map<uint64_t, TimePoint> send_time_by_request_id_;  // Unanswered opens and renewals.
   Duration renewal_interval_;
+  int unanswered_renewal_count_ = 0;
   std::optional<Error> open_error_;
   std::vector<Callback<Session*>> waiters_;
 

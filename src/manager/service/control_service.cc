@@ -73,6 +73,8 @@ Status ControlService::execute_request(const Request& request) {
       return sessions_.open_session(request);
     case ManagerRequest::kRenewSession:
       return sessions_.renew_session(request);
+    case ManagerRequest::kDeclareFiles:
+      return sessions_.declare_files(request);
     case ManagerRequest::kNamespaceRequest:
       return execute_namespace_request(request);
     case ManagerRequest::kHeartbeat:
@@ -80,7 +82,7 @@ Status ControlService::execute_request(const Request& request) {
     case ManagerRequest::kFailureReport:
     case ManagerRequest::kInSync:
     case ManagerRequest::kTruncation:
-    case ManagerRequest::kReportUnresponsive:
+    case ManagerRequest::kSessionReport:
       execute_server_report(request);
       return {};
     case ManagerRequest::kCloseSession:
@@ -124,8 +126,7 @@ void ControlService::execute_server_report(const Request& request) {
   } else if (message.has_truncation()) {
     truncations_.handle_progress(*sender, message.truncation());
   } else {
-    const std::string reason = fmt::format("it does not answer server {}", get_server_id(*sender));
-    std::ignore = sessions_.evict_session(message.report_unresponsive().session(), reason);
+    sessions_.handle_report(request);
   }
 }
 

@@ -21,6 +21,7 @@ ControlState::ControlState(const ManagerContext& manager_context, Committer& com
       committer_(committer),
       last_advance_time_(context.runtime.get_time()) {
   map.revision = head.revision();
+  map.thaw_revision = head.thaw_revision();
 }
 
 void ControlState::advance_active_time() {

@@ -15,7 +15,10 @@ struct ManagerOptions {
   // Groups are first created when this many servers have registered.
   uint32_t initial_server_count = 3;
   uint32_t group_count = 48;
+  // A session that has been silent for the first ends when another client needs its bytes. After
+  // the second it ends in any case (L10).
   Duration session_timeout = std::chrono::seconds(10);
+  Duration session_hard_timeout = std::chrono::seconds(120);
   // A server that has been down for this long is replaced from the remaining ones.
   Duration replacement_timeout = std::chrono::seconds(60);
   uint64_t cache_bytes = 64 * kMiB;  // For inodes and directory entries.

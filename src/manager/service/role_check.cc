@@ -12,6 +12,7 @@ Status check_role(const ManagerRequest& request, Role role) {
     case ManagerRequest::kOpenSession:
     case ManagerRequest::kRenewSession:
     case ManagerRequest::kCloseSession:
+    case ManagerRequest::kDeclareFiles:
     case ManagerRequest::kNamespaceRequest:
       if (role == Role::kClient || role == Role::kAdmin) return {};
       return make_error(EACCES, "this request needs a client certificate (client.toml)");
@@ -19,8 +20,8 @@ Status check_role(const ManagerRequest& request, Role role) {
     case ManagerRequest::kFailureReport:
     case ManagerRequest::kInSync:
     case ManagerRequest::kTruncation:
-    case ManagerRequest::kReportUnresponsive:
     case ManagerRequest::kDiskReply:
+    case ManagerRequest::kSessionReport:
       if (role == Role::kServer) return {};
       return make_error(EACCES, "this request needs a server certificate");
     default:

@@ -108,7 +108,6 @@ Status ServerRegistry::handle_heartbeat(const Request& request) {
 
   wire::ManagerResponse response;
   response.mutable_server()->set_incarnation(server.get_process_record().target().incarnation());
-  response.mutable_server()->set_timeout_ms(kServerLease / 1ms);
   response.mutable_server()->set_scrub_generation(state_.head.scrub_generation());
   response.mutable_server()->set_revision_key(state_.head.revision_key());
   response.mutable_server()->set_last_inode(state_.head.last_inode());
@@ -237,7 +236,6 @@ void ServerRegistry::update_targets(Server& server, const wire::ServerHeartbeat&
 }
 
 void ServerRegistry::apply_report(Target& target, const TargetReport& report, bool is_new_process) {
-  target.applied_revision = report.applied_revision();
   target.statistics = report.statistics();
   target.failure.clear();
   wire::Target& entry = *target.record.mutable_target();

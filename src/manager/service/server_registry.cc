@@ -16,7 +16,8 @@ constexpr Duration kUnresponsiveTimeout = 1200ms;
 // Silence after which a server is marked down without a report.
 constexpr Duration kDisconnectedTimeout = 2500ms;
 constexpr Duration kSilenceTimeout = 5s;
-constexpr Duration kMajoritySilenceTimeout = 15s;
+// The time that servers get to find a leader that is new or was cut off.
+constexpr Duration kReconnectTimeout = 10s;
 constexpr Duration kIsolationTimeout = 3s;
 // A target that fails within kFlapWindow of a recovery is held down twice as long as before.
 constexpr Duration kFlapWindow = 30s;
@@ -94,9 +95,12 @@ Status ServerRegistry::remove_server(ServerId id) {
 }
 
 void ServerRegistry::check_timeouts() {
-  const Duration silence_timeout = is_majority_silent() ? kMajoritySilenceTimeout : kSilenceTimeout;
+  const TimePoint now = state_.get_active_time();
+  if (!hears_most_servers()) timeouts_resume_time_ = now + kReconnectTimeout;
+  if (now < timeouts_resume_time_) return;
   for (auto& [id, server] : servers_) {
-    const Duration timeout = is_disconnected(server) ? kDisconnectedTimeout : silence_timeout;
+    Duration timeout = is_disconnected(server) ? kDisconnectedTimeout : kSilenceTimeout;
+    if (server.connection == 0) timeout = kReconnectTimeout;
     if (get_silence(server) > timeout) mark_down(server, "it sends no heartbeats");
     for (auto& [target_id, target] : server.targets) update_out_state(target);
   }
@@ -225,14 +229,15 @@ std::optional<TargetId> ServerRegistry::find_sender(const Request& request) cons
   return id;
 }
 
-bool ServerRegistry::is_revision_applied(Revision revision) const {
-  for (const auto& [server_id, server] : servers_) {
-    if (get_silence(server) > add_drift_margin(kServerLease)) continue;
-    for (const auto& [id, target] : server.targets) {
-      if (target.record.target().is_up() && target.applied_revision < revision) return false;
-    }
+bool ServerRegistry::hears_most_servers() const {
+  size_t up_count = 0;
+  size_t responsive_count = 0;
+  for (const auto& [id, server] : servers_) {
+    if (!server.is_up()) continue;
+    ++up_count;
+    if (!is_unresponsive(server)) ++responsive_count;
   }
-  return true;
+  return 2 * responsive_count > up_count || !SEAMFS_RULE("L11");
 }
 
 bool ServerRegistry::is_majority_silent() const {
@@ -245,7 +250,6 @@ bool ServerRegistry::is_majority_silent() const {
     ++expected_count;
     if (silence > kIsolationTimeout) ++silent_count;
   }
-  // A leader that stays cut off marks every server as down in the end.
   if (expected_count == 0) {
     return !servers_.empty() && state_.get_active_time().time_since_epoch() > kIsolationTimeout;
   }

@@ -9,10 +9,7 @@
 
 namespace seamfs {
 
-// Outlasts an etcd election followed by a manager takeover.
-inline constexpr Duration kServerLease = std::chrono::seconds(10);
-
-// The servers, targets and groups of the map: registration, manager leases, failures and placement.
+// The servers, targets and groups of the map: registration, failures and placement.
 class ServerRegistry {
  public:
   explicit ServerRegistry(ControlState& state) : state_(state) {}
@@ -34,8 +31,8 @@ class ServerRegistry {
 
   // Returns the target that sent `request`, unless its process has been replaced.
   [[nodiscard]] std::optional<TargetId> find_sender(const Request& request) const;
-  // True if every target that is up has applied `revision` or has lost its manager lease.
-  [[nodiscard]] bool is_revision_applied(Revision revision) const;
+  // While this is false, the fault may be this manager's, so silence counts against nobody (L11).
+  [[nodiscard]] bool hears_most_servers() const;
   // True if most servers are silent or all are down, which suggests that this manager is cut off.
   [[nodiscard]] bool is_majority_silent() const;
 
@@ -47,7 +44,6 @@ class ServerRegistry {
   // Times are active times. The default is the start of the term.
   struct Target {
     metadata::TargetRecord record;
-    Revision applied_revision = 0;
     wire::TargetStatistics statistics;
     bool is_running = false;                 // According to its server.
     std::string failure;                     // Why it is not running.
@@ -105,6 +101,7 @@ class ServerRegistry {
   std::map<ServerId, Server> servers_;
   std::map<ConnectionId, ServerId> server_by_connection_;
   FailureDetector detector_;
+  TimePoint timeouts_resume_time_;
   bool needs_plan_ = true;
 };
 

@@ -17,6 +17,13 @@ constexpr uint64_t kSessionHistoryLength = 1'000'000;
 constexpr Duration kMinSavedSilence = 2s;
 // A new leader gives a client at least this long to find it.
 constexpr Duration kMinReconnectTimeout = 2s;
+constexpr size_t kMaxOpenFileCount = 1'000'000;
+// A session with more open files counts as having all files open in a grace period.
+constexpr size_t kMaxListedFilesPerSession = 16'384;
+constexpr size_t kMaxSavedFileCount = 1024;
+constexpr size_t kMaxListedFilesPerResponse = 131'072;
+
+Duration get_timeout(const metadata::SessionRecord& record) { return record.timeout_ms() * 1ms; }
 
 void add_list_entry(const metadata::SessionRecord& record, wire::SessionList& list) {
   wire::SessionList::Entry& entry = *list.add_entries();
@@ -29,17 +36,23 @@ void add_list_entry(const metadata::SessionRecord& record, wire::SessionList& li
 
 void SessionTable::load_session(const metadata::SessionRecord& record) {
   const SessionId id = record.session().id();
-  sessions_[id] = {.record = record, .expiring_revision = state_.head.revision()};
+  Session& session = sessions_[id];
+  session.record = record;
+  // Format 1 has the timeout only in the record.
+  session.record.mutable_session()->set_timeout_ms(record.timeout_ms());
+  session.open_files = {record.open_files().inodes().begin(), record.open_files().inodes().end()};
+  session.are_open_files_known = record.has_open_files();
   if (record.open_nonce() != 0) session_by_nonce_[record.open_nonce()] = id;
-  state_.map.sessions[id] = record.session();
+  state_.map.sessions[id] = session.record.session();
 }
 
 void SessionTable::resume_timers() {
   for (auto& [id, session] : sessions_) {
-    const Duration timeout = session.record.timeout_ms() * 1ms;
-    const Duration max_silence = is_active(id) ? timeout - kMinReconnectTimeout : timeout;
-    session.grant_time -= std::max(
-        Duration::zero(), std::min<Duration>(session.record.silence_ms() * 1ms, max_silence));
+    const bool is_silent = session.record.session().silent_revision() != 0;
+    const Duration limit = is_silent ? get_hard_timeout(session) : get_timeout(session.record);
+    session.contact_time -= std::max(
+        Duration::zero(),
+        std::min<Duration>(session.record.silence_ms() * 1ms, limit - kMinReconnectTimeout));
   }
 }
 
@@ -63,6 +76,8 @@ Status SessionTable::open_session(const Request& request) {
   session.record.set_process_id(open.process_id());
   session.record.set_open_nonce(open.nonce());
   session.record.set_timeout_ms(state_.context.options.session_timeout / 1ms);
+  session.record.mutable_session()->set_timeout_ms(session.record.timeout_ms());
+  session.are_open_files_known = true;
   if (open.nonce() != 0) session_by_nonce_[open.nonce()] = id;
   if (id > kSessionHistoryLength) {
     state_.delete_record(keys::make_key(keys::kSessionHistory, id - kSessionHistoryLength));
@@ -124,6 +139,85 @@ Result<wire::SessionList> SessionTable::list_sessions(const wire::ListSessions& 
   return list;
 }
 
+Status SessionTable::declare_files(const Request& request) {
+  SEAMFS_RETURN_IF_ERROR(check_request(request));
+  const SessionId id = request.message.session();
+  Session& session = sessions_.at(id);
+  const wire::DeclareFiles& files = request.message.declare_files();
+  if (session.record.has_open_files()) {
+    session.record.clear_open_files();
+    state_.put_record(keys::make_key(keys::kSession, id), session.record);
+  }
+  if (files.is_first_page()) {
+    session.open_files.clear();
+    session.are_open_files_known = false;
+  }
+  for (const InodeId inode : files.closed_inodes()) session.open_files.erase(inode);
+  if (session.open_files.size() + files.opened_inodes_size() > kMaxOpenFileCount) {
+    return make_error(EMFILE, "session={} has reached the limit of {} open files", id,
+                      kMaxOpenFileCount);
+  }
+  session.open_files.insert(files.opened_inodes().begin(), files.opened_inodes().end());
+  if (files.is_last_page()) session.are_open_files_known = true;
+  state_.respond(request.get_caller(), wire::ManagerResponse());
+  return {};
+}
+
+bool SessionTable::may_be_open(InodeId inode) const {
+  return std::ranges::any_of(sessions_, [inode](const auto& entry) {
+    return !entry.second.are_open_files_known || entry.second.open_files.contains(inode);
+  });
+}
+
+void SessionTable::handle_report(const Request& request) {
+  const wire::SessionReport& report = request.message.session_report();
+  for (const SessionId id : report.live_sessions()) {
+    if (!is_active(id) || !SEAMFS_RULE("L10.relay")) continue;
+    SEAMFS_COVER("manager.keepalive_relayed");
+    record_contact(sessions_.at(id));
+  }
+  for (const SessionId id : report.blocking_sessions()) {
+    if (!is_active(id) || state_.is_batch_full()) continue;
+    Session& session = sessions_.at(id);
+    if (get_silence(session) <= get_timeout(session.record)) continue;
+    SEAMFS_COVER("manager.silent_session_needed");
+    start_expiry(session, "it is silent and another client needs its bytes or locks");
+  }
+  for (const SessionId id : report.overdue_sessions()) {
+    if (!is_active(id) || state_.is_batch_full() || !servers_.hears_most_servers()) continue;
+    start_expiry(sessions_.at(id), "it does not answer a server, and another client waits for it");
+  }
+  for (const wire::SessionReport::Fence& fence : report.fences()) {
+    const auto session = sessions_.find(fence.session());
+    if (session == sessions_.end() || is_active(fence.session())) continue;
+    for (const uint64_t group : fence.groups()) {
+      session->second.fenced_groups.insert({group, group + 1});
+    }
+  }
+  send_open_files(request);
+}
+
+void SessionTable::send_open_files(const Request& request) {
+  wire::ManagerResponse response;
+  wire::OpenFileList& list = *response.mutable_open_files();
+  // A client receives the map of this revision before the response to any later declaration.
+  list.set_revision(state_.head.revision());
+  size_t file_count = 0;
+  for (const SessionId id : request.message.session_report().unreported_sessions()) {
+    const auto session = sessions_.find(id);
+    if (session == sessions_.end() || !session->second.are_open_files_known) continue;
+    const std::set<InodeId>& files = session->second.open_files;
+    if (files.size() > kMaxListedFilesPerSession) continue;
+    file_count += files.size();
+    if (file_count > kMaxListedFilesPerResponse) break;
+    wire::OpenFileList::Entry& entry = *list.add_entries();
+    entry.set_session(id);
+    if (SEAMFS_RULE("L7.declare")) entry.mutable_inodes()->Add(files.begin(), files.end());
+  }
+  if (list.entries().empty()) return;
+  state_.context.connections.send(request.connection, std::move(response));
+}
+
 Status SessionTable::check_request(const Request& request) {
   const SessionId id = request.message.session();
   SEAMFS_RETURN_IF_ERROR(check_active(id));
@@ -147,25 +241,61 @@ bool SessionTable::is_active(SessionId id) const {
          session->second.record.session().state() == wire::Session::ACTIVE;
 }
 
+Duration SessionTable::get_silence(const Session& session) const {
+  return state_.get_active_time() - session.contact_time;
+}
+
+Duration SessionTable::get_hard_timeout(const Session& session) const {
+  return std::max(state_.context.options.session_hard_timeout, get_timeout(session.record));
+}
+
+bool SessionTable::is_fenced(const Session& session) const {
+  return session.fenced_groups.contains({0, state_.map.groups.size()});
+}
+
 void SessionTable::check_timeouts() {
+  // Keepalives could not have been relayed (L11).
+  if (!servers_.hears_most_servers()) {
+    for (auto& [id, session] : sessions_) session.contact_time = state_.get_active_time();
+  }
   for (auto next = sessions_.begin(); next != sessions_.end() && !state_.is_batch_full();) {
     auto& [id, session] = *next++;  // close_session() erases it.
-    save_silence(session);
-    const Duration timeout = add_drift_margin(session.record.timeout_ms() * 1ms);
-    const bool has_run_out = state_.get_active_time() - session.grant_time > timeout;
     if (is_active(id)) {
-      if (has_run_out) start_expiry(session, "it was not renewed");
-    } else if (!SEAMFS_RULE("L5") ||
-               (has_run_out && servers_.is_revision_applied(session.expiring_revision))) {
+      check_silence(session);
+    } else if (is_fenced(session) || !SEAMFS_RULE("L5")) {
       SEAMFS_COVER("manager.session_expired");
       close_session(id);
     }
   }
 }
 
+void SessionTable::check_silence(Session& session) {
+  save_silence(session);
+  const Duration silence = get_silence(session);
+  if (silence <= add_drift_margin(get_timeout(session.record))) return;
+  if (silence > get_hard_timeout(session) || !SEAMFS_RULE("L10.conflict")) {
+    start_expiry(session, "it has been silent for the hard timeout");
+  } else if (session.record.session().silent_revision() == 0) {
+    spdlog::warn("session {} is silent: node_name={} process_id={}", session.record.session().id(),
+                 session.record.node_name(), session.record.process_id());
+    session.record.mutable_session()->set_silent_revision(state_.get_next_revision());
+    save_session(session, wire::Session::ACTIVE);
+  }
+}
+
+void SessionTable::record_contact(Session& session) {
+  session.contact_time = state_.get_active_time();
+  if (state_.is_batch_full()) return;  // The next contact saves it.
+  save_silence(session);
+  if (session.record.session().silent_revision() == 0) return;
+  SEAMFS_COVER("manager.silent_session_returned");
+  spdlog::info("session {} is in contact again", session.record.session().id());
+  session.record.mutable_session()->clear_silent_revision();
+  save_session(session, wire::Session::ACTIVE);
+}
+
 void SessionTable::grant_session(Session& session, const Request& request, bool is_urgent) {
-  session.grant_time = state_.get_active_time();
-  save_silence(session);  // Commits before the grant is sent.
+  record_contact(session);  // Commits before the grant is sent.
   session.connection_sequence = std::max(session.connection_sequence, request.connection_sequence);
   wire::ManagerResponse response;
   wire::SessionGrant& grant = *response.mutable_session();
@@ -179,7 +309,6 @@ void SessionTable::start_expiry(Session& session, std::string_view reason) {
   spdlog::warn("session {} is expiring because {}: node_name={} process_id={}",
                session.record.session().id(), reason, session.record.node_name(),
                session.record.process_id());
-  session.expiring_revision = state_.get_next_revision();
   save_session(session, wire::Session::EXPIRING);
   wire::ManagerStatistics& statistics = state_.context.statistics;
   statistics.set_expired_sessions_total(statistics.expired_sessions_total() + 1);
@@ -187,12 +316,17 @@ void SessionTable::start_expiry(Session& session, std::string_view reason) {
 
 // Rounds down to seconds, which bounds the rate of writes.
 void SessionTable::save_silence(Session& session) {
-  const Duration silence = std::min<Duration>(state_.get_active_time() - session.grant_time,
-                                              session.record.timeout_ms() * 1ms);
+  const Duration silence = get_silence(session);
   const uint32_t silence_ms =
       silence < kMinSavedSilence ? 0 : std::chrono::floor<std::chrono::seconds>(silence) / 1ms;
   if (silence_ms == session.record.silence_ms()) return;
   session.record.set_silence_ms(silence_ms);
+  // A dead client cannot tell the next leader its files.
+  if (silence_ms != 0 && session.are_open_files_known &&
+      session.open_files.size() <= kMaxSavedFileCount) {
+    session.record.mutable_open_files()->mutable_inodes()->Assign(session.open_files.begin(),
+                                                                  session.open_files.end());
+  }
   state_.put_record(keys::make_key(keys::kSession, session.record.session().id()), session.record);
 }
 

@@ -1,13 +1,14 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "manager/service/control_state.h"
 #include "manager/service/server_registry.h"
 
 namespace seamfs {
 
-// The client sessions (L5).
+// The client sessions: their two time limits (L10), their open files (L7) and their end (L5).
 class SessionTable {
  public:
   SessionTable(ControlState& state, const ServerRegistry& servers)
@@ -20,9 +21,14 @@ class SessionTable {
   Status open_session(const Request& request);
   Status renew_session(const Request& request);
   void close_session(SessionId id);
-  // Makes servers refuse the session now. It ends when its last renewal has run out.
+  // Makes servers refuse the session now. It ends when every group has fenced it.
   Status evict_session(SessionId id, std::string_view reason);
   Result<wire::SessionList> list_sessions(const wire::ListSessions& request);
+  Status declare_files(const Request& request);
+  // For a SessionReport from a target that is up.
+  void handle_report(const Request& request);
+  // True if a session has declared the file, or has not yet told this leader its files.
+  [[nodiscard]] bool may_be_open(InodeId inode) const;
 
   // As check_active(). Also fails with ECONNRESET if the client has moved to a newer connection,
   // on which it resends the request.
@@ -36,12 +42,20 @@ class SessionTable {
  private:
   struct Session {
     metadata::SessionRecord record;
-    TimePoint grant_time;  // Active time. Negative if earlier terms count.
-    Revision expiring_revision = 0;
+    TimePoint contact_time;  // Active time. Negative if earlier terms count.
     uint64_t connection_sequence = 0;
+    std::set<InodeId> open_files;
+    bool are_open_files_known = false;
+    RangeSet fenced_groups;
   };
 
   [[nodiscard]] bool is_active(SessionId id) const;
+  [[nodiscard]] Duration get_silence(const Session& session) const;
+  [[nodiscard]] Duration get_hard_timeout(const Session& session) const;
+  [[nodiscard]] bool is_fenced(const Session& session) const;
+  void check_silence(Session& session);
+  void record_contact(Session& session);
+  void send_open_files(const Request& request);
   void grant_session(Session& session, const Request& request, bool is_urgent);
   void start_expiry(Session& session, std::string_view reason);
   void save_silence(Session& session);

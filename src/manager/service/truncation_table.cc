@@ -127,6 +127,7 @@ void TruncationTable::start_truncation(InodeId inode, File& file) {
   state_.head.set_last_truncation(state_.head.last_truncation() + 1);
   truncation.set_id(state_.head.last_truncation());
   truncation.set_inode(inode);
+  truncation.set_start_revision(state_.get_next_revision());
   *truncation.mutable_layout() = attributes.layout();
   file.running = std::move(running);
   set_phase(file, wire::Truncation::FREEZING);
@@ -147,11 +148,14 @@ void TruncationTable::set_phase(File& file, wire::Truncation::Phase phase) {
   const std::string key = keys::make_key(keys::kTruncation, truncation.inode());
   if (phase == wire::Truncation::DONE) {
     state_.delete_record(key);
+    state_.head.set_thaw_revision(
+        std::max(state_.head.thaw_revision(), truncation.start_revision()));
   } else {
     state_.put_record(key, *file.running);
   }
   wire::MapUpdate change;
   *change.add_truncations() = truncation;
+  change.set_thaw_revision(state_.head.thaw_revision());
   state_.change_map(std::move(change));
 }
 

@@ -3,16 +3,12 @@
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::server {
+namespace {
 
-bool ReplyTimeout::count_interval(const ServerContext& server, SessionId session) {
-  if (!server.manager.is_manager_responsive()) {
-    // The client may lack the map or a valid session, and a new manager restarts all timers.
-    waited_time_ = {};
-  } else if (!server.clients.was_congested(session)) {
-    waited_time_ += server.options.heartbeat_interval;
-  }
-  return waited_time_ > server.options.callback_timeout;
-}
+// For a session whose last write, if it has any, is already older than the callback timeout.
+constexpr Duration kIdleSessionTimeout = std::chrono::seconds(1);
+
+}  // namespace
 
 void CallbackTracker::send(SessionId holder, InodeId inode, wire::Callback callback,
                            Task on_complete) {
@@ -58,20 +54,39 @@ void CallbackTracker::complete_files(const RangeSet& inodes) {
   complete(keys);
 }
 
-void CallbackTracker::collect_unresponsive(std::set<SessionId>& sessions) {
+void CallbackTracker::check_timeouts(BlockingSessions& blocking_sessions) {
   const ServerContext& server = group_.server;
-  const TimePoint now = server.runtime.get_time();
+  SessionContacts& contacts = server.clients.get_contacts();
+  const Duration timeout = server.options.callback_timeout;
+  std::vector<Key> skipped_flushes;
   for (auto& [key, pending] : pending_) {
     const SessionId holder = key.first;
-    if (!pending.receipt_time) {
-      if (pending.timeout.count_interval(server, holder)) sessions.insert(holder);
-    } else if (now - *pending.receipt_time > server.options.callback_timeout / 2) {
+    if (pending.receipt_time) {
+      if (server.runtime.get_time() - *pending.receipt_time <= timeout / 2) continue;
       // A new receipt distinguishes a busy holder from one that was cut off after the first
       // receipt.
       SEAMFS_COVER("server.callback_repeated");
       transmit(holder, pending);
+      continue;
+    }
+    pending.timeout.count_interval(group_, holder);
+    const Duration waited_time = pending.timeout.get_waited_time();
+    const Duration renewal_bound = contacts.get_renewal_bound(holder);
+    // Without managers, a reader would otherwise wait for a dead writer at each server in turn.
+    if (waited_time > kIdleSessionTimeout &&
+        contacts.get_idle_time(holder) > renewal_bound + timeout) {
+      contacts.suspect_session(holder);
+    }
+    const bool is_revoke = pending.callback.kind() == wire::Callback::REVOKE;
+    if (!is_revoke && group_.is_out_of_contact(holder)) {
+      skipped_flushes.push_back(key);
+    } else if (is_revoke || waited_time > renewal_bound + 2 * timeout) {
+      // A holder that keeps sending and never answers would block reads forever.
+      pending.timeout.collect_if_blocking(server, holder, blocking_sessions);
     }
   }
+  if (!skipped_flushes.empty()) SEAMFS_COVER("server.flush_callback_skipped");
+  complete(skipped_flushes);
 }
 
 std::vector<CallbackTracker::Key> CallbackTracker::list_keys(SessionId holder) const {

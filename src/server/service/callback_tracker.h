@@ -1,23 +1,12 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "server/service/context.h"
 #include "server/service/lease_table.h"
+#include "server/service/reply_timeout.h"
 
 namespace seamfs::server {
-
-// Measures how long a session has owed a reply (L5). It counts heartbeat intervals and not
-// elapsed time, so a stall of this server counts as one interval.
-class ReplyTimeout {
- public:
-  // To be called once per heartbeat interval. Returns true if the reply is overdue.
-  bool count_interval(const ServerContext& server, SessionId session);
-
- private:
-  Duration waited_time_{};
-};
 
 // The callbacks of one group that are not complete. Delivers each over the holder's current
 // connection, again after each report, until the holder completes it or ends.
@@ -25,8 +14,8 @@ class CallbackTracker {
  public:
   explicit CallbackTracker(GroupContext& group) : group_(group) {}
 
-  // Assigns the ID. `on_complete` also runs if the session ends or the file is deleted, but
-  // never from within this call.
+  // Assigns the ID. `on_complete` also runs if the session ends or the file is deleted, and for a
+  // flush if the holder is out of contact (L9). It never runs from within this call.
   void send(SessionId holder, InodeId inode, wire::Callback callback, Task on_complete);
   void handle_receipt(SessionId holder, uint64_t id);
   void handle_completion(SessionId holder, uint64_t id);
@@ -36,7 +25,7 @@ class CallbackTracker {
   void complete_session(SessionId holder);
   void complete_files(const RangeSet& inodes);
   // To be called once per heartbeat interval.
-  void collect_unresponsive(std::set<SessionId>& sessions);
+  void check_timeouts(BlockingSessions& blocking_sessions);
 
  private:
   using Key = std::pair<SessionId, uint64_t>;

@@ -85,9 +85,9 @@ bool ClientConnection::has_reported(GroupId group, uint64_t lease_epoch) const {
 
 Duration ClientConnection::reserve_callbacks(size_t callback_count) {
   const TimePoint now = runtime_.get_time();
-  const TimePoint start = std::max(callbacks_paid_until_, now - kCallbackBurst);
+  const TimePoint start = std::max(next_callback_time_, now - kCallbackBurst);
   const Duration cost = kCallbackInterval * static_cast<int64_t>(callback_count);
-  callbacks_paid_until_ = std::min(start + cost, now + kMaxCallbackDelay);
+  next_callback_time_ = std::min(start + cost, now + kMaxCallbackDelay);
   return std::max(start - now, Duration::zero());
 }
 

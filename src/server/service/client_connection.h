@@ -87,7 +87,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   bool is_send_deferred_ = false;
   TimerId delayed_send_ = 0;
 
-  TimePoint callbacks_paid_until_ = TimePoint::min();
+  TimePoint next_callback_time_ = TimePoint::min();
   uint64_t read_budget_ = 0;
   std::deque<Task> throttled_reads_;
   bool is_poll_scheduled_ = false;

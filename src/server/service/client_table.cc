@@ -55,6 +55,7 @@ ClientTable::ClientTable(Runtime& runtime, Network& network, const ClusterMap& m
       map_(map),
       options_(options),
       observer_(observer),
+      contacts_(runtime, map),
       resume_timer_(runtime) {}
 
 void ClientTable::handle_accept(ConnectionId id) {
@@ -79,6 +80,10 @@ void ClientTable::handle_message(ReceivedMessage message) {
     connection->set_hello(batch.hello());
     activate_if_ready(*connection);
   }
+  if (connection->is_active()) {
+    contacts_.record_message(connection->get_session());
+    if (batch.has_keepalive()) handle_keepalive(*connection, batch.keepalive());
+  }
   if (batch.is_probe() && is_usable(*connection)) connection->answer_probe();
   PayloadReader payload(std::move(message.payload), std::move(message.verified_slices));
   const SharedCounter flush_count = std::make_shared<uint64_t>();
@@ -91,6 +96,19 @@ void ClientTable::handle_message(ReceivedMessage message) {
                   payload);
   }
   pause_if_needed(message.connection);
+}
+
+void ClientTable::handle_keepalive(const ClientConnection& connection,
+                                   const wire::Keepalive& keepalive) {
+  keepalive_sessions_.insert(connection.get_session());
+  const bool has_new_primary = std::ranges::any_of(map_.groups, [&](const auto& entry) {
+    return entry.second.lease_epoch() > keepalive.map_revision();
+  });
+  if (!has_new_primary) return;
+  SEAMFS_COVER("server.map_forwarded");
+  wire::Envelope envelope;
+  *envelope.mutable_server_batch()->mutable_map() = map_.make_client_snapshot();
+  network_.send(connection.get_id(), std::move(envelope));
 }
 
 void ClientTable::close(ConnectionId id) {
@@ -117,7 +135,10 @@ void ClientTable::refuse_expired_sessions(const MapChange& change) {
       if (connection != nullptr && SEAMFS_RULE("L4")) refuse(*connection);
     }
   }
-  for (const SessionId session : change.ended_sessions) sessions_.erase(session);
+  for (const SessionId session : change.ended_sessions) {
+    sessions_.erase(session);
+    contacts_.erase_session(session);
+  }
 }
 
 void ClientTable::resume_after_map_change() {
@@ -133,6 +154,7 @@ void ClientTable::resume_after_map_change() {
 }
 
 void ClientTable::check_timeouts() {
+  contacts_.count_interval(options_.heartbeat_interval);
   std::vector<ConnectionId> timed_out;
   for (auto& [id, client] : clients_) {
     const uint64_t unsent_bytes = client.connection->get_unsent_bytes();
@@ -194,6 +216,7 @@ void ClientTable::activate_if_ready(ClientConnection& connection) {
   }
   state = {hello.generation(), connection.get_id()};
   connection.activate();
+  contacts_.record_message(hello.session());
 }
 
 void ClientTable::refuse(ClientConnection& connection) {

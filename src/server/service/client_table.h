@@ -4,9 +4,12 @@
 
 #include <deque>
 #include <map>
+#include <set>
+#include <utility>
 
 #include "server/service/manager_session.h"
 #include "server/service/request.h"
+#include "server/service/session_contacts.h"
 #include "shared/protocol/conversions.h"
 
 namespace seamfs::server {
@@ -46,6 +49,9 @@ class ClientTable {
   // was moving on it. Such an interval does not count toward a timeout.
   [[nodiscard]] bool was_congested(SessionId session) const;
   [[nodiscard]] size_t get_connection_count() const { return clients_.size(); }
+  SessionContacts& get_contacts() { return contacts_; }
+  // Returns the sessions that have sent a keepalive since the last call.
+  std::set<SessionId> take_keepalives() { return std::exchange(keepalive_sessions_, {}); }
 
  private:
   struct Client {
@@ -64,6 +70,7 @@ class ClientTable {
 
   [[nodiscard]] const Client* find_client(SessionId session) const;
   void activate_if_ready(ClientConnection& connection);
+  void handle_keepalive(const ClientConnection& connection, const wire::Keepalive& keepalive);
   void refuse(ClientConnection& connection);
   void notify_disconnect(ConnectionId id);
   void admit_request(Request request, PayloadReader& payload);
@@ -80,6 +87,8 @@ class ClientTable {
   Observer& observer_;
   std::map<ConnectionId, Client> clients_;
   absl::flat_hash_map<SessionId, SessionState> sessions_;
+  SessionContacts contacts_;
+  std::set<SessionId> keepalive_sessions_;
   std::vector<ConnectionId> connections_awaiting_map_;
   std::deque<Request> requests_awaiting_map_;
   SharedCounter pending_bytes_ = std::make_shared<uint64_t>();

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <memory>
+#include <set>
 
 #include "server/replication/replicator.h"
 #include "server/service/client_table.h"
@@ -21,6 +22,7 @@ struct ServerContext {
   ClientTable& clients;
   const ServerOptions& options;
   wire::TargetStatistics& counters;
+  std::set<GroupId> led_groups{};
   // Inodes share entries. A collision costs a client at most a repeated size query.
   std::array<Revision, 256> thaw_revisions{};
   LayoutVerifier layout_verifier;
@@ -45,17 +47,22 @@ class GroupContext {
   GroupContext& operator=(const GroupContext&) = delete;
   virtual ~GroupContext() = default;
 
-  // Nothing may be granted, ordered or read while this is false (L6, R2).
+  // Nothing may be granted, renewed, ordered or read while this is false (L6, R2).
   [[nodiscard]] bool can_serve() const {
-    return server.manager.has_lease() && server.replicator.is_serving(id);
+    return server.manager.is_registered() && server.replicator.is_serving(id);
   }
-  // True while a session that may hold leases from an earlier primary has not reported (L7).
-  [[nodiscard]] virtual bool is_in_grace_period() const = 0;
+  // True while a session that may hold leases or locks on the file from an earlier primary has not
+  // reported (L7).
+  [[nodiscard]] virtual bool is_in_grace_period(InodeId inode) const = 0;
+  // As is_in_grace_period(), but disregards the sessions that are out of contact.
+  [[nodiscard]] virtual bool must_reads_await_report(InodeId inode) const = 0;
+  // True if the session is silent and can no longer use its cache for this group (L9).
+  [[nodiscard]] virtual bool is_out_of_contact(SessionId session) const = 0;
   [[nodiscard]] bool is_frozen(InodeId inode) const {
     return server.map.truncations.contains(inode);
   }
   [[nodiscard]] bool can_grant(InodeId inode) const {
-    return !is_in_grace_period() && !is_frozen(inode);
+    return !is_in_grace_period(inode) && !is_frozen(inode);
   }
 
   // Has the components' advance() methods called, after the current event and once can_serve().

@@ -34,7 +34,8 @@ void FlushRounds::start_round(Key key, Round round) {
 void FlushRounds::finish_round(Key key, std::vector<Task> waiters) {
   const ClusterMap& map = group_.server.map;
   Round next = std::exchange(next_rounds_.at(key), {});
-  const bool can_flush = map.sessions.contains(key.first) && !map.is_deleted(key.second);
+  const bool can_flush = map.sessions.contains(key.first) && !map.is_deleted(key.second) &&
+                         !group_.is_out_of_contact(key.first);
   if (!next.waiters.empty() && can_flush && SEAMFS_RULE("L3.order")) {
     start_round(key, std::move(next));
   } else {

@@ -16,7 +16,8 @@ class FlushRounds {
       : group_(group), callbacks_(callbacks) {}
 
   // `on_flushed` runs once all that `holder` has written to `range` so far is committed, or the
-  // holder has ended, or the file is deleted. It never runs from within this call.
+  // holder has ended or is out of contact, or the file is deleted. It never runs from within this
+  // call.
   void request_flush(SessionId holder, InodeId inode, ByteRange range, Task on_flushed);
 
  private:

@@ -13,12 +13,17 @@ constexpr size_t kMaxLocks = 8192;
 void LockService::handle_request(Request request) {
   // Requests that were queued before a lock was released come first.
   advance();
-  if (group_.is_in_grace_period() || !try_to_answer(request)) queues_.push(std::move(request));
+  const InodeId inode = request.get_inode();
+  const bool is_unlock = request.message.lock().lock().mode() == wire::FileLock::UNLOCKED;
+  // An unlock needs nothing of an unreported session, but must not pass an earlier request.
+  const bool must_wait =
+      group_.is_in_grace_period(inode) && (!is_unlock || !queues_.get_queue(inode).empty());
+  if (must_wait || !try_to_answer(request)) queues_.push(std::move(request));
 }
 
 void LockService::advance() {
-  if (group_.is_in_grace_period()) return;
-  queues_.process_woken([this](InodeId, WaitQueues::Queue& queue) {
+  queues_.process_woken([this](InodeId inode, WaitQueues::Queue& queue) {
+    if (group_.is_in_grace_period(inode)) return;
     queue.remove_if([this](const Request& request) { return try_to_answer(request); });
   });
 }
@@ -28,7 +33,7 @@ Status LockService::validate_report(SessionId session, const wire::LeaseReport& 
     return make_error(ENOBUFS, "report has {} locks", report.locks_size());
   }
   for (const wire::FileLock& lock : report.locks()) {
-    if (table_.has_foreign_conflict(session, lock) && SEAMFS_RULE("L7")) {
+    if (!table_.list_conflicting_sessions(session, lock).empty() && SEAMFS_RULE("L7")) {
       return make_error(EINVAL, "another session holds a reported lock: inode={} begin={}",
                         lock.inode(), lock.range().begin());
     }
@@ -49,6 +54,25 @@ void LockService::erase_files(const RangeSet& inodes) {
   queues_.fail_deleted_files(inodes);
 }
 
+void LockService::check_timeouts(BlockingSessions& blocking_sessions) {
+  for (const InodeId inode : queues_.list_inodes()) {
+    for (const Request& request : queues_.get_queue(inode)) {
+      const std::vector<SessionId> holders = list_silent_holders(request);
+      blocking_sessions.silent.insert(holders.begin(), holders.end());
+      if (!request.message.lock().is_blocking()) queues_.wake_file(inode);
+    }
+  }
+}
+
+std::vector<SessionId> LockService::list_silent_holders(const Request& request) const {
+  std::vector<SessionId> holders =
+      table_.list_conflicting_sessions(request.get_session(), request.message.lock().lock());
+  std::erase_if(holders, [this](SessionId holder) {
+    return !group_.server.clients.get_contacts().is_marked_silent(holder);
+  });
+  return holders;
+}
+
 bool LockService::try_to_answer(const Request& request) {
   const wire::LockRequest& body = request.message.lock();
   const SessionId session = request.get_session();
@@ -62,6 +86,10 @@ bool LockService::try_to_answer(const Request& request) {
     request.respond(std::move(response));
   } else if (conflict != nullptr) {
     if (body.is_blocking()) return false;
+    // The request ends the silent holders' sessions, which takes a manager (L10).
+    if (group_.server.manager.is_manager_responsive() && !list_silent_holders(request).empty()) {
+      return false;
+    }
     request.fail({EAGAIN, "another owner holds a conflicting lock"});
   } else if (table_.get_lock_count(session) >= max_count) {
     request.fail(make_error(ENOBUFS, "session {} holds {} locks", session, max_count).error());

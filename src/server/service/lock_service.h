@@ -1,6 +1,7 @@
 #pragma once
 
 #include "server/service/lock_table.h"
+#include "server/service/reply_timeout.h"
 #include "server/service/wait_queues.h"
 
 namespace seamfs::server {
@@ -19,12 +20,15 @@ class LockService {
   [[nodiscard]] Status validate_report(SessionId session, const wire::LeaseReport& report) const;
   void replace_session(SessionId session, const wire::LeaseReport& report);
   void erase_files(const RangeSet& inodes);
+  // To be called once per heartbeat interval.
+  void check_timeouts(BlockingSessions& blocking_sessions);
 
   WaitQueues& get_queues() { return queues_; }
 
  private:
   // Returns false if the request must wait.
   bool try_to_answer(const Request& request);
+  [[nodiscard]] std::vector<SessionId> list_silent_holders(const Request& request) const;
 
   GroupContext& group_;
   LockTable table_;

@@ -20,11 +20,15 @@ const wire::FileLock* LockTable::find_conflict(SessionId session,
   return nullptr;
 }
 
-bool LockTable::has_foreign_conflict(SessionId session, const wire::FileLock& lock) const {
+std::vector<SessionId> LockTable::list_conflicting_sessions(SessionId session,
+                                                            const wire::FileLock& lock) const {
+  std::vector<SessionId> sessions;
   const auto file = files_.find(lock.inode());
-  return file != files_.end() && std::ranges::any_of(file->second, [&](const HeldLock& held) {
-           return held.session != session && held.excludes(lock);
-         });
+  if (file == files_.end()) return sessions;
+  for (const HeldLock& held : file->second) {
+    if (held.session != session && held.excludes(lock)) sessions.push_back(held.session);
+  }
+  return sessions;
 }
 
 void LockTable::set(SessionId session, wire::FileLock lock) {

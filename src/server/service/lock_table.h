@@ -17,8 +17,9 @@ class LockTable {
   // Returns a lock of another owner that excludes `lock`, valid until the next change.
   [[nodiscard]] const wire::FileLock* find_conflict(SessionId session,
                                                     const wire::FileLock& lock) const;
-  // True if a lock of another session excludes `lock`.
-  [[nodiscard]] bool has_foreign_conflict(SessionId session, const wire::FileLock& lock) const;
+  // Returns the other sessions whose locks exclude `lock`, once per lock.
+  [[nodiscard]] std::vector<SessionId> list_conflicting_sessions(SessionId session,
+                                                                 const wire::FileLock& lock) const;
   // Replaces the owner's locks of that kind in the range. Does not check for conflicts.
   void set(SessionId session, wire::FileLock lock);
   void erase_session(SessionId session);

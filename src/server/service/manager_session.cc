@@ -7,8 +7,6 @@ namespace seamfs::server {
 namespace {
 
 constexpr int kResponsiveHeartbeatCount = 4;
-// Clock rates differ by at most 1%.
-constexpr int kUsableLeasePercent = 98;
 
 MapChange describe_update(const wire::MapUpdate& update) {
   MapChange change{.is_snapshot = update.is_snapshot(),
@@ -44,11 +42,6 @@ void ManagerSession::send_heartbeat() {
   send(std::move(request));
 }
 
-bool ManagerSession::has_lease() const {
-  if (is_stopped_for_recovery_) return false;
-  return runtime_.get_time() < lease_end_ || !SEAMFS_RULE("L6.server");
-}
-
 bool ManagerSession::is_manager_responsive() const {
   return runtime_.get_time() < responsive_until_;
 }
@@ -68,26 +61,24 @@ void ManagerSession::handle_response(const wire::ManagerResponse& response,
                                      TimePoint heartbeat_time) {
   if (response.has_map_update()) {
     apply_map_update(response.map_update());
+  } else if (response.has_open_files()) {
+    observer_.handle_open_files(response.open_files());
   } else if (response.has_server()) {
     handle_grant(response.server(), heartbeat_time);
   } else if (response.has_disk_command()) {
-    is_stopped_for_recovery_ |= response.disk_command().has_stop_serving();
+    if (response.disk_command().has_stop_serving()) is_registered_ = false;
     keeper_.handle_command(response.disk_command());
   }
 }
 
 void ManagerSession::handle_grant(const wire::ServerGrant& grant, TimePoint heartbeat_time) {
-  const bool had_lease = has_lease();
-  const Duration timeout = std::chrono::milliseconds(grant.timeout_ms());
-  lease_end_ = std::max(lease_end_, heartbeat_time + timeout * kUsableLeasePercent / 100);
   responsive_until_ = heartbeat_time + kResponsiveHeartbeatCount * options_.heartbeat_interval;
   last_grant_ = grant;
-  is_stopped_for_recovery_ = false;
   keeper_.handle_grant(grant);
 
   if (scrub_generation_ && grant.scrub_generation() > *scrub_generation_) store_.start_scrub();
   scrub_generation_ = grant.scrub_generation();
-  if (!had_lease) observer_.handle_lease_start();
+  if (!std::exchange(is_registered_, true)) observer_.handle_registration();
 }
 
 void ManagerSession::apply_map_update(const wire::MapUpdate& update) {
@@ -101,8 +92,6 @@ void ManagerSession::apply_map_update(const wire::MapUpdate& update) {
   store_.raise_seen_revision(map_.revision);
   save_map(update, change.deleted_inodes);
   observer_.handle_map_change(change);
-  // The expiry completes once every primary has acknowledged that it refuses the session (L5).
-  if (!change.expiring_sessions.empty()) send_heartbeat();
 }
 
 void ManagerSession::save_map(const wire::MapUpdate& update, const RangeSet& deleted_inodes) {

@@ -22,8 +22,8 @@ struct MapChange {
   RangeSet deleted_inodes;
 };
 
-// A target's view of the manager: the manager lease (L6), the cluster map, and the newest revision
-// seen (M3). Its messages travel on the server's ManagerConnection.
+// A target's view of the manager: the cluster map, and the newest revision seen (M3). Its messages
+// travel on the server's ManagerConnection.
 class ManagerSession {
  public:
   class Observer {
@@ -32,8 +32,9 @@ class ManagerSession {
     virtual void handle_map_change(const MapChange& change) = 0;
     // The tombstones of `inodes` are durable on this disk, so their data may be deleted (M5).
     virtual void handle_saved_tombstones(const RangeSet& inodes) = 0;
-    // has_lease() has become true.
-    virtual void handle_lease_start() = 0;
+    // is_registered() has become true.
+    virtual void handle_registration() = 0;
+    virtual void handle_open_files(const wire::OpenFileList& list) = 0;
     virtual void send_to_manager(wire::ManagerRequest request) = 0;
     // Returns the disk ID and the statistics.
     [[nodiscard]] virtual wire::TargetReport make_report() const = 0;
@@ -51,8 +52,8 @@ class ManagerSession {
   void handle_response(const wire::ManagerResponse& response, TimePoint heartbeat_time);
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
-  // While this is true, no session that the map shows as active can have lost its leases.
-  [[nodiscard]] bool has_lease() const;
+  // True once a heartbeat has been answered, unless a recovery has stopped the service since.
+  [[nodiscard]] bool is_registered() const { return is_registered_; }
   // True if a recent heartbeat was answered, so that clients can be expected to have the map.
   [[nodiscard]] bool is_manager_responsive() const;
 
@@ -74,8 +75,7 @@ class ManagerSession {
   ClusterMap map_;
   MetadataKeeper keeper_{runtime_, store_, map_,
                          [this](wire::ManagerRequest request) { send(std::move(request)); }};
-  bool is_stopped_for_recovery_ = false;
-  TimePoint lease_end_ = TimePoint::min();
+  bool is_registered_ = false;
   TimePoint responsive_until_ = TimePoint::min();
   std::optional<uint64_t> scrub_generation_;
   wire::ServerGrant last_grant_;

@@ -45,7 +45,7 @@ void MetadataKeeper::handle_grant(const wire::ServerGrant& grant) {
       get_last_skipped_revision(grant) == get_last_skipped_revision(grant_) &&
       grant.last_inode() < grant_.last_inode() + kMaxUnsavedIdentifiers &&
       grant.last_session() < grant_.last_session() + kMaxUnsavedIdentifiers &&
-      grant_.timeout_ms() != 0) {
+      grant_.incarnation() != 0) {
     return;
   }
   grant_ = grant;
@@ -64,7 +64,7 @@ wire::SavedState MetadataKeeper::make_state() const {
 
 void MetadataKeeper::write_state() {
   // The first grant follows the first map at once.
-  if (is_saving_ || !is_save_due_ || grant_.timeout_ms() == 0 || map_.revision == 0) return;
+  if (is_saving_ || !is_save_due_ || grant_.incarnation() == 0 || map_.revision == 0) return;
   is_saving_ = true;
   is_save_due_ = false;
   store_.get_metadata_files().write_file(

@@ -1,10 +1,14 @@
 #include "server/service/primary.h"
 
-#include <spdlog/spdlog.h>
-
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::server {
+namespace {
+
+// After a map change. Most live clients have reported to a new primary by then.
+constexpr Duration kSessionReportDelay = std::chrono::milliseconds(50);
+
+}  // namespace
 
 void Primary::handle_request(Request request) {
   if (request.message.has_size()) {
@@ -27,6 +31,10 @@ void Primary::handle_map_change(const MapChange& change) {
   if (change.has_group_changes) update_groups();
   for (const auto& [id, group] : groups_) group->handle_map_change(change);
   sizes_.handle_map_change(change);
+  if ((change.has_group_changes || !change.expiring_sessions.empty()) &&
+      !report_timer_.is_pending()) {
+    report_timer_.start(kSessionReportDelay, [this] { send_session_report({}); });
+  }
 }
 
 void Primary::handle_group_serving(GroupId group) {
@@ -36,26 +44,52 @@ void Primary::handle_group_serving(GroupId group) {
   server_.runtime.defer([this] { sizes_.retry_waiting_requests(); });
 }
 
-void Primary::handle_manager_lease_start() {
+void Primary::handle_registration() {
   for (const auto& [id, group] : groups_) group->schedule_advance();
   sizes_.retry_waiting_requests();
 }
 
-void Primary::check_timeouts() {
-  std::set<SessionId> unresponsive_sessions;
-  for (const auto& [id, group] : groups_) group->check_timeouts(unresponsive_sessions);
-  sizes_.retry_waiting_requests();
+void Primary::handle_open_files(const wire::OpenFileList& list) {
+  for (const auto& [id, group] : groups_) group->handle_open_files(list);
+}
 
-  for (const SessionId id : unresponsive_sessions) {
-    const auto session = server_.map.sessions.find(id);
-    if (session == server_.map.sessions.end() || session->second.state() != wire::Session::ACTIVE) {
-      continue;
+void Primary::check_timeouts() {
+  BlockingSessions blocking_sessions;
+  for (const auto& [id, group] : groups_) group->check_timeouts(blocking_sessions);
+  sizes_.retry_waiting_requests();
+  if (!blocking_sessions.overdue.empty()) SEAMFS_COVER("server.session_unresponsive");
+  send_session_report(blocking_sessions);
+}
+
+void Primary::send_session_report(const BlockingSessions& blocking_sessions) {
+  std::set<SessionId> unreported;
+  for (const auto& [id, group] : groups_) {
+    group->get_grace_period().collect_unlisted_sessions(unreported);
+  }
+  const std::set<SessionId> live = server_.clients.take_keepalives();
+  const auto& [silent, overdue] = blocking_sessions;
+
+  wire::ManagerRequest request;
+  wire::SessionReport& report = *request.mutable_session_report();
+  report.mutable_live_sessions()->Add(live.begin(), live.end());
+  report.mutable_blocking_sessions()->Add(silent.begin(), silent.end());
+  report.mutable_overdue_sessions()->Add(overdue.begin(), overdue.end());
+  report.mutable_unreported_sessions()->Add(unreported.begin(), unreported.end());
+  add_fences(report);
+  if (report.ByteSizeLong() > 0) server_.manager.send(std::move(request));
+}
+
+void Primary::add_fences(wire::SessionReport& report) const {
+  for (const auto& [session_id, session] : server_.map.sessions) {
+    if (session.state() != wire::Session::EXPIRING) continue;
+    wire::SessionReport::Fence& fence = *report.add_fences();
+    fence.set_session(session_id);
+    for (const auto& [id, group] : groups_) {
+      if (group->can_serve() &&
+          (!group->may_have_renewal(session_id) || !SEAMFS_RULE("L5.renewal"))) {
+        fence.add_groups(id);
+      }
     }
-    SEAMFS_COVER("server.session_unresponsive");
-    spdlog::warn("session {} has not sent a callback receipt or a lease report in time", id);
-    wire::ManagerRequest request;
-    request.mutable_report_unresponsive()->set_session(id);
-    server_.manager.send(std::move(request));
   }
 }
 
@@ -63,8 +97,10 @@ void Primary::update_groups() {
   for (const auto& [id, group] : server_.map.groups) {
     if (group.lease_epoch() == 0 || group.primary() != server_.target) {
       groups_.erase(id);
+      server_.led_groups.erase(id);
       continue;
     }
+    server_.led_groups.insert(id);
     std::unique_ptr<PrimaryGroup>& current = groups_[id];
     if (current && current->lease_epoch == group.lease_epoch()) continue;
     current = std::make_unique<PrimaryGroup>(

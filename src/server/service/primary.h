@@ -8,18 +8,22 @@ namespace seamfs::server {
 // have to tell the manager.
 class Primary {
  public:
-  explicit Primary(ServerContext server) : server_(server), sizes_(server_, groups_) {}
+  explicit Primary(ServerContext server)
+      : server_(std::move(server)), sizes_(server_, groups_), report_timer_(server_.runtime) {}
 
   void handle_request(Request request);
   void handle_disconnect(ConnectionId connection);
   void handle_map_change(const MapChange& change);
   void handle_group_serving(GroupId group);
-  void handle_manager_lease_start();
+  void handle_registration();
+  void handle_open_files(const wire::OpenFileList& list);
   // To be called once per heartbeat interval.
   void check_timeouts();
 
  private:
   void update_groups();
+  void send_session_report(const BlockingSessions& blocking_sessions);
+  void add_fences(wire::SessionReport& report) const;
   void add_truncation_progress(const wire::Truncation& truncation, GroupId group);
   void send_truncation_progress();
 
@@ -27,6 +31,7 @@ class Primary {
   PrimaryGroups groups_;
   SizeService sizes_;
   std::map<std::pair<uint64_t, wire::Truncation::Phase>, std::set<GroupId>> unsent_progress_;
+  Timer report_timer_;
 };
 
 }  // namespace seamfs::server

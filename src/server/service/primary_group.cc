@@ -11,12 +11,8 @@ PrimaryGroup::PrimaryGroup(ServerContext& server_context, GroupId group, uint64_
       leases_(*this, callbacks_),
       locks_(*this),
       reads_(*this, callbacks_, leases_),
-      truncations_(*this, leases_, std::move(handle_truncation_progress)) {
-  // A later session has never had a map with an earlier primary.
-  for (const auto& [session_id, session] : server.map.sessions) {
-    if (session.creation_revision() < lease_epoch) missing_reports_[session_id];
-  }
-}
+      truncations_(*this, leases_, std::move(handle_truncation_progress)),
+      grace_period_(*this) {}
 
 void PrimaryGroup::handle_request(Request request) {
   const wire::DataRequest& message = request.message;
@@ -37,7 +33,8 @@ void PrimaryGroup::handle_request(Request request) {
     callbacks_.handle_receipt(request.get_session(), message.callback_reply().id());
     if (!message.callback_reply().is_complete()) return;
   }
-  if (queue_.empty() && can_serve() && load_index(request)) {
+  if ((queue_.empty() && can_serve() && load_index(request)) ||
+      (message.has_renewal() && !SEAMFS_RULE("L6.server"))) {
     process_request(std::move(request));
   } else {
     SEAMFS_COVER("server.request_awaits_serving");
@@ -68,17 +65,43 @@ void PrimaryGroup::handle_map_change(const MapChange& change) {
   if (!server.map.truncations.empty()) schedule_advance();
 }
 
-void PrimaryGroup::check_timeouts(std::set<SessionId>& unresponsive_sessions) {
-  for (auto& [session, timeout] : missing_reports_) {
-    if (timeout.count_interval(server, session)) unresponsive_sessions.insert(session);
+void PrimaryGroup::check_timeouts(BlockingSessions& blocking_sessions) {
+  if (!grace_period_.is_over()) {
+    grace_period_.count_interval();
+    std::set<InodeId> needed_inodes;
+    for (const InodeId inode : leases_.get_queues().list_inodes()) needed_inodes.insert(inode);
+    for (const InodeId inode : locks_.get_queues().list_inodes()) needed_inodes.insert(inode);
+    for (const auto& [inode, truncation] : server.map.truncations) needed_inodes.insert(inode);
+    grace_period_.collect_blocking_sessions(needed_inodes, blocking_sessions);
+    reads_.wake_blocked();
   }
-  callbacks_.collect_unresponsive(unresponsive_sessions);
+  callbacks_.check_timeouts(blocking_sessions);
+  locks_.check_timeouts(blocking_sessions);
   truncations_.repeat_progress();
   advance();
 }
 
-bool PrimaryGroup::is_in_grace_period() const {
-  return !missing_reports_.empty() && SEAMFS_RULE("L7");
+void PrimaryGroup::handle_open_files(const wire::OpenFileList& list) {
+  if (!grace_period_.apply_open_files(list)) return;
+  wake_all_waiters();
+  schedule_advance();
+}
+
+bool PrimaryGroup::may_have_renewal(SessionId session) const {
+  const SessionContacts& contacts = server.clients.get_contacts();
+  if (contacts.has_renewal(session)) return true;
+  const auto entry = server.map.sessions.find(session);
+  if (entry == server.map.sessions.end() || entry->second.creation_revision() >= lease_epoch ||
+      !SEAMFS_RULE("L9.inherit")) {
+    return false;
+  }
+  return !service_start_time_ ||
+         server.runtime.get_time() < *service_start_time_ + contacts.get_renewal_bound(session);
+}
+
+bool PrimaryGroup::is_out_of_contact(SessionId session) const {
+  return server.clients.get_contacts().is_silent(session) &&
+         (!may_have_renewal(session) || !SEAMFS_RULE("L9"));
 }
 
 void PrimaryGroup::schedule_advance() {
@@ -90,6 +113,7 @@ void PrimaryGroup::schedule_advance() {
 }
 
 void PrimaryGroup::advance() {
+  if (!service_start_time_ && can_serve()) service_start_time_ = server.runtime.get_time();
   while (!queue_.empty() && can_serve() && load_index(queue_.front())) {
     Request request = std::move(queue_.front());
     queue_.pop_front();
@@ -104,6 +128,7 @@ void PrimaryGroup::advance() {
 
 void PrimaryGroup::process_request(Request request) {
   const wire::DataRequest& message = request.message;
+  if (message.has_renewal()) return renew_session(request);
   if (has_response(message)) {
     if (const Status status = server.verify_layout(message); !status) {
       return request.fail(status.error());
@@ -170,6 +195,21 @@ Status PrimaryGroup::accept_report(const Request& request) {
   return {};
 }
 
+void PrimaryGroup::renew_session(const Request& request) {
+  wire::DataResponse response;
+  wire::Renewal& renewal = *response.mutable_renewal();
+  renewal.set_timeout_ms(server.clients.get_contacts().renew_session(request.get_session()) /
+                         std::chrono::milliseconds(1));
+  for (const GroupId group : server.led_groups) {
+    if (server.replicator.is_serving(group) || !SEAMFS_RULE("L6.server")) renewal.add_groups(group);
+  }
+  if (request.message.renewal().is_lazy()) {
+    request.respond_lazily(std::move(response));
+  } else {
+    request.respond(std::move(response));
+  }
+}
+
 void PrimaryGroup::submit_flush(Request request) {
   const SessionId session = request.get_session();
   const InodeId inode = request.get_inode();
@@ -230,7 +270,7 @@ void PrimaryGroup::end_session(SessionId session) {
 }
 
 void PrimaryGroup::stop_awaiting_report(SessionId session) {
-  if (missing_reports_.erase(session) > 0 && missing_reports_.empty()) wake_all_waiters();
+  if (grace_period_.erase_session(session)) wake_all_waiters();
   if (!server.map.truncations.empty()) schedule_advance();
 }
 

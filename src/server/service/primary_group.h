@@ -1,7 +1,9 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
+#include "server/service/grace_period.h"
 #include "server/service/lock_service.h"
 #include "server/service/read_service.h"
 #include "server/service/truncation_service.h"
@@ -21,9 +23,19 @@ class PrimaryGroup final : public GroupContext {
   void handle_disconnect(ConnectionId connection);
   void handle_map_change(const MapChange& change);
   // To be called once per heartbeat interval.
-  void check_timeouts(std::set<SessionId>& unresponsive_sessions);
+  void check_timeouts(BlockingSessions& blocking_sessions);
+  void handle_open_files(const wire::OpenFileList& list);
 
-  [[nodiscard]] bool is_in_grace_period() const override;
+  [[nodiscard]] const GracePeriod& get_grace_period() const { return grace_period_; }
+  // True if a renewal by this primary or an earlier one may still be valid (L6).
+  [[nodiscard]] bool may_have_renewal(SessionId session) const;
+  [[nodiscard]] bool is_in_grace_period(InodeId inode) const override {
+    return grace_period_.covers_file(inode);
+  }
+  [[nodiscard]] bool must_reads_await_report(InodeId inode) const override {
+    return grace_period_.has_holder_in_contact(inode);
+  }
+  [[nodiscard]] bool is_out_of_contact(SessionId session) const override;
   void schedule_advance() override;
 
  private:
@@ -32,6 +44,7 @@ class PrimaryGroup final : public GroupContext {
   Status accept_report(const Request& request);
   // Returns false if the request must wait for the store, which then calls advance().
   bool load_index(const Request& request);
+  void renew_session(const Request& request);
   void submit_flush(Request request);
   void end_session(SessionId session);
   void stop_awaiting_report(SessionId session);
@@ -42,7 +55,8 @@ class PrimaryGroup final : public GroupContext {
   LockService locks_;
   ReadService reads_;
   TruncationService truncations_;
-  std::map<SessionId, ReplyTimeout> missing_reports_;
+  GracePeriod grace_period_;
+  std::optional<TimePoint> service_start_time_;  // No earlier primary has served since (R3).
   std::deque<Request> queue_;  // Requests that arrived while can_serve() was false.
   bool is_advance_scheduled_ = false;
   bool is_loading_index_ = false;

@@ -140,7 +140,7 @@ void ReadService::continue_read(Read& read) {
     request.respond(std::move(response));
     erase(read);
   } else if (group_.is_frozen(request.get_inode()) ||
-             (read.needs_flush && group_.is_in_grace_period())) {
+             (read.needs_flush && group_.must_reads_await_report(request.get_inode()))) {
     blocked_.insert(make_reference(read).key);
   } else if (!flush_holders(read) || !load_index(read) || suspend_if_incomplete(read)) {
     return;
@@ -164,6 +164,7 @@ bool ReadService::flush_holders(Read& read) {
       holders.push_back(lease->key.session);
     }
   }
+  std::erase_if(holders, [this](SessionId holder) { return group_.is_out_of_contact(holder); });
   if (!holders.empty() && !std::exchange(read.is_paced, true)) {
     const Duration delay = request.connection->reserve_callbacks(holders.size());
     if (delay > Duration::zero()) {

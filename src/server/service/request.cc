@@ -73,8 +73,9 @@ Status validate_extent_list_request(const wire::ExtentListRequest& request) {
 }
 
 Status validate_header(const wire::DataRequest& message) {
-  if (has_response(message) &&
-      (message.request_id() == 0 || message.inode() == 0 || message.inode() == UINT64_MAX)) {
+  const bool is_inode_valid =
+      message.has_renewal() || (message.inode() != 0 && message.inode() != UINT64_MAX);
+  if (has_response(message) && (message.request_id() == 0 || !is_inode_valid)) {
     return make_error(EINVAL, "invalid request header: request_id={} inode={}",
                       message.request_id(), message.inode());
   }
@@ -106,9 +107,13 @@ void Request::respond(wire::DataResponse response, BufferList payload) const {
   connection->send(add_header(message, std::move(response)), std::move(payload));
 }
 
+void Request::respond_lazily(wire::DataResponse response) const {
+  connection->send_lazily(add_header(message, std::move(response)));
+}
+
 void Request::acknowledge_flush() {
   if (std::exchange(sibling_charge, {}).get_total() == 1) return respond();
-  connection->send_lazily(add_header(message, {}));
+  respond_lazily({});
 }
 
 void Request::fail(const Error& error) const {
@@ -144,6 +149,7 @@ Status validate_request(const wire::DataRequest& message) {
     case wire::DataRequest::kRelease:
     case wire::DataRequest::kCallbackReply:
     case wire::DataRequest::kCancel:
+    case wire::DataRequest::kRenewal:
       return {};
     case wire::DataRequest::BODY_NOT_SET:
       break;

@@ -26,6 +26,8 @@ struct Request {
 
   // Fills in the header of `response` and sends it.
   void respond(wire::DataResponse response = {}, BufferList payload = {}) const;
+  // The response may wait for the next one, for at most kMaxResponseDelay.
+  void respond_lazily(wire::DataResponse response) const;
   // Acknowledges a flush. The acknowledgement waits for those of its siblings, because an fsync
   // needs them all and each message wakes the client.
   void acknowledge_flush();

@@ -48,9 +48,10 @@ bool SizeService::load_index(Request& request) {
 }
 
 void SizeService::handle_map_change(const MapChange& change) {
-  if (change.is_snapshot) server_.thaw_revisions.fill(server_.map.revision);
+  // The map's own revision would stall size queries until every server has reached a manager.
+  if (change.is_snapshot) server_.thaw_revisions.fill(server_.map.thaw_revision);
   for (const InodeId inode : change.thawed_inodes)
-    server_.get_thaw_revision(inode) = server_.map.revision;
+    server_.get_thaw_revision(inode) = server_.map.thaw_revision;
   retry_waiting_requests();
 }
 

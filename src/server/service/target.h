@@ -44,7 +44,10 @@ class Target final : private ConnectionHandler,
   void handle_message(ReceivedMessage message) override;
   void handle_close(ConnectionId connection, const Error& reason) override;
   void handle_map_change(const MapChange& change) override;
-  void handle_lease_start() override { primary_->handle_manager_lease_start(); }
+  void handle_registration() override { primary_->handle_registration(); }
+  void handle_open_files(const wire::OpenFileList& list) override {
+    primary_->handle_open_files(list);
+  }
   void send_to_manager(wire::ManagerRequest request) override;
   [[nodiscard]] wire::TargetReport make_report() const override;
   void handle_request(Request request) override { primary_->handle_request(std::move(request)); }

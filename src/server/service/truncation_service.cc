@@ -22,7 +22,8 @@ void TruncationService::advance() {
     if (!group_.can_serve()) return;
     if (truncation.phase() == wire::Truncation::APPLYING) {
       apply(truncation);
-    } else if ((!group_.is_in_grace_period() && leases_.revoke_file(inode)) || !SEAMFS_RULE("T1")) {
+    } else if ((!group_.is_in_grace_period(inode) && leases_.revoke_file(inode)) ||
+               !SEAMFS_RULE("T1")) {
       // Every flush of the file is ordered by now, so the truncation will follow it.
       start_phase(truncation)({});
     }

@@ -4,6 +4,7 @@
 
 #include <list>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "server/service/context.h"
@@ -21,6 +22,7 @@ class WaitQueues {
   void push(Request request);
   // Returns an empty queue if no request waits for the file.
   [[nodiscard]] const Queue& get_queue(InodeId inode) const;
+  [[nodiscard]] auto list_inodes() const { return std::views::keys(queues_); }
   std::vector<Request> take_requests(InodeId inode,
                                      absl::FunctionRef<bool(const Request&)> matches);
 

@@ -9,6 +9,7 @@ namespace seamfs {
 void ClusterMap::apply_update(const wire::MapUpdate& update) {
   if (update.is_snapshot()) *this = {};
   revision = update.revision();
+  thaw_revision = std::max(thaw_revision, update.thaw_revision());
   for (const auto& target : update.targets()) targets[target.id()] = target;
   for (const auto& group : update.groups()) groups[group.id()] = group;
   for (const auto& session : update.sessions()) {
@@ -39,6 +40,7 @@ wire::MapUpdate ClusterMap::make_client_snapshot() const {
 
 wire::MapUpdate ClusterMap::make_snapshot() const {
   wire::MapUpdate snapshot = make_client_snapshot();
+  snapshot.set_thaw_revision(thaw_revision);
   for (const auto& [id, session] : sessions) *snapshot.add_sessions() = session;
   for (const auto& [inode, truncation] : truncations) *snapshot.add_truncations() = truncation;
   for (const ByteRange inodes : deleted_inodes.list_ranges()) {

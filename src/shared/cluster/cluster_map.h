@@ -11,6 +11,7 @@ namespace seamfs {
 // The state that the control-plane log describes.
 struct ClusterMap {
   Revision revision = 0;
+  Revision thaw_revision = 0;
   std::map<TargetId, wire::Target> targets;
   std::map<GroupId, wire::Group> groups;  // IDs are 0 to size() - 1.
   std::map<SessionId, wire::Session> sessions;

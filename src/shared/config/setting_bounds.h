@@ -8,6 +8,7 @@ namespace seamfs::setting_bounds {
 inline constexpr SettingsReader::Bounds kServerId{0, 65535};
 inline constexpr SettingsReader::Bounds kGroupCount{1, 8192};
 inline constexpr SettingsReader::Bounds kSessionTimeoutSeconds{2, 600};
+inline constexpr SettingsReader::Bounds kSessionHardTimeoutSeconds{2, 86400};
 inline constexpr SettingsReader::Bounds kReplacementTimeoutSeconds{1, 86400};
 inline constexpr SettingsReader::Bounds kMemoryMiB{128, 1 << 22};
 inline constexpr SettingsReader::Bounds kCapacityMiB{256, int64_t{1} << 40};

@@ -76,6 +76,9 @@ void read_manager_config(SettingsReader& settings, ManagerConfig& config) {
   manager.group_count = settings.get_integer("group_count", setting_bounds::kGroupCount);
   manager.session_timeout = std::chrono::seconds(
       settings.get_integer("session_timeout_s", setting_bounds::kSessionTimeoutSeconds));
+  manager.session_hard_timeout = std::chrono::seconds(
+      settings.get_integer("session_hard_timeout_s", setting_bounds::kSessionHardTimeoutSeconds,
+                           manager.session_hard_timeout / std::chrono::seconds(1)));
   manager.replacement_timeout = std::chrono::seconds(
       settings.get_integer("replacement_timeout_s", setting_bounds::kReplacementTimeoutSeconds));
 

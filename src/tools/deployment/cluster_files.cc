@@ -131,6 +131,7 @@ class ClusterFileWriter {
                       {"initial_server_count", std::ssize(spec_.servers)},
                       {"group_count", spec_.group_count},
                       {"session_timeout_s", spec_.session_timeout_s},
+                      {"session_hard_timeout_s", spec_.session_hard_timeout_s},
                       {"replacement_timeout_s", spec_.replacement_timeout_s},
                       {"etcd_directory", manager.etcd_directory},
                       {"etcd_client_addresses", list_managers(&ManagerSpec::etcd_client_port)},

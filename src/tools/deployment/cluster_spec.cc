@@ -24,6 +24,9 @@ class SpecParser {
     spec_.session_timeout_s =
         settings.get_integer("session_timeout_s", setting_bounds::kSessionTimeoutSeconds,
                              defaults.session_timeout / kSecond);
+    spec_.session_hard_timeout_s =
+        settings.get_integer("session_hard_timeout_s", setting_bounds::kSessionHardTimeoutSeconds,
+                             defaults.session_hard_timeout / kSecond);
     spec_.replacement_timeout_s =
         settings.get_integer("replacement_timeout_s", setting_bounds::kReplacementTimeoutSeconds,
                              defaults.replacement_timeout / kSecond);

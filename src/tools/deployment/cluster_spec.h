@@ -38,6 +38,7 @@ struct ClusterSpec {
   bool encrypt_payload = true;
   int64_t group_count = 0;
   int64_t session_timeout_s = 0;
+  int64_t session_hard_timeout_s = 0;
   int64_t replacement_timeout_s = 0;
   int64_t certificate_days = 0;
   std::vector<ManagerSpec> managers;

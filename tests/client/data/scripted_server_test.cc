@@ -65,6 +65,15 @@ class ScriptedServerTest : public testing::Test, SessionView, ConnectionHandler 
     send_response(response, request.lease_epoch());
   }
 
+  static wire::DataResponse make_renewal(const wire::DataRequest& request) {
+    wire::DataResponse response;
+    response.set_request_id(request.request_id());
+    response.set_lease_epoch(request.lease_epoch());
+    response.mutable_renewal()->set_timeout_ms(1000);
+    response.mutable_renewal()->add_groups(0);
+    return response;
+  }
+
   void send_revoke(uint64_t lease_id) {
     wire::DataResponse response;
     response.mutable_callback()->set_id(1);
@@ -83,7 +92,7 @@ class ScriptedServerTest : public testing::Test, SessionView, ConnectionHandler 
   SimulatedNode& client_node = simulation.add_node("client", Role::kClient);
   SimulatedNode& server_node = simulation.add_node("server", Role::kServer);
   ClusterMap map;
-  bool is_session_valid = true;
+  bool is_renewing = true;
   std::optional<Status> write_result;
   std::unique_ptr<DataClient> client;
   HandleId handle = 0;
@@ -91,13 +100,19 @@ class ScriptedServerTest : public testing::Test, SessionView, ConnectionHandler 
  private:
   SessionId get_id() const override { return 1; }
   Revision get_creation_revision() const override { return 1; }
-  bool is_valid() const override { return is_session_valid; }
+  void handle_forwarded_map(const wire::MapUpdate& /*snapshot*/) override {}
   const ClusterMap& get_map() const override { return map; }
   void handle_refusal() override { client->handle_session_end(); }
   void handle_close(ConnectionId /*connection*/, const Error& /*reason*/) override {}
   void handle_message(ReceivedMessage message) override {
     connection_ = message.connection;
     std::ranges::copy(message.header.client_batch().requests(), std::back_inserter(requests_));
+    for (const wire::DataRequest& request : message.header.client_batch().requests()) {
+      if (!request.has_renewal() || !is_renewing) continue;
+      wire::Envelope header;
+      *header.mutable_server_batch()->add_responses() = make_renewal(request);
+      server_node.get_network().send(connection_, header);
+    }
   }
 
   ConnectionId connection_ = 0;
@@ -149,10 +164,11 @@ TEST_F(ScriptedServerTest, NewEpochFencesALateGrantAndReportsTheNextOne) {
   EXPECT_EQ(list_requests(Body::kReport).at(2).report().leases_size(), 1);
 }
 
-TEST_F(ScriptedServerTest, CacheIsUnusedWhileTheSessionIsInvalid) {
+TEST_F(ScriptedServerTest, CacheIsUnusedWithoutARenewalThatWasRequestedRecently) {
   start_write(write_result);
   send_grant(list_requests(Body::kLease).at(0));
-  is_session_valid = false;
+  is_renewing = false;
+  simulation.run_for(1s);
   std::optional<Result<ReadResult>> read_result;
   run_on_client(
       [&] { client->read(handle, {0, 100}, [&](auto result) { read_result = result; }); });
@@ -160,8 +176,10 @@ TEST_F(ScriptedServerTest, CacheIsUnusedWhileTheSessionIsInvalid) {
   start_write(write_result);
   EXPECT_FALSE(read_result || write_result);
 
-  is_session_valid = true;
-  run_on_client([&] { client->handle_session_renewal(); });
+  simulation.run_for(1s);
+  send_response(make_renewal(list_requests(Body::kRenewal).back()));
+  EXPECT_FALSE(read_result || write_result);
+  send_response(make_renewal(list_requests(Body::kRenewal).back()));
   ASSERT_TRUE(read_result && write_result);
   EXPECT_EQ(read_result->value().length, 100);
 }

@@ -9,7 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Grants 10 s sessions, and records all other requests without answering them.
+// Grants 10 s sessions, and records the calls without answering them.
 struct ScriptedManager : ConnectionHandler {
   explicit ScriptedManager(Network& network) : network(network) {}
 
@@ -22,6 +22,7 @@ struct ScriptedManager : ConnectionHandler {
 
   void handle_message(ReceivedMessage message) override {
     const wire::ManagerRequest& request = message.header.manager_request();
+    if (request.has_declare_files()) return;
     if (!request.has_open_session() && !request.has_renew_session()) {
       return calls.push_back(request);
     }

@@ -105,7 +105,7 @@ TEST_F(NamespaceTest, OrphanIsDeletedOnReleaseOrSessionEnd) {
   EXPECT_FALSE(servers[0]->map.is_deleted(abandoned));
 
   client->node.crash();
-  ASSERT_TRUE(simulation.run_until([&] { return servers[0]->map.is_deleted(abandoned); }));
+  ASSERT_TRUE(simulation.run_until([&] { return servers[0]->map.is_deleted(abandoned); }, 125s));
   restart_leader();
   client = &add_client("next");
   EXPECT_EQ(count_keys(keys::kOrphan) + count_keys(keys::kResult), 0);

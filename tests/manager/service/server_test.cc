@@ -80,7 +80,7 @@ TEST_F(ServerTest, BrokenLinkTakesOneEndDownAndFlapsSlowly) {
 
 TEST_F(ServerTest, FirstGrantHasIncarnation) {
   const TestPeer& server = add_server(6);
-  ASSERT_TRUE(simulation.run_until([&] { return server.server_grant.timeout_ms() != 0; }));
+  ASSERT_TRUE(simulation.run_until([&] { return server.server_grant.revision_key() != 0; }));
   EXPECT_EQ(server.server_grant.incarnation(), 1);
   EXPECT_EQ(server.map.targets.at(6).incarnation(), 1);
 }

@@ -11,7 +11,10 @@ class SessionTest : public ManagerTest {
     return session == sessions.end() ? wire::Session::ENDED : session->second.state();
   }
   bool wait_for_state(wire::Session::State state) {
-    return simulation.run_until([&] { return get_session_state() == state; });
+    return simulation.run_until([&] { return get_session_state() == state; }, 150s);
+  }
+  bool is_marked_silent() {
+    return servers[0]->map.sessions.at(client->session).silent_revision() != 0;
   }
   bool is_client_lease_valid() { return client->node.get_runtime().get_time() < client->lease_end; }
 
@@ -21,32 +24,52 @@ class SessionTest : public ManagerTest {
   }
 };
 
-TEST_F(SessionTest, EndsOnlyAfterEveryServerKnowsOfExpiry) {
-  servers[4]->acknowledges_revisions = false;
+TEST_F(SessionTest, EndsOnlyAfterEveryGroupHasFencedIt) {
+  servers[4]->reports_fences = false;
   simulation.get_fabric().isolate_node("client");
   ASSERT_TRUE(wait_for_state(wire::Session::EXPIRING));
   EXPECT_FALSE(is_client_lease_valid());
   simulation.run_for(20s);
   EXPECT_EQ(get_session_state(), wire::Session::EXPIRING);
 
-  servers[4]->acknowledges_revisions = true;
+  servers[4]->reports_fences = true;
   ASSERT_TRUE(wait_for_state(wire::Session::ENDED));
   simulation.get_fabric().heal_partitions();
   EXPECT_EQ(get_error_code(make_create(kRootInode, "late")), ESHUTDOWN);
 }
 
-TEST_F(SessionTest, UnresponsiveSessionOutlastsItsLastRenewalAcrossFailover) {
+TEST_F(SessionTest, OverdueSessionAwaitsItsFencesAcrossFailover) {
+  servers[4]->reports_fences = false;
   wire::ManagerRequest report;
-  report.mutable_report_unresponsive()->set_session(client->session);
+  report.mutable_session_report()->add_overdue_sessions(client->session);
   servers[1]->send_notification(report);
   ASSERT_TRUE(wait_for_state(wire::Session::EXPIRING));
   restart_leader();
-  ASSERT_TRUE(wait_for_state(wire::Session::ENDED));
-  EXPECT_FALSE(is_client_lease_valid());
+  simulation.run_for(20s);
+  EXPECT_EQ(get_session_state(), wire::Session::EXPIRING);
   EXPECT_EQ(client->last_error_code, ESHUTDOWN);
+  servers[4]->reports_fences = true;
+  EXPECT_TRUE(wait_for_state(wire::Session::ENDED));
+}
+
+TEST_F(SessionTest, LateConflictReportSparesClientThatHasReturned) {
+  simulation.get_fabric().isolate_node("client");
+  ASSERT_TRUE(simulation.run_until([&] { return is_marked_silent(); }));
+  simulation.get_fabric().heal_partitions();
+  ASSERT_TRUE(simulation.run_until([&] { return !is_marked_silent(); }));
+  wire::ManagerRequest report;
+  report.mutable_session_report()->add_blocking_sessions(client->session);
+  servers[1]->send_notification(report);
+  simulation.run_for(2s);
+  EXPECT_EQ(get_session_state(), wire::Session::ACTIVE);
 }
 
 TEST_F(SessionTest, DeadClientExpiresAlthoughEveryTermIsShort) {
+  options.session_hard_timeout = 15s;
+  for (uint32_t index = 0; index < 3; ++index) {
+    crash_manager(index);
+    start_manager(index);
+  }
   TestPeer& live_client = add_client("live");
   client->node.crash();
   for (int term = 0; term < 4; ++term) {
@@ -66,7 +89,7 @@ TEST_F(SessionTest, RenewalAfterLongSilenceHoldsAcrossFailover) {
   ASSERT_TRUE(simulation.run_until([&] { return client->lease_end > old_lease_end + 5s; }));
   simulation.get_fabric().isolate_node("client");
   restart_leader();
-  ASSERT_TRUE(wait_for_state(wire::Session::EXPIRING));
+  ASSERT_TRUE(simulation.run_until([&] { return is_marked_silent(); }));
   EXPECT_FALSE(is_client_lease_valid());
 }
 
@@ -112,7 +135,7 @@ TEST_F(SessionTest, RefusesRequestsOfOtherRolesAndChangesNothing) {
   requests[1].mutable_failure_report();
   requests[2].mutable_in_sync();
   requests[3].mutable_truncation();
-  requests[4].mutable_report_unresponsive()->set_session(client->session);
+  requests[4].mutable_session_report()->add_overdue_sessions(client->session);
   requests[5].mutable_evict_session()->set_session(client->session);
   requests[6].mutable_set_draining()->set_is_draining(true);
   requests[7].mutable_start_scrub();

@@ -4,6 +4,8 @@ namespace seamfs::simulation {
 
 using namespace std::chrono_literals;
 
+constexpr auto kMaxHeartbeatGap = 10s;
+
 TestPeer::TestPeer(SimulatedNode& simulated_node, std::vector<std::string> manager_addresses)
     : node(simulated_node),
       link_(node.get_runtime(), node.get_network(), std::move(manager_addresses), *this),
@@ -59,14 +61,14 @@ void TestPeer::handle_lease_response(const wire::ManagerResponse& response, Time
     has_lease_lapsed = true;
   }
   server_grant = response.server();
-  lease_end = send_time + 1ms * (response.server().timeout_ms() + response.session().timeout_ms());
+  lease_end = send_time + (heartbeat ? kMaxHeartbeatGap : 1ms * response.session().timeout_ms());
 }
 
 void TestPeer::send_periodic_requests() {
   timer_.start(heartbeat || session == 0 ? 500ms : 2s, [this] { send_periodic_requests(); });
   wire::ManagerRequest request;
   if (heartbeat) {
-    if (acknowledges_revisions) heartbeat->set_applied_revision(map.revision);
+    heartbeat->set_applied_revision(map.revision);
     for (wire::TargetReport& report : *heartbeat->mutable_targets()) {
       report.set_applied_revision(heartbeat->applied_revision());
     }
@@ -88,6 +90,21 @@ void TestPeer::send_periodic_requests() {
     link_.send(std::move(notification));
   }
   report_truncations();
+  report_fences();
+}
+
+void TestPeer::report_fences() {
+  if (!heartbeat || !reports_fences) return;
+  for (const auto& [session_id, entry] : map.sessions) {
+    if (entry.state() != wire::Session::EXPIRING) continue;
+    wire::ManagerRequest request;
+    wire::SessionReport::Fence& fence = *request.mutable_session_report()->add_fences();
+    fence.set_session(session_id);
+    for (const auto& [id, group] : map.groups) {
+      if (group.primary() == heartbeat->server()) fence.add_groups(id);
+    }
+    link_.send(std::move(request));
+  }
 }
 
 void TestPeer::report_truncations() {

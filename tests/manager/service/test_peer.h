@@ -29,7 +29,7 @@ class TestPeer : private ManagerLink::Listener {
   std::optional<wire::ServerHeartbeat> heartbeat;
   std::vector<wire::FailureReport> failure_reports;  // Repeated with each heartbeat.
   bool keeps_map = true;
-  bool acknowledges_revisions = true;
+  bool reports_fences = true;
   bool completes_truncations = true;
 
   // Of the renewals or heartbeats.
@@ -44,6 +44,7 @@ class TestPeer : private ManagerLink::Listener {
   void handle_lease_response(const wire::ManagerResponse& response, TimePoint send_time);
   void send_periodic_requests();
   void report_truncations();
+  void report_fences();
 
   ManagerLink link_;
   Timer timer_;

@@ -59,7 +59,7 @@ TEST_F(TruncationTest, DropsQueuedCallOfExpiredSession) {
   send_call(other, make_truncate(file, 2));
   simulation.run_for(1s);
   other.node.crash();
-  simulation.run_for(15s);
+  simulation.run_for(ManagerOptions().session_hard_timeout + 5s);
 
   servers[3]->completes_truncations = true;
   EXPECT_FALSE(wait_for_response(*client, request_id).has_error());

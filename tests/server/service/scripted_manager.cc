@@ -20,6 +20,7 @@ void ScriptedManager::set_session_state(SessionId session, wire::Session::State 
   wire::Session& entry = *update.add_sessions();
   entry.set_id(session);
   entry.set_state(state);
+  entry.set_timeout_ms(kSessionTimeout / std::chrono::milliseconds(1));
   const auto known = map_.sessions.find(session);
   entry.set_creation_revision(known == map_.sessions.end() ? map_.revision + 1
                                                            : known->second.creation_revision());
@@ -43,8 +44,13 @@ void ScriptedManager::handle_message(ReceivedMessage message) {
   const wire::ManagerRequest& request = message.header.manager_request();
   if (request.has_heartbeat()) {
     handle_heartbeat(message.connection, request);
-  } else if (request.has_report_unresponsive()) {
-    unresponsive_sessions.insert(request.report_unresponsive().session());
+  } else if (request.has_session_report()) {
+    const wire::SessionReport& report = request.session_report();
+    unresponsive_sessions.insert(report.overdue_sessions().begin(),
+                                 report.overdue_sessions().end());
+    for (const auto& fence : report.fences()) {
+      if (!fence.groups().empty()) fenced_sessions.insert(fence.session());
+    }
   } else if (request.has_truncation()) {
     const auto& groups = request.truncation().groups();
     truncation_progress[request.truncation().phase()].insert(groups.begin(), groups.end());
@@ -79,7 +85,6 @@ void ScriptedManager::handle_heartbeat(ConnectionId connection,
   }
   response.set_request_id(request.request_id());
   response.mutable_server()->set_incarnation(1);
-  response.mutable_server()->set_timeout_ms(kManagerLeaseTimeout / std::chrono::milliseconds(1));
   response.mutable_server()->set_scrub_generation(scrub_generation);
   response.mutable_server()->set_revision_key(kRevisionKey);
   encode_range(skipped_revisions, response.mutable_server()->add_skipped_revisions());
@@ -88,6 +93,9 @@ void ScriptedManager::handle_heartbeat(ConnectionId connection,
 
 void ScriptedManager::commit(wire::MapUpdate update) {
   update.set_revision(map_.revision + 1);
+  for (const wire::Truncation& truncation : update.truncations()) {
+    if (truncation.phase() == wire::Truncation::DONE) update.set_thaw_revision(map_.revision);
+  }
   map_.apply_update(update);
   for (auto& group : plan_group_changes(map_, group_count_, map_.revision)) {
     *update.add_groups() = std::move(group);

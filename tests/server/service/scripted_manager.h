@@ -8,7 +8,7 @@
 
 namespace seamfs::server {
 
-inline constexpr auto kManagerLeaseTimeout = std::chrono::seconds(10);
+inline constexpr auto kSessionTimeout = std::chrono::seconds(10);
 inline constexpr uint64_t kRevisionKey = 0x5eaf;
 
 // A manager that registers servers and places groups. Every other change of the map is made by
@@ -29,6 +29,7 @@ class ScriptedManager : private ConnectionHandler {
   ByteRange skipped_revisions;
   std::map<ServerId, wire::ServerHeartbeat> last_heartbeats;
   std::set<SessionId> unresponsive_sessions;
+  std::set<SessionId> fenced_sessions;  // In any group.
   std::map<wire::Truncation::Phase, std::set<GroupId>> truncation_progress;
 
  private:

@@ -15,7 +15,8 @@ TEST_F(SessionTest, RefusesExpiringSessionAndRegrantsOnlyAfterItsEnd) {
 
   set_session_state(first, wire::Session::EXPIRING);
   EXPECT_TRUE(first.is_refused);
-  EXPECT_EQ(manager.last_heartbeats[get_primary()].applied_revision(), manager.get_map().revision);
+  simulation.run_for(50ms);
+  EXPECT_EQ(manager.fenced_sessions, std::set{first.session});
   EXPECT_EQ(first.get_error(first.flush(0, "late")), kPending);
   EXPECT_EQ(second.get_error(lease), kPending);
   EXPECT_EQ(third.get_error(read), kPending);
@@ -28,18 +29,47 @@ TEST_F(SessionTest, RefusesExpiringSessionAndRegrantsOnlyAfterItsEnd) {
   EXPECT_TRUE(first.is_refused);
 }
 
-TEST_F(SessionTest, HoldsRequestsWithoutManagerLeaseAndDropsThoseOfExpiredSession) {
+TEST_F(SessionTest, ServesWithoutManager) {
+  manager.is_answering_heartbeats = false;
+  simulation.run_for(3 * kSessionTimeout);
+  first.acquire({0, 4});
+  EXPECT_EQ(first.get_error(first.flush(0, "kept")), 0);
+}
+
+TEST_F(SessionTest, ReportsFenceOnlyAfterItsRenewalHasRunOut) {
+  wire::DataRequest request;
+  request.mutable_renewal();
+  ASSERT_EQ(first.get_response(first.send(request)).renewal().groups_size(), 1);
+  set_session_state(first, wire::Session::EXPIRING);
+  simulation.run_for(kSessionTimeout);
+  EXPECT_TRUE(manager.fenced_sessions.empty());
+  simulation.run_for(1s);
+  EXPECT_EQ(manager.fenced_sessions, std::set{first.session});
+}
+
+TEST_F(SessionTest, HoldsRequestsWithoutBackupLeaseAndDropsThoseOfExpiredSession) {
   first.acquire({0, 4});
   second.acquire({4, 8});
-  manager.is_answering_heartbeats = false;
-  simulation.run_for(kManagerLeaseTimeout);
+  const std::string primary = fmt::format("server-{}", get_primary());
+  for (ServerId id = 0; id < kReplicaCount; ++id) {
+    simulation.get_fabric().partition_nodes(primary, fmt::format("server-{}", id));
+  }
+  simulation.run_for(1s);
+  wire::DataRequest request;
+  request.mutable_renewal();
+  const uint64_t renewal = second.send(request);
   first.flush(0, "late");
   const uint64_t flush = second.flush(4, "kept");
+  set_session_state(first, wire::Session::EXPIRING);
+  simulation.run_for(1s);
+  EXPECT_EQ(second.get_error(renewal), kPending);
   EXPECT_EQ(second.get_error(flush), kPending);
+  EXPECT_TRUE(manager.fenced_sessions.empty());
 
   set_session_state(first, wire::Session::ENDED);
-  manager.is_answering_heartbeats = true;
+  simulation.get_fabric().heal_partitions();
   ASSERT_TRUE(simulation.run_until([&] { return second.get_error(flush) == 0; }));
+  EXPECT_EQ(second.get_error(renewal), 0);
   EXPECT_EQ(second.get_bytes(second.read({0, 8})), "kept");
 }
 

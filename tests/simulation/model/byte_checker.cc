@@ -40,9 +40,12 @@ struct Value {
       loss = kNever;
     }
   }
+  [[nodiscard]] bool may_be_hidden_from(const Operation& read) const {
+    return read.start < committed && update->may_be_hidden_from(read);
+  }
   [[nodiscard]] bool is_visible_to(const Operation& read) const {
     if (read.kind == kReadWhenSaved) return committed < read.start;
-    return applied < read.start && read.finish < loss;
+    return applied < read.start && read.finish < loss && !may_be_hidden_from(read);
   }
   [[nodiscard]] bool must_precede(const Value& other) const {
     return applied < other.update->start ||
@@ -110,8 +113,8 @@ class SegmentChecker {
   [[nodiscard]] Tick find_extension_start(const Operation& read) const {
     for (const Update& update : file_.updates) {
       if (update.start > read.finish) break;
-      const bool can_leave_hole =
-          update.is_hole() || update.range.begin >= segment_.range.end || update.loss < read.finish;
+      const bool can_leave_hole = update.is_hole() || update.range.begin >= segment_.range.end ||
+                                  update.loss < read.finish || update.may_be_hidden_from(read);
       if (can_leave_hole && update.get_size() > segment_.range.begin &&
           file_.get_surviving_size(update, read.start) > segment_.range.begin) {
         return update.start;
@@ -131,7 +134,9 @@ class SegmentChecker {
   [[nodiscard]] const Value* find_later_write(const Value& hole, const Operation& read,
                                               Tick earliest_observation) const {
     for (const Value& value : values_) {
-      if (value.update->is_hole() || value.loss < read.finish) continue;
+      if (value.update->is_hole() || value.loss < read.finish || value.may_be_hidden_from(read)) {
+        continue;
+      }
       if (hole.must_precede(value) &&
           (value.applied < earliest_observation ||
            (hole.applied < value.update->start && is_partly_returned(value, read)))) {

@@ -31,6 +31,7 @@ Update make_write_update(const History& history, const FileHistory& file, const 
   const Tick loss = history.get_loss(write);
   update.saved = write.kind == kAppend ? write.finish : find_saved_tick(file, write, loss);
   update.loss = update.saved == kNever ? loss : kNever;
+  update.hidden_interval = history.get_hidden_interval(write);
   return update;
 }
 

@@ -19,8 +19,13 @@ struct Update {
   Tick saved = 0;  // From then on the application knows that it is saved.
   // Reads that finish before this tick must take it into account. 0 if it failed.
   Tick loss = kNever;
+  TimeInterval hidden_interval{};  // See History::get_hidden_interval().
 
   [[nodiscard]] bool is_hole() const { return tag == kHoleTag; }
+  [[nodiscard]] bool may_be_hidden_from(const Operation& read) const {
+    return hidden_interval.begin <= read.finish_time && read.start_time <= hidden_interval.end &&
+           read.start < saved && read.session != operation->session;
+  }
   // Returns the file size that it guarantees.
   [[nodiscard]] uint64_t get_size() const { return is_hole() ? range.begin : range.end; }
   // A write is flushed in parts, so it can give the file any size in its range.

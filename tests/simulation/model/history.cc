@@ -53,6 +53,25 @@ void History::finish_operation(Operation& operation, Status status, Duration tim
   operation.status = std::move(status);
 }
 
+void History::record_contact_loss(const std::string& client, TimeInterval interval) {
+  constexpr Duration kReconnectTime = std::chrono::seconds(2);
+  interval.end += kReconnectTime;
+  std::vector<TimeInterval>& losses = contact_losses[client];
+  if (losses.empty() || losses.back().end < interval.begin) return losses.push_back(interval);
+  losses.back().end = std::max(losses.back().end, interval.end);
+}
+
+TimeInterval History::get_hidden_interval(const Operation& write) const {
+  const auto losses = contact_losses.find(write.client);
+  if (losses == contact_losses.end()) return {};
+  for (const TimeInterval& loss : losses->second) {
+    if (write.finish_time <= loss.end && loss.begin + min_silence <= loss.end) {
+      return {loss.begin + min_silence, loss.end};
+    }
+  }
+  return {};
+}
+
 Tick History::get_session_loss(const Operation& operation) const {
   return find_tick(session_losses, operation.session);
 }

@@ -14,6 +14,11 @@ namespace seamfs::simulation {
 using Tick = uint64_t;
 inline constexpr Tick kNever = UINT64_MAX;
 
+struct TimeInterval {
+  Duration begin = Duration::max();
+  Duration end = Duration::min();
+};
+
 // One call of an application, with its result.
 struct Operation {
   enum class Kind {
@@ -72,6 +77,12 @@ struct History {
     space_refusals.emplace(std::pair(client, inode), ++last_tick);
   }
 
+  // A fault keeps the client from some server. Calls must be in the order of `interval.begin`.
+  void record_contact_loss(const std::string& client, TimeInterval interval);
+  // Returns when other nodes may miss `write` if it is not saved, because its client is out of
+  // contact (L9).
+  [[nodiscard]] TimeInterval get_hidden_interval(const Operation& write) const;
+
   // These return the first such event that concerns the operation's handle, or kNever.
   [[nodiscard]] Tick get_session_loss(const Operation& operation) const;
   [[nodiscard]] Tick get_space_refusal(const Operation& operation) const;
@@ -83,6 +94,8 @@ struct History {
   std::vector<const Operation*> unlinks;
   std::map<SessionId, Tick> session_losses;
   std::map<std::pair<std::string, InodeId>, Tick> space_refusals;
+  std::map<std::string, std::vector<TimeInterval>> contact_losses;  // With the time to reconnect.
+  Duration min_silence{};  // The shortest loss of contact that counts as silence.
   // Reads that finish in this interval may fail, because a corrupt replica exists (P8).
   Tick corruption_start = kNever;
   Tick corruption_end = kNever;

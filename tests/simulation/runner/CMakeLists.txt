@@ -5,6 +5,8 @@ target_link_libraries(seamfs_simulator PRIVATE seamfs_simulation)
 add_test(NAME simulator.fixed_seeds COMMAND seamfs_simulator --seeds 1..500 --jobs 2)
 add_test(NAME simulator.seeds_that_failed
          COMMAND seamfs_simulator --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/failed_seeds.txt --jobs 2)
+add_test(NAME simulator.absent_managers
+         COMMAND seamfs_simulator --seeds 1..40 --faults manager_absence --jobs 2)
 add_test(NAME simulator.determinism
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_determinism.sh $<TARGET_FILE:seamfs_simulator>)
 
@@ -13,7 +15,8 @@ add_test(NAME simulator.determinism
 if(NOT SEAMFS_SANITIZERS)
   foreach(entry C2:none C3:none C4:none C6:none L2:none L3:none L3.order:none L3.version:none
                 L4:client_ L5:eviction L6:client_isolation L7:server_crash L8:stall M3: P7:full_disk
-                P8:bit_rot R1:crash R4:disk R5:triggered T1:none)
+                P8:bit_rot R1:crash R4:disk R5:triggered T1:none
+                L7.declare: L10.relay:manager_absence L11:manager_absence)
     string(REGEX MATCH "^(.*):(.*)$" entry ${entry})
     if(CMAKE_MATCH_2)
       set(fault_arguments --faults ${CMAKE_MATCH_2})

@@ -33,6 +33,8 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::list_fault_kinds() {
       {"fault.manager_crash", &FaultInjector::inject_manager_crash},
       {"fault.manager_pause", &FaultInjector::inject_manager_pause},
       {"fault.manager_isolation", &FaultInjector::inject_manager_isolation},
+      {"fault.manager_absence", &FaultInjector::inject_manager_absence},
+      {"fault.manager_absence_for_client", &FaultInjector::inject_client_manager_partition},
       {"fault.metadata_outage", &FaultInjector::inject_metadata_outage},
       {"fault.metadata_cut", &FaultInjector::inject_metadata_cut},
       {"fault.metadata_timeouts", &FaultInjector::inject_metadata_timeouts},
@@ -40,6 +42,7 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::list_fault_kinds() {
       {"fault.client_disconnect", &FaultInjector::inject_client_disconnect},
       {"fault.client_pause", &FaultInjector::inject_client_pause},
       {"fault.client_isolation", &FaultInjector::inject_client_isolation},
+      {"fault.long_client_isolation", &FaultInjector::inject_long_client_isolation},
       {"fault.client_server_partition", &FaultInjector::inject_client_server_partition},
       {"fault.server_addition", &FaultInjector::inject_server_addition},
       {"fault.server_drain", &FaultInjector::inject_server_drain},
@@ -50,6 +53,8 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::list_fault_kinds() {
 FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload)
     : cluster_(cluster), workload_(workload), random_(cluster.get_random()) {
   cluster.add_message_observer([this](const MessageView& message) { check_trigger(message); });
+  // Silence counts from the last renewal before a fault.
+  workload.get_history().min_silence = cluster.get_options().manager.session_timeout - 1s;
   restart_exited_servers();
 }
 
@@ -76,6 +81,7 @@ void FaultInjector::schedule_next_fault() {
     cluster_.print_trace("INJECT {}", kind.name);
     SEAMFS_COVER(kind.name);
     record_fault();
+    has_data_path_faults_ |= !kind.name.contains("manager_absence");
     (this->*kind.inject)();
     schedule_next_fault();
   };
@@ -212,6 +218,11 @@ Duration FaultInjector::draw_duration() {
   return random_.draw_duration(0s, random_.choose_value<Duration>({50ms, 700ms, 2s, 4s}));
 }
 
+Duration FaultInjector::draw_long_duration() {
+  const Duration session_timeout = cluster_.get_options().manager.session_timeout;
+  return random_.draw_duration(session_timeout, session_timeout + 12s);
+}
+
 StopMode FaultInjector::draw_stop_mode() {
   return random_.choose_value({StopMode::kCrash, StopMode::kPowerLoss});
 }
@@ -242,6 +253,41 @@ std::string FaultInjector::draw_node_name() {
 void FaultInjector::permit_all_expiries() {
   for (size_t index = 0; index < cluster_.get_options().client_count; ++index) {
     workload_.permit_expiry(get_client_name(index));
+  }
+}
+
+void FaultInjector::record_contact_loss(const std::string& first, const std::string& second,
+                                        Duration duration) {
+  const auto includes_server = [](const std::string& name) {
+    return name.empty() || name.starts_with("server");
+  };
+  for (size_t index = 0; index < cluster_.get_options().client_count; ++index) {
+    const std::string client = get_client_name(index);
+    if (((first.empty() || first == client) && includes_server(second)) ||
+        ((second.empty() || second == client) && includes_server(first))) {
+      workload_.get_history().record_contact_loss(
+          client, {cluster_.get_time(), cluster_.get_time() + duration});
+    }
+  }
+}
+
+// Only a truncation in progress makes a file's data depend on a manager.
+void FaultInjector::check_open_files_progress() {
+  using enum Operation::Kind;
+  if (has_data_path_faults_ || !status_) return;
+  const auto& operations = workload_.get_history().operations;
+  for (const Operation& call : operations) {
+    const bool is_data_call = call.kind == kWrite || call.kind == kSync || call.kind == kRead ||
+                              call.kind == kGetSize || call.kind == kUnlock || call.kind == kClose;
+    if (!is_data_call || call.finish != kNever || cluster_.get_time() - call.start_time < 3s)
+      continue;
+    const bool may_be_frozen = std::ranges::any_of(operations, [&](const Operation& other) {
+      return (other.kind == kTruncate || other.kind == kExtend) && other.inode == call.inode &&
+             other.finish > call.start;
+    });
+    if (may_be_frozen) continue;
+    status_ = make_violation("a call on an open file waits for a manager\n  {}", call.describe());
+    return;
   }
 }
 

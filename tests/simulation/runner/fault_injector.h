@@ -30,7 +30,7 @@ class FaultInjector {
   void restart_cluster(std::optional<size_t> missing_server);
   // Restarts the managers on `contents`, and returns the contents that it replaced.
   SimulatedMetadata::Contents replace_metadata(SimulatedMetadata::Contents contents);
-  // Fails if a server exited without a disk fault.
+  // Fails if a server exited without a disk fault, or a call on an open file needed a manager.
   [[nodiscard]] const Status& get_status() const { return status_; }
 
  private:
@@ -48,18 +48,24 @@ class FaultInjector {
   void record_fault();
 
   Duration draw_duration();
+  // Exceeds the session timeout, and often the hard timeout.
+  Duration draw_long_duration();
   StopMode draw_stop_mode();
   size_t draw_server();
   size_t draw_manager();
   size_t draw_client();
   std::string draw_node_name();
   void permit_all_expiries();
+  // Records it for each client that thereby loses a server. An empty name stands for all nodes.
+  void record_contact_loss(const std::string& first, const std::string& second, Duration duration);
+  void check_open_files_progress();
   // Returns a server whose data may be damaged now.
   size_t choose_damaged_server();
   void restart_server(size_t index);
   void restart_manager(size_t index);
   void pause_node(SimulatedNode& node);
   void block_traffic(const std::string& first, const std::string& second);
+  void partition_nodes(const std::string& first, const std::string& second, Duration duration);
   void disrupt_node(const std::string& name, const std::string& peer_name);
   void crash_server(size_t index);
   void crash_manager(size_t index);
@@ -97,6 +103,8 @@ class FaultInjector {
   void inject_manager_crash();
   void inject_manager_pause();
   void inject_manager_isolation();
+  void inject_manager_absence();
+  void inject_client_manager_partition();
   void inject_metadata_outage();
   void inject_metadata_cut();
   void inject_metadata_timeouts();
@@ -105,6 +113,7 @@ class FaultInjector {
   void inject_client_pause();
   void inject_client_eviction();
   void inject_client_isolation();
+  void inject_long_client_isolation();
   void inject_client_server_partition();
   void inject_server_addition();
   void inject_server_drain();
@@ -118,7 +127,7 @@ class FaultInjector {
   uint64_t next_recovery_id_ = 0;
   MessageFilter trigger_;  // The next message that it matches causes a fault.
   bool has_ended_ = false;
-  bool was_manager_isolated_ = false;
+  bool has_data_path_faults_ = false;
   bool are_faults_lasting_ = false;
   std::optional<size_t> damaged_server_;
   bool has_bit_rot_ = false;  // It may be latent, so no other server is damaged afterwards.

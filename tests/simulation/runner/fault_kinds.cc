@@ -12,7 +12,9 @@ constexpr size_t kMaxServerCount = 7;
 
 void FaultInjector::pause_node(SimulatedNode& node) {
   node.pause();
-  schedule_recovery([&node] { node.resume(); });
+  const Duration duration = draw_duration();
+  if (node.get_name().starts_with("client")) record_contact_loss(node.get_name(), "", duration);
+  schedule_recovery(duration, [&node] { node.resume(); });
 }
 
 // Blocks one direction or both. An empty `second` stands for all other nodes.
@@ -21,16 +23,27 @@ void FaultInjector::block_traffic(const std::string& first, const std::string& s
   const uint64_t choice = random_.draw_index(4);
   if (choice != 0) fabric.block_direction(first, second);
   if (choice != 1) fabric.block_direction(second, first);
-  schedule_recovery([this, &fabric, first, second] {
+  const Duration duration = draw_duration();
+  record_contact_loss(first, second, duration);
+  schedule_recovery(duration, [this, &fabric, first, second] {
     if (random_.draw_boolean(0.2)) fabric.reset_connections(first, second);
     fabric.reconnect_nodes(first, second);
   });
+}
+
+void FaultInjector::partition_nodes(const std::string& first, const std::string& second,
+                                    Duration duration) {
+  Fabric& fabric = cluster_.get_fabric();
+  fabric.partition_nodes(first, second);
+  record_contact_loss(first, second, duration);
+  schedule_recovery(duration, [=, &fabric] { fabric.reconnect_nodes(first, second); });
 }
 
 void FaultInjector::stall_traffic(const std::string& source, const std::string& destination) {
   for (const std::string& name : {source, destination}) workload_.permit_expiry(name);
   const Duration duration = draw_duration();
   cluster_.get_fabric().stall_connections(source, destination, duration);
+  record_contact_loss(source, destination, duration);
   schedule_recovery(duration, [] {});
 }
 
@@ -90,12 +103,8 @@ void FaultInjector::inject_split() {
     if (index != server && !is_from_managers_only) majority.push_back(get_server_name(index));
   }
   const Duration duration = draw_duration();
-  Fabric& fabric = cluster_.get_fabric();
   for (const std::string& first : minority) {
-    for (const std::string& second : majority) {
-      fabric.partition_nodes(first, second);
-      schedule_recovery(duration, [=, &fabric] { fabric.reconnect_nodes(first, second); });
-    }
+    for (const std::string& second : majority) partition_nodes(first, second, duration);
   }
   // Both make another server the primary before this one can notice.
   if (random_.draw_boolean(0.4)) {
@@ -125,7 +134,9 @@ void FaultInjector::inject_slow_network() {
   NetworkOptions& options = cluster_.get_fabric().get_options();
   options.stall_probability = random_.choose_value({0.01, 0.1, 0.3});
   options.max_stall = random_.choose_value<Duration>({100ms, 500ms, 2s});
-  schedule_recovery([this, &options] { options = cluster_.get_options().network; });
+  const Duration duration = draw_duration();
+  record_contact_loss("", "", duration);
+  schedule_recovery(duration, [this, &options] { options = cluster_.get_options().network; });
 }
 
 void FaultInjector::inject_old_disk() {
@@ -200,13 +211,37 @@ void FaultInjector::inject_manager_pause() {
 }
 
 void FaultInjector::inject_manager_isolation() {
-  // A leader that keeps its term but hears no renewals resigns before sessions with the default
-  // timeout expire, unless it has resigned shortly before.
-  if (std::exchange(was_manager_isolated_, true) ||
-      cluster_.get_options().manager.session_timeout < ManagerOptions().session_timeout) {
-    permit_all_expiries();
-  }
   block_traffic(get_manager_name(draw_manager()), "");
+}
+
+// All managers at once. It permits no expiry.
+void FaultInjector::inject_manager_absence() {
+  const Duration duration = draw_long_duration();
+  schedule_recovery(duration, [this] { check_open_files_progress(); });
+  const uint64_t choice = random_.draw_index(3);
+  for (size_t index = 0; index < kManagerCount; ++index) {
+    if (choice == 0) {
+      cluster_.stop_manager(index, draw_stop_mode());
+      schedule_recovery(duration, [this, index] { restart_manager(index); });
+    } else if (choice == 1) {
+      SimulatedNode& node = cluster_.get_manager_node(index);
+      node.pause();
+      schedule_recovery(duration, [&node] { node.resume(); });
+    } else {
+      partition_nodes(get_manager_name(index), "", duration);
+    }
+  }
+}
+
+// The client still reaches the servers, so it must keep its session.
+void FaultInjector::inject_client_manager_partition() {
+  const std::string client_name =
+      get_client_name(random_.draw_index(cluster_.get_options().client_count));
+  const Duration duration = draw_long_duration();
+  schedule_recovery(duration, [this] { check_open_files_progress(); });
+  for (size_t index = 0; index < kManagerCount; ++index) {
+    partition_nodes(client_name, get_manager_name(index), duration);
+  }
 }
 
 void FaultInjector::inject_metadata_outage() {
@@ -250,6 +285,11 @@ void FaultInjector::inject_client_disconnect() { workload_.disconnect_client(dra
 void FaultInjector::inject_client_pause() { pause_node(cluster_.get_client_node(draw_client())); }
 
 void FaultInjector::inject_client_isolation() { block_traffic(get_client_name(draw_client()), ""); }
+
+void FaultInjector::inject_long_client_isolation() {
+  const std::string client_name = get_client_name(draw_client());
+  partition_nodes(client_name, "", draw_long_duration());
+}
 
 // The client's flushes stall while it keeps its session, and may arrive on a stale connection.
 void FaultInjector::inject_client_server_partition() {

@@ -59,6 +59,8 @@ ClusterOptions draw_cluster_options(Random& random) {
   options.network.socket_buffer_bytes = random.choose_value({0UL, 256 * kKiB});
   options.manager.group_count = random.choose_value({1, 2, 3, 4, 7});
   options.manager.session_timeout = random.choose_value<Duration>({3s, 3s, 4s, 10s});
+  options.manager.session_hard_timeout =
+      options.manager.session_timeout + random.choose_value<Duration>({5s, 110s});
   options.manager.replacement_timeout = random.choose_value<Duration>({1s, 3s, 60s});
   options.server.max_pending_bytes = random.choose_value({16 * kKiB, 256 * kMiB, 256 * kMiB});
   options.client.cache_bytes = random.choose_value({16 * kKiB, 256 * kKiB, 64 * kMiB});

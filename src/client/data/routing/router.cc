@@ -9,6 +9,7 @@ namespace {
 
 // Half of the server's limit of unanswered requests, so that reads cannot starve flushes.
 constexpr size_t kMaxActiveReadCount = 32768;
+constexpr size_t kKeepaliveTargetCount = 3;
 constexpr int kMaxChecksumRetryCount = 2;
 // With more servers, the next flush to the same server, which carries the release, is later.
 constexpr Duration kLazyDelayPerServer = std::chrono::milliseconds(5);
@@ -80,6 +81,22 @@ Route Router::get_route(GroupId group) const {
 void Router::set_idle_probing(bool is_enabled) {
   is_idle_probing_ = is_enabled;
   start_liveness_timer();
+}
+
+void Router::send_keepalive() {
+  std::vector<TargetId> targets;
+  for (const auto& [id, target] : session_.get_map().targets) {
+    if (!target.is_out()) targets.push_back(id);
+  }
+  ServerLink::Listener& link_listener = *this;
+  for (size_t count = std::min(targets.size(), kKeepaliveTargetCount); count > 0; --count) {
+    const TargetId target = targets[(session_.get_id() + keepalive_count_++) % targets.size()];
+    ServerLink& link =
+        links_.try_emplace(target, runtime_, network_, session_, link_listener, target)
+            .first->second;
+    if (!link.is_connected()) link.connect();
+    link.send_keepalive();
+  }
 }
 
 RequestId Router::submit(const RequestScope& scope, wire::DataRequest request,
@@ -200,6 +217,7 @@ void Router::handle_batch(TargetId server, const wire::ServerBatch& batch, Buffe
                       Reply{&response, *std::move(extents), frame_sequence_, frame_bytes});
     }
   }
+  if (batch.has_map()) session_.handle_forwarded_map(batch.map());
   if (batch.is_session_refused()) refusal_task_.request();
 }
 
@@ -236,7 +254,13 @@ void Router::transmit_request(const PendingRequest& pending) {
   ServerLink* link = address_request(request);
   // A size request names its lease epochs itself. Its owner replaces it when they change.
   if (request.has_size() && request.size().lease_epochs(0) != request.lease_epoch()) return;
-  if (link != nullptr) link->send(std::move(request), pending.payload);
+  if (link == nullptr) return;
+  if (request.renewal().is_lazy()) {
+    link->send_lazily(std::move(request));
+    start_lazy_timer();
+  } else {
+    link->send(std::move(request), pending.payload);
+  }
 }
 
 void Router::send_cancel(const PendingRequest& pending) {

@@ -62,6 +62,8 @@ class Router : private ServerLink::Listener {
   [[nodiscard]] size_t get_primary_count() const { return primary_count_; }
   // Idle connections are probed only while the client may hold leases or locks.
   void set_idle_probing(bool is_enabled);
+  // As DataClient::send_keepalive().
+  void send_keepalive();
 
   // Sets the request's ID and lease epoch. Never runs `callback` before it returns.
   RequestId submit(const RequestScope& scope, wire::DataRequest request, Callback<Reply> callback,
@@ -120,6 +122,7 @@ class Router : private ServerLink::Listener {
   uint64_t frame_sequence_ = 0;
 
   bool is_idle_probing_ = false;
+  size_t keepalive_count_ = 0;
   Timer lazy_timer_;
   Timer liveness_timer_;
   CoalescedTask refusal_task_;

@@ -79,6 +79,11 @@ bool ServerLink::send_overdue_batch(TimePoint deadline) {
   return lazy_since_.has_value();
 }
 
+void ServerLink::send_keepalive() {
+  batch_.mutable_client_batch()->mutable_keepalive()->set_map_revision(session_.get_map().revision);
+  send_batch();
+}
+
 void ServerLink::check_liveness(int probe_delay) {
   if (!is_connected()) return;
   if (probe_age_) {

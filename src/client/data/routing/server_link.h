@@ -40,6 +40,8 @@ class ServerLink : private ConnectionHandler {
   // remain.
   bool send_overdue_batch(TimePoint deadline);
 
+  // Requires is_connected().
+  void send_keepalive();
   // Called once per kLivenessInterval. Probes after `probe_delay` intervals without a message.
   void check_liveness(int probe_delay);
   static constexpr Duration kLivenessInterval = std::chrono::seconds(1);

@@ -12,9 +12,9 @@ class SessionView {
 
   [[nodiscard]] virtual SessionId get_id() const = 0;
   [[nodiscard]] virtual Revision get_creation_revision() const = 0;
-  // True while the last renewal is valid, by the clock at the time of this call (L6).
-  [[nodiscard]] virtual bool is_valid() const = 0;
   [[nodiscard]] virtual const ClusterMap& get_map() const = 0;
+  // A server has sent its map. May lead to a deferred DataClient::handle_map_change().
+  virtual void handle_forwarded_map(const wire::MapUpdate& snapshot) = 0;
   // A server has refused the session. Leads to DataClient::handle_session_end().
   virtual void handle_refusal() = 0;
 };

@@ -1,0 +1,57 @@
+#include "server/service/session_contacts.h"
+
+namespace seamfs::server {
+namespace {
+
+// Clock rates differ by at most 1%.
+constexpr int kRenewalBoundPercent = 103;
+
+}  // namespace
+
+void SessionContacts::record_message(SessionId session) {
+  Contact& contact = contacts_[session];
+  contact.message_time = counted_time_;
+  contact.message_revision = map_.revision;
+  contact.is_suspected = false;
+}
+
+Duration SessionContacts::renew_session(SessionId session) {
+  // The request may have waited for the group since the session's last message.
+  record_message(session);
+  contacts_[session].renewal_end = runtime_.get_time() + get_renewal_bound(session);
+  return get_timeout(session);
+}
+
+Duration SessionContacts::get_renewal_bound(SessionId session) const {
+  return get_timeout(session) * kRenewalBoundPercent / 100;
+}
+
+bool SessionContacts::has_renewal(SessionId session) const {
+  return runtime_.get_time() < get_contact(session).renewal_end;
+}
+
+Duration SessionContacts::get_idle_time(SessionId session) const {
+  return counted_time_ - get_contact(session).message_time;
+}
+
+bool SessionContacts::is_marked_silent(SessionId session) const {
+  const auto entry = map_.sessions.find(session);
+  return entry != map_.sessions.end() &&
+         entry->second.silent_revision() > get_contact(session).message_revision;
+}
+
+bool SessionContacts::is_silent(SessionId session) const {
+  return get_contact(session).is_suspected || is_marked_silent(session);
+}
+
+SessionContacts::Contact SessionContacts::get_contact(SessionId session) const {
+  const auto contact = contacts_.find(session);
+  return contact == contacts_.end() ? Contact{} : contact->second;
+}
+
+Duration SessionContacts::get_timeout(SessionId session) const {
+  const auto entry = map_.sessions.find(session);
+  return std::chrono::milliseconds(entry == map_.sessions.end() ? 0 : entry->second.timeout_ms());
+}
+
+}  // namespace seamfs::server

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "shared/cluster/cluster_map.h"
+#include "shared/common/runtime.h"
+
+namespace seamfs::server {
+
+// When this target last heard from each session, and until when it has renewed it (L6, L9).
+class SessionContacts {
+ public:
+  SessionContacts(const Runtime& runtime, const ClusterMap& map) : runtime_(runtime), map_(map) {}
+
+  void record_message(SessionId session);
+  // Returns the duration to grant.
+  Duration renew_session(SessionId session);
+  // The session owes a reply. It counts as silent until its next message.
+  void suspect_session(SessionId session) { contacts_[session].is_suspected = true; }
+  void erase_session(SessionId session) { contacts_.erase(session); }
+  // Advances the clock of get_idle_time(), which thus skips stalls of this target.
+  void count_interval(Duration interval) { counted_time_ += interval; }
+
+  // Returns a duration on this clock that covers a renewal on the session's clock.
+  [[nodiscard]] Duration get_renewal_bound(SessionId session) const;
+  [[nodiscard]] bool has_renewal(SessionId session) const;
+  [[nodiscard]] Duration get_idle_time(SessionId session) const;
+  // True if the manager has found the session silent, and it has sent nothing here since.
+  [[nodiscard]] bool is_marked_silent(SessionId session) const;
+  [[nodiscard]] bool is_silent(SessionId session) const;
+
+ private:
+  struct Contact {
+    TimePoint renewal_end = TimePoint::min();
+    Duration message_time{};  // A value of counted_time_.
+    Revision message_revision = 0;
+    bool is_suspected = false;
+  };
+
+  [[nodiscard]] Contact get_contact(SessionId session) const;
+  [[nodiscard]] Duration get_timeout(SessionId session) const;
+
+  const Runtime& runtime_;
+  const ClusterMap& map_;
+  absl::flat_hash_map<SessionId, Contact> contacts_;
+  Duration counted_time_{};
+};
+
+}  // namespace seamfs::server
