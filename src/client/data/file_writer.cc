@@ -72,9 +72,9 @@ void FileWriter::write(ExtentList extents, std::optional<Revision> size_revision
 }
 
 void FileWriter::write_exclusive(ExtentList extents, Callback<void> callback) {
-  if (!hole_.listing_write_id && hole_.release_count == leases_.get_release_count() &&
-      hole_.range.contains({extents.front().offset, extents.back().get_range().end}) &&
-      try_write(extents)) {
+  const ByteRange range{extents.front().offset, extents.back().get_range().end};
+  if (!hole_.listing_write_id && hole_.range.contains(range) &&
+      leases_.get_watched_range().contains(range) && try_write(extents)) {
     callback({});
     return;
   }
@@ -137,7 +137,8 @@ void FileWriter::check_hole(Write& write) {
   if (write.hole_check != HoleCheck::kRequired) return;
   write.hole_check = HoleCheck::kRunning;
   const ByteRange range = extend_under_leases(get_written_range(write.extents));
-  hole_ = {has_unsaved_bytes(range) ? ByteRange{} : range, leases_.get_release_count(), write.id};
+  hole_ = {has_unsaved_bytes(range) ? ByteRange{} : range, write.id};
+  leases_.set_watched_range(range);
   list_file_extents(context_.router, scope_, layout_, range, false,
                     [this, id = write.id, unpin_count = write.unpin_count](const auto& listing) {
                       handle_listing(id, unpin_count, listing);

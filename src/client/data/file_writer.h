@@ -41,10 +41,9 @@ class FileWriter : private Speculator::Listener {
 
  private:
   enum class HoleCheck { kNone, kRequired, kRunning };
-  // Spares sequential exclusive writes a listing each. Valid until the next release of a lease.
+  // Spares sequential exclusive writes a listing each. Valid while its leases are held.
   struct LeasedHole {
     ByteRange range;
-    uint64_t release_count = 0;
     std::optional<uint64_t> listing_write_id;  // Until the listing has confirmed the hole.
   };
   struct Write {

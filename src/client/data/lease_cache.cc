@@ -115,7 +115,7 @@ bool LeaseCache::release_selected(GroupId group, Lease& lease, bool is_lazy,
     if (!lease.region.windows.overlaps(range)) continue;
     lease.region.windows.erase(range);
     router_.send_release(group, layout_.inode, lease.id, range, is_lazy);
-    ++release_count_;
+    if (range.overlaps(watched_range_)) watched_range_ = {};
     has_changed = true;
   }
   return has_changed && lease.region.empty();

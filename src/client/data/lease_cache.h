@@ -37,8 +37,9 @@ class LeaseCache {
 
   // At or above the end of every truncation that preceded the grant of a lease.
   [[nodiscard]] Revision get_thaw_revision() const { return thaw_revision_; }
-  // While this stays the same, no lease has lost a byte.
-  [[nodiscard]] uint64_t get_release_count() const { return release_count_; }
+  // The watched range becomes empty when a byte of it is released.
+  void set_watched_range(ByteRange range) { watched_range_ = range; }
+  [[nodiscard]] ByteRange get_watched_range() const { return watched_range_; }
   // True if write leases cover `piece`, which is in one chunk.
   [[nodiscard]] bool is_writable(ByteRange piece) const;
   // Offers `select` the leases of `group` that may overlap `range`.
@@ -61,7 +62,7 @@ class LeaseCache {
   std::vector<std::vector<Lease>> wide_leases_;         // The others, by group. Grows on demand.
   std::map<uint64_t, RangeSet> early_revokes_;          // By lease ID.
   Revision thaw_revision_ = 0;
-  uint64_t release_count_ = 0;
+  ByteRange watched_range_;
 };
 
 }  // namespace seamfs::client

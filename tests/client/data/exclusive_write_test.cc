@@ -5,7 +5,7 @@ namespace {
 
 class ExclusiveWriteTest : public ClientClusterTest {
  protected:
-  static constexpr uint64_t kLength = 1000;
+  static constexpr uint64_t kLength = kRecordBytes;
 
   // Writes record `index` from client 0, and returns the error code.
   int write_record(uint64_t index) {
@@ -40,7 +40,7 @@ TEST_F(ExclusiveWriteTest, SequentialWritesShareListings) {
                                             &wire::DataRequest::has_list_extents);
   });
   for (uint64_t index = 0; index < 1000; ++index) ASSERT_EQ(write_record(index), 0);
-  EXPECT_LT(*listing_count, 50);
+  EXPECT_LT(*listing_count, 100);  // Two for each of the 45 records that straddle chunks.
 }
 
 }  // namespace
