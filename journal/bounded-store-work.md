@@ -25,15 +25,19 @@ got `ENOSPC` at two thirds full. The causes were found by reading:
 
 ## Results
 
-Three servers on one busy machine, built with -O1, one run each. The figure is the longest fsync of
+Three servers on one busy machine, built with -O1, one run for each figure. The figure is the longest fsync of
 another client, which is 0.01 to 0.03 s when idle. The changes were measured only together.
 
 | Case | Longest fsync |
 |---|---|
-| Fragmenting 32 MiB with 4-byte writes | 0.05 s |
+| Fragmenting 32 MiB with 4-byte writes | 0.05 s; 0.18 s at a load average of 300 |
 | Truncating 1.9 million chunks to a tenth | 0.02 s |
 | Reading the fragmented file after a restart | 0.11 s |
 | The same with 1-byte writes, a million extents in each chunk | 0.66 s |
+| Copying a file of 1-byte extents and 1-byte holes to an empty server | 1.44 s; 1.29 s once copies were paced like reads |
+
+The probe costs about 0.15 µs for each append: `store_benchmark write` of a million 16-byte records
+took 0.77 to 0.84 s of user time before, and 0.94 to 1.01 s after, in three alternating runs.
 
 ## Limits
 

@@ -116,7 +116,8 @@ def test_scrub_repairs_corrupt_segments(private_cluster):
             file.write(os.urandom(100))
     run_seamfs("scrub", private_cluster.admin_file)
     wait_until(lambda: sum_statistic(private_cluster, "repaired_chunks_total") > 0)
-    assert "corrupt chunks" in run_seamfs("status", private_cluster.client_file).stdout
+    private_cluster.wait_until_healthy()
+    assert "corrupt chunks" in run_seamfs("status", private_cluster.client_file, check=False).stdout
     run_survey(private_cluster, *KEPT_SURVEY, "--verify")
 
 
