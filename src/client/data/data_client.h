@@ -29,6 +29,7 @@ struct FileSize {
   uint64_t size = 0;
   int64_t modification_time_ns = 0;  // Of the newest write, or 0.
   uint64_t stored_bytes = 0;         // At least the saved bytes. May exceed `size`.
+  bool has_accepted_loss = false;
 };
 
 struct ExtentListing {

@@ -145,6 +145,10 @@ void FileReader::handle_size(const ReadPointer& read, const Result<SizeSample>& 
 
 void FileReader::finish_read(Read& read, uint64_t end) {
   end = std::clamp(end, read.range.begin, read.range.end);
+  if (end < read.range.end && read.size && read.size->is_lower_bound) {
+    return read.callback(
+        make_error(EIO, "inode={} may have lost bytes from offset={} on", layout_.inode, end));
+  }
   ExtentList& extents = read.extents;
   std::erase_if(extents, [end](const Extent& extent) { return extent.offset >= end; });
   std::ranges::sort(extents, {}, &Extent::offset);

@@ -23,6 +23,7 @@ struct FileAttributes {
   wire::Inode inode;
   uint64_t size = 0;
   uint64_t stored_bytes = 0;  // As in FileSize.
+  bool has_accepted_loss = false;
 };
 
 struct CreateResult {

@@ -61,7 +61,7 @@ FileAttributes merge_attributes(wire::Inode inode, const FileSize& size) {
     }
     inode.set_change_time_ns(std::max(inode.change_time_ns(), write_time));
   }
-  return {std::move(inode), size.size, size.stored_bytes};
+  return {std::move(inode), size.size, size.stored_bytes, size.has_accepted_loss};
 }
 
 }  // namespace

@@ -39,6 +39,7 @@ Status ControlService::load_record(const KeyValue& record) {
   if (key.starts_with(keys::kGroup)) {
     return load_into(servers_, &ServerRegistry::load_group, record);
   }
+  if (key.starts_with(keys::kLossLimit)) return load_into(losses_, &LossTable::load_limit, record);
   if (key.starts_with(keys::kOrphan)) {
     return load_into(inodes_, &InodeTable::load_orphan, record);
   }
@@ -81,6 +82,7 @@ Status ControlService::execute_request(const Request& request) {
       return servers_.handle_heartbeat(request);
     case ManagerRequest::kFailureReport:
     case ManagerRequest::kInSync:
+    case ManagerRequest::kGroupReport:
     case ManagerRequest::kTruncation:
     case ManagerRequest::kSessionReport:
       execute_server_report(request);
@@ -88,6 +90,12 @@ Status ControlService::execute_request(const Request& request) {
     case ManagerRequest::kCloseSession:
       sessions_.close_session(message.session());
       break;
+    case ManagerRequest::kAcceptLoss: {
+      auto reply = losses_.accept_loss();
+      SEAMFS_RETURN_IF_ERROR(reply);
+      *response.mutable_accepted_loss() = std::move(*reply);
+      break;
+    }
     case ManagerRequest::kListSessions: {
       auto list = sessions_.list_sessions(message.list_sessions());
       SEAMFS_RETURN_IF_ERROR(list);
@@ -104,6 +112,7 @@ Status ControlService::execute_request(const Request& request) {
 void ControlService::check_timeouts() {
   servers_.check_timeouts();
   sessions_.check_timeouts();
+  losses_.save_changes();
   results_.collect_garbage();
   inodes_.collect_garbage();
 }
@@ -123,6 +132,8 @@ void ControlService::execute_server_report(const Request& request) {
   if (!state_.map.targets.at(*sender).is_up()) return;
   if (message.has_in_sync()) {
     servers_.handle_in_sync_request(*sender, message.in_sync());
+  } else if (message.has_group_report()) {
+    losses_.handle_report(*sender, message.group_report());
   } else if (message.has_truncation()) {
     truncations_.handle_progress(*sender, message.truncation());
   } else {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "manager/service/directory_tree.h"
+#include "manager/service/loss_table.h"
 #include "manager/service/truncation_table.h"
 
 namespace seamfs {
@@ -24,6 +25,7 @@ class ControlService {
   void complete_batch();
 
   [[nodiscard]] const ServerRegistry& get_servers() const { return servers_; }
+  [[nodiscard]] const LossTable& get_losses() const { return losses_; }
 
  private:
   void execute_server_report(const Request& request);
@@ -36,6 +38,7 @@ class ControlService {
   ControlState& state_;
   ServerRegistry servers_{state_};
   SessionTable sessions_{state_, servers_};
+  LossTable losses_{state_};
   ResultTable results_{state_};
   InodeTable inodes_{state_};
   DirectoryTree directories_{state_, inodes_};

@@ -18,6 +18,7 @@ inline constexpr const char* kHead = "head";
 // A new leader loads all keys with this prefix.
 inline constexpr std::string_view kState = "state/";
 inline constexpr std::string_view kGroup = "state/group/";
+inline constexpr std::string_view kLossLimit = "state/loss/";
 inline constexpr std::string_view kOrphan = "state/orphan/";
 inline constexpr std::string_view kResult = "state/result/";
 inline constexpr std::string_view kServer = "state/server/";

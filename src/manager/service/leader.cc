@@ -227,6 +227,7 @@ void Leader::respond_with_status(Caller caller) {
     status.add_problems(refusal_->message);
   } else if (state_.head.is_serving()) {
     service_.get_servers().fill_status(status);
+    service_.get_losses().fill_status(status);
   } else {
     status.add_problems(find_reason_to_wait().value_or("the manager is starting"));
   }

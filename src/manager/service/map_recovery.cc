@@ -83,6 +83,7 @@ void recover_in_sync_set(const DiskInventory& inventory, const ClusterMap& map,
   for (const Copy& copy : std::views::take(candidates, has_two_copies ? 2 : 1)) {
     wire::Member& member = *group.add_in_sync();
     member.set_target(copy.target);
+    member.set_disk_id(inventory.disks.at(copy.target).disk.target.disk_id());
   }
   if (!has_two_copies) group.mutable_in_sync()->Add(absent_members.begin(), absent_members.end());
 }

@@ -19,6 +19,7 @@ Status check_role(const ManagerRequest& request, Role role) {
     case ManagerRequest::kHeartbeat:
     case ManagerRequest::kFailureReport:
     case ManagerRequest::kInSync:
+    case ManagerRequest::kGroupReport:
     case ManagerRequest::kTruncation:
     case ManagerRequest::kDiskReply:
     case ManagerRequest::kSessionReport:

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "manager/service/keys.h"
+#include "manager/service/loss_table.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs {
@@ -83,6 +84,8 @@ void TruncationTable::advance_truncations() {
       if (file.running->truncation().phase() == wire::Truncation::FREEZING) {
         set_phase(file, wire::Truncation::APPLYING);
       } else {
+        const wire::Truncation& truncation = file.running->truncation();
+        if (!truncation.is_grow_only()) limit_file_loss(state_, inode, truncation.size());
         finish_truncation(file, file.running->reply());
       }
     }

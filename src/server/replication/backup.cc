@@ -15,7 +15,7 @@ void Backup::reply_to_attach(const wire::Attach& attach) {
     log_.send_tail(primary_version, route_);
   }
   wire::AttachReply& reply = *context_.channels.add_message(route_).mutable_attach_reply();
-  encode_version(log_.get_version(), reply.mutable_version());
+  encode_copy_state(log_.get_state(), reply.mutable_copy());
   reply.set_is_exact(log_.is_exact());
   schedule_acknowledgement();
 }
@@ -79,13 +79,13 @@ Status Backup::apply_request(const wire::GroupMessage& request, MessagePayload p
     case wire::GroupMessage::kEntry:
       return handle_entry(request.entry(), std::move(payload));
     case wire::GroupMessage::kCommitted:
-      log_.trim_tail(decode_version(request.committed()));
+      log_.record_commit(decode_version(request.committed()));
       return {};
     case wire::GroupMessage::kView:
       schedule_acknowledgement();
       return {};
     case wire::GroupMessage::kStartStream:
-      return start_stream(decode_version(request.start_stream()));
+      return start_stream(request.start_stream());
     case wire::GroupMessage::kStartResync:
       if (state_ != State::kAttached) break;
       state_ = State::kResyncing;
@@ -108,13 +108,16 @@ void Backup::check_space() {
   if (context_.store.has_space(route_.group) == is_reported_full_) schedule_acknowledgement();
 }
 
-Status Backup::start_stream(Version version) {
+Status Backup::start_stream(const wire::StartStream& start) {
+  const Version version = decode_version(start.version());
   if (state_ != State::kResyncing && (!log_.is_exact() || version != log_.get_version())) {
     return make_error(EPROTO, "the copy is not at epoch={} sequence={}", version.epoch,
                       version.sequence);
   }
+  const Version data_version = state_ == State::kResyncing ? decode_version(start.data_version())
+                                                           : log_.get_state().data_version;
   state_ = State::kStreaming;
-  log_.mark_exact(version, make_acknowledger(version, 0));
+  log_.mark_exact(version, data_version, make_acknowledger(version, 0));
   return {};
 }
 
@@ -132,7 +135,7 @@ Status Backup::handle_entry(const wire::LogEntry& header, MessagePayload payload
   }
   Task acknowledger = make_acknowledger(version, count_bytes(entry->mutation.extents));
   log_.append_entry(std::move(*entry), std::move(acknowledger));
-  log_.trim_tail(decode_version(header.committed_version()));
+  log_.record_commit(decode_version(header.committed_version()));
   return {};
 }
 

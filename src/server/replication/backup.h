@@ -29,7 +29,7 @@ class Backup : public std::enable_shared_from_this<Backup> {
   void resume_held_requests();
   Status apply_request(const wire::GroupMessage& request, MessagePayload payload);
 
-  Status start_stream(Version version);
+  Status start_stream(const wire::StartStream& start);
   Status handle_entry(const wire::LogEntry& header, MessagePayload payload);
   void apply_during_resync(Mutation mutation, Version previous_chunk_version);
   Status compare_page(const wire::ListingPage& header);

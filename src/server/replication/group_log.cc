@@ -1,17 +1,30 @@
 #include "server/replication/group_log.h"
 
 namespace seamfs::replication {
+namespace {
 
-GroupLog::GroupLog(ReplicationContext& context, GroupId group)
-    : context_(context), group_(group), version_(context.store.get_group_version(group)) {
+bool is_marker(Version version) { return version.sequence == 0; }
+
+}  // namespace
+
+GroupLog::GroupLog(ReplicationContext& context, GroupId group) : context_(context), group_(group) {
   wire::ReplicaMetadata metadata;
-  is_exact_ =
-      metadata.ParseFromString(context.store.get_group_metadata(group)) && !metadata.is_inexact();
+  const bool is_valid = metadata.ParseFromString(context.store.get_group_metadata(group));
+  state_.version = context.store.get_group_version(group);
+  state_.data_version =
+      is_marker(state_.version) ? decode_version(metadata.data_version()) : state_.version;
+  state_.committed_version = saved_commit_point_ = decode_version(metadata.committed_version());
+  exact_disk_id_ = state_.version == Version{} ? get_disk_id() : metadata.disk_id();
+  state_.is_partial = !matches_disk(exact_disk_id_, get_disk_id());
+  is_exact_ = is_valid && !metadata.is_inexact() && !state_.is_partial;
 }
 
+DiskId GroupLog::get_disk_id() const { return context_.map.targets.at(context_.target).disk_id(); }
+
 void GroupLog::append_entry(LogEntry entry, Task on_durable) {
-  SEAMFS_CHECK(is_exact_ && entry.previous_version == version_, "group={}", group_);
-  version_ = entry.mutation.version;
+  SEAMFS_CHECK(is_exact_ && entry.previous_version == state_.version, "group={}", group_);
+  state_.version = entry.mutation.version;
+  if (!is_marker(state_.version)) state_.data_version = state_.version;
   context_.repairer.record_entry(entry);
   apply_mutation(entry.mutation, std::move(on_durable));
   tail_.push_back(std::move(entry));
@@ -25,21 +38,36 @@ void GroupLog::apply_unordered(Mutation mutation, Task on_durable) {
 void GroupLog::mark_inexact() {
   is_exact_ = false;
   tail_.clear();
-  context_.store.append(make_metadata_mutation(version_, false), [] {});
+  // After an accepted loss, the resync may remove what this copy knew to be committed.
+  state_.committed_version = saved_commit_point_ = {};
+  context_.store.append(make_metadata_mutation(state_.version, false), [] {});
 }
 
-void GroupLog::mark_exact(Version version, Task on_durable) {
+void GroupLog::mark_exact(Version version, Version data_version, Task on_durable) {
   is_exact_ = true;
-  version_ = version;
+  exact_disk_id_ = get_disk_id();
+  state_.is_partial = false;
+  state_.version = version;
+  state_.data_version = data_version;
   context_.store.append(make_metadata_mutation(version, true), std::move(on_durable));
 }
 
-void GroupLog::trim_tail(Version committed) {
+void GroupLog::record_commit(Version committed) {
   while (!tail_.empty() && tail_.front().mutation.version <= committed) tail_.pop_front();
+  const Version data_version = std::min(committed, state_.data_version);
+  if (!is_marker(data_version)) {
+    state_.committed_version = std::max(state_.committed_version, data_version);
+  }
+}
+
+void GroupLog::save_commit_point() {
+  if (saved_commit_point_ == state_.committed_version) return;
+  saved_commit_point_ = state_.committed_version;
+  context_.store.append(make_metadata_mutation(state_.version, false), [] {});
 }
 
 bool GroupLog::has_tail_from(Version version) const {
-  return is_exact_ && (version == version_ ||
+  return is_exact_ && (version == state_.version ||
                        std::ranges::binary_search(tail_, version, {}, &LogEntry::previous_version));
 }
 
@@ -58,7 +86,8 @@ std::vector<LogEntry> GroupLog::list_tail_entries(ChunkId chunk) const {
 }
 
 void GroupLog::apply_mutation(Mutation mutation, Task on_durable) {
-  if (context_.map.is_deleted(mutation.inode)) {
+  if (mutation.kind == Mutation::Kind::kSetGroupMetadata ||
+      context_.map.is_deleted(mutation.inode)) {
     mutation = make_metadata_mutation(mutation.version, mutation.sets_group_version);
   }
   context_.store.append(std::move(mutation), std::move(on_durable));
@@ -67,6 +96,9 @@ void GroupLog::apply_mutation(Mutation mutation, Task on_durable) {
 Mutation GroupLog::make_metadata_mutation(Version version, bool sets_group_version) const {
   wire::ReplicaMetadata metadata;
   metadata.set_is_inexact(!is_exact_);
+  metadata.set_disk_id(exact_disk_id_);
+  encode_version(state_.data_version, metadata.mutable_data_version());
+  encode_version(state_.committed_version, metadata.mutable_committed_version());
   return {.kind = Mutation::Kind::kSetGroupMetadata,
           .group = group_,
           .version = version,

@@ -5,6 +5,7 @@
 
 #include "server/replication/context.h"
 #include "server/replication/log_entry.h"
+#include "shared/common/disk_id.h"
 
 namespace seamfs::replication {
 
@@ -17,7 +18,8 @@ class GroupLog {
  public:
   GroupLog(ReplicationContext& context, GroupId group);
 
-  [[nodiscard]] Version get_version() const { return version_; }
+  [[nodiscard]] Version get_version() const { return state_.version; }
+  [[nodiscard]] const CopyState& get_state() const { return state_; }
   [[nodiscard]] bool is_exact() const { return is_exact_; }
 
   // Requires an exact copy at entry.previous_version.
@@ -25,22 +27,28 @@ class GroupLog {
   // Applies a mutation that does not set the group's version. Skips deleted files.
   void apply_unordered(Mutation mutation, Task on_durable);
   void mark_inexact();
-  void mark_exact(Version version, Task on_durable);
+  void mark_exact(Version version, Version data_version, Task on_durable);
 
   // Forgets the entries up to `committed`.
-  void trim_tail(Version committed);
+  void record_commit(Version committed);
+  // Stores the commit point if it has changed, so that the copy can prove it after a restart (R7).
+  void save_commit_point();
+  void clear_tail() { tail_.clear(); }
   // True if the entries in memory lead from `version` to get_version().
   [[nodiscard]] bool has_tail_from(Version version) const;
   void send_tail(Version version, const Route& route);
   [[nodiscard]] std::vector<LogEntry> list_tail_entries(ChunkId chunk) const;
 
  private:
+  [[nodiscard]] DiskId get_disk_id() const;
   void apply_mutation(Mutation mutation, Task on_durable);
   [[nodiscard]] Mutation make_metadata_mutation(Version version, bool sets_group_version) const;
 
   ReplicationContext& context_;
   const GroupId group_;
-  Version version_;
+  CopyState state_;
+  Version saved_commit_point_;
+  DiskId exact_disk_id_ = 0;  // The disk's ID when the copy was last exact.
   bool is_exact_ = false;
   std::deque<LogEntry> tail_;
 };

@@ -2,11 +2,6 @@
 
 namespace seamfs::replication {
 
-void encode_version(Version version, wire::Version* output) {
-  output->set_epoch(version.epoch);
-  output->set_sequence(version.sequence);
-}
-
 wire::LogEntry& send_entry(GroupChannels& channels, const Route& route, const LogEntry& entry) {
   const Mutation& mutation = entry.mutation;
   wire::LogEntry& output =

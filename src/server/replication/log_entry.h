@@ -2,6 +2,7 @@
 
 #include "server/replication/group_channels.h"
 #include "server/store/store.h"
+#include "shared/placement/evidence.h"
 #include "shared/protocol/peer.pb.h"
 
 namespace seamfs::replication {
@@ -13,11 +14,6 @@ struct LogEntry {
   Mutation mutation;
   Version previous_chunk_version;  // Of get_affected_chunk().
 };
-
-inline Version decode_version(const wire::Version& version) {
-  return {version.epoch(), version.sequence()};
-}
-void encode_version(Version version, wire::Version* output);
 
 // Queues `entry` on `route`, and returns its header.
 wire::LogEntry& send_entry(GroupChannels& channels, const Route& route, const LogEntry& entry);

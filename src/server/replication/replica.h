@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "server/replication/backup.h"
-#include "server/replication/primary.h"
+#include "server/replication/group_leader.h"
 
 namespace seamfs::replication {
 
@@ -18,12 +18,13 @@ class Replica {
   bool update_view(const wire::Group& group);
   [[nodiscard]] const wire::Group& get_view() const { return view_; }
   [[nodiscard]] const GroupLog& get_log() const { return log_; }
+  void save_commit_point() { log_.save_commit_point(); }
 
   Status handle_request(TargetId sender, const Route& route, const wire::GroupMessage& request,
                         MessagePayload payload);
 
   // These return null if this target does not have the role.
-  [[nodiscard]] Primary* get_primary_role() const { return primary_.get(); }
+  [[nodiscard]] GroupLeader* get_leader_role() const { return leader_.get(); }
   [[nodiscard]] Backup* get_backup_role() const { return backup_.get(); }
 
  private:
@@ -34,7 +35,7 @@ class Replica {
   wire::Group view_;
   std::optional<MemberId> lease_holder_;  // The primary of this lease epoch, once it has attached.
   std::vector<OutstandingLease> old_leases_;
-  std::shared_ptr<Primary> primary_;
+  std::shared_ptr<GroupLeader> leader_;
   std::shared_ptr<Backup> backup_;
 };
 

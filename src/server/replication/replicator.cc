@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "server/replication/group_reporter.h"
 #include "server/replication/replica.h"
 #include "server/replication/resync_scheduler.h"
 #include "shared/common/test_hooks.h"
@@ -21,7 +22,7 @@ class ReplicaTable {
         monitor_(dependencies.runtime, dependencies.network, self,
                  {.send_to_manager = dependencies.send_to_manager,
                   .handle_suspicion = [this](TargetId target) { channels_.disconnect(target); },
-                  .handle_lease_change = [this] { reconcile_primaries(); }}),
+                  .handle_lease_change = [this] { reconcile_leaders(); }}),
         channels_(dependencies.runtime, dependencies.network, dependencies.store, self,
                   {.handle_request = std::bind_front(&ReplicaTable::handle_request, this),
                    .handle_reply = std::bind_front(&ReplicaTable::handle_reply, this),
@@ -35,15 +36,17 @@ class ReplicaTable {
             resync_scheduler_},
         earlier_process_lease_{.expiry = start_time + kBackupLeaseDuration},
         tick_timer_(context_.runtime) {
-    for (const GroupId group : context_.store.list_groups()) get_replica(group);
+    for (const GroupId group : context_.store.list_groups()) {
+      if (context_.map.groups.contains(group)) get_replica(group);
+    }
     schedule_tick();
   }
 
   ReplicationContext& get_context() { return context_; }
 
-  Primary* find_primary(GroupId group) {
+  GroupLeader* find_leader(GroupId group) {
     const auto replica = replicas_.find(group);
-    return replica == replicas_.end() ? nullptr : replica->second.get_primary_role();
+    return replica == replicas_.end() ? nullptr : replica->second.get_leader_role();
   }
 
   void apply_map() {
@@ -67,7 +70,7 @@ class ReplicaTable {
     if (has_stepped_down) {
       for (const auto& [target, description] : peers) monitor_.send_heartbeat(target);
     }
-    reconcile_primaries();
+    reconcile_leaders();
   }
 
   void handle_message(ReceivedMessage message) {
@@ -84,8 +87,8 @@ class ReplicaTable {
     uint64_t serving_count = 0;
     uint64_t inactive_count = 0;
     for (auto& [group, replica] : replicas_) {
-      if (Primary* primary = replica.get_primary_role()) {
-        ++(primary->has_served_recently() ? serving_count : inactive_count);
+      if (GroupLeader* leader = replica.get_leader_role()) {
+        ++(leader->has_served_recently() ? serving_count : inactive_count);
       }
     }
     statistics.set_serving_groups(serving_count);
@@ -108,13 +111,14 @@ class ReplicaTable {
   }
 
   bool can_adopt_version(GroupId group, Version version) {
-    const Primary* primary = find_primary(group);
-    return primary != nullptr && primary->can_adopt_version(version);
+    const GroupLeader* leader = find_leader(group);
+    return leader != nullptr && leader->can_adopt_version(version);
   }
 
   void delete_if_surplus(GroupId group) {
     const wire::Group& view = replicas_.at(group).get_view();
     if (is_holder(view, context_.target) || !context_.map.is_fully_replicated(view)) return;
+    if (has_lost_history(view, replicas_.at(group).get_log().get_state())) return;
     SEAMFS_COVER("replication.group_deleted");
     spdlog::info("target={} deletes its copy of group={}", context_.target, group);
     replicas_.erase(group);
@@ -146,20 +150,20 @@ class ReplicaTable {
       return repairer_.handle_fetch_reply(route, decode_version(reply.fetched_version()),
                                           std::move(payload));
     }
-    Primary* primary = find_primary(route.group);
-    if (primary == nullptr) return {};
-    return primary->handle_reply(sender, route, reply, std::move(payload));
+    GroupLeader* leader = find_leader(route.group);
+    if (leader == nullptr) return {};
+    return leader->handle_reply(sender, route, reply, std::move(payload));
   }
 
   void detach_backups(TargetId target) {
     for (auto& [group, replica] : replicas_) {
-      if (Primary* primary = replica.get_primary_role()) primary->detach_backup(target);
+      if (GroupLeader* leader = replica.get_leader_role()) leader->detach_backup(target);
     }
   }
 
-  void reconcile_primaries() {
+  void reconcile_leaders() {
     for (auto& [group, replica] : replicas_) {
-      if (Primary* primary = replica.get_primary_role()) primary->reconcile();
+      if (GroupLeader* leader = replica.get_leader_role()) leader->reconcile();
     }
   }
 
@@ -177,11 +181,13 @@ class ReplicaTable {
     monitor_.advance_time(elapsed, disk_stall_duration_ > kDiskStallTimeout);
     channels_.advance_time(elapsed);
     repairer_.retry_fetches();
-    reconcile_primaries();
+    reconcile_leaders();
     for (auto& [group, replica] : replicas_) {
-      if (Primary* primary = replica.get_primary_role()) primary->announce_commit();
+      if (GroupLeader* leader = replica.get_leader_role()) leader->announce_commit();
       if (Backup* backup = replica.get_backup_role()) backup->check_space();
+      replica.save_commit_point();
     }
+    reporter_.send_report_if_due(replicas_);
   }
 
   AcceptedConnections accepted_connections_;
@@ -190,6 +196,7 @@ class ReplicaTable {
   ChunkRepairer repairer_;
   ResyncScheduler resync_scheduler_;
   ReplicationContext context_;
+  GroupReporter reporter_{context_};
   const OutstandingLease earlier_process_lease_;
   std::map<GroupId, Replica> replicas_;
   Duration disk_stall_duration_{};
@@ -227,21 +234,21 @@ class ReplicatorImplementation final : public Replicator {
   }
 
   bool is_serving(GroupId group) override {
-    Primary* primary = table_ ? table_->find_primary(group) : nullptr;
-    return primary != nullptr && primary->is_serving();
+    GroupLeader* leader = table_ ? table_->find_leader(group) : nullptr;
+    return leader != nullptr && leader->is_serving();
   }
 
   void submit(Mutation mutation, Callback<void> callback) override {
-    Primary& primary = get_primary_role(mutation.group);
-    primary.submit(std::move(mutation), std::move(callback));
+    GroupLeader& leader = get_leader_role(mutation.group);
+    leader.submit(std::move(mutation), std::move(callback));
   }
 
   void wait_for_commit(GroupId group, Callback<void> callback) override {
-    get_primary_role(group).wait_for_commit(std::move(callback));
+    get_leader_role(group).wait_for_commit(std::move(callback));
   }
 
   void read(ChunkId chunk, ByteRange range, Callback<ChunkData> callback) override {
-    get_primary_role(chunk.group).read(chunk, range, 0, std::move(callback));
+    get_leader_role(chunk.group).read(chunk, range, 0, std::move(callback));
   }
 
   void collect_statistics(wire::TargetStatistics& statistics) const override {
@@ -249,10 +256,10 @@ class ReplicatorImplementation final : public Replicator {
   }
 
  private:
-  Primary& get_primary_role(GroupId group) {
-    Primary* primary = table_ ? table_->find_primary(group) : nullptr;
-    SEAMFS_CHECK(primary != nullptr, "this target is not the primary of group={}", group);
-    return *primary;
+  GroupLeader& get_leader_role(GroupId group) {
+    GroupLeader* leader = table_ ? table_->find_leader(group) : nullptr;
+    SEAMFS_CHECK(leader != nullptr, "this target is not the primary of group={}", group);
+    return *leader;
   }
 
   const Dependencies dependencies_;

@@ -120,6 +120,7 @@ void Resync::read_chunk(ChunkId chunk) {
 
 void Resync::send_copy(ChunkId chunk, const Result<ChunkData>& data) {
   const ChunkRead read = std::move(reads_.extract(chunk).mapped());
+  if (data || context_.map.is_deleted(chunk.inode)) unrepaired_chunks_.erase(chunk);
   if (context_.map.is_deleted(chunk.inode)) {
     finish_step();
   } else if (!data) {
@@ -148,7 +149,7 @@ void Resync::repair_chunk(ChunkId chunk) {
   context_.repairer.repair_chunk(chunk, [weak = weak_from_this(), chunk](const Status& status) {
     const auto resync = weak.lock();
     if (!resync) return;
-    resync->has_failed_repair_ |= !status;
+    if (!status) resync->unrepaired_chunks_.insert(chunk);
     resync->chunks_in_repair_.erase(chunk);
     resync->add_pending_chunk(chunk);
   });

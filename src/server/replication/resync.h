@@ -28,8 +28,10 @@ class Resync : public std::enable_shared_from_this<Resync> {
   [[nodiscard]] size_t get_running_step_count() const;
   [[nodiscard]] size_t get_pending_chunk_count() const;
   [[nodiscard]] bool is_urgent() const { return is_urgent_; }
-  // True once a chunk could be neither read nor repaired.
-  [[nodiscard]] bool has_failed_repair() const { return has_failed_repair_; }
+  // The chunks that could be neither read nor repaired so far.
+  [[nodiscard]] const std::set<ChunkId>& get_unrepaired_chunks() const {
+    return unrepaired_chunks_;
+  }
 
  private:
   // A read of a chunk that will be copied. Writes to the chunk follow the copy.
@@ -55,10 +57,10 @@ class Resync : public std::enable_shared_from_this<Resync> {
   std::set<ChunkId> pending_chunks_;
   std::map<ChunkId, ChunkRead> reads_;
   std::set<ChunkId> chunks_in_repair_;
+  std::set<ChunkId> unrepaired_chunks_;
   std::deque<TimePoint> copy_send_times_;  // Of the copies that are not yet durable.
   bool is_urgent_ = false;
   bool is_backup_full_ = false;
-  bool has_failed_repair_ = false;
 };
 
 }  // namespace seamfs::replication

@@ -1,6 +1,7 @@
 #include "server/service/read_service.h"
 
 #include "server/service/extent_listing.h"
+#include "server/service/lost_ranges.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::server {
@@ -241,6 +242,14 @@ void ReadService::finish_store_read(Read& read, Version version, ExtentList exte
   wire::DataResponse response;
   wire::ReadReply& reply = *response.mutable_read();
   const bool is_read_ahead = has_mode(request, wire::ReadRequest::READ_AHEAD);
+  if (!is_read_ahead) {
+    const Status status =
+        check_read_for_loss(group_.server.map, get_chunk(request), get_range(request), extents);
+    if (!status) {
+      request.fail(status.error());
+      return erase(read);
+    }
+  }
   // A lease promises that the bytes are current, and a flush may have passed this read.
   if (needs_lease(request) && group_.can_serve() &&
       (has_version(group_.server.store, get_chunk(request), version) ||
@@ -261,6 +270,13 @@ void ReadService::finish_store_read(Read& read, Version version, ExtentList exte
 
 void ReadService::start_listing(Read& read) {
   const Request& request = read.request;
+  // SEEK_DATA and SEEK_HOLE use coherent lists, and their callers take holes for zeros.
+  const Status loss = check_offset_for_loss(group_.server.map, group_.id, request.get_inode(),
+                                            get_range(request).begin);
+  if (!loss && request.message.list_extents().is_coherent()) {
+    request.fail(loss.error());
+    return erase(read);
+  }
   wire::DataResponse response;
   *response.mutable_extent_list() = list_extents(
       group_.server.store, group_.id, request.get_inode(), request.message.list_extents());

@@ -82,6 +82,10 @@ void SizeService::answer_after_commit(Request request) {
   reply.set_revision(server_.map.revision);
   reply.set_thaw_revision(server_.get_thaw_revision(inode));
   for (const GroupId group : pending->request.message.size().groups()) {
+    if (const uint64_t lost_end = server_.map.get_lost_end(group, inode); lost_end > 0) {
+      reply.set_has_accepted_loss(true);
+      if (lost_end == kMaxFileBytes) reply.set_is_lower_bound(true);
+    }
     const FileState state = server_.store.get_file_state(group, inode);
     reply.set_stored_bytes(std::min(reply.stored_bytes() + state.stored_bytes, kMaxFileBytes));
     if (state.get_size() <= reply.size() &&

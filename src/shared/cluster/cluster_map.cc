@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
 
 namespace seamfs {
@@ -26,6 +27,7 @@ void ClusterMap::apply_update(const wire::MapUpdate& update) {
       truncations[truncation.inode()] = truncation;
     }
   }
+  for (const auto& limit : update.loss_limits()) loss_limits[limit.inode()] = limit;
   for (const auto& inodes : update.deleted_inodes()) deleted_inodes.insert(decode_range(inodes));
 }
 
@@ -43,10 +45,19 @@ wire::MapUpdate ClusterMap::make_snapshot() const {
   snapshot.set_thaw_revision(thaw_revision);
   for (const auto& [id, session] : sessions) *snapshot.add_sessions() = session;
   for (const auto& [inode, truncation] : truncations) *snapshot.add_truncations() = truncation;
+  for (const auto& [inode, limit] : loss_limits) *snapshot.add_loss_limits() = limit;
   for (const ByteRange inodes : deleted_inodes.list_ranges()) {
     encode_range(inodes, snapshot.add_deleted_inodes());
   }
   return snapshot;
+}
+
+uint64_t ClusterMap::get_lost_end(GroupId group, InodeId inode) const {
+  const wire::AcceptedLoss& loss = groups.at(group).loss();
+  if (inode > loss.last_inode() || loss.revision() == 0 || !SEAMFS_RULE("R8")) return 0;
+  const auto limit = loss_limits.find(inode);
+  const bool is_limited = limit != loss_limits.end() && limit->second.revision() > loss.revision();
+  return is_limited ? limit->second.end() : kMaxFileBytes;
 }
 
 bool ClusterMap::is_running(const wire::Member& member) const {

@@ -17,6 +17,7 @@ struct ClusterMap {
   std::map<SessionId, wire::Session> sessions;
   std::map<InodeId, wire::Truncation> truncations;
   RangeSet deleted_inodes;
+  std::map<InodeId, wire::LossLimit> loss_limits;
 
   void apply_update(const wire::MapUpdate& update);
   // Returns the targets and groups.
@@ -26,6 +27,8 @@ struct ClusterMap {
   [[nodiscard]] bool is_deleted(InodeId inode) const {
     return deleted_inodes.contains_value(inode);
   }
+  // Returns the offset below which the file's holes in `group` may be lost bytes (R8).
+  [[nodiscard]] uint64_t get_lost_end(GroupId group, InodeId inode) const;
   // True if the member's target is up and has not restarted since.
   [[nodiscard]] bool is_running(const wire::Member& member) const;
   // True if the group has a primary and running in-sync members on kReplicaCount servers.

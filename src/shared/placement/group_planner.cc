@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "shared/placement/membership.h"
+#include "shared/placement/evidence.h"
 #include "shared/placement/target_planner.h"
 
 namespace seamfs {
@@ -26,13 +26,16 @@ void set_primary(const ClusterMap& map, TargetId target, Revision revision, wire
 // Prefers a member that has not restarted, because it can recover alone (R4).
 std::optional<TargetId> elect_primary(const ClusterMap& map, const wire::Group& group,
                                       PrimaryCounts& primary_counts) {
+  if (group.has_conflict()) return std::nullopt;
   std::vector<TargetId> candidates;
   std::vector<TargetId> restarted;
   for (const wire::Member& member : group.in_sync()) {
-    if (!map.targets.at(member.target()).is_up()) continue;
+    if (!map.targets.at(member.target()).is_up() || !has_same_disk(map, member)) continue;
     (map.is_running(member) ? candidates : restarted).push_back(member.target());
   }
-  if (candidates.empty() && count_servers(restarted) >= kMinInSyncCount) candidates = restarted;
+  if (candidates.empty() && count_servers(restarted) >= get_witness_quorum(group)) {
+    candidates = restarted;
+  }
   if (candidates.empty()) return std::nullopt;
   return std::ranges::min(candidates, {}, [&](TargetId target) {
     return std::tuple(target != group.targets(0), !is_assigned(group, target),
@@ -67,9 +70,21 @@ wire::Group make_empty_group(const ClusterMap& map, GroupId id, const Targets& t
   wire::Group group;
   group.set_id(id);
   for (const TargetId target : targets) {
-    encode_member({target, map.targets.at(target).incarnation()}, group.add_in_sync());
+    wire::Member& member = *group.add_in_sync();
+    encode_member({target, map.targets.at(target).incarnation()}, &member);
+    member.set_disk_id(map.targets.at(target).disk_id());
   }
   return group;
+}
+
+// Returns nothing for a new member whose target has restarted, perhaps with another disk.
+std::optional<uint64_t> find_disk_id(const ClusterMap& map, const wire::Group& group,
+                                     MemberId member) {
+  const auto known = std::ranges::find(group.in_sync(), member, decode_member);
+  if (known != group.in_sync().end()) return known->disk_id();
+  const wire::Target& target = map.targets.at(member.target);
+  if (target.incarnation() != member.incarnation) return std::nullopt;
+  return target.disk_id();
 }
 
 bool are_valid_members(const wire::Group& group, const wire::InSyncRequest& request) {
@@ -120,6 +135,13 @@ std::optional<wire::Group> apply_in_sync_request(const ClusterMap& map, TargetId
     set_primary(map, request.successor().target(), revision, group);
   }
   *group.mutable_in_sync() = request.members();
+  for (wire::Member& member : *group.mutable_in_sync()) {
+    const auto disk_id = find_disk_id(map, found->second, decode_member(member));
+    if (!disk_id) return std::nullopt;
+    member.set_disk_id(*disk_id);
+  }
+  raise_committed_version(group, decode_version(request.committed_version()));
+  if (request.has_gap()) add_history_gap(group, request.gap());
   group.set_epoch(revision);
   return group;
 }

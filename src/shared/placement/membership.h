@@ -36,6 +36,10 @@ inline size_t count_servers(const std::ranges::range auto& targets) {
   return servers.size();
 }
 
+inline size_t count_servers(const MemberSet& members) {
+  return count_servers(members | std::views::transform(&MemberId::target));
+}
+
 inline MemberId get_primary(const wire::Group& group) {
   return {group.primary(), group.primary_incarnation()};
 }

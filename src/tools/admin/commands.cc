@@ -5,7 +5,9 @@
 #include <thread>
 
 #include "tools/admin/admin_connection.h"
+#include "tools/admin/affected_files.h"
 #include "tools/admin/health.h"
+#include "tools/admin/loss_report.h"
 #include "tools/admin/status_report.h"
 
 namespace seamfs {
@@ -31,10 +33,12 @@ Result<int> print_status(AdminConnection& admin, const Arguments& arguments) {
   }
   SEAMFS_RETURN_IF_ERROR(status);
   for (const std::string& warning : admin.list_manager_warnings()) status->add_warnings(warning);
+  const AffectedFiles files = find_affected_files(arguments.cluster_file, *status);
+  status->mutable_affected_files()->Assign(files.paths.begin(), files.paths.end());
+  status->set_has_more_affected_files(!files.is_complete);
   fmt::print("{}",
              arguments.prints_json ? format_status_json(*status) : format_status_text(*status));
-  const Health health = assess_health(*status);
-  return health.is_serving && health.is_fully_replicated ? 0 : 1;
+  return assess_health(*status).needs_attention() ? 1 : 0;
 }
 
 Result<int> print_rates(AdminConnection& admin, const Arguments& arguments) {
@@ -123,8 +127,8 @@ void add_admin_commands(CLI::App& app) {
     return command;
   };
 
-  add_command("status", "CLUSTER_FILE", "Show health; exit status 0 only if fully replicated",
-              print_status)
+  add_command("status", "CLUSTER_FILE",
+              "Show health; exit status 0 only if nothing needs attention", print_status)
       ->add_flag("--json", arguments->prints_json);
 
   CLI::App* top = add_command("top", "CLUSTER_FILE", "Show live rates and latency", print_rates);
@@ -146,6 +150,9 @@ void add_admin_commands(CLI::App& app) {
   add_command("remove-server", "ADMIN_FILE", "Rebuild a stopped server's data now", remove_server)
       ->add_option("SERVER_ID", arguments->server)
       ->required();
+  add_command("accept-loss", "ADMIN_FILE",
+              "Give up the disks that `seamfs status` names as missing",
+              [](AdminConnection& admin, const Arguments&) { return run_accept_loss(admin); });
   add_command("scrub", "ADMIN_FILE", "Start to verify and repair all stored data", start_scrub);
 }
 

@@ -4,6 +4,7 @@
 
 #include "shared/cluster/cluster_map.h"
 #include "shared/cluster/statistics.h"
+#include "tools/admin/loss_report.h"
 
 namespace seamfs {
 namespace {
@@ -45,7 +46,7 @@ void assess_disk(const DiskHealth& disk, const std::string& name, Health& health
         name, statistics.damaged_segments()));
   }
   if (statistics.corrupt_chunks_total() > 0) {
-    health.warnings.push_back(fmt::format(
+    health.notes.push_back(fmt::format(
         "{} found {} corrupt chunks and repaired {}. Check its disk, and run `seamfs scrub`.", name,
         statistics.corrupt_chunks_total(), statistics.repaired_chunks_total()));
   }
@@ -124,10 +125,11 @@ Health assess_health(const wire::ClusterStatus& status) {
   health.is_serving = !map.groups.empty() && inactive_count == 0;
   health.is_fully_replicated =
       !map.groups.empty() && health.degraded_group_count == 0 && damaged_segment_count == 0;
-  if (inactive_count > 0) {
+  assess_losses(status, health);
+  if (inactive_count > 0 && status.waiting_groups().empty()) {
     health.problems.push_back(fmt::format(
         "{} groups do not serve, so reads and writes wait. They recover once two of their "
-        "servers run: start the servers that are down.",
+        "servers run with their disks: start the servers that are down.",
         inactive_count));
   }
   if (health.degraded_group_count > 0) {

@@ -40,6 +40,11 @@ struct Health {
   std::map<ServerId, ServerHealth> servers;
   std::vector<std::string> problems;  // Each says what is wrong and what to do.
   std::vector<std::string> warnings;  // The same, for conditions that do not affect service yet.
+  std::vector<std::string> notes;     // Past events that need no action.
+
+  [[nodiscard]] bool needs_attention() const {
+    return !is_serving || !is_fully_replicated || !problems.empty() || !warnings.empty();
+  }
 };
 
 Health assess_health(const wire::ClusterStatus& status);

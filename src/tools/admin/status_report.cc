@@ -25,14 +25,27 @@ Json convert_statistics(const google::protobuf::Message& statistics) {
   return json;
 }
 
+std::string format_affected_files(const wire::ClusterStatus& status) {
+  constexpr int kMaxLineCount = 20;
+  std::string text;
+  for (int index = 0; index < std::min(status.affected_files_size(), kMaxLineCount); ++index) {
+    text += fmt::format("Affected file: {:?}\n", status.affected_files(index));
+  }
+  if (status.affected_files_size() > kMaxLineCount || status.has_more_affected_files()) {
+    text += "The list of affected files is incomplete; --json shows up to 1000.\n";
+  }
+  return text;
+}
+
 std::string format_summary(const wire::ClusterStatus& status, const Health& health) {
   std::string text = fmt::format(
       "{}: {} of {} groups fully replicated, {} moving; {} clients; manager-{} leads\n",
-      health.problems.empty() ? "Healthy" : (health.is_serving ? "Degraded" : "Unavailable"),
+      !health.needs_attention() ? "Healthy" : (health.is_serving ? "Degraded" : "Unavailable"),
       health.group_count - health.degraded_group_count, health.group_count,
       health.moving_group_count, status.manager_statistics().sessions(), status.leader_index());
   for (const auto& problem : health.problems) text += fmt::format("Problem: {}\n", problem);
   for (const auto& warning : health.warnings) text += fmt::format("Warning: {}\n", warning);
+  for (const auto& note : health.notes) text += fmt::format("Note: {}\n", note);
   return text;
 }
 
@@ -105,7 +118,7 @@ std::string get_session_state(const wire::Session& session) {
 
 std::string format_status_text(const wire::ClusterStatus& status) {
   const Health health = assess_health(status);
-  std::string text = format_summary(status, health);
+  std::string text = format_summary(status, health) + format_affected_files(status);
   if (const auto& manager = status.manager_statistics(); manager.backup_copies() != 0) {
     text += fmt::format("Metadata backup: {} s old, on {} servers\n", manager.backup_age_seconds(),
                         manager.backup_copies());
@@ -144,6 +157,10 @@ std::string format_status_json(const wire::ClusterStatus& status) {
                     {"moving_groups", health.moving_group_count},
                     {"problems", health.problems},
                     {"warnings", health.warnings},
+                    {"notes", health.notes},
+                    {"waiting_groups", status.waiting_groups_size()},
+                    {"affected_files", status.affected_files()},
+                    {"has_more_affected_files", status.has_more_affected_files()},
                     {"revision", status.map().revision()},
                     {"leading_manager", status.leader_index()},
                     {"manager_statistics", convert_statistics(status.manager_statistics())},

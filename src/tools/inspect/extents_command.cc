@@ -36,8 +36,12 @@ class ExtentPrinter {
   ExtentPrinter(const InspectedFile& file, const ExtentsArguments& arguments)
       : client_(*file.client), is_json_(arguments.file.is_json), is_summary_(arguments.is_summary) {
     if (is_json_) {
-      fmt::print("{{\"size\":{},\"extents\":[", file.size);
-    } else if (!is_summary_) {
+      fmt::print(R"({{"size":{},"has_accepted_loss":{},"extents":[)", file.size,
+                 file.has_accepted_loss);
+      return;
+    }
+    if (file.has_accepted_loss) fmt::print("{}\n", kAcceptedLossNotice);
+    if (!is_summary_) {
       fmt::print(kExtentFormat, "OFFSET", "LENGTH", "SESSION", "NODE");
     }
   }

@@ -17,9 +17,10 @@ struct HolesArguments {
   size_t max_list_length = 20;
 };
 
-void print_json(const SurveyLayout& layout, const SurveyReport& report) {
+void print_json(const SurveyLayout& layout, const SurveyReport& report, bool has_accepted_loss) {
   using Json = nlohmann::ordered_json;
   Json output = {{"is_complete", report.is_complete},
+                 {"has_accepted_loss", has_accepted_loss},
                  {"record_count", layout.record_count},
                  {"missing_record_count", report.missing_record_count},
                  {"partial_record_count", report.partial_record_count},
@@ -89,8 +90,15 @@ Result<int> run_holes(const HolesArguments& arguments) {
     for (const auto& entry : page) audit.add_extent(decode_range(entry.range()));
     return Status{};
   }));
-  const SurveyReport report = audit.finish();
-  (arguments.file.is_json ? print_json : print_text)(layout, report);
+  SurveyReport report = audit.finish();
+  // After a loss, the size does not tell how many records the file had.
+  if (file->has_accepted_loss && arguments.layout.record_count == 0) report.is_complete = false;
+  if (arguments.file.is_json) {
+    print_json(layout, report, file->has_accepted_loss);
+  } else {
+    if (file->has_accepted_loss) fmt::print("{}\n", kAcceptedLossNotice);
+    print_text(layout, report);
+  }
   return report.is_complete ? 0 : kIncompleteExitStatus;
 }
 

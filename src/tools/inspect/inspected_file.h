@@ -5,6 +5,9 @@
 
 namespace seamfs {
 
+inline constexpr const char* kAcceptedLossNotice =
+    "ACCEPTED LOSS: the holes and the end of this file may be lost data, and read as EIO";
+
 // The arguments that all inspection commands share.
 struct InspectionArguments {
   std::filesystem::path cluster_file;
@@ -28,6 +31,7 @@ struct InspectedFile {
   std::unique_ptr<BlockingClient> client;
   HandleId handle = 0;
   uint64_t size = 0;  // When it was opened.
+  bool has_accepted_loss = false;
 };
 
 }  // namespace seamfs

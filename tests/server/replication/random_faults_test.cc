@@ -30,7 +30,7 @@ class RandomFaultRun {
           random_.draw_duration(0ms, random_.choose_value({5ms, 300ms, 2000ms})));
     }
     heal_faults();
-    if (!run_until_converged() && has_bit_rot_) erase_corrupt_disk();
+    if (!run_until_converged() && has_bit_rot_) give_up_corrupt_copies();
     ASSERT_TRUE(run_until_converged()) << cluster_.get_map().make_snapshot().DebugString();
     cluster_.simulation.run_for(has_bit_rot_ ? 5s : 0s);
     is_stopped_ = true;
@@ -192,15 +192,13 @@ class RandomFaultRun {
   }
 
   // An in-sync set of two restarted servers waits for the operator if the newer copy is corrupt.
-  void erase_corrupt_disk() {
-    for (const auto& [id, group] : cluster_.get_map().groups) {
+  void give_up_corrupt_copies() {
+    for (const auto& [id, group] : ClusterMap(cluster_.get_map()).groups) {
       if (cluster_.get_map().is_fully_replicated(group)) continue;
       EXPECT_EQ(group.in_sync_size(), 2) << "group=" << id;
       EXPECT_EQ(group.primary(), 0) << "group=" << id;
+      EXPECT_TRUE(cluster_.accept_complete_copy(id)) << "group=" << id;
     }
-    cluster_.stop_server(0);
-    cluster_.get_server(0).disk.restore_image({});
-    cluster_.start_server(0);
   }
 
   void stop_all_servers() {

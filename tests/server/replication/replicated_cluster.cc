@@ -5,7 +5,7 @@
 #include <cstring>
 
 #include "shared/placement/group_planner.h"
-#include "shared/placement/membership.h"
+#include "shared/placement/loss_planner.h"
 
 namespace seamfs {
 namespace {
@@ -104,11 +104,30 @@ void ReplicatedCluster::change_map(const std::function<void(ClusterMap&)>& chang
   for (ServerId server = 0; server < servers_.size(); ++server) push_map(server);
 }
 
+bool ReplicatedCluster::accept_complete_copy(GroupId group) {
+  CopyTable copies;
+  for (ServerId server = 0; server < servers_.size(); ++server) {
+    for (const auto& copy : servers_[server].group_report.copies()) {
+      if (copy.group() == group) copies[server] = decode_copy_state(copy.state());
+    }
+  }
+  const auto waiting = assess_group(map_, map_.groups.at(group), copies);
+  if (!waiting || !waiting->is_best_complete()) return false;
+  change_map([&](ClusterMap& map) {
+    map.groups[group] = accept_group_loss(map, *waiting, copies, 0, map.revision);
+  });
+  return true;
+}
+
 void ReplicatedCluster::handle_manager_request(ServerId sender,
                                                const wire::ManagerRequest& request) {
   if (request.has_in_sync()) {
     const auto group = apply_in_sync_request(map_, sender, request.in_sync(), map_.revision + 1);
     if (group) change_map([&](ClusterMap& map) { map.groups[group->id()] = *group; });
+    return;
+  }
+  if (request.has_group_report()) {
+    servers_[sender].group_report = request.group_report();
     return;
   }
   const MemberId suspect = decode_member(request.failure_report().suspect());
@@ -142,6 +161,7 @@ void ReplicatedCluster::check_server(ServerId id) {
       entry.set_address(get_name(id));
       entry.set_host(get_name(id));
       entry.set_incarnation(map.revision);
+      entry.set_disk_id(server.disk.get_disk_id());
       entry.set_is_up(true);
       entry.set_is_out(false);
     });

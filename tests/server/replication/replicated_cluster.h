@@ -46,6 +46,7 @@ class ReplicatedCluster {
     Duration last_contact_time{};
     Duration last_up_time{};
     std::map<ServerId, Duration> report_times;  // By the reporter.
+    wire::GroupReport group_report;
   };
 
   explicit ReplicatedCluster(const Options& options);
@@ -55,6 +56,8 @@ class ReplicatedCluster {
   void set_paused(ServerId server, bool is_paused);
   // Applies `change` and the planner's reaction as one revision.
   void change_map(const std::function<void(ClusterMap&)>& change);
+  // As `seamfs accept-loss`. Returns false unless the group waits and no loss would be recorded.
+  bool accept_complete_copy(GroupId group);
 
   // Returns the running servers whose is_serving() is true.
   std::vector<ServerId> list_serving(GroupId group);

@@ -3,6 +3,8 @@ add_executable(seamfs_simulator main.cc)
 target_link_libraries(seamfs_simulator PRIVATE seamfs_simulation)
 
 add_test(NAME simulator.fixed_seeds COMMAND seamfs_simulator --seeds 1..500 --jobs 2)
+add_test(NAME simulator.beyond_fault_model
+         COMMAND seamfs_simulator --mode beyond --seeds 1..300 --jobs 2)
 add_test(NAME simulator.seeds_that_failed
          COMMAND seamfs_simulator --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/failed_seeds.txt --jobs 2)
 add_test(NAME simulator.absent_managers
@@ -26,5 +28,10 @@ if(NOT SEAMFS_SANITIZERS)
     add_test(NAME simulator.fails_without_${CMAKE_MATCH_1}
              COMMAND seamfs_simulator --disable-rule ${CMAKE_MATCH_1} --expect-failure
                      --seeds 1..30000 --jobs 2 ${fault_arguments})
+  endforeach()
+  foreach(rule R6.identity R6.version R7 R8)
+    add_test(NAME simulator.fails_without_${rule}
+             COMMAND seamfs_simulator --mode beyond --disable-rule ${rule} --expect-failure
+                     --seeds 1..30000 --jobs 2 --faults none)
   endforeach()
 endif()

@@ -1,6 +1,8 @@
 #include "simulation/runner/fault_injector.h"
 
 #include "shared/common/test_hooks.h"
+#include "shared/placement/membership.h"
+#include "simulation/cluster/cluster_operator.h"
 #include "simulation/model/checker.h"
 
 namespace seamfs::simulation {
@@ -21,13 +23,13 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::list_fault_kinds() {
       {"fault.client_eviction", &FaultInjector::inject_client_eviction},
       {"fault.connection_reset", &FaultInjector::inject_connection_reset},
       {"fault.slow_network", &FaultInjector::inject_slow_network},
-      {"fault.old_disk", &FaultInjector::inject_old_disk},
-      {"fault.empty_disk", &FaultInjector::inject_empty_disk},
-      {"fault.bit_rot", &FaultInjector::inject_bit_rot},
+      {"fault.old_disk", &FaultInjector::inject_old_disk, /*damages_data=*/true},
+      {"fault.empty_disk", &FaultInjector::inject_empty_disk, /*damages_data=*/true},
+      {"fault.bit_rot", &FaultInjector::inject_bit_rot, /*damages_data=*/true},
       {"fault.failed_disk", &FaultInjector::inject_failed_disk},
       {"fault.hung_disk", &FaultInjector::inject_hung_disk},
       {"fault.full_disk", &FaultInjector::inject_full_disk},
-      {"fault.disk_loss", &FaultInjector::inject_disk_loss},
+      {"fault.disk_loss", &FaultInjector::inject_disk_loss, /*damages_data=*/true},
       {"fault.disk_addition", &FaultInjector::inject_disk_addition},
       {"fault.crash_loop", &FaultInjector::inject_crash_loop},
       {"fault.manager_crash", &FaultInjector::inject_manager_crash},
@@ -62,6 +64,8 @@ void FaultInjector::start_faults(std::string_view name_filter) {
   std::vector<FaultKind> candidates;
   std::ranges::copy_if(list_fault_kinds(), std::back_inserter(candidates),
                        [&](const FaultKind& kind) { return kind.name.contains(name_filter); });
+  std::erase_if(candidates,
+                [this](const FaultKind& kind) { return kind.damages_data && !may_damage_data_; });
   if (candidates.empty() || random_.draw_boolean(0.03)) return;
   // A few kinds per run reach deeper states than an even mix of all.
   for (int count = random_.choose_value({1, 2, 3, 3, 5, 8, 20}); count > 0; --count) {
@@ -135,22 +139,20 @@ void FaultInjector::restart_server(size_t index) {
   cluster_.start_server(index);
 }
 
-void FaultInjector::replace_blocking_disk() {
-  if (!has_bit_rot_) return;
-  const ClusterMap& map = cluster_.get_map();
-  const auto is_running = [&](const wire::Member& member) { return map.is_running(member); };
-  const auto is_blocked = [&](const auto& entry) {
-    const wire::Group& group = entry.second;
-    return get_server_id(group.primary()) == *damaged_server_ && group.in_sync_size() == 2 &&
-           std::ranges::none_of(group.in_sync(), is_running);
-  };
-  if (std::ranges::none_of(map.groups, is_blocked)) return;
-  SEAMFS_COVER("fault.operator_emptied_disk");
-  cluster_.stop_server(*damaged_server_);
-  for (uint32_t index = 0; index < cluster_.get_disk_count(*damaged_server_); ++index) {
-    cluster_.get_disk(make_target_id(*damaged_server_, index)).restore_image({});
+void FaultInjector::give_up_damaged_copies() {
+  ClusterOperator administrator(cluster_);
+  for (const wire::WaitingGroup& group : administrator.list_waiting_groups()) {
+    const auto is_damaged = [this](const wire::WaitingGroup::Disk& disk) {
+      return damaged_server_ == get_server_id(disk.target());
+    };
+    const auto& members = cluster_.get_map().groups.at(group.group()).in_sync();
+    if (!group.is_best_complete() || !std::ranges::all_of(group.disks(), is_damaged) ||
+        count_servers(members | std::views::transform(&wire::Member::target)) != 2) {
+      return;
+    }
   }
-  restart_server(*damaged_server_);
+  SEAMFS_COVER("fault.operator_gave_up_copy");
+  administrator.accept_loss();
 }
 
 void FaultInjector::restart_manager(size_t index) {

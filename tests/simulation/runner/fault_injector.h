@@ -23,9 +23,15 @@ class FaultInjector {
   void end_faults();
   // Disables one server, one manager or both until end_faults(). Requires full replication.
   void inject_lasting_faults();
-  // Acts as the operator in the one case that needs one (docs/replication.md, Limits): both
-  // members of an in-sync set of two have restarted, and the newer copy has a corrupt chunk.
-  void replace_blocking_disk();
+  // Acts as the operator in the one case that needs one (docs/replication.md, Limits): the in-sync
+  // set has two servers, both have restarted, and one is the damaged one. No loss is recorded.
+  void give_up_damaged_copies();
+  // A DiskSwapper stops servers and damages their data, so this object damages none.
+  void allow_disk_swaps() {
+    may_damage_data_ = false;
+    has_data_path_faults_ = true;
+    record_fault();
+  }
   // Stops every process at once, and restarts all but the clients and `missing_server`.
   void restart_cluster(std::optional<size_t> missing_server);
   // Restarts the managers on `contents`, and returns the contents that it replaced.
@@ -37,6 +43,7 @@ class FaultInjector {
   struct FaultKind {
     std::string_view name;
     void (FaultInjector::*inject)();
+    bool damages_data = false;
   };
   static const std::vector<FaultKind>& list_fault_kinds();
 
@@ -128,6 +135,7 @@ class FaultInjector {
   MessageFilter trigger_;  // The next message that it matches causes a fault.
   bool has_ended_ = false;
   bool has_data_path_faults_ = false;
+  bool may_damage_data_ = true;
   bool are_faults_lasting_ = false;
   std::optional<size_t> damaged_server_;
   bool has_bit_rot_ = false;  // It may be latent, so no other server is damaged afterwards.

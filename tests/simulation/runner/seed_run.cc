@@ -5,6 +5,8 @@
 
 #include "shared/common/test_hooks.h"
 #include "simulation/model/checker.h"
+#include "simulation/runner/disk_destruction.h"
+#include "simulation/runner/disk_swapper.h"
 #include "simulation/runner/fault_injector.h"
 #include "simulation/runner/replica_checker.h"
 
@@ -96,11 +98,14 @@ std::string describe_map(const ClusterMap& map) {
 // The phases of one run.
 class Scenario {
  public:
-  Scenario(SimulatedCluster& cluster, const WorkloadOptions& workload_options)
+  Scenario(SimulatedCluster& cluster, const WorkloadOptions& workload_options,
+           bool is_beyond_fault_model)
       : cluster_(cluster),
         random_(cluster.get_random()),
         workload_(cluster, workload_options),
-        faults_(cluster, workload_) {}
+        faults_(cluster, workload_) {
+    if (is_beyond_fault_model) disk_swapper_.emplace(cluster);
+  }
 
   Status run_and_check(std::string_view fault_filter) {
     const Status progress = run_phases(fault_filter);
@@ -136,20 +141,30 @@ class Scenario {
     SEAMFS_RETURN_IF_ERROR(check_no_blocking_read());
     SEAMFS_RETURN_IF_ERROR(check_replicas(cluster_));
 
+    if (disk_swapper_ && random_.draw_boolean(0.4)) {
+      return check_disk_destruction(cluster_, cluster_.get_options().client_count + 1);
+    }
     if (!has_final_faults || random_.draw_boolean(0.85)) return {};
     return random_.draw_boolean(0.15) ? read_with_old_metadata(std::move(old_metadata))
                                       : read_after_power_loss();
   }
 
   void run_with_faults(std::string_view fault_filter) {
+    if (disk_swapper_) faults_.allow_disk_swaps();
     faults_.start_faults(fault_filter);
+    if (disk_swapper_) {
+      disk_swapper_->start_swaps(workload_.get_options().duration /
+                                 random_.choose_value({2, 4, 8}));
+    }
     cluster_.run_for(workload_.get_options().duration);
+    if (disk_swapper_) disk_swapper_->stop_swaps();
     faults_.stop_injection();
     if (random_.draw_boolean(0.7)) {
       while (faults_.has_active_faults()) cluster_.run_for(100ms);
     }
     faults_.end_faults();
     cluster_.run_for(random_.choose_value<Duration>({0s, 1s}));
+    if (disk_swapper_) disk_swapper_->return_missing_disks();
   }
 
   Status check_no_blocking_read() {
@@ -166,7 +181,7 @@ class Scenario {
 
   Status wait_for_full_replication() {
     if (cluster_.wait_for_full_replication(kRecoveryTimeout)) return {};
-    faults_.replace_blocking_disk();
+    faults_.give_up_damaged_copies();
     if (cluster_.wait_for_full_replication(kRecoveryTimeout)) return {};
     return make_violation("no full replication after the faults{}",
                           describe_map(cluster_.get_map()));
@@ -190,6 +205,7 @@ class Scenario {
   Random& random_;
   Workload workload_;
   FaultInjector faults_;
+  std::optional<DiskSwapper> disk_swapper_;  // Only beyond the fault model.
 };
 
 }  // namespace
@@ -203,7 +219,7 @@ RunResult run_seed(uint64_t seed, const RunOptions& options) {
   cluster.print_trace("CONFIG servers={} clients={} groups={} session_timeout={} cache_bytes={}",
                       chosen.server_count, chosen.client_count, chosen.manager.group_count,
                       format_time(chosen.manager.session_timeout), chosen.client.cache_bytes);
-  Scenario scenario(cluster, draw_workload_options(random, chosen));
+  Scenario scenario(cluster, draw_workload_options(random, chosen), options.is_beyond_fault_model);
   Status status = scenario.run_and_check(options.fault_filter);
   return {.status = std::move(status),
           .digest = cluster.get_random().generate() ^ cluster.get_event_count(),

@@ -1,4 +1,4 @@
-#include "server/replication/primary.h"
+#include "server/replication/group_leader.h"
 
 #include "server/replication/resync_scheduler.h"
 #include "shared/common/test_hooks.h"
@@ -15,31 +15,52 @@ Error make_step_down_error(GroupId group) {
 
 }  // namespace
 
-Primary::Primary(ReplicationContext& context, GroupLog& log, const wire::Group& group,
-                 std::vector<OutstandingLease> old_leases)
+GroupLeader::GroupLeader(ReplicationContext& context, GroupLog& log, const wire::Group& group,
+                         std::vector<OutstandingLease> old_leases)
     : context_(context),
-      log_(log),
-      marker_version_{group.lease_epoch(), 0},
-      commit_queue_(context),
-      old_leases_(std::move(old_leases)),
-      old_lease_timer_(context.runtime) {
+      state_{context, log, group, CommitTracker(context.self, {group.lease_epoch(), 0})},
+      recovery_(state_, followers_, in_sync_keeper_, std::move(old_leases),
+                [this] { reconcile(); }),
+      commit_queue_(context) {
   set_group(group);
 }
 
-void Primary::step_down() {
-  commit_queue_.cancel_waiters(make_step_down_error(group_.id()));
+void GroupLeader::set_group(const wire::Group& group) {
+  state_.group = group;
+  MemberSet in_sync;
+  for (const wire::Member& member : group.in_sync()) in_sync.insert(decode_member(member));
+  state_.tracker.set_in_sync(std::move(in_sync));
+  in_sync_keeper_.handle_new_epoch();
+  followers_.send_view();
+}
+
+void GroupLeader::reconcile() {
+  followers_.update_followers();
+  recovery_.check_old_leases();
+  if (!state_.is_recovered()) {
+    recovery_.recover_group(make_durability_recorder(state_.tracker.get_marker_version()));
+  }
+  if (!state_.is_recovered()) return;
+  followers_.synchronize_followers();
+  damage_handler_.resolve_damage();
+  // A new member granted no lease to earlier primaries, so as a primary it would not wait for them.
+  in_sync_keeper_.request_in_sync_set(/*may_add_members=*/!recovery_.has_old_leases());
+  advance_commit();
+}
+
+void GroupLeader::step_down() {
+  commit_queue_.cancel_waiters(make_step_down_error(state_.group.id()));
   context_.resync_scheduler.schedule_steps();
 }
 
-bool Primary::is_serving() {
+bool GroupLeader::is_serving() {
   const TimePoint now = context_.runtime.get_time();
-  const bool has_leases = std::ranges::all_of(required_, [&](MemberId member) {
+  const bool has_leases = std::ranges::all_of(state_.tracker.get_required(), [&](MemberId member) {
     return member == context_.self ||
-           (find_streaming_follower(member) != nullptr &&
+           (state_.tracker.is_streaming(member) &&
             (context_.monitor.holds_lease_from(member, now) || !SEAMFS_RULE("R2")));
   });
-  if (has_leases && old_leases_.empty() &&
-      commit_queue_.get_committed_version() >= marker_version_) {
+  if (has_leases && !recovery_.has_old_leases() && state_.tracker.has_committed()) {
     last_serving_time_ = now;
     return true;
   }
@@ -47,94 +68,72 @@ bool Primary::is_serving() {
   return false;
 }
 
-bool Primary::has_served_recently() {
+bool GroupLeader::has_served_recently() {
   return is_serving() || context_.runtime.get_time() < last_serving_time_ + kIgnoredInterruption;
 }
 
-void Primary::notify_if_serving() {
+void GroupLeader::notify_if_serving() {
   if (is_serving_notified_ || !is_serving()) return;
   is_serving_notified_ = true;
   context_.runtime.defer([this, weak = weak_from_this()] {
-    if (!weak.expired() && is_serving()) context_.handle_group_serving(group_.id());
+    if (!weak.expired() && is_serving()) context_.handle_group_serving(state_.group.id());
   });
 }
 
-void Primary::submit(Mutation mutation, Callback<void> callback) {
-  SEAMFS_CHECK(is_recovered_, "group={}", group_.id());
-  const bool is_full =
-      !context_.store.has_space(group_.id()) ||
-      std::ranges::any_of(followers_, [](const auto& entry) {
-        return entry.second.state == Follower::State::kStreaming && entry.second.is_full;
-      });
+void GroupLeader::submit(Mutation mutation, Callback<void> callback) {
+  SEAMFS_CHECK(state_.is_recovered(), "group={}", state_.group.id());
+  const bool is_full = !context_.store.has_space(state_.group.id()) || followers_.has_full_stream();
   if (is_full && mutation.kind == Mutation::Kind::kWrite) {
     SEAMFS_COVER("replication.no_space");
-    context_.runtime.defer([callback = std::move(callback), group = group_.id()]() mutable {
+    context_.runtime.defer([callback = std::move(callback), group = state_.group.id()]() mutable {
       callback(make_error(ENOSPC, "a target of group={} has no space left", group));
     });
     return;
   }
-  mutation.version = {marker_version_.epoch, log_.get_version().sequence + 1};
+  mutation.version = {state_.group.lease_epoch(), state_.log.get_version().sequence + 1};
   mutation.sets_group_version = true;
   if (mutation.kind == Mutation::Kind::kTruncate) truncate_version_ = mutation.version;
   commit_queue_.add_waiter(mutation.version, count_bytes(mutation.extents), std::move(callback));
   context_.resync_scheduler.record_client_write(count_bytes(mutation.extents),
                                                 context_.uncommitted_bytes);
-  append_entry(std::move(mutation));
-}
-
-void Primary::append_entry(Mutation mutation) {
   const Version version = mutation.version;
-  LogEntry entry{log_.get_version(), std::move(mutation)};
+  LogEntry entry{state_.log.get_version(), std::move(mutation)};
   entry.previous_chunk_version =
       context_.store.get_chunk_version(get_affected_chunk(entry.mutation));
-  announced_version_ = commit_queue_.get_committed_version();
-  for (auto& [target, follower] : followers_) {
-    if (follower.state == Follower::State::kResyncing) follower.resync->forward_entry(entry);
-    if (follower.state != Follower::State::kStreaming) continue;
-    wire::LogEntry& header = send_entry(context_.channels, follower.route, entry);
-    encode_version(announced_version_, header.mutable_committed_version());
-  }
-  log_.append_entry(std::move(entry), make_durability_recorder(version));
+  state_.tracker.record_append(version);
+  followers_.send_entry_to_all(entry);
+  state_.log.append_entry(std::move(entry), make_durability_recorder(version));
 }
 
-Task Primary::make_durability_recorder(Version version) {
+Task GroupLeader::make_durability_recorder(Version version) {
   return [this, weak = weak_from_this(), version] {
     if (weak.expired()) return;
-    durable_version_ = std::max(durable_version_, version);
+    state_.tracker.record_durable(context_.self, version);
     advance_commit();
   };
 }
 
-void Primary::wait_for_commit(Callback<void> callback) {
-  commit_queue_.add_waiter(log_.get_version(), 0, std::move(callback));
+void GroupLeader::wait_for_commit(Callback<void> callback) {
+  commit_queue_.add_waiter(state_.log.get_version(), 0, std::move(callback));
 }
 
-void Primary::announce_commit() {
-  if (announced_version_ == commit_queue_.get_committed_version()) return;
-  announced_version_ = commit_queue_.get_committed_version();
-  for (const auto& [target, follower] : followers_) {
-    if (follower.state != Follower::State::kStreaming) continue;
-    encode_version(announced_version_,
-                   context_.channels.add_message(follower.route).mutable_committed());
-  }
-}
-
-Status Primary::handle_reply(TargetId target, const Route& route, const wire::GroupMessage& reply,
-                             MessagePayload payload) {
-  const auto found = followers_.find(target);
-  if (found == followers_.end() || found->second.route != route) return {};
-  Follower& follower = found->second;
+Status GroupLeader::handle_reply(TargetId target, const Route& route,
+                                 const wire::GroupMessage& reply, MessagePayload payload) {
+  Follower* const found = followers_.find_follower(target);
+  if (found == nullptr || found->route != route) return {};
+  Follower& follower = *found;
   // Keeps the resync alive while it finishes.
   const std::shared_ptr<Resync> resync = follower.resync;
   if (reply.has_acknowledgement()) {
-    handle_acknowledgement(follower, reply.acknowledgement());
-  } else if (reply.has_is_detached()) {
+    return handle_acknowledgement(follower, reply.acknowledgement());
+  }
+  if (reply.has_is_detached()) {
     detach_backup(target);
   } else if (reply.has_entry() && follower.state == Follower::State::kAttaching) {
-    return roll_forward(reply.entry(), std::move(payload));
+    return recovery_.roll_forward(reply.entry(), std::move(payload));
   } else if (reply.has_attach_reply() && follower.state == Follower::State::kAttaching) {
     follower.state = Follower::State::kAttached;
-    follower.attach_version = decode_version(reply.attach_reply().version());
+    follower.copy = decode_copy_state(reply.attach_reply().copy());
     follower.is_exact = reply.attach_reply().is_exact();
     reconcile();
   } else if (reply.has_difference() && resync) {
@@ -148,44 +147,34 @@ Status Primary::handle_reply(TargetId target, const Route& route, const wire::Gr
   return {};
 }
 
-void Primary::handle_acknowledgement(Follower& follower,
-                                     const wire::Acknowledgement& acknowledgement) {
-  follower.durable_version = decode_version(acknowledgement.durable_version());
+Status GroupLeader::handle_acknowledgement(Follower& follower,
+                                           const wire::Acknowledgement& acknowledgement) {
+  CommitTracker& tracker = state_.tracker;
+  const Version version = decode_version(acknowledgement.durable_version());
+  if (version > tracker.get_appended_version()) {
+    return make_error(EPROTO, "acknowledgement of an unsent entry: epoch={} sequence={}",
+                      version.epoch, version.sequence);
+  }
+  if (tracker.is_streaming(follower.member)) tracker.record_durable(follower.member, version);
   follower.view_epoch = acknowledgement.view_epoch();
   follower.is_full = acknowledgement.is_full();
-  if (in_sync_.contains(follower.member)) {
+  if (tracker.get_in_sync().contains(follower.member)) {
     advance_commit();
   } else {
     reconcile();
   }
+  return {};
 }
 
-const Primary::Follower* Primary::find_streaming_follower(MemberId member) const {
-  const auto found = followers_.find(member.target);
-  if (found == followers_.end()) return nullptr;
-  const Follower& follower = found->second;
-  const bool matches = follower.member == member && follower.state == Follower::State::kStreaming;
-  return matches ? &follower : nullptr;
-}
-
-void Primary::advance_commit() {
-  for (const MemberId member : required_) {
-    if (member != context_.self && find_streaming_follower(member) == nullptr) return;
-  }
-  Version version = durable_version_;
-  for (const auto& [target, follower] : followers_) {
-    if (follower.state == Follower::State::kStreaming && SEAMFS_RULE("R1")) {
-      version = std::min(version, follower.durable_version);
-    }
-  }
-  if (version >= marker_version_) {
-    commit_queue_.advance_commit(version);
-    log_.trim_tail(version);
-  }
+void GroupLeader::advance_commit() {
+  const Version version = state_.tracker.advance_commit();
+  commit_queue_.advance_commit(version);
+  state_.log.record_commit(version);
   notify_if_serving();
 }
 
-void Primary::read(ChunkId chunk, ByteRange range, int repair_count, Callback<ChunkData> callback) {
+void GroupLeader::read(ChunkId chunk, ByteRange range, int repair_count,
+                       Callback<ChunkData> callback) {
   context_.store.read(chunk, range,
                       [this, weak = weak_from_this(), chunk, range, repair_count,
                        truncate_version = truncate_version_,
@@ -197,9 +186,9 @@ void Primary::read(ChunkId chunk, ByteRange range, int repair_count, Callback<Ch
                       });
 }
 
-void Primary::finish_read(ChunkId chunk, ByteRange range, int repair_count,
-                          Version truncate_version, Result<ChunkData> data,
-                          Callback<ChunkData> callback) {
+void GroupLeader::finish_read(ChunkId chunk, ByteRange range, int repair_count,
+                              Version truncate_version, Result<ChunkData> data,
+                              Callback<ChunkData> callback) {
   if (data) {
     // Only mutations of this chunk matter, and truncates, which may have removed it.
     const Version version = std::max(data->version, truncate_version);

@@ -1,0 +1,135 @@
+#include "manager/service/loss_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include "manager/service/keys.h"
+#include "shared/common/test_hooks.h"
+#include "shared/placement/loss_planner.h"
+
+namespace seamfs {
+namespace {
+
+constexpr Duration kSaveInterval = std::chrono::seconds(5);
+constexpr size_t kMaxDeletionsPerSave = 500;
+
+}  // namespace
+
+void LossTable::handle_report(TargetId sender, const wire::GroupReport& report) {
+  auto& groups = state_.map.groups;
+  // Only a new primary needs the commit point, so it is published with the group's next change.
+  for (const wire::GroupReport::Commit& commit : report.commits()) {
+    const auto group = groups.find(commit.group());
+    if (group != groups.end() && group->second.primary() == sender &&
+        report.revision() >= group->second.lease_epoch() &&
+        raise_committed_version(group->second, decode_version(commit.version()))) {
+      unsaved_groups_.insert(commit.group());
+    }
+  }
+  Report& entry = reports_[sender] = {report.incarnation(), report.revision()};
+  for (const wire::GroupReport::Copy& copy : report.copies()) {
+    const auto found = groups.find(copy.group());
+    if (found == groups.end()) continue;
+    const CopyState& copy_state = entry.copies[copy.group()] = decode_copy_state(copy.state());
+    if (found->second.has_conflict() || !has_lost_history(found->second, copy_state)) continue;
+    SEAMFS_COVER("manager.history_conflict");
+    spdlog::error("group={} stops: target={} has saved data that it lacks; see `seamfs status`",
+                  copy.group(), sender);
+    wire::Group group = found->second;
+    group.set_has_conflict(true);
+    group.set_lease_epoch(0);
+    group.set_epoch(state_.get_next_revision());
+    save_group(group);
+  }
+}
+
+Result<wire::AcceptLossReply> LossTable::accept_loss() {
+  const ClusterMap& map = state_.map;
+  wire::AcceptLossReply reply;
+  std::vector<wire::Group> changes;
+  for (const auto& [id, group] : map.groups) {
+    if (map.is_fully_replicated(group)) continue;
+    const auto copies = collect_copies(group);
+    if (!copies) return make_error(EAGAIN, "not all servers have described group={} yet", id);
+    const auto waiting = assess_group(map, group, *copies);
+    if (!waiting) continue;
+    *reply.add_groups() = *waiting;
+    if (!waiting->has_best_target()) continue;
+    changes.push_back(accept_group_loss(map, *waiting, *copies, state_.head.last_inode(),
+                                        state_.get_next_revision()));
+  }
+  for (const wire::Group& group : changes) {
+    SEAMFS_COVER("manager.loss_accepted");
+    spdlog::warn("an operator restarts group={} from target={}: is_loss_recorded={}", group.id(),
+                 group.primary(), group.loss().revision() == group.epoch());
+    save_group(group);
+  }
+  return reply;
+}
+
+void LossTable::save_changes() {
+  if (state_.get_active_time() < next_save_time_) return;
+  next_save_time_ = state_.get_active_time() + kSaveInterval;
+  for (const GroupId id : std::exchange(unsaved_groups_, {})) {
+    state_.put_record(keys::make_key(keys::kGroup, id), state_.map.groups.at(id));
+  }
+  size_t deletion_count = 0;
+  std::erase_if(state_.map.loss_limits, [&](const auto& entry) {
+    if (!state_.map.is_deleted(entry.first) || ++deletion_count > kMaxDeletionsPerSave)
+      return false;
+    state_.delete_record(keys::make_key(keys::kLossLimit, entry.first));
+    return true;
+  });
+}
+
+void LossTable::fill_status(wire::ClusterStatus& status) const {
+  for (const auto& [id, group] : state_.map.groups) {
+    if (state_.map.is_fully_replicated(group)) continue;
+    const auto copies = collect_copies(group);
+    const auto waiting = copies ? assess_group(state_.map, group, *copies) : std::nullopt;
+    if (waiting) *status.add_waiting_groups() = *waiting;
+  }
+  for (const auto& [inode, limit] : state_.map.loss_limits) {
+    *status.mutable_map()->add_loss_limits() = limit;
+  }
+}
+
+std::optional<CopyTable> LossTable::collect_copies(const wire::Group& group) const {
+  CopyTable copies;
+  for (const auto& [id, target] : state_.map.targets) {
+    if (!target.is_up()) continue;
+    const auto found = reports_.find(id);
+    if (found == reports_.end()) return std::nullopt;
+    const Report& report = found->second;
+    const auto copy = report.copies.find(group.id());
+    if (report.incarnation != target.incarnation() || report.revision < group.epoch() ||
+        (copy == report.copies.end() && is_holder(group, id))) {
+      return std::nullopt;
+    }
+    if (copy != report.copies.end()) copies[id] = copy->second;
+  }
+  return copies;
+}
+
+void LossTable::save_group(const wire::Group& group) {
+  state_.put_record(keys::make_key(keys::kGroup, group.id()), group);
+  wire::MapUpdate change;
+  *change.add_groups() = group;
+  state_.change_map(std::move(change));
+}
+
+void limit_file_loss(ControlState& state, InodeId inode, uint64_t size) {
+  uint64_t lost_end = 0;
+  for (const auto& [id, group] : state.map.groups) {
+    lost_end = std::max(lost_end, state.map.get_lost_end(id, inode));
+  }
+  if (size >= lost_end) return;
+  wire::MapUpdate change;
+  wire::LossLimit& limit = *change.add_loss_limits();
+  limit.set_inode(inode);
+  limit.set_end(size);
+  limit.set_revision(state.get_next_revision());
+  state.put_record(keys::make_key(keys::kLossLimit, inode), limit);
+  state.change_map(std::move(change));
+}
+
+}  // namespace seamfs

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "server/replication/leader_state.h"
+#include "server/replication/resync.h"
+
+namespace seamfs::replication {
+
+// Another holder of the group, as its primary sees it.
+struct Follower {
+  enum class State {
+    kAttaching,
+    kAttached,   // Sealed. Waits for the end of the recovery, or for the operator (R7).
+    kResyncing,  // Gets the mutations that it can apply. Commits do not wait for it.
+    kStreaming,  // Gets every entry. Commits wait for it.
+  };
+  MemberId member;
+  Route route;
+  State state = State::kAttaching;
+  CopyState copy;  // When it was attached.
+  bool is_exact = false;
+  uint64_t view_epoch = 0;
+  bool is_full = false;
+  std::shared_ptr<Resync> resync;
+};
+
+// Attaches the reachable holders of a group, and brings each to the primary's version.
+class FollowerTable {
+ public:
+  explicit FollowerTable(LeaderState& state) : state_(state) {}
+
+  // Drops the followers that have failed or left the group, and attaches new ones.
+  void update_followers();
+  void detach_follower(TargetId target);
+  // Starts a stream or a resync to each attached follower. Requires a recovered group.
+  void synchronize_followers();
+
+  void send_view();
+  void send_entry_to_all(const LogEntry& entry);
+  // Lets the backups trim their tails when no entry has followed the last commit.
+  void announce_commit();
+
+  [[nodiscard]] Follower* find_follower(TargetId target);
+  [[nodiscard]] const std::map<TargetId, Follower>& get_followers() const { return followers_; }
+  [[nodiscard]] bool has_full_stream() const;
+
+ private:
+  void attach_follower(TargetId target);
+  void synchronize_follower(Follower& follower);
+  void start_stream(Follower& follower, Version version);
+
+  LeaderState& state_;
+  ReplicationContext& context_ = state_.context;
+  std::map<TargetId, Follower> followers_;
+  Version announced_version_;
+};
+
+}  // namespace seamfs::replication

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+
+#include "server/replication/commit_queue.h"
+#include "server/replication/damage_handler.h"
+#include "server/replication/group_recovery.h"
+
+namespace seamfs::replication {
+
+// The replication role of a group's primary for one lease epoch. It orders and commits the
+// mutations (R1), and drives the recovery, the followers and the in-sync set. Must be owned by a
+// shared_ptr.
+class GroupLeader : public std::enable_shared_from_this<GroupLeader> {
+ public:
+  // Serves only after `old_leases` have ended.
+  GroupLeader(ReplicationContext& context, GroupLog& log, const wire::Group& group,
+              std::vector<OutstandingLease> old_leases);
+
+  // Fails the waiting callbacks. No other method may be called afterwards.
+  void step_down();
+  // A newer epoch with the same lease epoch.
+  void set_group(const wire::Group& group);
+  // Acts on the current map, peers and leases, and repeats requests that may have been lost.
+  void reconcile();
+  void announce_commit() { followers_.announce_commit(); }
+  void detach_backup(TargetId target) { followers_.detach_follower(target); }
+  Status handle_reply(TargetId target, const Route& route, const wire::GroupMessage& reply,
+                      MessagePayload payload);
+
+  // As is_serving(), but ignores an interruption of less than two seconds. For statistics.
+  [[nodiscard]] bool has_served_recently();
+  [[nodiscard]] bool is_blocked_by_damage() const { return damage_handler_.is_blocked(); }
+  [[nodiscard]] bool can_adopt_version(Version version) const {
+    return recovery_.can_adopt_version(version);
+  }
+
+  // See Replicator.
+  [[nodiscard]] bool is_serving();
+  void submit(Mutation mutation, Callback<void> callback);
+  void wait_for_commit(Callback<void> callback);
+  void read(ChunkId chunk, ByteRange range, int repair_count, Callback<ChunkData> callback);
+
+ private:
+  Task make_durability_recorder(Version version);
+  Status handle_acknowledgement(Follower& follower, const wire::Acknowledgement& acknowledgement);
+  void advance_commit();
+  void notify_if_serving();
+  void finish_read(ChunkId chunk, ByteRange range, int repair_count, Version truncate_version,
+                   Result<ChunkData> data, Callback<ChunkData> callback);
+
+  ReplicationContext& context_;
+  LeaderState state_;
+  FollowerTable followers_{state_};
+  InSyncKeeper in_sync_keeper_{state_, followers_};
+  DamageHandler damage_handler_{state_, followers_, in_sync_keeper_};
+  GroupRecovery recovery_;
+  CommitQueue commit_queue_;
+  TimePoint last_serving_time_ = TimePoint::min();
+  Version truncate_version_;  // Of the last truncate.
+  bool is_serving_notified_ = false;
+};
+
+}  // namespace seamfs::replication

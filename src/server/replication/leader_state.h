@@ -1,0 +1,31 @@
+#pragma once
+
+#include "server/replication/commit_tracker.h"
+#include "server/replication/group_log.h"
+
+namespace seamfs::replication {
+
+// What the parts of a GroupLeader share.
+struct LeaderState {
+  ReplicationContext& context;
+  GroupLog& log;
+  wire::Group group;
+  CommitTracker tracker;
+  // Set by a recovery from restarted members. In-sync requests put it into the map (R7).
+  std::optional<wire::HistoryGap> gap;
+
+  // True once the marker has been appended.
+  [[nodiscard]] bool is_recovered() const { return tracker.get_appended_version() != Version{}; }
+  // True if this process, not an earlier one of its target, is in the in-sync set.
+  [[nodiscard]] bool is_self_in_sync() const {
+    return tracker.get_in_sync().contains(context.self);
+  }
+  [[nodiscard]] bool is_reachable(TargetId target) const {
+    return context.map.targets.at(target).is_up() && !context.monitor.is_suspected(target);
+  }
+  [[nodiscard]] MemberId get_current_member(TargetId target) const {
+    return {target, context.map.targets.at(target).incarnation()};
+  }
+};
+
+}  // namespace seamfs::replication

@@ -1,0 +1,133 @@
+#include "tools/admin/loss_report.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+namespace seamfs {
+namespace {
+
+using namespace std::chrono_literals;
+using Disk = wire::WaitingGroup::Disk;
+
+constexpr Duration kReportTimeout = 20s;
+constexpr const char* kLossEffect =
+    "In the affected files, reads of holes in these groups and reads past the end fail with EIO, "
+    "and overwritten bytes may have their earlier content. Write the missing bytes again and "
+    "truncate each file to its correct size, or delete it.";
+
+const char* describe_condition(Disk::Condition condition) {
+  switch (condition) {
+    case Disk::REPLACED:
+      return "is missing: the server runs with an empty, damaged or different data directory";
+    case Disk::OUTDATED:
+      return "is an old copy that lacks saved data";
+    case Disk::CORRUPT:
+      return "has a corrupt chunk that no other replica can repair";
+    case Disk::CONFLICTING:
+      return "has saved data that was left out when the groups recovered from older disks";
+    default:
+      return "is missing: the server or the disk is down";
+  }
+}
+
+void report_disks(const wire::ClusterStatus& status, Health& health) {
+  std::map<std::tuple<TargetId, uint64_t, Disk::Condition>, std::vector<GroupId>> groups_by_disk;
+  for (const wire::WaitingGroup& group : status.waiting_groups()) {
+    for (const Disk& disk : group.disks()) {
+      groups_by_disk[{disk.target(), disk.disk_id(), disk.condition()}].push_back(group.group());
+    }
+  }
+  for (const auto& [disk, groups] : groups_by_disk) {
+    const auto& [target, disk_id, condition] = disk;
+    const auto directory = status.target_directories().find(target);
+    health.problems.push_back(fmt::format(
+        "The disk {} of server-{}{} {}. Groups: {}.",
+        disk_id == 0 ? "of format 1" : fmt::format("with disk_id {:016x}", disk_id),
+        get_server_id(target),
+        directory == status.target_directories().end() ? ""
+                                                       : fmt::format(" ({:?})", directory->second),
+        describe_condition(condition), fmt::join(groups, ", ")));
+  }
+}
+
+// The waiting groups, by what `seamfs accept-loss` does with them.
+struct Outcomes {
+  std::vector<GroupId> complete;
+  std::vector<GroupId> incomplete;
+  std::vector<GroupId> without_target;
+};
+
+Outcomes classify_groups(const google::protobuf::RepeatedPtrField<wire::WaitingGroup>& groups) {
+  Outcomes outcomes;
+  for (const wire::WaitingGroup& group : groups) {
+    if (!group.has_best_target()) {
+      outcomes.without_target.push_back(group.group());
+    } else {
+      (group.is_best_complete() ? outcomes.complete : outcomes.incomplete).push_back(group.group());
+    }
+  }
+  return outcomes;
+}
+
+std::string describe_outcomes(const Outcomes& outcomes) {
+  std::vector<std::string> sentences;
+  if (!outcomes.complete.empty()) {
+    sentences.push_back(fmt::format(
+        "Groups {} continue from one in-sync copy, which has all saved data unless it is an old "
+        "copy of its disk.",
+        fmt::join(outcomes.complete, ", ")));
+  }
+  if (!outcomes.incomplete.empty()) {
+    sentences.push_back(fmt::format(
+        "Groups {} LOSE SAVED DATA: they continue from the copy with the newest write, and their "
+        "other copies are overwritten, also on disks that return later. {}",
+        fmt::join(outcomes.incomplete, ", "), kLossEffect));
+  }
+  if (!outcomes.without_target.empty()) {
+    sentences.push_back(
+        fmt::format("Groups {} keep waiting until one of their servers runs or has been replaced.",
+                    fmt::join(outcomes.without_target, ", ")));
+  }
+  return fmt::format("{}", fmt::join(sentences, " "));
+}
+
+}  // namespace
+
+void assess_losses(const wire::ClusterStatus& status, Health& health) {
+  if (!status.waiting_groups().empty()) {
+    report_disks(status, health);
+    health.problems.push_back(fmt::format(
+        "{} groups wait, because the disks present cannot prove that they have all saved data. "
+        "Mount the missing disks and restart their servers. Only if these disks are lost for good, "
+        "run `seamfs accept-loss ADMIN_FILE`, with this effect: {}",
+        status.waiting_groups_size(), describe_outcomes(classify_groups(status.waiting_groups()))));
+  }
+  std::vector<GroupId> lossy_groups;
+  for (const wire::Group& group : status.map().groups()) {
+    if (group.has_loss()) lossy_groups.push_back(group.id());
+  }
+  const bool has_files = !status.affected_files().empty() || status.has_more_affected_files();
+  if (lossy_groups.empty() || !has_files) return;
+  health.notes.push_back(fmt::format("A loss was accepted in groups {}. {}",
+                                     fmt::join(lossy_groups, ", "), kLossEffect));
+}
+
+Result<int> run_accept_loss(AdminConnection& admin) {
+  wire::ManagerRequest request;
+  request.mutable_accept_loss();
+  const auto deadline = std::chrono::steady_clock::now() + kReportTimeout;
+  auto response = admin.call(request);
+  while (!response && response.error().code == EAGAIN &&
+         std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(200ms);
+    response = admin.call(request);
+  }
+  SEAMFS_RETURN_IF_ERROR(response);
+  const auto& groups = response->accepted_loss().groups();
+  const Outcomes outcomes = classify_groups(groups);
+  fmt::print("{}\n", groups.empty() ? "No group waits for a disk." : describe_outcomes(outcomes));
+  return outcomes.without_target.empty() ? 0 : 1;
+}
+
+}  // namespace seamfs

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "tools/admin/admin_connection.h"
+#include "tools/admin/health.h"
+
+namespace seamfs {
+
+// Adds the missing disks, the remedy for waiting groups, and the accepted losses.
+void assess_losses(const wire::ClusterStatus& status, Health& health);
+
+// Runs `seamfs accept-loss` and returns its exit status.
+Result<int> run_accept_loss(AdminConnection& admin);
+
+}  // namespace seamfs

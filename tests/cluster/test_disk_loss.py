@@ -1,0 +1,99 @@
+"""Blank and lost server disks on real processes, following docs/replication.md."""
+
+import errno
+import json
+import os
+import shutil
+import tomllib
+
+import pytest
+import seamfs
+from local_cluster import expect_errno, run_seamfs, wait_until
+
+MIB = 1 << 20
+SERVERS = ("server-0", "server-1", "server-2")
+CONTENT = os.urandom(8 * MIB)
+
+
+def save_range(cluster, begin, end):
+    mode = "r+" if begin else "w"
+    with seamfs.Client(cluster.client_file) as client, client.open("survey", mode) as file:
+        file.pwrite(CONTENT[begin:end], begin)
+
+
+def read_range(cluster, begin, end):
+    with seamfs.Client(cluster.client_file) as client, client.open("survey") as file:
+        return bytes(file.pread(end - begin, begin))
+
+
+def restart_with_blank_disks(cluster, servers):
+    """Returns the output of `seamfs status` once it names the remedy."""
+    for server in servers:
+        (cluster.directory / server / "data").rename(cluster.directory / server / "unmounted")
+    for server in SERVERS:
+        cluster.start_node(server)
+    group_count = cluster.get_status()["groups"]
+
+    def get_settled_status():
+        result = run_seamfs("status", cluster.client_file, check=False)
+        is_settled = (
+            f"{group_count} groups wait" in result.stdout and "is down" not in result.stdout
+        )
+        return is_settled and result
+
+    result = wait_until(get_settled_status)
+    assert result.returncode == 1
+    return result.stdout
+
+
+@pytest.fixture
+def survey_cluster(private_cluster):
+    private_cluster.start("--servers", 3)
+    save_range(private_cluster, 0, 4 * MIB)
+    yield private_cluster
+    for directory in private_cluster.directory.glob("*/unmounted"):
+        shutil.rmtree(directory)
+
+
+def test_status_names_unmounted_disks_and_mounting_them_restores_everything(survey_cluster):
+    survey_cluster.kill_nodes(*SERVERS)
+    status = restart_with_blank_disks(survey_cluster, SERVERS[:2])
+    assert "seamfs accept-loss" in status and "/survey" in status
+    survey_cluster.kill_nodes(*SERVERS[:2])
+    for server in SERVERS[:2]:
+        directory = survey_cluster.directory / server
+        assert (
+            tomllib.loads((directory / "unmounted/identity.toml").read_text())["disk_id"] in status
+        )
+        shutil.rmtree(directory / "data")
+        (directory / "unmounted").rename(directory / "data")
+        survey_cluster.start_node(server)
+    survey_cluster.wait_until_healthy()
+    assert read_range(survey_cluster, 0, 8 * MIB) == CONTENT[: 4 * MIB]
+
+
+def test_accepted_loss_reads_as_eio_until_the_file_is_repaired(survey_cluster):
+    survey_cluster.kill_nodes("server-2")
+    save_range(survey_cluster, 4 * MIB, 8 * MIB)
+    survey_cluster.kill_nodes(*SERVERS[:2])
+    assert "LOSE SAVED DATA" in restart_with_blank_disks(survey_cluster, SERVERS[:2])
+    assert run_seamfs("accept-loss", survey_cluster.client_file, check=False).returncode != 0
+    run_seamfs("accept-loss", survey_cluster.admin_file)
+    survey_cluster.wait_until_healthy()
+
+    assert survey_cluster.get_status()["affected_files"] == ["/survey"]
+    assert read_range(survey_cluster, 0, 4 * MIB) == CONTENT[: 4 * MIB]
+    with expect_errno(errno.EIO):
+        read_range(survey_cluster, 0, 8 * MIB)
+    path = survey_cluster.mount() / "survey"
+    with expect_errno(errno.EIO):
+        path.read_bytes()
+    with open(path, "rb", buffering=0) as file, expect_errno(errno.EIO):
+        os.lseek(file.fileno(), 0, os.SEEK_HOLE)
+    for command, exit_status in (("holes", 2), ("extents", 0)):
+        result = run_seamfs(command, survey_cluster.client_file, "survey", "--json", check=False)
+        assert result.returncode == exit_status and json.loads(result.stdout)["has_accepted_loss"]
+
+    save_range(survey_cluster, 4 * MIB, 8 * MIB)
+    os.truncate(path, 8 * MIB)
+    assert path.read_bytes() == CONTENT

@@ -1,0 +1,39 @@
+#include "simulation/cluster/cluster_operator.h"
+
+namespace seamfs::simulation {
+
+using namespace std::chrono_literals;
+
+ClusterOperator::ClusterOperator(SimulatedCluster& cluster)
+    : cluster_(cluster), response_(std::make_shared<std::optional<wire::ManagerResponse>>()) {
+  cluster.add_message_observer([result = response_](const MessageView& message) {
+    const wire::ManagerResponse& response = message.header.manager_response();
+    if (response.has_status() || response.has_accepted_loss()) *result = response;
+  });
+}
+
+std::vector<wire::WaitingGroup> ClusterOperator::list_waiting_groups() {
+  wire::ManagerRequest request;
+  request.mutable_get_status();
+  const wire::ManagerResponse response = call_manager(std::move(request));
+  const auto& groups = response.status().waiting_groups();
+  return {groups.begin(), groups.end()};
+}
+
+bool ClusterOperator::accept_loss() {
+  wire::ManagerRequest request;
+  request.mutable_accept_loss();
+  for (int attempt = 0; attempt < 30; ++attempt) {
+    if (call_manager(request).has_accepted_loss()) return true;
+  }
+  return false;
+}
+
+wire::ManagerResponse ClusterOperator::call_manager(wire::ManagerRequest request) {
+  response_->reset();
+  cluster_.send_admin_request(std::move(request));
+  std::ignore = cluster_.run_until([this] { return response_->has_value(); }, 1s);
+  return response_->value_or(wire::ManagerResponse());
+}
+
+}  // namespace seamfs::simulation
