@@ -39,6 +39,17 @@ def test_idle_reader_sees_growth_without_a_barrier(directories, descriptors, met
         assert wait_until(lambda: getattr(reader, method)(100, 5)) == b"second"
 
 
+def test_splice_ends_at_another_nodes_truncate_beside_a_local_writer(directories, descriptors):
+    os.ftruncate(descriptors[0], RECORD_SIZE)
+    with (
+        Caller(directories[1] / "file", is_traceable=True) as reader,
+        repeat_in_background(lambda: os.pwrite(descriptors[1], b"\0", 0)),
+    ):
+        for size in range(RECORD_SIZE - 1, 0, -5000):
+            os.ftruncate(descriptors[0], size)
+            assert len(reader.read_splice(RECORD_SIZE, 0)) == size
+
+
 @pytest.mark.parametrize("writer_index", [0, 1])
 def test_private_mapping_follows_writes_into_data_and_holes(descriptors, writer_index):
     os.ftruncate(descriptors[0], 10 * RECORD_SIZE)

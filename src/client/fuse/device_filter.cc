@@ -18,7 +18,7 @@ constexpr uint64_t kSyncfsFlag = 1ULL << 44;     // FUSE_HAS_SYNCFS, of protocol
 
 struct CurrentRequest {
   uint64_t id = 0;
-  uint32_t offered_flags2 = 0;  // Of INIT.
+  uint64_t offered_flags = 0;  // Of INIT.
   InodeId locked_inode = 0;
   std::future<void> previous_finished;
   std::optional<std::promise<void>> finished;
@@ -61,8 +61,10 @@ int arm_epoll(int epoll, int operation, int device) {
 }  // namespace
 
 Status DeviceFilter::install(fuse_session* session, bool is_read_only) {
+  // Without the first flag, a blocked lookup of the InodeProbe would block all others in the root.
+  requested_flags_ = FUSE_PARALLEL_DIROPS | FUSE_INIT_EXT | kSyncfsFlag;
   // A writable shared mapping would succeed, and fail only at write-back.
-  requested_flags_ = kSyncfsFlag | (is_read_only ? kAllowMmapFlag : 0);
+  if (is_read_only) requested_flags_ |= kAllowMmapFlag;
   const fuse_custom_io functions{
       .writev =
           [](int device, iovec* parts, int part_count, void* state) {
@@ -129,7 +131,8 @@ ssize_t DeviceFilter::try_read_request(int device, void* buffer, size_t size) {
     last = {header.unique, current_request.finished.emplace().get_future()};
   } else if (header.opcode == FUSE_INIT) {
     const auto& init = get_body<fuse_init_in>(header);
-    if ((init.flags & FUSE_INIT_EXT) != 0) current_request.offered_flags2 = init.flags2;
+    const uint64_t high_flags = (init.flags & FUSE_INIT_EXT) != 0 ? init.flags2 : 0;
+    current_request.offered_flags = high_flags << 32 | init.flags;
   } else if (header.opcode == FUSE_SYNCFS) {
     header.opcode = FUSE_FSYNCDIR;
     header.len = sizeof(header) + sizeof(fuse_fsync_in);
@@ -139,12 +142,11 @@ ssize_t DeviceFilter::try_read_request(int device, void* buffer, size_t size) {
 }
 
 ssize_t DeviceFilter::write_reply(int device, iovec* parts, int part_count) const {
-  const uint32_t flags2 =
-      std::exchange(current_request.offered_flags2, 0) & (requested_flags_ >> 32);
-  if (flags2 != 0 && part_count > 1) {
+  const uint64_t flags = std::exchange(current_request.offered_flags, 0) & requested_flags_;
+  if (flags != 0 && part_count > 1) {
     auto& init = *static_cast<fuse_init_out*>(parts[1].iov_base);
-    init.flags |= FUSE_INIT_EXT;
-    init.flags2 |= flags2;
+    init.flags |= static_cast<uint32_t>(flags);
+    init.flags2 |= static_cast<uint32_t>(flags >> 32);
   }
   return writev(device, parts, part_count);
 }

@@ -56,7 +56,7 @@ Result<ReadResult> PageCache::read_under_lease(KernelInode& inode, HandleId hand
   // The kernel fills the rest with zeros, which are file content if its cached size covers them.
   const uint64_t end = range.begin + result->length;
   if (end < inode.size.get_known_size()) SEAMFS_RETURN_IF_ERROR(sizes_.query_attributes(inode));
-  sizes_.lower_size(inode);
+  SEAMFS_RETURN_IF_ERROR(sizes_.lower_size(inode));
   inode.size.record_short_read(end);
   return result;
 }
