@@ -62,5 +62,8 @@ The differences are within the noise. Scaling to more cores was not measured.
   because it did not answer, it did not answer because it had no map, and it got no map while it was
   down. 1,500 random seeds had passed; a scripted scenario found it. Reports no longer hold down a
   target that has no map.
+- The first migration left a group with the server's first disk if no disk listed it. With one of three
+  directories unmounted on every server during the upgrade, those groups recovered as empty, and 18 of 71
+  entries were wrong after the directories had returned. Such a member now names no disk.
 - A wrong guess: that a broken link blocks writes until the manager marks one end down. The primaries
   drop the unreachable backups themselves after 0.9 s.

@@ -157,7 +157,7 @@ def write_archive(archive, cluster, reference_directory):
 
 
 def restore_archive(archive, cluster):
-    """Starts `cluster` on the state in `archive`, with new ports and keys. Returns the manifest."""
+    """Gives a stopped `cluster` the state in `archive`, and new keys. Returns the manifest."""
     configure_cluster(archive, cluster)
     with tarfile.open(archive) as members:
         members.extractall(cluster.directory)
@@ -170,7 +170,7 @@ def restore_archive(archive, cluster):
             f"--initial-advertise-peer-urls={url}",
             directory=cluster.directory,
         )
-    cluster.start()
+    run_seamfs("init", cluster.directory / "cluster.toml", cluster.directory)
     return json.loads((cluster.directory / "manifest.json").read_text())
 
 

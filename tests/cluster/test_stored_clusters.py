@@ -1,17 +1,20 @@
 """This version reads the data directories and the metadata that each release wrote."""
 
+import shutil
 from pathlib import Path
 
 import pytest
-from stored_cluster import create_manifest, restore_archive
+from local_cluster import run_seamfs, wait_until
+from stored_cluster import SERVERS, create_manifest, restore_archive
 
+ARCHIVE_DIRECTORY = Path(__file__).parent / "stored_clusters"
 RELEASES = ["0.1.0", "0.1.0-disks"]
 
 
 @pytest.mark.parametrize("release", RELEASES)
 def test_stored_cluster_keeps_names_attributes_and_bytes(private_cluster, release):
-    archive = Path(__file__).parent / "stored_clusters" / f"{release}.tar.xz"
-    expected = restore_archive(archive, private_cluster)
+    expected = restore_archive(ARCHIVE_DIRECTORY / f"{release}.tar.xz", private_cluster)
+    private_cluster.start()
     mount = private_cluster.mount()
     assert create_manifest(private_cluster, mount) == expected
 
@@ -24,3 +27,32 @@ def test_stored_cluster_keeps_names_attributes_and_bytes(private_cluster, releas
     assert new_file.read_bytes() == b"written after the upgrade"
     new_file.unlink()
     assert create_manifest(private_cluster, mount) == expected
+
+
+def test_upgrade_waits_for_disks_that_are_not_mounted(private_cluster):
+    cluster = private_cluster
+    expected = restore_archive(ARCHIVE_DIRECTORY / "0.1.0-disks.tar.xz", cluster)
+    directories = [cluster.directory / server / "data-1" for server in SERVERS]
+    for directory in directories:
+        directory.rename(directory.with_name("unmounted"))
+    # Server 0 formats a new directory at the path, and the others cannot.
+    for directory in directories[1:]:
+        (directory / "foreign").mkdir(parents=True)
+    for node in ["manager-0", "manager-1", "manager-2", *SERVERS]:
+        cluster.start_node(node)
+
+    def do_all_servers_serve():
+        return all(
+            server["statistics"]["serving_groups"] for server in cluster.get_status()["servers"]
+        )
+
+    wait_until(lambda: run_seamfs("status", cluster.client_file, "--json", check=False).stdout)
+    wait_until(do_all_servers_serve)
+    assert not cluster.get_status()["serving"]
+
+    cluster.kill_nodes(*SERVERS)
+    for directory in directories:
+        shutil.rmtree(directory)
+        directory.with_name("unmounted").rename(directory)
+    cluster.start()
+    assert create_manifest(cluster, cluster.mount()) == expected

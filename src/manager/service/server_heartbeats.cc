@@ -1,10 +1,9 @@
 // The part of ServerRegistry that registers processes and their disks from heartbeats.
 #include <spdlog/spdlog.h>
 
+#include "manager/service/format_1_groups.h"
 #include "manager/service/server_registry.h"
-#include "shared/common/disk_id.h"
 #include "shared/common/test_hooks.h"
-#include "shared/placement/membership.h"
 
 namespace seamfs {
 namespace {
@@ -172,34 +171,10 @@ void ServerRegistry::start_incarnation(Server& server, const wire::ServerHeartbe
     target.hold_down_end = now;
     target.report_times.clear();
   }
-  assign_format_1_groups(server, heartbeat);
-}
-
-// A format-1 group names only the server, which kept it on any one of its disks.
-void ServerRegistry::assign_format_1_groups(const Server& server,
-                                            const wire::ServerHeartbeat& heartbeat) {
-  const TargetId first_target = heartbeat.server();
   const uint64_t max_incarnation = server.get_process_record().last_whole_server_incarnation();
-  for (const TargetReport& report : heartbeat.targets()) {
-    if (!is_running(report) || !matches_disk(0, report.disk_id())) continue;
-    const TargetId target = make_target_id(heartbeat.server(), report.disk_index());
-    for (const GroupId id : report.stored_groups()) {
-      const auto entry = state_.map.groups.find(id);
-      if (entry == state_.map.groups.end() || is_holder(entry->second, target)) continue;
-      wire::Group group = entry->second;
-      const auto member =
-          std::ranges::find(*group.mutable_in_sync(), first_target, &wire::Member::target);
-      if (member == group.mutable_in_sync()->end() || member->incarnation() > max_incarnation)
-        continue;
-      member->set_target(target);
-      std::ranges::replace(*group.mutable_targets(), first_target, target);
-      if (group.primary() == first_target) {
-        group.set_primary(target);
-        group.set_lease_epoch(0);
-      }
-      group.set_epoch(state_.get_next_revision());
-      save_group(group);
-    }
+  for (const wire::Group& group : locate_format_1_members(state_.map, heartbeat, max_incarnation,
+                                                          state_.get_next_revision())) {
+    save_group(group);
   }
 }
 

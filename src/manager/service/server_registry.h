@@ -76,7 +76,6 @@ class ServerRegistry {
   // Heartbeats, in server_heartbeats.cc.
   Status admit_process(Server& server, const Request& request);
   void start_incarnation(Server& server, const wire::ServerHeartbeat& heartbeat);
-  void assign_format_1_groups(const Server& server, const wire::ServerHeartbeat& heartbeat);
   void update_targets(Server& server, const wire::ServerHeartbeat& heartbeat, bool is_new_process);
   void apply_report(Target& target, const wire::TargetReport& report, bool is_new_process);
   [[nodiscard]] bool is_crash_looping(const Server& server) const;
