@@ -3,7 +3,7 @@
 import collections
 import math
 
-from content_check import get_effect_deadline, list_runs
+from content_check import list_runs
 from payload import ZERO_ID
 
 
@@ -40,7 +40,7 @@ def locate_appends(calls, tolerance):
                 f"{append}\n  is in {ranges}, but the file ended at {previous_end_offset}",
             )
         start_time = last_started.start_time if last_started else -math.inf
-        if end and get_effect_deadline(append) + tolerance < start_time:
+        if end and append.effect_deadline + tolerance < start_time:
             yield "append", f"{append}\n  is at a higher offset than the later: {last_started}"
         if end and append.start_time > start_time:
             last_started = append

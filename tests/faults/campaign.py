@@ -15,7 +15,7 @@ from pathlib import Path
 
 from checker import find_violations, load_history, summarize_calls
 from fault_driver import FaultDriver
-from namespace_cluster import NamespaceCluster
+from namespace_cluster import FullDiskError, NamespaceCluster
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("SEAMFS_BUILD_DIRECTORY", REPOSITORY / "build" / "test"))
@@ -42,12 +42,18 @@ def run_seed(options):
     directory.mkdir()
     cluster = NamespaceCluster(options.output_directory / "bin", directory, seed, options.rate)
     driver = FaultDriver(cluster, seed)
+    full_disk_count = 0
     try:
         cluster.start_cluster()
-        driver.inject_faults(-(-options.faults // len(options.seeds)))
+        try:
+            driver.inject_faults(-(-options.faults // len(options.seeds)))
+        except FullDiskError as error:
+            full_disk_count = 1
+            print(f"seed {seed} ends after {len(driver.records)} faults: {error}. Lower --rate.")
         cluster.stop_clients()
         cluster.wait_until_healthy()
         cluster.run_final_read()
+        cluster.scrub_disks()
     except Exception:
         cluster.problems.append(f"at {time.time():.3f}: {traceback.format_exc()}")
         (directory / "status.json").write_text(json.dumps(cluster.get_status(), indent=2))
@@ -66,7 +72,8 @@ def run_seed(options):
         "coverage": {
             "faults under load": count_faults_under_load(driver.records, calls),
             "repaired chunks": server_logs.count("repaired inode="),
-            "disks emptied after corruption": cluster.emptied_disk_count,
+            "exits after corruption": cluster.excused_exit_count,
+            "seeds ended by a full disk": full_disk_count,
         },
     }
     (directory / "result.json").write_text(json.dumps(result, indent=2))

@@ -8,16 +8,9 @@ import math
 import sys
 
 from append_check import locate_appends
-from content_check import ContentCheck, get_effect_deadline
+from content_check import ContentCheck
+from excuses import bound_effects, check_errors, check_progress
 from history import group_calls, parse_history, read_events
-
-# A session that a fault has cut off can still expire this long after the fault ends.
-FAULT_GRACE_SECONDS = 10
-# For each error of connect: its documented timeout, and how long after an outage of the managers
-# the call may end. They listen within 1 s, and serve after an etcd cold start (3 s), an election
-# (1.5 s) and the revision check (2 s).
-CONNECT_ERROR_SECONDS = {"ECONNREFUSED": (1, 1), "ETIMEDOUT": (10, 6.5)}
-CONNECT_LATENCY_SECONDS = 1  # A connect that starts earlier before an outage must succeed.
 
 
 def get_size_range(call):
@@ -41,7 +34,7 @@ def check_sizes(calls, tolerance):
         truncates = [truncate for truncate in all_truncates if truncate.start_time <= end_time]
 
         shrink_time = max(
-            (get_effect_deadline(each) for each in truncates if each.offset <= greatest_size),
+            (each.effect_deadline for each in truncates if each.offset <= greatest_size),
             default=-math.inf,
         )
         for source in itertools.takewhile(
@@ -66,7 +59,7 @@ def check_sizes(calls, tolerance):
         if least_size and not any(
             source.end_offset >= least_size
             and source.start_time <= end_time
-            and get_effect_deadline(source) >= cutoff_time
+            and source.effect_deadline >= cutoff_time
             for source in sources
         ):
             yield "P2/size", f"{call}\n  implies a size that no write or truncate produced"
@@ -104,63 +97,8 @@ def check_locks(calls, tolerance):
                 yield "lock", f"{lock}\n  conflicts until {held_until:.4f} with: {holder}"
 
 
-def is_connect_error_explained(call, faults, tolerance):
-    """The call waited for its whole timeout, and an outage of the managers covers all of it."""
-    timeout, recovery_time = CONNECT_ERROR_SECONDS.get(call.error, (math.inf, 0))
-    return call.end_time - call.start_time >= timeout and any(
-        call.error in fault.get("connect_errors", ())
-        and fault["outage"][0] - CONNECT_LATENCY_SECONDS - tolerance <= call.start_time
-        and call.end_time <= fault["outage"][1] + recovery_time + tolerance
-        for fault in faults
-    )
-
-
-def is_explained_by_fault(faults, client, error, start_time, end_time):
-    return any(
-        error in fault.get("errors", ())
-        and fault.get("client", client) == client
-        and fault["start_time"] <= end_time
-        and fault["end_time"] + FAULT_GRACE_SECONDS >= start_time
-        for fault in faults
-    )
-
-
-def check_errors(calls, faults, tolerance):
-    """Each error needs a fault that explains it, between the handle's open and the call's end."""
-    open_times = {call.handle: call.start_time for call in calls if call.name == "open"}
-    for call in calls:
-        is_complete = call.name in ("pwrite", "pread_wait")
-        if call.is_successful and (
-            call.result != call.length if is_complete else call.length and call.result > call.length
-        ):
-            yield "error", f"{call}\n  returned the wrong byte count"
-        if not call.error:
-            continue
-        if call.name == "connect":
-            is_explained = is_connect_error_explained(call, faults, tolerance)
-        elif (call.name, call.error) == ("pread_wait", "ETIMEDOUT"):
-            is_explained = call.end_time - call.start_time >= call.timeout_ms / 1000
-        else:
-            start_time = open_times.get(call.handle, call.start_time)
-            is_explained = is_explained_by_fault(
-                faults, call.process.client, call.error, start_time, call.end_time + tolerance
-            )
-        if call.process.is_final or not is_explained:
-            yield "error", f"{call}\n  has no excusing fault: {call.message}"
-
-
-def check_completion(processes, calls, faults):
-    """Only killed recorders lack an exit, and the final read covers every file."""
-    for process in processes:
-        is_killed = not process.is_final and any(
-            "killed" in fault.get("errors", ())
-            and fault["client"] == process.client
-            and process.start_time < fault["start_time"] < process.successor_start_time
-            for fault in faults
-        )
-        if not process.has_exited and not is_killed:
-            pending = [c for c in calls if c.process is process and c.end_time == math.inf]
-            yield "progress", f"{process} did not exit. Pending: {'; '.join(map(str, pending))}"
+def check_final_read(calls):
+    """The final read covers every file."""
     successful_calls = [call for call in calls if call.is_successful]
     for path, file_calls in group_calls(successful_calls, "path").items():
         covered_size, is_at_end = 0, False
@@ -174,6 +112,7 @@ def check_completion(processes, calls, faults):
 
 def find_violations(processes, calls, faults=(), tolerance=0.0):
     """Returns (promise, description) pairs. `tolerance` bounds the clock offset, in seconds."""
+    bound_effects(calls, faults)
     violations = list(check_errors(calls, faults, tolerance))
     for file_calls in group_calls(calls, "path").values():
         violations += locate_appends(file_calls, tolerance)
@@ -182,7 +121,8 @@ def find_violations(processes, calls, faults=(), tolerance=0.0):
         violations += check_sizes(file_calls, tolerance)
     for handle_calls in group_calls(calls, "handle").values():
         violations += check_handle(handle_calls)
-    violations += check_completion(processes, calls, faults)
+    violations += check_progress(processes, calls, faults)
+    violations += check_final_read(calls)
     return violations
 
 

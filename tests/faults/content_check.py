@@ -72,11 +72,8 @@ def get_source_range(source):
     return source.offset, source.end_offset if source.name == "pwrite" else MAXIMUM_OFFSET
 
 
-def get_effect_deadline(source):
-    """A failed truncate may still be applied. A write is ordered before it returns or is killed."""
-    if source.name == "ftruncate":
-        return math.inf if source.error else source.end_time
-    return min(source.end_time, source.process.successor_start_time)
+def get_visibility_deadline(source):
+    return source.visibility_deadline
 
 
 def list_buckets(begin, end):
@@ -100,7 +97,7 @@ class ContentCheck:
         self._writes = {call.id: call for call in calls if call.name == "pwrite"}
         self._truncates = [EMPTY_FILE, *(call for call in calls if call.name == "ftruncate")]
         self._buckets = collections.defaultdict(list)
-        for write in sorted(self._writes.values(), key=get_effect_deadline):
+        for write in sorted(self._writes.values(), key=get_visibility_deadline):
             for bucket in list_buckets(write.offset, write.end_offset):
                 self._buckets[bucket].append(write)
         self._saved = CutoffMap()
@@ -124,7 +121,10 @@ class ContentCheck:
                 own_map = self._returned_by_process[call.process]
                 saved_time = call.saved_time + self._tolerance
                 steps.append((call.end_time, self._add_source, call, own_map))
-                steps.append((visible_time, self._add_source, call, self._returned))
+                if call.hidden_time < math.inf:
+                    steps.append((visible_time, self._unsaved_writes.append, call))
+                else:
+                    steps.append((visible_time, self._add_source, call, self._returned))
                 steps.append((saved_time, self._add_source, call, self._saved))
             elif call.name == "pwrite":
                 steps.append((visible_time, self._unsaved_writes.append, call))
@@ -162,7 +162,7 @@ class ContentCheck:
         for bucket in list_buckets(begin, end):
             writes = self._buckets.get(bucket, [])
             first = bisect.bisect_left(
-                writes, cutoff_time - self._tolerance, key=get_effect_deadline
+                writes, cutoff_time - self._tolerance, key=get_visibility_deadline
             )
             for index in range(first, len(writes)):
                 if writes[index].offset < end and begin < writes[index].end_offset:
@@ -180,8 +180,17 @@ class ContentCheck:
                     yield promise, begin, end, cutoff
         for write in self._unsaved_writes if is_coherent else ():
             begin, end = max(run.begin, write.offset), min(run.end, write.end_offset)
-            if begin < end and read.end_time + self._tolerance < write.intact_until:
+            if begin < end and self._must_see_write(read, write):
                 yield "P6", begin, end, Cutoff(write.start_time, write)
+
+    def _must_see_write(self, read, write):
+        end_time = read.end_time + self._tolerance
+        may_be_hidden = (
+            read.process is not write.process
+            and write.hidden_time <= end_time
+            and read.start_time - self._tolerance <= write.visibility_deadline
+        )
+        return end_time < write.intact_until and not may_be_hidden
 
     def _check_read(self, read):
         for run in list_runs(read):
@@ -206,9 +215,11 @@ class ContentCheck:
     def _is_valid_source(self, source, read, cutoff):
         if source.name == "ftruncate" and read.name == "pread_wait":
             return False
+        is_other_reader = cutoff.call.name == "pread" and cutoff.call.process is not source.process
+        deadline = source.visibility_deadline if is_other_reader else source.effect_deadline
         return not (
             self._is_before(read, read.end_time, source, source.start_time)
-            or self._is_before(source, get_effect_deadline(source), *self._get_clock(cutoff))
+            or self._is_before(source, deadline, *self._get_clock(cutoff))
         )
 
     def _get_clock(self, cutoff):

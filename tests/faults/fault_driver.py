@@ -29,6 +29,8 @@ from namespace_cluster import (
 
 ETCD_MEMBERS = [manager.replace("manager", "etcd") for manager in MANAGERS]
 EXPIRY_SECONDS = 12  # Above the default session timeout of 10 s.
+MIN_EXPIRY_SECONDS = 6  # The last renewal may precede the fault by a third of that timeout.
+LATE_MANAGER_SECONDS = [0, 2, 5, 9]  # Two etcd members wait 3 s for the third.
 PROCESS_FAULTS = ["kill", "pause", "partition", "one_way_partition"]
 SERVER_DISK_FAULTS = ["old_disk", "empty_disk", "segment_corruption", "index_corruption"]
 SERVER_DISK_FAULTS += ["full_disk"]
@@ -75,7 +77,11 @@ class Fault:
         if host in CLIENTS:
             self.record["client"] = CLIENTS.index(host)
         if is_expiring:
-            self.record.update(kind=f"client {kind} past lease", errors=["EIO", "short append"])
+            self.record.update(
+                kind=f"client {kind} past lease",
+                errors=["EIO", "short append"],
+                delay=MIN_EXPIRY_SECONDS,
+            )
 
     def inject_kill(self):
         self.cluster.kill_nodes([self.host])
@@ -90,19 +96,29 @@ class Fault:
         hosts = self.random.sample(SERVERS if self.host in SERVERS else MANAGERS, 2)
         self._restart_hosts(hosts)
 
-    def _restart_hosts(self, hosts, damage_disks=lambda: None, missing_host=None):
-        self.record["host"] = hosts
+    def _restart_hosts(self, hosts, damage_disks=None, missing_host=None, late_host=None):
+        """Kills `hosts` at once. One manager among them restarts later than the others."""
+        managers = [host for host in hosts if host in MANAGERS]
+        late_host = late_host or (self.random.choice(managers) if managers else None)
+        self.record.update(host=hosts, late_host=late_host)
         start_time = time.time()
         self.cluster.kill_nodes([name for host in hosts for name in list_manager_processes(host)])
-        damage_disks()
+        if damage_disks:
+            damage_disks()
         time.sleep(self.duration)
         for host in self.random.sample(hosts, len(hosts)):
-            if host != missing_host:
+            if host not in (missing_host, late_host):
                 self.cluster.start_node(host)
-                time.sleep(self.random.uniform(0, 0.1))
-        if set(hosts) & set(MANAGERS):  # A new session needs two managers.
-            errors = ["ETIMEDOUT", "ECONNREFUSED"] if set(hosts) >= set(MANAGERS) else ["ETIMEDOUT"]
-            self.record.update(connect_errors=errors, outage=[start_time, time.time()])
+                time.sleep(self.random.uniform(0, 1 if host in MANAGERS else 0.1))
+        if not managers:
+            return
+        majority_time = time.time()
+        time.sleep(self.random.choice(LATE_MANAGER_SECONDS))
+        self.cluster.start_node(late_host)
+        # A new session needs two managers, or all three if one has an old or empty disk.
+        outage = [start_time, time.time() if damage_disks else majority_time]
+        errors = ["ETIMEDOUT", "ECONNREFUSED"] if managers == MANAGERS else ["ETIMEDOUT"]
+        self.record.update(connect_errors=errors, outage=outage)
 
     def inject_long_quorum_loss(self):
         """Calls must wait, and not fail, although the outage exceeds the session timeout."""
@@ -154,8 +170,21 @@ class Fault:
             choices.append(CLIENTS)
         peers = self.random.choice(choices)
         self.record.update(peers=peers, directions=directions)
+        if not set(peers) & set(SERVERS):  # A client that reaches the servers keeps its session.
+            self.record.pop("errors", None)
         with partition_host(self.host, peers, directions):
             time.sleep(self.duration)
+
+    def inject_isolation_of_all(self):
+        """Cuts the managers off from servers and clients, and in half the cases from each other."""
+        peers = self.random.choice([HOSTS, SERVERS + CLIENTS])
+        start_time = time.time()
+        with contextlib.ExitStack() as partitions:
+            for host in MANAGERS:
+                partitions.enter_context(partition_host(host, peers, ("input", "output")))
+            time.sleep(EXPIRY_SECONDS)
+        self.record.update(host=MANAGERS, peers=peers)
+        self.record.update(connect_errors=["ETIMEDOUT"], outage=[start_time, time.time()])
 
     def inject_one_way_partition(self):
         self.inject_partition([self.random.choice(["input", "output"])])
@@ -170,6 +199,7 @@ class Fault:
         directory = self.cluster.get_data_directory(host)
         with self._pause_processes(list_manager_processes(host)):
             time.sleep(0.05)
+            self.cluster.check_disk_space([host])
             run_command("cp", "-a", directory, directory.with_name("copy"))
 
     def _restore_disk(self, host):
@@ -190,7 +220,13 @@ class Fault:
             self._copy_disk(host)
         time.sleep(3)
         self.cluster.wait_until_healthy()
-        self._restart_hosts(SERVERS + MANAGERS, lambda: list(map(self._restore_disk, hosts)))
+        # Only the late manager's member then has the newest log.
+        lagging_host, late_host = self.random.sample(sorted(set(MANAGERS) - set(hosts)), 2)
+        self.cluster.kill_nodes(list_manager_processes(lagging_host))
+        time.sleep(3)
+        self._restart_hosts(
+            SERVERS + MANAGERS, lambda: list(map(self._restore_disk, hosts)), late_host=late_host
+        )
 
     def inject_full_restart_with_empty_disks(self):
         hosts = self.record["damaged_hosts"] = [self.host, self.random.choice(MANAGERS)]
@@ -200,7 +236,7 @@ class Fault:
         is_restarted = self.record["is_restarted"] = self.random.random() < 0.6
         if is_restarted:
             self.cluster.kill_nodes([self.host])
-        self.cluster.corrupted_servers.add(self.host)
+        self.cluster.permitted_exit_counts[self.host] += 1
         directory = self.cluster.get_data_directory(self.host)
         paths = sorted(path for pattern in patterns for path in directory.glob(pattern))
         for path in self.random.sample(paths, min(4, len(paths))):
@@ -208,21 +244,6 @@ class Fault:
         if is_restarted:
             self.cluster.start_node(self.host)
         time.sleep(1 + self.duration)
-        # The status cannot show undetected damage, so the next disk fault waits for a scrub.
-        self.cluster.wait_until_healthy()
-        admin_file = self.cluster.client_file.with_name("admin.toml")
-        wait_until(
-            lambda: self.cluster.run_seamfs("scrub", admin_file).returncode == 0,
-            "`seamfs scrub` succeeds",
-        )
-        time.sleep(1.5)  # The request and the statistics travel with heartbeats.
-        wait_until(self._is_scrub_finished, "the scrub finishes")
-
-    def _is_scrub_finished(self):
-        status = self.cluster.get_status()
-        return status["is_healthy"] and not any(
-            server.get("statistics", {}).get("scrubs_running", 1) for server in status["servers"]
-        )
 
     def inject_segment_corruption(self):
         self._corrupt_files(["segments/*.segment"], 30)
@@ -278,7 +299,7 @@ class FaultDriver:
         )
         server_kinds = draw_items(PROCESS_FAULTS)
         control_disk_kinds = draw_items(
-            ["old_disk", "empty_disk"] * 2 + ["double_kill", "long_quorum_loss"]
+            ["old_disk", "empty_disk"] + ["double_kill", "long_quorum_loss", "isolation_of_all"]
         )
         control_kinds = draw_items(
             [(kind, MANAGERS) for kind in PROCESS_FAULTS]
@@ -286,6 +307,8 @@ class FaultDriver:
         )
 
         client_kinds = draw_items(CLIENT_FAULTS)
+        # Corruption stays latent, so on several servers it could hit every replica of a chunk.
+        corrupted_server = generator.choice(SERVERS)
 
         def create_fault(kind, hosts, is_expiring=False):
             host = generator.choice(hosts)
@@ -295,7 +318,8 @@ class FaultDriver:
             return fault
 
         for kind in first_kinds:
-            server_faults = [create_fault(kind, SERVERS)]
+            first_hosts = [corrupted_server] if kind.endswith("_corruption") else SERVERS
+            server_faults = [create_fault(kind, first_hosts)]
             server_faults += [create_fault(next(server_kinds), SERVERS) for _ in range(2)]
             client_kind, is_expiring = next(client_kinds)
             client_faults = [create_fault(client_kind, CLIENTS, is_expiring)]
@@ -312,6 +336,7 @@ class FaultDriver:
         rounds = self._generate_rounds()
         with concurrent.futures.ThreadPoolExecutor(3) as executor:
             while len(self.records) < fault_count:
+                self._cluster.check_disk_space(SERVERS + MANAGERS)
                 self._cluster.wait_for_client_progress()
                 list(executor.map(self._inject_sequence, next(rounds)))
                 self._cluster.wait_until_healthy()

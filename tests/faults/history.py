@@ -41,6 +41,12 @@ class Call:
     saved_time: float = math.inf
     # Of a pwrite or ftruncate: it is known not to have been lost before this time.
     intact_until: float = -math.inf
+    # Of a pwrite or ftruncate: it precedes the writes and truncates that start after this time.
+    effect_deadline: float = -math.inf
+    # Of a pwrite or ftruncate: likewise for reads.
+    visibility_deadline: float = -math.inf
+    # Of a pwrite: from this time until visibility_deadline, other clients' reads may miss it.
+    hidden_time: float = math.inf
 
     @property
     def is_successful(self):

@@ -3,6 +3,7 @@
 The caller must be root in private network, mount and PID namespaces: see campaign.py.
 """
 
+import collections
 import contextlib
 import errno
 import functools
@@ -18,7 +19,7 @@ import time
 import urllib.request
 from pathlib import Path
 
-from checker import CONNECT_ERROR_SECONDS
+from excuses import CONNECT_ERROR_SECONDS
 from recorder import WORKLOADS, CallLog
 
 SERVERS = [f"server-{index}" for index in range(5)]
@@ -35,6 +36,10 @@ RECORDER = Path(__file__).with_name("recorder.py")
 
 class ProgressError(Exception):
     """The cluster did not reach an expected state by itself."""
+
+
+class FullDiskError(Exception):
+    """The workload has filled a disk so far that further faults cannot be injected."""
 
 
 def run_command(*arguments, **options):
@@ -99,8 +104,8 @@ class NamespaceCluster:
         self.state_directory = output_directory / "state"
         self.client_file = self.state_directory / "client.toml"
         self.problems = []
-        self.corrupted_servers = set()  # They may stop; the operator then empties the disk.
-        self.emptied_disk_count = 0
+        self.permitted_exit_counts = collections.Counter()  # One per corruption of a server's disk.
+        self.excused_exit_count = 0
         self._seamfs = binary_directory / "seamfs"
         self._library = binary_directory / "libseamfs.so"
         self._seed, self._rate = seed, rate
@@ -144,7 +149,14 @@ class NamespaceCluster:
 
     def empty_disk(self, host):
         shutil.rmtree(self.get_data_directory(host))
-        self.corrupted_servers.discard(host)
+        self.permitted_exit_counts[host] = 0
+
+    def check_disk_space(self, hosts):
+        """Raises FullDiskError unless each disk has space for a copy of its data."""
+        for host in hosts:
+            usage = shutil.disk_usage(self.get_data_directory(host).parent)
+            if usage.free < usage.used + (64 << 20):
+                raise FullDiskError(f"{host} uses {usage.used >> 20} of {usage.total >> 20} MiB")
 
     def _spawn_process(self, name, host, *arguments):
         with open(self.output_directory / f"{name}.log", "a") as log_file:
@@ -167,9 +179,9 @@ class NamespaceCluster:
                         self._restart_exited_node(host, self._processes[host].returncode)
 
     def _restart_exited_node(self, host, exit_status):
-        if host in self.corrupted_servers and exit_status > 0:
-            self.empty_disk(host)
-            self.emptied_disk_count += 1
+        if self.permitted_exit_counts[host] > 0 and exit_status > 0:
+            self.permitted_exit_counts[host] -= 1
+            self.excused_exit_count += 1
         else:
             self.problems.append(f"{host} exited with status {exit_status} at {time.time():.3f}")
             time.sleep(1)
@@ -289,6 +301,21 @@ class NamespaceCluster:
         except OSError:
             return False
         return True
+
+    def scrub_disks(self):
+        def is_scrub_finished():
+            status = self.get_status()
+            return status["is_healthy"] and not any(
+                server.get("statistics", {}).get("scrubs_running", 1)
+                for server in status["servers"]
+            )
+
+        admin_file = self.client_file.with_name("admin.toml")
+        wait_until(
+            lambda: self.run_seamfs("scrub", admin_file).returncode == 0, "`seamfs scrub` succeeds"
+        )
+        time.sleep(1.5)  # The request and the statistics travel with heartbeats.
+        wait_until(is_scrub_finished, "the scrub finishes")
 
     def wait_until_healthy(self):
         def is_healthy():

@@ -10,6 +10,8 @@ from payload import APPEND_ID_FLAG, encode_runs, generate_payload, list_written_
 
 FINAL_CLIENT = 3
 SESSION_EXPIRY = {"client": 0, "errors": ["EIO", "killed"], "start_time": 1, "end_time": 999}
+KILL = {**SESSION_EXPIRY, "errors": ["killed"]}
+PARTITION = {"client": 0, "errors": ["EIO"], "start_time": 100, "delay": 8, "end_time": 112}
 
 
 class ForgedHistory:
@@ -167,7 +169,8 @@ def test_rejects_late_write_over_a_standby(history):
 def test_rejects_late_write_after_a_read_missed_it(history):
     old_data, late_data = history.add_write(1), history.add_write(0, is_saved=False)
     history.add_read(2, old_data)
-    assert history.list_violated_promises(late_data) == {"P5/P6"}
+    history.crashed_clients.add(0)
+    assert history.list_violated_promises(late_data, [KILL]) == {"P5/P6"}
 
 
 @pytest.mark.parametrize("surviving_length", [0, 500, 1000])
@@ -183,7 +186,7 @@ def test_accepts_loss_of_unsaved_bytes(history, surviving_length):
 def test_rejects_loss_of_bytes_that_another_client_read(history, name):
     old_data, new_data = history.add_write(1), history.add_write(0, is_saved=False)
     history.add_read(2, new_data, name=name)
-    assert history.list_violated_promises(old_data) == {"P5/P6"}
+    assert history.list_violated_promises(old_data, [SESSION_EXPIRY]) == {"P5/P6"}
 
 
 @pytest.mark.parametrize(
@@ -380,3 +383,100 @@ def test_locks_of_live_sessions_exclude_each_other(history, variants, offset, er
     history.add_read(1, data)
     history.add_call(0, "pread", 0, 1000, result=1000, runs=encode_runs(data, 0), error=error)
     assert history.list_violated_promises(data, [SESSION_EXPIRY]) == expected
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+@pytest.mark.parametrize(("write_time", "is_rejected"), [(115, False), (125, True)])
+def test_failed_truncate_excuses_only_writes_soon_after_it(
+    history, is_killed, write_time, is_rejected
+):
+    history.time = 109
+    if is_killed:
+        history.start_call(0, "ftruncate", offset=0)
+        history.crashed_clients.add(0)
+    else:
+        history.add_call(0, "ftruncate", 0, error="EIO")
+    history.time = write_time
+    history.add_write(1)
+    fault = {**PARTITION, "errors": ["EIO", "killed"]}
+    assert bool(history.list_violated_promises(b"", [fault])) == is_rejected
+
+
+def test_failed_truncate_excuses_no_byte_below_its_size(history):
+    data = history.add_write(1)
+    history.add_call(0, "ftruncate", 500, error="EIO")
+    assert history.list_violated_promises(data[:499], [SESSION_EXPIRY]) == {"P1/P3/P5", "P4"}
+
+
+@pytest.mark.parametrize(
+    ("success_time", "error_time", "is_rejected"),
+    [(50, 105, True), (50, 110, False), (50, 500, False), (130, 500, True)],
+)
+def test_expiry_excuses_no_early_error_and_none_after_a_success(
+    history, success_time, error_time, is_rejected
+):
+    history.add_call(0, "open")
+    history.time = success_time
+    data = history.add_write(0)
+    history.time = error_time
+    history.add_call(0, "fsync", error="EIO")
+    assert bool(history.list_violated_promises(data, [PARTITION])) == is_rejected
+
+
+def test_full_disk_excuses_no_failed_read(history):
+    data = history.add_write(0)
+    history.add_call(0, "pread", 0, 10, error="ENOSPC")
+    fault = {**SESSION_EXPIRY, "errors": ["ENOSPC"]}
+    assert history.list_violated_promises(data, [fault]) == {"error"}
+
+
+@pytest.mark.parametrize(("read_time", "is_rejected"), [(50, True), (101, False)])
+def test_kill_excuses_no_earlier_loss(history, read_time, is_rejected):
+    old_data = history.add_write(0)
+    history.add_write(0, is_saved=False)
+    history.time = read_time
+    history.add_read(1, old_data)
+    history.time = 200
+    history.crashed_clients.add(0)
+    assert (
+        bool(history.list_violated_promises(old_data, [{**KILL, "start_time": 100}])) == is_rejected
+    )
+
+
+@pytest.mark.parametrize(
+    ("writer", "write_time", "reader", "read_time", "is_rejected"),
+    [
+        (0, 99, 1, 110, False),
+        (0, 99, 1, 105, True),
+        (0, 99, 1, 123, True),
+        (0, 99, 0, 110, True),
+        (0, 113, 1, 115, True),
+        (2, 99, 1, 110, True),
+    ],
+)
+def test_partition_hides_only_its_clients_earlier_writes_from_others(
+    history, writer, write_time, reader, read_time, is_rejected
+):
+    old_data = history.add_write(1)
+    history.time = write_time
+    new_data = history.add_write(writer, is_saved=False)
+    history.time = read_time
+    history.add_read(reader, old_data)
+    history.add_call(writer, "fsync")
+    assert bool(history.list_violated_promises(new_data, [PARTITION])) == is_rejected
+
+
+def test_kill_does_not_excuse_a_call_that_hung_before_it(history):
+    data = history.add_write(0)
+    history.start_call(0, "fsync")
+    history.crashed_clients.add(0)
+    assert history.list_violated_promises(data, [{**KILL, "start_time": 100}]) == {"progress"}
+
+
+@pytest.mark.parametrize(("length", "is_rejected"), [(1000, True), (1001, False)])
+def test_long_timeout_needs_an_unsaved_byte(history, length, is_rejected):
+    data = history.add_write(0)
+    call_id = history.start_call(1, "pread_wait", offset=0, length=length, timeout_ms=2000)
+    history.time += 2
+    history.add_event(1, "end", id=call_id, error="ETIMEDOUT")
+    assert bool(history.list_violated_promises(data)) == is_rejected
