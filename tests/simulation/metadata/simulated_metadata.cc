@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "shared/common/test_hooks.h"
+
 namespace seamfs {
 namespace {
 
@@ -119,7 +121,8 @@ ReadResults SimulatedMetadata::apply(const Transaction& transaction) {
     return results;
   }
   const auto guard = contents_.find(transaction.guard.key);
-  if (transaction.guard.value == (guard == contents_.end() ? "" : guard->second)) {
+  if (transaction.guard.value == (guard == contents_.end() ? "" : guard->second) ||
+      !SEAMFS_RULE("M1.guard")) {
     ++write_count_;
     overwritten_.clear();
     for (const auto& [key, value] : transaction.puts) overwritten_[key] = value;

@@ -18,17 +18,27 @@ Tick get_certain_end(const History& history, const Operation& lock) {
                    history.get_session_loss(lock), history.get_deletion(lock)});
 }
 
-// Returns the tick until which a server may regard a requested lock as held.
-Tick get_possible_end(const Operation& lock) {
-  if (!lock.has_succeeded() && lock.status.error().code == EAGAIN) return lock.finish;
-  return lock.unlock != nullptr && lock.unlock->has_succeeded() ? lock.unlock->finish : kNever;
+// True if a server may regard the requested `lock` as held when `call` starts.
+bool may_be_held(const History& history, const Operation& lock, const Operation& call) {
+  if (!lock.has_succeeded() && lock.status.error().code == EAGAIN) return call.start < lock.finish;
+  if (lock.unlock != nullptr && lock.unlock->has_succeeded())
+    return call.start < lock.unlock->finish;
+  const auto end = history.session_end_times.find(lock.session);
+  return end == history.session_end_times.end() ||
+         call.start_time <= history.get_settle_time(end->second);
+}
+
+bool is_delayed_by_fault(const History& history, const Operation& call) {
+  return std::ranges::any_of(history.faults, [&call](const TimeInterval& fault) {
+    return fault.begin <= call.finish_time && call.start_time <= fault.end + kSettleTime;
+  });
 }
 
 Status check_lock(const History& history, const FileHistory& file, const Operation& lock) {
   bool has_possible_conflict = false;
   for (const Operation* other : file.operations) {
     if (!is_conflicting(lock, *other)) continue;
-    has_possible_conflict |= other->start < lock.finish && lock.start < get_possible_end(*other);
+    has_possible_conflict |= other->start < lock.finish && may_be_held(history, *other, lock);
     if (lock.has_succeeded() && other->has_succeeded() &&
         std::max(lock.finish, other->finish) <
             std::min(get_certain_end(history, lock), get_certain_end(history, *other))) {
@@ -43,7 +53,6 @@ Status check_lock(const History& history, const FileHistory& file, const Operati
 }
 
 bool is_error_permitted(const History& history, const Operation& operation) {
-  if (history.get_session_loss(operation) < operation.finish) return true;
   const bool is_read = operation.kind == kRead || operation.kind == kReadWhenSaved;
   switch (operation.status.error().code) {
     case ESTALE:
@@ -58,8 +67,9 @@ bool is_error_permitted(const History& history, const Operation& operation) {
     case EINTR:
       return operation.kind == kLock;
     case EIO:
-      return is_read && history.corruption_start < operation.finish &&
-             operation.start < history.corruption_end;
+    case ENOTCONN:      // The client disconnected.
+    case ECONNABORTED:  // The client crashed.
+      return history.get_session_loss(operation) < operation.finish;
     default:
       return false;
   }
@@ -72,8 +82,8 @@ Status check_open_pair(const History& history, const Operation& first, const Ope
   for (const Operation* unlink : history.unlinks) {
     if (unlink->file_name != first.file_name) continue;
     const Tick finish = unlink->has_succeeded() ? unlink->finish : kNever;
-    is_possibly_unlinked |=
-        first.start < finish && unlink->start < std::max(first.finish, second.finish);
+    is_possibly_unlinked |= first.start < history.get_effect_deadline(*unlink) &&
+                            unlink->start < std::max(first.finish, second.finish);
     is_certainly_unlinked |= first.finish < unlink->start && finish < second.start;
   }
   if (first.inode == second.inode ? !is_certainly_unlinked : is_possibly_unlinked) return {};
@@ -93,7 +103,7 @@ Status check_timeouts(const History& history, const FileHistory& file) {
   constexpr Duration kMaxReadDuration = std::chrono::seconds(1);
   for (const Operation* read : file.operations) {
     if (read->has_succeeded() || read->status.error().code != ETIMEDOUT ||
-        read->finish > history.first_fault ||
+        is_delayed_by_fault(history, *read) ||
         read->finish_time - read->start_time < kMaxReadDuration) {
       continue;
     }

@@ -5,6 +5,7 @@
 namespace seamfs::simulation {
 namespace {
 
+using namespace std::chrono_literals;
 using enum Operation::Kind;
 using testing::ElementsAre;
 using testing::HasSubstr;
@@ -25,11 +26,11 @@ class CheckerTest : public testing::Test {
     operation.session = session;
     operation.inode = 2;
     operation.open = opens[session];
-    return history.start_operation(std::move(operation), {});
+    return history.start_operation(std::move(operation), time);
   }
   Operation& run_operation(SessionId session, Operation operation, Status status = {}) {
     Operation& started = start_operation(session, std::move(operation));
-    history.finish_operation(started, std::move(status), {});
+    history.finish_operation(started, std::move(status), time);
     return started;
   }
   void write_range(SessionId session, Tag tag, ByteRange range = kRecord) {
@@ -51,6 +52,7 @@ class CheckerTest : public testing::Test {
   }
 
   History history;
+  Duration time{};
   std::map<SessionId, const Operation*> opens;
 };
 
@@ -190,7 +192,9 @@ TEST_F(CheckerTest, RejectsATimeoutOnSavedBytesUnlessThereWasAFault) {
   Operation& read = start_operation(kReader, {.kind = kReadWhenSaved, .range = kRecord});
   history.finish_operation(read, make_error(ETIMEDOUT, "timeout"), std::chrono::seconds(2));
   EXPECT_THAT(get_violation(), HasSubstr("timeout on saved bytes"));
-  history.first_fault = read.start;
+  history.faults = {{-10s, -6s}};
+  EXPECT_THAT(get_violation(), HasSubstr("timeout on saved bytes"));
+  history.faults = {{-10s, -4s}};
   EXPECT_EQ(get_violation(), "");
 }
 
@@ -214,6 +218,79 @@ TEST_F(CheckerTest, SyncKeepsFailingAfterALoss) {
   EXPECT_EQ(get_violation(), "");
   run_operation(kWriter, {.kind = kClose});
   EXPECT_THAT(get_violation(), HasSubstr("success after"));
+}
+
+TEST_F(CheckerTest, FailedTruncateExcusesNoWriteAfterTheSettleTime) {
+  history.record_session_loss(kOtherWriter);
+  run_operation(kOtherWriter, {.kind = kTruncate, .size = 0}, make_error(EIO, "expired"));
+  time = 20s;
+  save_range(kWriter, 1);
+  run_operation(kReader, {.kind = kRead, .range = kRecord, .size = 0});
+  history.faults = {{6s, 19s}};
+  EXPECT_THAT(get_violation(), HasSubstr("missing bytes"));
+  history.faults = {{4s, 19s}};
+  EXPECT_EQ(get_violation(), "");
+}
+
+TEST_F(CheckerTest, FailedTruncateNeedNotTakeEffect) {
+  save_range(kWriter, 1);
+  history.record_session_loss(kOtherWriter);
+  run_operation(kOtherWriter, {.kind = kTruncate, .size = 0}, make_error(EIO, "expired"));
+  time = 20s;
+  read_record(1);
+  read_record(1);
+  EXPECT_EQ(get_violation(), "");
+}
+
+TEST_F(CheckerTest, FailedUnlinkExcusesNoNewInodeAfterTheSettleTime) {
+  history.record_session_loss(kOtherWriter);
+  run_operation(kOtherWriter, {.kind = kUnlink, .file_name = "other"}, make_error(EIO, "expired"));
+  time = 20s;
+  for (const InodeId inode : {3, 4}) {
+    run_operation(kReader, {.kind = kOpen, .file_name = "other"}).inode = inode;
+  }
+  EXPECT_THAT(get_violation(), HasSubstr("wrong inode"));
+  history.faults = {{0s, 19s}};
+  EXPECT_EQ(get_violation(), "");
+}
+
+TEST_F(CheckerTest, SpaceRefusalExcusesNoHandleThatIsOpenedAfterTheSettleTime) {
+  history.record_space_refusal("", 2, time);
+  time = 20s;
+  run_operation(kWriter, {.kind = kSync}, make_error(ENOSPC, "full"));
+  EXPECT_EQ(get_violation(), "");
+  opens[kReader] = &run_operation(kReader, {.kind = kOpen, .file_name = "file"});
+  run_operation(kReader, {.kind = kSync}, make_error(ENOSPC, "full"));
+  EXPECT_THAT(get_violation(), HasSubstr("without a cause"));
+}
+
+TEST_F(CheckerTest, SessionLossExcusesNoOtherError) {
+  history.record_session_loss(kWriter);
+  run_operation(kWriter, {.kind = kSync}, make_error(EINVAL, "invalid"));
+  EXPECT_THAT(get_violation(), HasSubstr("without a cause"));
+}
+
+TEST_F(CheckerTest, LockOfAnEndedSessionExcusesNoRefusalAfterTheSettleTime) {
+  const Operation lock{.kind = kLock, .range = kRecord, .is_exclusive = true};
+  run_operation(kWriter, lock);
+  history.record_session_loss(kWriter);
+  history.session_end_times[kWriter] = time;
+  run_operation(kOtherWriter, lock, make_error(EAGAIN, "conflict"));
+  EXPECT_EQ(get_violation(), "");
+  time = 6s;
+  run_operation(kOtherWriter, lock, make_error(EAGAIN, "conflict"));
+  EXPECT_THAT(get_violation(), HasSubstr("without a conflict"));
+}
+
+TEST_F(CheckerTest, ContactLossExcusesOnlyATimelyExpiryOfItsClient) {
+  history.min_silence = 9s;
+  history.record_contact_loss("client-0", {0s, 6s});
+  history.record_contact_loss("client-0", {100s, 110s});
+  EXPECT_TRUE(history.may_expire("client-0", 110s));
+  EXPECT_FALSE(history.may_expire("client-1", 110s));
+  for (const Duration expiry_time : {10s, 107s, 118s}) {
+    EXPECT_FALSE(history.may_expire("client-0", expiry_time)) << expiry_time.count();
+  }
 }
 
 }  // namespace

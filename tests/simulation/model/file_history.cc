@@ -35,12 +35,12 @@ Update make_write_update(const History& history, const FileHistory& file, const 
   return update;
 }
 
-Update make_truncate_update(const Operation& truncate) {
-  // The manager may still carry out a truncate whose caller has crashed or got an error.
-  const Tick finish = truncate.has_succeeded() ? truncate.finish : kNever;
+Update make_truncate_update(const History& history, const Operation& truncate) {
+  const Tick saved = truncate.has_succeeded() ? truncate.finish : kNever;
   const ByteRange range{truncate.size, truncate.kind == kExtend ? truncate.size : kMaxFileBytes};
   const Tick loss = truncate.has_succeeded() ? kNever : 0;
-  return {&truncate, range, kHoleTag, truncate.start, finish, finish, loss};
+  return {&truncate, range, kHoleTag, truncate.start, history.get_effect_deadline(truncate),
+          saved,     loss};
 }
 
 }  // namespace
@@ -54,7 +54,7 @@ std::string Update::describe() const {
 uint64_t FileHistory::get_surviving_size(const Update& update, Tick tick) const {
   uint64_t size = kMaxFileBytes;
   for (const Update& truncate : truncates) {
-    if (update.finish < truncate.start && truncate.finish < tick) {
+    if (update.finish < truncate.start && truncate.saved < tick) {
       size = std::min(size, truncate.get_size());
     }
   }
@@ -80,7 +80,7 @@ std::map<InodeId, FileHistory> split_history(const History& history) {
       if (operation->kind == kWrite || operation->kind == kAppend) {
         file.updates.push_back(make_write_update(history, file, *operation));
       } else if (operation->kind == kTruncate || operation->kind == kExtend) {
-        file.updates.push_back(make_truncate_update(*operation));
+        file.updates.push_back(make_truncate_update(history, *operation));
       }
     }
     std::ranges::copy_if(

@@ -7,6 +7,9 @@
 namespace seamfs::simulation {
 namespace {
 
+constexpr Duration kReconnectTime = std::chrono::seconds(2);
+// The manager learns this much later than a server that a client is alive.
+constexpr Duration kRelayDelay = std::chrono::seconds(1);
 constexpr std::array kKindNames = {
     "open",     "close",        "write",    "append", "sync",   "read", "read_when_saved",
     "get_size", "list_extents", "truncate", "extend", "unlink", "lock", "unlock"};
@@ -54,11 +57,16 @@ void History::finish_operation(Operation& operation, Status status, Duration tim
 }
 
 void History::record_contact_loss(const std::string& client, TimeInterval interval) {
-  constexpr Duration kReconnectTime = std::chrono::seconds(2);
   interval.end += kReconnectTime;
   std::vector<TimeInterval>& losses = contact_losses[client];
   if (losses.empty() || losses.back().end < interval.begin) return losses.push_back(interval);
   losses.back().end = std::max(losses.back().end, interval.end);
+}
+
+void History::end_contact_losses(Duration time) {
+  for (auto& [client, losses] : contact_losses) {
+    losses.back().end = std::min(losses.back().end, time + kReconnectTime);
+  }
 }
 
 TimeInterval History::get_hidden_interval(const Operation& write) const {
@@ -72,18 +80,50 @@ TimeInterval History::get_hidden_interval(const Operation& write) const {
   return {};
 }
 
+Duration History::get_settle_time(Duration time) const {
+  for (const TimeInterval& fault : faults) {
+    if (fault.begin <= time + kSettleTime) time = std::max(time, fault.end);
+  }
+  return time + kSettleTime;
+}
+
+Tick History::get_effect_deadline(const Operation& operation) const {
+  if (operation.has_succeeded() || operation.finish == kNever ||
+      operation.status.error().code == ENOENT) {
+    return operation.finish;
+  }
+  const auto next = std::ranges::upper_bound(operations, get_settle_time(operation.finish_time), {},
+                                             &Operation::start_time);
+  return next == operations.end() ? kNever : next->start - 1;
+}
+
+bool History::may_expire(const std::string& client, Duration time) const {
+  const auto losses = contact_losses.find(client);
+  return losses != contact_losses.end() &&
+         std::ranges::any_of(losses->second, [&](const TimeInterval& loss) {
+           return loss.begin + min_silence - kRelayDelay <= time &&
+                  loss.begin + min_silence <= loss.end && time <= get_settle_time(loss.end);
+         });
+}
+
 Tick History::get_session_loss(const Operation& operation) const {
   return find_tick(session_losses, operation.session);
 }
 
 Tick History::get_space_refusal(const Operation& operation) const {
-  return find_tick(space_refusals, {operation.client, operation.inode});
+  const auto refusals = space_refusals.find({operation.client, operation.inode});
+  if (refusals == space_refusals.end()) return kNever;
+  const Operation& open = operation.open != nullptr ? *operation.open : operation;
+  for (const auto& [tick, time] : refusals->second) {
+    if (open.start_time <= get_settle_time(time)) return tick;
+  }
+  return kNever;
 }
 
 Tick History::get_deletion(const Operation& operation) const {
   const Operation& open = operation.open != nullptr ? *operation.open : operation;
   for (const Operation* unlink : unlinks) {
-    const bool has_ended = unlink->has_succeeded() && unlink->finish < open.start;
+    const bool has_ended = get_effect_deadline(*unlink) < open.start;
     if (unlink->file_name == open.file_name && !has_ended) return unlink->start;
   }
   return kNever;

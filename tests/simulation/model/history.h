@@ -14,6 +14,9 @@ namespace seamfs::simulation {
 using Tick = uint64_t;
 inline constexpr Tick kNever = UINT64_MAX;
 
+// The cluster has dealt with the effects of a fault after this long without another fault.
+inline constexpr Duration kSettleTime = std::chrono::seconds(5);
+
 struct TimeInterval {
   Duration begin = Duration::max();
   Duration end = Duration::min();
@@ -73,12 +76,22 @@ struct History {
   // The client crashed, or the manager began to expire its session.
   void record_session_loss(SessionId session) { session_losses.emplace(session, ++last_tick); }
   // A server refused a flush of this client for lack of space.
-  void record_space_refusal(const std::string& client, InodeId inode) {
-    space_refusals.emplace(std::pair(client, inode), ++last_tick);
+  void record_space_refusal(const std::string& client, InodeId inode, Duration time) {
+    space_refusals[{client, inode}].push_back({++last_tick, time});
   }
+
+  // Returns the end of the first interval of kSettleTime from `time` on that has no fault.
+  [[nodiscard]] Duration get_settle_time(Duration time) const;
+  // Returns the tick by which the operation has taken effect, if it ever does. The manager may
+  // still carry out a call whose caller has crashed or got an error.
+  [[nodiscard]] Tick get_effect_deadline(const Operation& operation) const;
+  // True if the client was out of contact for long enough to lose its session at `time` (L10).
+  [[nodiscard]] bool may_expire(const std::string& client, Duration time) const;
 
   // A fault keeps the client from some server. Calls must be in the order of `interval.begin`.
   void record_contact_loss(const std::string& client, TimeInterval interval);
+  // All faults end at `time`, which may be earlier than recorded.
+  void end_contact_losses(Duration time);
   // Returns when other nodes may miss `write` if it is not saved, because its client is out of
   // contact (L9).
   [[nodiscard]] TimeInterval get_hidden_interval(const Operation& write) const;
@@ -93,13 +106,11 @@ struct History {
   std::deque<Operation> operations;
   std::vector<const Operation*> unlinks;
   std::map<SessionId, Tick> session_losses;
-  std::map<std::pair<std::string, InodeId>, Tick> space_refusals;
+  std::map<SessionId, Duration> session_end_times;  // When a manager first announced the end.
+  std::map<std::pair<std::string, InodeId>, std::vector<std::pair<Tick, Duration>>> space_refusals;
   std::map<std::string, std::vector<TimeInterval>> contact_losses;  // With the time to reconnect.
-  Duration min_silence{};  // The shortest loss of contact that counts as silence.
-  // Reads that finish in this interval may fail, because a corrupt replica exists (P8).
-  Tick corruption_start = kNever;
-  Tick corruption_end = kNever;
-  Tick first_fault = kNever;  // Before it, no call takes long.
+  Duration min_silence{};            // The shortest loss of contact that counts as silence.
+  std::vector<TimeInterval> faults;  // In the order of their beginnings.
   Tick last_tick = 0;
 };
 

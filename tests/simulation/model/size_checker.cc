@@ -82,7 +82,8 @@ Status check_append_atomicity(const FileHistory& file, const Operation& append) 
 // precedes that truncate, and must lose its bytes to it.
 Status check_append_order(const FileHistory& file, const Operation& append,
                           const Update& truncate) {
-  if (truncate.finish < append.start || append.finish < truncate.start) return {};
+  if (truncate.saved == kNever || truncate.finish < append.start || append.finish < truncate.start)
+    return {};
   const bool may_follow = std::ranges::any_of(file.updates, [&](const Update& update) {
     return update.operation != &append && truncate.start < update.finish &&
            update.start < append.finish && update.can_give_size(append.range.begin);

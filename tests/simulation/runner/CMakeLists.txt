@@ -17,6 +17,8 @@ add_test(NAME simulator.determinism
 if(NOT SEAMFS_SANITIZERS)
   foreach(entry C2:none C3:none C4:none C6:none L2:none L3:none L3.order:none L3.version:none
                 L4:client_ L5:eviction L6:client_isolation L7:server_crash L8:stall M3: P7:full_disk
+                R2:stale_primary R3:stale_primary L6.server:stale_primary M1:stale_manager
+                M1.guard:manager_pause
                 P8:bit_rot R1:crash R4:disk R5:triggered T1:none
                 L7.declare: L10.relay:manager_absence L11:manager_absence)
     string(REGEX MATCH "^(.*):(.*)$" entry ${entry})

@@ -18,6 +18,8 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::list_fault_kinds() {
       {"fault.cluster_power_loss", &FaultInjector::inject_cluster_power_loss},
       {"fault.partition", &FaultInjector::inject_partition},
       {"fault.split", &FaultInjector::inject_split},
+      {"fault.stale_primary", &FaultInjector::inject_stale_primary},
+      {"fault.stale_manager", &FaultInjector::inject_stale_manager},
       {"fault.connection_stall", &FaultInjector::inject_connection_stall},
       {"fault.triggered", &FaultInjector::inject_triggered_fault},
       {"fault.client_eviction", &FaultInjector::inject_client_eviction},
@@ -103,7 +105,13 @@ void FaultInjector::schedule_next_fault() {
 }
 
 void FaultInjector::schedule_recovery(Duration delay, Task recovery) {
-  recoveries_.emplace(next_recovery_id_, std::move(recovery));
+  std::vector<TimeInterval>& faults = workload_.get_history().faults;
+  faults.push_back({cluster_.get_time(), cluster_.get_time() + delay});
+  recoveries_.emplace(next_recovery_id_, [this, &faults, index = faults.size() - 1,
+                                          recovery = std::move(recovery)]() mutable {
+    faults[index].end = cluster_.get_time();
+    recovery();
+  });
   cluster_.schedule(delay, [this, id = next_recovery_id_++] {
     if (auto entry = recoveries_.extract(id)) entry.mapped()();
   });
@@ -114,6 +122,7 @@ void FaultInjector::end_faults() {
   has_ended_ = true;
   are_faults_lasting_ = false;
   while (!recoveries_.empty()) recoveries_.extract(recoveries_.begin()).mapped()();
+  workload_.get_history().end_contact_losses(std::max(cluster_.get_time(), stall_end_time_));
 }
 
 // Stands in for the service manager, and for an operator who replaces an unreadable disk.
@@ -130,7 +139,7 @@ void FaultInjector::restart_server(size_t index) {
   if (const std::optional<Error>& error = cluster_.get_server_error(index)) {
     if (has_bit_rot_ && damaged_server_ == index && error->code == EBADMSG) {
       cluster_.get_disk(index).restore_image({});
-    } else if (!servers_with_disk_errors_.contains(index) && status_) {
+    } else if (!may_have_disk_error(index) && status_) {
       status_ =
           make_violation("a server exited without a disk fault\n  {} at {}: {}",
                          get_server_name(index), format_time(cluster_.get_time()), error->message);
@@ -181,7 +190,6 @@ void FaultInjector::restart_cluster(std::optional<size_t> missing_server) {
 
 SimulatedMetadata::Contents FaultInjector::replace_metadata(SimulatedMetadata::Contents contents) {
   cluster_.print_trace("FAULT replace the metadata");
-  permit_all_expiries();
   for (size_t index = 0; index < kManagerCount; ++index) cluster_.stop_manager(index);
   cluster_.run_for(5s);  // No transaction of the stopped managers is in flight afterwards.
   SimulatedMetadata::Contents replaced = cluster_.get_metadata().get_contents();
@@ -208,8 +216,7 @@ void FaultInjector::inject_lasting_faults() {
 }
 
 void FaultInjector::record_fault() {
-  History& history = workload_.get_history();
-  history.first_fault = std::min(history.first_fault, history.last_tick);
+  workload_.get_history().faults.push_back({cluster_.get_time(), cluster_.get_time()});
 }
 
 Duration FaultInjector::draw_duration() {
@@ -241,9 +248,7 @@ size_t FaultInjector::draw_manager() {
 }
 
 size_t FaultInjector::draw_client() {
-  const size_t index = random_.draw_index(cluster_.get_options().client_count);
-  workload_.permit_expiry(get_client_name(index));
-  return index;
+  return random_.draw_index(cluster_.get_options().client_count);
 }
 
 std::string FaultInjector::draw_node_name() {
@@ -252,14 +257,17 @@ std::string FaultInjector::draw_node_name() {
                                    : get_manager_name(draw_manager());
 }
 
-void FaultInjector::permit_all_expiries() {
-  for (size_t index = 0; index < cluster_.get_options().client_count; ++index) {
-    workload_.permit_expiry(get_client_name(index));
-  }
+bool FaultInjector::may_have_disk_error(size_t server) const {
+  const auto repair = disk_repair_times_.find(server);
+  return std::ranges::count(failed_disks_, server, get_server_id) > 0 ||
+         (repair != disk_repair_times_.end() &&
+          cluster_.get_time() <= workload_.get_history().get_settle_time(repair->second));
 }
 
 void FaultInjector::record_contact_loss(const std::string& first, const std::string& second,
                                         Duration duration) {
+  // A server that is cut off from everything is replaced, which costs no client its contact.
+  if (first.starts_with("server") && second.empty()) return;
   const auto includes_server = [](const std::string& name) {
     return name.empty() || name.starts_with("server");
   };

@@ -62,7 +62,7 @@ class FaultInjector {
   size_t draw_manager();
   size_t draw_client();
   std::string draw_node_name();
-  void permit_all_expiries();
+  [[nodiscard]] bool may_have_disk_error(size_t server) const;
   // Records it for each client that thereby loses a server. An empty name stands for all nodes.
   void record_contact_loss(const std::string& first, const std::string& second, Duration duration);
   void check_open_files_progress();
@@ -94,6 +94,8 @@ class FaultInjector {
   void inject_cluster_power_loss();
   void inject_partition();
   void inject_split();
+  void inject_stale_primary();
+  void inject_stale_manager();
   void inject_connection_stall();
   void inject_triggered_fault();
   void inject_connection_reset();
@@ -139,7 +141,8 @@ class FaultInjector {
   bool are_faults_lasting_ = false;
   std::optional<size_t> damaged_server_;
   bool has_bit_rot_ = false;  // It may be latent, so no other server is damaged afterwards.
-  std::set<size_t> servers_with_disk_errors_;
+  std::map<size_t, Duration> disk_repair_times_;  // By server.
+  Duration stall_end_time_{};                     // end_faults() does not end a stall.
   std::set<TargetId> failed_disks_;
   std::set<size_t> draining_servers_;
   Status status_;

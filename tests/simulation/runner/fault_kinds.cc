@@ -40,10 +40,10 @@ void FaultInjector::partition_nodes(const std::string& first, const std::string&
 }
 
 void FaultInjector::stall_traffic(const std::string& source, const std::string& destination) {
-  for (const std::string& name : {source, destination}) workload_.permit_expiry(name);
   const Duration duration = draw_duration();
   cluster_.get_fabric().stall_connections(source, destination, duration);
   record_contact_loss(source, destination, duration);
+  stall_end_time_ = std::max(stall_end_time_, cluster_.get_time() + duration);
   schedule_recovery(duration, [] {});
 }
 
@@ -87,7 +87,6 @@ void FaultInjector::inject_partition() {
 
 // Cuts off a server together with some clients, which then keep using it as their primary.
 void FaultInjector::inject_split() {
-  permit_all_expiries();
   const size_t server = draw_server();
   std::vector<std::string> minority{get_server_name(server)};
   std::vector<std::string> majority = cluster_.get_options().client.manager_addresses;
@@ -130,7 +129,6 @@ void FaultInjector::inject_connection_reset() {
 }
 
 void FaultInjector::inject_slow_network() {
-  permit_all_expiries();
   NetworkOptions& options = cluster_.get_fabric().get_options();
   options.stall_probability = random_.choose_value({0.01, 0.1, 0.3});
   options.max_stall = random_.choose_value<Duration>({100ms, 500ms, 2s});
@@ -166,8 +164,6 @@ void FaultInjector::inject_bit_rot() {
   const size_t index = choose_damaged_server();
   cluster_.print_trace("FAULT bit rot {}", get_server_name(index));
   has_bit_rot_ = true;
-  History& history = workload_.get_history();
-  history.corruption_start = std::min(history.corruption_start, history.last_tick);
   SimulatedDisk& disk = cluster_.get_disk(draw_target(index));
   for (int count = random_.choose_value({1, 5, 30}); count > 0; --count) disk.corrupt_payload();
   if (random_.draw_boolean(0.15)) disk.corrupt_metadata();
@@ -192,11 +188,12 @@ void FaultInjector::inject_hung_disk() {
 void FaultInjector::inject_full_disk() {
   const size_t index = draw_server();
   cluster_.print_trace("FAULT full disk {}", get_server_name(index));
-  workload_.permit_space_refusals();
+  const Duration duration = draw_duration();
+  workload_.record_full_disk(cluster_.get_time() + duration);
   SimulatedDisk& disk = cluster_.get_disk(draw_target(index));
   disk.set_capacity(disk.get_used_bytes() + random_.choose_value({0UL, kMiB, 2 * kMiB}));
   schedule_recovery(
-      [this, &disk] { disk.set_capacity(cluster_.get_options().disk.capacity_bytes); });
+      duration, [this, &disk] { disk.set_capacity(cluster_.get_options().disk.capacity_bytes); });
 }
 
 void FaultInjector::inject_manager_crash() { crash_manager(draw_manager()); }
@@ -267,6 +264,7 @@ void FaultInjector::inject_client_eviction() {
   if (cluster_.get_client_node(index).is_crashed()) return;
   wire::ManagerRequest request;
   request.mutable_evict_session()->set_session(cluster_.get_client(index).get_session_id());
+  workload_.record_eviction(request.evict_session().session());
   cluster_.send_admin_request(std::move(request));
   // The client then trusts its leases for as long as its last renewal is valid.
   if (random_.draw_boolean(0.5)) block_traffic(get_client_name(index), "");

@@ -8,6 +8,7 @@
 #include "simulation/runner/disk_destruction.h"
 #include "simulation/runner/disk_swapper.h"
 #include "simulation/runner/fault_injector.h"
+#include "simulation/runner/leadership_checker.h"
 #include "simulation/runner/replica_checker.h"
 
 namespace seamfs::simulation {
@@ -112,6 +113,7 @@ class Scenario {
     // A wrong result or an exit explains more than the lack of progress that may follow it.
     SEAMFS_RETURN_IF_ERROR(workload_.check_results());
     SEAMFS_RETURN_IF_ERROR(faults_.get_status());
+    SEAMFS_RETURN_IF_ERROR(leadership_.get_status());
     return progress;
   }
   size_t get_call_count() { return workload_.get_history().operations.size(); }
@@ -134,7 +136,6 @@ class Scenario {
     if (!cluster_.run_until([this] { return workload_.is_idle(); }, kRecoveryTimeout)) {
       return make_violation("no progress after the faults{}", workload_.describe_pending_calls());
     }
-    workload_.get_history().corruption_end = workload_.get_history().last_tick;
     SEAMFS_RETURN_IF_ERROR(workload_.read_all_files());
     faults_.end_faults();
     SEAMFS_RETURN_IF_ERROR(wait_for_full_replication());
@@ -203,6 +204,7 @@ class Scenario {
 
   SimulatedCluster& cluster_;
   Random& random_;
+  LeadershipChecker leadership_{cluster_};
   Workload workload_;
   FaultInjector faults_;
   std::optional<DiskSwapper> disk_swapper_;  // Only beyond the fault model.

@@ -18,11 +18,11 @@ TargetId FaultInjector::draw_target(size_t server) {
 
 void FaultInjector::fail_disk(TargetId target, Task after_failure) {
   cluster_.print_trace("FAULT failed disk, target={}", target);
-  servers_with_disk_errors_.insert(get_server_id(target));
   failed_disks_.insert(target);
   cluster_.get_disk(target).set_failed(true);
   schedule_recovery([this, target, after_failure = std::move(after_failure)]() mutable {
     failed_disks_.erase(target);
+    disk_repair_times_[get_server_id(target)] = cluster_.get_time();
     cluster_.get_disk(target).set_failed(false);
     after_failure();
   });
@@ -41,7 +41,7 @@ void FaultInjector::restart_failed_targets(size_t index) {
     if (report.state() != wire::TargetReport::FAILED) continue;
     if (has_bit_rot_ && damaged_server_ == index) {
       cluster_.get_disk(make_target_id(index, report.disk_index())).restore_image({});
-    } else if (!servers_with_disk_errors_.contains(index) && status_) {
+    } else if (!may_have_disk_error(index) && status_) {
       status_ = make_violation("a target stopped without a disk fault\n  {} {}: {}",
                                get_server_name(index), report.directory(), report.failure());
     }

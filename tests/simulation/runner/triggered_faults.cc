@@ -79,7 +79,6 @@ void FaultInjector::disrupt_node(const std::string& name, const std::string& pee
   } else if (name == get_manager_name(index)) {
     is_crash ? crash_manager(index) : pause_node(cluster_.get_manager_node(index));
   } else {
-    workload_.permit_expiry(name);
     is_crash ? crash_client(index) : pause_node(cluster_.get_client_node(index));
   }
 }

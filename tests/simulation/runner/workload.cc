@@ -62,8 +62,9 @@ void Workload::observe_message(const MessageView& message) {
   }
   for (const wire::DataResponse& reply : message.header.server_batch().responses()) {
     if (reply.error().code() != ENOSPC) continue;
-    recording_.history.record_space_refusal(message.destination, reply.inode());
-    if (!is_space_refusal_permitted_ && status_) {
+    recording_.history.record_space_refusal(message.destination, reply.inode(),
+                                            cluster_.get_time());
+    if (!may_refuse_space() && status_) {
       status_ = make_violation("ENOSPC from {} without a full disk at {}", message.source,
                                format_time(cluster_.get_time()));
     }
@@ -71,26 +72,39 @@ void Workload::observe_message(const MessageView& message) {
 }
 
 void Workload::observe_map_update(const wire::MapUpdate& update) {
+  auto& end_times = recording_.history.session_end_times;
   for (const wire::Session& session : update.sessions()) {
     if (session.state() != wire::Session::ACTIVE) record_session_loss(session.id());
+    if (session.state() == wire::Session::ENDED)
+      end_times.emplace(session.id(), cluster_.get_time());
   }
   if (!update.is_snapshot()) return;
   for (const auto& [id, session] : sessions_) {
     if (session.creation_revision <= update.revision() &&
         std::ranges::count(update.sessions(), id, &wire::Session::id) == 0) {
       record_session_loss(id);
+      end_times.emplace(id, cluster_.get_time());
     }
   }
 }
 
 void Workload::record_session_loss(SessionId session) {
-  recording_.history.record_session_loss(session);
+  History& history = recording_.history;
+  if (history.session_losses.contains(session)) return;
+  history.record_session_loss(session);
   const auto owner = sessions_.find(session);
-  if (owner != sessions_.end() && !expirable_clients_.contains(owner->second.client_name) &&
-      status_) {
+  // The process of a session without calls may have ended before it received the grant.
+  if (owner != sessions_.end() && !evicted_sessions_.contains(session) &&
+      !history.may_expire(owner->second.client_name, cluster_.get_time()) &&
+      std::ranges::count(history.operations, session, &Operation::session) > 0 && status_) {
     status_ = make_violation("a healthy client expired\n  {} session={} at {}",
                              owner->second.client_name, session, format_time(cluster_.get_time()));
   }
+}
+
+bool Workload::may_refuse_space() const {
+  return full_disk_end_time_ &&
+         cluster_.get_time() <= recording_.history.get_settle_time(*full_disk_end_time_);
 }
 
 void Workload::start_actors() {
@@ -110,7 +124,6 @@ void Workload::start_application(size_t client_index) {
 }
 
 void Workload::crash_client(size_t index, StopMode mode) {
-  permit_expiry(get_client_name(index));
   cluster_.stop_client(index, mode);
   if (const auto entry = applications_.extract(index)) entry.mapped().client->record_crash();
 }
@@ -118,10 +131,9 @@ void Workload::crash_client(size_t index, StopMode mode) {
 void Workload::disconnect_client(size_t index) {
   if (!applications_.contains(index) || std::exchange(applications_[index].is_disconnecting, true))
     return;
-  permit_expiry(get_client_name(index));
   SimulatedNode& node = cluster_.get_client_node(index);
   node.get_runtime().run_exclusive([this, index, &node] {
-    record_session_loss(recording_.newest_sessions[node.get_name()]);
+    recording_.history.record_session_loss(recording_.newest_sessions[node.get_name()]);
     cluster_.get_client(index).disconnect([this, index, &node](const Status& /*status*/) {
       cluster_.schedule(0s, [this, index, &node] {
         if (node.is_crashed()) return;

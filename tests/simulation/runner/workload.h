@@ -34,9 +34,11 @@ class Workload {
   void disconnect_client(size_t index);
   // Starts a client that is not running, and its actors.
   void restart_client(size_t index);
-  // From now on, an expiry of the client's sessions is not a failure of the run.
-  void permit_expiry(const std::string& client_name) { expirable_clients_.insert(client_name); }
-  void permit_space_refusals() { is_space_refusal_permitted_ = true; }
+  // The end of this session is not a failure of the run.
+  void record_eviction(SessionId session) { evicted_sessions_.insert(session); }
+  void record_full_disk(Duration end_time) {
+    full_disk_end_time_ = std::max(full_disk_end_time_.value_or(end_time), end_time);
+  }
 
   // Reads the size and all written ranges of every file through a new client.
   Status read_all_files();
@@ -73,6 +75,7 @@ class Workload {
   void observe_message(const MessageView& message);
   void observe_map_update(const wire::MapUpdate& update);
   void record_session_loss(SessionId session);
+  [[nodiscard]] bool may_refuse_space() const;
 
   SimulatedCluster& cluster_;
   WorkloadOptions options_;
@@ -82,8 +85,8 @@ class Workload {
   std::map<SessionId, Session> sessions_;
   // By client name and ID of an unanswered request to the manager.
   std::map<std::pair<std::string, uint64_t>, SessionId> request_sessions_;
-  std::set<std::string> expirable_clients_;
-  bool is_space_refusal_permitted_ = false;
+  std::set<SessionId> evicted_sessions_;
+  std::optional<Duration> full_disk_end_time_;
   bool is_stopping_ = false;
   Status status_;
 };
