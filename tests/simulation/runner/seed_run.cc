@@ -153,7 +153,10 @@ class Scenario {
   void run_with_faults(std::string_view fault_filter) {
     if (disk_swapper_) faults_.allow_disk_swaps();
     faults_.start_faults(fault_filter);
+    std::vector<TimeInterval>& fault_intervals = workload_.get_history().faults;
+    const size_t swap_index = fault_intervals.size();
     if (disk_swapper_) {
+      fault_intervals.push_back({cluster_.get_time(), cluster_.get_time() + 1h});
       disk_swapper_->start_swaps(workload_.get_options().duration /
                                  random_.choose_value({2, 4, 8}));
     }
@@ -165,7 +168,9 @@ class Scenario {
     }
     faults_.end_faults();
     cluster_.run_for(random_.choose_value<Duration>({0s, 1s}));
-    if (disk_swapper_) disk_swapper_->return_missing_disks();
+    if (!disk_swapper_) return;
+    disk_swapper_->return_missing_disks();
+    fault_intervals[swap_index].end = cluster_.get_time();
   }
 
   Status check_no_blocking_read() {
