@@ -50,7 +50,8 @@ quorum without the newest member, which moved its data aside when it arrived and
 A member may forget its acknowledgements and votes once both others hold every committed entry and have moved to a
 later term. A leadership transfer between the two establishes both. It also resets the leader's record of the member's
 log, without which etcd 3.4 panics on an empty member. A killed member is back in about 1 s (three in a row: 3.1 and 4.5 s,
-with the start of the cluster).
+with the start of the cluster). After 12,000 entries the member needs a snapshot, and three of four such rejoins took 7.2 s
+until it answered reads. That matches etcd's request timeout; the cause was not confirmed.
 
 Two members cannot tell "the third is dead" from "one of us is old and the third is late". A copy of the directory has
 another inode number and creation time, so that case waits. A rolled-back device is left to the revision check, and the

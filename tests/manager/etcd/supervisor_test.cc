@@ -25,6 +25,14 @@ class SupervisorTest : public EtcdTest {
   DataSummary read_summary(uint32_t index) {
     return EtcdDirectory(options.at(index)).read_summary();
   }
+  void send_until_accepted(std::string_view path, const Json& body) {
+    JsonClient client(options[0].tls);
+    ASSERT_TRUE(wait_until([&] {
+      return client
+          .send_request(options[0].members[0].client_address, path, body, std::chrono::seconds(30))
+          .has_value();
+    }));
+  }
   // Members 0 and 1 commit changes that member 2 misses. Then all stop, and `path`, which belongs
   // to member 0, is replaced by an earlier copy.
   void leave_changes_only_on_member_1(const fs::path& path) {
@@ -98,6 +106,23 @@ TEST_F(SupervisorTest, ForcedQuorumKeepsTheOnlyRemainingCopy) {
   }));
   wait_for_all_voters();
   expect_counter();
+}
+
+// Version 0.1.0 can leave this state.
+TEST_F(SupervisorTest, LearnerBecomesVoterAfterColdStart) {
+  const auto status = EtcdClusterClient(options[2]).read_status(options[2].get_local_member());
+  ASSERT_TRUE(status);
+  stop_with_old_disk(2);
+  // etcd refuses membership changes until the members have been connected for 5 s.
+  send_until_accepted("/v3/cluster/member/remove", {{"ID", std::to_string(status->id)}});
+  send_until_accepted(
+      "/v3/cluster/member/add",
+      {{"peerURLs", Json::array({"https://" + options[2].get_local_member().peer_address})},
+       {"isLearner", true}});
+  restart_supervisors({0, 1, 2});
+  wait_for_all_voters();
+  stop_supervisor(0);
+  increment_counter();
 }
 
 TEST_F(SupervisorTest, MemberWithEmptyDiskRejoins) {
