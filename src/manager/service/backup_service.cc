@@ -1,6 +1,7 @@
 #include "manager/service/backup_service.h"
 
 #include <spdlog/spdlog.h>
+#include <ranges>
 
 #include "shared/common/test_hooks.h"
 
