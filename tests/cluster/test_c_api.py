@@ -193,7 +193,7 @@ def test_permissions_are_enforced(client, directory):
         assert call("unlink", client, own_file) == 0
 
 
-def test_unlinked_file_stays_usable_on_its_node_only(client, other_client, unique_name):
+def test_unlinked_file_stays_usable_on_every_node(client, other_client, unique_name):
     file, other_file = open_file(client, unique_name), open_file(other_client, unique_name)
     assert call("unlink", client, unique_name) == 0
     write(file, b"kept", 0)
@@ -202,8 +202,8 @@ def test_unlinked_file_stays_usable_on_its_node_only(client, other_client, uniqu
     assert read(file, 10, 0) == b"kep"
     assert get_status("fstat", file).link_count == 0
     assert call("close", file) == 0
-    buffer = ctypes.create_string_buffer(1)
-    wait_until(lambda: call("pread", other_file, buffer, 1, MIB) == -errno.ESTALE)
+    assert read(other_file, 10, 0) == b"kep"
+    assert call("close", other_file) == 0
 
 
 def test_wait_batch_reports_each_range(client, other_client, unique_name):

@@ -94,10 +94,8 @@ void Client::close(HandleId handle, Callback<void> callback) {
 void Client::release_file(InodeId inode) {
   const auto file = open_files_.find(inode);
   if (--file->second.handle_count > 0) return;
-  const bool is_orphan = file->second.is_orphan;
   open_files_.erase(file);
   inodes_->unpin(inode);
-  if (is_orphan) release_orphan(inode);
   if (is_disconnecting_ && open_files_.empty()) runtime_.defer([this] { finish_disconnect(); });
 }
 

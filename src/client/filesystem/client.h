@@ -73,8 +73,7 @@ class Client {
   void get_attributes(InodeId inode, Callback<FileAttributes> callback);
   void create(InodeId parent, std::string name, wire::NamespaceRequest::Create request,
               Callback<CreateResult> callback);
-  // After remove() and rename(), a file without a name stays usable through this client's
-  // handles. Other clients' handles fail with ESTALE once those are closed.
+  // After remove() and rename(), a file without a name stays usable while any client has it open.
   void remove(InodeId parent, std::string name, bool is_directory, Callback<void> callback);
   void rename(InodeId parent, std::string name, wire::NamespaceRequest::Rename request,
               Callback<void> callback);
@@ -126,7 +125,6 @@ class Client {
 
   struct OpenFile {
     size_t handle_count = 0;  // Includes handles that are being closed.
-    bool is_orphan = false;
   };
 
   // Calls the DataClient `method` with the handle, `arguments` and the callback.
@@ -148,7 +146,6 @@ class Client {
                         SessionId required_session = 0);
   void resize_file(HandleId handle, uint64_t size, bool is_grow_only, Callback<void> callback);
   void refresh_inode(InodeId inode, Callback<wire::Inode> callback);
-  void release_orphan(InodeId inode);
   void get_size(const FileLayout& layout, Callback<FileSize> callback);
   void save_writes(InodeId inode, Callback<void> callback);
   // Saves all nodes' writes to the file and returns the time of the newest saved write.

@@ -95,7 +95,6 @@ void Client::send_namespace_request(Request request, Callback<Reply> callback,
                     if (!response) return callback(std::unexpected(std::move(response.error())));
                     Reply& reply = *response->mutable_namespace_reply();
                     if (reply.has_inode()) inodes_->insert(reply.inode());
-                    if (reply.orphan_inode() != 0) release_orphan(reply.orphan_inode());
                     callback(std::move(reply));
                   });
 }
@@ -105,19 +104,6 @@ void Client::change_namespace(Request request, Callback<void> callback,
   call_namespace(std::move(request),
                  on_success<Reply>(std::move(callback), [](const Reply&, auto done) { done({}); }),
                  required_session);
-}
-
-void Client::release_orphan(InodeId inode) {
-  if (const auto file = open_files_.find(inode); file != open_files_.end()) {
-    SEAMFS_COVER("filesystem.orphan_kept");
-    file->second.is_orphan = true;
-    return;
-  }
-  inodes_->erase(inode);
-  Request request = make_request(inode);
-  request.mutable_release_orphan();
-  // It can fail only with the session, whose end releases the orphan too.
-  change_namespace(std::move(request), [](const Status&) {});
 }
 
 void Client::lookup(InodeId parent, std::string name, Callback<wire::Inode> callback) {

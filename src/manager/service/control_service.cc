@@ -178,7 +178,7 @@ Status ControlService::execute_namespace_request(const Request& request) {
       state_.respond(caller, reply);
     });
   }
-  const auto reply = execute_namespace_call(session, call);
+  const auto reply = execute_namespace_call(call);
   SEAMFS_RETURN_IF_ERROR(reply);
   if (reply->is_created() || call.has_remove() || call.has_rename() || call.has_set_attributes()) {
     results_.save_result(session, caller.request_id, *reply);
@@ -187,8 +187,7 @@ Status ControlService::execute_namespace_request(const Request& request) {
   return {};
 }
 
-Result<wire::NamespaceReply> ControlService::execute_namespace_call(SessionId session,
-                                                                    const NamespaceRequest& call) {
+Result<wire::NamespaceReply> ControlService::execute_namespace_call(const NamespaceRequest& call) {
   wire::NamespaceReply reply;
   switch (call.body_case()) {
     case NamespaceRequest::kLookup:
@@ -196,15 +195,12 @@ Result<wire::NamespaceReply> ControlService::execute_namespace_call(SessionId se
     case NamespaceRequest::kCreate:
       return directories_.create(call);
     case NamespaceRequest::kRemove:
-      return directories_.remove(session, call);
+      return directories_.remove(call);
     case NamespaceRequest::kRename:
-      return directories_.rename(session, call);
+      return directories_.rename(call);
     case NamespaceRequest::kGetInode:
     case NamespaceRequest::kSetAttributes:
       return execute_inode_call(call);
-    case NamespaceRequest::kReleaseOrphan:
-      inodes_.release_orphan(session, call.inode());
-      return reply;
     case NamespaceRequest::kGetCapacity:
       servers_.fill_capacity(reply);
       return reply;

@@ -31,8 +31,7 @@ class ControlService {
   void execute_server_report(const Request& request);
   Status execute_admin_request(const wire::ManagerRequest& message);
   Status execute_namespace_request(const Request& request);
-  Result<wire::NamespaceReply> execute_namespace_call(SessionId session,
-                                                      const wire::NamespaceRequest& call);
+  Result<wire::NamespaceReply> execute_namespace_call(const wire::NamespaceRequest& call);
   Result<wire::NamespaceReply> execute_inode_call(const wire::NamespaceRequest& call);
 
   ControlState& state_;
@@ -40,7 +39,7 @@ class ControlService {
   SessionTable sessions_{state_, servers_};
   LossTable losses_{state_};
   ResultTable results_{state_};
-  InodeTable inodes_{state_};
+  InodeTable inodes_{state_, sessions_};
   DirectoryTree directories_{state_, inodes_};
   TruncationTable truncations_{state_, inodes_, results_, sessions_};
 };

@@ -124,8 +124,7 @@ Result<wire::NamespaceReply> DirectoryTree::create(const wire::NamespaceRequest&
   return reply;
 }
 
-Result<wire::NamespaceReply> DirectoryTree::remove(SessionId session,
-                                                   const wire::NamespaceRequest& request) {
+Result<wire::NamespaceReply> DirectoryTree::remove(const wire::NamespaceRequest& request) {
   auto entry = find_entry(request.inode(), request.name());
   SEAMFS_RETURN_IF_ERROR(entry);
   if (!entry->target) return make_missing_entry_error(request);
@@ -133,12 +132,11 @@ Result<wire::NamespaceReply> DirectoryTree::remove(SessionId session,
 
   wire::NamespaceReply reply;
   unlink_entry(entry->directory, entry->key, entry->target->inode());
-  drop_inode(session, std::move(*entry->target), reply);
+  drop_inode(std::move(*entry->target), reply);
   return reply;
 }
 
-Result<wire::NamespaceReply> DirectoryTree::rename(SessionId session,
-                                                   const wire::NamespaceRequest& request) {
+Result<wire::NamespaceReply> DirectoryTree::rename(const wire::NamespaceRequest& request) {
   const wire::NamespaceRequest::Rename& rename = request.rename();
   auto source = find_entry(request.inode(), request.name());
   auto destination = find_entry(rename.new_parent(), rename.new_name());
@@ -164,7 +162,7 @@ Result<wire::NamespaceReply> DirectoryTree::rename(SessionId session,
   InodeRecord& new_parent = is_same_parent ? source->directory : destination->directory;
   if (destination->target) {
     unlink_entry(new_parent, destination->key, destination->target->inode());
-    drop_inode(session, std::move(*destination->target), reply);
+    drop_inode(std::move(*destination->target), reply);
   }
   unlink_entry(source->directory, source->key, inode);
   link_entry(new_parent, destination->key, inode);
@@ -253,15 +251,14 @@ void DirectoryTree::save_directory(InodeRecord& directory, int entry_delta,
   inodes_.save_inode(directory);
 }
 
-void DirectoryTree::drop_inode(SessionId session, InodeRecord record, wire::NamespaceReply& reply) {
+void DirectoryTree::drop_inode(InodeRecord record, wire::NamespaceReply& reply) {
   wire::Inode& inode = *record.mutable_inode();
   inode.set_link_count(0);
   inode.set_change_time_ns(state_.context.runtime.get_wall_time_ns());
   *reply.mutable_inode() = inode;
   if (!S_ISREG(inode.mode())) return inodes_.delete_inode(inode.id());
   inodes_.save_inode(record);
-  inodes_.add_orphan(session, inode.id());
-  reply.set_orphan_inode(inode.id());
+  inodes_.add_orphan(inode.id());
 }
 
 }  // namespace seamfs

@@ -14,8 +14,8 @@ class DirectoryTree {
 
   Result<wire::NamespaceReply> look_up(const wire::NamespaceRequest& request);
   Result<wire::NamespaceReply> create(const wire::NamespaceRequest& request);
-  Result<wire::NamespaceReply> remove(SessionId session, const wire::NamespaceRequest& request);
-  Result<wire::NamespaceReply> rename(SessionId session, const wire::NamespaceRequest& request);
+  Result<wire::NamespaceReply> remove(const wire::NamespaceRequest& request);
+  Result<wire::NamespaceReply> rename(const wire::NamespaceRequest& request);
   // Calls `callback` later, unless it fails.
   Status read_directory(const wire::NamespaceRequest& request,
                         Callback<wire::NamespaceReply> callback);
@@ -37,7 +37,7 @@ class DirectoryTree {
   void link_entry(InodeRecord& directory, const std::string& key, const wire::Inode& inode);
   void unlink_entry(InodeRecord& directory, const std::string& key, const wire::Inode& inode);
   void save_directory(InodeRecord& directory, int entry_delta, const wire::Inode& child);
-  void drop_inode(SessionId session, InodeRecord record, wire::NamespaceReply& reply);
+  void drop_inode(InodeRecord record, wire::NamespaceReply& reply);
 
   ControlState& state_;
   InodeTable& inodes_;

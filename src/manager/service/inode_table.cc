@@ -11,6 +11,9 @@ namespace seamfs {
 namespace {
 
 constexpr uint32_t kRootMode = S_IFDIR | 01777;
+// Also lets an open succeed whose lookup came just before the file lost its name.
+constexpr Duration kOrphanCheckDelay = std::chrono::seconds(1);
+constexpr size_t kMaxOrphanChecksPerCall = 2000;
 
 }  // namespace
 
@@ -43,7 +46,7 @@ metadata::TombstoneRecord make_tombstone_record(const RangeSet& deleted_inodes, 
 }
 
 void InodeTable::load_orphan(const metadata::OrphanRecord& record) {
-  orphans_[record.session()].insert(record.inode());
+  orphans_.push_back({record.inode(), state_.get_active_time() + kOrphanCheckDelay});
 }
 
 void InodeTable::load_tombstones(const metadata::TombstoneRecord& record) {
@@ -101,33 +104,26 @@ void InodeTable::delete_inode(InodeId id) {
                     make_tombstone_record(state_.map.deleted_inodes, first));
 }
 
-void InodeTable::add_orphan(SessionId session, InodeId id) {
+void InodeTable::add_orphan(InodeId id) {
   metadata::OrphanRecord record;
   record.set_inode(id);
-  record.set_session(session);
   state_.put_record(keys::make_key(keys::kOrphan, id), record);
   load_orphan(record);
 }
 
-void InodeTable::release_orphan(SessionId session, InodeId id) {
-  const auto orphans = orphans_.find(session);
-  if (orphans == orphans_.end() || orphans->second.erase(id) == 0) return;
-  if (orphans->second.empty()) orphans_.erase(orphans);
-  state_.delete_record(keys::make_key(keys::kOrphan, id));
-  delete_inode(id);
-}
-
 void InodeTable::collect_garbage() {
-  auto orphans = orphans_.begin();
-  while (orphans != orphans_.end() && !state_.is_batch_full()) {
-    const SessionId session = orphans->first;
-    if (state_.map.sessions.contains(session)) {
-      ++orphans;
-      continue;
+  const TimePoint now = state_.get_active_time();
+  for (size_t count = 0; count < kMaxOrphanChecksPerCall && !state_.is_batch_full(); ++count) {
+    if (orphans_.empty() || orphans_.front().check_time > now) return;
+    const InodeId id = orphans_.front().inode;
+    orphans_.pop_front();
+    if (sessions_.may_be_open(id)) {
+      SEAMFS_COVER("manager.open_orphan_kept");
+      orphans_.push_back({id, now + kOrphanCheckDelay});
+    } else {
+      state_.delete_record(keys::make_key(keys::kOrphan, id));
+      delete_inode(id);
     }
-    SEAMFS_COVER("manager.orphan_of_ended_session");
-    release_orphan(session, *orphans->second.begin());
-    orphans = orphans_.lower_bound(session);
   }
 }
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <map>
-#include <set>
+#include <deque>
 
 #include "manager/service/control_state.h"
+#include "manager/service/session_table.h"
 #include "shared/cluster/file_layout.h"
 
 namespace seamfs {
@@ -22,7 +22,8 @@ metadata::TombstoneRecord make_tombstone_record(const RangeSet& deleted_inodes, 
 // The life of inodes: allocation, storage, orphans and tombstones (M4).
 class InodeTable {
  public:
-  explicit InodeTable(ControlState& state) : state_(state) {}
+  InodeTable(ControlState& state, const SessionTable& sessions)
+      : state_(state), sessions_(sessions) {}
 
   void load_orphan(const metadata::OrphanRecord& record);
   void load_tombstones(const metadata::TombstoneRecord& record);
@@ -35,18 +36,22 @@ class InodeTable {
   void save_inode(const metadata::InodeRecord& record);
   void delete_inode(InodeId id);
 
-  // Keeps a file without a name until `session` releases it or ends.
-  void add_orphan(SessionId session, InodeId id);
-  // Does nothing unless the inode is an orphan of `session`.
-  void release_orphan(SessionId session, InodeId id);
-  // Deletes the orphans of sessions that have ended. Called periodically.
+  // Keeps a file without a name until no session has it open.
+  void add_orphan(InodeId id);
+  // Deletes the orphans that are no longer open. Called periodically.
   void collect_garbage();
 
  private:
+  struct Orphan {
+    InodeId inode = 0;
+    TimePoint check_time;
+  };
+
   void issue_layout(const FileLayout& layout, wire::Inode& inode) const;
 
   ControlState& state_;
-  std::map<SessionId, std::set<InodeId>> orphans_;
+  const SessionTable& sessions_;
+  std::deque<Orphan> orphans_;  // By check_time.
 };
 
 }  // namespace seamfs

@@ -153,6 +153,10 @@ Status SessionTable::declare_files(const Request& request) {
     session.are_open_files_known = false;
   }
   for (const InodeId inode : files.closed_inodes()) session.open_files.erase(inode);
+  const bool is_single_open = !files.is_last_page() && files.opened_inodes_size() == 1;
+  if (is_single_open && state_.map.is_deleted(files.opened_inodes(0))) {
+    return make_error(ESTALE, "inode={} was deleted", files.opened_inodes(0));
+  }
   if (session.open_files.size() + files.opened_inodes_size() > kMaxOpenFileCount) {
     return make_error(EMFILE, "session={} has reached the limit of {} open files", id,
                       kMaxOpenFileCount);

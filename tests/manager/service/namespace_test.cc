@@ -86,21 +86,28 @@ TEST_F(NamespaceTest, SetgidDirectoryPassesOnItsGroup) {
   EXPECT_EQ(file.mode(), S_IFREG | 0644);
 }
 
-TEST_F(NamespaceTest, OrphanIsDeletedOnReleaseOrSessionEnd) {
+TEST_F(NamespaceTest, OrphanIsDeletedOnCloseOrSessionEnd) {
   const InodeId released = create_inode(kRootInode, "released");
   const InodeId abandoned = create_inode(kRootInode, "abandoned");
   create_inode(kRootInode, "new");
-  EXPECT_EQ(call_namespace(make_remove(kRootInode, "released")).orphan_inode(), released);
-  EXPECT_EQ(call_namespace(make_rename(kRootInode, "new", kRootInode, "abandoned")).orphan_inode(),
-            abandoned);
+  wire::ManagerRequest declaration;
+  wire::DeclareFiles& files = *declaration.mutable_declare_files();
+  files.set_is_first_page(true);
+  files.set_is_last_page(true);
+  files.add_opened_inodes(abandoned);
+  files.add_opened_inodes(released);
+  client->send_request(declaration);
+  call_namespace(make_remove(kRootInode, "released"));
+  call_namespace(make_rename(kRootInode, "new", kRootInode, "abandoned"));
+  simulation.run_for(3s);
   restart_leader();
+  simulation.run_for(3s);
   EXPECT_EQ(call_namespace(make_get_inode(released)).inode().link_count(), 0);
+  EXPECT_FALSE(servers[0]->map.is_deleted(released));
 
-  wire::NamespaceRequest release;
-  release.set_inode(released);
-  release.mutable_release_orphan();
-  call_namespace(release);
-  simulation.run_for(1s);
+  files.mutable_opened_inodes()->RemoveLast();
+  client->send_request(declaration);
+  simulation.run_for(2s);
   EXPECT_TRUE(servers[0]->map.is_deleted(released));
   EXPECT_FALSE(servers[0]->map.is_deleted(abandoned));
 

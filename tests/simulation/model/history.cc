@@ -124,7 +124,10 @@ Tick History::get_deletion(const Operation& operation) const {
   const Operation& open = operation.open != nullptr ? *operation.open : operation;
   for (const Operation* unlink : unlinks) {
     const bool has_ended = get_effect_deadline(*unlink) < open.start;
-    if (unlink->file_name == open.file_name && !has_ended) return unlink->start;
+    // An unlink that starts after the open has returned leaves the handle usable.
+    if (unlink->file_name == open.file_name && !has_ended && unlink->start < open.finish) {
+      return unlink->start;
+    }
   }
   return kNever;
 }

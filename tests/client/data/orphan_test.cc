@@ -1,0 +1,38 @@
+#include "client/data/cluster_fixture.h"
+
+namespace seamfs::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using OrphanTest = ClientClusterTest;
+
+TEST_F(OrphanTest, ReplacedFileLivesUntilTheLastNodeClosesIt) {
+  const InodeId inode = files[0].get_inode().id();
+  const std::string old_bytes = generate_bytes(1, 3 * kChunkBytes);
+  ASSERT_TRUE(files[0].save(0, old_bytes));
+  ASSERT_TRUE(files[0].close());
+  ASSERT_TRUE(ScriptedFile(cluster, 0, "new").save(0, "new bytes"));
+  const auto rename = start_client_call<void>(cluster, 0, [](Client& client, Callback<void> done) {
+    wire::NamespaceRequest::Rename request;
+    request.set_new_parent(kRootInode);
+    request.set_new_name("survey");
+    client.rename(kRootInode, "new", request, std::move(done));
+  });
+  ASSERT_TRUE(rename.wait_for_result());
+  EXPECT_EQ(ScriptedFile(cluster, 1, "survey").read({0, 100}), "new bytes");
+
+  for (const size_t index : {1, 2}) {
+    cluster.run_for(30s);
+    EXPECT_EQ(files[index].read({0, 4 * kChunkBytes}), old_bytes);
+    ASSERT_TRUE(files[index].close());
+  }
+  cluster.run_for(3s);
+  const auto query =
+      start_client_call<wire::Inode>(cluster, 0, [&](Client& client, Callback<wire::Inode> done) {
+        client.get_inode(inode, std::move(done));
+      });
+  EXPECT_EQ(get_error_code(query.wait_for_result()), ESTALE);
+}
+
+}  // namespace
+}  // namespace seamfs::simulation
