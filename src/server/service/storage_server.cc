@@ -1,5 +1,7 @@
 #include "server/service/storage_server.h"
 
+#include <spdlog/spdlog.h>
+
 namespace seamfs {
 namespace {
 
@@ -26,6 +28,7 @@ StorageServer::StorageServer(Runtime& runtime, Network& network, std::vector<Dis
       .send_to_manager =
           [this](wire::ManagerRequest request) { manager_.send(std::move(request)); },
       .handle_report = [this] { handle_report(); },
+      .handle_failure = std::bind_front(&StorageServer::handle_disk_failure, this),
   };
   for (Disk& disk : disks) targets_.emplace_back(runtime, std::move(disk), options_, observer);
 }
@@ -40,15 +43,24 @@ std::vector<wire::TargetReport> StorageServer::list_reports() const {
   return reports;
 }
 
+void StorageServer::handle_disk_failure(const std::string& directory, const Error& error) {
+  const auto has_failed = [](const TargetHandle& target) {
+    return target.get_failure().has_value();
+  };
+  if (std::ranges::all_of(targets_, has_failed)) stop_after_error(error);
+  if (!handle_fatal_error_) return;
+  spdlog::error("server={} stops using data directory {}: {}", options_.id, directory,
+                error.message);
+  handle_report();
+}
+
 void StorageServer::handle_report() {
   if (!handle_fatal_error_) return;
   const bool is_opening = std::ranges::any_of(targets_, &TargetHandle::is_opening);
   const auto owes_report = [](const TargetHandle& target) {
     return target.is_running() && !target.has_new_report();
   };
-  if (!is_opening && std::ranges::none_of(targets_, &TargetHandle::is_running)) {
-    stop_after_error(targets_.front().get_failure().value());
-  } else if (!periodic_timer_.is_pending()) {
+  if (!periodic_timer_.is_pending()) {
     if (!is_opening) {
       start_heartbeats();
     } else if (std::ranges::any_of(targets_, &TargetHandle::is_running) &&

@@ -32,6 +32,7 @@ class StorageServer : private server::ManagerConnection::Observer {
   void handle_replacement(const Error& error) override { stop_after_error(error); }
 
   void handle_report();
+  void handle_disk_failure(const std::string& directory, const Error& error);
   void start_heartbeats();
   void run_periodic_work();
   void send_heartbeat();

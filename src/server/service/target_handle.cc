@@ -1,7 +1,5 @@
 #include "server/service/target_handle.h"
 
-#include <spdlog/spdlog.h>
-
 #include "server/service/target.h"
 #include "shared/common/test_hooks.h"
 
@@ -96,10 +94,8 @@ void TargetHandle::stop_after_error(const Error& error) {
 void TargetHandle::record_failure(const Error& error) {
   if (failure_) return;
   SEAMFS_COVER("server.target_failed");
-  spdlog::error("server={} stops using data directory {}: {}", options_.id, disk_.directory,
-                error.message);
   failure_ = error;
-  observer_.handle_report();
+  observer_.handle_failure(disk_.directory, error);
 }
 
 void TargetHandle::handle_request(wire::ManagerRequest request) {

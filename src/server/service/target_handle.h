@@ -18,8 +18,9 @@ class TargetHandle {
  public:
   struct Observer {
     std::function<void(wire::ManagerRequest)> send_to_manager;
-    // The target has started, failed, or sent its part of a heartbeat.
+    // The target has started, or sent its part of a heartbeat.
     std::function<void()> handle_report;
+    std::function<void(const std::string& directory, const Error&)> handle_failure;
   };
 
   // `runtime` is the server's.
