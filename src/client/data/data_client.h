@@ -63,7 +63,7 @@ class DataClient {
   virtual ~DataClient() = default;
 
   virtual void handle_map_change() = 0;
-  // Has a few servers, others at each call, tell the manager that this session is live (L10).
+  // Has a few servers tell the manager that this session is live (L10).
   virtual void send_keepalive() = 0;
   // True if the session may hold leases or locks on the file.
   [[nodiscard]] virtual bool is_file_in_use(InodeId inode) const = 0;

@@ -129,6 +129,7 @@ void ControlService::execute_server_report(const Request& request) {
   if (message.has_failure_report()) {
     return servers_.handle_failure_report(*sender, message.failure_report());
   }
+  sessions_.handle_keepalives(message.session_report());
   if (!state_.map.targets.at(*sender).is_up()) return;
   if (message.has_in_sync()) {
     servers_.handle_in_sync_request(*sender, message.in_sync());

@@ -173,13 +173,16 @@ bool SessionTable::may_be_open(InodeId inode) const {
   });
 }
 
-void SessionTable::handle_report(const Request& request) {
-  const wire::SessionReport& report = request.message.session_report();
+void SessionTable::handle_keepalives(const wire::SessionReport& report) {
   for (const SessionId id : report.live_sessions()) {
     if (!is_active(id) || !SEAMFS_RULE("L10.relay")) continue;
     SEAMFS_COVER("manager.keepalive_relayed");
     record_contact(sessions_.at(id));
   }
+}
+
+void SessionTable::handle_report(const Request& request) {
+  const wire::SessionReport& report = request.message.session_report();
   for (const SessionId id : report.blocking_sessions()) {
     if (!is_active(id) || state_.is_batch_full()) continue;
     Session& session = sessions_.at(id);

@@ -25,7 +25,8 @@ class SessionTable {
   Status evict_session(SessionId id, std::string_view reason);
   Result<wire::SessionList> list_sessions(const wire::ListSessions& request);
   Status declare_files(const Request& request);
-  // For a SessionReport from a target that is up.
+  void handle_keepalives(const wire::SessionReport& report);
+  // Handles the rest of a SessionReport, which must come from a target that is up.
   void handle_report(const Request& request);
   // True if a session has declared the file, or has not yet told this leader its files.
   [[nodiscard]] bool may_be_open(InodeId inode) const;

@@ -111,7 +111,8 @@ Json convert_disks(const ServerHealth& server) {
 }
 
 std::string get_session_state(const wire::Session& session) {
-  return session.state() == wire::Session::ACTIVE ? "active" : "expiring";
+  if (session.state() != wire::Session::ACTIVE) return "expiring";
+  return session.silent_revision() == 0 ? "active" : "silent";
 }
 
 }  // namespace

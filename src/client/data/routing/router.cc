@@ -83,19 +83,22 @@ void Router::set_idle_probing(bool is_enabled) {
   start_liveness_timer();
 }
 
+// The target that was heard last is probably running. The others are in case it has no manager.
 void Router::send_keepalive() {
-  std::vector<TargetId> targets;
-  for (const auto& [id, target] : session_.get_map().targets) {
-    if (!target.is_out()) targets.push_back(id);
+  const auto& known_targets = session_.get_map().targets;
+  absl::btree_set<TargetId> targets;
+  if (last_heard_target_) targets.insert(*last_heard_target_);
+  while (targets.size() < std::min(known_targets.size(), kKeepaliveTargetCount)) {
+    const auto index = static_cast<ptrdiff_t>(runtime_.generate_random() % known_targets.size());
+    targets.insert(std::next(known_targets.begin(), index)->first);
   }
   ServerLink::Listener& link_listener = *this;
-  for (size_t count = std::min(targets.size(), kKeepaliveTargetCount); count > 0; --count) {
-    const TargetId target = targets[(session_.get_id() + keepalive_count_++) % targets.size()];
+  for (const TargetId target : targets) {
     ServerLink& link =
         links_.try_emplace(target, runtime_, network_, session_, link_listener, target)
             .first->second;
     if (!link.is_connected()) link.connect();
-    link.send_keepalive();
+    if (link.is_connected()) link.send_keepalive();
   }
 }
 
@@ -198,6 +201,7 @@ void Router::restart_groups(const std::vector<GroupId>& groups) {
 void Router::handle_batch(TargetId server, const wire::ServerBatch& batch, Buffer payload) {
   const uint64_t frame_bytes = payload.get_allocation_size();
   ++frame_sequence_;
+  last_heard_target_ = server;
   PayloadReader payload_reader(std::move(payload));
   for (const wire::DataResponse& response : batch.responses()) {
     auto extents = payload_reader.read_extents(response.read().extents());

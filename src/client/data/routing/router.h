@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "client/data/routing/requests.h"
@@ -122,7 +123,7 @@ class Router : private ServerLink::Listener {
   uint64_t frame_sequence_ = 0;
 
   bool is_idle_probing_ = false;
-  size_t keepalive_count_ = 0;
+  std::optional<TargetId> last_heard_target_;
   Timer lazy_timer_;
   Timer liveness_timer_;
   CoalescedTask refusal_task_;

@@ -80,6 +80,7 @@ bool ServerLink::send_overdue_batch(TimePoint deadline) {
 }
 
 void ServerLink::send_keepalive() {
+  batch_.mutable_client_batch()->set_is_probe(true);
   batch_.mutable_client_batch()->mutable_keepalive()->set_map_revision(session_.get_map().revision);
   send_batch();
 }

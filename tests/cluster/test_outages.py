@@ -1,0 +1,61 @@
+"""Open files while the managers are absent for longer than the session timeout."""
+
+import contextlib
+import fcntl
+import os
+import signal
+import time
+
+import pytest
+import seamfs
+
+SESSION_TIMEOUT_SECONDS = 2
+
+
+@pytest.fixture
+def short_timeout_cluster(private_cluster):
+    private_cluster.start("--servers", 3)
+    private_cluster.stop()
+    path = private_cluster.directory / "cluster.toml"
+    path.write_text(f"session_timeout_s = {SESSION_TIMEOUT_SECONDS}\n{path.read_text()}")
+    private_cluster.start()
+    private_cluster.wait_until_healthy()
+    return private_cluster
+
+
+@contextlib.contextmanager
+def pause_processes(process_ids):
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGCONT)
+
+
+@pytest.mark.loads_library
+def test_open_files_work_without_managers(short_timeout_cluster):
+    cluster = short_timeout_cluster
+    path = cluster.mount() / "file"
+    with (
+        open(path, "w+b", buffering=0) as mounted_file,
+        open(path, "rb", buffering=0) as second_file,
+        seamfs.Client(cluster.client_file) as client,
+        client.open("file", "r+") as file,
+    ):
+        descriptor = mounted_file.fileno()
+        with pause_processes([cluster.get_process_id(f"manager-{index}") for index in range(3)]):
+            time.sleep(2 * SESSION_TIMEOUT_SECONDS)
+            fcntl.lockf(descriptor, fcntl.LOCK_EX)
+            os.pwrite(descriptor, b"mount", 0)
+            assert file.pread(9, 0) == b"mount"
+            file.pwrite(b"api", 4)
+            file.fsync()
+            assert os.pread(descriptor, 9, 0) == b"mounapi"
+            assert os.fstat(descriptor).st_size == file.stat().st_size == 7
+            os.fsync(descriptor)
+            second_file.close()
+        client.mkdir("after")
+        file.pwrite(b"!", 7)
+        assert os.pread(descriptor, 9, 0) == b"mounapi!"
