@@ -5,7 +5,7 @@ namespace seamfs::client {
 DataPath::DataPath(Runtime& runtime, Network& network, SessionView& session,
                    const ClientOptions& options, ClientStatistics& statistics)
     : router_(runtime, network, session, *this),
-      flusher_(runtime, router_),
+      flusher_(runtime, router_, session),
       budget_(runtime, options.cache_bytes, [this] { flusher_.flush_all(); }),
       gate_(runtime, router_, [this] { handle_renewal(); }),
       context_{runtime, router_, flusher_, budget_, gate_, statistics, read_streams_},

@@ -5,7 +5,7 @@
 #include <memory>
 #include <memory_resource>
 
-#include "client/data/routing/coalesced_task.h"
+#include "shared/common/coalesced_task.h"
 
 namespace seamfs::client {
 

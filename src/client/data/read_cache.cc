@@ -43,7 +43,7 @@ void ReadCache::cache_reply(const PendingRead& read, const Reply& reply) {
   const wire::Lease& grant = reply.response->read().lease();
   // A small reply is copied, so that it does not keep a large frame allocated. All eviction
   // precedes add_lease(), because it could release the new lease.
-  const bool is_copied = read.range.size() <= kMaxExtentBytes;
+  const bool is_copied = read.range.size() <= kMaxExtentBytes || reply.frame_bytes == 0;
   const auto frame_charge = is_copied ? nullptr : charge_frame(reply);
   auto own_charge = context_.budget.try_charge((reply.extents.size() + 1) * kExtentOverheadBytes +
                                                (is_copied ? read.range.size() : 0));

@@ -5,14 +5,6 @@ namespace {
 
 constexpr Duration kMaxTimeout = std::chrono::days(365);
 
-bool is_range_covered(ByteRange range, const ExtentList& extents) {
-  for (const Extent& extent : extents) {
-    if (extent.offset != range.begin) return false;
-    range.begin = extent.get_range().end;
-  }
-  return range.begin == range.end;
-}
-
 }  // namespace
 
 void SavedReads::read(const FileLayout& layout, ByteRange range, Duration timeout,

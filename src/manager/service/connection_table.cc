@@ -80,7 +80,9 @@ void ConnectionTable::publish_update(const wire::MapUpdate& update) {
   client_update.set_revision(update.revision());
   *client_update.mutable_targets() = update.targets();
   *client_update.mutable_groups() = update.groups();
-  const bool concerns_clients = !update.targets().empty() || !update.groups().empty();
+  *client_update.mutable_stripe_sets() = update.stripe_sets();
+  const bool concerns_clients =
+      !update.targets().empty() || !update.stripe_sets().empty() || !update.groups().empty();
   const wire::ManagerResponse server_response = make_update_response(update);
   const wire::ManagerResponse client_response = make_update_response(std::move(client_update));
 

@@ -40,6 +40,9 @@ Status ControlService::load_record(const KeyValue& record) {
     return load_into(servers_, &ServerRegistry::load_group, record);
   }
   if (key.starts_with(keys::kLossLimit)) return load_into(losses_, &LossTable::load_limit, record);
+  if (key.starts_with(keys::kStripeSet)) {
+    return load_into(servers_.get_stripe_sets(), &StripeSetTable::load_set, record);
+  }
   if (key.starts_with(keys::kOrphan)) {
     return load_into(inodes_, &InodeTable::load_orphan, record);
   }

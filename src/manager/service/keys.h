@@ -23,6 +23,7 @@ inline constexpr std::string_view kOrphan = "state/orphan/";
 inline constexpr std::string_view kResult = "state/result/";
 inline constexpr std::string_view kServer = "state/server/";
 inline constexpr std::string_view kSession = "state/session/";
+inline constexpr std::string_view kStripeSet = "state/stripe_set/";
 inline constexpr std::string_view kTombstone = "state/tombstone/";
 inline constexpr std::string_view kTruncation = "state/truncation/";
 

@@ -14,6 +14,9 @@ ClusterMap read_map_records(const MetadataImage& image) {
   for (const auto& group : image.parse_records<wire::Group>(keys::kGroup)) {
     *update.add_groups() = group;
   }
+  for (const auto& set : image.parse_records<wire::StripeSet>(keys::kStripeSet)) {
+    *update.add_stripe_sets() = set;
+  }
   for (const auto& record : image.parse_records<metadata::TruncationRecord>(keys::kTruncation)) {
     *update.add_truncations() = record.truncation();
   }
@@ -35,6 +38,9 @@ void write_map_records(const ClusterMap& map, MetadataImage& image) {
   }
   for (const auto& [id, group] : map.groups) {
     image.put_record(keys::make_key(keys::kGroup, id), group);
+  }
+  for (const auto& [id, set] : map.stripe_sets) {
+    image.put_record(keys::make_key(keys::kStripeSet, id), set);
   }
   image.erase_records(keys::kTruncation);
   for (const auto& [inode, truncation] : map.truncations) {

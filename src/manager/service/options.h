@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "shared/common/types.h"
+#include "shared/placement/stripe_set_planner.h"
 
 namespace seamfs {
 
@@ -15,6 +16,7 @@ struct ManagerOptions {
   // Groups are first created when this many servers have registered.
   uint32_t initial_server_count = 3;
   uint32_t group_count = 48;
+  StripeOptions stripes;
   // A session that has been silent for the first ends when another client needs its bytes. After
   // the second it ends in any case (L10).
   Duration session_timeout = std::chrono::seconds(10);

@@ -143,6 +143,7 @@ void ServerRegistry::update_groups() {
        plan_group_changes(state_.map, group_count, state_.get_next_revision())) {
     save_group(group);
   }
+  stripe_sets_.update_sets();
 }
 
 bool ServerRegistry::is_held_down(Target& target) const {

@@ -6,6 +6,7 @@
 
 #include "manager/service/control_state.h"
 #include "manager/service/failure_detector.h"
+#include "manager/service/stripe_set_table.h"
 
 namespace seamfs {
 
@@ -15,6 +16,7 @@ class ServerRegistry {
   explicit ServerRegistry(ControlState& state) : state_(state) {}
 
   void load_server(const metadata::TargetRecord& record);
+  StripeSetTable& get_stripe_sets() { return stripe_sets_; }
   void load_group(const wire::Group& group) { state_.map.groups[group.id()] = group; }
 
   Status handle_heartbeat(const Request& request);
@@ -100,6 +102,7 @@ class ServerRegistry {
   std::map<ServerId, Server> servers_;
   std::map<ConnectionId, ServerId> server_by_connection_;
   FailureDetector detector_;
+  StripeSetTable stripe_sets_{state_};
   TimePoint timeouts_resume_time_;
   bool needs_plan_ = true;
 };

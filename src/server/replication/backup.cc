@@ -24,7 +24,7 @@ Status Backup::handle_request(const wire::GroupMessage& request, MessagePayload 
   if (held_requests_->empty() && load_index(request))
     return apply_request(request, std::move(payload));
   SEAMFS_COVER("replication.resync_awaits_index");
-  context_.accepted_connections.add_backlog(count_bytes(payload.extents));
+  context_.accepted_connections.add_backlog(count_inline_bytes(payload.extents));
   held_requests_->emplace_back(request, std::move(payload));
   return {};
 }
@@ -34,7 +34,8 @@ bool Backup::load_index(const wire::GroupMessage& request) {
   const auto resume = [&connections = context_.accepted_connections, weak = weak_from_this(),
                        requests = held_requests_] {
     if (const auto backup = weak.lock()) return backup->resume_held_requests();
-    for (const auto& held : *requests) connections.remove_backlog(count_bytes(held.second.extents));
+    for (const auto& held : *requests)
+      connections.remove_backlog(count_inline_bytes(held.second.extents));
   };
   Store& store = context_.store;
   if (request.has_page()) {
@@ -64,7 +65,7 @@ void Backup::resume_held_requests() {
   for (HeldRequests& held = *held_requests_; !held.empty() && load_index(held.front().first);
        held.pop_front()) {
     auto& [request, payload] = held.front();
-    context_.accepted_connections.remove_backlog(count_bytes(payload.extents));
+    context_.accepted_connections.remove_backlog(count_inline_bytes(payload.extents));
     if (state_ == State::kFailed) continue;
     if (const Status status = apply_request(request, std::move(payload)); !status) {
       spdlog::error("invalid message for group={}: {}", route_.group, status.error().message);
@@ -133,7 +134,7 @@ Status Backup::handle_entry(const wire::LogEntry& header, MessagePayload payload
     return make_error(EPROTO, "log entry out of order: epoch={} sequence={}", version.epoch,
                       version.sequence);
   }
-  Task acknowledger = make_acknowledger(version, count_bytes(entry->mutation.extents));
+  Task acknowledger = make_acknowledger(version, count_inline_bytes(entry->mutation.extents));
   log_.append_entry(std::move(*entry), std::move(acknowledger));
   log_.record_commit(decode_version(header.committed_version()));
   return {};
@@ -149,10 +150,10 @@ void Backup::apply_during_resync(Mutation mutation, Version previous_chunk_versi
     mutation.version = kIncompleteVersion;
   }
   Task on_durable = [&connections = context_.accepted_connections,
-                     byte_count = count_bytes(mutation.extents)] {
+                     byte_count = count_inline_bytes(mutation.extents)] {
     connections.remove_backlog(byte_count);
   };
-  context_.accepted_connections.add_backlog(count_bytes(mutation.extents));
+  context_.accepted_connections.add_backlog(count_inline_bytes(mutation.extents));
   log_.apply_unordered(std::move(mutation), std::move(on_durable));
 }
 

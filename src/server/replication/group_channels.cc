@@ -110,7 +110,7 @@ wire::GroupMessage& GroupChannels::add_message(const Route& route, const ExtentL
   message.set_exchange_id(route.exchange_id);
   encode_extents(extents, message.mutable_extents(), batch.payload);
   message.mutable_writers()->Add(writers.begin(), writers.end());
-  batch.payload_bytes += count_bytes(extents);
+  batch.payload_bytes += count_inline_bytes(extents);
   return message;
 }
 

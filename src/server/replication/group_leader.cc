@@ -93,8 +93,9 @@ void GroupLeader::submit(Mutation mutation, Callback<void> callback) {
   mutation.version = {state_.group.lease_epoch(), state_.log.get_version().sequence + 1};
   mutation.sets_group_version = true;
   if (mutation.kind == Mutation::Kind::kTruncate) truncate_version_ = mutation.version;
-  commit_queue_.add_waiter(mutation.version, count_bytes(mutation.extents), std::move(callback));
-  context_.resync_scheduler.record_client_write(count_bytes(mutation.extents),
+  commit_queue_.add_waiter(mutation.version, count_inline_bytes(mutation.extents),
+                           std::move(callback));
+  context_.resync_scheduler.record_client_write(count_inline_bytes(mutation.extents),
                                                 context_.uncommitted_bytes);
   const Version version = mutation.version;
   LogEntry entry{state_.log.get_version(), std::move(mutation)};

@@ -137,7 +137,7 @@ void Resync::send_copy(ChunkId chunk, const Result<ChunkData>& data) {
     encode_version(data->version, copy.mutable_version());
     copy.set_size_floor(file.size_floor);
     copy.set_modification_time_ns(file.modification_time_ns);
-    context_.resync_bytes_total += count_bytes(data->extents);
+    context_.resync_bytes_total += count_inline_bytes(data->extents);
     copy_send_times_.push_back(context_.runtime.get_time());
     for (const LogEntry& write : read.held_writes) send_entry(context_.channels, route_, write);
   }

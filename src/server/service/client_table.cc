@@ -24,7 +24,7 @@ bool is_usable(const ClientConnection& connection) {
 
 uint64_t count_payload_bytes(const wire::DataRequest& message) {
   uint64_t byte_count = 0;
-  for (const auto& extent : message.flush().extents()) byte_count += extent.length();
+  for (const auto& extent : message.flush().extents()) byte_count += get_payload_bytes(extent);
   return byte_count;
 }
 
@@ -109,6 +109,13 @@ void ClientTable::handle_keepalive(const ClientConnection& connection,
   wire::Envelope envelope;
   *envelope.mutable_server_batch()->mutable_map() = map_.make_client_snapshot();
   network_.send(connection.get_id(), std::move(envelope));
+}
+
+bool ClientTable::release_unused_connection(ConnectionId id) {
+  const auto client = clients_.find(id);
+  if (client == clients_.end() || client->second.connection->get_session() != 0) return false;
+  clients_.erase(client);
+  return true;
 }
 
 void ClientTable::close(ConnectionId id) {

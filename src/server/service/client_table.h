@@ -32,6 +32,8 @@ class ClientTable {
 
   void handle_accept(ConnectionId id);
   void handle_message(ReceivedMessage message);
+  // Forgets a connection that has sent no hello, and leaves it open. Returns false for any other.
+  bool release_unused_connection(ConnectionId id);
   void close(ConnectionId id);
   void close_all();
   // Closes the connection of a client that broke the protocol.

@@ -15,10 +15,9 @@ class LayoutVerifier {
   // `request` has a response and has passed validate_request(). Fails with EINVAL unless its
   // layout is signed with `key` and assigns the requested bytes to the request's groups.
   Status verify_request(uint64_t key, const wire::DataRequest& request);
-
- private:
   bool is_signed(uint64_t key, const FileLayout& layout);
 
+ private:
   uint64_t key_ = 0;
   absl::flat_hash_map<InodeId, FileLayout> signed_layouts_;  // With key_.
 };

@@ -1,5 +1,6 @@
 #include "server/service/primary_group.h"
 
+#include "server/service/stripe_fence.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::server {
@@ -223,6 +224,11 @@ void PrimaryGroup::submit_flush(Request request) {
                        .error());
       return;
     }
+  }
+  if (const Status status =
+          check_references(*this, request.extents, request.message.flush().stripe_revision());
+      !status) {
+    return request.fail(status.error());
   }
   const Status recorded =
       server.manager.record_creation_revision(request.message.layout().creation_revision());

@@ -59,6 +59,11 @@ Status Target::start_serving() {
   return {};
 }
 
+Status Target::verify_layout(const wire::FileLayout& layout) {
+  if (layout_verifier_.is_signed(manager_.get_layout_key(), decode_layout(layout))) return {};
+  return make_error(EINVAL, "the manager has not issued this layout: inode={}", layout.inode());
+}
+
 void Target::stop_after_error(const Error& error) {
   if (std::exchange(has_failed_, true)) return;
   resources_.halt_executor();
@@ -125,7 +130,14 @@ void Target::handle_accept(ConnectionId connection, Role peer_role) {
 }
 
 void Target::handle_message(ReceivedMessage message) {
-  if (message.peer_role == Role::kClient) {
+  if (fragments_.has_connection(message.connection)) {
+    fragments_.handle_message(std::move(message));
+  } else if (message.header.has_fragment_requests() &&
+             (peer_connections_.erase(message.connection) > 0 ||
+              clients_.release_unused_connection(message.connection))) {
+    fragments_.add_connection(message.connection);
+    fragments_.handle_message(std::move(message));
+  } else if (message.peer_role == Role::kClient) {
     clients_.handle_message(std::move(message));
   } else if (message.peer_role == Role::kServer && message.header.has_peer_message()) {
     replicator_->handle_peer_message(std::move(message));
@@ -138,7 +150,9 @@ void Target::handle_message(ReceivedMessage message) {
 }
 
 void Target::handle_close(ConnectionId connection, const Error& /*reason*/) {
-  if (peer_connections_.erase(connection) == 0) {
+  if (fragments_.has_connection(connection)) {
+    fragments_.handle_close(connection);
+  } else if (peer_connections_.erase(connection) == 0) {
     clients_.close(connection);
   } else {
     replicator_->handle_peer_close(connection);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "server/fragments/fragment_service.h"
 #include "server/service/disk.h"
 #include "server/service/primary.h"
 
@@ -37,6 +38,7 @@ class Target final : private ConnectionHandler,
 
  private:
   Status start_serving();
+  Status verify_layout(const wire::FileLayout& layout);
   void handle_saved_tombstones(const RangeSet& inodes) override;
   void schedule_repeated_deletion();
 
@@ -69,6 +71,9 @@ class Target final : private ConnectionHandler,
   ClientTable clients_;
   std::unique_ptr<Replicator> replicator_;
   std::optional<Primary> primary_;
+  LayoutVerifier layout_verifier_;
+  fragments::FragmentService fragments_{{id_, runtime_, network_, store_, manager_.get_map(),
+                                         counters_, std::bind_front(&Target::verify_layout, this)}};
   std::set<ConnectionId> peer_connections_;
   RangeSet recent_deletions_;
   Timer deletion_timer_;

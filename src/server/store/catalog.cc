@@ -18,11 +18,10 @@ FileState make_file_state(InodeId inode, const FileRow& file) {
 
 Catalog::Catalog(StoreContext& context, SegmentTable& segments)
     : context_(context),
-      segments_(segments),
       group_rows_(context, TableTag::kGroups, 0),
       files_(context, TableTag::kFiles, context.options.row_cache_bytes / 8),
       chunks_(context, segments),
-      eraser_(context, segments, groups_, files_, chunks_) {}
+      eraser_(context, groups_, files_, chunks_) {}
 
 void Catalog::load_state(FileId next_file_id) {
   next_file_id_ = next_file_id;
@@ -80,7 +79,7 @@ void Catalog::apply_file_record(RowKey key, const LogRecord& record, LogAddress 
   FileRow& file = files_.modify(key);
   if (file == FileRow{}) eraser_.record_creation(record.inode);
   const bool has_stored_bytes = file.id == 0 || file.extension.stored_bytes > 0;
-  const uint64_t live_bytes = segments_.get_live_bytes();
+  const uint64_t byte_balance = chunks_.get_byte_balance();
   if (record.kind == RecordKind::kSetFileState) {
     file.size_floor = record.size_floor;
     file.modification_time_ns = record.modification_time_ns;
@@ -94,7 +93,7 @@ void Catalog::apply_file_record(RowKey key, const LogRecord& record, LogAddress 
     }
     file.modification_time_ns = std::max(file.modification_time_ns, record.modification_time_ns);
   }
-  if (has_stored_bytes) file.extension.stored_bytes += segments_.get_live_bytes() - live_bytes;
+  if (has_stored_bytes) file.extension.stored_bytes += chunks_.get_byte_balance() - byte_balance;
   if (file.data_end == 0) eraser_.drop_chunks(file, 0);
   if (file == FileRow{}) files_.erase(key);
 }
@@ -102,10 +101,11 @@ void Catalog::apply_file_record(RowKey key, const LogRecord& record, LogAddress 
 void Catalog::write_chunk(FileRow& file, const LogRecord& record, LogAddress payload_address) {
   if (record.extents.empty()) return;
   if (file.id == 0) file.id = next_file_id_++;
+  file.extension.has_fragments = is_fragment_group(record.group);
   const uint64_t index = record.chunk_index;
   const ChunkRow& chunk = chunks_.write_extents(
       file.get_chunk_key(index), index >= file.get_end_index(), record, payload_address);
-  file.data_end = std::max(file.data_end, get_chunk_range(index).begin + chunk.get_end());
+  file.data_end = std::max(file.data_end, file.compute_data_end(index, chunk.get_end()));
 }
 
 void Catalog::replace_chunk(FileRow& file, const LogRecord& record, LogAddress payload_address) {
@@ -161,7 +161,7 @@ uint64_t Catalog::find_data_end(const FileRow& file, uint64_t end_index) {
     const RowKey begin = file.find_run(end_index - 1).first;
     if (const auto last = chunks_.find_last_key(begin, {begin.primary, end_index})) {
       const ChunkRow* chunk = chunks_.find_chunk(*last);
-      return get_chunk_range(last->secondary).begin + (chunk != nullptr ? chunk->get_end() : 0);
+      return file.compute_data_end(last->secondary, chunk != nullptr ? chunk->get_end() : 0);
     }
     end_index = begin.secondary;
   }
@@ -170,7 +170,7 @@ uint64_t Catalog::find_data_end(const FileRow& file, uint64_t end_index) {
 
 void Catalog::update_data_end(FileRow& file, uint64_t last_index) {
   const ChunkRow* chunk = chunks_.find_chunk(file.get_chunk_key(last_index));
-  file.data_end = chunk != nullptr ? get_chunk_range(last_index).begin + chunk->get_end()
+  file.data_end = chunk != nullptr ? file.compute_data_end(last_index, chunk->get_end())
                                    : find_data_end(file, last_index);
 }
 

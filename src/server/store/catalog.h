@@ -54,7 +54,6 @@ class Catalog final : public CheckpointedTable {
   const FileRow* find_file(GroupId group, InodeId inode);
 
   StoreContext& context_;
-  const SegmentTable& segments_;
   GroupRows groups_;
   IndexTable<GroupRow> group_rows_;
   IndexTable<FileRow> files_;

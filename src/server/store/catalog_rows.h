@@ -45,8 +45,11 @@ struct FileExtension {
   // Includes truncated chunks until they are erased. 0 for the chunks of format 1: unknown.
   uint64_t stored_bytes = 0;
   std::vector<ChunkRun> later_runs;  // Both fields ascend. Each large truncate begins one.
+  bool has_fragments = false;        // Then `data_end` counts chunks and not bytes.
 
-  static auto tie_fields(auto& self) { return std::tie(self.stored_bytes, self.later_runs); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.stored_bytes, self.later_runs, self.has_fragments);
+  }
   bool operator==(const FileExtension&) const = default;
 };
 
@@ -77,7 +80,11 @@ struct FileRow {
   }
   // No chunk has this index or a higher one.
   [[nodiscard]] uint64_t get_end_index() const {
-    return get_chunk_index(data_end + kChunkBytes - 1);
+    return extension.has_fragments ? data_end : get_chunk_index(data_end + kChunkBytes - 1);
+  }
+  // Returns `data_end` for a last chunk whose extents end at `chunk_end`.
+  [[nodiscard]] uint64_t compute_data_end(uint64_t last_index, uint64_t chunk_end) const {
+    return extension.has_fragments ? last_index + 1 : get_chunk_range(last_index).begin + chunk_end;
   }
 };
 

@@ -28,24 +28,23 @@ Extent join_extents(std::span<const ExtentLocation> locations, std::span<const B
 Status append_extents(ChunkId chunk, std::span<const ExtentLocation> locations,
                       std::span<const Buffer> payloads, uint64_t max_joined_bytes,
                       ChunkData& data) {
-  if (const auto corrupt = std::ranges::find_if(payloads, &Buffer::empty);
-      corrupt != payloads.end()) {
+  for (size_t index = 0; index < locations.size(); ++index) {
+    if (!payloads[index].empty() || locations[index].is_reference()) continue;
     return make_error(EBADMSG, "corrupt extent: group={} inode={} chunk={} segment={}", chunk.group,
-                      chunk.inode, chunk.index,
-                      get_segment(locations[corrupt - payloads.begin()].address));
+                      chunk.inode, chunk.index, get_segment(locations[index].address));
   }
   for (size_t begin = 0, end = 0; begin < locations.size(); begin = end) {
     const ExtentLocation& first = locations[begin];
     for (++end; end < locations.size(); ++end) {
       const ExtentLocation& next = locations[end];
       if (next.offset != locations[end - 1].get_range().end || next.writer != first.writer ||
+          first.is_reference() || next.is_reference() ||
           next.get_range().end - first.offset > max_joined_bytes) {
         break;
       }
     }
     data.extents.push_back(join_extents(locations.subspan(begin, end - begin),
-                                        payloads.subspan(begin),
-                                        get_chunk_range(chunk.index).begin));
+                                        payloads.subspan(begin), chunk.get_range().begin));
     data.writers.push_back(first.writer);
   }
   return {};
@@ -67,7 +66,9 @@ class FragmentedRead : public std::enable_shared_from_this<FragmentedRead> {
         read_(std::move(read)),
         data_{.version = read_.version},
         unread_(read_.locations) {
-    for (const ExtentLocation& location : unread_) pinned_.insert(get_segment(location.address));
+    for (const ExtentLocation& location : unread_) {
+      if (!location.is_reference()) pinned_.insert(get_segment(location.address));
+    }
     for (const SegmentId segment : pinned_) segments_.pin_segment(segment);
   }
 

@@ -25,8 +25,7 @@ bool append_extents(const ExtentMap& map, ByteRange range, size_t max_count,
                     std::vector<ExtentLocation>& output) {
   for (const ExtentLocation& extent : map.find_overlapping(range)) {
     const ExtentLocation part = extent.crop(range);
-    if (!output.empty() && output.back().address == part.address &&
-        output.back().get_range().end == part.offset) {
+    if (!output.empty() && output.back().is_continued_by(part)) {
       output.back().length += part.length;
     } else if (output.size() == max_count) {
       return false;
@@ -65,7 +64,7 @@ void ChunkTable::prefetch_range(RowKey key, ByteRange range) {
 void ChunkTable::prefetch_write(RowKey key, const LogRecord& record) {
   uint64_t mask = 0;
   for (const RecordExtent& extent : record.extents) {
-    mask |= get_page_mask({extent.offset, uint64_t{extent.offset} + extent.length});
+    mask |= get_page_mask(extent.get_range());
   }
   prefetch_pages(key, mask);
 }
@@ -105,19 +104,28 @@ void ChunkTable::relocate_extent(RowKey key, const ExtentLocation& copy) {
   insert_extents(key, chunks_.modify(key), {&copy, 1});
 }
 
-// `extents` are ascending, disjoint, not empty and in one segment.
+// `extents` are ascending, disjoint, not empty, and references or in one segment.
 void ChunkTable::insert_extents(RowKey key, ChunkRow& chunk,
                                 std::span<const ExtentLocation> extents) {
-  const SegmentId segment = get_segment(extents.front().address);
-  if (std::exchange(chunk.listed_segment, segment) != segment) segments_.add_chunk(segment, key);
+  if (const auto logged = std::ranges::find_if_not(extents, &ExtentLocation::is_reference);
+      logged != extents.end()) {
+    const SegmentId segment = get_segment(logged->address);
+    if (std::exchange(chunk.listed_segment, segment) != segment) segments_.add_chunk(segment, key);
+  }
   inserted_extent_count_ += extents.size();
   if (chunk.is_paged()) return insert_into_pages(key, chunk.pages, extents);
   chunk.extents.insert(extents, std::bind_front(&ChunkTable::account_extent, this));
-  if (chunk.extents.get_extents().size() <= options_.max_row_extent_count) return;
+  // A fragment never changes, and its index is too large for a page key.
+  if (chunk.extents.get_extents().size() <= options_.max_row_extent_count ||
+      is_fragment_group(chunk.group)) {
+    return;
+  }
   SEAMFS_COVER("store.paged_chunk");
   const ExtentMap unpaged = std::exchange(chunk.extents, {});
   insert_into_pages(key, chunk.pages, unpaged.get_extents());
   for (const ExtentLocation& extent : unpaged.get_extents()) {
+    byte_balance_ -= extent.length;
+    if (extent.is_reference()) continue;
     segments_.remove_extent(get_segment(extent.address), extent.length, /*frame_sequence=*/0);
   }
 }
@@ -173,6 +181,8 @@ void ChunkTable::erase_chunk(RowKey key, const ChunkRow& chunk) {
 }
 
 void ChunkTable::account_extent(const ExtentLocation& extent, bool is_added) {
+  byte_balance_ += is_added ? extent.length : -uint64_t{extent.length};
+  if (extent.is_reference()) return;
   if (is_added) {
     segments_.add_extent(get_segment(extent.address), extent.length);
   } else {

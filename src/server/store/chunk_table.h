@@ -72,6 +72,8 @@ class ChunkTable final : public CheckpointedTable {
   void crop_chunk(RowKey key, uint64_t size, Version version);
   void erase_chunk(RowKey key, const ChunkRow& chunk);
 
+  // Returns the visible bytes that were added minus those that were removed, modulo 2^64.
+  [[nodiscard]] uint64_t get_byte_balance() const { return byte_balance_; }
   [[nodiscard]] uint64_t get_change_count() const;
   void collect_changes(IndexBatch& batch) override;
   void finish_checkpoint() override;
@@ -88,6 +90,7 @@ class ChunkTable final : public CheckpointedTable {
   IndexTable<ChunkRow> chunks_;
   IndexTable<ExtentMap> pages_;
   uint64_t frame_sequence_ = 0;
+  uint64_t byte_balance_ = 0;
   uint64_t inserted_extent_count_ = 0;
 };
 

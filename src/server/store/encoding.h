@@ -13,6 +13,7 @@
 // varints. A string or sequence is its length followed by its elements. A struct is the members
 // that its static tie_fields() returns, in order. An index row may also have a static
 // get_extension(), which returns a last member that is encoded only if it is not the default.
+// A struct with a static tie_reference() also has those members, if is_reference() is true.
 
 namespace seamfs::store {
 
@@ -32,8 +33,11 @@ void encode_value(const T& value, std::string& output) {
     encode_value(value.size(), output);
     for (const auto& element : value) encode_value(element, output);
   } else {
-    std::apply([&](const auto&... fields) { (encode_value(fields, output), ...); },
-               T::tie_fields(value));
+    const auto encode_fields = [&](const auto&... fields) { (encode_value(fields, output), ...); };
+    std::apply(encode_fields, T::tie_fields(value));
+    if constexpr (requires { T::tie_reference(value); }) {
+      if (value.is_reference()) std::apply(encode_fields, T::tie_reference(value));
+    }
     if constexpr (requires { T::get_extension(value); }) {
       const auto& extension = T::get_extension(value);
       if (extension != std::remove_cvref_t<decltype(extension)>{}) encode_value(extension, output);
@@ -76,9 +80,14 @@ template <typename T>
     }
     return true;
   } else {
-    const bool is_valid =
-        std::apply([&](auto&... fields) { return (decode_value(input, fields) && ...); },
-                   T::tie_fields(value));
+    const auto decode_fields = [&](auto&... fields) {
+      return (decode_value(input, fields) && ...);
+    };
+    const bool is_valid = std::apply(decode_fields, T::tie_fields(value));
+    if constexpr (requires { T::tie_reference(value); }) {
+      if (is_valid && value.is_reference())
+        return std::apply(decode_fields, T::tie_reference(value));
+    }
     if constexpr (requires { T::get_extension(value); }) {
       if (is_valid && !input.empty()) return decode_value(input, T::get_extension(value));
     }

@@ -4,6 +4,31 @@
 
 namespace seamfs::store {
 
+ExtentLocation ExtentLocation::from_record(const RecordExtent& extent, LogAddress address) {
+  if (!extent.is_reference()) {
+    return {extent.offset, extent.length, 0, extent.length, extent.checksum,
+            address,       extent.writer};
+  }
+  const StripeReference& reference = extent.reference;
+  return {.offset = extent.offset,
+          .length = reference.length,
+          .skipped_bytes = reference.skipped_bytes,
+          .stored_bytes = reference.stored_bytes,
+          .checksum = extent.checksum,
+          .writer = extent.writer,
+          .stripe = reference.stripe,
+          .set = reference.set,
+          .holder = reference.holder,
+          .fragment_index = reference.fragment_index,
+          .position = reference.position};
+}
+
+bool ExtentLocation::is_continued_by(const ExtentLocation& next) const {
+  return address == next.address && stripe == next.stripe &&
+         fragment_index == next.fragment_index && position == next.position &&
+         writer == next.writer && get_range().end == next.offset;
+}
+
 ExtentLocation ExtentLocation::crop(ByteRange range) const {
   const ByteRange overlap = range.intersect(get_range());
   ExtentLocation part = *this;

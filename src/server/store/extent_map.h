@@ -9,26 +9,38 @@
 
 namespace seamfs::store {
 
-// The visible part of one extent in the log. Later writes may have covered the rest, but the
-// checksum still covers all of it.
+// The visible part of one extent in the log or in a stripe. Later writes may have covered the rest,
+// but the checksum still covers all of it.
 struct ExtentLocation {
   uint32_t offset = 0;  // Of the visible part, in the chunk.
   uint32_t length = 0;
   uint32_t skipped_bytes = 0;  // Stored bytes before the visible part.
   uint32_t stored_bytes = 0;
   uint32_t checksum = 0;
-  LogAddress address = 0;  // Of the first stored byte.
+  LogAddress address = 0;  // Of the first stored byte. 0 for a reference, which has no segment.
   SessionId writer = 0;
+  // The other fields of a StripeReference.
+  StripeId stripe = 0;
+  StripeSetId set = 0;
+  TargetId holder = 0;
+  uint32_t fragment_index = 0;
+  uint32_t position = 0;
 
-  static ExtentLocation from_record(const RecordExtent& extent, LogAddress address) {
-    return {extent.offset, extent.length, 0, extent.length, extent.checksum,
-            address,       extent.writer};
-  }
+  static ExtentLocation from_record(const RecordExtent& extent, LogAddress address);
   static auto tie_fields(auto& self) {
     return std::tie(self.offset, self.length, self.skipped_bytes, self.stored_bytes, self.checksum,
                     self.address, self.writer);
   }
+  static auto tie_reference(auto& self) {
+    return std::tie(self.stripe, self.set, self.holder, self.fragment_index, self.position);
+  }
 
+  [[nodiscard]] bool is_reference() const { return address == 0; }
+  [[nodiscard]] StripeReference get_reference() const {
+    return {stripe, set, holder, fragment_index, position, stored_bytes, skipped_bytes, length};
+  }
+  // True if `next` is the following part of the same stored extent.
+  [[nodiscard]] bool is_continued_by(const ExtentLocation& next) const;
   [[nodiscard]] ByteRange get_range() const { return {offset, uint64_t{offset} + length}; }
   // Returns the part in `range`, which must overlap it.
   [[nodiscard]] ExtentLocation crop(ByteRange range) const;

@@ -31,6 +31,7 @@ void ExtentReader::read_extents(std::vector<ExtentLocation> locations, Mode mode
   absl::flat_hash_map<LogAddress, size_t> cropped_indexes;
   for (size_t index = 0; index < request->locations.size(); ++index) {
     const ExtentLocation& location = request->locations[index];
+    if (location.is_reference()) continue;
     const LogAddress address = location.address;
     // Overwrites can split an extent into thousands of parts. It is read and verified once.
     if (location.length != location.stored_bytes) {
@@ -147,6 +148,7 @@ Duration ExtentReader::get_stall_time() const {
 
 Extent make_extent(const ExtentLocation& location, const Buffer& payload, uint64_t chunk_offset) {
   const uint64_t offset = chunk_offset + location.offset;
+  if (location.is_reference()) return {offset, {}, location.checksum, location.get_reference()};
   const Extent stored{offset - location.skipped_bytes, payload, location.checksum};
   return stored.crop({offset, offset + location.length});
 }

@@ -50,7 +50,7 @@ void ExtentScan::select_extents() {
     if (catalog_.find_chunk(chunks_[index]) == nullptr) continue;
     for (const ExtentLocation& location : catalog_.get_chunks().list_extents(
              chunks_[index], {offset, kChunkBytes}, remaining_count)) {
-      if (!segment_ || get_segment(location.address) == *segment_) {
+      if (!location.is_reference() && (!segment_ || get_segment(location.address) == *segment_)) {
         selected_.push_back({chunks_[index], location});
         byte_count += location.length;
       }

@@ -52,6 +52,7 @@ std::optional<std::vector<LogRecord>> parse_records(const FrameHeader& header,
 bool verify_payload(const std::vector<LogRecord>& records, std::span<const std::byte> payload) {
   for (const LogRecord& record : records) {
     for (const RecordExtent& extent : record.extents) {
+      if (extent.is_reference()) continue;
       if (compute_crc32c(payload.first(extent.length)) != extent.checksum) return false;
       payload = payload.subspan(extent.length);
     }
@@ -74,13 +75,15 @@ LogRecord LogRecord::from_mutation(const Mutation& mutation) {
                    .group_metadata = mutation.group_metadata};
   SEAMFS_CHECK(mutation.writers.size() == mutation.extents.size(), "writer_count={}",
                mutation.writers.size());
+  const ByteRange chunk_range =
+      ChunkId{mutation.group, mutation.inode, mutation.chunk_index}.get_range();
   for (size_t index = 0; index < mutation.extents.size(); ++index) {
     const Extent& extent = mutation.extents[index];
-    SEAMFS_CHECK(get_chunk_index(extent.offset) == mutation.chunk_index, "offset={} chunk_index={}",
+    SEAMFS_CHECK(chunk_range.contains(extent.get_range()), "offset={} chunk_index={}",
                  extent.offset, mutation.chunk_index);
     record.extents.push_back({static_cast<uint32_t>(extent.offset % kChunkBytes),
                               static_cast<uint32_t>(extent.data.size()), extent.checksum,
-                              mutation.writers[index]});
+                              mutation.writers[index], extent.reference});
   }
   return record;
 }
@@ -88,11 +91,13 @@ LogRecord LogRecord::from_mutation(const Mutation& mutation) {
 bool LogRecord::is_valid() const {
   uint64_t end = 0;
   for (const RecordExtent& extent : extents) {
-    if (extent.offset < end || extent.length == 0 || extent.length > kMaxExtentBytes) return false;
-    end = uint64_t{extent.offset} + extent.length;
+    if (extent.offset < end || extent.length > kMaxExtentBytes) return false;
+    if (extent.is_reference() && !extent.reference.is_valid()) return false;
+    end = extent.get_range().end;
   }
-  return end <= kChunkBytes && chunk_index < get_chunk_index(kMaxFileBytes) &&
-         kind >= RecordKind::kWrite && kind <= RecordKind::kRelocation;
+  const uint64_t end_index = is_fragment_group(group) ? UINT64_MAX : get_chunk_index(kMaxFileBytes);
+  return end <= kChunkBytes && chunk_index < end_index && kind >= RecordKind::kWrite &&
+         kind <= RecordKind::kRelocation;
 }
 
 uint64_t LogRecord::get_payload_bytes() const {

@@ -49,12 +49,22 @@ enum class RecordKind : uint8_t {
 
 struct RecordExtent {
   uint32_t offset = 0;  // In the chunk.
-  uint32_t length = 0;
+  uint32_t length = 0;  // Of the payload. 0 for a reference.
   uint32_t checksum = 0;
   SessionId writer = 0;
+  StripeReference reference;
 
   static auto tie_fields(auto& self) {
     return std::tie(self.offset, self.length, self.checksum, self.writer);
+  }
+  static auto tie_reference(auto& self) {
+    auto& fields = self.reference;
+    return std::tie(fields.stripe, fields.set, fields.holder, fields.fragment_index,
+                    fields.position, fields.stored_bytes, fields.skipped_bytes, fields.length);
+  }
+  [[nodiscard]] bool is_reference() const { return length == 0; }
+  [[nodiscard]] ByteRange get_range() const {
+    return {offset, uint64_t{offset} + length + reference.length};
   }
 };
 

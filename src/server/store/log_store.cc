@@ -122,7 +122,9 @@ class LogStore final : public Store {
 
   std::vector<GroupId> list_groups() override {
     std::vector<GroupId> groups;
-    for (const auto& [group, row] : groups_) groups.push_back(group);
+    for (const auto& [group, row] : groups_) {
+      if (!is_fragment_group(group)) groups.push_back(group);
+    }
     return groups;
   }
 
@@ -155,7 +157,7 @@ class LogStore final : public Store {
     if (row == nullptr) return ranges;
     for (const ExtentLocation& location :
          list_extents(key, get_chunk_window(chunk, range), max_count)) {
-      const uint64_t offset = get_chunk_range(chunk.index).begin + location.offset;
+      const uint64_t offset = chunk.get_range().begin + location.offset;
       ranges.push_back({{offset, offset + location.length}, location.writer});
     }
     return ranges;
@@ -192,7 +194,7 @@ class LogStore final : public Store {
 
   // Returns the part of the file range `range` that is in the chunk, relative to the chunk.
   static ByteRange get_chunk_window(ChunkId chunk, ByteRange range) {
-    const ByteRange chunk_range = get_chunk_range(chunk.index);
+    const ByteRange chunk_range = chunk.get_range();
     const ByteRange overlap = range.intersect(chunk_range);
     if (overlap.empty()) return {};
     return {overlap.begin - chunk_range.begin, overlap.end - chunk_range.begin};
@@ -249,7 +251,7 @@ class LogStore final : public Store {
     reclaimer_.resume_deletion();
     if (!append.is_cached) return;
     for (const Extent& extent : append.extents) {
-      reader_.cache_appended_payload(address, extent.data);
+      if (!extent.is_reference()) reader_.cache_appended_payload(address, extent.data);
       address += extent.data.size();
     }
   }

@@ -35,6 +35,7 @@ LogAddress LogWriter::append_record(const LogRecord& record, const ExtentList& e
   frame.records += encoded;
   const LogAddress payload_address = frame.payload_end;
   for (const Extent& extent : extents) {
+    if (extent.is_reference()) continue;
     frame.payloads.push_back(extent.data);
     frame.payload_addresses.push_back(frame.payload_end);
     frame.payload_end += extent.data.size();

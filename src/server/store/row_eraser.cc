@@ -8,10 +8,9 @@ constexpr uint64_t kErasedPageBytes = 4 * kPageBytes;
 
 }  // namespace
 
-RowEraser::RowEraser(StoreContext& context, const SegmentTable& segments, const GroupRows& groups,
-                     IndexTable<FileRow>& files, ChunkTable& chunks)
+RowEraser::RowEraser(StoreContext& context, const GroupRows& groups, IndexTable<FileRow>& files,
+                     ChunkTable& chunks)
     : context_(context),
-      segments_(segments),
       groups_(groups),
       files_(files),
       chunks_(chunks),
@@ -147,12 +146,12 @@ void RowEraser::erase_chunks() {
           chunk.is_paged() ? round_up(chunk.get_end(), kErasedPageBytes) - kErasedPageBytes : 0;
       if (chunk.is_paged()) chunks_.prefetch_crop(key, size);
       if (!is_probing) {
-        const uint64_t live_bytes = segments_.get_live_bytes();
+        const uint64_t byte_balance = chunks_.get_byte_balance();
         chunks_.set_frame_sequence(cursor.frame_sequence);
         size > 0 ? chunks_.crop_chunk(key, size, chunk.version) : chunks_.erase_chunk(key, chunk);
         cursor.next = key.secondary + (size > 0 ? 0 : 1);
         if (owner)
-          files_.modify(*owner).extension.stored_bytes -= live_bytes - segments_.get_live_bytes();
+          files_.modify(*owner).extension.stored_bytes -= byte_balance - chunks_.get_byte_balance();
       }
       if (chunk.is_paged()) return;
     }

@@ -13,8 +13,8 @@ using GroupRows = absl::btree_map<GroupId, GroupRow>;
 // erases their rows later, in bounded steps.
 class RowEraser final : public CheckpointedTable {
  public:
-  RowEraser(StoreContext& context, const SegmentTable& segments, const GroupRows& groups,
-            IndexTable<FileRow>& files, ChunkTable& chunks);
+  RowEraser(StoreContext& context, const GroupRows& groups, IndexTable<FileRow>& files,
+            ChunkTable& chunks);
 
   void load_state();
 
@@ -59,7 +59,6 @@ class RowEraser final : public CheckpointedTable {
   std::optional<RowKey> find_owner(FileId id, const ChunkRow& chunk);
 
   StoreContext& context_;
-  const SegmentTable& segments_;
   const GroupRows& groups_;
   IndexTable<FileRow>& files_;
   ChunkTable& chunks_;

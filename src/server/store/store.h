@@ -15,10 +15,20 @@
 
 namespace seamfs {
 
+// Each stripe set has a reserved group, whose chunks are fragments. Their indexes are stripe IDs,
+// their offsets begin at 0, and they are only ever replaced. Their files have no size.
+inline constexpr GroupId kFirstFragmentGroup = 1U << 31;
+constexpr bool is_fragment_group(GroupId group) { return group >= kFirstFragmentGroup; }
+
 struct ChunkId {
   GroupId group = 0;
   InodeId inode = 0;
   uint64_t index = 0;
+
+  // Returns the offsets that the chunk's extents may have.
+  [[nodiscard]] ByteRange get_range() const {
+    return get_chunk_range(is_fragment_group(group) ? 0 : index);
+  }
   auto operator<=>(const ChunkId&) const = default;
 };
 
@@ -141,7 +151,7 @@ class Store {
   // Reads the bytes of `range` as they are at the time of this call. EBADMSG: they are corrupt.
   virtual void read(ChunkId chunk, ByteRange range, Callback<ChunkData> callback) = 0;
 
-  [[nodiscard]] virtual std::vector<GroupId> list_groups() = 0;
+  [[nodiscard]] virtual std::vector<GroupId> list_groups() = 0;  // Except those of fragments.
   [[nodiscard]] virtual Version get_group_version(GroupId group) = 0;
   [[nodiscard]] virtual std::string get_group_metadata(GroupId group) = 0;
 

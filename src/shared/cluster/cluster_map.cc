@@ -13,6 +13,7 @@ void ClusterMap::apply_update(const wire::MapUpdate& update) {
   thaw_revision = std::max(thaw_revision, update.thaw_revision());
   for (const auto& target : update.targets()) targets[target.id()] = target;
   for (const auto& group : update.groups()) groups[group.id()] = group;
+  for (const auto& set : update.stripe_sets()) stripe_sets[set.id()] = set;
   for (const auto& session : update.sessions()) {
     if (session.state() == wire::Session::ENDED) {
       sessions.erase(session.id());
@@ -37,6 +38,7 @@ wire::MapUpdate ClusterMap::make_client_snapshot() const {
   snapshot.set_is_snapshot(true);
   for (const auto& [id, target] : targets) *snapshot.add_targets() = target;
   for (const auto& [id, group] : groups) *snapshot.add_groups() = group;
+  for (const auto& [id, set] : stripe_sets) *snapshot.add_stripe_sets() = set;
   return snapshot;
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "shared/common/range_set.h"
+#include "shared/common/stripe_reference.h"
 #include "shared/common/types.h"
 #include "shared/protocol/map.pb.h"
 
@@ -14,13 +15,14 @@ struct ClusterMap {
   Revision thaw_revision = 0;
   std::map<TargetId, wire::Target> targets;
   std::map<GroupId, wire::Group> groups;  // IDs are 0 to size() - 1.
+  std::map<StripeSetId, wire::StripeSet> stripe_sets;
   std::map<SessionId, wire::Session> sessions;
   std::map<InodeId, wire::Truncation> truncations;
   RangeSet deleted_inodes;
   std::map<InodeId, wire::LossLimit> loss_limits;
 
   void apply_update(const wire::MapUpdate& update);
-  // Returns the targets and groups.
+  // Returns the targets, groups and stripe sets.
   [[nodiscard]] wire::MapUpdate make_client_snapshot() const;
   [[nodiscard]] wire::MapUpdate make_snapshot() const;
 

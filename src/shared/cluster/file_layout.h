@@ -13,13 +13,16 @@ struct FileLayout {
   uint32_t group_count = 0;
   Revision creation_revision = 0;
   uint64_t signature = 0;
+  GroupId first_group = 0;  // The file has `group_count` consecutive groups.
 
   // Returns the group of the byte at `offset`. Any `group_count` consecutive chunks are in
   // different groups.
   [[nodiscard]] GroupId get_group(uint64_t offset) const;
   // Returns all groups of the file, ascending.
   [[nodiscard]] std::vector<GroupId> list_all_groups() const;
-  [[nodiscard]] bool contains_group(GroupId group) const { return group < group_count; }
+  [[nodiscard]] bool contains_group(GroupId group) const {
+    return group - first_group < group_count;
+  }
 
   bool operator==(const FileLayout&) const = default;
 };

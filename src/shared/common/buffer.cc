@@ -61,6 +61,12 @@ uint32_t extend_crc32c(uint32_t checksum, std::span<const std::byte> bytes) {
 Extent Extent::crop(ByteRange range) const {
   if (range.contains(get_range())) return *this;
   const ByteRange overlap = range.intersect(get_range());
+  if (is_reference()) {
+    Extent part{overlap.begin, {}, checksum, reference};
+    part.reference.skipped_bytes += overlap.begin - offset;
+    part.reference.length = overlap.size();
+    return part;
+  }
   Buffer part = data.slice(overlap.begin - offset, overlap.size());
   const uint32_t part_checksum = compute_crc32c(part.get_bytes());
   return {overlap.begin, std::move(part), part_checksum};
@@ -68,8 +74,35 @@ Extent Extent::crop(ByteRange range) const {
 
 size_t count_bytes(const ExtentList& extents) {
   size_t byte_count = 0;
+  for (const Extent& extent : extents) byte_count += extent.get_length();
+  return byte_count;
+}
+
+size_t count_inline_bytes(const ExtentList& extents) {
+  size_t byte_count = 0;
   for (const Extent& extent : extents) byte_count += extent.data.size();
   return byte_count;
+}
+
+bool is_range_covered(ByteRange range, const ExtentList& extents) {
+  for (const Extent& extent : extents) {
+    if (extent.offset != range.begin) return false;
+    range.begin = extent.get_range().end;
+  }
+  return range.begin == range.end;
+}
+
+Buffer concatenate_extents(std::span<const Extent> extents) {
+  if (extents.size() == 1) return extents.front().data;
+  size_t byte_count = 0;
+  for (const Extent& extent : extents) byte_count += extent.data.size();
+  Buffer bytes = Buffer::allocate(byte_count);
+  std::byte* output = bytes.get_mutable_bytes().data();
+  for (const Extent& extent : extents) {
+    std::memcpy(output, extent.data.data(), extent.data.size());
+    output += extent.data.size();
+  }
+  return bytes;
 }
 
 ExtentList copy_to_extents(uint64_t offset, std::span<const std::byte> bytes) {

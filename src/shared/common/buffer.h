@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "shared/common/stripe_reference.h"
 #include "shared/common/types.h"
 
 namespace seamfs {
@@ -53,13 +54,17 @@ uint32_t compute_crc32c(std::span<const std::byte> bytes);
 // Returns the CRC32C of the concatenation of the bytes that gave `checksum` and `bytes`.
 uint32_t extend_crc32c(uint32_t checksum, std::span<const std::byte> bytes);
 
-// File bytes with their CRC32C. Holds 1 to kMaxExtentBytes bytes, all in one chunk.
+// 1 to kMaxExtentBytes file bytes, all in one chunk, with their CRC32C. In place of `data` it may
+// have a reference, and `checksum` is then that of the stored extent.
 struct Extent {
   uint64_t offset = 0;
   Buffer data;
   uint32_t checksum = 0;
+  StripeReference reference;
 
-  [[nodiscard]] ByteRange get_range() const { return {offset, offset + data.size()}; }
+  [[nodiscard]] bool is_reference() const { return reference.stripe != 0; }
+  [[nodiscard]] uint64_t get_length() const { return data.size() + reference.length; }
+  [[nodiscard]] ByteRange get_range() const { return {offset, offset + get_length()}; }
   [[nodiscard]] bool has_valid_checksum() const {
     return compute_crc32c(data.get_bytes()) == checksum;
   }
@@ -69,7 +74,14 @@ struct Extent {
 
 using ExtentList = std::vector<Extent>;
 
+// Includes the bytes that references name.
 size_t count_bytes(const ExtentList& extents);
+// Excludes them.
+size_t count_inline_bytes(const ExtentList& extents);
+// True if `extents` are adjacent and cover exactly `range`.
+bool is_range_covered(ByteRange range, const ExtentList& extents);
+// Returns the bytes of `extents`, of which there is at least one. Does not copy a single one.
+Buffer concatenate_extents(std::span<const Extent> extents);
 
 // Copies `bytes`, which belong at file offset `offset`, into extents.
 ExtentList copy_to_extents(uint64_t offset, std::span<const std::byte> bytes);

@@ -1,6 +1,16 @@
 #include "shared/protocol/conversions.h"
 
 namespace seamfs {
+namespace {
+
+StripeReference decode_reference(const wire::Extent& extent) {
+  const wire::StripeReference& reference = extent.reference();
+  return {reference.stripe(),         reference.set(),      reference.holder(),
+          reference.fragment_index(), reference.position(), reference.stored_bytes(),
+          reference.skipped_bytes(),  extent.length()};
+}
+
+}  // namespace
 
 void encode_range(ByteRange range, wire::Range* output) {
   output->set_begin(range.begin);
@@ -45,13 +55,25 @@ void encode_region(const LeaseRegion& region, wire::Lease* output) {
   for (ByteRange window : region.windows.list_ranges()) encode_range(window, output->add_windows());
 }
 
+void encode_extent(const Extent& extent, wire::Extent* output) {
+  output->set_offset(extent.offset);
+  output->set_length(extent.get_length());
+  output->set_checksum(extent.checksum);
+  if (!extent.is_reference()) return;
+  wire::StripeReference& reference = *output->mutable_reference();
+  reference.set_stripe(extent.reference.stripe);
+  reference.set_set(extent.reference.set);
+  reference.set_holder(extent.reference.holder);
+  reference.set_fragment_index(extent.reference.fragment_index);
+  reference.set_position(extent.reference.position);
+  reference.set_stored_bytes(extent.reference.stored_bytes);
+  reference.set_skipped_bytes(extent.reference.skipped_bytes);
+}
+
 void encode_extents(const ExtentList& extents, WireExtents* output, BufferList& payload) {
   for (const Extent& extent : extents) {
-    wire::Extent* description = output->Add();
-    description->set_offset(extent.offset);
-    description->set_length(extent.data.size());
-    description->set_checksum(extent.checksum);
-    payload.push_back(extent.data);
+    encode_extent(extent, output->Add());
+    if (!extent.is_reference()) payload.push_back(extent.data);
   }
 }
 
@@ -68,6 +90,7 @@ std::vector<VerifiedSlice> verify_slices(std::span<const std::byte> encoded_head
   uint64_t position = 0;
   const auto verify_extents = [&](const WireExtents& extents) {
     for (const wire::Extent& extent : extents) {
+      if (extent.has_reference()) continue;
       if (position + extent.length() <= payload.size() && extent.length() > 0 &&
           compute_crc32c(payload.get_bytes().subspan(position, extent.length())) ==
               extent.checksum()) {
@@ -80,6 +103,10 @@ std::vector<VerifiedSlice> verify_slices(std::span<const std::byte> encoded_head
     verify_extents(request.flush().extents());
   for (const auto& message : header.peer_message().batch().messages())
     verify_extents(message.extents());
+  for (const auto& request : header.fragment_requests().requests())
+    verify_extents(request.put().extents());
+  for (const auto& response : header.fragment_responses().responses())
+    verify_extents(response.extents());
   return slices;
 }
 
@@ -91,7 +118,7 @@ bool PayloadReader::is_verified(const VerifiedSlice& slice) const {
 
 Result<ExtentList> PayloadReader::read_extents(const WireExtents& descriptions) {
   uint64_t position = position_;
-  for (const auto& description : descriptions) position_ += description.length();
+  for (const auto& description : descriptions) position_ += get_payload_bytes(description);
   if (descriptions.empty()) return ExtentList{};
   if (position_ > payload_.size()) {
     return make_error(EINVAL, "extents need {} payload bytes, the frame has {}", position_,
@@ -108,6 +135,13 @@ Result<ExtentList> PayloadReader::read_extents(const WireExtents& descriptions) 
       return make_error(EINVAL, "invalid extent: offset={} length={}", description.offset(),
                         description.length());
     }
+    allowed.begin = range.end;
+    if (description.has_reference()) {
+      extents.push_back({range.begin, {}, description.checksum(), decode_reference(description)});
+      if (extents.back().reference.is_valid()) continue;
+      return make_error(EINVAL, "invalid stripe reference: offset={} length={}", range.begin,
+                        range.size());
+    }
     extents.push_back(
         {range.begin, payload_.slice(position, range.size()), description.checksum()});
     if (!is_verified({position, range.size(), description.checksum()}) &&
@@ -116,7 +150,6 @@ Result<ExtentList> PayloadReader::read_extents(const WireExtents& descriptions) 
                         range.size());
     }
     position += range.size();
-    allowed.begin = range.end;
   }
   return extents;
 }

@@ -24,10 +24,15 @@ void encode_pattern(const StridedRange& pattern, wire::StridedRange* output);
 Result<LeaseRegion> decode_region(const wire::Lease& lease);
 void encode_region(const LeaseRegion& region, wire::Lease* output);
 
+void encode_extent(const Extent& extent, wire::Extent* output);
 // Appends the descriptions of `extents` to `output` and their bytes to `payload`.
 void encode_extents(const ExtentList& extents, WireExtents* output, BufferList& payload);
 
-// Returns the extents of a flush or replication frame whose checksums are valid.
+inline uint64_t get_payload_bytes(const wire::Extent& extent) {
+  return extent.has_reference() ? 0 : extent.length();
+}
+
+// Returns the extents of a flush, replication or fragment frame whose checksums are valid.
 std::vector<VerifiedSlice> verify_slices(std::span<const std::byte> encoded_header,
                                          const Buffer& payload);
 

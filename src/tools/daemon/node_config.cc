@@ -81,6 +81,7 @@ void read_manager_config(SettingsReader& settings, ManagerConfig& config) {
                            manager.session_hard_timeout / std::chrono::seconds(1)));
   manager.replacement_timeout = std::chrono::seconds(
       settings.get_integer("replacement_timeout_s", setting_bounds::kReplacementTimeoutSeconds));
+  manager.stripes.is_enabled = settings.get_boolean("stripes", manager.stripes.is_enabled);
 
   read_etcd_options(settings, config.etcd);
   config.etcd.member_index = manager.index;

@@ -133,6 +133,7 @@ class ClusterFileWriter {
                       {"session_timeout_s", spec_.session_timeout_s},
                       {"session_hard_timeout_s", spec_.session_hard_timeout_s},
                       {"replacement_timeout_s", spec_.replacement_timeout_s},
+                      {"stripes", spec_.has_stripes},
                       {"etcd_directory", manager.etcd_directory},
                       {"etcd_client_addresses", list_managers(&ManagerSpec::etcd_client_port)},
                       {"etcd_peer_addresses", list_managers(&ManagerSpec::etcd_peer_port)}};

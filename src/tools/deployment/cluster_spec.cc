@@ -30,6 +30,7 @@ class SpecParser {
     spec_.replacement_timeout_s =
         settings.get_integer("replacement_timeout_s", setting_bounds::kReplacementTimeoutSeconds,
                              defaults.replacement_timeout / kSecond);
+    spec_.has_stripes = settings.get_boolean("stripes", defaults.stripes.is_enabled);
     spec_.certificate_days = settings.get_integer("certificate_days", {1, 3650}, 3650);
     listen_host_ = settings.get_string("listen_host", "0.0.0.0");
     settings.read_tables("manager", [this](SettingsReader& table) { read_manager(table); });

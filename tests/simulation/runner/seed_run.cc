@@ -77,6 +77,18 @@ ClusterOptions draw_cluster_options(Random& random) {
   return options;
 }
 
+void draw_stripe_options(Random& random, ClusterOptions& options) {
+  options.server_count = random.choose_value({4, 5, 6, 6, 8, 10});
+  if (!options.disk_counts.empty()) options.disk_counts.resize(options.server_count, 1);
+  StripeOptions& stripes = options.manager.stripes;
+  stripes.is_enabled = true;
+  stripes.parity_count = random.choose_value({2, 2, 3});
+  stripes.max_data_count = random.choose_value({2, 3, 12});
+  stripes.min_stripe_bytes = random.choose_value({1, 1024, 8192});
+  stripes.min_fragment_bytes = random.choose_value({1, 512, 4096});
+  stripes.min_set_size = random.choose_value({5, 20});
+}
+
 WorkloadOptions draw_workload_options(Random& random, const ClusterOptions& cluster) {
   return {.duration = random.draw_duration(1s, cluster.manager.session_timeout + 5s),
           .burst_period = random.choose_value<Duration>({130ms, 400ms, 900ms}),
@@ -219,7 +231,9 @@ class Scenario {
 
 RunResult run_seed(uint64_t seed, const RunOptions& options) {
   Random random(seed);
-  SimulatedCluster cluster(draw_cluster_options(random));
+  ClusterOptions cluster_options = draw_cluster_options(random);
+  if (options.has_stripes) draw_stripe_options(random, cluster_options);
+  SimulatedCluster cluster(cluster_options);
   cluster.set_tracing(options.is_tracing);
   const LogRedirection log_redirection(cluster);
   const ClusterOptions& chosen = cluster.get_options();

@@ -9,29 +9,16 @@ constexpr uint64_t kMaxInFlightBytesPerServer = 4 * kMiB;
 // After this many written bytes one chunk, or all of them, are sent without waiting for the timer.
 constexpr uint64_t kChunkBatchBytes = 512 * kKiB;
 constexpr uint64_t kTotalBatchBytes = 4 * kMiB;
+// Replaces both while stripes can be written.
+constexpr uint64_t kStripeBatchBytes = 1536 * kKiB;
 // Lets the first write after a pause merge with adjacent ones, as a header with its samples.
 constexpr Duration kIdleDelay = std::chrono::milliseconds(1);
 // The timer keeps running for kMaxIdlePeriodCount periods after a write, so that the next write
 // needs no system call to start it.
-constexpr Duration kPeriod = std::chrono::milliseconds(25);
-constexpr int kMaxIdlePeriodCount = 40;
-
-// Adjacent extents become one wire extent. Their buffers stay separate, so nothing is copied.
-void encode_merged_extents(const ExtentList& extents, WireExtents& output, BufferList& payload) {
-  wire::Extent* last = nullptr;
-  for (const Extent& extent : extents) {
-    if (last != nullptr && last->offset() + last->length() == extent.offset &&
-        last->length() + extent.data.size() <= kMaxExtentBytes) {
-      last->set_checksum(extend_crc32c(last->checksum(), extent.data.get_bytes()));
-    } else {
-      last = output.Add();
-      last->set_offset(extent.offset);
-      last->set_checksum(extent.checksum);
-    }
-    last->set_length(last->length() + extent.data.size());
-    payload.push_back(extent.data);
-  }
-}
+constexpr Duration kPeriod = std::chrono::milliseconds(20);
+constexpr int kMaxIdlePeriodCount = 50;
+// A batch that keeps growing towards a stripe waits for up to this many periods.
+constexpr int kMaxStripePeriodCount = 4;
 
 std::vector<ByteRange> list_runs(const ExtentList& extents) {
   std::vector<ByteRange> runs;
@@ -58,10 +45,12 @@ void Flusher::add_write(FlushSource& source, ByteRange range) {
     has_full_chunk |= chunk.written_bytes >= kChunkBatchBytes;
   });
   // A flush takes all that the cache has of a chunk, so every piece must be recorded first.
+  if (unqueued_bytes_ == 0) batch_period_count_ = 0;
   unqueued_bytes_ += range.size();
-  if (unqueued_bytes_ >= kTotalBatchBytes) {
+  const bool has_stripes = sender_.get_min_stripe_bytes().has_value();
+  if (unqueued_bytes_ >= (has_stripes ? kStripeBatchBytes : kTotalBatchBytes)) {
     flush_all();
-  } else if (has_full_chunk) {
+  } else if (has_full_chunk && !has_stripes) {
     for_each_piece(range, [&](ByteRange piece) {
       auto& [key, chunk] = *chunks_.find({layout.inode, get_chunk_index(piece.begin)});
       if (chunk.written_bytes >= kChunkBatchBytes) flush_chunk(key, chunk);
@@ -78,6 +67,7 @@ void Flusher::flush_range(InodeId inode, ByteRange range, std::optional<GroupId>
     batch.attach_barrier(barrier);
     return true;
   };
+  bool has_flushed = false;
   const auto end = chunks_.upper_bound({inode, get_chunk_index(range.end)});
   for (auto entry = chunks_.lower_bound({inode, get_chunk_index(range.begin)});
        !range.empty() && entry != end; ++entry) {
@@ -88,8 +78,18 @@ void Flusher::flush_range(InodeId inode, ByteRange range, std::optional<GroupId>
     // Another node waits for a callback, so its chunks overtake this client's own backlog.
     if (group) get_queue(chunk.group).chunks.push_front(key);
     flush_chunk(key, chunk);
+    has_flushed = true;
   }
+  // The file's other dirty bytes join these, which alone would often be too few for a stripe.
+  if (has_flushed && sender_.get_min_stripe_bytes()) flush_file(inode);
   if (barrier->remaining_count == 0) barrier->task();
+}
+
+void Flusher::flush_file(InodeId inode) {
+  for (auto entry = chunks_.lower_bound({inode, 0});
+       entry != chunks_.end() && entry->first.first == inode; ++entry) {
+    if (entry->second.dirty) flush_chunk(entry->first, entry->second);
+  }
 }
 
 void Flusher::flush_all_files(Task task) {
@@ -123,9 +123,18 @@ void Flusher::start_timer(Duration delay) {
   timer_.start(delay, [this] {
     // While the application waits for a slow fsync, the timer pauses until finish_batch().
     const bool is_waiting = unqueued_bytes_ == 0 && !chunks_.empty();
-    flush_all();
+    if (!is_batch_growing()) flush_all();
     if (++idle_period_count_ <= kMaxIdlePeriodCount && !is_waiting) start_timer(kPeriod);
   });
+}
+
+// Counts one period of the batch's age.
+bool Flusher::is_batch_growing() {
+  if (unqueued_bytes_ == 0 || idle_period_count_ > 0) return false;
+  ++batch_period_count_;
+  const uint64_t expected_bytes = unqueued_bytes_ * kMaxStripePeriodCount / batch_period_count_;
+  return batch_period_count_ < kMaxStripePeriodCount &&
+         expected_bytes / 2 >= sender_.get_min_stripe_bytes().value_or(UINT64_MAX);
 }
 
 Flusher::ServerQueue& Flusher::get_queue(GroupId group) {
@@ -153,7 +162,7 @@ void Flusher::drain_queue(ServerQueue& queue) {
 
 void Flusher::send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue) {
   FlushSource& source = *chunk.source;
-  const ExtentList extents = source.begin_flush(key.second);
+  ExtentList extents = source.begin_flush(key.second);
   if (extents.empty()) {
     SEAMFS_CHECK(!chunk.in_flight.empty() || !SEAMFS_RULE("C3"), "chunk_index={}", key.second);
     SEAMFS_COVER("client.rewrite_during_flush");
@@ -164,20 +173,17 @@ void Flusher::send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue) {
   chunk.dirty.reset();
   unqueued_bytes_ -= std::exchange(chunk.written_bytes, 0);
 
-  wire::DataRequest request = make_request(chunk.group, source.get_layout());
-  BufferList payload;
-  encode_merged_extents(extents, *request.mutable_flush()->mutable_extents(), payload);
   // The minimum per request also bounds the number of requests in flight.
   const uint64_t byte_count = kKiB + count_bytes(extents);
   queue.in_flight_bytes += byte_count;
   ++request_count_;
   auto handle_reply = [this, key, batch, byte_count, &queue, &source,
-                       runs = list_runs(extents)](const Result<Reply>& reply) {
+                       runs = list_runs(extents)](const Status& status) {
     queue.in_flight_bytes -= byte_count;
-    source.finish_flush(runs, reply ? Status{} : std::unexpected(reply.error()));
+    source.finish_flush(runs, status);
     finish_batch(key, batch, queue);
   };
-  router_.submit(scope_, std::move(request), std::move(handle_reply), std::move(payload));
+  sender_.send_flush(source.get_layout(), {std::move(extents), std::move(handle_reply)});
 }
 
 void Flusher::finish_batch(ChunkKey key, std::list<Batch>::iterator batch, ServerQueue& queue) {

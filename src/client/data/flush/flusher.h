@@ -6,8 +6,7 @@
 #include <memory_resource>
 #include <optional>
 
-#include "client/data/routing/router.h"
-#include "shared/cluster/file_layout.h"
+#include "client/data/flush/batch_sender.h"
 
 namespace seamfs::client {
 
@@ -28,7 +27,8 @@ class FlushSource {
 // periodic timer. A source must live until its flushes have finished.
 class Flusher {
  public:
-  Flusher(Runtime& runtime, Router& router) : router_(router), timer_(runtime) {}
+  Flusher(Runtime& runtime, Router& router, SessionView& session)
+      : router_(router), sender_(runtime, router, session), timer_(runtime) {}
 
   // Records that the bytes of `range` have become dirty.
   void add_write(FlushSource& source, ByteRange range);
@@ -74,6 +74,8 @@ class Flusher {
   };
 
   void start_timer(Duration delay);
+  bool is_batch_growing();
+  void flush_file(InodeId inode);
   ServerQueue& get_queue(GroupId group);
   void flush_chunk(ChunkKey key, Chunk& chunk);
   void drain_queue(ServerQueue& queue);
@@ -81,13 +83,14 @@ class Flusher {
   void finish_batch(ChunkKey key, std::list<Batch>::iterator batch, ServerQueue& queue);
 
   Router& router_;
-  RequestScope scope_;
+  BatchSender sender_;
   std::pmr::unsynchronized_pool_resource node_pool_;
   std::pmr::map<ChunkKey, Chunk> chunks_{&node_pool_};  // Those with unsaved bytes.
   std::map<std::optional<TargetId>, ServerQueue> queues_;
   uint64_t unqueued_bytes_ = 0;  // The sum of Chunk::written_bytes.
   Timer timer_;
   int idle_period_count_ = 0;
+  int batch_period_count_ = 0;  // Since unqueued_bytes_ was last 0.
   uint64_t request_count_ = 0;
 };
 

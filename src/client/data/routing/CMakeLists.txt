@@ -1,1 +1,1 @@
-seamfs_add_library(seamfs_client_routing seamfs_cluster)
+seamfs_add_library(seamfs_client_routing seamfs_cluster seamfs_stripe)

@@ -37,6 +37,7 @@ Router::Router(Runtime& runtime, Network& network, SessionView& session, Router:
       refusal_task_(runtime, [&session] { session.handle_refusal(); }) {}
 
 bool Router::apply_map() {
+  fragment_client_.handle_map_change();
   std::vector<GroupId> changed_groups;
   for (const auto& [id, group] : session_.get_map().groups) {
     if (id >= routes_.size()) routes_.resize(id + 1);
@@ -71,6 +72,7 @@ void Router::update_links(const std::vector<GroupId>& changed_groups) {
 }
 
 void Router::stop() {
+  fragment_client_.stop();
   for (auto& [server, link] : links_) link.disconnect();
 }
 
@@ -186,7 +188,7 @@ void Router::restart_groups(const std::vector<GroupId>& groups) {
     }
   }
   std::vector<RequestId> cancelled_requests;
-  for (const auto& [id, pending] : pending_) {
+  for (auto& [id, pending] : pending_) {
     if (!std::ranges::binary_search(groups, pending.request.group())) continue;
     if (pending.is_cancelled) {
       cancelled_requests.push_back(id);
@@ -216,6 +218,8 @@ void Router::handle_batch(TargetId server, const wire::ServerBatch& batch, Buffe
       handle_response(response, std::unexpected(decode_error(response.error())));
     } else if (!extents) {
       handle_response(response, std::unexpected(extents.error()));
+    } else if (std::ranges::any_of(*extents, &Extent::is_reference)) {
+      fetch_references(response, *std::move(extents));
     } else {
       handle_response(response,
                       Reply{&response, *std::move(extents), frame_sequence_, frame_bytes});
@@ -252,7 +256,8 @@ ServerLink* Router::address_request(wire::DataRequest& request) {
   return link.is_connected() ? &link : nullptr;
 }
 
-void Router::transmit_request(const PendingRequest& pending) {
+void Router::transmit_request(PendingRequest& pending) {
+  pending.fetched_response.reset();
   if (pending.is_throttled) return;
   wire::DataRequest request = pending.request;
   ServerLink* link = address_request(request);

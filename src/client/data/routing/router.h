@@ -8,6 +8,7 @@
 #include "client/data/routing/requests.h"
 #include "client/data/routing/server_link.h"
 #include "shared/protocol/conversions.h"
+#include "shared/stripe/stripe_reader.h"
 
 namespace seamfs::client {
 
@@ -18,7 +19,8 @@ struct Reply {
   const wire::DataResponse* response = nullptr;  // Valid during the callback.
   ExtentList extents;                            // Verified against their checksums.
   uint64_t frame_sequence = 0;  // Identifies the frame whose payload `extents` keep allocated.
-  uint64_t frame_bytes = 0;
+  uint64_t frame_bytes =
+      0;  // 0 if the bytes came from stripes, in frames that other replies share.
 };
 
 // The owner of requests. Once it is destroyed their callbacks do not run, and the router
@@ -61,6 +63,7 @@ class Router : private ServerLink::Listener {
   void stop();
   [[nodiscard]] Route get_route(GroupId group) const;
   [[nodiscard]] size_t get_primary_count() const { return primary_count_; }
+  stripe::FragmentClient& get_fragment_client() { return fragment_client_; }
   // Idle connections are probed only while the client may hold leases or locks.
   void set_idle_probing(bool is_enabled);
   // As DataClient::send_keepalive().
@@ -91,16 +94,22 @@ class Router : private ServerLink::Listener {
     int retry_count = 0;
     bool is_throttled = false;
     bool is_cancelled = false;
+    // Of a read whose references are being fetched. Resetting it discards that fetch.
+    std::shared_ptr<const wire::DataResponse> fetched_response;
+    std::string missing_references;  // Encoded, if the last fetch found too few fragments.
+    Duration retry_delay{};
   };
   using PendingMap = std::map<RequestId, PendingRequest>;
 
   void handle_connect(TargetId server) override;
   void handle_batch(TargetId server, const wire::ServerBatch& batch, Buffer payload) override;
   void handle_response(const wire::DataResponse& response, Result<Reply> result);
+  void fetch_references(const wire::DataResponse& response, ExtentList extents);
+  void repeat_read(const std::shared_ptr<const wire::DataResponse>& response, const Error& error);
   void update_links(const std::vector<GroupId>& changed_groups);
   void restart_groups(const std::vector<GroupId>& groups);
   ServerLink* address_request(wire::DataRequest& request);
-  void transmit_request(const PendingRequest& pending);
+  void transmit_request(PendingRequest& pending);
   void send_cancel(const PendingRequest& pending);
   PendingRequest remove_request(PendingMap::iterator entry);
   void fail_cancelled_request(RequestId id);
@@ -115,6 +124,9 @@ class Router : private ServerLink::Listener {
   // Never erased, so that a server's connection generation only increases.
   std::map<TargetId, ServerLink> links_;
   size_t primary_count_ = 0;
+
+  stripe::FragmentClient fragment_client_{runtime_, network_, session_.get_map()};
+  stripe::StripeReader stripe_reader_{runtime_, fragment_client_, session_.get_map()};
 
   PendingMap pending_;
   RequestId next_request_id_ = 1;

@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "client/data/routing/coalesced_task.h"
 #include "client/data/routing/session_view.h"
+#include "shared/common/coalesced_task.h"
 #include "shared/protocol/network.h"
 
 namespace seamfs::client {

@@ -4,7 +4,7 @@
 
 #include "shared/common/runtime.h"
 
-namespace seamfs::client {
+namespace seamfs {
 
 // Runs a task once after the current event, however often it was requested. The task does not
 // run after this object is destroyed.
@@ -36,4 +36,4 @@ class CoalescedTask {
   std::shared_ptr<State> state_;
 };
 
-}  // namespace seamfs::client
+}  // namespace seamfs

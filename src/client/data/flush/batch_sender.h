@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+
+#include "client/data/routing/router.h"
+#include "shared/cluster/file_layout.h"
+#include "shared/stripe/stripe_writer.h"
+
+namespace seamfs::client {
+
+// The dirty bytes of one chunk, which one flush request commits atomically.
+struct ChunkFlush {
+  ExtentList extents;
+  Callback<void> callback;  // An error means that the bytes are lost.
+  int stripe_count = 0;     // Stripes that were written for these bytes.
+};
+
+// Sends the chunk flushes that one event starts. Those of one file form a batch, which travels as
+// stripes and references if it is large enough, and inline otherwise (S1).
+class BatchSender {
+ public:
+  BatchSender(Runtime& runtime, Router& router, SessionView& session);
+
+  void send_flush(const FileLayout& layout, ChunkFlush flush);
+  // Returns the size from which a batch becomes a stripe, or nothing while none can be written.
+  [[nodiscard]] std::optional<uint64_t> get_min_stripe_bytes() const;
+  [[nodiscard]] const stripe::WriterStatistics& get_stripe_statistics() const {
+    return writer_.get_statistics();
+  }
+
+ private:
+  using Flushes = std::vector<ChunkFlush>;
+  struct Batch {
+    FileLayout layout;
+    Flushes flushes;
+  };
+
+  void send_batch(Batch batch);
+  void send_stripe(const FileLayout& layout, Flushes flushes);
+  void send_references(const FileLayout& layout, Flushes flushes,
+                       const stripe::WrittenStripe& written);
+  void send_inline(const FileLayout& layout, Flushes flushes);
+
+  Router& router_;
+  SessionView& session_;
+  stripe::StripeWriter writer_;
+  RequestScope scope_;
+  std::map<InodeId, Batch> batches_;
+  CoalescedTask send_task_;
+};
+
+}  // namespace seamfs::client

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "manager/service/control_state.h"
+
+namespace seamfs {
+
+// The stripe sets in the cluster map and in etcd.
+class StripeSetTable {
+ public:
+  explicit StripeSetTable(ControlState& state) : state_(state) {}
+
+  void load_set(const wire::StripeSet& set) { state_.map.stripe_sets[set.id()] = set; }
+  // To be called in every transaction that changes a target.
+  void update_sets();
+
+ private:
+  void save_set(const wire::StripeSet& set);
+
+  ControlState& state_;
+};
+
+}  // namespace seamfs

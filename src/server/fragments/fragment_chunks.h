@@ -1,0 +1,24 @@
+#pragma once
+
+#include <optional>
+
+#include "server/store/store.h"
+#include "shared/stripe/stripe_format.h"
+
+// A fragment is one chunk of its set's reserved group. Its chunk version holds its shape, so that a
+// listing needs only the index.
+
+namespace seamfs::fragments {
+
+inline ChunkId get_fragment_chunk(const stripe::StripeAddress& address) {
+  return {kFirstFragmentGroup + address.set, address.inode, address.stripe};
+}
+
+// Returns nothing for the version of a chunk that does not exist.
+std::optional<stripe::FragmentShape> get_fragment_shape(Version version);
+
+// `epoch` is the set's, and becomes the epoch of the chunk's version.
+Mutation make_fragment_mutation(const stripe::StripeAddress& address, uint64_t epoch,
+                                stripe::FragmentShape shape, ExtentList extents);
+
+}  // namespace seamfs::fragments

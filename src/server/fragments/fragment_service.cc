@@ -1,0 +1,151 @@
+#include "server/fragments/fragment_service.h"
+
+#include "shared/common/test_hooks.h"
+#include "shared/protocol/conversions.h"
+
+namespace seamfs::fragments {
+namespace {
+
+using stripe::StripeAddress;
+
+Status validate_fragment(const ExtentList& extents) {
+  const bool is_valid = extents.size() >= 2 &&
+                        extents.size() <= stripe::kMaxStripeExtentCount + kMaxDataCount &&
+                        extents.back().offset == kManifestPosition &&
+                        std::ranges::none_of(extents, &Extent::is_reference) &&
+                        extents[extents.size() - 2].get_range().end + extents.back().get_length() ==
+                            count_bytes(extents);
+  if (is_valid) return {};
+  return make_error(EINVAL, "a fragment needs adjacent bytes and a manifest: extent_count={}",
+                    extents.size());
+}
+
+}  // namespace
+
+void FragmentService::handle_message(ReceivedMessage message) {
+  PayloadReader payload(std::move(message.payload), std::move(message.verified_slices));
+  for (const wire::FragmentRequest& request : message.header.fragment_requests().requests()) {
+    if (connections_.is_overloaded(message.connection)) {
+      context_.network.close(message.connection);
+      return handle_close(message.connection);
+    }
+    auto extents = payload.read_extents(request.put().extents());
+    const uint64_t byte_count = (extents ? count_bytes(*extents) : 0) +
+                                std::min(decode_range(request.get().range()).size(), kChunkBytes);
+    const Requester requester =
+        connections_.admit_request(message.connection, request.request_id(), byte_count);
+    const Status status = extents ? start_request(requester, request, *std::move(extents))
+                                  : std::unexpected(extents.error());
+    if (!status) connections_.fail_request(requester, status.error());
+  }
+}
+
+Status FragmentService::start_request(const Requester& requester,
+                                      const wire::FragmentRequest& request, ExtentList extents) {
+  const StripeAddress address{request.set(), request.inode(), request.stripe()};
+  if (address.set >= kMaxStripeSetCount || address.inode == 0 || address.inode == UINT64_MAX ||
+      address.stripe == 0 || address.stripe == UINT64_MAX) {
+    return make_error(EINVAL, "invalid stripe: set={} inode={} stripe={}", address.set,
+                      address.inode, address.stripe);
+  }
+  switch (request.body_case()) {
+    case wire::FragmentRequest::kPut: {
+      const auto shape = stripe::decode_shape(request.put().shape());
+      SEAMFS_RETURN_IF_ERROR(shape);
+      SEAMFS_RETURN_IF_ERROR(validate_fragment(extents));
+      if (request.put().layout().inode() != address.inode) {
+        return make_error(EINVAL, "the layout is not that of inode {}", address.inode);
+      }
+      SEAMFS_RETURN_IF_ERROR(context_.verify_layout(request.put().layout()));
+      store_fragment({requester, address, request.epoch(), *shape, std::move(extents)});
+      return {};
+    }
+    case wire::FragmentRequest::kGet:
+      read_fragment(requester, address, request.epoch(), decode_range(request.get().range()));
+      return {};
+    case wire::FragmentRequest::BODY_NOT_SET:
+      break;
+  }
+  return make_error(EINVAL, "fragment request has no known body");
+}
+
+Status FragmentService::check_admission(const Put& put) const {
+  const auto& [set, inode, stripe] = put.address;
+  const wire::StripeSet::Member* member = find_membership(set, put.epoch);
+  // Repair has listed, or will list, only what was stored before the current epoch (S4).
+  if ((member == nullptr || member->is_leaving()) && SEAMFS_RULE("S4.seal")) {
+    SEAMFS_COVER("fragments.outdated_put");
+    return make_error(EAGAIN, "target {} is no active member of set {} at epoch {}",
+                      context_.target, set, put.epoch);
+  }
+  if (context_.map.is_deleted(inode)) return make_error(ESTALE, "file is deleted: inode={}", inode);
+  const ChunkId chunk = get_fragment_chunk(put.address);
+  if (!context_.store.has_space(chunk.group)) {
+    return make_error(ENOSPC, "target {} is full", context_.target);
+  }
+  if (context_.store.get_chunk_version(chunk) != Version{}) {
+    return make_error(EEXIST, "target {} has a fragment of stripe {}", context_.target, stripe);
+  }
+  return {};
+}
+
+void FragmentService::store_fragment(Put put) {
+  Store& store = context_.store;
+  const auto query_version = [&store, chunk = get_fragment_chunk(put.address)] {
+    std::ignore = store.get_chunk_version(chunk);
+  };
+  if (!store.can_query(query_version)) {
+    return store.load_index(
+        query_version, [this, put = std::move(put)]() mutable { store_fragment(std::move(put)); });
+  }
+  if (const Status status = check_admission(put); !status) {
+    return connections_.fail_request(put.requester, status.error());
+  }
+  wire::TargetStatistics& counters = context_.counters;
+  counters.set_fragment_writes_total(counters.fragment_writes_total() + 1);
+  counters.set_fragment_written_bytes_total(counters.fragment_written_bytes_total() +
+                                            count_bytes(put.extents));
+  Mutation mutation =
+      make_fragment_mutation(put.address, put.epoch, put.shape, std::move(put.extents));
+  mutation.is_cached = put.shape.index < put.shape.data_count;
+  store.append(std::move(mutation),
+               [this, requester = put.requester] { connections_.respond(requester); });
+}
+
+void FragmentService::read_fragment(const Requester& requester, const StripeAddress& address,
+                                    uint64_t epoch, ByteRange range) {
+  // At another epoch, the fragment may have moved to a member that the sender does not know.
+  const int missing_code = find_membership(address.set, epoch) != nullptr ? ENOENT : EAGAIN;
+  auto finish_read = [this, requester, missing_code](const Result<ChunkData>& data) {
+    if (!data) return connections_.fail_request(requester, data.error());
+    const auto shape = get_fragment_shape(data->version);
+    if (!shape) return connections_.fail_request(requester, {missing_code, "no such fragment"});
+    wire::TargetStatistics& counters = context_.counters;
+    counters.set_fragment_reads_total(counters.fragment_reads_total() + 1);
+    counters.set_fragment_read_bytes_total(counters.fragment_read_bytes_total() +
+                                           count_bytes(data->extents));
+    wire::FragmentResponse response;
+    stripe::encode_shape(*shape, response.mutable_shape());
+    connections_.respond(requester, std::move(response), data->extents);
+  };
+  context_.store.read(get_fragment_chunk(address), range, std::move(finish_read));
+}
+
+const wire::StripeSet::Member* FragmentService::find_membership(StripeSetId set,
+                                                                uint64_t epoch) const {
+  const ClusterMap& map = context_.map;
+  const auto entry = map.stripe_sets.find(set);
+  const auto self = map.targets.find(context_.target);
+  if (entry == map.stripe_sets.end() || entry->second.epoch() != epoch ||
+      self == map.targets.end()) {
+    return nullptr;
+  }
+  for (const auto& member : entry->second.members()) {
+    if (member.target() == context_.target && member.incarnation() == self->second.incarnation()) {
+      return &member;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace seamfs::fragments

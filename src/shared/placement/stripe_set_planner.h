@@ -1,0 +1,24 @@
+#pragma once
+
+#include <vector>
+
+#include "shared/cluster/cluster_map.h"
+
+namespace seamfs {
+
+struct StripeOptions {
+  bool is_enabled = false;    // Otherwise all sets are retired, and new writes are replicated.
+  uint32_t parity_count = 0;  // 0: chosen from the number of failure domains.
+  uint32_t max_data_count = 12;
+  uint32_t min_stripe_bytes = 128 * kKiB;
+  uint32_t min_fragment_bytes = 40 * kKiB;
+  uint32_t min_set_size = 20;  // A set is divided at twice this many targets.
+  uint32_t max_file_group_count = 8;
+};
+
+// Returns the stripe sets that must be created or changed at `revision`, given the map's targets.
+// A member is never removed here: only a completed repair shows that it holds nothing needed (S4).
+std::vector<wire::StripeSet> plan_stripe_sets(const ClusterMap& map, const StripeOptions& options,
+                                              Revision revision);
+
+}  // namespace seamfs

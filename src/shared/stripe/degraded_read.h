@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+
+#include "shared/stripe/fragment_client.h"
+
+namespace seamfs::stripe {
+
+// A range of one fragment, to be read from whichever members can supply it.
+struct DegradedRead {
+  StripeAddress address;
+  uint32_t fragment_index = 0;
+  ByteRange range;
+  std::optional<uint32_t> checksum;  // Of `range`. Parity has none.
+  // Has failed or is late, so its bytes are requested only if the others do not suffice.
+  std::optional<TargetId> avoided_target;
+  Duration late_time{};  // After this, a member that has not answered is bypassed.
+};
+
+// Asks every member of the set which fragment it has, and then reads the range from a copy of the
+// fragment or decodes it from data_count others. Fails with ENOENT if every member has answered at
+// the set's epoch and the intact fragments do not suffice, and with EHOSTUNREACH if one has not.
+// `callback` runs after this call has returned, unless `client` is stopped first.
+void start_degraded_read(Runtime& runtime, FragmentClient& client, const wire::StripeSet& set,
+                         const DegradedRead& read, Callback<Buffer> callback);
+
+}  // namespace seamfs::stripe

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "shared/common/buffer.h"
+#include "shared/common/result.h"
+#include "shared/protocol/stripe.pb.h"
+
+// A systematic Reed-Solomon code with ISA-L's Cauchy matrix. Any data_count fragments determine the
+// others. A fragment is a list of adjacent extents, followed by implicit zeros.
+
+namespace seamfs::stripe {
+
+struct FragmentShape {
+  uint32_t index = 0;
+  uint32_t data_count = 0;
+  uint32_t parity_count = 0;
+
+  [[nodiscard]] uint32_t get_width() const { return data_count + parity_count; }
+  bool operator==(const FragmentShape&) const = default;
+};
+
+// Fails with EINVAL unless the counts are within their limits and the index is below their sum.
+Result<FragmentShape> decode_shape(const wire::FragmentShape& shape);
+void encode_shape(FragmentShape shape, wire::FragmentShape* output);
+
+// Returns the parity fragments, each as long as the longest data fragment.
+BufferList compute_parity(std::span<const ExtentList> data_fragments, uint32_t parity_count);
+
+// Returns `range` of fragment `index`. `sources` hold that range of data_count distinct fragments,
+// whose indexes are `source_indexes`.
+Buffer reconstruct_range(std::span<const ExtentList> sources,
+                         std::span<const uint32_t> source_indexes, uint32_t index, ByteRange range);
+
+}  // namespace seamfs::stripe

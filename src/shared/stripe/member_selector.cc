@@ -1,0 +1,109 @@
+#include "shared/stripe/member_selector.h"
+
+#include <cmath>
+
+#include "shared/common/test_hooks.h"
+
+namespace seamfs::stripe {
+namespace {
+
+// From this lateness on a target is used only if the stripe cannot be written without it.
+constexpr double kExcludedLateness = 4;
+constexpr double kMaxLateness = 12;
+constexpr double kSampleWeight = 0.25;
+// Added to both latencies, so that scheduling noise does not count as lateness.
+constexpr Duration kLatencyTolerance = std::chrono::milliseconds(4);
+// Each probe of a slow target delays a stripe by several medians, so the decay scales with them.
+constexpr int kDecayMedianCount = 50;
+constexpr Duration kMinDecayTime = std::chrono::seconds(2);
+constexpr Duration kMaxDecayTime = std::chrono::seconds(10);
+
+double divide_durations(Duration dividend, Duration divisor) {
+  return static_cast<double>(dividend.count()) / static_cast<double>(divisor.count());
+}
+
+}  // namespace
+
+std::optional<Placement> MemberSelector::select_placement() {
+  std::vector<std::pair<double, StripeSetId>> sets;
+  for (const auto& [id, set] : map_.stripe_sets) {
+    if (set.is_retired()) continue;
+    double weight = 0;
+    for (const auto& member : set.members()) weight += get_weight(member);
+    if (weight > 0) sets.emplace_back(draw_sort_key(weight), id);
+  }
+  std::ranges::sort(sets);
+  for (const auto& [key, id] : sets) {
+    if (auto placement = select_members(map_.stripe_sets.at(id))) return placement;
+  }
+  return std::nullopt;
+}
+
+std::optional<Placement> MemberSelector::select_members(const wire::StripeSet& set) {
+  std::vector<std::tuple<bool, double, TargetId>> candidates;
+  for (const auto& member : set.members()) {
+    const double weight = get_weight(member);
+    if (weight == 0) continue;
+    const bool is_excluded = map_.targets.at(member.target()).is_slow() ||
+                             get_lateness(member.target()) >= kExcludedLateness;
+    candidates.emplace_back(is_excluded, draw_sort_key(weight), member.target());
+  }
+  std::ranges::sort(candidates);
+
+  const size_t min_width = kMinDataCount + set.parity_count();
+  Placement placement{.set = set.id(), .epoch = set.epoch(), .parity_count = set.parity_count()};
+  std::vector<std::string_view> hosts;
+  for (const auto& [is_excluded, key, target] : candidates) {
+    if (is_excluded && hosts.size() >= min_width) break;
+    const std::string& host = map_.targets.at(target).host();
+    if (std::ranges::count(hosts, host) > 0 && SEAMFS_RULE("S2.domains")) continue;
+    hosts.emplace_back(host);
+    placement.targets.push_back(target);
+  }
+  if (hosts.size() < min_width) return std::nullopt;
+  placement.max_data_count =
+      std::min<uint32_t>(set.max_data_count(), hosts.size() - set.parity_count());
+  return placement;
+}
+
+void MemberSelector::record_latency(TargetId target, Duration latency, Duration median_latency) {
+  const double sample =
+      std::min(divide_durations(latency + kLatencyTolerance, median_latency + kLatencyTolerance),
+               kMaxLateness);
+  set_lateness(target, std::lerp(get_lateness(target), sample, kSampleWeight), median_latency);
+}
+
+void MemberSelector::record_failure(TargetId target, Duration median_latency) {
+  set_lateness(target, std::min(get_lateness(target) + kExcludedLateness, kMaxLateness),
+               median_latency);
+}
+
+void MemberSelector::set_lateness(TargetId target, double ratio, Duration median_latency) {
+  lateness_[target] = {
+      ratio, runtime_.get_time(),
+      std::clamp(kDecayMedianCount * median_latency, kMinDecayTime, kMaxDecayTime)};
+}
+
+double MemberSelector::get_lateness(TargetId target) const {
+  const auto entry = lateness_.find(target);
+  if (entry == lateness_.end()) return 1;
+  const auto& [ratio, time, decay_time] = entry->second;
+  return std::lerp(1.0, ratio, std::exp(-divide_durations(runtime_.get_time() - time, decay_time)));
+}
+
+double MemberSelector::get_weight(const wire::StripeSet::Member& member) const {
+  const auto target = map_.targets.find(member.target());
+  if (member.is_leaving() || target == map_.targets.end() || !target->second.is_up() ||
+      target->second.incarnation() != member.incarnation()) {
+    return 0;
+  }
+  const double lateness = get_lateness(member.target());
+  return member.weight() / (lateness * lateness);
+}
+
+double MemberSelector::draw_sort_key(double weight) {
+  const double uniform = std::ldexp((runtime_.generate_random() >> 11) + 1, -53);
+  return -std::log(uniform) / weight;
+}
+
+}  // namespace seamfs::stripe

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "shared/cluster/cluster_map.h"
+#include "shared/common/runtime.h"
+
+namespace seamfs::stripe {
+
+inline constexpr uint32_t kMinDataCount = 2;
+
+// Where one stripe may be written.
+struct Placement {
+  StripeSetId set = 0;
+  uint64_t epoch = 0;
+  uint32_t max_data_count = 0;  // At least kMinDataCount.
+  uint32_t parity_count = 0;
+  // In distinct failure domains, the preferred ones first. Those beyond the stripe are its spares.
+  std::vector<TargetId> targets;
+};
+
+// Draws the members for one writer's stripes, in proportion to their weights in the map and against
+// the lateness of their recent fragments (S7).
+class MemberSelector {
+ public:
+  MemberSelector(Runtime& runtime, const ClusterMap& map) : runtime_(runtime), map_(map) {}
+
+  // Returns nothing if no set has enough usable failure domains.
+  std::optional<Placement> select_placement();
+
+  // A fragment took `latency`, in a stripe whose median fragment took `median_latency`.
+  void record_latency(TargetId target, Duration latency, Duration median_latency);
+  // A fragment failed or was abandoned. Keeps the target out of the next stripes.
+  void record_failure(TargetId target, Duration median_latency);
+
+ private:
+  // A moving average of the ratio of a target's latency to the median, which decays to 1.
+  struct Lateness {
+    double ratio = 1;
+    TimePoint time;
+    Duration decay_time = std::chrono::seconds(1);
+  };
+
+  [[nodiscard]] double get_lateness(TargetId target) const;
+  [[nodiscard]] double get_weight(const wire::StripeSet::Member& member) const;
+  std::optional<Placement> select_members(const wire::StripeSet& set);
+  void set_lateness(TargetId target, double ratio, Duration median_latency);
+  // Sorting by these keys samples without replacement, in proportion to the weights.
+  double draw_sort_key(double weight);
+
+  Runtime& runtime_;
+  const ClusterMap& map_;
+  std::map<TargetId, Lateness> lateness_;
+};
+
+}  // namespace seamfs::stripe

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "shared/stripe/erasure_code.h"
+
+// How file extents are laid out in the fragments of a stripe. See docs/stripes.md.
+
+namespace seamfs::stripe {
+
+// Keeps the manifest within one extent.
+inline constexpr size_t kMaxStripeExtentCount = 2048;
+// Fits into two data fragments.
+inline constexpr uint64_t kMaxStripeBytes = 2 * kMaxFragmentBytes;
+inline constexpr ByteRange kManifestRange{kManifestPosition, kChunkBytes};
+
+struct StripeAddress {
+  StripeSetId set = 0;
+  InodeId inode = 0;
+  StripeId stripe = 0;
+  auto operator<=>(const StripeAddress&) const = default;
+};
+
+struct EncodedStripe {
+  wire::StripeManifest manifest;
+  // Data, then parity. Offsets are positions in the fragment, and the last extent is the manifest.
+  std::vector<ExtentList> fragments;
+
+  [[nodiscard]] FragmentShape get_shape(uint32_t index) const {
+    const uint32_t data_count = manifest.extent_counts_size();
+    return {index, data_count, static_cast<uint32_t>(fragments.size()) - data_count};
+  }
+};
+
+// Deals `extents`, which are ascending and within the limits above, to at most `max_data_count`
+// fragments without copying them. Extents stay whole unless that would make the parity 15% longer.
+// `manifest` has the layout and the revision.
+EncodedStripe encode_stripe(const ExtentList& extents, uint32_t max_data_count,
+                            uint32_t parity_count, wire::StripeManifest manifest);
+
+// Cuts the bytes of a parity fragment into extents.
+ExtentList split_into_extents(const Buffer& fragment);
+
+// Fails with EBADMSG unless the manifest is consistent.
+Result<wire::StripeManifest> parse_manifest(const Buffer& bytes);
+
+// Returns a reference to each extent of the stripe, ascending. Their holders are not set.
+ExtentList list_references(const wire::StripeManifest& manifest, StripeSetId set, StripeId stripe);
+
+}  // namespace seamfs::stripe

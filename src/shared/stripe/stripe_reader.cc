@@ -1,0 +1,128 @@
+#include "shared/stripe/stripe_reader.h"
+
+#include "shared/common/test_hooks.h"
+#include "shared/protocol/conversions.h"
+#include "shared/stripe/degraded_read.h"
+
+namespace seamfs::stripe {
+namespace {
+
+// A holder is late after this many times the mean latency.
+constexpr int kLateLatencyCount = 4;
+constexpr Duration kMinLateTime = std::chrono::milliseconds(50);
+constexpr int kMeanSampleCount = 64;
+// Decoding reads data_count times the bytes, so after a burst only one read in kBypassCost may
+// bypass a holder that is merely late.
+constexpr uint64_t kBypassCost = 16;
+constexpr uint64_t kMaxBypassDebt = 64 * kBypassCost;
+
+// Returns the visible part of `reference` with its bytes, given the holder's reply.
+std::optional<Extent> extract_bytes(const Extent& reference, const ExtentList& parts) {
+  const StripeReference& location = reference.reference;
+  if (!is_range_covered(location.get_visible_range(), parts)) return std::nullopt;
+  Buffer bytes = concatenate_extents(parts);
+  const uint32_t checksum =
+      parts.size() == 1 ? parts.front().checksum : compute_crc32c(bytes.get_bytes());
+  // The holder has verified the whole of an extent that it cropped.
+  if (location.length == location.stored_bytes && checksum != reference.checksum &&
+      SEAMFS_RULE("P8")) {
+    return std::nullopt;
+  }
+  return Extent{reference.offset, std::move(bytes), checksum};
+}
+
+}  // namespace
+
+void StripeReader::resolve_references(InodeId inode, ExtentList extents,
+                                      Callback<ExtentList> callback) {
+  const auto resolution =
+      std::make_shared<Resolution>(Resolution{inode, std::move(extents), std::move(callback)});
+  for (Extent& extent : resolution->extents) {
+    if (!extent.is_reference()) continue;
+    ++resolution->unfinished_count;
+    read_from_holder(reads_.emplace_hint(reads_.end(), ++last_read_id_,
+                                         Read{resolution, &extent, runtime_.get_time()}));
+  }
+  SEAMFS_CHECK(resolution->unfinished_count > 0, "inode={}", inode);
+  if (!late_timer_.is_pending())
+    late_timer_.start(get_late_time(), [this] { bypass_late_holders(); });
+}
+
+void StripeReader::read_from_holder(ReadMap::iterator entry) {
+  const StripeReference& reference = entry->second.extent->reference;
+  wire::FragmentRequest request =
+      make_fragment_request({reference.set, entry->second.resolution->inode, reference.stripe}, 0);
+  encode_range(reference.get_visible_range(), request.mutable_get()->mutable_range());
+  client_.submit(reference.holder, std::move(request),
+                 [this, id = entry->first](const Result<FragmentReply>& reply) {
+                   const auto current = reads_.find(id);
+                   if (current == reads_.end()) return;
+                   const Read& read = current->second;
+                   auto bytes = reply ? extract_bytes(*read.extent, reply->extents) : std::nullopt;
+                   if (!bytes) return read_from_set(current);
+                   mean_latency_ +=
+                       (runtime_.get_time() - read.start_time - mean_latency_) / kMeanSampleCount;
+                   if (bypass_debt_ > 0) --bypass_debt_;
+                   finish_read(id, *std::move(bytes));
+                 });
+}
+
+void StripeReader::read_from_set(ReadMap::iterator entry) {
+  auto& [id, read] = *entry;
+  if (std::exchange(read.is_degraded, true)) return;
+  const Extent extent = *read.extent;
+  const StripeReference& reference = extent.reference;
+  const auto set = map_.stripe_sets.find(reference.set);
+  if (set == map_.stripe_sets.end()) {
+    return finish_read(id,
+                       make_error(EHOSTUNREACH, "stripe set {} is not in the map", reference.set));
+  }
+  ++degraded_read_count_;
+  const DegradedRead request{.address = {reference.set, read.resolution->inode, reference.stripe},
+                             .fragment_index = reference.fragment_index,
+                             .range = reference.get_stored_range(),
+                             .checksum = extent.checksum,
+                             .avoided_target = reference.holder,
+                             .late_time = get_late_time()};
+  start_degraded_read(runtime_, client_, set->second, request,
+                      [this, id, extent](Result<Buffer> bytes) {
+                        if (!bytes) return finish_read(id, std::unexpected(bytes.error()));
+                        const Extent stored{extent.offset - extent.reference.skipped_bytes,
+                                            *std::move(bytes), extent.checksum};
+                        finish_read(id, stored.crop(extent.get_range()));
+                      });
+}
+
+void StripeReader::finish_read(uint64_t id, Result<Extent> bytes) {
+  const auto node = reads_.extract(id);
+  if (node.empty()) return;
+  Resolution& resolution = *node.mapped().resolution;
+  if (bytes) {
+    *node.mapped().extent = *std::move(bytes);
+  } else {
+    resolution.status = std::unexpected(bytes.error());
+  }
+  if (--resolution.unfinished_count > 0) return;
+  if (!resolution.status) return resolution.callback(std::unexpected(resolution.status.error()));
+  resolution.callback(std::move(resolution.extents));
+}
+
+Duration StripeReader::get_late_time() const {
+  return std::max(kLateLatencyCount * mean_latency_, kMinLateTime);
+}
+
+void StripeReader::bypass_late_holders() {
+  if (reads_.empty()) return;
+  late_timer_.start(get_late_time() / 2, [this] { bypass_late_holders(); });
+  const TimePoint latest_start = runtime_.get_time() - get_late_time();
+  for (auto next = reads_.begin(); next != reads_.end() && bypass_debt_ < kMaxBypassDebt;) {
+    const auto entry = next++;
+    if (entry->second.start_time > latest_start) return;
+    if (entry->second.is_degraded) continue;
+    SEAMFS_COVER("stripe.late_holder_bypassed");
+    bypass_debt_ += kBypassCost;
+    read_from_set(entry);
+  }
+}
+
+}  // namespace seamfs::stripe

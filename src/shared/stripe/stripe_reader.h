@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+
+#include "shared/stripe/fragment_client.h"
+
+namespace seamfs::stripe {
+
+// Fetches and verifies the bytes that references name (S3). Destroying it drops the callbacks, and
+// requires that the FragmentClient runs no more of its own.
+class StripeReader {
+ public:
+  StripeReader(Runtime& runtime, FragmentClient& client, const ClusterMap& map)
+      : runtime_(runtime), client_(client), map_(map), late_timer_(runtime) {}
+
+  // Returns `extents` with bytes in place of the references, of which there is at least one. Fails
+  // as start_degraded_read() does. `callback` runs after this call has returned.
+  void resolve_references(InodeId inode, ExtentList extents, Callback<ExtentList> callback);
+
+  [[nodiscard]] uint64_t get_degraded_read_count() const { return degraded_read_count_; }
+
+ private:
+  // One call of resolve_references().
+  struct Resolution {
+    InodeId inode = 0;
+    ExtentList extents;
+    Callback<ExtentList> callback;
+    size_t unfinished_count = 0;
+    Status status;
+  };
+  // One reference.
+  struct Read {
+    std::shared_ptr<Resolution> resolution;
+    Extent* extent = nullptr;
+    TimePoint start_time;
+    bool is_degraded = false;
+  };
+  using ReadMap = std::map<uint64_t, Read>;
+
+  void read_from_holder(ReadMap::iterator entry);
+  void read_from_set(ReadMap::iterator entry);
+  void finish_read(uint64_t id, Result<Extent> bytes);
+  [[nodiscard]] Duration get_late_time() const;
+  void bypass_late_holders();
+
+  Runtime& runtime_;
+  FragmentClient& client_;
+  const ClusterMap& map_;
+  ReadMap reads_;  // Oldest first.
+  uint64_t last_read_id_ = 0;
+  Duration mean_latency_{};
+  uint64_t bypass_debt_ = 0;  // In reads.
+  uint64_t degraded_read_count_ = 0;
+  Timer late_timer_;
+};
+
+}  // namespace seamfs::stripe

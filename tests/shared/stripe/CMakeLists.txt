@@ -1,0 +1,1 @@
+seamfs_add_test(stripe_test seamfs_stripe)
