@@ -48,3 +48,12 @@ The manager sees no writes, so no node knows which files the lost copy had. Opti
   megabytes of zeros.
 - Fail holes and the end of the file in all older files until a truncate confirms the size. Chosen. It
   is harsh on small files, but a short read would pass for a complete file.
+
+Failing coherent extent lists on the server, to stop `SEEK_HOLE`, was wrong: `utimens` uses them to flush
+other nodes. The list now carries a flag, and only the seek fails.
+
+## Results
+
+With two of three disks destroyed after the third had missed 10 of 2,010 records, `accept-loss` gives
+2,000 correct records and 10 with `EIO`. In `--mode beyond --faults none`, the first failing seed is 2
+without the identity check, 12 without the version check, 171 without R7 and 1 without R8.

@@ -90,6 +90,10 @@ def test_accepted_loss_reads_as_eio_until_the_file_is_repaired(survey_cluster):
         path.read_bytes()
     with open(path, "rb", buffering=0) as file, expect_errno(errno.EIO):
         os.lseek(file.fileno(), 0, os.SEEK_HOLE)
+    with open(path, "rb") as source, open(os.devnull, "wb") as sink, expect_errno(errno.EIO):
+        while os.sendfile(sink.fileno(), source.fileno(), None, MIB):
+            pass
+    os.utime(path, (1, 1))
     for command, exit_status in (("holes", 2), ("extents", 0)):
         result = run_seamfs(command, survey_cluster.client_file, "survey", "--json", check=False)
         assert result.returncode == exit_status and json.loads(result.stdout)["has_accepted_loss"]

@@ -10,9 +10,14 @@ Result<ExtentListing> list_next_extents(BlockingClient& client, HandleId handle,
   constexpr uint64_t kGrowthFactor = 16;
   const uint64_t distance =
       std::clamp(position - origin, kMaxExtentBytes, kMaxFileBytes / kGrowthFactor);
-  return client.call(&Client::list_extents, handle,
-                     ByteRange{position, position + distance * kGrowthFactor},
-                     /*is_coherent=*/true);
+  auto listing = client.call(&Client::list_extents, handle,
+                             ByteRange{position, position + distance * kGrowthFactor},
+                             /*is_coherent=*/true);
+  // Programs copy holes as zeros.
+  if (listing && listing->has_accepted_loss) {
+    return make_error(EIO, "holes from offset {} on may be part of an accepted loss", position);
+  }
+  return listing;
 }
 
 }  // namespace

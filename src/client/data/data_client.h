@@ -34,7 +34,8 @@ struct FileSize {
 
 struct ExtentListing {
   std::vector<wire::ExtentListReply::Entry> entries;
-  uint64_t listed_end = 0;  // The list is complete below this offset.
+  uint64_t listed_end = 0;         // The list is complete below this offset.
+  bool has_accepted_loss = false;  // Holes in the range may be lost bytes (R8).
 };
 
 // Counters, except where noted.

@@ -14,6 +14,7 @@ struct Listing {
   size_t unanswered_count = 0;
   std::vector<Entry> entries;
   std::optional<Error> error;
+  bool has_accepted_loss = false;
 };
 
 ExtentListing merge_entries(ByteRange range, std::vector<Entry> entries) {
@@ -39,6 +40,7 @@ void handle_reply(Listing& listing, const Result<Reply>& reply) {
     const wire::ExtentListReply& list = reply->response->extent_list();
     listing.entries.insert(listing.entries.end(), list.entries().begin(), list.entries().end());
     listing.range.end = std::min(listing.range.end, list.listed_end());
+    listing.has_accepted_loss |= list.has_accepted_loss();
   } else {
     listing.error = reply.error();
   }
@@ -46,7 +48,9 @@ void handle_reply(Listing& listing, const Result<Reply>& reply) {
   if (listing.error) {
     listing.callback(std::unexpected(*listing.error));
   } else {
-    listing.callback(merge_entries(listing.range, std::move(listing.entries)));
+    ExtentListing result = merge_entries(listing.range, std::move(listing.entries));
+    result.has_accepted_loss = listing.has_accepted_loss;
+    listing.callback(std::move(result));
   }
 }
 

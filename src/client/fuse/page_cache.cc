@@ -52,6 +52,11 @@ Result<ReadResult> PageCache::read_under_lease(KernelInode& inode, HandleId hand
                                         get_first_piece(rest), static_cast<ExternalCache*>(this)));
   }
   auto result = client_.call(&Client::read, handle, range);
+  if (result && result->length == range.size() && range.end == inode.size.get_known_size()) {
+    // The kernel reads nothing past the size, so the last page must report a lost end (R8).
+    SEAMFS_RETURN_IF_ERROR(
+        client_.call(&Client::read, handle, ByteRange{range.end, range.end + 1}));
+  }
   if (!result || result->length == range.size()) return result;
   // The kernel fills the rest with zeros, which are file content if its cached size covers them.
   const uint64_t end = range.begin + result->length;

@@ -8,14 +8,9 @@ Status check_read_for_loss(const ClusterMap& map, ChunkId chunk, ByteRange range
     if (extent.offset > range.begin) break;
     range.begin = extent.get_range().end;
   }
-  return range.empty() ? Status()
-                       : check_offset_for_loss(map, chunk.group, chunk.inode, range.begin);
-}
-
-Status check_offset_for_loss(const ClusterMap& map, GroupId group, InodeId inode, uint64_t offset) {
-  if (offset >= map.get_lost_end(group, inode)) return {};
+  if (range.empty() || range.begin >= map.get_lost_end(chunk.group, chunk.inode)) return {};
   return make_error(EIO, "inode={} offset={} is part of the loss that was accepted in group={}",
-                    inode, offset, group);
+                    chunk.inode, range.begin, chunk.group);
 }
 
 }  // namespace seamfs::server

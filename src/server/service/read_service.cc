@@ -270,16 +270,11 @@ void ReadService::finish_store_read(Read& read, Version version, ExtentList exte
 
 void ReadService::start_listing(Read& read) {
   const Request& request = read.request;
-  // SEEK_DATA and SEEK_HOLE use coherent lists, and their callers take holes for zeros.
-  const Status loss = check_offset_for_loss(group_.server.map, group_.id, request.get_inode(),
-                                            get_range(request).begin);
-  if (!loss && request.message.list_extents().is_coherent()) {
-    request.fail(loss.error());
-    return erase(read);
-  }
   wire::DataResponse response;
   *response.mutable_extent_list() = list_extents(
       group_.server.store, group_.id, request.get_inode(), request.message.list_extents());
+  response.mutable_extent_list()->set_has_accepted_loss(
+      get_range(request).begin < group_.server.map.get_lost_end(group_.id, request.get_inode()));
   auto finish = [this, reference = make_reference(read), response = std::move(response),
                  charge = request.connection->charge_read(kListingBytes)](Status status) mutable {
     if (const Read* finished = check_result(reference, status)) {

@@ -19,7 +19,7 @@ void assess_failed_disk(const DiskHealth& disk, const std::string& name, Health&
   if (disk.target.is_out() || disk.target.is_draining()) {
     health.warnings.push_back(
         fmt::format("{} has failed: {:?}. Replace it, or remove it from data_directories, and "
-                    "restart the server.",
+                    "restart the server. Keep the old disk until no group is degraded.",
                     name, disk.failure));
   } else {
     health.problems.push_back(fmt::format(

@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "shared/common/range_set.h"
+
 namespace seamfs {
 namespace {
 
@@ -15,6 +17,18 @@ constexpr const char* kLossEffect =
     "In the affected files, reads of holes in these groups and reads past the end fail with EIO, "
     "and overwritten bytes may have their earlier content. Write the missing bytes again and "
     "truncate each file to its correct size, or delete it.";
+
+// Returns a text such as "0-3, 7".
+std::string format_groups(const std::vector<GroupId>& groups) {
+  RangeSet ids;
+  for (const uint64_t id : groups) ids.insert({id, id + 1});
+  std::string text;
+  for (const ByteRange range : ids.list_ranges()) {
+    text += fmt::format("{}{}", text.empty() ? "" : ", ", range.begin);
+    if (range.size() > 1) text += fmt::format("-{}", range.end - 1);
+  }
+  return text;
+}
 
 const char* describe_condition(Disk::Condition condition) {
   switch (condition) {
@@ -47,7 +61,7 @@ void report_disks(const wire::ClusterStatus& status, Health& health) {
         get_server_id(target),
         directory == status.target_directories().end() ? ""
                                                        : fmt::format(" ({:?})", directory->second),
-        describe_condition(condition), fmt::join(groups, ", ")));
+        describe_condition(condition), format_groups(groups)));
   }
 }
 
@@ -76,18 +90,18 @@ std::string describe_outcomes(const Outcomes& outcomes) {
     sentences.push_back(fmt::format(
         "Groups {} continue from one in-sync copy, which has all saved data unless it is an old "
         "copy of its disk.",
-        fmt::join(outcomes.complete, ", ")));
+        format_groups(outcomes.complete)));
   }
   if (!outcomes.incomplete.empty()) {
     sentences.push_back(fmt::format(
         "Groups {} LOSE SAVED DATA: they continue from the copy with the newest write, and their "
         "other copies are overwritten, also on disks that return later. {}",
-        fmt::join(outcomes.incomplete, ", "), kLossEffect));
+        format_groups(outcomes.incomplete), kLossEffect));
   }
   if (!outcomes.without_target.empty()) {
     sentences.push_back(
         fmt::format("Groups {} keep waiting until one of their servers runs or has been replaced.",
-                    fmt::join(outcomes.without_target, ", ")));
+                    format_groups(outcomes.without_target)));
   }
   return fmt::format("{}", fmt::join(sentences, " "));
 }
@@ -110,7 +124,7 @@ void assess_losses(const wire::ClusterStatus& status, Health& health) {
   const bool has_files = !status.affected_files().empty() || status.has_more_affected_files();
   if (lossy_groups.empty() || !has_files) return;
   health.notes.push_back(fmt::format("A loss was accepted in groups {}. {}",
-                                     fmt::join(lossy_groups, ", "), kLossEffect));
+                                     format_groups(lossy_groups), kLossEffect));
 }
 
 Result<int> run_accept_loss(AdminConnection& admin) {

@@ -186,6 +186,18 @@ void FaultInjector::restart_cluster(std::optional<size_t> missing_server) {
   for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
     if (index != missing_server) restart_server(index);
   }
+  if (!has_bit_rot_ || !missing_server || missing_server == damaged_server_) return;
+  // Latent bit rot may cost a disk its identity now, which is a second lost disk in its groups.
+  cluster_.run_for(30s);
+  ClusterOperator administrator(cluster_);
+  const auto has_lost_identity = [this](const wire::WaitingGroup::Disk& disk) {
+    return disk.condition() == wire::WaitingGroup::Disk::REPLACED &&
+           damaged_server_ == get_server_id(disk.target());
+  };
+  for (const wire::WaitingGroup& group : administrator.list_waiting_groups()) {
+    if (!group.is_best_complete() || std::ranges::none_of(group.disks(), has_lost_identity)) return;
+  }
+  administrator.accept_loss();
 }
 
 SimulatedMetadata::Contents FaultInjector::replace_metadata(SimulatedMetadata::Contents contents) {
