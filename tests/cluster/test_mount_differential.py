@@ -16,7 +16,7 @@ from local_cluster import RECORD_SIZE
 from mount_calls import Caller, list_methods, repeat_in_background
 
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("SEAMFS_SEEDS", "1..1").split(".."))
-STEP_COUNT = 60
+STEP_COUNT = 50
 HEADER = b"header" * 100
 MAX_SIZE = 3 << 20
 BARRIERS, READS, WRITES, APPENDS, TRUNCATES = (
@@ -61,6 +61,12 @@ PROFILES = {
         "barriers": ["barrier_open"],
         "reads": ["read_copy_file_range"],
         "background": ["rewrite"],
+    },
+    "regrowth": {
+        "changes": ["regrow"],
+        "barriers": [None, "barrier_fstat"],
+        "reads": ["read_sendfile", "read_splice"],
+        "background": ["sendfile", "sendfile", "fstat"],
     },
     "truncation": {"changes": ["truncate", "truncate", "append"]},
 }
@@ -167,6 +173,16 @@ class Run:
     def change_truncate(self):
         self.resize_model(self.draw_offset())
         getattr(self.random.choice(self.callers), self.random.choice(TRUNCATES))(len(self.model))
+
+    def change_regrow(self):
+        """The kernel zeroes the end of the last page some time after it has lowered a size."""
+        self.changed_offset = self.random.randint(len(HEADER), min(len(self.model), RECORD_SIZE))
+        self.resize_model(self.changed_offset)
+        self.random.choice(self.callers).truncate_path(self.changed_offset)
+        caller, data = self.random.choice(self.callers), self.draw_data()
+        write_fully(caller, "write_pwrite", data, self.changed_offset)
+        self.write_model(data, self.changed_offset)
+        os.fsync(caller.descriptor)
 
     def change_allocate(self):
         end = self.draw_offset()

@@ -116,7 +116,7 @@ Status handle_fallocate(Request& request, fuse_ino_t inode, int mode, off_t offs
   if (keeps_size) return {};
   const uint64_t end = offset + length;
   const auto kernel_inode = record_locked_request(request, inode);
-  kernel_inode->size.record_growth(end);
+  request.mount.sizes.record_growth(*kernel_inode, end);
   request.reply([&](fuse_req_t fuse_request) {
     kernel_inode->size.record_write_reply(request.origin, end, true);
     return fuse_reply_err(fuse_request, 0);

@@ -25,10 +25,26 @@ std::optional<InodeId> InodeProbe::parse_name(std::string_view name) const {
 }
 
 Result<struct statx> InodeProbe::look_up_inode(InodeId inode, Duration timeout) {
-  const auto call = [](const char* path, struct statx* attributes) {
+  {
+    const std::lock_guard lock(lookups_->mutex);
+    lookups_->inodes.insert(inode);
+  }
+  // Ends with the last copy of `call`.
+  const std::shared_ptr<void> registration(nullptr, [lookups = lookups_, inode](void* /*null*/) {
+    const std::lock_guard lock(lookups->mutex);
+    lookups->inodes.erase(lookups->inodes.find(inode));
+    lookups->lookup_finished.notify_all();
+  });
+  const auto call = [registration](const char* path, struct statx* attributes) {
     return statx(AT_FDCWD, path, AT_STATX_DONT_SYNC, STATX_BASIC_STATS, attributes);
   };
   return run_call(call, inode, timeout);
+}
+
+void InodeProbe::wait_for_lookups(InodeId inode, Duration timeout) {
+  std::unique_lock lock(lookups_->mutex);
+  lookups_->lookup_finished.wait_for(lock, timeout,
+                                     [&] { return !lookups_->inodes.contains(inode); });
 }
 
 // The kernel checks no permission for a name that begins with "system.".
@@ -42,7 +58,7 @@ void InodeProbe::lock_inode(InodeId inode, Duration timeout) {
 Result<struct statx> InodeProbe::run_call(Call call, InodeId inode, Duration timeout) {
   const auto path =
       mount_point_ / fmt::format("{}{}-{}", name_prefix_, inode, timeout_count_.load());
-  std::packaged_task task([call, path]() -> Result<struct statx> {
+  std::packaged_task task([call = std::move(call), path]() -> Result<struct statx> {
     struct statx attributes{};
     // If this thread shared the FUSE device, it would wait for its reply forever after a crash.
     if (close_range(0, ~0U, CLOSE_RANGE_UNSHARE) != 0 || call(path.c_str(), &attributes) != 0) {

@@ -3,8 +3,13 @@
 #include <sys/stat.h>
 
 #include <atomic>
+#include <condition_variable>
 #include <filesystem>
+#include <functional>
+#include <memory>
+#include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "shared/common/result.h"
@@ -23,17 +28,25 @@ class InodeProbe {
   [[nodiscard]] std::optional<InodeId> parse_name(std::string_view name) const;
   // Sends a LOOKUP, and returns the attributes that the kernel has cached afterwards.
   [[nodiscard]] Result<struct statx> look_up_inode(InodeId inode, Duration timeout);
+  // Waits until the lookups of `inode` have returned, also those that timed out.
+  void wait_for_lookups(InodeId inode, Duration timeout);
   // Sends a REMOVEXATTR, for which the kernel takes the inode lock.
   void lock_inode(InodeId inode, Duration timeout);
 
  private:
+  struct RunningLookups {
+    std::mutex mutex;
+    std::condition_variable lookup_finished;
+    std::multiset<InodeId> inodes;
+  };
   // Fills its second argument and returns as a system call does.
-  using Call = int (*)(const char* path, struct statx* attributes);
+  using Call = std::function<int(const char* path, struct statx* attributes)>;
 
   Result<struct statx> run_call(Call call, InodeId inode, Duration timeout);
 
   std::filesystem::path mount_point_;
   std::string name_prefix_;
+  std::shared_ptr<RunningLookups> lookups_ = std::make_shared<RunningLookups>();
   // Part of the names, because a lookup waits for a blocked lookup of the same name.
   std::atomic<uint64_t> timeout_count_ = 0;
 };

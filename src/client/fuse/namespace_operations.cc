@@ -21,6 +21,10 @@ Status handle_lookup(Request& request, fuse_ino_t parent, const char* name) {
   const auto inode = probed_inode ? client.call(&Client::get_inode, *probed_inode)
                                   : client.call(&Client::lookup, parent, name);
   SEAMFS_RETURN_IF_ERROR(inode);
+  // The mount can wait for the end of a lowering only if its own lookup causes it.
+  const auto kernel_inode = request.mount.inodes.get_inode(inode->id());
+  if (!probed_inode && kernel_inode->has_pages)
+    std::ignore = request.mount.sizes.lower_size(*kernel_inode);
   return reply_entry(request, FileAttributes{*inode, inode->symlink_target().size()});
 }
 

@@ -14,11 +14,29 @@ Result<FileAttributes> SizePublisher::query_attributes(KernelInode& inode) {
   auto attributes = inode.attribute_query.run_query([&] {
     inode.size.start_query();
     auto result = client_.call(&Client::get_attributes, inode.id);
-    if (result) inode.size.finish_query(result->size);
+    if (!result) return result;
+    if (result->size < std::min(inode.size.get_known_size(), inode.lowered_size.load())) {
+      inode.lowered_size = result->size;
+    }
+    prepare_growth(inode, result->size);
+    inode.size.finish_query(result->size);
     return result;
   });
   if (attributes) attributes->size = inode.size.get_known_size();
   return attributes;
+}
+
+void SizePublisher::record_growth(KernelInode& inode, uint64_t end) {
+  prepare_growth(inode, end);
+  inode.size.record_growth(end);
+}
+
+// A lookup that has lowered the size zeroes the rest of the last page, and then drops the page.
+// Until then a larger size would expose those zeros.
+void SizePublisher::prepare_growth(KernelInode& inode, uint64_t size) {
+  if (inode.has_pages && size > inode.size.get_known_size()) {
+    probe_.wait_for_lookups(inode.id, kProbeTimeout);
+  }
 }
 
 Status SizePublisher::publish_size(KernelInode& inode) {
@@ -30,6 +48,8 @@ void SizePublisher::raise_size(KernelInode& inode) {
   const std::lock_guard lock(inode.raise_mutex);
   const KernelSize::Snapshot snapshot = inode.size.take_snapshot();
   if (!snapshot.may_be_smaller || snapshot.known_size == 0) return;
+  // Read-ahead that raced with a lowering has filled pages with zeros, without a READ or a lease.
+  notifier_.invalidate_pages(inode.id, {inode.lowered_size.exchange(kMaxFileBytes), kMaxFileBytes});
   notifier_.raise_size(inode.id, snapshot.known_size);
   inode.size.record_raise(snapshot);
 }

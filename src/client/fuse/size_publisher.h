@@ -17,6 +17,8 @@ class SizePublisher {
 
   // Asks the servers, and updates the known size.
   Result<FileAttributes> query_attributes(KernelInode& inode);
+  // This node has written up to `end`.
+  void record_growth(KernelInode& inode, uint64_t end);
   // Gives the kernel the known size, by the next two calls.
   Status publish_size(KernelInode& inode);
   // May wait for a READ request.
@@ -27,6 +29,7 @@ class SizePublisher {
   Result<FileAttributes> refresh_size(KernelInode& inode, RequestOrigin origin = {});
 
  private:
+  void prepare_growth(KernelInode& inode, uint64_t size);
   Status publish_permissions(KernelInode& inode);
   // No notification lowers a size, so this repeats a LOOKUP until the kernel has applied a reply.
   Status repeat_lookup(InodeId inode, absl::FunctionRef<bool(const struct statx&)> is_applied);

@@ -9,7 +9,7 @@ namespace seamfs {
 namespace {
 
 void record_written_range(MountState& mount, KernelInode& inode, ByteRange range) {
-  inode.size.record_growth(range.end);
+  mount.sizes.record_growth(inode, range.end);
   mount.pages.drop_written_pages(inode, range);
 }
 
