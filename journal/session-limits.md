@@ -63,3 +63,10 @@ write of a survey took 0.28, 0.20 and 0.49 s in three runs.
   reachable server. Now the target that answered last always gets one.
 - **Servers do not return together.** A connection attempt that began before the partition healed can take
   4 s to be replaced, so the leader waits 10 s, not its usual 5 s, before it judges silence again.
+- **A new leader counted its own wait.** It waits for the servers before it serves, and its first check took
+  that time for the clients' silence (simulator, one of 6,000 seeds).
+
+## Cost
+
+The scale simulator with 60 servers, 240 clients and 25,600 records a second shows no renewal while idle, and
+0.03 to 0.23 renewal requests per record under load. The manager handles 840 frames a second in both cases.

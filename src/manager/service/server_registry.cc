@@ -96,6 +96,11 @@ Status ServerRegistry::remove_server(ServerId id) {
 
 void ServerRegistry::check_timeouts() {
   const TimePoint now = state_.get_active_time();
+  if (timeouts_resume_time_ == TimePoint()) {
+    // The first check of a term is late if the leader had to wait for the servers' revisions.
+    const bool was_waiting = now.time_since_epoch() > kUnresponsiveTimeout;
+    timeouts_resume_time_ = was_waiting ? now + kReconnectTimeout : now;
+  }
   if (!hears_most_servers()) timeouts_resume_time_ = now + kReconnectTimeout;
   if (now < timeouts_resume_time_) return;
   for (auto& [id, server] : servers_) {

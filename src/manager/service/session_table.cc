@@ -17,6 +17,7 @@ constexpr uint64_t kSessionHistoryLength = 1'000'000;
 constexpr Duration kMinSavedSilence = 2s;
 // A new leader gives a client at least this long to find it.
 constexpr Duration kMinReconnectTimeout = 2s;
+constexpr Duration kMaxCheckInterval = 1s;
 constexpr size_t kMaxOpenFileCount = 1'000'000;
 // A session with more open files counts as having all files open in a grace period.
 constexpr size_t kMaxListedFilesPerSession = 16'384;
@@ -261,9 +262,12 @@ bool SessionTable::is_fenced(const Session& session) const {
 }
 
 void SessionTable::check_timeouts() {
+  // The first check of a term follows the wait for the servers' revisions, which may be long.
+  const TimePoint now = state_.get_active_time();
+  const bool was_waiting = now - std::exchange(last_check_time_, now) > kMaxCheckInterval;
   // Keepalives could not have been relayed (L11).
-  if (!servers_.hears_most_servers()) {
-    for (auto& [id, session] : sessions_) session.contact_time = state_.get_active_time();
+  if (was_waiting || !servers_.hears_most_servers()) {
+    for (auto& [id, session] : sessions_) session.contact_time = now;
   }
   for (auto next = sessions_.begin(); next != sessions_.end() && !state_.is_batch_full();) {
     auto& [id, session] = *next++;  // close_session() erases it.

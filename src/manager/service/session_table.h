@@ -66,6 +66,7 @@ class SessionTable {
   const ServerRegistry& servers_;
   std::map<SessionId, Session> sessions_;
   std::map<uint64_t, SessionId> session_by_nonce_;
+  TimePoint last_check_time_;
 };
 
 }  // namespace seamfs
