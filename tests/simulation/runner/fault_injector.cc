@@ -298,16 +298,23 @@ void FaultInjector::check_open_files_progress() {
   using enum Operation::Kind;
   if (has_data_path_faults_ || !status_) return;
   const auto& operations = workload_.get_history().operations;
+  const auto may_be_frozen = [&](const Operation& call) {
+    return std::ranges::any_of(operations, [&](const Operation& other) {
+      return (other.kind == kTruncate || other.kind == kExtend) && other.inode == call.inode &&
+             other.finish > call.start;
+    });
+  };
   for (const Operation& call : operations) {
     const bool is_data_call = call.kind == kWrite || call.kind == kSync || call.kind == kRead ||
                               call.kind == kGetSize || call.kind == kUnlock || call.kind == kClose;
     if (!is_data_call || call.finish != kNever || cluster_.get_time() - call.start_time < 3s)
       continue;
-    const bool may_be_frozen = std::ranges::any_of(operations, [&](const Operation& other) {
-      return (other.kind == kTruncate || other.kind == kExtend) && other.inode == call.inode &&
-             other.finish > call.start;
-    });
-    if (may_be_frozen) continue;
+    // A blocked write keeps its share of the cache (C6), for which other writes may wait.
+    const auto holds_needed_memory = [&](const Operation& other) {
+      return call.kind == kWrite && (other.kind == kWrite || other.kind == kAppend) &&
+             other.client == call.client && other.finish == kNever && may_be_frozen(other);
+    };
+    if (may_be_frozen(call) || std::ranges::any_of(operations, holds_needed_memory)) continue;
     status_ = make_violation("a call on an open file waits for a manager\n  {}", call.describe());
     return;
   }
