@@ -42,15 +42,14 @@ def run_seed(options):
     directory.mkdir()
     cluster = NamespaceCluster(options.output_directory / "bin", directory, seed, options.rate)
     driver = FaultDriver(cluster, seed)
-    full_disk_count = 0
     try:
         cluster.start_cluster()
         try:
             driver.inject_faults(-(-options.faults // len(options.seeds)))
         except FullDiskError as error:
-            full_disk_count = 1
-            print(f"seed {seed} ends after {len(driver.records)} faults: {error}. Lower --rate.")
+            cluster.problems.append(f"only {len(driver.records)} faults: {error}. Lower --rate.")
         cluster.stop_clients()
+        cluster.remove_disk_limits()
         cluster.wait_until_healthy()
         cluster.run_final_read()
         cluster.scrub_disks()
@@ -72,8 +71,7 @@ def run_seed(options):
         "coverage": {
             "faults under load": count_faults_under_load(driver.records, calls),
             "repaired chunks": server_logs.count("repaired inode="),
-            "exits after corruption": cluster.excused_exit_count,
-            "seeds ended by a full disk": full_disk_count,
+            "rebuilt indexes": server_logs.count("rebuilt index"),
         },
     }
     (directory / "result.json").write_text(json.dumps(result, indent=2))

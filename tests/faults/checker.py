@@ -97,32 +97,36 @@ def check_locks(calls, tolerance):
                 yield "lock", f"{lock}\n  conflicts until {held_until:.4f} with: {holder}"
 
 
-def check_final_read(calls):
-    """The final read covers every file."""
-    successful_calls = [call for call in calls if call.is_successful]
-    for path, file_calls in group_calls(successful_calls, "path").items():
-        covered_size, is_at_end = 0, False
-        for call in file_calls:
-            if call.process.is_final and call.name == "pread" and call.offset <= covered_size:
-                covered_size = max(covered_size, call.offset + call.result)
-                is_at_end |= call.result < call.length
-        if not is_at_end:
-            yield "P1", f"the final read did not find or did not finish {path}"
+def has_complete_final_read(calls):
+    covered_size, is_at_end = 0, False
+    for call in calls:
+        is_final_read = call.process.is_final and call.name == "pread" and call.is_successful
+        if is_final_read and call.offset <= covered_size:
+            covered_size = max(covered_size, call.offset + call.result)
+            is_at_end |= call.result < call.length
+    return is_at_end
+
+
+def check_file(path, calls, tolerance):
+    yield from check_locks(calls, tolerance)
+    if any(call.is_successful for call in calls) and not has_complete_final_read(calls):
+        yield "P1", f"the final read did not find or did not finish {path}"
+        if any(call.is_append for call in calls):
+            return  # The offsets of the appends are unknown, so every read would be reported.
+    yield from locate_appends(calls, tolerance)
+    yield from ContentCheck(calls, tolerance).find_violations()
+    yield from check_sizes(calls, tolerance)
 
 
 def find_violations(processes, calls, faults=(), tolerance=0.0):
     """Returns (promise, description) pairs. `tolerance` bounds the clock offset, in seconds."""
     bound_effects(calls, faults)
     violations = list(check_errors(calls, faults, tolerance))
-    for file_calls in group_calls(calls, "path").values():
-        violations += locate_appends(file_calls, tolerance)
-        violations += check_locks(file_calls, tolerance)
-        violations += ContentCheck(file_calls, tolerance).find_violations()
-        violations += check_sizes(file_calls, tolerance)
+    for path, file_calls in group_calls(calls, "path").items():
+        violations += check_file(path, file_calls, tolerance)
     for handle_calls in group_calls(calls, "handle").values():
         violations += check_handle(handle_calls)
     violations += check_progress(processes, calls, faults)
-    violations += check_final_read(calls)
     return violations
 
 

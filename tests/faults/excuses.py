@@ -15,7 +15,7 @@ MAX_SHORT_TIMEOUT_MS = 1000
 # (1.5 s) and the revision check (2 s).
 CONNECT_ERROR_SECONDS = {"ECONNREFUSED": (1, 1), "ETIMEDOUT": (10, 6.5)}
 CONNECT_LATENCY_SECONDS = 1  # A connect that starts earlier before an outage must succeed.
-READ_CALLS = ("pread", "pread_wait")
+READ_CALLS = ("pread", "pread_wait", "fstat")
 
 
 def get_effect_interval(fault):
@@ -136,13 +136,12 @@ def is_error_excused(call, handle_calls, faults, tolerance):
     """A fault took effect between the last call that proves the handle intact and this one."""
     if call.error == "ENOSPC" and call.name in READ_CALLS:
         return False
-    # A handle that has lost bytes or its session rejects these calls (P7).
+    # A handle that has lost bytes rejects these calls (P7), and without its session reads too.
+    proof_names = ["open", "pwrite", "fsync"] + (["pread"] if call.error == "EIO" else [])
     proof_times = [
         each.start_time
         for each in handle_calls
-        if each.is_successful
-        and each.name in ("open", "pwrite", "fsync")
-        and each.end_time <= call.start_time
+        if each.is_successful and each.name in proof_names and each.end_time <= call.start_time
     ]
     proof_time = max(proof_times, default=call.start_time)
     intervals = map(get_effect_interval, list_faults(faults, call.process.client, [call.error]))

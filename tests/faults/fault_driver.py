@@ -236,7 +236,6 @@ class Fault:
         is_restarted = self.record["is_restarted"] = self.random.random() < 0.6
         if is_restarted:
             self.cluster.kill_nodes([self.host])
-        self.cluster.permitted_exit_counts[self.host] += 1
         directory = self.cluster.get_data_directory(self.host)
         paths = sorted(path for pattern in patterns for path in directory.glob(pattern))
         for path in self.random.sample(paths, min(4, len(paths))):

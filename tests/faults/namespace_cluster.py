@@ -3,7 +3,6 @@
 The caller must be root in private network, mount and PID namespaces: see campaign.py.
 """
 
-import collections
 import contextlib
 import errno
 import functools
@@ -104,8 +103,6 @@ class NamespaceCluster:
         self.state_directory = output_directory / "state"
         self.client_file = self.state_directory / "client.toml"
         self.problems = []
-        self.permitted_exit_counts = collections.Counter()  # One per corruption of a server's disk.
-        self.excused_exit_count = 0
         self._seamfs = binary_directory / "seamfs"
         self._library = binary_directory / "libseamfs.so"
         self._seed, self._rate = seed, rate
@@ -149,7 +146,6 @@ class NamespaceCluster:
 
     def empty_disk(self, host):
         shutil.rmtree(self.get_data_directory(host))
-        self.permitted_exit_counts[host] = 0
 
     def check_disk_space(self, hosts):
         """Raises FullDiskError unless each disk has space for a copy of its data."""
@@ -157,6 +153,11 @@ class NamespaceCluster:
             usage = shutil.disk_usage(self.get_data_directory(host).parent)
             if usage.free < usage.used + (64 << 20):
                 raise FullDiskError(f"{host} uses {usage.used >> 20} of {usage.total >> 20} MiB")
+
+    def remove_disk_limits(self):
+        """The warning about a nearly full disk would keep `seamfs status` from exiting with 0."""
+        for host in SERVERS:
+            run_command("mount", "-o", "remount,size=1t", self.get_data_directory(host).parent)
 
     def _spawn_process(self, name, host, *arguments):
         with open(self.output_directory / f"{name}.log", "a") as log_file:
@@ -179,12 +180,8 @@ class NamespaceCluster:
                         self._restart_exited_node(host, self._processes[host].returncode)
 
     def _restart_exited_node(self, host, exit_status):
-        if self.permitted_exit_counts[host] > 0 and exit_status > 0:
-            self.permitted_exit_counts[host] -= 1
-            self.excused_exit_count += 1
-        else:
-            self.problems.append(f"{host} exited with status {exit_status} at {time.time():.3f}")
-            time.sleep(1)
+        self.problems.append(f"{host} exited with status {exit_status} at {time.time():.3f}")
+        time.sleep(1)
         self.start_node(host)
 
     def _start_mount(self, host):
@@ -200,6 +197,8 @@ class NamespaceCluster:
             start_time = time.time()
             process = self._spawn_process(f"{host}-mount", host, *arguments)
             wait_until(lambda: is_mounted() or process.poll() is not None, f"{host} mounts")
+            if process.returncode not in (None, 1):
+                self.problems.append(f"the mount of {host} exited with status {process.returncode}")
             if not is_mounted():  # The command prints no errno, so its duration selects one.
                 is_timeout = time.time() - start_time >= CONNECT_ERROR_SECONDS["ETIMEDOUT"][0]
                 code = errno.ETIMEDOUT if is_timeout else errno.ECONNREFUSED

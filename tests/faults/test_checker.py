@@ -423,9 +423,23 @@ def test_expiry_excuses_no_early_error_and_none_after_a_success(
     assert bool(history.list_violated_promises(data, [PARTITION])) == is_rejected
 
 
-def test_full_disk_excuses_no_failed_read(history):
+def test_expiry_excuses_no_error_after_a_successful_read(history):
     data = history.add_write(0)
-    history.add_call(0, "pread", 0, 10, error="ENOSPC")
+    history.time = 500
+    history.add_read(0, data)
+    history.add_call(0, "pread", 0, 10, error="EIO")
+    assert history.list_violated_promises(data, [PARTITION]) == {"error"}
+
+
+def test_missing_final_read_of_appends_causes_no_further_reports(history):
+    history.add_read(1, history.add_append(0))
+    assert history.list_violated_promises(None) == {"P1"}
+
+
+@pytest.mark.parametrize("name", ["pread", "fstat"])
+def test_full_disk_excuses_no_failed_read(history, name):
+    data = history.add_write(0)
+    history.add_call(0, name, 0, 10, error="ENOSPC")
     fault = {**SESSION_EXPIRY, "errors": ["ENOSPC"]}
     assert history.list_violated_promises(data, [fault]) == {"error"}
 
