@@ -19,10 +19,14 @@ void DeclaredFiles::declare_file(InodeId inode, Callback<Session*> callback) {
   if (file->second.is_confirmed) {
     resume_waiters(inode);
   } else if (is_new && is_set_sent_) {
-    wire::DeclareFiles declaration;
-    declaration.add_opened_inodes(inode);
-    send_request(std::move(declaration));
+    send_open(inode);
   }
+}
+
+void DeclaredFiles::send_open(InodeId inode) {
+  wire::DeclareFiles declaration;
+  declaration.add_opened_inodes(inode);
+  send_request(std::move(declaration));
 }
 
 void DeclaredFiles::withdraw_unused_files() {
@@ -48,11 +52,16 @@ void DeclaredFiles::handle_grant(Session& session) {
   wire::DeclareFiles page;
   page.set_is_first_page(true);
   for (const auto& [inode, file] : files_) {
+    if (!file.is_confirmed) continue;
     if (page.opened_inodes_size() == kMaxInodesPerRequest) send_request(std::exchange(page, {}));
     page.add_opened_inodes(inode);
   }
   page.set_is_last_page(true);
   send_request(std::move(page));
+  // The manager refuses a deleted file only if the request has no other.
+  for (const auto& [inode, file] : files_) {
+    if (!file.is_confirmed) send_open(inode);
+  }
 }
 
 void DeclaredFiles::handle_reconnect() {

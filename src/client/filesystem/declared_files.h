@@ -38,6 +38,7 @@ class DeclaredFiles {
     std::vector<Callback<Session*>> waiters;
   };
 
+  void send_open(InodeId inode);
   void send_request(wire::DeclareFiles declaration);
   void resume_waiters(InodeId inode);
   void fail_file(InodeId inode, const Error& error);

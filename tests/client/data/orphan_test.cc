@@ -4,7 +4,17 @@ namespace seamfs::simulation {
 namespace {
 
 using namespace std::chrono_literals;
-using OrphanTest = ClientClusterTest;
+
+class OrphanTest : public ClientClusterTest {
+ protected:
+  void unlink_and_close_on_clients_0_and_2() {
+    const auto unlink = start_client_call<void>(cluster, 0, [](Client& client, auto done) {
+      client.remove(kRootInode, "survey", false, std::move(done));
+    });
+    ASSERT_TRUE(unlink.wait_for_result());
+    for (const size_t index : {0, 2}) ASSERT_TRUE(files[index].close());
+  }
+};
 
 TEST_F(OrphanTest, ReplacedFileLivesUntilTheLastNodeClosesIt) {
   const InodeId inode = files[0].get_inode().id();
@@ -32,6 +42,24 @@ TEST_F(OrphanTest, ReplacedFileLivesUntilTheLastNodeClosesIt) {
         client.get_inode(inode, std::move(done));
       });
   EXPECT_EQ(get_error_code(query.wait_for_result()), ESTALE);
+}
+
+TEST_F(OrphanTest, OpenFailsIfTheFileIsDeletedBeforeTheClientReconnects) {
+  ASSERT_TRUE(files[1].close());
+  cluster.run_for(3s);
+  Fabric& fabric = cluster.get_fabric();
+  const auto hold = fabric.hold_messages([](const MessageView& message) {
+    return message.source == "client-1" && message.header.manager_request().has_declare_files();
+  });
+  const auto open = start_client_call<HandleId>(cluster, 1, [this](Client& client, auto done) {
+    client.open(files[1].get_inode().id(), std::move(done));
+  });
+  cluster.run_for(100ms);
+  unlink_and_close_on_clients_0_and_2();
+  cluster.run_for(5s);
+  fabric.reset_connections("client-1");
+  fabric.release_messages(hold);
+  EXPECT_EQ(get_error_code(open.wait_for_result()), ESTALE);
 }
 
 }  // namespace
