@@ -79,11 +79,19 @@ class ClusterModel {
       if (saved_change_ != previous_change && std::ranges::all_of(hosts_, &Host::is_current))
         return;
     }
-    EXPECT_TRUE(needs_operator_) << "the cluster did not recover";
+    EXPECT_TRUE(is_beyond_fault_model_ && has_abandoned_skip()) << "the cluster did not recover";
   }
 
  private:
   uint64_t draw(uint64_t count) { return random_() % count; }
+
+  // Old disks have committed an abandoned skip, so the highest revision is not the newest one.
+  [[nodiscard]] bool has_abandoned_skip() const {
+    return std::ranges::any_of(hosts_, [this](const Host& host) {
+      const Log& log = host.disk.log;
+      return !log.contains(saved_change_) && log.summary.committed_revision > saved_change_;
+    });
+  }
 
   void inject_fault(Host& host) {
     switch (draw(10)) {
@@ -202,7 +210,6 @@ class ClusterModel {
     log.summary.committed_revision = log.summary.last_revision;
     if (!log.contains(saved_change_)) {  // M3 refuses to serve.
       EXPECT_TRUE(is_beyond_fault_model_) << "the leader lacks a saved change";
-      needs_operator_ |= log.summary.last_revision > saved_change_;
       return;
     }
     Revision& revision = log.summary.last_revision;
@@ -288,8 +295,6 @@ class ClusterModel {
   const bool is_beyond_fault_model_;
   std::array<Host, 3> hosts_;
   Host* leader_ = nullptr;
-  // Old disks have committed an abandoned skip, so the highest revision is not the newest one.
-  bool needs_operator_ = false;
   bool has_skipped_ = false;
   Revision saved_change_ = 0;  // The last one that a manager acknowledged.
   TimePoint now_;

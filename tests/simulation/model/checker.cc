@@ -14,13 +14,13 @@ bool is_conflicting(const Operation& lock, const Operation& other) {
 
 // Returns the tick until which a granted lock is certainly held.
 Tick get_certain_end(const History& history, const Operation& lock) {
-  return std::min({lock.unlock != nullptr ? lock.unlock->start : kNever,
-                   history.get_session_loss(lock), history.get_deletion(lock)});
+  return std::min(lock.unlock != nullptr ? lock.unlock->start : kNever,
+                  history.get_session_loss(lock));
 }
 
 // True if a server may regard the requested `lock` as held when `call` starts.
 bool may_be_held(const History& history, const Operation& lock, const Operation& call) {
-  if (!lock.has_succeeded() && lock.status.error().code == EAGAIN) return call.start < lock.finish;
+  if (lock.has_failed_with(EAGAIN) || lock.has_failed_with(EINTR)) return call.start < lock.finish;
   if (lock.unlock != nullptr && lock.unlock->has_succeeded())
     return call.start < lock.unlock->finish;
   const auto end = history.session_end_times.find(lock.session);
@@ -46,26 +46,45 @@ Status check_lock(const History& history, const FileHistory& file, const Operati
                             other->describe());
     }
   }
-  if (!lock.has_succeeded() && lock.status.error().code == EAGAIN && !has_possible_conflict) {
+  if (lock.has_failed_with(EAGAIN) && !has_possible_conflict) {
     return make_violation("lock refused without a conflict\n  {}", lock.describe());
   }
   return {};
 }
 
+// True if an unlink may have removed the name of `open` between its start and `tick`.
+bool may_be_unlinked(const History& history, const Operation& open, Tick tick) {
+  return std::ranges::any_of(history.unlinks, [&](const Operation* unlink) {
+    return unlink->file_name == open.file_name && !unlink->has_failed_with(ENOENT) &&
+           open.start < history.get_effect_deadline(*unlink) && unlink->start < tick;
+  });
+}
+
+// Each open creates its name.
+bool may_name_be_missing(const History& history, const Operation& unlink) {
+  return std::ranges::none_of(history.operations, [&](const Operation& open) {
+    return open.kind == kOpen && open.has_succeeded() && open.file_name == unlink.file_name &&
+           open.finish < unlink.start && !may_be_unlinked(history, open, unlink.finish);
+  });
+}
+
 bool is_error_permitted(const History& history, const Operation& operation) {
-  const bool is_read = operation.kind == kRead || operation.kind == kReadWhenSaved;
+  const bool is_read = operation.kind == kRead || operation.kind == kReadWhenSaved ||
+                       operation.kind == kGetSize || operation.kind == kListExtents;
   switch (operation.status.error().code) {
     case ESTALE:
-      return history.get_deletion(operation) < operation.finish;
+      return operation.kind == kOpen && may_be_unlinked(history, operation, operation.finish);
     case ENOSPC:
       return !is_read && history.get_space_refusal(operation) < operation.finish;
     case ENOENT:
-      return operation.kind == kUnlink;
-    case ETIMEDOUT:
-      return operation.kind == kReadWhenSaved;
+      return operation.kind == kUnlink && may_name_be_missing(history, operation);
+    case ETIMEDOUT:  // The client's clock may be 1% fast.
+      return operation.kind == kReadWhenSaved &&
+             operation.finish_time - operation.start_time >= operation.timeout * 99 / 100;
     case EAGAIN:
+      return operation.kind == kLock && !operation.is_blocking;
     case EINTR:
-      return operation.kind == kLock;
+      return operation.is_cancelled;
     case EIO:
     case ENOTCONN:      // The client disconnected.
     case ECONNABORTED:  // The client crashed.
@@ -77,13 +96,12 @@ bool is_error_permitted(const History& history, const Operation& operation) {
 
 // Checks two successful opens of one name, of which `first` started first.
 Status check_open_pair(const History& history, const Operation& first, const Operation& second) {
-  bool is_possibly_unlinked = false;
+  const bool is_possibly_unlinked =
+      may_be_unlinked(history, first, std::max(first.finish, second.finish));
   bool is_certainly_unlinked = false;
   for (const Operation* unlink : history.unlinks) {
     if (unlink->file_name != first.file_name) continue;
     const Tick finish = unlink->has_succeeded() ? unlink->finish : kNever;
-    is_possibly_unlinked |= first.start < history.get_effect_deadline(*unlink) &&
-                            unlink->start < std::max(first.finish, second.finish);
     is_certainly_unlinked |= first.finish < unlink->start && finish < second.start;
   }
   if (first.inode == second.inode ? !is_certainly_unlinked : is_possibly_unlinked) return {};

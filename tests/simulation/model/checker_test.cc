@@ -293,5 +293,81 @@ TEST_F(CheckerTest, ContactLossExcusesOnlyATimelyExpiryOfItsClient) {
   }
 }
 
+TEST_F(CheckerTest, BriefContactLossExcusesNoExpiry) {
+  history.min_silence = 2s;
+  history.record_contact_loss("client-0", {0s, 100ms});
+  EXPECT_FALSE(history.may_expire("client-0", 3s));
+}
+
+TEST_F(CheckerTest, ExpiryMayBeOneRenewalEarlierOnlyAfterAnotherFault) {
+  history.min_silence = 9s;
+  history.record_contact_loss("client-0", {100s, 110s});
+  history.faults = {{100s, 110s}};
+  EXPECT_FALSE(history.may_expire("client-0", 108500ms));
+  history.faults = {{99s, 110s}, {100s, 110s}};
+  EXPECT_TRUE(history.may_expire("client-0", 108500ms));
+}
+
+TEST_F(CheckerTest, FailedAppendExcusesOnlyItsLengthAtTheEndOfTheFile) {
+  save_range(kWriter, 1);
+  history.record_session_loss(kOtherWriter);
+  run_operation(kOtherWriter, {.kind = kAppend, .range = kRecord, .tag = 2},
+                make_error(EIO, "expired"));
+  Operation& query = run_operation(kReader, {.kind = kGetSize, .size = 201});
+  EXPECT_THAT(get_violation(), HasSubstr("explains size=201"));
+  query.size = 200;
+  EXPECT_EQ(get_violation(), "");
+  read_record(2);
+  EXPECT_THAT(get_violation(), HasSubstr("no client wrote"));
+}
+
+TEST_F(CheckerTest, MissingNameNeedsAnotherUnlink) {
+  const Operation unlink{.kind = kUnlink, .file_name = "file"};
+  Operation& first = run_operation(kWriter, unlink);
+  run_operation(kOtherWriter, unlink, make_error(ENOENT, "missing"));
+  EXPECT_EQ(get_violation(), "");
+  first.status = make_error(ENOENT, "missing");
+  EXPECT_THAT(get_violation(), HasSubstr("without a cause"));
+}
+
+TEST_F(CheckerTest, UnlinkExcusesNoErrorAfterASuccessfulOpen) {
+  Operation& unlink = start_operation(kWriter, {.kind = kUnlink, .file_name = "file"});
+  opens[kReader] = &run_operation(kReader, {.kind = kOpen, .file_name = "file"});
+  history.finish_operation(unlink, {}, time);
+  run_operation(kReader, {.kind = kGetSize}, make_error(ESTALE, "deleted"));
+  EXPECT_THAT(get_violation(), HasSubstr("without a cause"));
+}
+
+TEST_F(CheckerTest, RejectsAnEarlyTimeout) {
+  run_operation(kReader, {.kind = kReadWhenSaved, .range = kRecord, .timeout = 50ms},
+                make_error(ETIMEDOUT, "timeout"));
+  EXPECT_THAT(get_violation(), HasSubstr("without a cause"));
+}
+
+TEST_F(CheckerTest, BlockingLockFailsOnlyIfCancelled) {
+  run_operation(kWriter, {.kind = kLock, .range = kRecord, .is_exclusive = true});
+  Operation& lock = run_operation(kReader, {.kind = kLock, .range = kRecord, .is_blocking = true});
+  for (const int code : {EAGAIN, EINTR}) {
+    lock.status = make_error(code, "failed");
+    EXPECT_THAT(get_violation(), HasSubstr("without a cause"));
+  }
+  lock.is_cancelled = true;
+  EXPECT_EQ(get_violation(), "");
+}
+
+TEST_F(CheckerTest, CancelledLockExcusesNoLaterRefusal) {
+  run_operation(kWriter,
+                {.kind = kLock, .range = kRecord, .is_exclusive = true, .is_cancelled = true},
+                make_error(EINTR, "cancelled"));
+  run_operation(kReader, {.kind = kLock, .range = kRecord}, make_error(EAGAIN, "conflict"));
+  EXPECT_THAT(get_violation(), HasSubstr("without a conflict"));
+}
+
+TEST_F(CheckerTest, SpaceRefusalExcusesNoFailedSizeQuery) {
+  history.record_space_refusal("", 2, time);
+  run_operation(kWriter, {.kind = kGetSize}, make_error(ENOSPC, "full"));
+  EXPECT_THAT(get_violation(), HasSubstr("without a cause"));
+}
+
 }  // namespace
 }  // namespace seamfs::simulation

@@ -24,10 +24,7 @@ Tick find_saved_tick(const FileHistory& file, const Operation& write, Tick loss)
 
 Update make_write_update(const History& history, const FileHistory& file, const Operation& write) {
   Update update{&write, write.range, write.tag, write.start, write.finish, kNever, 0};
-  if (!write.has_succeeded()) {
-    if (write.kind == kAppend) update.range = kWholeFile;
-    return update;
-  }
+  if (!write.has_succeeded()) return update;
   const Tick loss = history.get_loss(write);
   update.saved = write.kind == kAppend ? write.finish : find_saved_tick(file, write, loss);
   update.loss = update.saved == kNever ? loss : kNever;
@@ -41,6 +38,30 @@ Update make_truncate_update(const History& history, const Operation& truncate) {
   const Tick loss = truncate.has_succeeded() ? kNever : 0;
   return {&truncate, range, kHoleTag, truncate.start, history.get_effect_deadline(truncate),
           saved,     loss};
+}
+
+bool is_failed_append(const Update& update) {
+  return update.operation != nullptr && update.operation->kind == kAppend &&
+         !update.operation->has_succeeded();
+}
+
+// A failed append returns no offset. It lies between the least and the greatest possible file size.
+ByteRange bound_failed_append(const FileHistory& file, const Update& append) {
+  ByteRange sizes;
+  uint64_t failed_append_bytes = 0;
+  for (const Update& update : file.updates) {
+    if (update.start > append.finish) break;
+    if (is_failed_append(update)) {
+      failed_append_bytes += update.operation->range.size();
+      continue;
+    }
+    sizes.end = std::max(sizes.end, update.get_size());
+    if (update.operation != nullptr && update.saved < append.start) {
+      const uint64_t truncate_size = file.get_least_truncate_size(update.start, append.finish);
+      sizes.begin = std::max(sizes.begin, std::min(update.get_size(), truncate_size));
+    }
+  }
+  return {sizes.begin, sizes.end + failed_append_bytes};
 }
 
 }  // namespace
@@ -86,6 +107,9 @@ std::map<InodeId, FileHistory> split_history(const History& history) {
     std::ranges::copy_if(
         file.updates, std::back_inserter(file.truncates),
         [](const Update& update) { return update.is_hole() && !update.range.empty(); });
+    for (Update& update : file.updates) {
+      if (is_failed_append(update)) update.range = bound_failed_append(file, update);
+    }
   }
   return files;
 }

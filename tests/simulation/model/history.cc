@@ -8,7 +8,7 @@ namespace seamfs::simulation {
 namespace {
 
 constexpr Duration kReconnectTime = std::chrono::seconds(2);
-// The manager learns this much later than a server that a client is alive.
+// A client that has lost the managers sends keepalives only after one unanswered renewal.
 constexpr Duration kRelayDelay = std::chrono::seconds(1);
 constexpr std::array kKindNames = {
     "open",     "close",        "write",    "append", "sync",   "read", "read_when_saved",
@@ -57,7 +57,8 @@ void History::finish_operation(Operation& operation, Status status, Duration tim
 }
 
 void History::record_contact_loss(const std::string& client, TimeInterval interval) {
-  interval.end += kReconnectTime;
+  // The delay between connection attempts grows with the duration of the fault.
+  interval.end += std::min(kReconnectTime, 2 * (interval.end - interval.begin));
   std::vector<TimeInterval>& losses = contact_losses[client];
   if (losses.empty() || losses.back().end < interval.begin) return losses.push_back(interval);
   losses.back().end = std::max(losses.back().end, interval.end);
@@ -101,7 +102,11 @@ bool History::may_expire(const std::string& client, Duration time) const {
   const auto losses = contact_losses.find(client);
   return losses != contact_losses.end() &&
          std::ranges::any_of(losses->second, [&](const TimeInterval& loss) {
-           return loss.begin + min_silence - kRelayDelay <= time &&
+           const bool may_lack_manager = std::ranges::any_of(faults, [&](const auto& fault) {
+             return fault.begin < loss.begin && loss.begin <= fault.end + kSettleTime;
+           });
+           return loss.begin + min_silence <=
+                      time + (may_lack_manager ? kRelayDelay : Duration()) &&
                   loss.begin + min_silence <= loss.end && time <= get_settle_time(loss.end);
          });
 }
@@ -120,21 +125,8 @@ Tick History::get_space_refusal(const Operation& operation) const {
   return kNever;
 }
 
-Tick History::get_deletion(const Operation& operation) const {
-  const Operation& open = operation.open != nullptr ? *operation.open : operation;
-  for (const Operation* unlink : unlinks) {
-    const bool has_ended = get_effect_deadline(*unlink) < open.start;
-    // An unlink that starts after the open has returned leaves the handle usable.
-    if (unlink->file_name == open.file_name && !has_ended && unlink->start < open.finish) {
-      return unlink->start;
-    }
-  }
-  return kNever;
-}
-
 Tick History::get_loss(const Operation& operation) const {
-  return std::min(
-      {get_session_loss(operation), get_space_refusal(operation), get_deletion(operation)});
+  return std::min(get_session_loss(operation), get_space_refusal(operation));
 }
 
 }  // namespace seamfs::simulation

@@ -52,8 +52,11 @@ struct Operation {
   Tag tag = kHoleTag;
   std::vector<TaggedRange> returned_runs;
   std::vector<std::pair<ByteRange, SessionId>> listed_extents;  // With their writers.
+  Duration timeout{};                                           // Of kReadWhenSaved.
   int lock_kind = 0;
   bool is_exclusive = false;
+  bool is_blocking = false;
+  bool is_cancelled = false;
   const Operation* unlock = nullptr;  // The call that ends this lock.
 
   size_t index = 0;
@@ -64,6 +67,9 @@ struct Operation {
   Status status = make_error(EINPROGRESS, "no result");
 
   [[nodiscard]] bool has_succeeded() const { return status.has_value(); }
+  [[nodiscard]] bool has_failed_with(int code) const {
+    return !status && status.error().code == code;
+  }
   [[nodiscard]] std::string describe() const;
 };
 
@@ -99,7 +105,6 @@ struct History {
   // These return the first such event that concerns the operation's handle, or kNever.
   [[nodiscard]] Tick get_session_loss(const Operation& operation) const;
   [[nodiscard]] Tick get_space_refusal(const Operation& operation) const;
-  [[nodiscard]] Tick get_deletion(const Operation& operation) const;
   // Returns the tick from which unsaved writes through the operation's handle may be lost.
   [[nodiscard]] Tick get_loss(const Operation& operation) const;
 

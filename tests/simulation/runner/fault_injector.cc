@@ -137,9 +137,7 @@ void FaultInjector::restart_exited_servers() {
 void FaultInjector::restart_server(size_t index) {
   if (!cluster_.get_server_node(index).is_crashed()) return;
   if (const std::optional<Error>& error = cluster_.get_server_error(index)) {
-    if (has_bit_rot_ && damaged_server_ == index && error->code == EBADMSG) {
-      cluster_.get_disk(index).restore_image({});
-    } else if (!may_have_disk_error(index) && status_) {
+    if (!may_have_disk_error(index) && status_) {
       status_ =
           make_violation("a server exited without a disk fault\n  {} at {}: {}",
                          get_server_name(index), format_time(cluster_.get_time()), error->message);
@@ -150,7 +148,9 @@ void FaultInjector::restart_server(size_t index) {
 
 void FaultInjector::give_up_damaged_copies() {
   ClusterOperator administrator(cluster_);
-  for (const wire::WaitingGroup& group : administrator.list_waiting_groups()) {
+  const std::vector<wire::WaitingGroup> groups = administrator.list_waiting_groups();
+  if (groups.empty()) return;
+  for (const wire::WaitingGroup& group : groups) {
     const auto is_damaged = [this](const wire::WaitingGroup::Disk& disk) {
       return damaged_server_ == get_server_id(disk.target());
     };
@@ -162,6 +162,7 @@ void FaultInjector::give_up_damaged_copies() {
   }
   SEAMFS_COVER("fault.operator_gave_up_copy");
   administrator.accept_loss();
+  workload_.get_history().faults.back().end = cluster_.get_time();  // The groups waited until now.
 }
 
 void FaultInjector::restart_manager(size_t index) {

@@ -133,7 +133,8 @@ void FaultInjector::inject_slow_network() {
   options.stall_probability = random_.choose_value({0.01, 0.1, 0.3});
   options.max_stall = random_.choose_value<Duration>({100ms, 500ms, 2s});
   const Duration duration = draw_duration();
-  record_contact_loss("", "", duration);
+  // Shorter stalls cannot delay a renewal by a session timeout.
+  if (options.max_stall >= 2s) record_contact_loss("", "", duration);
   schedule_recovery(duration, [this, &options] { options = cluster_.get_options().network; });
 }
 

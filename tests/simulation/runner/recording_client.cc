@@ -188,8 +188,8 @@ void RecordingClient::start_read(Operation& operation, const Handle& handle,
                                   record_read_result(result, codec, operation);
                                 });
   if (operation.kind == kRead) return client_.read(handle.id, operation.range, std::move(callback));
-  const auto timeout = cluster_.get_random().choose_value<Duration>({2ms, 50ms, 1500ms});
-  client_.read_when_saved(handle.id, operation.range, timeout, std::move(callback));
+  operation.timeout = cluster_.get_random().choose_value<Duration>({2ms, 50ms, 1500ms});
+  client_.read_when_saved(handle.id, operation.range, operation.timeout, std::move(callback));
 }
 
 void RecordingClient::start_listing(Operation& operation, const Handle& handle,
@@ -215,6 +215,7 @@ void RecordingClient::start_lock(Operation& operation, Handle& handle, bool is_b
   if (operation.kind == kLock) {
     lock.set_mode(operation.is_exclusive ? wire::FileLock::EXCLUSIVE : wire::FileLock::SHARED);
     request.set_is_blocking(is_blocking);
+    operation.is_blocking = is_blocking;
     handle.lock = &operation;
   } else {
     std::exchange(handle.lock, nullptr)->unlock = &operation;
@@ -226,7 +227,8 @@ void RecordingClient::start_lock(Operation& operation, Handle& handle, bool is_b
   Random& random = cluster_.get_random();
   if (request.is_blocking() && random.draw_boolean(0.2)) {
     runtime_.schedule(random.draw_duration(0ms, 10ms), [this, &operation, handle = handle.id, id] {
-      if (operation.finish == kNever) client_.cancel_lock(handle, id);
+      operation.is_cancelled = operation.finish == kNever;
+      if (operation.is_cancelled) client_.cancel_lock(handle, id);
     });
   }
 }

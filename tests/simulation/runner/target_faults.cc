@@ -39,9 +39,7 @@ void FaultInjector::restart_failed_targets(size_t index) {
   cluster_.stop_server(index);
   for (const wire::TargetReport& report : reports) {
     if (report.state() != wire::TargetReport::FAILED) continue;
-    if (has_bit_rot_ && damaged_server_ == index) {
-      cluster_.get_disk(make_target_id(index, report.disk_index())).restore_image({});
-    } else if (!may_have_disk_error(index) && status_) {
+    if (!may_have_disk_error(index) && status_) {
       status_ = make_violation("a target stopped without a disk fault\n  {} {}: {}",
                                get_server_name(index), report.directory(), report.failure());
     }
