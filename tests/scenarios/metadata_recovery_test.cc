@@ -319,6 +319,41 @@ TEST_F(MetadataRecoveryTest, GroupsWaitForTwoMissingDisks) {
   ASSERT_OK(verify_file("survey", 2));
 }
 
+TEST_F(MetadataRecoveryTest, FileOnlyOnMissingDisksIsFoundWhenTheyReturn) {
+  // Server 3 follows the map and stores none of the file.
+  cluster.start_server(3);
+  cluster.run_for(1s);
+  wire::ManagerRequest drain;
+  drain.mutable_set_draining()->set_server(3);
+  drain.mutable_set_draining()->set_is_draining(true);
+  cluster.send_admin_request(drain);
+  const std::string backup = get_backup();
+  const std::string found_name = save_file("survey");
+  cluster.run_for(20s);
+  lose_store();
+  for (size_t server = 0; server < 3; ++server) cluster.stop_server(server);
+  const auto report = run_recovery({backup, true});
+  ASSERT_OK(report);
+  ASSERT_EQ(report->found_file_count(), 0);
+
+  restart_servers();
+  ASSERT_OK(recover_and_reconnect());
+  ASSERT_OK(verify_found_file(found_name));
+}
+
+TEST_F(MetadataRecoveryTest, Format1IsMigrated) {
+  save_file("survey");
+  auto contents = cluster.get_metadata().get_contents();
+  auto head = parse_record<metadata::Head>(keys::kHead, contents.at(keys::kHead)).value();
+  head.set_format_version(1);
+  contents[keys::kHead] = head.SerializeAsString();
+  cluster.get_metadata().restore(contents);
+  cluster.run_for(5s);
+  ASSERT_OK(verify_file("survey"));
+  ASSERT_TRUE(head.ParseFromString(cluster.get_metadata().get_contents().at(keys::kHead)));
+  EXPECT_EQ(head.format_version(), 2);
+}
+
 TEST_F(MetadataRecoveryTest, InterruptedRewriteIsRepeated) {
   for (int index = 0; index < 3000; ++index) {
     start_create(kRootInode, std::to_string(index), S_IFDIR);

@@ -14,7 +14,8 @@ using namespace std::chrono_literals;
 constexpr size_t kMinHolderCount = 3;
 constexpr size_t kMaxHolderCount = 5;
 constexpr Duration kCheckInterval = 1s;
-constexpr Duration kChangeInterval = 250ms;
+constexpr Duration kScanInterval = 25ms;
+constexpr Duration kChangeInterval = 100ms;
 // A new scan starts when the changes exceed the last scan's size by this much.
 constexpr uint64_t kMaxExcessBytes = 4 * kMiB;
 constexpr Duration kInitialRetryDelay = 1s;
@@ -37,9 +38,8 @@ void BackupService::advance_backup() {
   if (is_current) current_time_ = state_.context.runtime.get_time();
   if (is_frame_pending_ || state_.map.groups.empty()) return;
   restart_if_needed();
-  if (!stream_ || (is_current && scan_size_ != 0) || state_.get_active_time() < next_frame_time_) {
-    return;
-  }
+  const bool needs_frame = !is_current || state_.is_changed() || scan_size_ == 0;
+  if (!stream_ || !needs_frame || state_.get_active_time() < next_frame_time_) return;
   is_frame_pending_ = true;
   stream_->read_frame([this](const BackupStream::Frame& frame) { send_frame(frame); });
 }
@@ -87,7 +87,8 @@ void BackupService::send_frame(const BackupStream::Frame& frame) {
   write.set_offset(frame.offset);
   write.set_frame(frame.bytes);
   write.set_is_consistent(frame.is_consistent);
-  if (frame.is_consistent) next_frame_time_ = state_.get_active_time() + kChangeInterval;
+  next_frame_time_ =
+      state_.get_active_time() + (frame.is_consistent ? kChangeInterval : kScanInterval);
   pending_reply_count_ = holders_.size();
   for (const auto& [id, disk] : holders_) {
     auto handle_reply =

@@ -11,7 +11,7 @@ class BackupService {
  public:
   BackupService(ControlState& state, DiskClient& disks);
 
-  // Called periodically.
+  // Called last in each step of the leader, so that a frame joins the batch with its changes.
   void advance_backup();
   // Responds with the frame at the request's offset.
   Status read_backup(const Request& request);

@@ -71,6 +71,7 @@ class ControlState {
   void change_map(wire::MapUpdate change);
   // For a change of `head` alone.
   void mark_changed() { batch_.is_changed = true; }
+  [[nodiscard]] bool is_changed() const { return batch_.is_changed; }
 
   // Returns nothing if the key is absent. Fails with kCacheMiss and schedules a read if it is not
   // cached. Not for the keys that a leader loads at the start.

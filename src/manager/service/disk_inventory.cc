@@ -1,6 +1,7 @@
 #include "manager/service/disk_inventory.h"
 
 #include "manager/service/map_records.h"
+#include "shared/placement/membership.h"
 #include "shared/protocol/conversions.h"
 
 namespace seamfs {
@@ -74,22 +75,24 @@ bool DiskInventory::is_map_current(const ClusterMap& map) const {
   });
 }
 
-bool DiskInventory::has_disk(const ClusterMap& map, const wire::Member& member) const {
+bool DiskInventory::has_disk(const wire::Member& member) const {
   const auto entry = disks.find(member.target());
-  const auto target = map.targets.find(member.target());
-  if (entry == disks.end() || target == map.targets.end()) return false;
-  const uint64_t disk_id = target->second.disk_id();
-  return disk_id == 0 || disk_id == entry->second.disk.target.disk_id();
+  return entry != disks.end() &&
+         matches_disk(member.disk_id(), entry->second.disk.target.disk_id());
 }
 
-std::vector<TargetId> DiskInventory::list_missing_disks(const ClusterMap& map) const {
-  std::set<TargetId> targets;
+std::map<TargetId, DiskId> DiskInventory::list_missing_disks(const ClusterMap& map) const {
+  std::map<TargetId, DiskId> missing_disks;
   for (const auto& [id, group] : map.groups) {
     for (const wire::Member& member : group.in_sync()) {
-      if (!has_disk(map, member)) targets.insert(member.target());
+      if (!has_disk(member)) missing_disks[member.target()] = member.disk_id();
     }
   }
-  return {targets.begin(), targets.end()};
+  return missing_disks;
+}
+
+bool may_hide_changes(const std::map<TargetId, DiskId>& missing_disks) {
+  return count_servers(std::views::keys(missing_disks)) >= kMinInSyncCount;
 }
 
 }  // namespace seamfs

@@ -2,6 +2,7 @@
 
 #include "manager/service/disk_client.h"
 #include "manager/service/metadata_image.h"
+#include "shared/common/disk_id.h"
 
 namespace seamfs {
 
@@ -29,9 +30,12 @@ struct DiskInventory {
   // True if no disk can have applied a later map than `map`.
   [[nodiscard]] bool is_map_current(const ClusterMap& map) const;
   // True if the member's target is present, with the disk that the member had.
-  [[nodiscard]] bool has_disk(const ClusterMap& map, const wire::Member& member) const;
+  [[nodiscard]] bool has_disk(const wire::Member& member) const;
   // Returns the in-sync targets whose disks are not present.
-  [[nodiscard]] std::vector<TargetId> list_missing_disks(const ClusterMap& map) const;
+  [[nodiscard]] std::map<TargetId, DiskId> list_missing_disks(const ClusterMap& map) const;
 };
+
+// True if the disks are in two servers, and so may have all copies of a committed mutation.
+bool may_hide_changes(const std::map<TargetId, DiskId>& missing_disks);
 
 }  // namespace seamfs

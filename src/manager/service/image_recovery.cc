@@ -15,6 +15,8 @@ namespace {
 constexpr uint64_t kSkippedRevisions = uint64_t{1} << 40;  // More than any cold start skips.
 constexpr uint64_t kSkippedInodes = uint64_t{1} << 24;
 constexpr uint64_t kSkippedSessions = uint64_t{1} << 22;
+constexpr int kMaxReportedTargets = 16;
+constexpr int kMaxUnlistedDisks = 256;
 
 uint64_t draw_skip(Runtime& runtime, uint64_t count) {
   return count + runtime.generate_random() % count;
@@ -52,6 +54,28 @@ void skip_revisions(const DiskInventory& inventory, Runtime& runtime, Revision s
   head.set_revision(revision);
 }
 
+void report_missing_disks(const std::map<TargetId, DiskId>& disks, const metadata::Head& head,
+                          wire::RecoveryReport& report) {
+  for (const auto& [target, disk_id] : disks) {
+    if (report.missing_targets_size() < kMaxReportedTargets) report.add_missing_targets(target);
+    if (may_hide_changes(disks) && disk_id != 0 &&
+        report.unlisted_disk_ids_size() < kMaxUnlistedDisks) {
+      report.add_unlisted_disk_ids(disk_id);
+    }
+  }
+  if (report.is_exact()) {
+    *report.mutable_unlisted_disk_ids() = head.last_recovery().unlisted_disk_ids();
+  }
+}
+
+// A silent client may have returned and opened other files in the lost history.
+void forget_open_files(MetadataImage& image) {
+  for (auto& record : image.parse_records<metadata::SessionRecord>(keys::kSession)) {
+    record.clear_open_files();
+    image.put_record(keys::make_key(keys::kSession, record.session().id()), record);
+  }
+}
+
 void keep_running_processes(const DiskInventory& inventory, MetadataImage& image) {
   std::map<ServerId, uint64_t> nonces;
   for (const auto& [id, entry] : inventory.disks) {
@@ -71,6 +95,8 @@ bool is_image_exact(const DiskInventory& inventory, const MetadataImage& image) 
   return std::ranges::all_of(inventory.disks, [&image](const auto& entry) {
     const wire::DiskDescription& description = entry.second.description;
     return RevisionCheck::has_revision(image.head, description.seen_revision()) &&
+           std::ranges::count(image.head.last_recovery().unlisted_disk_ids(),
+                              entry.second.disk.target.disk_id()) == 0 &&
            (!description.is_state_live() ||
             description.state().revision_key() == image.head.revision_key());
   });
@@ -78,20 +104,18 @@ bool is_image_exact(const DiskInventory& inventory, const MetadataImage& image) 
 
 Status recover_image(const DiskInventory& inventory, const wire::RecoverRequest& request,
                      Runtime& runtime, Revision store_revision, MetadataImage& image) {
-  constexpr int kMaxReportedTargets = 16;
   ClusterMap map = inventory.find_newest_map(image);
   wire::RecoveryReport report;
   report.set_nonce(request.nonce());
   report.set_is_exact(is_image_exact(inventory, image));
-  for (const TargetId target : inventory.list_missing_disks(map)) {
-    if (report.missing_targets_size() < kMaxReportedTargets) report.add_missing_targets(target);
-  }
+  report_missing_disks(inventory.list_missing_disks(map), image.head, report);
   skip_revisions(inventory, runtime, store_revision, image.head);
   skip_identifiers(inventory, runtime, image.head);
   report.set_revision(image.head.revision());
 
   if (report.is_exact()) {
     SEAMFS_COVER("recovery.exact");
+    forget_open_files(image);
   } else {
     SEAMFS_COVER("recovery.inexact");
     recover_map(inventory, image, image.head.revision(), map);

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "manager/service/keys.h"
-#include "shared/common/test_hooks.h"
 
 namespace seamfs {
 namespace {
@@ -30,7 +29,7 @@ Leader::Leader(const ManagerContext& context, const ElectionResult& election,
       committer_(context.runtime, context.store, election.head, std::move(handle_loss)),
       state_(context, committer_),
       service_(state_),
-      revision_check_(election.is_warm),
+      revision_check_(election.is_warm, context.options.initial_server_count),
       tick_timer_(context.runtime) {
   if (election.head.is_recovering()) {
     refuse_service(std::unexpected(RevisionCheck::make_refusal("a recovery was interrupted")));
@@ -113,6 +112,11 @@ void Leader::run_step() {
   if (committer_.has_lease() && std::exchange(has_ungreeted_connections_, false)) {
     context_.connections.announce_leadership();
   }
+  // Two clusters that were formatted with one cluster ID must not share revisions.
+  if (state_.head.is_serving() && !state_.map.groups.empty() &&
+      state_.head.skipped_revisions().empty()) {
+    skip_revisions();
+  }
   execute_queue(control_queue_);
   update_service_state();
 
@@ -127,7 +131,7 @@ void Leader::run_step() {
   }
   if (state_.head.is_serving()) service_.complete_batch();
   if (is_tick_due) disks_.check_timeouts();
-  if (is_tick_due && state_.head.is_serving()) backup_.advance_backup();
+  if (state_.head.is_serving()) backup_.advance_backup();
   if (recovery_.advance_recovery()) return committer_.resign("it has recovered the metadata");
 
   const Duration commit_age = context_.runtime.get_time() - committer_.get_last_commit_start();
@@ -137,10 +141,7 @@ void Leader::run_step() {
 void Leader::update_service_state() {
   if (!refusal_ && !state_.head.is_serving() && !find_reason_to_wait()) {
     spdlog::info("serving: term={} revision={}", state_.head.term(), state_.head.revision());
-    if (!revision_check_.is_warm() && state_.head.revision() != 0) {
-      RevisionCheck::skip_revisions(state_.head, context_.runtime.generate_random());
-      state_.mark_changed();
-    }
+    if (!state_.map.groups.empty()) skip_revisions();
     state_.head.set_is_serving(true);
     if (state_.head.revision_key() == 0) {
       state_.head.set_revision_key(context_.runtime.generate_random());
@@ -151,6 +152,11 @@ void Leader::update_service_state() {
   while (!control_queue_.empty()) held_queue_.push_back(control_queue_.pop_front());
   std::swap(held_queue_, control_queue_);
   execute_queue(control_queue_);
+}
+
+void Leader::skip_revisions() {
+  RevisionCheck::skip_revisions(state_.head, context_.runtime.generate_random());
+  state_.mark_changed();
 }
 
 void Leader::execute_queue(RequestQueue& queue) {
@@ -185,17 +191,7 @@ Status Leader::dispatch_request(const Request& request) {
 
 void Leader::check_heartbeat(const wire::ServerHeartbeat& heartbeat) {
   // A newer leader also explains a higher revision. Then the next transaction ends this term.
-  const std::string witness = fmt::format("server {}", heartbeat.server());
-  for (const Revision seen : {heartbeat.newest_seen_revision(), heartbeat.applied_revision()}) {
-    refuse_service(RevisionCheck::compare_revisions(witness, seen, state_.head));
-  }
-  // Blank servers can raise the revision of a blank store above that of a young cluster.
-  const auto has_groups = [](const auto& target) { return !target.stored_groups().empty(); };
-  if (state_.map.groups.empty() && std::ranges::any_of(heartbeat.targets(), has_groups) &&
-      SEAMFS_RULE("M3")) {
-    refuse_service(std::unexpected(
-        RevisionCheck::make_refusal(fmt::format("etcd is empty although {} has data", witness))));
-  }
+  refuse_service(RevisionCheck::check_heartbeat(heartbeat, state_.head, state_.map));
   if (state_.head.is_serving()) return;
   for (const wire::TargetReport& report : heartbeat.targets()) {
     const TargetId target = make_target_id(heartbeat.server(), report.disk_index());

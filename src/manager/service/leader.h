@@ -36,6 +36,7 @@ class Leader {
   void schedule_step();
   void run_step();
   void update_service_state();
+  void skip_revisions();
   void execute_queue(RequestQueue& queue);
   void execute_request(Request request);
   Status dispatch_request(const Request& request);

@@ -23,6 +23,10 @@ ClusterMap read_map_records(const MetadataImage& image) {
   for (const auto& record : image.parse_records<metadata::TombstoneRecord>(keys::kTombstone)) {
     update.mutable_deleted_inodes()->MergeFrom(record.inodes());
   }
+  for (const auto& limit : image.parse_records<wire::LossLimit>(keys::kLossLimit)) {
+    *update.add_loss_limits() = limit;
+  }
+  update.set_thaw_revision(image.head.thaw_revision());
   ClusterMap map;
   map.apply_update(update);
   return map;
@@ -42,6 +46,10 @@ void write_map_records(const ClusterMap& map, MetadataImage& image) {
   for (const auto& [id, set] : map.stripe_sets) {
     image.put_record(keys::make_key(keys::kStripeSet, id), set);
   }
+  for (const auto& [inode, limit] : map.loss_limits) {
+    image.put_record(keys::make_key(keys::kLossLimit, inode), limit);
+  }
+  image.head.set_thaw_revision(map.thaw_revision);
   image.erase_records(keys::kTruncation);
   for (const auto& [inode, truncation] : map.truncations) {
     metadata::TruncationRecord record;

@@ -6,7 +6,7 @@
 namespace seamfs {
 
 ClusterMap read_map_records(const MetadataImage& image);
-// Replaces the image's groups, truncations and tombstones, and updates its targets.
+// `map` is at least as new as the image.
 void write_map_records(const ClusterMap& map, MetadataImage& image);
 
 }  // namespace seamfs

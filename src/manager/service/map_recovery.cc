@@ -18,27 +18,37 @@ struct Copy {
   auto operator<=>(const Copy&) const = default;
 };
 
-void recover_targets(const DiskInventory& inventory, ClusterMap& map) {
-  std::map<ServerId, uint64_t> incarnations;
-  for (auto& [id, target] : map.targets) {
-    target.set_is_up(false);
-    incarnations[get_server_id(id)] = target.incarnation();
+// A running process keeps its incarnation unless another history has used a higher one, which its
+// peers may remember. It then stops, as after any change of its incarnation.
+std::map<ServerId, uint64_t> choose_incarnations(const DiskInventory& inventory,
+                                                 const ClusterMap& map) {
+  std::map<ServerId, uint64_t> highest;
+  std::map<ServerId, uint64_t> running;  // 0 for a process without a map.
+  for (const auto& [id, target] : map.targets) highest[get_server_id(id)] = target.incarnation();
+  for (const auto& [id, entry] : inventory.disks) {
+    uint64_t& own = running[get_server_id(id)];
+    for (const wire::Target& target : entry.description.state().map().targets()) {
+      uint64_t& known = highest[get_server_id(target.id())];
+      known = std::max(known, target.incarnation());
+      if (target.id() == id && entry.description.is_state_live()) own = target.incarnation();
+    }
   }
+  for (const auto& [server, incarnation] : running) {
+    if (incarnation == 0 || incarnation != highest[server]) highest[server] += kSkippedIncarnations;
+  }
+  return highest;
+}
+
+void recover_targets(const DiskInventory& inventory, ClusterMap& map) {
+  const auto incarnations = choose_incarnations(inventory, map);
+  for (auto& [id, target] : map.targets) target.set_is_up(false);
   for (const auto& [id, entry] : inventory.disks) {
     wire::Target& target = map.targets[id];
     target.MergeFrom(entry.disk.target);
     target.set_is_up(true);
     target.set_is_out(false);
-    incarnations[get_server_id(id)] += kSkippedIncarnations;
   }
-  // A process stops if its incarnation changes.
-  for (const auto& [id, entry] : inventory.disks) {
-    if (!entry.description.is_state_live()) continue;
-    for (const wire::Target& target : entry.description.state().map().targets()) {
-      if (target.id() == id) incarnations[get_server_id(id)] = target.incarnation();
-    }
-  }
-  for (auto& [id, target] : map.targets) target.set_incarnation(incarnations[get_server_id(id)]);
+  for (auto& [id, target] : map.targets) target.set_incarnation(incarnations.at(get_server_id(id)));
 }
 
 // Any two in-sync members must include one with every committed mutation (R4). The set is kept
@@ -51,7 +61,7 @@ void recover_in_sync_set(const DiskInventory& inventory, const ClusterMap& map,
   std::optional<Copy> newest_other;
   for (const Copy& copy : copies) {
     const auto is_holder = [&](const wire::Member& member) {
-      return member.target() == copy.target && inventory.has_disk(map, member);
+      return member.target() == copy.target && inventory.has_disk(member);
     };
     if (std::erase_if(absent_members, is_holder) != 0) {
       member_copies.push_back(copy);
@@ -60,7 +70,9 @@ void recover_in_sync_set(const DiskInventory& inventory, const ClusterMap& map,
     } else if (!newest_other) {
       newest_other = copy;
     }
-    candidates.push_back(copy);
+    if (candidates.empty() || get_server_id(copy.target) != get_server_id(candidates[0].target)) {
+      candidates.push_back(copy);
+    }
   }
   member_copies.resize(std::min<size_t>(member_copies.size(), 2));
   if (!newest_other ||
@@ -75,10 +87,12 @@ void recover_in_sync_set(const DiskInventory& inventory, const ClusterMap& map,
     return member.target() == candidates[0].target;
   });
   const bool has_missing_disk = std::ranges::any_of(
-      absent_members, [&](const wire::Member& member) { return !inventory.has_disk(map, member); });
+      absent_members, [&](const wire::Member& member) { return !inventory.has_disk(member); });
   const bool has_two_copies =
       candidates.size() >= 2 &&
       (!has_missing_disk || candidates[0].version.first == candidates[1].version.first);
+  // A single member would recover alone.
+  if (!has_two_copies && absent_members.empty()) return;
   group.clear_in_sync();
   for (const Copy& copy : std::views::take(candidates, has_two_copies ? 2 : 1)) {
     wire::Member& member = *group.add_in_sync();
@@ -92,7 +106,9 @@ void recover_groups(const DiskInventory& inventory, Revision revision, ClusterMa
   std::map<GroupId, std::vector<Copy>> copies;
   for (const auto& [id, entry] : inventory.disks) {
     for (const auto& copy : entry.description.copies()) {
-      if (copy.epoch() != 0) copies[copy.group()].push_back({{copy.epoch(), copy.sequence()}, id});
+      // A copy from before its disk lost data is no evidence (R6).
+      if (copy.epoch() == 0 || !matches_disk(copy.disk_id(), entry.disk.target.disk_id())) continue;
+      copies[copy.group()].push_back({{copy.epoch(), copy.sequence()}, id});
     }
   }
   const bool is_map_current = inventory.is_map_current(map);

@@ -15,7 +15,7 @@ constexpr Duration kContactDelay = 2s;
 // A disk that takes longer to open counts as missing.
 constexpr Duration kOpenTimeout = 30s;
 
-std::string join_disk_names(const std::vector<TargetId>& targets) {
+std::string join_disk_names(const std::ranges::range auto& targets) {
   std::vector<std::string> names;
   std::ranges::transform(targets, std::back_inserter(names), describe_disk);
   return fmt::format("{}", fmt::join(names, ", "));
@@ -99,13 +99,12 @@ Status Recovery::check_source() {
                       "the other servers, or pass a backup file with --from",
                       inventory_.disks.size());
   }
-  // Two disks may share the only record of a change.
   const auto missing_disks = inventory_.list_missing_disks(inventory_.find_newest_map(*image_));
-  if (missing_disks.size() >= 2 && !request_.accepts_loss()) {
+  if (may_hide_changes(missing_disks) && !request_.accepts_loss()) {
     return make_error(ENXIO,
                       "these disks are missing: {}. Mount them and start their servers. If they "
                       "are lost, repeat the command with --accept-loss",
-                      join_disk_names(missing_disks));
+                      join_disk_names(std::views::keys(missing_disks)));
   }
   next_step_ = &Recovery::build_image;
   if (is_image_exact(inventory_, *image_)) return {};

@@ -1,6 +1,7 @@
 #include "manager/service/revision_check.h"
 
 #include "shared/common/test_hooks.h"
+#include "shared/placement/membership.h"
 #include "shared/protocol/conversions.h"
 
 namespace seamfs {
@@ -14,7 +15,7 @@ constexpr Duration kMinorityTimeout = 10s;
 // The count is random because the lost history may contain a cold start too.
 constexpr uint64_t kMinSkippedRevisions = uint64_t{1} << 24;
 constexpr uint64_t kSkippedRevisionSpread = uint64_t{1} << 36;
-constexpr int kMaxSkippedRanges = 16;
+constexpr int kMaxSkippedRanges = 32;
 
 }  // namespace
 
@@ -45,6 +46,26 @@ Status RevisionCheck::compare_revisions(std::string_view witness, Revision seen,
                                head.revision(), seen, witness)));
 }
 
+Status RevisionCheck::check_heartbeat(const wire::ServerHeartbeat& heartbeat,
+                                      const metadata::Head& head, const ClusterMap& map) {
+  const std::string witness = fmt::format("server {}", heartbeat.server());
+  for (const Revision seen : {heartbeat.newest_seen_revision(), heartbeat.applied_revision()}) {
+    SEAMFS_RETURN_IF_ERROR(compare_revisions(witness, seen, head));
+  }
+  for (const wire::TargetReport& target : heartbeat.targets()) {
+    if (target.state() != wire::TargetReport::RUNNING || !SEAMFS_RULE("M3")) continue;
+    // Blank servers can raise the revision of a blank store above that of a young cluster.
+    if (map.groups.empty() && !target.stored_groups().empty()) {
+      return std::unexpected(make_refusal("etcd is empty although " + witness + " has data"));
+    }
+    if (std::ranges::count(head.last_recovery().unlisted_disk_ids(), target.disk_id()) != 0) {
+      return std::unexpected(
+          make_refusal(witness + " has a disk whose files the last recovery could not list"));
+    }
+  }
+  return {};
+}
+
 void RevisionCheck::skip_revisions(metadata::Head& head, uint64_t random_bits) {
   const uint64_t count = kMinSkippedRevisions + random_bits % kSkippedRevisionSpread;
   append_revision_range({head.revision() + 1, head.revision() + 1 + count},
@@ -55,7 +76,8 @@ void RevisionCheck::skip_revisions(metadata::Head& head, uint64_t random_bits) {
 std::optional<std::string> RevisionCheck::find_reason_to_wait(const ClusterMap& map,
                                                               Duration elapsed) const {
   // An empty store may be a new cluster or a lost one.
-  if (map.revision == 0 && checked_servers_.empty()) {
+  if (map.revision == 0 &&
+      count_servers(checked_servers_) < (elapsed < kMajorityTimeout ? initial_server_count_ : 1)) {
     return "the manager waits for the storage servers: start them";
   }
   size_t expected_count = 0;

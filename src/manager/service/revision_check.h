@@ -19,7 +19,8 @@ void append_revision_range(ByteRange range,
 class RevisionCheck {
  public:
   // After a warm takeover the leader waits only briefly for the servers.
-  explicit RevisionCheck(bool is_warm) : is_warm_(is_warm) {}
+  RevisionCheck(bool is_warm, size_t initial_server_count)
+      : is_warm_(is_warm), initial_server_count_(initial_server_count) {}
 
   // True if the history of `head` has reached `revision` and has not skipped it.
   static bool has_revision(const metadata::Head& head, Revision revision);
@@ -29,7 +30,10 @@ class RevisionCheck {
   // not reached, or has skipped.
   static Status compare_revisions(std::string_view witness, Revision seen,
                                   const metadata::Head& head);
-  // Skips a random number of revisions after a cold start. Revisions that etcd has lost then never
+  // Fails with ENOTRECOVERABLE if the server holds something that `head` and `map` lack.
+  static Status check_heartbeat(const wire::ServerHeartbeat& heartbeat, const metadata::Head& head,
+                                const ClusterMap& map);
+  // Skips a random number of revisions. Revisions that etcd has lost then never
   // become valid, so a witness is recognized however late it reports.
   static void skip_revisions(metadata::Head& head, uint64_t random_bits);
 
@@ -41,6 +45,7 @@ class RevisionCheck {
 
  private:
   bool is_warm_;
+  size_t initial_server_count_;
   std::set<ServerId> checked_servers_;
 };
 

@@ -90,7 +90,8 @@ void MetadataKeeper::handle_command(const wire::DiskCommand& command) {
     case wire::DiskCommand::kStopServing:  // ManagerSession has executed it.
       return send_reply(command.id(), {});
     case wire::DiskCommand::kListFiles:
-      return send_reply(command.id(), list_files(command.list_files()));
+      return query_and_reply(
+          command.id(), [this, request = command.list_files()] { return list_files(request); });
     case wire::DiskCommand::BODY_NOT_SET:
       break;
   }
@@ -134,14 +135,15 @@ void MetadataKeeper::read_backup(uint64_t id, uint64_t offset) {
 // An unreadable file counts as absent, because other disks have copies.
 void MetadataKeeper::describe_disk(uint64_t id) {
   MetadataFiles& files = store_.get_metadata_files();
-  files.read_file(kStateName, 0, kMaxHeaderBytes, [this, id, &files](Result<std::string> state) {
-    files.read_file(kBackupName, 0, kMaxFirstFrameBytes,
-                    [this, id, state = std::move(state)](const Result<std::string>& backup) {
-                      wire::DiskReply reply;
-                      *reply.mutable_description() =
-                          make_description(state.value_or(""), backup.value_or(""));
-                      send_reply(id, std::move(reply));
-                    });
+  files.read_file(kStateName, 0, kMaxHeaderBytes, [this, id, &files](const auto& state) {
+    auto handle_backup = [this, id, state = state.value_or("")](const Result<std::string>& backup) {
+      query_and_reply(id, [this, state, backup = backup.value_or("")] {
+        wire::DiskReply reply;
+        *reply.mutable_description() = make_description(state, backup);
+        return reply;
+      });
+    };
+    files.read_file(kBackupName, 0, kMaxFirstFrameBytes, std::move(handle_backup));
   });
 }
 
@@ -162,6 +164,10 @@ wire::DiskDescription MetadataKeeper::make_description(std::string_view state_fi
     copy.set_group(group);
     copy.set_epoch(version.epoch);
     copy.set_sequence(version.sequence);
+    wire::ReplicaMetadata metadata;
+    if (metadata.ParseFromString(store_.get_group_metadata(group))) {
+      copy.set_disk_id(metadata.disk_id());
+    }
   }
   wire::BackupPage first_page;
   if (decode_checksummed_frame(backup_start, first_page)) {
@@ -184,6 +190,10 @@ wire::DiskReply MetadataKeeper::list_files(const wire::DiskCommand::ListFiles& r
     }
   }
   return reply;
+}
+
+void MetadataKeeper::query_and_reply(uint64_t id, const std::function<wire::DiskReply()>& query) {
+  store_.load_index([query] { query(); }, [this, id, query] { send_reply(id, query()); });
 }
 
 void MetadataKeeper::send_reply(uint64_t id, Result<wire::DiskReply> reply) {

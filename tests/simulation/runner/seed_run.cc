@@ -9,6 +9,7 @@
 #include "simulation/runner/disk_swapper.h"
 #include "simulation/runner/fault_injector.h"
 #include "simulation/runner/leadership_checker.h"
+#include "simulation/runner/metadata_loss.h"
 #include "simulation/runner/replica_checker.h"
 
 namespace seamfs::simulation {
@@ -240,12 +241,19 @@ RunResult run_seed(uint64_t seed, const RunOptions& options) {
   cluster.print_trace("CONFIG servers={} clients={} groups={} session_timeout={} cache_bytes={}",
                       chosen.server_count, chosen.client_count, chosen.manager.group_count,
                       format_time(chosen.manager.session_timeout), chosen.client.cache_bytes);
-  Scenario scenario(cluster, draw_workload_options(random, chosen), options.is_beyond_fault_model);
-  Status status = scenario.run_and_check(options.fault_filter);
-  return {.status = std::move(status),
-          .digest = cluster.get_random().generate() ^ cluster.get_event_count(),
-          .call_count = scenario.get_call_count(),
-          .message_count = cluster.get_fabric().get_message_count()};
+  RunResult result;
+  if (options.fault_filter == "metadata_loss" ||
+      (options.is_beyond_fault_model && options.fault_filter.empty() && seed % 4 == 0)) {
+    result.status = check_metadata_loss(cluster);
+  } else {
+    Scenario scenario(cluster, draw_workload_options(random, chosen),
+                      options.is_beyond_fault_model);
+    result.status = scenario.run_and_check(options.fault_filter);
+    result.call_count = scenario.get_call_count();
+  }
+  result.digest = cluster.get_random().generate() ^ cluster.get_event_count();
+  result.message_count = cluster.get_fabric().get_message_count();
+  return result;
 }
 
 }  // namespace seamfs::simulation
