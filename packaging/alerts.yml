@@ -14,6 +14,9 @@ groups:
         expr: seamfs_manager_etcd_used_bytes > seamfs_manager_etcd_quota_bytes / 2
         for: 5m
         annotations: {summary: "etcd is half full, and file creation fails at 75%. Delete files that are no longer needed."}
+      - alert: SeamfsMetadataBackupOld
+        expr: seamfs_manager_backup_age_seconds > 900
+        annotations: {summary: "The metadata backup is more than 15 minutes old. Run seamfs status."}
       - alert: SeamfsGroupsUnavailable
         expr: sum(seamfs_server_inactive_groups) > 0
         for: 15s
