@@ -47,3 +47,4 @@ blank disks, 13 of 3,000 failed.
 | All names were lost without a refusal | etcd and all servers started blank and formed a new cluster. Its revision passed that of the young real cluster, whose servers it then accepted. | A cluster also skips revisions when it has created its groups. |
 | A file got no name | It was only on two disks that were missing at the recovery. Their revision was known, so their return went unnoticed. | The head lists those disks, and their return asks for another recovery. |
 | A server was marked down forever | A blank server had registered with the empty store as incarnation 1, and kept it. Its peers remembered a higher one. | A recovery never lowers an incarnation. An empty store waits 2 s for all initial servers. |
+| All names were lost after a recovery | Most servers had formed a new cluster on blank disks. The real disks that were present held no group, so they did not count as another file system. | A disk belongs to a file system once its saved map has groups. |

@@ -41,7 +41,7 @@ uint64_t DiskInventory::find_revision_key() const {
   std::map<uint64_t, size_t> disk_counts{{0, 0}};
   for (const auto& [id, entry] : disks) {
     const uint64_t key = entry.description.state().revision_key();
-    if (key != 0 && !entry.description.copies().empty()) ++disk_counts[key];
+    if (key != 0 && !entry.description.state().map().groups().empty()) ++disk_counts[key];
   }
   return std::ranges::max_element(disk_counts, {}, [](const auto& entry) { return entry.second; })
       ->first;

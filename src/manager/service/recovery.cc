@@ -53,7 +53,7 @@ Status Recovery::list_backups() {
   std::vector<TargetId> foreign_disks;
   for (const auto& [id, entry] : inventory_.disks) {
     const uint64_t key = entry.description.state().revision_key();
-    if (key != 0 && key != revision_key_ && !entry.description.copies().empty()) {
+    if (key != 0 && key != revision_key_ && !entry.description.state().map().groups().empty()) {
       foreign_disks.push_back(id);
     }
     metadata::Head head;
