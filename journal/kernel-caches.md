@@ -55,7 +55,12 @@ An unproven write at a possible cached size commits only into a hole, and an unp
 Otherwise they fail with `ESTALE`, and the retry is right under both readings. An unproven truncate was at first allowed to
 extend the file. The differential test showed the kernel's rollback undoing another node's truncate that way.
 
-With that rule, and with each inode's writes run in the order of `/dev/fuse`, `FUSE_ASYNC_DIO` is safe again. Without the
+If one piece of an asynchronous write fails, the kernel counts none. A later piece that succeeded had removed the true
+cached size from the possible ones, so the rollback passed as an `ftruncate` and erased 2 of 16 records. Such pieces now
+raise the size by notification. Earlier pieces had the same effect in 7 of 372 runs, because the next piece was taken as
+proof that the kernel had applied their end.
+
+With those rules, and with each inode's writes run in the order of `/dev/fuse`, `FUSE_ASYNC_DIO` is safe again. Without the
 flag, a short io_uring read on 7.3 had also returned its bytes repeatedly: 6,291,456 bytes from a file of 98,063.
 
 ## What remains

@@ -153,6 +153,31 @@ def test_large_append_of_untraced_caller_stays_contiguous(descriptors, untraced_
         assert record.count(record[:1]) == record_size
 
 
+def test_rollback_of_a_partly_failed_append_truncates_nothing(descriptors, untraced_descriptor):
+    """The first piece meets the other node's bytes, and the second arrives at the true size."""
+    other = descriptors[0]
+    os.pwritev(other, [b"s" * MIB], 0, os.RWF_DSYNC)
+    fcntl.fcntl(untraced_descriptor, fcntl.F_SETFL, os.O_DIRECT)
+    page_aligned = (ctypes.c_char * (3 * MIB)).from_buffer(mmap.mmap(-1, 3 * MIB))
+    try:
+        write_with_aio(untraced_descriptor, page_aligned, 0, os.RWF_APPEND)
+    except OSError as error:  # Unless the periodic refresh came first.
+        assert error.errno == errno.ESTALE
+    os.fsync(untraced_descriptor)
+    # Another node could have appended after the later pieces, so they must stay.
+    assert os.fstat(other).st_size >= 3 * MIB
+    assert os.pread(other, MIB, 0) == b"s" * MIB
+
+
+def test_rollback_after_a_successful_first_piece_keeps_other_nodes_bytes(descriptors):
+    stale, other, reader = descriptors
+    os.pwritev(other, [b"saved"], 0, os.RWF_DSYNC)
+    fcntl.fcntl(stale, fcntl.F_SETFL, os.O_DIRECT)
+    with expect_errno(errno.EFBIG):
+        write_with_aio(stale, bytes(3 * MIB), (1 << 62) - 2 * MIB)
+    assert os.pread(reader, 5, 0) == b"saved"
+
+
 def test_failed_write_of_untraced_caller_keeps_other_nodes_bytes(descriptors, untraced_descriptor):
     os.pwrite(descriptors[0], b"saved", 0)
     os.fsync(descriptors[0])

@@ -92,14 +92,19 @@ void KernelSize::remove_handle(HandleId handle) {
 KernelSize::WriteEvidence KernelSize::start_write(RequestOrigin origin, HandleId handle,
                                                   ByteRange range) {
   const std::lock_guard lock(mutex_);
-  clear_forced_size();
+  // The kernel applies the ends of an asynchronous call's pieces only after the last one.
+  if (forced_size_ && (forced_size_->can_lower || forced_size_->size != range.begin)) {
+    clear_forced_size();
+  }
   const bool is_at_size = is_possible(origin, handle, range.begin);
   const auto piece = std::exchange(last_piece_, std::nullopt);
   const bool is_next_piece = piece && piece->end == range.begin;
+  failed_call_end_ = failed_call_end_ == range.begin ? std::optional(range.end) : std::nullopt;
   // An asynchronous call waits for its replies too if it extends the cached size.
   return {.may_be_append = is_at_size || is_next_piece,
           .is_locked = range.end > sizes_.get_max_size(),
-          .follows_failed_piece = is_next_piece && piece->has_failed && !is_at_size};
+          .follows_failed_piece = is_next_piece && piece->has_failed && !is_at_size,
+          .may_continue_failed_call = failed_call_end_.has_value()};
 }
 
 void KernelSize::record_growth(uint64_t end) {
@@ -129,9 +134,10 @@ void KernelSize::record_append_piece(uint64_t end, bool has_failed) {
   sizes_.erase_superseded(end);
 }
 
-void KernelSize::record_abandoned_write() {
+void KernelSize::record_failed_write(uint64_t end, bool is_abandoned) {
   const std::lock_guard lock(mutex_);
-  has_abandoned_write_ = true;
+  failed_call_end_ = end;
+  has_abandoned_write_ |= is_abandoned;
 }
 
 bool KernelSize::start_truncation(RequestOrigin origin, HandleId handle, uint64_t size) {
@@ -150,14 +156,21 @@ uint64_t KernelSize::record_setattr_reply(RequestOrigin origin) {
 
 void KernelSize::supersede_sizes(ByteRange range, Sequence limit) {
   sizes_.insert(known_size_);
-  if (forced_size_) sizes_.insert(forced_size_->size);
+  insert_forced_size();
   sizes_.supersede(range, limit);
   if (writable_handles_.empty()) sizes_.erase_superseded();
 }
 
+// The end of a write has no effect once a notification has gone beyond it.
+void KernelSize::insert_forced_size() {
+  if (forced_size_ &&
+      (forced_size_->can_lower || !forced_size_->is_reached || forced_size_->size >= known_size_)) {
+    sizes_.insert(forced_size_->size);
+  }
+}
+
 void KernelSize::clear_forced_size() {
-  if (!forced_size_) return;
-  sizes_.insert(forced_size_->size);  // The kernel may have applied it just now.
+  insert_forced_size();  // The kernel may have applied it just now.
   forced_size_.reset();
 }
 

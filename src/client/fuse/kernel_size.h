@@ -36,6 +36,8 @@ class KernelSize {
     bool may_be_append = false;
     bool is_locked = false;             // Otherwise the caller may be in a later call already.
     bool follows_failed_piece = false;  // Of a call that may be an append.
+    // The kernel would count no piece of that call, and truncate to its cached size.
+    bool may_continue_failed_call = false;
   };
 
   KernelSize() { sizes_.insert(0); }
@@ -69,8 +71,8 @@ class KernelSize {
   void record_write_reply(RequestOrigin origin, uint64_t end, bool is_locked);
   // The next piece of a call that may be an append would arrive at `end`.
   void record_append_piece(uint64_t end, bool has_failed);
-  // The kernel has counted none of the call's pieces, and has not been given the known size.
-  void record_abandoned_write();
+  // With `is_abandoned`, the kernel was not given the known size before the reply.
+  void record_failed_write(uint64_t end, bool is_abandoned);
 
   // Returns whether a truncate through `handle` may be the kernel's rollback of a failed write.
   bool start_truncation(RequestOrigin origin, HandleId handle, uint64_t size);
@@ -99,6 +101,7 @@ class KernelSize {
   };
 
   void supersede_sizes(ByteRange range, Sequence limit);
+  void insert_forced_size();
   void clear_forced_size();
   [[nodiscard]] bool is_possible(RequestOrigin origin, HandleId handle, uint64_t size) const;
 
@@ -110,6 +113,7 @@ class KernelSize {
   absl::flat_hash_map<HandleId, Sequence> writable_handles_;
   absl::flat_hash_map<pid_t, Barrier> barriers_;
   std::optional<AppendPiece> last_piece_;
+  std::optional<uint64_t> failed_call_end_;
   bool has_abandoned_write_ = false;
 };
 

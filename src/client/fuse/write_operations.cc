@@ -70,8 +70,10 @@ Status handle_write(Request& request, fuse_ino_t inode_id, const char* data, siz
   const auto file_offset =
       call ? write_piece(mount, *inode, piece, *call) : std::unexpected(call.error());
   if (file_offset) record_written_range(mount, *inode, {*file_offset, *file_offset + size});
-  // If a piece of an asynchronous call fails, the kernel does not count the earlier ones.
-  if (file_offset != piece.kernel_offset) mount.sizes.raise_size(*inode);
+  // If a piece of an asynchronous call fails, the kernel does not count the others.
+  if (file_offset != piece.kernel_offset || evidence.may_continue_failed_call) {
+    mount.sizes.raise_size(*inode);
+  }
   if (!call || call->kind != WriteKind::kPositioned) {
     inode->size.record_append_piece(end, !file_offset);
   }
@@ -80,7 +82,7 @@ Status handle_write(Request& request, fuse_ino_t inode_id, const char* data, siz
     inode->size.record_write_reply(request.origin, end, evidence.is_locked);
     return fuse_reply_write(fuse_request, size);
   });
-  if (!is_answered) inode->size.record_abandoned_write();
+  if (!is_answered || !file_offset) inode->size.record_failed_write(end, !is_answered);
   mount.device.finish_request();
   if (file_offset && call->kind == WriteKind::kAppend) mount.appender.wait_for_next_piece(inode_id);
   return {};
