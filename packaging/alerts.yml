@@ -28,6 +28,15 @@ groups:
       - alert: SeamfsDiskFailed
         expr: seamfs_disk_is_failed > 0
         annotations: {summary: "{{ $labels.directory }} on {{ $labels.instance }} has failed. Run seamfs status."}
+      - alert: SeamfsSlowDisk
+        expr: seamfs_disk_demoted_for_disk > 0
+        annotations: {summary: "{{ $labels.directory }} on {{ $labels.instance }} is slow and was demoted. Check that disk."}
+      - alert: SeamfsSlowLink
+        expr: seamfs_server_demoted_for_link > 0
+        annotations: {summary: "{{ $labels.instance }} has a slow network link and was demoted. Check that link."}
+      - alert: SeamfsSlowCpu
+        expr: seamfs_server_demoted_for_cpu > 0
+        annotations: {summary: "{{ $labels.instance }} gets too little CPU time and was demoted. Check its load and limits."}
       - alert: SeamfsDiskNearlyFull
         expr: seamfs_disk_free_bytes < seamfs_disk_stored_bytes / 9
         for: 1m

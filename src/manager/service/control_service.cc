@@ -84,6 +84,7 @@ Status ControlService::execute_request(const Request& request) {
     case ManagerRequest::kHeartbeat:
       return servers_.handle_heartbeat(request);
     case ManagerRequest::kFailureReport:
+    case ManagerRequest::kPerformanceReport:
     case ManagerRequest::kInSync:
     case ManagerRequest::kGroupReport:
     case ManagerRequest::kTruncation:
@@ -136,6 +137,8 @@ void ControlService::execute_server_report(const Request& request) {
   if (!state_.map.targets.at(*sender).is_up()) return;
   if (message.has_in_sync()) {
     servers_.handle_in_sync_request(*sender, message.in_sync());
+  } else if (message.has_performance_report()) {
+    servers_.handle_performance_report(*sender, message.performance_report());
   } else if (message.has_group_report()) {
     losses_.handle_report(*sender, message.group_report());
   } else if (message.has_truncation()) {

@@ -25,6 +25,11 @@ void FailureDetector::remove_reports(TargetId target) {
   });
 }
 
+bool FailureDetector::is_suspected(TargetId target) const {
+  const auto report = reports_.lower_bound({target, 0});
+  return report != reports_.end() && report->first.suspect == target;
+}
+
 std::set<TargetId> FailureDetector::find_failed_targets(
     TimePoint now, const std::function<bool(ServerId)>& is_unresponsive) {
   std::erase_if(reports_, [now](const auto& entry) {

@@ -18,6 +18,7 @@ Status check_role(const ManagerRequest& request, Role role) {
       return make_error(EACCES, "this request needs a client certificate (client.toml)");
     case ManagerRequest::kHeartbeat:
     case ManagerRequest::kFailureReport:
+    case ManagerRequest::kPerformanceReport:
     case ManagerRequest::kInSync:
     case ManagerRequest::kGroupReport:
     case ManagerRequest::kTruncation:

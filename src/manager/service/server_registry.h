@@ -6,6 +6,7 @@
 
 #include "manager/service/control_state.h"
 #include "manager/service/failure_detector.h"
+#include "manager/service/slowness_detector.h"
 #include "manager/service/stripe_set_table.h"
 
 namespace seamfs {
@@ -22,6 +23,7 @@ class ServerRegistry {
   Status handle_heartbeat(const Request& request);
   void handle_failure_report(TargetId sender, const wire::FailureReport& report);
   void handle_in_sync_request(TargetId sender, const wire::InSyncRequest& request);
+  void handle_performance_report(TargetId sender, const wire::PerformanceReport& report);
   // These apply to all targets of the server.
   Status set_draining(ServerId id, bool is_draining);
   Status remove_server(ServerId id);
@@ -54,6 +56,9 @@ class ServerRegistry {
     TimePoint hold_down_end;
     int flap_count = 0;
     std::map<TargetId, TimePoint> report_times;  // By reporter, while the target is down.
+    TimePoint min_restore_time;                  // While it is slow.
+    std::optional<TimePoint> restore_time;       // The end of its last demotion.
+    int relapse_count = 0;
   };
   struct Server {
     // Never empty. Their records agree on the process: nonces, incarnation, address and host.
@@ -84,6 +89,10 @@ class ServerRegistry {
 
   void fill_disk_status(const Server& server, wire::ClusterStatus& status) const;
 
+  // Slow targets, in server_demotion.cc.
+  void demote_target(Target& target, wire::Slowness slowness);
+  void restore_target(Target& target);
+
   bool is_held_down(Target& target) const;
   void mark_up(Target& target);
   void mark_down(Target& target, std::string_view reason);
@@ -102,6 +111,7 @@ class ServerRegistry {
   std::map<ServerId, Server> servers_;
   std::map<ConnectionId, ServerId> server_by_connection_;
   FailureDetector detector_;
+  SlownessDetector slowness_detector_;
   StripeSetTable stripe_sets_{state_};
   TimePoint timeouts_resume_time_;
   bool needs_plan_ = true;

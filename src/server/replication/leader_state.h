@@ -21,7 +21,24 @@ struct LeaderState {
     return tracker.get_in_sync().contains(context.self);
   }
   [[nodiscard]] bool is_reachable(TargetId target) const {
-    return context.map.targets.at(target).is_up() && !context.monitor.is_suspected(target);
+    return context.map.targets.at(target).is_up() && !context.monitor.is_suspected(target) &&
+           !is_bypassed(target);
+  }
+  // A slow member is treated as a failed one, and so leaves the in-sync set, once it has a
+  // replacement and the group can commit without it.
+  [[nodiscard]] bool is_bypassed(TargetId target) const {
+    if (target == context.self.target || !context.map.targets.at(target).is_slow() ||
+        is_assigned(group, target) || !is_self_in_sync()) {
+      return false;
+    }
+    MemberSet members{context.self};
+    for (const MemberId member : tracker.get_in_sync()) {
+      if (!context.map.targets.at(member.target).is_slow() && is_reachable(member.target) &&
+          get_current_member(member.target) == member) {
+        members.insert(member);
+      }
+    }
+    return count_servers(members) >= kMinInSyncCount;
   }
   [[nodiscard]] MemberId get_current_member(TargetId target) const {
     return {target, context.map.targets.at(target).incarnation()};

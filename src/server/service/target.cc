@@ -100,6 +100,7 @@ wire::TargetReport Target::make_report() const {
   statistics.set_disk_busy_microseconds_total(writes.busy_time / std::chrono::microseconds(1));
   statistics.set_client_connections(clients_.get_connection_count());
   replicator_->collect_statistics(statistics);
+  if (performance_monitor_) performance_monitor_->collect_statistics(statistics);
   return report;
 }
 
@@ -130,6 +131,13 @@ void Target::handle_accept(ConnectionId connection, Role peer_role) {
 }
 
 void Target::handle_message(ReceivedMessage message) {
+  if (message.peer_role == Role::kServer && message.header.peer_message().has_link_probe()) {
+    message.header.mutable_peer_message()->mutable_link_probe()->set_return_time_ns(
+        runtime_.get_time().time_since_epoch().count());
+    return resources_.network.send(message.connection, std::move(message.header),
+                                   {std::move(message.payload)});
+  }
+  network_.count_received_message(message);
   if (fragments_.has_connection(message.connection)) {
     fragments_.handle_message(std::move(message));
   } else if (message.header.has_fragment_requests() &&
@@ -164,6 +172,11 @@ void Target::handle_map_change(const MapChange& change) {
   replicator_->handle_map_change();
   primary_->handle_map_change(change);
   clients_.resume_after_map_change();
+  if (!performance_monitor_) {
+    performance_monitor_.emplace(
+        runtime_, network_, store_, manager_.get_map(), id_,
+        [this](wire::ManagerRequest request) { manager_.send(std::move(request)); });
+  }
 }
 
 }  // namespace seamfs::server

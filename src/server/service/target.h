@@ -7,6 +7,7 @@
 
 #include "server/fragments/fragment_service.h"
 #include "server/service/disk.h"
+#include "server/service/performance_monitor.h"
 #include "server/service/primary.h"
 
 namespace seamfs::server {
@@ -60,7 +61,7 @@ class Target final : private ConnectionHandler,
   const TargetId id_;
   const TargetResources resources_;
   Runtime& runtime_ = resources_.runtime;
-  Network& network_ = resources_.network;
+  MeteredNetwork network_{resources_.network};
   Store& store_ = resources_.store;
   const ServerOptions& options_;
   const Observer observer_;
@@ -71,6 +72,7 @@ class Target final : private ConnectionHandler,
   ClientTable clients_;
   std::unique_ptr<Replicator> replicator_;
   std::optional<Primary> primary_;
+  std::optional<PerformanceMonitor> performance_monitor_;  // From the first map on.
   LayoutVerifier layout_verifier_;
   fragments::FragmentService fragments_{{id_, runtime_, network_, store_, manager_.get_map(),
                                          counters_, std::bind_front(&Target::verify_layout, this)}};

@@ -38,8 +38,8 @@ std::optional<TargetId> elect_primary(const ClusterMap& map, const wire::Group& 
   }
   if (candidates.empty()) return std::nullopt;
   return std::ranges::min(candidates, {}, [&](TargetId target) {
-    return std::tuple(target != group.targets(0), !is_assigned(group, target),
-                      primary_counts[target]);
+    return std::tuple(map.targets.at(target).is_slow(), target != group.targets(0),
+                      !is_assigned(group, target), primary_counts[target]);
   });
 }
 
@@ -49,11 +49,21 @@ bool are_targets_in_sync(const ClusterMap& map, const wire::Group& group) {
          }) == group.targets_size();
 }
 
+bool needs_handover(const ClusterMap& map, const wire::Group& group) {
+  if (map.targets.at(group.primary()).is_slow()) {
+    return std::ranges::any_of(group.in_sync(), [&map](const wire::Member& member) {
+      return map.is_running(member) && !map.targets.at(member.target()).is_slow();
+    });
+  }
+  return group.primary() != group.targets(0) && !map.targets.at(group.targets(0)).is_slow() &&
+         are_targets_in_sync(map, group);
+}
+
 // Returns true if the primary has changed.
 bool update_primary(const ClusterMap& map, Revision revision, PrimaryCounts& primary_counts,
                     wire::Group& group) {
   if (has_running_primary(map, group)) {
-    if (group.primary() == group.targets(0) || !are_targets_in_sync(map, group)) return false;
+    if (!needs_handover(map, group)) return false;
     --primary_counts[group.primary()];
   }
   if (const auto primary = elect_primary(map, group, primary_counts)) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <tuple>
 
 #include "shared/placement/primary_balancer.h"
@@ -13,14 +14,25 @@ namespace {
 // which limits a target to four times as many peers.
 constexpr size_t kRingRadius = 4;
 
+// Otherwise slow targets keep their replicas, because redundancy matters more than speed.
+bool can_avoid_slow_targets(const ClusterMap& map) {
+  std::set<std::string_view> hosts;
+  for (const auto& [id, target] : map.targets) {
+    if (!target.is_out() && !target.is_draining() && !target.is_slow()) hosts.insert(target.host());
+  }
+  return hosts.size() >= kReplicaCount;
+}
+
 // Works on indexes into `nodes_`.
 class TargetPlanner {
  public:
   explicit TargetPlanner(const ClusterMap& map) {
     std::map<std::string_view, size_t> host_indexes;
     std::map<TargetId, size_t> node_indexes;
+    const bool avoids_slow_targets = can_avoid_slow_targets(map);
     for (const auto& [id, target] : map.targets) {
-      const bool is_eligible = !target.is_out() && !target.is_draining();
+      const bool is_eligible =
+          !target.is_out() && !target.is_draining() && !(target.is_slow() && avoids_slow_targets);
       node_indexes[id] = nodes_.size();
       nodes_.push_back(
           {.id = id,

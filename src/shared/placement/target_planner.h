@@ -10,8 +10,8 @@ namespace seamfs {
 using Targets = std::vector<TargetId>;
 
 // Returns the targets of the groups in `map`, followed by those of new groups up to
-// `group_count` if three hosts are up. Replaces targets that are out or draining, and evens out
-// replicas and preferred primaries with few moves. Applying the result and calling it again
+// `group_count` if three hosts are up. Replaces targets that are out, slow or draining, and evens
+// out replicas and preferred primaries with few moves. Applying the result and calling it again
 // changes nothing.
 std::vector<Targets> plan_targets(const ClusterMap& map, uint32_t group_count);
 

@@ -9,10 +9,10 @@
 namespace seamfs {
 namespace {
 
-std::string get_state(bool is_up, bool is_out, bool is_draining, size_t group_count) {
+std::string get_state(bool is_up, bool is_out, bool is_draining, bool is_slow, size_t group_count) {
   if (!is_up) return is_out ? "out" : "down";
   if (is_draining) return group_count == 0 ? "drained" : "draining";
-  return "up";
+  return is_slow ? "slow" : "up";
 }
 
 void assess_failed_disk(const DiskHealth& disk, const std::string& name, Health& health) {
@@ -28,6 +28,18 @@ void assess_failed_disk(const DiskHealth& disk, const std::string& name, Health&
         "after the replacement timeout, or at once with `seamfs remove-server ADMIN_FILE {}`.",
         name, disk.failure, disk.target.server()));
   }
+}
+
+void assess_slowness(const wire::Slowness& slowness, const std::string& name, Health& health) {
+  std::string_view resource = "disk";
+  if (slowness.resource() == wire::Slowness::LINK) resource = "network link";
+  if (slowness.resource() == wire::Slowness::CPU) resource = "CPU";
+  const std::string problem = fmt::format(
+      "{} is demoted because its {} is slow: its delay was {:.1f} ms, against {:.1f} ms on other "
+      "servers. Check its {}. It returns by itself once it passes a load test.",
+      name, resource, static_cast<double>(slowness.delay_us()) / 1e3,
+      static_cast<double>(slowness.peer_delay_us()) / 1e3, resource);
+  if (std::ranges::count(health.problems, problem) == 0) health.problems.push_back(problem);
 }
 
 void assess_disk(const DiskHealth& disk, const std::string& name, Health& health) {
@@ -57,17 +69,23 @@ void assess_server(ServerHealth& server, Health& health) {
   const std::string name = fmt::format("server-{} ({})", entry.server(), entry.address());
   bool is_up = false;
   bool is_out = true;
+  bool is_slow = false;
   for (const DiskHealth& disk : server.disks) {
     is_up |= disk.target.is_up();
     is_out &= disk.target.is_out();
     server.group_count += disk.group_count;
     server.primary_count += disk.primary_count;
     add_target_statistics(disk.statistics, disk.target.is_up(), server.statistics);
-    assess_disk(disk,
-                server.disks.size() == 1 ? name : fmt::format("{} disk {:?}", name, disk.directory),
-                health);
+    const std::string disk_name =
+        server.disks.size() == 1 ? name : fmt::format("{} disk {:?}", name, disk.directory);
+    assess_disk(disk, disk_name, health);
+    if (!disk.target.is_slow() || !disk.target.is_up() || disk.target.is_draining()) continue;
+    is_slow = true;
+    const wire::Slowness& slowness = disk.target.slowness();
+    assess_slowness(slowness, slowness.resource() == wire::Slowness::DISK ? disk_name : name,
+                    health);
   }
-  server.state = get_state(is_up, is_out, entry.is_draining(), server.group_count);
+  server.state = get_state(is_up, is_out, entry.is_draining(), is_slow, server.group_count);
   if (server.state == "down" && !entry.is_draining()) {
     health.problems.push_back(fmt::format(
         "{} is down. Read its log and restart it. Otherwise its data is rebuilt elsewhere after "
@@ -115,7 +133,8 @@ Health assess_health(const wire::ClusterStatus& status) {
   }
   for (auto& [id, disk] : disks) {
     const wire::Target& target = disk.target;
-    disk.state = get_state(target.is_up(), target.is_out(), target.is_draining(), disk.group_count);
+    disk.state = get_state(target.is_up(), target.is_out(), target.is_draining(), target.is_slow(),
+                           disk.group_count);
     health.servers[get_server_id(id)].disks.push_back(std::move(disk));
   }
   for (auto& [id, server] : health.servers) assess_server(server, health);

@@ -76,6 +76,8 @@ class SimulatedDisk::Device final : public store::SegmentDevice, private Metadat
 
   void write(SegmentId segment, uint64_t offset, BufferList data,
              Callback<void> callback) override {
+    uint64_t byte_count = 0;
+    for (const Buffer& buffer : data) byte_count += buffer.size();
     auto apply = [&disk = disk_, segment, offset, data = std::move(data)](bool is_torn) -> Status {
       SegmentImage& image = disk.image_.segments.at(segment);
       uint64_t position = offset;
@@ -88,7 +90,7 @@ class SimulatedDisk::Device final : public store::SegmentDevice, private Metadat
       }
       return {};
     };
-    start_operation({std::move(apply), std::move(callback)});
+    start_operation({std::move(apply), std::move(callback), byte_count});
   }
 
   void read(SegmentId segment, uint64_t offset, uint64_t size, Inspector inspector,
@@ -137,6 +139,7 @@ class SimulatedDisk::Device final : public store::SegmentDevice, private Metadat
 
  private:
   void write_file(Write write, Callback<void> callback) override {
+    const uint64_t byte_count = write.bytes.size();
     auto apply = [&disk = disk_, write = std::move(write)](bool is_torn) -> Status {
       auto& files = disk.image_.metadata_files;
       std::string& file = files[write.name];
@@ -147,7 +150,7 @@ class SimulatedDisk::Device final : public store::SegmentDevice, private Metadat
       }
       return {};
     };
-    start_operation({std::move(apply), std::move(callback)});
+    start_operation({std::move(apply), std::move(callback), byte_count});
   }
 
   void read_file(std::string name, uint64_t offset, uint64_t max_size,
@@ -239,6 +242,7 @@ std::unique_ptr<Store> SimulatedDisk::create_store(Runtime& runtime) {
 
 void SimulatedDisk::crash() {
   ++generation_;
+  write_queue_end_ = {};
   for (auto& [id, operation] : std::exchange(operations_, {})) {
     const uint64_t outcome = random_() % 3;
     if (outcome > 0) std::ignore = operation.apply(outcome == 1);
@@ -257,9 +261,16 @@ uint64_t SimulatedDisk::get_used_bytes() const {
 
 void SimulatedDisk::start_operation(Runtime& runtime, Operation operation) {
   const Duration spread = options_.max_latency - options_.min_latency;
-  const Duration latency = options_.min_latency + Duration(random_() % (spread.count() + 1));
+  Duration latency = options_.min_latency + Duration(random_() % (spread.count() + 1));
+  latency *= latency_factor_ * (random_() % 32 == 0 ? 10 : 1);
+  if (options_.write_bytes_per_second != 0 && operation.written_bytes != 0) {
+    write_queue_end_ =
+        std::max(write_queue_end_, runtime.get_time()) +
+        Duration(operation.written_bytes * std::nano::den / options_.write_bytes_per_second);
+    latency += write_queue_end_ - runtime.get_time();
+  }
   operations_.emplace(next_operation_id_, std::move(operation));
-  schedule_completion(runtime, next_operation_id_++, random_() % 32 == 0 ? 10 * latency : latency);
+  schedule_completion(runtime, next_operation_id_++, latency);
 }
 
 void SimulatedDisk::schedule_completion(Runtime& runtime, uint64_t operation_id, Duration delay) {

@@ -20,7 +20,8 @@ struct SimulatedDiskOptions {
   Duration min_latency = std::chrono::microseconds(100);
   Duration max_latency = std::chrono::milliseconds(2);
   uint64_t capacity_bytes = 1024 * kGiB;
-  uint64_t index_miss_percent = 10;  // Of the index queries, those that need the disk.
+  uint64_t write_bytes_per_second = 0;  // Writes queue for this rate. 0 is unlimited.
+  uint64_t index_miss_percent = 10;     // Of the index queries, those that need the disk.
   store::LogStoreOptions store = get_simulated_store_options();
 };
 
@@ -57,6 +58,11 @@ class SimulatedDisk {
   void set_failed(bool is_failed) { is_failed_ = is_failed; }
   // While hung, no operation completes.
   void set_hung(bool is_hung) { is_hung_ = is_hung; }
+  void set_write_rate(uint64_t bytes_per_second) {
+    options_.write_bytes_per_second = bytes_per_second;
+  }
+  // Multiplies the latency of each operation.
+  void set_latency_factor(int factor) { latency_factor_ = factor; }
   // A capacity below get_used_bytes() is a file system that another user has filled.
   // Store::has_space() is false once less than the reserve (by default 2 MiB) is free.
   void set_capacity(uint64_t capacity_bytes) { options_.capacity_bytes = capacity_bytes; }
@@ -73,6 +79,7 @@ class SimulatedDisk {
     // Changes the image. `is_torn` asks a write to apply a random part of itself.
     std::move_only_function<Status(bool is_torn)> apply;
     Callback<void> callback;
+    uint64_t written_bytes = 0;
   };
 
   void start_operation(Runtime& runtime, Operation operation);
@@ -87,6 +94,8 @@ class SimulatedDisk {
   uint64_t next_operation_id_ = 0;
   uint64_t blocking_read_count_ = 0;
   uint64_t generation_ = 0;  // Counts crashes. Devices of an older generation have no effect.
+  TimePoint write_queue_end_;
+  int latency_factor_ = 1;
   bool is_failed_ = false;
   bool is_hung_ = false;
 };

@@ -53,6 +53,26 @@ void Fabric::stall_connections(const std::string& source, const std::string& des
   loop_.schedule(duration, [this] { retry_stalled_deliveries(); });
 }
 
+void Fabric::set_link_rates(const std::string& name, uint64_t send_rate, uint64_t receive_rate) {
+  loop_.print_trace("FAULT link of '{}': send_rate={} receive_rate={}", name, send_rate,
+                    receive_rate);
+  links_[name].outbound.bytes_per_second = send_rate;
+  links_[name].inbound.bytes_per_second = receive_rate;
+}
+
+Duration Fabric::enqueue_on_links(const EndpointHandle& receiver, uint64_t byte_count) {
+  constexpr uint64_t kMaxSmallMessageBytes = 4 * kKiB;
+  if (links_.empty() || byte_count <= kMaxSmallMessageBytes) return {};
+  const auto enqueue = [byte_count, now = loop_.get_time()](LinkDirection& direction) {
+    if (direction.bytes_per_second == 0) return Duration();
+    direction.queue_end = std::max(direction.queue_end, now) +
+                          Duration(byte_count * std::nano::den / direction.bytes_per_second);
+    return direction.queue_end - now;
+  };
+  const Duration send_delay = enqueue(links_[get_node_name(receiver.get_peer())].outbound);
+  return std::max(send_delay, enqueue(links_[get_node_name(receiver)].inbound));
+}
+
 HoldId Fabric::hold_messages(MessageFilter filter) {
   holds_.emplace(next_hold_, std::move(filter));
   return next_hold_++;
@@ -93,6 +113,7 @@ void Fabric::transmit_packet(const EndpointHandle& receiver, Packet packet) {
   if (random.draw_boolean(options_.stall_probability)) {
     packet.arrival_time += random.draw_duration(Duration(0), options_.max_stall);
   }
+  packet.arrival_time += enqueue_on_links(receiver, packet.byte_count);
   receiver->inbound_bytes += packet.byte_count;
   receiver->inbound.push_back(std::move(packet));
   schedule_delivery(receiver);

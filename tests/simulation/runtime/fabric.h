@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -69,6 +70,10 @@ class Fabric {
   void stall_connections(const std::string& source, const std::string& destination,
                          Duration duration);
 
+  // Limits what a node sends and receives, in bytes per second. 0 is unlimited. Connections share a
+  // limit in FIFO order, except that a small message waits only for its own connection.
+  void set_link_rates(const std::string& name, uint64_t send_rate, uint64_t receive_rate);
+
   // Holds each message that matches `filter` on arrival, and all behind it on its connection.
   HoldId hold_messages(MessageFilter filter);
   [[nodiscard]] size_t get_held_count(HoldId hold) const;
@@ -121,6 +126,17 @@ class Fabric {
     ConnectionHandler* handler = nullptr;
   };
 
+  struct LinkDirection {
+    uint64_t bytes_per_second = 0;
+    Duration queue_end{};
+  };
+  struct Link {
+    LinkDirection outbound;
+    LinkDirection inbound;
+  };
+
+  // Returns the time that the bytes spend in the links of both ends.
+  Duration enqueue_on_links(const EndpointHandle& receiver, uint64_t byte_count);
   std::vector<EndpointHandle> list_endpoints(const std::string& node_name);
   void transmit_packet(const EndpointHandle& receiver, Packet packet);
   void transmit_close(const EndpointHandle& receiver, int code);
@@ -141,6 +157,7 @@ class Fabric {
   absl::flat_hash_map<std::string, std::vector<SimulatedNetwork*>> newest_networks_;
   absl::btree_set<std::pair<std::string, std::string>> blocked_directions_;
   absl::btree_map<HoldId, MessageFilter> holds_;
+  std::map<std::string, Link> links_;  // By node name.
   HoldId next_hold_ = 1;
   std::vector<EndpointHandle> stalled_deliveries_;
   std::function<void(const MessageView&)> observer_;
