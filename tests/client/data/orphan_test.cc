@@ -62,5 +62,14 @@ TEST_F(OrphanTest, OpenFailsIfTheFileIsDeletedBeforeTheClientReconnects) {
   EXPECT_EQ(get_error_code(open.wait_for_result()), ESTALE);
 }
 
+TEST_F(OrphanTest, SizeQueryReportsTheExpiryThatLetTheFileBeDeleted) {
+  cluster.get_fabric().isolate_node("client-1");
+  const auto query = files[1].start_get_size();
+  unlink_and_close_on_clients_0_and_2();
+  cluster.run_for(cluster.get_options().manager.session_hard_timeout + 20s);
+  cluster.get_fabric().heal_partitions();
+  EXPECT_EQ(get_error_code(query.wait_for_result()), EIO);
+}
+
 }  // namespace
 }  // namespace seamfs::simulation
