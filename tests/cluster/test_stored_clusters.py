@@ -29,14 +29,15 @@ def test_stored_cluster_keeps_names_attributes_and_bytes(private_cluster, releas
     assert create_manifest(private_cluster, mount) == expected
 
 
-def test_upgrade_waits_for_disks_that_are_not_mounted(private_cluster):
+@pytest.mark.parametrize("formatted_count", [1, 3])
+def test_upgrade_waits_for_disks_that_are_not_mounted(private_cluster, formatted_count):
     cluster = private_cluster
     expected = restore_archive(ARCHIVE_DIRECTORY / "0.1.0-disks.tar.xz", cluster)
     directories = [cluster.directory / server / "data-1" for server in SERVERS]
     for directory in directories:
         directory.rename(directory.with_name("unmounted"))
-    # Server 0 formats a new directory at the path, and the others cannot.
-    for directory in directories[1:]:
+    # The first servers format a new directory at the path, and the others cannot.
+    for directory in directories[formatted_count:]:
         (directory / "foreign").mkdir(parents=True)
     for node in ["manager-0", "manager-1", "manager-2", *SERVERS]:
         cluster.start_node(node)

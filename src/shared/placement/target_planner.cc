@@ -5,6 +5,7 @@
 #include <set>
 #include <tuple>
 
+#include "shared/placement/evidence.h"
 #include "shared/placement/primary_balancer.h"
 
 namespace seamfs {
@@ -43,6 +44,9 @@ class TargetPlanner {
     groups_.resize(map.groups.size());
     for (const auto& [id, group] : map.groups) {
       for (const TargetId target : group.targets()) add_replica(id, node_indexes.at(target));
+      const size_t present_count = std::ranges::count_if(
+          group.in_sync(), [&](const wire::Member& member) { return has_same_disk(map, member); });
+      is_disk_awaited_ |= present_count < get_witness_quorum(group);
     }
   }
 
@@ -50,7 +54,9 @@ class TargetPlanner {
     create_groups(group_count);
     replace_replicas();
     // A target that is down returns or is replaced soon, and moves made now would be undone.
-    if (std::ranges::all_of(nodes_, [](auto& n) { return n.is_available == n.is_eligible; })) {
+    // Mounting an awaited disk would hide the replicas that moved to the directory at its path.
+    if (!is_disk_awaited_ &&
+        std::ranges::all_of(nodes_, [](auto& n) { return n.is_available == n.is_eligible; })) {
       while (move_one_replica()) {
       }
       balance_primaries(nodes_, groups_);
@@ -205,6 +211,7 @@ class TargetPlanner {
 
   std::vector<PlannedNode> nodes_;
   std::vector<PlannedGroup> groups_;
+  bool is_disk_awaited_ = false;  // Some group cannot recover from the present disks (R6).
 };
 
 }  // namespace

@@ -164,6 +164,15 @@ TEST(GroupPlannerTest, CreatesNoGroupBelowThreeHosts) {
   EXPECT_THAT(PlannedCluster(6, 2, 48).map.groups, IsEmpty());
 }
 
+TEST(GroupPlannerTest, MovesNoReplicaWhileAGroupWaitsForItsDisks) {
+  PlannedCluster cluster(6, 6, 48);
+  cluster.add_server(6, 6);
+  for (const TargetId target : {0, 1}) cluster.map.targets[target].set_disk_id(2);
+  EXPECT_TRUE(cluster.apply_plan().empty());
+  cluster.map.targets[0].set_disk_id(0);
+  EXPECT_FALSE(cluster.apply_plan().empty());
+}
+
 TEST(GroupPlannerTest, KeepsDrainingServerThatHasNoReplacement) {
   PlannedCluster cluster(3, 3, 6);
   cluster.map.targets[0].set_is_draining(true);
