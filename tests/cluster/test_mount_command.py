@@ -115,6 +115,17 @@ def test_mount_recovers_after_session_expiry(cluster, mounts, unique_name):
     assert (mounts[0] / unique_name).read_bytes() == b"newer"
 
 
+def test_fstat_sees_a_truncate_without_managers(private_cluster):
+    private_cluster.start("--servers", 3)
+    first, second = private_cluster.mount(), private_cluster.mount()
+    (first / "file").write_bytes(b"saved")
+    with open(first / "file", "ab", buffering=0) as file:
+        os.truncate(second / "file", 2)
+        private_cluster.kill_nodes(*(f"manager-{index}" for index in range(3)))
+        time.sleep(2.1)  # The root directory's attributes expire in the kernel and in the client.
+        assert os.fstat(file.fileno()).st_size == 2
+
+
 def test_open_file_works_without_managers(private_cluster):
     private_cluster.start("--servers", 3)
     mount = private_cluster.mount()

@@ -117,7 +117,8 @@ void Client::get_inode(InodeId inode, Callback<wire::Inode> callback) {
     return make_deferred(runtime_, std::move(callback))(*fresh);
   }
   const wire::Inode* stale = inodes_->find_any(inode);
-  if (stale == nullptr || !open_files_.contains(inode)) {
+  // A mount needs the root directory to lower the size of an open file.
+  if (stale == nullptr || (inode != kRootInode && !open_files_.contains(inode))) {
     return refresh_inode(inode, std::move(callback));
   }
   if (overdue_refreshes_.contains(inode))

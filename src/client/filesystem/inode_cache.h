@@ -34,7 +34,7 @@ class InodeCache {
 
   const Runtime& runtime_;
   std::map<InodeId, Entry> entries_;
-  std::set<InodeId> pinned_inodes_;
+  std::set<InodeId> pinned_inodes_{kRootInode};
   uint64_t generation_ = 0;
 };
 
