@@ -51,10 +51,10 @@ class TargetPlanner {
   }
 
   std::vector<Targets> plan(uint32_t group_count) {
-    create_groups(group_count);
+    // Mounting an awaited disk would hide the new replicas in the directory at its path.
+    if (!is_disk_awaited_) create_groups(group_count);
     replace_replicas();
     // A target that is down returns or is replaced soon, and moves made now would be undone.
-    // Mounting an awaited disk would hide the replicas that moved to the directory at its path.
     if (!is_disk_awaited_ &&
         std::ranges::all_of(nodes_, [](auto& n) { return n.is_available == n.is_eligible; })) {
       while (move_one_replica()) {
