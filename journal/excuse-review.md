@@ -12,6 +12,7 @@ The review read both checkers' code, forged histories for each excuse, and ran t
 | Simulator | `ENOENT` from any unlink, so also one that was applied twice | Only after another unlink |
 | Simulator | `ESTALE` for the life of a handle whose open overlapped an unlink | Only from the open |
 | Simulator | An immediate timeout; `EINTR` without a cancellation; `EAGAIN` from a blocking lock; any refusal after a cancelled lock | Rejected |
+| Simulator | The runner ran `accept-loss` also when its status request had got no answer | It repeats the request |
 | Both | `ENOSPC` from a size query | Rejected |
 | Campaign | `EIO` an hour after the fault, on a handle that had read since | Rejected |
 | Campaign | One server exit per corruption, at any time and for any reason | No excuse. 50 corruptions, with 23 index rebuilds, caused no exit |

@@ -15,7 +15,11 @@ ClusterOperator::ClusterOperator(SimulatedCluster& cluster)
 std::vector<wire::WaitingGroup> ClusterOperator::list_waiting_groups() {
   wire::ManagerRequest request;
   request.mutable_get_status();
-  const wire::ManagerResponse response = call_manager(std::move(request));
+  wire::ManagerResponse response;
+  // A request is lost if the leader has changed since the previous one.
+  for (int attempt = 0; attempt < 30 && !response.has_status(); ++attempt) {
+    response = call_manager(request);
+  }
   const auto& groups = response.status().waiting_groups();
   return {groups.begin(), groups.end()};
 }
