@@ -8,6 +8,16 @@ namespace {
 
 using stripe::StripeAddress;
 
+Result<StripeAddress> decode_address(const wire::FragmentRequest& request) {
+  const StripeAddress address{request.set(), request.inode(), request.stripe()};
+  if (address.set >= kMaxStripeSetCount || address.inode == 0 || address.inode == UINT64_MAX ||
+      address.stripe == 0 || address.stripe == UINT64_MAX) {
+    return make_error(EINVAL, "invalid stripe: set={} inode={} stripe={}", address.set,
+                      address.inode, address.stripe);
+  }
+  return address;
+}
+
 Status validate_fragment(const ExtentList& extents) {
   const bool is_valid = extents.size() >= 2 &&
                         extents.size() <= stripe::kMaxStripeExtentCount + kMaxDataCount &&
@@ -34,44 +44,67 @@ void FragmentService::handle_message(ReceivedMessage message) {
                                 std::min(decode_range(request.get().range()).size(), kChunkBytes);
     const Requester requester =
         connections_.admit_request(message.connection, request.request_id(), byte_count);
-    const Status status = extents ? start_request(requester, request, *std::move(extents))
-                                  : std::unexpected(extents.error());
+    Status status;
+    if (!extents) {
+      status = std::unexpected(extents.error());
+    } else if (request.has_put() || request.has_get()) {
+      status = start_request(requester, request, *std::move(extents));
+    } else if (message.peer_role == Role::kServer) {
+      status = start_peer_request(requester, request);
+    } else {
+      status = make_error(EPERM, "a client may only put and get fragments");
+    }
     if (!status) connections_.fail_request(requester, status.error());
   }
 }
 
 Status FragmentService::start_request(const Requester& requester,
                                       const wire::FragmentRequest& request, ExtentList extents) {
-  const StripeAddress address{request.set(), request.inode(), request.stripe()};
-  if (address.set >= kMaxStripeSetCount || address.inode == 0 || address.inode == UINT64_MAX ||
-      address.stripe == 0 || address.stripe == UINT64_MAX) {
-    return make_error(EINVAL, "invalid stripe: set={} inode={} stripe={}", address.set,
-                      address.inode, address.stripe);
+  const auto address = decode_address(request);
+  SEAMFS_RETURN_IF_ERROR(address);
+  if (request.has_get()) {
+    read_fragment(requester, *address, request.epoch(), decode_range(request.get().range()));
+    return {};
   }
-  switch (request.body_case()) {
-    case wire::FragmentRequest::kPut: {
-      const auto shape = stripe::decode_shape(request.put().shape());
-      SEAMFS_RETURN_IF_ERROR(shape);
-      SEAMFS_RETURN_IF_ERROR(validate_fragment(extents));
-      if (request.put().layout().inode() != address.inode) {
-        return make_error(EINVAL, "the layout is not that of inode {}", address.inode);
-      }
-      SEAMFS_RETURN_IF_ERROR(context_.verify_layout(request.put().layout()));
-      store_fragment({requester, address, request.epoch(), *shape, std::move(extents)});
-      return {};
-    }
-    case wire::FragmentRequest::kGet:
-      read_fragment(requester, address, request.epoch(), decode_range(request.get().range()));
-      return {};
-    case wire::FragmentRequest::BODY_NOT_SET:
-      break;
+  const auto shape = stripe::decode_shape(request.put().shape());
+  SEAMFS_RETURN_IF_ERROR(shape);
+  SEAMFS_RETURN_IF_ERROR(validate_fragment(extents));
+  if (request.put().layout().inode() != address->inode) {
+    return make_error(EINVAL, "the layout is not that of inode {}", address->inode);
+  }
+  SEAMFS_RETURN_IF_ERROR(context_.verify_layout(request.put().layout()));
+  store_fragment({requester, *address, request.epoch(), *shape, std::move(extents)});
+  return {};
+}
+
+Status FragmentService::start_peer_request(const Requester& requester,
+                                           const wire::FragmentRequest& request) {
+  if (context_.find_membership(request.set(), request.epoch()) == nullptr) {
+    return make_error(EAGAIN, "target {} is no member of set {} at epoch {}", context_.target,
+                      request.set(), request.epoch());
+  }
+  if (request.has_list()) {
+    fragments_.list_fragments({request.set(), request.inode(), request.stripe()},
+                              request.list().max_count(),
+                              [this, requester](wire::FragmentList list) {
+                                wire::FragmentResponse response;
+                                *response.mutable_list() = std::move(list);
+                                connections_.respond(requester, std::move(response));
+                              });
+    return {};
+  }
+  const auto address = decode_address(request);
+  SEAMFS_RETURN_IF_ERROR(address);
+  if (request.has_delete_fragment()) {
+    fragments_.delete_fragment(*address, [this, requester] { connections_.respond(requester); });
+    return {};
   }
   return make_error(EINVAL, "fragment request has no known body");
 }
 
 Status FragmentService::check_admission(const Put& put) const {
   const auto& [set, inode, stripe] = put.address;
-  const wire::StripeSet::Member* member = find_membership(set, put.epoch);
+  const wire::StripeSet::Member* member = context_.find_membership(set, put.epoch);
   // Repair has listed, or will list, only what was stored before the current epoch (S4).
   if ((member == nullptr || member->is_leaving()) && SEAMFS_RULE("S4.seal")) {
     SEAMFS_COVER("fragments.outdated_put");
@@ -108,14 +141,15 @@ void FragmentService::store_fragment(Put put) {
   Mutation mutation =
       make_fragment_mutation(put.address, put.epoch, put.shape, std::move(put.extents));
   mutation.is_cached = put.shape.index < put.shape.data_count;
-  store.append(std::move(mutation),
-               [this, requester = put.requester] { connections_.respond(requester); });
+  fragments_.append(std::move(mutation),
+                    [this, requester = put.requester] { connections_.respond(requester); });
 }
 
 void FragmentService::read_fragment(const Requester& requester, const StripeAddress& address,
                                     uint64_t epoch, ByteRange range) {
   // At another epoch, the fragment may have moved to a member that the sender does not know.
-  const int missing_code = find_membership(address.set, epoch) != nullptr ? ENOENT : EAGAIN;
+  const int missing_code =
+      context_.find_membership(address.set, epoch) != nullptr ? ENOENT : EAGAIN;
   auto finish_read = [this, requester, missing_code](const Result<ChunkData>& data) {
     if (!data) return connections_.fail_request(requester, data.error());
     const auto shape = get_fragment_shape(data->version);
@@ -129,23 +163,6 @@ void FragmentService::read_fragment(const Requester& requester, const StripeAddr
     connections_.respond(requester, std::move(response), data->extents);
   };
   context_.store.read(get_fragment_chunk(address), range, std::move(finish_read));
-}
-
-const wire::StripeSet::Member* FragmentService::find_membership(StripeSetId set,
-                                                                uint64_t epoch) const {
-  const ClusterMap& map = context_.map;
-  const auto entry = map.stripe_sets.find(set);
-  const auto self = map.targets.find(context_.target);
-  if (entry == map.stripe_sets.end() || entry->second.epoch() != epoch ||
-      self == map.targets.end()) {
-    return nullptr;
-  }
-  for (const auto& member : entry->second.members()) {
-    if (member.target() == context_.target && member.incarnation() == self->second.incarnation()) {
-      return &member;
-    }
-  }
-  return nullptr;
 }
 
 }  // namespace seamfs::fragments

@@ -2,21 +2,9 @@
 
 #include "server/fragments/fragment_chunks.h"
 #include "server/fragments/fragment_connections.h"
-#include "shared/cluster/cluster_map.h"
+#include "server/fragments/fragment_store.h"
 
 namespace seamfs::fragments {
-
-// The parts of a target that its fragment components share.
-struct FragmentContext {
-  TargetId target = 0;
-  Runtime& runtime;
-  Network& network;
-  Store& store;
-  const ClusterMap& map;
-  wire::TargetStatistics& counters;
-  // Fails unless the manager has issued the layout.
-  std::function<Status(const wire::FileLayout&)> verify_layout;
-};
 
 // Stores and returns the fragments of one target: the receiving side of stripe.proto.
 class FragmentService {
@@ -40,16 +28,15 @@ class FragmentService {
 
   Status start_request(const Requester& requester, const wire::FragmentRequest& request,
                        ExtentList extents);
+  Status start_peer_request(const Requester& requester, const wire::FragmentRequest& request);
   [[nodiscard]] Status check_admission(const Put& put) const;
   void store_fragment(Put put);
   void read_fragment(const Requester& requester, const stripe::StripeAddress& address,
                      uint64_t epoch, ByteRange range);
-  // Returns this process's entry in the set, or null unless the set is at `epoch`.
-  [[nodiscard]] const wire::StripeSet::Member* find_membership(StripeSetId set,
-                                                               uint64_t epoch) const;
 
   const FragmentContext context_;
   FragmentConnections connections_;
+  FragmentStore fragments_{context_};
 };
 
 }  // namespace seamfs::fragments

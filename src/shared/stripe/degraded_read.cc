@@ -109,7 +109,8 @@ class Reconstruction : public std::enable_shared_from_this<Reconstruction> {
 
   void handle_bytes(Source& source, Result<FragmentReply> reply) {
     source.state = Source::State::kFailed;
-    if (!reply) return;
+    // Repair may have given the member another fragment since it was located.
+    if (!reply || reply->response->shape().index() != source.shape.index) return;
     // A fragment may end before the range does.
     const uint64_t byte_count = count_bytes(reply->extents);
     if (!is_range_covered({read_.range.begin, read_.range.begin + byte_count}, reply->extents))

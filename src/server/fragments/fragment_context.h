@@ -1,0 +1,26 @@
+#pragma once
+
+#include "server/store/store.h"
+#include "shared/cluster/cluster_map.h"
+#include "shared/common/runtime.h"
+#include "shared/protocol/network.h"
+
+namespace seamfs::fragments {
+
+// The parts of a target that its fragment components share.
+struct FragmentContext {
+  TargetId target = 0;
+  Runtime& runtime;
+  Network& network;
+  Store& store;
+  const ClusterMap& map;
+  wire::TargetStatistics& counters;
+  // Fails unless the manager has issued the layout.
+  std::function<Status(const wire::FileLayout&)> verify_layout;
+
+  // Returns this process's entry in the set, or null unless the set is at `epoch`.
+  [[nodiscard]] const wire::StripeSet::Member* find_membership(StripeSetId set,
+                                                               uint64_t epoch) const;
+};
+
+}  // namespace seamfs::fragments
