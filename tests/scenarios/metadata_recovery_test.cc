@@ -16,6 +16,8 @@ constexpr ByteRange kRange{0, 5 * kChunkBytes + 100};
 
 class MetadataRecoveryTest : public testing::Test {
  protected:
+  explicit MetadataRecoveryTest(ClusterOptions options = {.client_count = 1})
+      : cluster(std::move(options)) {}
   void SetUp() override { ASSERT_OK(cluster.connect_clients()); }
 
   template <typename T, typename... Parameters, typename... Arguments>
@@ -98,7 +100,7 @@ class MetadataRecoveryTest : public testing::Test {
     return report;
   }
 
-  SimulatedCluster cluster{{.client_count = 1}};
+  SimulatedCluster cluster;
   RecoveryCommand command{cluster};
 };
 
@@ -370,6 +372,60 @@ TEST_F(MetadataRecoveryTest, InterruptedRewriteIsRepeated) {
   ASSERT_OK(call.wait_for_result());
   ASSERT_OK(look_up(kRootInode, "2999"));
   ASSERT_OK(verify_file("survey"));
+}
+
+class StripeRecoveryTest : public MetadataRecoveryTest {
+ protected:
+  StripeRecoveryTest()
+      : MetadataRecoveryTest(
+            {.client_count = 1, .manager = {.group_count = 12, .stripes = {.is_enabled = true}}}) {}
+
+  void add_servers(size_t total_count) {
+    while (cluster.get_server_count() < total_count)
+      cluster.start_server(cluster.get_server_count());
+    cluster.run_for(5s);
+    ASSERT_TRUE(cluster.wait_for_full_replication());
+  }
+};
+
+TEST_F(StripeRecoveryTest, LayoutsAndSetsAreRebuiltFromDisks) {
+  const std::string backup = get_backup();
+  ASSERT_TRUE(cluster.get_map().stripe_sets.empty());
+  std::vector<std::string> found_names;
+  for (const auto& [server_count, group_count] : {std::pair(3, 12), {4, 4}, {6, 6}}) {
+    add_servers(server_count);
+    const std::string name = fmt::format("file-{}", server_count);
+    found_names.push_back(save_file(name));
+    EXPECT_EQ(look_up(kRootInode, name)->layout().group_count(), group_count);
+  }
+  const wire::StripeSet lost_set = cluster.get_map().stripe_sets.begin()->second;
+  lose_store();
+  for (size_t server = 0; server < 6; ++server) {
+    edit_metadata_files(server, [](RecordMap& files) { files.clear(); });
+  }
+
+  ASSERT_OK(recover_and_reconnect({backup}));
+  for (const std::string& name : found_names) ASSERT_OK(verify_found_file(name));
+  const auto& sets = cluster.get_map().stripe_sets;
+  EXPECT_TRUE(sets.at(lost_set.id()).is_retired());
+  EXPECT_GT(sets.at(lost_set.id()).epoch(), lost_set.epoch());
+  EXPECT_GT(sets.at(lost_set.id()).cleaner_session(), lost_set.cleaner_session());
+  EXPECT_GE(sets.rbegin()->first, lost_set.id() + 256);
+  EXPECT_FALSE(sets.rbegin()->second.is_retired());
+}
+
+TEST_F(StripeRecoveryTest, CurrentSetGetsNewEpochAndCleanerSession) {
+  add_servers(5);
+  const std::string backup = get_backup();
+  const std::string found_name = save_file("survey");
+  const wire::StripeSet old_set = cluster.get_map().stripe_sets.begin()->second;
+  lose_store();
+  ASSERT_OK(recover_and_reconnect({backup}));
+  ASSERT_OK(verify_found_file(found_name));
+  const wire::StripeSet& set = cluster.get_map().stripe_sets.at(old_set.id());
+  EXPECT_FALSE(set.is_retired());
+  EXPECT_GT(set.epoch(), old_set.epoch());
+  EXPECT_GT(set.cleaner_session(), old_set.cleaner_session());
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include "manager/service/map_recovery.h"
 #include "manager/service/namespace_recovery.h"
 #include "manager/service/revision_check.h"
+#include "manager/service/stripe_set_recovery.h"
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
 
@@ -102,8 +103,9 @@ bool is_image_exact(const DiskInventory& inventory, const MetadataImage& image) 
   });
 }
 
-Status recover_image(const DiskInventory& inventory, const wire::RecoverRequest& request,
-                     Runtime& runtime, Revision store_revision, MetadataImage& image) {
+Status recover_image(const DiskInventory& inventory, const StripeOptions& options,
+                     const wire::RecoverRequest& request, Runtime& runtime, Revision store_revision,
+                     MetadataImage& image) {
   ClusterMap map = inventory.find_newest_map(image);
   wire::RecoveryReport report;
   report.set_nonce(request.nonce());
@@ -119,12 +121,13 @@ Status recover_image(const DiskInventory& inventory, const wire::RecoverRequest&
   } else {
     SEAMFS_COVER("recovery.inexact");
     recover_map(inventory, image, image.head.revision(), map);
+    recover_stripe_sets(inventory, image.head, map);
     write_map_records(map, image);
     keep_running_processes(inventory, image);
     image.erase_records(keys::kSession);
     image.erase_records(keys::kResult);
-    SEAMFS_RETURN_IF_ERROR(
-        recover_namespace(inventory, map, request, runtime.get_wall_time_ns(), image, report));
+    SEAMFS_RETURN_IF_ERROR(recover_namespace(inventory, map, options, request,
+                                             runtime.get_wall_time_ns(), image, report));
   }
   *image.head.mutable_last_recovery() = std::move(report);
   return {};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "manager/service/disk_inventory.h"
+#include "shared/placement/stripe_set_planner.h"
 
 namespace seamfs {
 
@@ -9,7 +10,8 @@ namespace seamfs {
 
 // Turns a backup into contents from which a manager may serve (M5). An exact image keeps all its
 // records, so sessions continue. The result's head has the report.
-Status recover_image(const DiskInventory& inventory, const wire::RecoverRequest& request,
-                     Runtime& runtime, Revision store_revision, MetadataImage& image);
+Status recover_image(const DiskInventory& inventory, const StripeOptions& options,
+                     const wire::RecoverRequest& request, Runtime& runtime, Revision store_revision,
+                     MetadataImage& image);
 
 }  // namespace seamfs

@@ -5,6 +5,7 @@
 #include "manager/service/keys.h"
 #include "shared/cluster/file_layout.h"
 #include "shared/common/test_hooks.h"
+#include "shared/placement/layout_planner.h"
 #include "shared/protocol/conversions.h"
 
 namespace seamfs {
@@ -22,8 +23,7 @@ FileLayout get_stored_layout(const wire::Inode& inode) {
   return {inode.id(), inode.format1_group_count(), inode.format1_creation_revision()};
 }
 
-metadata::InodeRecord make_inode(InodeId id, uint32_t mode, uint32_t cluster_group_count,
-                                 Revision revision, int64_t now_ns) {
+metadata::InodeRecord make_inode(InodeId id, uint32_t mode, int64_t now_ns) {
   metadata::InodeRecord record;
   wire::Inode& inode = *record.mutable_inode();
   inode.set_id(id);
@@ -32,7 +32,6 @@ metadata::InodeRecord make_inode(InodeId id, uint32_t mode, uint32_t cluster_gro
   inode.set_access_time_ns(now_ns);
   inode.set_modification_time_ns(now_ns);
   inode.set_change_time_ns(now_ns);
-  if (S_ISREG(mode)) encode_layout({id, cluster_group_count, revision}, inode.mutable_layout());
   return record;
 }
 
@@ -75,10 +74,13 @@ Result<metadata::InodeRecord> InodeTable::find_inode(InodeId id) {
 
 metadata::InodeRecord InodeTable::allocate_inode(uint32_t mode) {
   state_.head.set_last_inode(state_.head.last_inode() + 1);
-  metadata::InodeRecord record =
-      make_inode(state_.head.last_inode(), mode, state_.map.groups.size(),
-                 state_.get_next_revision(), state_.context.runtime.get_wall_time_ns());
-  if (S_ISREG(mode)) issue_layout(get_stored_layout(record.inode()), *record.mutable_inode());
+  const InodeId id = state_.head.last_inode();
+  metadata::InodeRecord record = make_inode(id, mode, state_.context.runtime.get_wall_time_ns());
+  if (S_ISREG(mode)) {
+    issue_layout(plan_file_layout(state_.map, state_.context.options.stripes, id,
+                                  state_.get_next_revision()),
+                 *record.mutable_inode());
+  }
   return record;
 }
 

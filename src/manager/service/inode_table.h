@@ -12,10 +12,8 @@ namespace seamfs {
 FileLayout get_stored_layout(const wire::Inode& inode);
 inline constexpr uint64_t kInodesPerTombstoneRecord = 1024;  // Part of the format.
 
-// Returns a new inode. A file's layout must follow from `id` and `cluster_group_count` alone,
-// because a recovery derives it from them (M5).
-metadata::InodeRecord make_inode(InodeId id, uint32_t mode, uint32_t cluster_group_count,
-                                 Revision revision, int64_t now_ns);
+// Returns a new inode without a layout.
+metadata::InodeRecord make_inode(InodeId id, uint32_t mode, int64_t now_ns);
 // Returns the record of the block that starts at inode `first`.
 metadata::TombstoneRecord make_tombstone_record(const RangeSet& deleted_inodes, InodeId first);
 

@@ -154,8 +154,6 @@ void recover_map(const DiskInventory& inventory, const MetadataImage& image, Rev
   });
   recover_groups(inventory, revision, map);
   recover_targets(inventory, map);
-  // A member may have been sealed at a later epoch.
-  for (auto& [id, set] : map.stripe_sets) set.set_epoch(revision);
   for (const auto& [id, entry] : inventory.disks) {
     const wire::SavedState& state = entry.description.state();
     if (state.revision_key() == image.head.revision_key()) {

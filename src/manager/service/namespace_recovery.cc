@@ -3,7 +3,9 @@
 #include <sys/stat.h>
 
 #include "manager/service/inode_table.h"
+#include "manager/service/layout_recovery.h"
 #include "shared/common/test_hooks.h"
+#include "shared/placement/layout_planner.h"
 
 namespace seamfs {
 namespace {
@@ -13,22 +15,17 @@ using metadata::InodeRecord;
 
 constexpr size_t kMaxNameBytes = 255;
 
-// True if the layout of `inode` puts the stored chunks where they are.
-bool is_layout_consistent(const wire::Inode& inode, const std::vector<wire::StoredFile>& parts) {
-  const FileLayout layout = get_stored_layout(inode);
-  return std::ranges::all_of(parts, [&layout](const wire::StoredFile& part) {
-    return layout.contains_group(part.group()) &&
-           std::ranges::all_of(part.first_chunks(), [&](uint64_t index) {
-             return layout.get_group(get_chunk_range(index).begin) == part.group();
-           });
-  });
-}
-
 class NamespaceEditor {
  public:
-  NamespaceEditor(const ClusterMap& map, const wire::RecoverRequest& request, int64_t time_ns,
-                  MetadataImage& image, wire::RecoveryReport& report)
-      : map_(map), request_(request), time_ns_(time_ns), image_(image), report_(report) {}
+  NamespaceEditor(const ClusterMap& map, const StripeOptions& options,
+                  const wire::RecoverRequest& request, int64_t time_ns, MetadataImage& image,
+                  wire::RecoveryReport& report)
+      : map_(map),
+        options_(options),
+        request_(request),
+        time_ns_(time_ns),
+        image_(image),
+        report_(report) {}
 
   void remove_deleted_inodes() {
     std::vector<std::pair<std::string, EntryRecord>> removed_entries;
@@ -69,23 +66,23 @@ class NamespaceEditor {
   }
 
  private:
-  // A layout follows from the inode number and from the group count at the file's creation. That
-  // count only grows.
   Result<InodeRecord> derive_inode(InodeId id, const std::vector<wire::StoredFile>& parts) const {
-    for (size_t group_count = map_.groups.size(); group_count > 0; --group_count) {
-      InodeRecord record = make_owned_inode(id, S_IFREG | 0600, group_count);
-      if (!is_layout_consistent(record.inode(), parts)) continue;
-      record.mutable_inode()->set_modification_time_ns(
-          std::ranges::max(parts, {}, &wire::StoredFile::modification_time_ns)
-              .modification_time_ns());
-      return record;
+    const auto layout = derive_layout(plan_file_layout(map_, options_, id, image_.head.revision()),
+                                      map_.groups.size(), parts);
+    if (!layout) {
+      return make_error(ENOTRECOVERABLE, "the chunks of inode={} fit no layout of up to {} groups",
+                        id, map_.groups.size());
     }
-    return make_error(ENOTRECOVERABLE, "the chunks of inode={} fit no layout of up to {} groups",
-                      id, map_.groups.size());
+    InodeRecord record = make_owned_inode(id, S_IFREG | 0600);
+    encode_layout(*layout, record.mutable_inode()->mutable_layout());
+    record.mutable_inode()->set_modification_time_ns(
+        std::ranges::max(parts, {}, &wire::StoredFile::modification_time_ns)
+            .modification_time_ns());
+    return record;
   }
 
-  [[nodiscard]] InodeRecord make_owned_inode(InodeId id, uint32_t mode, size_t group_count) const {
-    InodeRecord record = make_inode(id, mode, group_count, image_.head.revision(), time_ns_);
+  [[nodiscard]] InodeRecord make_owned_inode(InodeId id, uint32_t mode) const {
+    InodeRecord record = make_inode(id, mode, time_ns_);
     record.mutable_inode()->set_uid(request_.uid());
     record.mutable_inode()->set_gid(request_.gid());
     return record;
@@ -107,7 +104,7 @@ class NamespaceEditor {
     }
     lost_and_found_ = image_.head.last_inode() + 1;
     image_.head.set_last_inode(lost_and_found_);
-    link_inode(kRootInode, name, make_owned_inode(lost_and_found_, S_IFDIR | 0700, 0));
+    link_inode(kRootInode, name, make_owned_inode(lost_and_found_, S_IFDIR | 0700));
     report_.set_lost_and_found_name(name);
   }
 
@@ -134,6 +131,7 @@ class NamespaceEditor {
   }
 
   const ClusterMap& map_;
+  const StripeOptions& options_;
   const wire::RecoverRequest& request_;
   int64_t time_ns_;
   MetadataImage& image_;
@@ -144,9 +142,9 @@ class NamespaceEditor {
 }  // namespace
 
 Status recover_namespace(const DiskInventory& inventory, const ClusterMap& map,
-                         const wire::RecoverRequest& request, int64_t time_ns, MetadataImage& image,
-                         wire::RecoveryReport& report) {
-  NamespaceEditor editor(map, request, time_ns, image, report);
+                         const StripeOptions& options, const wire::RecoverRequest& request,
+                         int64_t time_ns, MetadataImage& image, wire::RecoveryReport& report) {
+  NamespaceEditor editor(map, options, request, time_ns, image, report);
   editor.remove_deleted_inodes();
   for (const auto& [id, parts] : inventory.files) {
     SEAMFS_RETURN_IF_ERROR(editor.link_if_nameless(id, parts));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "manager/service/disk_inventory.h"
+#include "shared/placement/stripe_set_planner.h"
 
 namespace seamfs {
 
@@ -8,7 +9,7 @@ namespace seamfs {
 // that are on the disks without a name, and the contents of deleted directories. `image.head` is
 // the recovered one. Fills in the counts and the directory's name in `report`.
 Status recover_namespace(const DiskInventory& inventory, const ClusterMap& map,
-                         const wire::RecoverRequest& request, int64_t time_ns, MetadataImage& image,
-                         wire::RecoveryReport& report);
+                         const StripeOptions& options, const wire::RecoverRequest& request,
+                         int64_t time_ns, MetadataImage& image, wire::RecoveryReport& report);
 
 }  // namespace seamfs

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "manager/service/image_recovery.h"
+#include "manager/service/layout_recovery.h"
 
 namespace seamfs {
 namespace {
@@ -135,8 +136,8 @@ Status Recovery::list_files() {
 }
 
 Status Recovery::build_image() {
-  SEAMFS_RETURN_IF_ERROR(
-      recover_image(inventory_, request_, state_.context.runtime, state_.head.revision(), *image_));
+  SEAMFS_RETURN_IF_ERROR(recover_image(inventory_, state_.context.options.stripes, request_,
+                                       state_.context.runtime, state_.head.revision(), *image_));
   image_->head.mutable_last_recovery()->set_source(source_name_);
   // Only the difference is written, which for an old store is usually one transaction.
   for (const auto& [key, value] : std::exchange(store_records_, {})) {
@@ -238,10 +239,27 @@ void Recovery::read_files(TargetId target, GroupId group, InodeId first_inode) {
     for (const wire::StoredFile& file : reply.files()) {
       const std::string key = keys::make_key(keys::kInode, file.inode());
       if (image_->get_record<metadata::InodeRecord>(key).inode().link_count() == 0) {
-        inventory_.files[file.inode()].push_back(file);
+        auto& parts = inventory_.files[file.inode()];
+        parts.push_back(file);
+        read_chunks(target, file.inode(), parts.size() - 1, 0);
       }
     }
     if (!reply.files().empty()) read_files(target, group, reply.files().rbegin()->inode() + 1);
+  });
+}
+
+void Recovery::read_chunks(TargetId target, InodeId inode, size_t part_index,
+                           uint64_t first_chunk) {
+  wire::DiskCommand command;
+  command.mutable_list_chunks()->set_group(inventory_.files.at(inode)[part_index].group());
+  command.mutable_list_chunks()->set_inode(inode);
+  command.mutable_list_chunks()->set_first_chunk(first_chunk);
+  send_command(target, std::move(command), [=, this](const wire::DiskReply& reply) {
+    for (const uint64_t index : reply.chunks()) {
+      add_stored_chunk(index, inventory_.files.at(inode)[part_index]);
+    }
+    if (!reply.chunks().empty())
+      read_chunks(target, inode, part_index, *reply.chunks().rbegin() + 1);
   });
 }
 

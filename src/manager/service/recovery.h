@@ -39,6 +39,7 @@ class Recovery {
   void read_store(std::string bytes);
   void read_backup(TargetId target, std::string bytes);
   void read_files(TargetId target, GroupId group, InodeId first_inode);
+  void read_chunks(TargetId target, InodeId inode, size_t part_index, uint64_t first_chunk);
   [[nodiscard]] bool is_usable(const metadata::Head& head) const;
   // Returns false unless `bytes` are a backup of the file system on the disks.
   bool consider_source(std::string_view bytes, std::string name);

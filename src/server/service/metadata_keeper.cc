@@ -18,7 +18,7 @@ constexpr Duration kSavePause = std::chrono::milliseconds(500);
 constexpr uint64_t kMaxUnsavedIdentifiers = 4096;
 constexpr uint64_t kMaxFirstFrameBytes = 64 * kKiB;
 constexpr size_t kFilesPerReply = 256;
-constexpr size_t kChunksPerFile = 8;
+constexpr size_t kChunksPerReply = 1024;
 
 uint64_t get_last_skipped_revision(const wire::ServerGrant& grant) {
   return grant.skipped_revisions().empty() ? 0 : grant.skipped_revisions().rbegin()->end();
@@ -92,6 +92,9 @@ void MetadataKeeper::handle_command(const wire::DiskCommand& command) {
     case wire::DiskCommand::kListFiles:
       return query_and_reply(
           command.id(), [this, request = command.list_files()] { return list_files(request); });
+    case wire::DiskCommand::kListChunks:
+      return query_and_reply(
+          command.id(), [this, request = command.list_chunks()] { return list_chunks(request); });
     case wire::DiskCommand::BODY_NOT_SET:
       break;
   }
@@ -169,6 +172,7 @@ wire::DiskDescription MetadataKeeper::make_description(std::string_view state_fi
       copy.set_disk_id(metadata.disk_id());
     }
   }
+  for (const StripeSetId set : store_.list_stripe_sets()) description.add_stripe_sets(set);
   wire::BackupPage first_page;
   if (decode_checksummed_frame(backup_start, first_page)) {
     description.set_backup_head(first_page.head());
@@ -184,10 +188,15 @@ wire::DiskReply MetadataKeeper::list_files(const wire::DiskCommand::ListFiles& r
     file.set_inode(state.inode);
     file.set_group(request.group());
     file.set_modification_time_ns(state.modification_time_ns);
-    for (const ChunkInfo& chunk :
-         store_.list_chunks({request.group(), state.inode, 0}, kChunksPerFile)) {
-      file.add_first_chunks(chunk.index);
-    }
+  }
+  return reply;
+}
+
+wire::DiskReply MetadataKeeper::list_chunks(const wire::DiskCommand::ListChunks& request) const {
+  wire::DiskReply reply;
+  const ChunkId first{request.group(), request.inode(), request.first_chunk()};
+  for (const ChunkInfo& chunk : store_.list_chunks(first, kChunksPerReply)) {
+    reply.add_chunks(chunk.index);
   }
   return reply;
 }

@@ -31,6 +31,7 @@ class MetadataKeeper {
   [[nodiscard]] wire::DiskDescription make_description(std::string_view state_file,
                                                        std::string_view backup_start) const;
   [[nodiscard]] wire::DiskReply list_files(const wire::DiskCommand::ListFiles& request) const;
+  [[nodiscard]] wire::DiskReply list_chunks(const wire::DiskCommand::ListChunks& request) const;
   void query_and_reply(uint64_t id, const std::function<wire::DiskReply()>& query);
   void send_reply(uint64_t id, Result<wire::DiskReply> reply);
 

@@ -128,6 +128,14 @@ class LogStore final : public Store {
     return groups;
   }
 
+  std::vector<StripeSetId> list_stripe_sets() override {
+    std::vector<StripeSetId> sets;
+    for (const auto& [group, row] : groups_) {
+      if (is_fragment_group(group)) sets.push_back(group - kFirstFragmentGroup);
+    }
+    return sets;
+  }
+
   Version get_group_version(GroupId group) override { return get_group(group).version; }
   std::string get_group_metadata(GroupId group) override { return get_group(group).metadata; }
 

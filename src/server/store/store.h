@@ -152,6 +152,8 @@ class Store {
   virtual void read(ChunkId chunk, ByteRange range, Callback<ChunkData> callback) = 0;
 
   [[nodiscard]] virtual std::vector<GroupId> list_groups() = 0;  // Except those of fragments.
+  // Returns the sets of which the store may have fragments. Never blocks.
+  [[nodiscard]] virtual std::vector<StripeSetId> list_stripe_sets() = 0;
   [[nodiscard]] virtual Version get_group_version(GroupId group) = 0;
   [[nodiscard]] virtual std::string get_group_metadata(GroupId group) = 0;
 

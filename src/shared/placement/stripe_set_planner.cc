@@ -54,7 +54,7 @@ class SetPlanner {
 
   std::vector<wire::StripeSet> plan_changes(Revision revision) {
     assign_new_targets();
-    if (!options_.is_enabled || needs_partition()) partition_targets();
+    if (!options_.is_enabled || needs_partition()) partition_targets(revision);
     std::vector<wire::StripeSet> changes;
     for (auto& [id, set] : sets_) {
       if (set.is_retired()) replace_leaving_members(set);
@@ -106,10 +106,12 @@ class SetPlanner {
   }
 
   // No stored byte moves: the old sets keep their stripes and get no new ones.
-  void partition_targets() {
+  void partition_targets(Revision revision) {
     for (auto& [id, set] : sets_) set.set_is_retired(true);
     if (!options_.is_enabled || host_count_ < kMinHostCount) return;
-    const StripeSetId first_id = sets_.empty() ? 0 : sets_.rbegin()->first + 1;
+    // A recovery skips 2^40 revisions, and thereby the IDs that a lost history may have used (M5).
+    const auto first_id =
+        std::max<StripeSetId>(sets_.empty() ? 0 : sets_.rbegin()->first + 1, revision >> 32);
     for (size_t index = 0; index < eligible_targets_.size(); ++index) {
       const StripeSetId id = first_id + index % get_desired_set_count();
       sets_[id].set_id(id);

@@ -88,6 +88,7 @@ void draw_stripe_options(Random& random, ClusterOptions& options) {
   stripes.min_stripe_bytes = random.choose_value({1, 1024, 8192});
   stripes.min_fragment_bytes = random.choose_value({1, 512, 4096});
   stripes.min_set_size = random.choose_value({5, 20});
+  stripes.max_file_group_count = random.choose_value({1, 2, 8});
 }
 
 WorkloadOptions draw_workload_options(Random& random, const ClusterOptions& cluster) {

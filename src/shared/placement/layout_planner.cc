@@ -1,0 +1,25 @@
+#include "shared/placement/layout_planner.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace seamfs {
+
+FileLayout plan_file_layout(const ClusterMap& map, const StripeOptions& options, InodeId inode,
+                            Revision revision) {
+  const auto total_count = static_cast<uint32_t>(map.groups.size());
+  FileLayout layout{.inode = inode, .group_count = total_count, .creation_revision = revision};
+  if (std::ranges::all_of(std::views::values(map.stripe_sets), &wire::StripeSet::is_retired)) {
+    return layout;
+  }
+  layout.group_count = std::min(
+      {total_count, options.max_file_group_count, static_cast<uint32_t>(map.targets.size())});
+  // Fibonacci hashing spreads any arithmetic sequence of inodes evenly over the blocks of groups.
+  const uint64_t block_count = (total_count + layout.group_count - 1) / layout.group_count;
+  const uint64_t block = (((inode * 0x9e3779b97f4a7c15) >> 32) * block_count) >> 32;
+  layout.first_group =
+      std::min<GroupId>(block * layout.group_count, total_count - layout.group_count);
+  return layout;
+}
+
+}  // namespace seamfs
