@@ -26,6 +26,11 @@ The first version sent changes on the leader's 50 ms tick. Commit points change 
 survey, so about 1% of the losses would have found the backup one revision behind, and ended all sessions. A frame
 now joins the transaction that has its changes, and leaves together with the map update.
 
+The first scan asked for 500 keys from its position to the end of the store, and took 26.0 s for 100,000
+directories (11.5 MB). The explanation is that etcd visits every key of a range, whatever the limit. With ranges
+that end near the page, it takes 2.8 s. Recovering that namespace takes 7.6 s. These are single runs of a test build
+on a loaded machine.
+
 ## Why every disk also saves the map
 
 A file in the backup without data on any disk is empty, deleted or lost. Worse, a power loss can undo a deletion

@@ -21,6 +21,13 @@ def wait_for_backup(cluster):
     wait_until(is_current)
 
 
+def wait_for_stored_bytes(cluster, expected_count):
+    def list_counts():
+        return [server["statistics"]["stored_bytes"] for server in cluster.get_status()["servers"]]
+
+    wait_until(lambda: list_counts() == [expected_count] * 3)
+
+
 def delete_etcd_directories(cluster, indexes):
     for index in indexes:
         shutil.rmtree(cluster.directory / f"etcd-{index}" / "data")
@@ -84,9 +91,12 @@ def test_backup_file_restores_names_and_newer_files_are_found(private_cluster, t
     old_data, new_data = os.urandom(3_000_000), os.urandom(60_000_000)
     write_file(private_cluster, "/old", old_data)
     write_file(private_cluster, "/deleted", old_data)
+    wait_for_stored_bytes(private_cluster, 2 * len(old_data))
     run_seamfs("backup", private_cluster.admin_file, tmp_path / "backup")
     with seamfs.Client(private_cluster.client_file) as client:
         client.unlink("/deleted")
+    # Until the servers delete its data, the file may return whole.
+    wait_for_stored_bytes(private_cluster, len(old_data))
     new_inode = write_file(private_cluster, "/new", new_data)
     nodes = private_cluster.list_nodes()
     private_cluster.kill_nodes(*nodes)

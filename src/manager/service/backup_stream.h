@@ -27,11 +27,14 @@ class BackupStream {
   [[nodiscard]] uint64_t get_size() const { return size_; }
 
  private:
+  [[nodiscard]] std::string choose_range_end() const;
+  void advance_scan(const std::vector<KeyValue>& records, const std::string& end);
   Frame make_frame(const std::vector<KeyValue>& scanned_records);
 
   ControlState& state_;
   std::shared_ptr<RecordMap> writes_;
   std::optional<std::string> next_key_ = std::string(1, '\0');  // Nothing after the scan.
+  size_t prefix_length_ = 0;  // Of next_key_. All keys of the next range have that prefix.
   uint64_t size_ = 0;
   Lifetime lifetime_;
 };
