@@ -58,9 +58,11 @@ class TargetTest : public testing::Test {
     return count;
   }
 
-  void expect_only_victim_is_replaced() {
+  // The victim must be down `down_delay` after the first save.
+  void expect_only_victim_is_replaced(Duration down_delay = 0s) {
     ASSERT_GT(count_groups(kVictim), 0);
     ASSERT_OK(save_to_every_group());
+    cluster.run_for(down_delay);
     EXPECT_FALSE(get_entry(kVictim).is_up());
     EXPECT_FALSE(get_entry(kVictim).is_out());
     cluster.run_for(kReplacementTimeout + 5s);
@@ -91,7 +93,8 @@ TEST_F(TargetTest, FailedDiskCostsOnlyThatDisk) {
 
 TEST_F(TargetTest, HungDiskCostsOnlyThatDisk) {
   cluster.get_disk(kVictim).set_hung(true);
-  expect_only_victim_is_replaced();
+  // A demotion lets the save finish before the disk's stall timeout.
+  expect_only_victim_is_replaced(/*down_delay=*/5s);
 }
 
 // As when an index read does not return while it holds the target's lock.
