@@ -30,6 +30,8 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::list_fault_kinds() {
       {"fault.bit_rot", &FaultInjector::inject_bit_rot, /*damages_data=*/true},
       {"fault.failed_disk", &FaultInjector::inject_failed_disk},
       {"fault.hung_disk", &FaultInjector::inject_hung_disk},
+      {"fault.slow_disk", &FaultInjector::inject_slow_disk},
+      {"fault.slow_server", &FaultInjector::inject_slow_server},
       {"fault.full_disk", &FaultInjector::inject_full_disk},
       {"fault.disk_loss", &FaultInjector::inject_disk_loss, /*damages_data=*/true},
       {"fault.disk_addition", &FaultInjector::inject_disk_addition},

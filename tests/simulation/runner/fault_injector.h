@@ -105,6 +105,8 @@ class FaultInjector {
   void inject_bit_rot();
   void inject_failed_disk();
   void inject_hung_disk();
+  void inject_slow_disk();
+  void inject_slow_server();
   void inject_full_disk();
   void inject_disk_loss();
   void inject_disk_addition();

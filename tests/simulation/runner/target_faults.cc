@@ -60,6 +60,28 @@ void FaultInjector::inject_disk_loss() {
   });
 }
 
+void FaultInjector::inject_slow_disk() {
+  const TargetId target = draw_target(draw_server());
+  const auto max_latency = random_.choose_value<Duration>({30ms, 200ms, 600ms});
+  const int factor =
+      1 + max_latency / std::max<Duration>(cluster_.get_options().disk.max_latency, 1us);
+  cluster_.print_trace("FAULT slow disk, target={} factor={}", target, factor);
+  cluster_.get_disk(target).set_latency_factor(factor);
+  schedule_recovery([this, target] { cluster_.get_disk(target).set_latency_factor(1); });
+}
+
+// The server runs for a small part of each period, as under a CPU quota.
+void FaultInjector::inject_slow_server() {
+  SimulatedNode& node = cluster_.get_server_node(draw_server());
+  const auto period = random_.choose_value<Duration>({100ms, 300ms, 750ms});
+  const Duration pause_duration = period - period / random_.choose_value({3, 10, 100});
+  const Duration duration = random_.draw_duration(1s, 6s);
+  for (Duration delay{}; delay < duration; delay += period) {
+    schedule_recovery(delay, [&node] { node.pause(); });
+    schedule_recovery(delay + pause_duration, [&node] { node.resume(); });
+  }
+}
+
 void FaultInjector::inject_disk_addition() {
   const size_t index = draw_server();
   if (cluster_.get_disk_count(index) == kMaxDiskCount) return;
