@@ -128,6 +128,7 @@ class ReplicaTable {
   Status handle_request(TargetId sender, const Route& route, const wire::GroupMessage& request,
                         MessagePayload payload) {
     if (request.has_fetch()) return repairer_.handle_fetch(route, request.fetch());
+    if (request.has_entry() && !request.extents().empty()) resync_scheduler_.record_client_load();
     // The primary's map may be ahead of this target's.
     if (request.has_attach() && !replicas_.contains(route.group)) {
       const auto known = context_.map.groups.find(route.group);
@@ -231,6 +232,10 @@ class ReplicatorImplementation final : public Replicator {
 
   void repair_chunk(ChunkId chunk) override {
     if (table_) table_->get_context().repairer.repair_chunk(chunk, {});
+  }
+
+  void record_client_load() override {
+    if (table_) table_->get_context().resync_scheduler.record_client_load();
   }
 
   bool is_serving(GroupId group) override {

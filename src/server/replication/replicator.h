@@ -37,6 +37,8 @@ class Replicator {
   virtual void handle_peer_message(ReceivedMessage message) = 0;
   virtual void handle_peer_close(ConnectionId connection) = 0;
   virtual void repair_chunk(ChunkId chunk) = 0;
+  // A client has sent file bytes, so resyncs yield to clients for a while.
+  virtual void record_client_load() = 0;
 
   // True if this target is the group's primary, has recovered it, and holds its backups' lease
   // now. Then no other target can have committed anything that the local store lacks, and the

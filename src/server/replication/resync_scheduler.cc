@@ -35,11 +35,15 @@ void ResyncScheduler::pause_after_copy(Duration copy_duration) {
   });
 }
 
+void ResyncScheduler::record_client_load() {
+  client_load_end_ = runtime_.get_time() + kClientLoadTimeout;
+}
+
 void ResyncScheduler::record_client_write(uint64_t byte_count, uint64_t uncommitted_bytes) {
   if (resyncs_.empty()) return;
   average_uncommitted_bytes_ =
       ((kAverageWeight - 1) * average_uncommitted_bytes_ + uncommitted_bytes) / kAverageWeight;
-  client_load_end_ = runtime_.get_time() + kClientLoadTimeout;
+  record_client_load();
   unmatched_write_bytes_ =
       std::min(unmatched_write_bytes_ + byte_count, kMaxWindow * kMaxWriteBytesPerStep);
   if (unmatched_write_bytes_ >= kMaxWriteBytesPerStep) schedule_steps();

@@ -23,6 +23,9 @@ class ResyncScheduler {
   // Starts what the window allows, after the current event.
   void schedule_steps();
   void pause_after_copy(Duration copy_duration);
+  // Also as a backup or a holder of fragments, whose disk and link a resync shares.
+  void record_client_load();
+  // As a primary.
   void record_client_write(uint64_t byte_count, uint64_t uncommitted_bytes);
 
   [[nodiscard]] uint64_t get_pending_chunk_count() const;

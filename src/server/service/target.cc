@@ -138,6 +138,9 @@ void Target::handle_message(ReceivedMessage message) {
                                    {std::move(message.payload)});
   }
   network_.count_received_message(message);
+  if (message.peer_role == Role::kClient && !message.payload.empty()) {
+    replicator_->record_client_load();
+  }
   if (fragments_.has_connection(message.connection)) {
     fragments_.handle_message(std::move(message));
   } else if (message.header.has_fragment_requests() &&
