@@ -230,6 +230,11 @@ void SlownessDetector::update_suspicion(Suspicion& suspicion, const Target& targ
                                    : std::min(suspicion.delay_seconds, kMaxSecondsPerReport);
     suspicion.score += std::min(interval_seconds, max_seconds) /
                        (is_severe ? kSevereDetectionSeconds : kDetectionSeconds);
+    // Socket buffers hide a low send rate at first, so the time that the probe has waited counts.
+    if (is_link_delay_excessive) {
+      suspicion.score =
+          std::max(suspicion.score, kExcessiveLinkDelaySeconds / kSevereDetectionSeconds);
+    }
   } else {
     // Stripe writers avoid a late target, and a short delay without load proves little.
     const bool is_avoided = own.rate < kSlowRateShare * median.rate;
