@@ -8,4 +8,4 @@ preset=${1:-release}
 scripts/install-packages.sh build
 [[ $preset == release ]] || scripts/install-packages.sh test
 cmake --preset "$preset" --log-level WARNING
-cmake --build "build/$preset" --parallel "$(nproc)"
+nice cmake --build "build/$preset" --parallel "$(nproc)"

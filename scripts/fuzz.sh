@@ -5,5 +5,5 @@ cd "$(dirname "$0")/.."
 
 scripts/install-packages.sh build test lint
 cmake --preset fuzz --log-level WARNING
-cmake --build build/fuzz --parallel "$(nproc)" --target fuzzers
+nice cmake --build build/fuzz --parallel "$(nproc)" --target fuzzers
 scripts/isolate.sh ctest --preset fuzz --parallel "$(nproc)"

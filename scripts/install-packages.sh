@@ -9,7 +9,7 @@ declare -A package_sets=(
     libspdlog-dev libssl-dev libtomlplusplus-dev mold ninja-build nlohmann-json3-dev pkg-config
     prometheus-cpp-dev protobuf-compiler zlib1g-dev"
   [test]="etcd-client fio iproute2 libaio1 libgmock-dev libgtest-dev nftables openssl
-    python3-numpy python3-pytest python3-pytest-timeout python3-segyio rsync"
+    python3-numpy python3-pytest python3-pytest-timeout python3-pytest-xdist python3-segyio rsync"
   [lint]="clang-19 clang-format-19 clang-tidy-19 git libclang-rt-19-dev mypy"
   [package]="dpkg-dev file"
 )

@@ -5,4 +5,4 @@ cd "$(dirname "$0")/.."
 
 scripts/build.sh test
 scripts/isolate.sh ctest --preset test --parallel "$(nproc)"
-scripts/isolate.sh /usr/bin/python3 -m pytest
+scripts/pytest.sh

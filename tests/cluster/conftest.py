@@ -1,4 +1,5 @@
 import contextlib
+import ctypes
 import os
 import subprocess
 import uuid
@@ -7,6 +8,15 @@ import pytest
 from local_cluster import LIBRARY, SEAMFS, LocalCluster, wait_until
 
 os.environ["SEAMFS_LIBRARY"] = str(LIBRARY)
+CLONE_NEWNET = 0x40000000
+
+
+@pytest.fixture(scope="session", autouse=True)
+def private_network(worker_id):
+    """Keeps concurrent workers from allocating the port of each other's stopped nodes."""
+    if worker_id != "master":
+        assert ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0, "--numprocesses needs root"
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
 @contextlib.contextmanager
