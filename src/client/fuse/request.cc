@@ -52,10 +52,12 @@ RequestTable::RequestTable()
 uint64_t RequestTable::insert(Request& request, std::optional<InodeId> ordered_inode) {
   std::unique_lock lock(mutex_);
   const auto entry = entries_.try_emplace(entries_.end(), next_id_++, &request, ordered_inode);
+  // A later request of the kernel may be inserted first, and then waits for this one.
   abandoned_request_ended_.wait(lock, [&] {
     return abandoned_count_ == 0 || !ordered_inode ||
            std::none_of(entries_.begin(), entry, [&](const auto& earlier) {
-             return earlier.second.is_abandoned && earlier.second.ordered_inode == ordered_inode;
+             return earlier.second.is_abandoned && earlier.second.ordered_inode == ordered_inode &&
+                    earlier.second.request->origin.request_id < request.origin.request_id;
            });
   });
   return entry->first;
