@@ -44,8 +44,10 @@ def expect_errno(code):
 
 
 def is_running(process_id):
+    """True until the last thread has exited, which may be long after the first."""
     try:
-        return bool(Path(f"/proc/{process_id}/cmdline").read_bytes())
+        status = Path(f"/proc/{process_id}/status").read_text()
+        return "\nState:\tZ" not in status or "\nThreads:\t1\n" not in status
     except (FileNotFoundError, ProcessLookupError):
         return False
 

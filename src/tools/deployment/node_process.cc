@@ -7,6 +7,27 @@
 #include "shared/common/process.h"
 
 namespace seamfs {
+namespace {
+
+// A killed process loses its command line before its last thread releases the ports and locks.
+bool is_exiting(pid_t process_id) {
+  std::string status;
+  std::getline(std::ifstream(fmt::format("/proc/{}/status", process_id)), status, '\0');
+  const bool has_exited =
+      status.empty() || (status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n"));
+  return !has_exited && read_process_arguments(process_id).empty();
+}
+
+// The timeout covers a PID that a kernel thread has reused.
+void wait_while_exiting(const std::filesystem::path& pid_file) {
+  pid_t process_id = 0;
+  std::ifstream(pid_file) >> process_id;
+  for (int attempt = 0; attempt < 2000 && is_exiting(process_id); ++attempt) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+}
+
+}  // namespace
 
 std::optional<pid_t> NodeProcess::find_process() const {
   pid_t process_id = 0;
@@ -21,6 +42,7 @@ std::optional<pid_t> NodeProcess::find_process() const {
 
 Status NodeProcess::start() const {
   if (find_process()) return {};
+  wait_while_exiting(directory_ / "pid");
   const std::string subcommand = get_name().substr(0, get_name().find('-'));
   const auto process_id =
       spawn_daemon({.arguments = {std::filesystem::read_symlink("/proc/self/exe"), subcommand,
