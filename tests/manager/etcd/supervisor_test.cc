@@ -33,12 +33,22 @@ class SupervisorTest : public EtcdTest {
           .has_value();
     }));
   }
+  // Copies `path` to "old". An attempt fails if the supervisor renames its temporary file
+  // meanwhile.
+  void copy_from_member_0(const fs::path& path) {
+    send_signal(0, SIGSTOP);
+    EXPECT_TRUE(wait_until([&] {
+      fs::remove_all(directory / "old");
+      std::error_code error;
+      fs::copy(path, directory / "old", fs::copy_options::recursive, error);
+      return !error;
+    }));
+    send_signal(0, SIGCONT);
+  }
   // Members 0 and 1 commit changes that member 2 misses. Then all stop, and `path`, which belongs
   // to member 0, is replaced by an earlier copy.
   void leave_changes_only_on_member_1(const fs::path& path) {
-    send_signal(0, SIGSTOP);
-    fs::copy(path, directory / "old", fs::copy_options::recursive);
-    send_signal(0, SIGCONT);
+    copy_from_member_0(path);
     stop_with_old_disk(2);
     increment_counter();
     supervisors = {};
@@ -161,9 +171,7 @@ TEST_F(SupervisorTest, AdoptsRunningMember) {
 // Members 0 and 2 acknowledge a write that member 1 misses. Then member 0 gets an older disk.
 // Together, 0 and 1 would elect a leader without the write.
 TEST_F(SupervisorTest, ColdStartKeepsWriteThatOnlyOneDiskHas) {
-  send_signal(0, SIGSTOP);
-  fs::copy(options[0].data_directory, directory / "old", fs::copy_options::recursive);
-  send_signal(0, SIGCONT);
+  copy_from_member_0(options[0].data_directory);
   stop_with_old_disk(1);
   supervisors = {};
   fs::remove_all(options[0].data_directory);
