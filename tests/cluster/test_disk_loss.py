@@ -72,6 +72,21 @@ def test_status_names_unmounted_disks_and_mounting_them_restores_everything(surv
     assert read_range(survey_cluster, 0, 8 * MIB) == CONTENT[: 4 * MIB]
 
 
+def test_status_promises_no_rebuild_of_servers_that_groups_wait_for(survey_cluster):
+    survey_cluster.kill_nodes(*SERVERS)
+    (survey_cluster.directory / "server-0/data").rename(
+        survey_cluster.directory / "server-0/unmounted"
+    )
+    for server in SERVERS[:2]:
+        survey_cluster.start_node(server)
+
+    def get_waiting_status():
+        status = run_seamfs("status", survey_cluster.client_file, check=False).stdout
+        return "is down. Read its log and restart it. Groups wait" in status and status
+
+    assert "rebuilt elsewhere" not in wait_until(get_waiting_status)
+
+
 def test_accepted_loss_reads_as_eio_until_the_file_is_repaired(survey_cluster):
     survey_cluster.kill_nodes("server-2")
     save_range(survey_cluster, 4 * MIB, 8 * MIB)

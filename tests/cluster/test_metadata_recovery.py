@@ -38,12 +38,13 @@ def start_and_recover(cluster, nodes, *options):
         if not node.startswith("etcd"):
             cluster.start_node(node)
 
-    def is_command_named():
+    def get_status_with_command():
         result = run_seamfs("status", cluster.client_file, check=False)
         assert result.returncode == 1
-        return "`seamfs recover ADMIN_FILE`" in result.stdout + result.stderr
+        output = result.stdout + result.stderr
+        return "`seamfs recover ADMIN_FILE`" in output and output
 
-    wait_until(is_command_named)
+    assert "start the servers" not in wait_until(get_status_with_command)
     output = run_seamfs("recover", cluster.admin_file, *options).stdout
     cluster.wait_until_healthy()
     return output

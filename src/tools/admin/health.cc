@@ -15,6 +15,14 @@ std::string get_state(bool is_up, bool is_out, bool is_draining, bool is_slow, s
   return is_slow ? "slow" : "up";
 }
 
+std::string describe_rebuild(ServerId server, bool is_awaited) {
+  if (is_awaited) return "Groups wait for its data, which the running disks cannot replace.";
+  return fmt::format(
+      "Otherwise its data is rebuilt elsewhere after the replacement timeout, or at once with "
+      "`seamfs remove-server ADMIN_FILE {}`.",
+      server);
+}
+
 void assess_failed_disk(const DiskHealth& disk, const std::string& name, Health& health) {
   if (disk.target.is_out() || disk.target.is_draining()) {
     health.warnings.push_back(
@@ -22,11 +30,9 @@ void assess_failed_disk(const DiskHealth& disk, const std::string& name, Health&
                     "restart the server. Keep the old disk until no group is degraded.",
                     name, disk.failure));
   } else {
-    health.problems.push_back(fmt::format(
-        "{} has failed: {:?}. Repair it and restart the server. Otherwise its data is rebuilt "
-        "elsewhere "
-        "after the replacement timeout, or at once with `seamfs remove-server ADMIN_FILE {}`.",
-        name, disk.failure, disk.target.server()));
+    health.problems.push_back(
+        fmt::format("{} has failed: {:?}. Repair it and restart the server. {}", name, disk.failure,
+                    describe_rebuild(disk.target.server(), disk.is_awaited)));
   }
 }
 
@@ -87,10 +93,9 @@ void assess_server(ServerHealth& server, Health& health) {
   }
   server.state = get_state(is_up, is_out, entry.is_draining(), is_slow, server.group_count);
   if (server.state == "down" && !entry.is_draining()) {
-    health.problems.push_back(fmt::format(
-        "{} is down. Read its log and restart it. Otherwise its data is rebuilt elsewhere after "
-        "the replacement timeout, or at once with `seamfs remove-server ADMIN_FILE {}`.",
-        name, entry.server()));
+    const bool is_awaited = std::ranges::any_of(server.disks, &DiskHealth::is_awaited);
+    health.problems.push_back(fmt::format("{} is down. Read its log and restart it. {}", name,
+                                          describe_rebuild(entry.server(), is_awaited)));
   }
 }
 
@@ -131,6 +136,11 @@ Health assess_health(const wire::ClusterStatus& status) {
       ++health.moving_group_count;
     }
   }
+  for (const wire::WaitingGroup& group : status.waiting_groups()) {
+    for (const auto& disk : group.disks()) {
+      if (disks.contains(disk.target())) disks[disk.target()].is_awaited = true;
+    }
+  }
   for (auto& [id, disk] : disks) {
     const wire::Target& target = disk.target;
     disk.state = get_state(target.is_up(), target.is_out(), target.is_draining(), target.is_slow(),
@@ -158,6 +168,8 @@ Health assess_health(const wire::ClusterStatus& status) {
         health.degraded_group_count, health.group_count, kReplicaCount, pending_chunk_count,
         kReplicaCount));
   }
+  // A manager that does not serve omits the servers' reports, so only its own advice is valid.
+  if (status.target_directories().empty()) health.problems.resize(status.problems_size());
   return health;
 }
 

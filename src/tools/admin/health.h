@@ -17,6 +17,7 @@ struct DiskHealth {
   std::string state;       // up, draining, drained, down or out.
   size_t group_count = 0;  // Groups in which it is an in-sync member.
   size_t primary_count = 0;
+  bool is_awaited = false;  // A group cannot recover without it.
 };
 
 // The sums over its disks. It is up if one of them is, and out if all are.
