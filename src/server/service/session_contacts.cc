@@ -36,8 +36,10 @@ Duration SessionContacts::get_idle_time(SessionId session) const {
 
 bool SessionContacts::is_marked_silent(SessionId session) const {
   const auto entry = map_.sessions.find(session);
-  return entry != map_.sessions.end() &&
-         entry->second.silent_revision() > get_contact(session).message_revision;
+  if (entry == map_.sessions.end() || entry->second.silent_revision() == 0) return false;
+  // A message can outlive its sender in the network, so it refutes the mark only for a timeout.
+  return entry->second.silent_revision() > get_contact(session).message_revision ||
+         get_idle_time(session) > get_timeout(session);
 }
 
 bool SessionContacts::is_silent(SessionId session) const {

@@ -25,7 +25,8 @@ class SessionContacts {
   [[nodiscard]] Duration get_renewal_bound(SessionId session) const;
   [[nodiscard]] bool has_renewal(SessionId session) const;
   [[nodiscard]] Duration get_idle_time(SessionId session) const;
-  // True if the manager has found the session silent, and it has sent nothing here since.
+  // True if the manager has found the session silent, and it has sent nothing here since then,
+  // or for its timeout.
   [[nodiscard]] bool is_marked_silent(SessionId session) const;
   [[nodiscard]] bool is_silent(SessionId session) const;
 
