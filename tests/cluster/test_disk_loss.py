@@ -10,6 +10,8 @@ import pytest
 import seamfs
 from local_cluster import expect_errno, run_seamfs, wait_until
 
+pytestmark = pytest.mark.loads_library
+
 MIB = 1 << 20
 SERVERS = ("server-0", "server-1", "server-2")
 CONTENT = os.urandom(8 * MIB)
