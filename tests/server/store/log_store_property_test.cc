@@ -28,7 +28,10 @@ class PropertyRun {
 
   void run_steps(int step_count) {
     ASSERT_TRUE(subject_.restart());
-    for (int step = 0; step < step_count && !testing::Test::HasFailure(); ++step) run_step();
+    for (int step = 0; step < step_count && !testing::Test::HasFailure(); ++step) {
+      if (step == step_count / 2) delete_files_on_full_disk();
+      run_step();
+    }
     subject_.disk.set_capacity(kGiB);
     verify_store();
     subject_.run_scrub();
@@ -150,6 +153,17 @@ class PropertyRun {
     const InodeId inode = std::exchange(inodes_[random_.draw_index(inodes_.size())], next_inode_++);
     deleted_inodes_.insert({inode, inode + 1});
     repeat_deletions();
+  }
+
+  // Random steps rarely end the last use of a segment while an allocation fails.
+  void delete_files_on_full_disk() {
+    subject_.disk.set_capacity(0);
+    for (int round = 0; round < 6; ++round) {
+      for (GroupId group = 0; group < kGroupCount; ++group)
+        append_change(group, draw_mutation(group));
+      delete_file();
+      subject_.simulation.run_for(random_.draw_duration({}, 10ms));
+    }
   }
 
   void repeat_deletions() {
