@@ -28,7 +28,7 @@ rose after the request began. Every write, asynchronous completion and other rep
 | Wait up to 100 ms for the kernel to apply a SETATTR reply, which it does unconditionally and however late (1460740) | Only a bound |
 | The mount calls `removexattr`, which takes the inode lock | **Chosen.** It also proves that no write has read an older size, which ended needless `ESTALE` errors of untraceable callers after five kinds of call |
 
-Three mistakes, each found by a test:
+Four mistakes, each found by a test:
 
 - Each notification makes the kernel ignore pending replies, so another node's `chmod` had no effect on a growing
   file. Changed permissions now go through the same repeated lookup.
@@ -37,6 +37,9 @@ Three mistakes, each found by a test:
   `FUSE_PARALLEL_DIROPS` on. 4 of 60 runs failed and another hung. Names now vary, and the flag is set.
 - After lowering, `truncate_pagecache` zeroes the rest of the last page, possibly after that page has been read again with
   newer bytes. 1 of 250 runs returned those zeros, and 1 of 10 with a profile aimed at it. The size now grows only once the lookup has returned.
+- The lookup needs the root directory's lock, which a `mkdir` or `rename` there holds while it waits for a manager. `fstat` then
+  failed with `ESTALE` after 2.6 s, once in a campaign of 30 faults. Ignoring the failure would leave a size at which an invisible
+  `RWF_APPEND` writes, so the call now waits. `lseek` cannot, because an `unlink` may hold that lock and wait for the file's.
 
 ## Pages
 

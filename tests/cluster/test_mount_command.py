@@ -1,5 +1,6 @@
 """The mount process: options, metrics, errors, signals and session expiry."""
 
+import concurrent.futures
 import errno
 import fcntl
 import http.client
@@ -147,6 +148,24 @@ def start_blocked_process(script, path):
     process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
     process.stdout.readline()
     return process
+
+
+def test_fstat_of_a_truncated_file_outlasts_a_blocked_call_on_the_root(private_cluster):
+    private_cluster.start("--servers", 3)
+    first, second = private_cluster.mount(), private_cluster.mount()
+    (first / "file").write_bytes(b"saved")
+    (first / "other").touch()
+    process = start_blocked_process("os.mkdir(sys.argv[1] + '.d')", first / "other")
+    with open(first / "file", "ab") as file, concurrent.futures.ThreadPoolExecutor() as executor:
+        os.truncate(second / "file", 2)
+        private_cluster.kill_nodes(*(f"manager-{index}" for index in range(3)))
+        process.stdin.write(b"\n")
+        time.sleep(1)
+        attributes = executor.submit(os.fstat, file.fileno())
+        time.sleep(3)  # Beyond the timeout of the mount's own lookups.
+        private_cluster.start()
+        assert attributes.result().st_size == 2
+    assert process.wait() == 0
 
 
 def test_fatal_signal_ends_call_while_servers_are_down(private_cluster):

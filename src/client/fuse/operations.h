@@ -39,6 +39,7 @@ template <auto kHandler, HandlerKind kKind = HandlerKind::kChange, typename... A
 void run_handler(fuse_req_t fuse_request, fuse_ino_t inode, Arguments... arguments) {
   Request request(fuse_request);
   const bool is_back_to_back = request.mount.poller.is_back_to_back();
+  if (inode == kRootInode) ++request.mount.sizes.root_request_count;
   RequestTable& requests = request.mount.requests;
   const uint64_t id =
       requests.insert(request, kKind == HandlerKind::kChange ? std::optional(inode) : std::nullopt);
@@ -47,6 +48,7 @@ void run_handler(fuse_req_t fuse_request, fuse_ino_t inode, Arguments... argumen
   request.reply(fuse_reply_err, status ? 0 : status.error().code);
   request.mount.device.finish_request();
   requests.erase(id);
+  if (inode == kRootInode) --request.mount.sizes.root_request_count;
   request.mount.poller.finish_request(is_back_to_back);
 }
 

@@ -20,19 +20,24 @@ class SizePublisher {
   // This node has written up to `end`.
   void record_growth(KernelInode& inode, uint64_t end);
   // Gives the kernel the known size, by the next two calls.
-  Status publish_size(KernelInode& inode);
+  Status publish_size(KernelInode& inode, bool waits_for_root = false);
   // May wait for a READ request.
   void raise_size(KernelInode& inode);
   // Fails with ESTALE if the kernel keeps a larger size, as it does during a truncate or fallocate.
-  Status lower_size(KernelInode& inode);
+  // A request on the root directory can block it for as long as the cluster is unavailable. With
+  // `waits_for_root`, that is no failure.
+  Status lower_size(KernelInode& inode, bool waits_for_root = false);
   // query_attributes() and publish_size(). `origin` must be outside any write.
   Result<FileAttributes> refresh_size(KernelInode& inode, RequestOrigin origin = {});
 
+  std::atomic<size_t> root_request_count = 0;  // Handlers that run for the root directory.
+
  private:
   void prepare_growth(KernelInode& inode, uint64_t size);
-  Status publish_permissions(KernelInode& inode);
+  Status publish_permissions(KernelInode& inode, bool waits_for_root);
   // No notification lowers a size, so this repeats a LOOKUP until the kernel has applied a reply.
-  Status repeat_lookup(InodeId inode, absl::FunctionRef<bool(const struct statx&)> is_applied);
+  Status repeat_lookup(InodeId inode, bool waits_for_root,
+                       absl::FunctionRef<bool(const struct statx&)> is_applied);
 
   BlockingClient& client_;
   KernelNotifier& notifier_;
