@@ -28,6 +28,7 @@ DataPath::FileEntry& DataPath::acquire_file(const FileLayout& layout) {
   FileEntry& entry = files_[layout.inode];
   if (!entry.file) {
     entry.file = std::make_unique<OpenFile>(context_, layout, sizes_, locks_);
+    router_.use_groups(layout.list_all_groups());
     router_.set_idle_probing(true);
   }
   ++entry.reference_count;

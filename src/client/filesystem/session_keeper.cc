@@ -169,6 +169,7 @@ void SessionKeeper::handle_renewal_timer() {
 }
 
 void SessionKeeper::handle_manager_connect() {
+  link_.offer_placement(map_);
   files_.handle_reconnect();
   send_time_by_request_id_.clear();
   send_session_request();

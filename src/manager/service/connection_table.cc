@@ -18,6 +18,14 @@ wire::ManagerResponse make_update_response(wire::MapUpdate update) {
   return response;
 }
 
+wire::MapUpdate omit_placement(wire::MapUpdate snapshot) {
+  snapshot.clear_targets();
+  snapshot.clear_groups();
+  snapshot.clear_stripe_sets();
+  snapshot.set_keeps_placement(true);
+  return snapshot;
+}
+
 }  // namespace
 
 void ConnectionTable::close(ConnectionId connection) {
@@ -64,10 +72,13 @@ void ConnectionTable::subscribe(ConnectionId connection, const ClusterMap& map) 
   if (!std::exchange(entry->second.is_subscribed, true)) {
     Snapshot& snapshot = is_server ? server_snapshot_ : client_snapshot_;
     if (snapshot.revision != map.revision) {
-      snapshot = {map.revision, make_update_response(is_server ? map.make_snapshot()
-                                                               : map.make_client_snapshot())};
+      const wire::MapUpdate update = is_server ? map.make_snapshot() : map.make_client_snapshot();
+      snapshot = {map.revision, map.hash_placement(), make_update_response(update),
+                  make_update_response(omit_placement(update))};
     }
-    send_update(connection, map.revision, snapshot.response);
+    const bool has_placement = entry->second.placement_hash == snapshot.placement_hash;
+    send_update(connection, map.revision,
+                has_placement ? snapshot.response_without_placement : snapshot.response);
   } else if (is_server && entry->second.sent_revision < map.revision) {
     wire::MapUpdate update;
     update.set_revision(map.revision);

@@ -29,6 +29,10 @@ class ConnectionTable {
 
   // Closes a connection that does not read its responses.
   void send(ConnectionId connection, wire::ManagerResponse response);
+  // The connection's snapshot omits the targets, groups and stripe sets if they have this hash.
+  void set_placement_hash(ConnectionId connection, uint64_t hash) {
+    connections_.at(connection).placement_hash = hash;
+  }
   // Sends a snapshot of the committed `map` unless the connection is subscribed. A subscribed
   // server is told the revision, which it persists (M3).
   void subscribe(ConnectionId connection, const ClusterMap& map);
@@ -40,11 +44,14 @@ class ConnectionTable {
     uint64_t greeting_sequence = 0;
     bool is_subscribed = false;
     Revision sent_revision = 0;
+    uint64_t placement_hash = 0;
   };
 
   struct Snapshot {
     std::optional<Revision> revision;
+    uint64_t placement_hash = 0;
     wire::ManagerResponse response;
+    wire::ManagerResponse response_without_placement;
   };
 
   void send_update(ConnectionId connection, Revision revision, wire::ManagerResponse response);

@@ -71,6 +71,7 @@ class Manager::Implementation : private ConnectionHandler {
     wire::ManagerRequest& request = *message.header.mutable_manager_request();
     const Status permission = check_role(request, message.peer_role);
     if (permission) {
+      connections_.set_placement_hash(message.connection, request.placement_hash());
       return leader_->enqueue_request({message.connection, sequence, std::move(request)});
     }
     wire::ManagerResponse response;

@@ -95,6 +95,7 @@ Status ServerRegistry::remove_server(ServerId id) {
 }
 
 void ServerRegistry::check_timeouts() {
+  needs_plan_ |= needs_new_plan(planned_space_, make_space_table());
   const TimePoint now = state_.get_active_time();
   if (timeouts_resume_time_ == TimePoint()) {
     // The first check of a term is late if the leader had to wait for the servers' revisions.
@@ -141,14 +142,15 @@ void ServerRegistry::update_groups() {
     for (const TargetId id : failed_targets) mark_down(server.targets.at(id), "of failure reports");
   }
   if (!std::exchange(needs_plan_, false)) return;
+  planned_space_ = make_space_table();
   const ManagerOptions& options = state_.context.options;
   if (state_.map.groups.empty() && servers_.size() < options.initial_server_count) return;
   const auto group_count = std::max<uint32_t>(options.group_count, state_.map.groups.size());
   for (const auto& group :
-       plan_group_changes(state_.map, group_count, state_.get_next_revision())) {
+       plan_group_changes(state_.map, group_count, state_.get_next_revision(), planned_space_)) {
     save_group(group);
   }
-  stripe_sets_.update_sets();
+  stripe_sets_.update_sets(planned_space_);
 }
 
 bool ServerRegistry::is_held_down(Target& target) const {

@@ -87,6 +87,7 @@ class ServerRegistry {
   void apply_report(Target& target, const wire::TargetReport& report, bool is_new_process);
   [[nodiscard]] bool is_crash_looping(const Server& server) const;
 
+  [[nodiscard]] SpaceTable make_space_table() const;
   void fill_disk_status(const Server& server, wire::ClusterStatus& status) const;
 
   // Slow targets, in server_demotion.cc.
@@ -115,6 +116,7 @@ class ServerRegistry {
   StripeSetTable stripe_sets_{state_};
   TimePoint timeouts_resume_time_;
   bool needs_plan_ = true;
+  SpaceTable planned_space_;  // The input of the last plan.
 };
 
 }  // namespace seamfs

@@ -1,5 +1,6 @@
 // The part of ServerRegistry that describes the servers to clients and operators.
 #include "manager/service/server_registry.h"
+#include "shared/cluster/statistics.h"
 
 namespace seamfs {
 namespace {
@@ -9,15 +10,21 @@ constexpr Duration kCrashLoopReportPeriod = std::chrono::seconds(60);
 
 }  // namespace
 
-void ServerRegistry::fill_capacity(wire::NamespaceReply& reply) const {
+SpaceTable ServerRegistry::make_space_table() const {
+  SpaceTable table;
   for (const auto& [id, server] : servers_) {
     for (const auto& [target_id, target] : server.targets) {
-      if (target.record.target().is_out() || target.record.target().is_draining()) continue;
-      reply.set_total_bytes(reply.total_bytes() +
-                            target.statistics.capacity_bytes() / kReplicaCount);
-      reply.set_free_bytes(reply.free_bytes() + target.statistics.free_bytes() / kReplicaCount);
+      if (target.statistics.capacity_bytes() > 0)
+        table[target_id] = decode_space(target.statistics);
     }
   }
+  return table;
+}
+
+void ServerRegistry::fill_capacity(wire::NamespaceReply& reply) const {
+  const FileCapacity capacity = compute_file_capacity(state_.map, make_space_table());
+  reply.set_total_bytes(capacity.total_bytes);
+  reply.set_free_bytes(capacity.free_bytes);
 }
 
 void ServerRegistry::fill_status(wire::ClusterStatus& status) const {
@@ -26,6 +33,12 @@ void ServerRegistry::fill_status(wire::ClusterStatus& status) const {
     status.add_problems(fmt::format(
         "no groups yet, {} servers have registered: start at least {}, on {} or more hosts",
         servers_.size(), state_.context.options.initial_server_count, kReplicaCount));
+  }
+  if (const auto shortfall = find_rebuild_shortfall(state_.map, make_space_table())) {
+    status.add_warnings(fmt::format(
+        "if failure domain {:?} is lost, the others lack the space to rebuild its data: add a "
+        "server, or delete {:.2f} GB of files",
+        shortfall->host, static_cast<double>(shortfall->file_bytes) / 1e9));
   }
   for (const auto& [id, server] : servers_) {
     if (server.is_up() && (server.connection == 0 || is_unresponsive(server))) {

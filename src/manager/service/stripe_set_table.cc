@@ -4,11 +4,11 @@
 
 namespace seamfs {
 
-void StripeSetTable::update_sets() {
+void StripeSetTable::update_sets(const SpaceTable& space) {
   if (state_.map.groups.empty()) return;
   const Revision revision = state_.get_next_revision();
   for (wire::StripeSet& set :
-       plan_stripe_sets(state_.map, state_.context.options.stripes, revision)) {
+       plan_stripe_sets(state_.map, state_.context.options.stripes, revision, space)) {
     if (set.epoch() == revision) {
       state_.head.set_last_session(state_.head.last_session() + 1);
       set.set_cleaner_session(state_.head.last_session());

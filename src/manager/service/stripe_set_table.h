@@ -11,7 +11,7 @@ class StripeSetTable {
 
   void load_set(const wire::StripeSet& set) { state_.map.stripe_sets[set.id()] = set; }
   // To be called in every transaction that changes a target.
-  void update_sets();
+  void update_sets(const SpaceTable& space);
 
  private:
   void save_set(const wire::StripeSet& set);

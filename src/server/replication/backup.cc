@@ -106,7 +106,14 @@ Status Backup::apply_request(const wire::GroupMessage& request, MessagePayload p
 }
 
 void Backup::check_space() {
-  if (context_.store.has_space(route_.group) == is_reported_full_) schedule_acknowledgement();
+  if (context_.store.has_space(route_.group) == is_reported_full_ ||
+      refuses_moves() != is_move_refusal_reported_) {
+    schedule_acknowledgement();
+  }
+}
+
+bool Backup::refuses_moves() const {
+  return !context_.store.get_space().is_above(TargetSpace::Limit::kMoves);
 }
 
 Status Backup::start_stream(const wire::StartStream& start) {
@@ -228,10 +235,12 @@ void Backup::schedule_acknowledgement() {
     if (weak.expired()) return;
     is_acknowledgement_scheduled_ = false;
     is_reported_full_ = !context_.store.has_space(route_.group);
+    is_move_refusal_reported_ = refuses_moves();
     wire::Acknowledgement& reply = *context_.channels.add_message(route_).mutable_acknowledgement();
     encode_version(durable_version_, reply.mutable_durable_version());
     reply.set_view_epoch(view_.epoch());
     reply.set_is_full(is_reported_full_);
+    reply.set_refuses_moves(is_move_refusal_reported_);
   });
 }
 

@@ -38,6 +38,7 @@ class Backup : public std::enable_shared_from_this<Backup> {
   // Returns the task that acknowledges `version`, and counts `byte_count` as backlog until then.
   Task make_acknowledger(Version version, uint64_t byte_count);
   void schedule_acknowledgement();
+  [[nodiscard]] bool refuses_moves() const;
 
   ReplicationContext& context_;
   GroupLog& log_;
@@ -49,6 +50,7 @@ class Backup : public std::enable_shared_from_this<Backup> {
   Version durable_version_;
   bool is_acknowledgement_scheduled_ = false;
   bool is_reported_full_ = false;
+  bool is_move_refusal_reported_ = false;
 };
 
 }  // namespace seamfs::replication

@@ -46,7 +46,7 @@ void FollowerTable::synchronize_followers() {
   for (auto& [target, follower] : followers_) {
     if (follower.state == Follower::State::kAttached) synchronize_follower(follower);
     if (follower.resync) {
-      follower.resync->set_conditions(!state_.tracker.has_streams(), follower.is_full);
+      follower.resync->set_conditions(!state_.tracker.has_streams(), follower.refuses_moves);
     }
   }
 }

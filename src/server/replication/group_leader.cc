@@ -83,7 +83,9 @@ void GroupLeader::notify_if_serving() {
 void GroupLeader::submit(Mutation mutation, Callback<void> callback) {
   SEAMFS_CHECK(state_.is_recovered(), "group={}", state_.group.id());
   const bool is_full = !context_.store.has_space(state_.group.id()) || followers_.has_full_stream();
-  if (is_full && mutation.kind == Mutation::Kind::kWrite) {
+  // References use the reserve until the manager has moved the group. Their bytes are stored.
+  if (is_full && mutation.kind == Mutation::Kind::kWrite &&
+      count_inline_bytes(mutation.extents) > 0) {
     SEAMFS_COVER("replication.no_space");
     context_.runtime.defer([callback = std::move(callback), group = state_.group.id()]() mutable {
       callback(make_error(ENOSPC, "a target of group={} has no space left", group));
@@ -159,6 +161,7 @@ Status GroupLeader::handle_acknowledgement(Follower& follower,
   if (tracker.is_streaming(follower.member)) tracker.record_durable(follower.member, version);
   follower.view_epoch = acknowledgement.view_epoch();
   follower.is_full = acknowledgement.is_full();
+  follower.refuses_moves = acknowledgement.refuses_moves();
   if (tracker.get_in_sync().contains(follower.member)) {
     advance_commit();
   } else {

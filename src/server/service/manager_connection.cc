@@ -45,6 +45,7 @@ void ManagerConnection::handle_manager_connect() {
   min_snapshot_revision_.reset();
   is_manager_outdated_ = false;
   unanswered_heartbeats_.clear();
+  link_.offer_placement(map_);
   observer_.handle_manager_connect();
 }
 

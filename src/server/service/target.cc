@@ -88,6 +88,7 @@ wire::TargetReport Target::make_report() const {
   const StoreStatistics store = store_.get_statistics();
   statistics.set_capacity_bytes(store.capacity_bytes);
   statistics.set_free_bytes(store.free_bytes);
+  statistics.set_available_bytes(store_.get_space().available_bytes);
   statistics.set_stored_bytes(store.stored_bytes);
   statistics.set_scrubbed_bytes_total(store.scrubbed_bytes);
   statistics.set_compacted_bytes_total(store.compacted_bytes);

@@ -62,6 +62,11 @@ class LogStore final : public Store {
     return reclaimer_.has_space(queues_.get_queued_bytes());
   }
 
+  [[nodiscard]] TargetSpace get_space() const override {
+    return {reclaimer_.get_space().capacity_bytes, segments_.get_live_bytes(),
+            reclaimer_.get_available_bytes(queues_.get_queued_bytes())};
+  }
+
   void delete_files(const RangeSet& inodes) override {
     catalog_.get_eraser().hide_inodes(inodes);
     queues_.run_after_queued_operations([this, inodes] {

@@ -62,11 +62,10 @@ uint64_t SpaceReclaimer::get_reclaimable_bytes() const {
   return segments_.get_dead_bytes(tail) + (can_compact ? segments_.get_compactable_bytes(tail) : 0);
 }
 
-bool SpaceReclaimer::has_space(uint64_t queued_bytes) const {
+uint64_t SpaceReclaimer::get_available_bytes(uint64_t queued_bytes) const {
   const DiskSpace space = get_space();
-  const uint64_t needed_bytes = get_reserve_bytes(space) + queued_bytes;
-  return space.free_bytes > needed_bytes ||
-         space.free_bytes + get_reclaimable_bytes() > needed_bytes;
+  const uint64_t usable_bytes = space.free_bytes + get_reclaimable_bytes();
+  return usable_bytes - std::min(usable_bytes, get_reserve_bytes(space) + queued_bytes);
 }
 
 bool SpaceReclaimer::must_wait_for_space() {

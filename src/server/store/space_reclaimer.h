@@ -19,7 +19,10 @@ class SpaceReclaimer {
 
   [[nodiscard]] DiskSpace get_space() const;
   // True if more than the reserve is free or can be reclaimed after `queued_bytes` are written.
-  [[nodiscard]] bool has_space(uint64_t queued_bytes) const;
+  [[nodiscard]] bool has_space(uint64_t queued_bytes) const {
+    return get_available_bytes(queued_bytes) > 0;
+  }
+  [[nodiscard]] uint64_t get_available_bytes(uint64_t queued_bytes) const;
   // True if only the reserve is free and reclamation will change that. Hastens it.
   [[nodiscard]] bool must_wait_for_space();
   [[nodiscard]] uint64_t get_compacted_bytes() const { return compacted_bytes_; }

@@ -10,6 +10,7 @@
 #include "shared/common/buffer.h"
 #include "shared/common/range_set.h"
 #include "shared/common/result.h"
+#include "shared/common/target_space.h"
 #include "shared/common/types.h"
 #include "shared/common/version.h"
 
@@ -141,6 +142,7 @@ class Store {
   virtual void append(Mutation mutation, Task on_durable) = 0;
   // False if even after compaction only the reserve for it and for mutations in flight is left.
   [[nodiscard]] virtual bool has_space(GroupId group) const = 0;
+  [[nodiscard]] virtual TargetSpace get_space() const = 0;
   // Deletes these files from all groups. May be undone by a crash, so the caller repeats it,
   // which is cheap. Until then, reading them may fail with EBADMSG. Later mutations of them may
   // be deleted too.

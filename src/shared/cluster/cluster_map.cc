@@ -54,6 +54,13 @@ wire::MapUpdate ClusterMap::make_snapshot() const {
   return snapshot;
 }
 
+uint64_t ClusterMap::hash_placement() const {
+  wire::MapUpdate placement = make_client_snapshot();
+  placement.clear_revision();
+  for (wire::Group& group : *placement.mutable_groups()) group.clear_committed_version();
+  return std::hash<std::string>()(placement.SerializeAsString());
+}
+
 uint64_t ClusterMap::get_lost_end(GroupId group, InodeId inode) const {
   const wire::AcceptedLoss& loss = groups.at(group).loss();
   if (inode > loss.last_inode() || loss.revision() == 0 || !SEAMFS_RULE("R8")) return 0;

@@ -25,6 +25,8 @@ struct ClusterMap {
   // Returns the targets, groups and stripe sets.
   [[nodiscard]] wire::MapUpdate make_client_snapshot() const;
   [[nodiscard]] wire::MapUpdate make_snapshot() const;
+  // Hashes the targets, groups and stripe sets, except the commit points, which change unpublished.
+  [[nodiscard]] uint64_t hash_placement() const;
 
   [[nodiscard]] bool is_deleted(InodeId inode) const {
     return deleted_inodes.contains_value(inode);

@@ -26,9 +26,15 @@ void ManagerLink::stop() {
   disconnect_all_except(0);
 }
 
+void ManagerLink::offer_placement(const ClusterMap& map) {
+  offered_placement_ = map.make_client_snapshot();
+  offered_hash_ = map.hash_placement();
+}
+
 void ManagerLink::send(wire::ManagerRequest request) {
   if (leader_ == 0) return;
   if (request.request_id() != 0 && !unanswered_since_) unanswered_since_ = runtime_.get_time();
+  if (offered_placement_) request.set_placement_hash(offered_hash_);
   wire::Envelope envelope;
   *envelope.mutable_manager_request() = std::move(request);
   network_.send(leader_, std::move(envelope));
@@ -64,8 +70,17 @@ void ManagerLink::handle_message(ReceivedMessage message) {
     listener_.handle_manager_connect();
   } else if (message.connection == leader_) {
     if (response.request_id() != 0) unanswered_since_.reset();
+    if (response.map_update().is_snapshot()) complete_snapshot(*response.mutable_map_update());
     listener_.handle_manager_response(std::move(response));
   }
+}
+
+void ManagerLink::complete_snapshot(wire::MapUpdate& snapshot) {
+  auto placement = std::exchange(offered_placement_, std::nullopt);
+  if (!snapshot.keeps_placement() || !placement) return;
+  snapshot.clear_keeps_placement();
+  placement->clear_revision();
+  snapshot.MergeFrom(*placement);
 }
 
 void ManagerLink::handle_close(ConnectionId connection, const Error& reason) {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "shared/cluster/cluster_map.h"
 #include "shared/common/runtime.h"
 #include "shared/protocol/network.h"
 
@@ -26,6 +27,9 @@ class ManagerLink : private ConnectionHandler {
 
   void start();
   void stop();
+  // Lets the manager omit from its snapshot what `map` has. The listener still gets a complete one.
+  // To be called from handle_manager_connect(), before the first request.
+  void offer_placement(const ClusterMap& map);
   // Drops the request if there is no connection. A request_id other than 0 expects a response.
   void send(wire::ManagerRequest request);
   [[nodiscard]] bool is_connected() const { return leader_ != 0; }
@@ -37,6 +41,7 @@ class ManagerLink : private ConnectionHandler {
  private:
   void handle_message(ReceivedMessage message) override;
   void handle_close(ConnectionId connection, const Error& reason) override;
+  void complete_snapshot(wire::MapUpdate& snapshot);
   void check_connections();
   void disconnect_all_except(ConnectionId kept);
 
@@ -53,6 +58,8 @@ class ManagerLink : private ConnectionHandler {
   std::vector<Manager> managers_;
   ConnectionId leader_ = 0;
   std::optional<TimePoint> unanswered_since_;
+  std::optional<wire::MapUpdate> offered_placement_;  // Until the snapshot arrives.
+  uint64_t offered_hash_ = 0;
   Timer timer_;
 };
 

@@ -7,6 +7,7 @@ namespace seamfs::setting_bounds {
 
 inline constexpr SettingsReader::Bounds kServerId{0, 65535};
 inline constexpr SettingsReader::Bounds kGroupCount{1, 8192};
+inline constexpr SettingsReader::Bounds kParityCount{2, 4};
 inline constexpr SettingsReader::Bounds kSessionTimeoutSeconds{2, 600};
 inline constexpr SettingsReader::Bounds kSessionHardTimeoutSeconds{2, 86400};
 inline constexpr SettingsReader::Bounds kReplacementTimeoutSeconds{1, 86400};

@@ -110,12 +110,12 @@ bool are_valid_members(const wire::Group& group, const wire::InSyncRequest& requ
 }  // namespace
 
 std::vector<wire::Group> plan_group_changes(const ClusterMap& map, uint32_t group_count,
-                                            Revision revision) {
+                                            Revision revision, const SpaceTable& space) {
   PrimaryCounts primary_counts;
   for (const auto& [id, group] : map.groups) {
     if (has_running_primary(map, group)) ++primary_counts[group.primary()];
   }
-  const std::vector<Targets> targets = plan_targets(map, group_count);
+  const std::vector<Targets> targets = plan_targets(map, group_count, space);
   std::vector<wire::Group> changes;
   for (GroupId id = 0; id < targets.size(); ++id) {
     wire::Group group =

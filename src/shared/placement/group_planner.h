@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "shared/cluster/cluster_map.h"
+#include "shared/placement/capacity.h"
 #include "shared/protocol/control.pb.h"
 
 // The manager's decisions about groups, as pure functions. `revision` is that of the map update
@@ -14,7 +15,7 @@ namespace seamfs {
 // draining and balancing. Creates groups up to `group_count` once three hosts are up. The
 // manager calls it in the update that changes a target, and after in-sync changes.
 std::vector<wire::Group> plan_group_changes(const ClusterMap& map, uint32_t group_count,
-                                            Revision revision);
+                                            Revision revision, const SpaceTable& space = {});
 
 // Returns the changed group, or nothing if the request is outdated or breaks a rule.
 std::optional<wire::Group> apply_in_sync_request(const ClusterMap& map, TargetId sender,

@@ -8,8 +8,9 @@ namespace {
 using Sets = std::map<StripeSetId, wire::StripeSet>;
 
 constexpr size_t kMinHostCount = 4;  // For 2 + 2 fragments.
-// With more failure domains, two parity fragments have more fatal triples than three replicas.
-constexpr size_t kMaxHostCountForTwoParities = 10;
+// With more failure domains, two parity fragments have more fatal triples than three replicas. See
+// journal/parity-count.md.
+constexpr size_t kMaxHostCountForTwoParities = 6;
 constexpr uint32_t kDefaultWeight = 100;
 
 bool is_eligible(const wire::Target& target) { return !target.is_out() && !target.is_draining(); }
@@ -38,10 +39,26 @@ void add_member(wire::StripeSet& set, TargetId target) {
   member.set_weight(kDefaultWeight);
 }
 
+// Only a drain lowers the count: failures reduce k instead.
+uint32_t choose_parity_count(const ClusterMap& map) {
+  const bool has_three = std::ranges::any_of(map.stripe_sets, [](const auto& entry) {
+    return !entry.second.is_retired() && entry.second.parity_count() >= 3;
+  });
+  std::set<std::string_view> hosts;
+  for (const auto& [id, target] : map.targets) {
+    if (has_three ? !target.is_draining() : is_eligible(target)) hosts.insert(target.host());
+  }
+  return hosts.size() > kMaxHostCountForTwoParities ? 3 : 2;
+}
+
 class SetPlanner {
  public:
-  SetPlanner(const ClusterMap& map, const StripeOptions& options)
-      : map_(map), options_(options), sets_(map.stripe_sets) {
+  SetPlanner(const ClusterMap& map, const StripeOptions& options, const SpaceTable& space)
+      : map_(map),
+        options_(options),
+        space_(space),
+        parity_count_(options.parity_count != 0 ? options.parity_count : choose_parity_count(map)),
+        sets_(map.stripe_sets) {
     std::set<std::string_view> hosts;
     for (const auto& [id, target] : map.targets) {
       if (!is_eligible(target)) continue;
@@ -60,6 +77,7 @@ class SetPlanner {
       if (set.is_retired()) replace_leaving_members(set);
       if (update_members(set)) set.set_epoch(revision);
       if (!set.is_retired()) set_parameters(set);
+      update_member_weights(space_, set);
       const auto old_set = map_.stripe_sets.find(id);
       if (old_set == map_.stripe_sets.end()) {
         set.set_repaired_epoch(revision);
@@ -153,8 +171,7 @@ class SetPlanner {
 
   void set_parameters(wire::StripeSet& set) const {
     const size_t host_count = count_distinct(list_hosts(map_, set));
-    const uint32_t default_parity_count = host_count_ > kMaxHostCountForTwoParities ? 3 : 2;
-    set.set_parity_count(options_.parity_count != 0 ? options_.parity_count : default_parity_count);
+    set.set_parity_count(parity_count_);
     set.set_max_data_count(options_.max_data_count);
     set.set_min_stripe_bytes(options_.min_stripe_bytes);
     set.set_min_fragment_bytes(options_.min_fragment_bytes);
@@ -164,6 +181,8 @@ class SetPlanner {
 
   const ClusterMap& map_;
   const StripeOptions& options_;
+  const SpaceTable& space_;
+  const uint32_t parity_count_;
   Sets sets_;
   std::vector<const wire::Target*> eligible_targets_;  // Ordered by host.
   size_t host_count_ = 0;
@@ -172,8 +191,8 @@ class SetPlanner {
 }  // namespace
 
 std::vector<wire::StripeSet> plan_stripe_sets(const ClusterMap& map, const StripeOptions& options,
-                                              Revision revision) {
-  return SetPlanner(map, options).plan_changes(revision);
+                                              Revision revision, const SpaceTable& space) {
+  return SetPlanner(map, options, space).plan_changes(revision);
 }
 
 }  // namespace seamfs

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "shared/cluster/cluster_map.h"
+#include "shared/placement/capacity.h"
 
 namespace seamfs {
 
@@ -19,6 +20,6 @@ struct StripeOptions {
 // Returns the stripe sets that must be created or changed at `revision`, given the map's targets.
 // A member is never removed here: only a completed repair shows that it holds nothing needed (S4).
 std::vector<wire::StripeSet> plan_stripe_sets(const ClusterMap& map, const StripeOptions& options,
-                                              Revision revision);
+                                              Revision revision, const SpaceTable& space = {});
 
 }  // namespace seamfs

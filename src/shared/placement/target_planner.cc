@@ -14,6 +14,13 @@ namespace {
 // New groups take their backups within this distance of the primary on a ring of the targets,
 // which limits a target to four times as many peers.
 constexpr size_t kRingRadius = 4;
+// A nearly full target gives up this fraction of its replicas at a time.
+constexpr size_t kEvacuationDivisor = 4;
+// A move must leave the destination below the source by half a replica, so that slightly different
+// capacities cause none.
+constexpr double kMoveThreshold = 0.75;
+
+using Limit = TargetSpace::Limit;
 
 // Otherwise slow targets keep their replicas, because redundancy matters more than speed.
 bool can_avoid_slow_targets(const ClusterMap& map) {
@@ -27,7 +34,7 @@ bool can_avoid_slow_targets(const ClusterMap& map) {
 // Works on indexes into `nodes_`.
 class TargetPlanner {
  public:
-  explicit TargetPlanner(const ClusterMap& map) {
+  TargetPlanner(const ClusterMap& map, const SpaceTable& space) : map_(map), space_(space) {
     std::map<std::string_view, size_t> host_indexes;
     std::map<TargetId, size_t> node_indexes;
     const bool avoids_slow_targets = can_avoid_slow_targets(map);
@@ -41,9 +48,18 @@ class TargetPlanner {
            .is_eligible = is_eligible,
            .is_available = is_eligible && target.is_up()});
     }
+    for (const auto& [id, target] : map.targets)
+      weights_.push_back(static_cast<double>(target.weight()));
+    if (!weights_.empty())
+      std::ranges::replace(weights_, 0, std::max(std::ranges::max(weights_), 1.0));
+    in_sync_groups_.resize(nodes_.size());
     groups_.resize(map.groups.size());
     for (const auto& [id, group] : map.groups) {
       for (const TargetId target : group.targets()) add_replica(id, node_indexes.at(target));
+      for (const wire::Member& member : group.in_sync()) {
+        if (has_same_disk(map, member))
+          in_sync_groups_[node_indexes.at(member.target())].insert(id);
+      }
       const size_t present_count = std::ranges::count_if(
           group.in_sync(), [&](const wire::Member& member) { return has_same_disk(map, member); });
       is_disk_awaited_ |= present_count < get_witness_quorum(group);
@@ -54,6 +70,7 @@ class TargetPlanner {
     // Mounting an awaited disk would hide the new replicas in the directory at its path.
     if (!is_disk_awaited_) create_groups(group_count);
     replace_replicas();
+    for (size_t node = 0; node < nodes_.size() && !is_disk_awaited_; ++node) evacuate_if_full(node);
     // A target that is down returns or is replaced soon, and moves made now would be undone.
     if (!is_disk_awaited_ &&
         std::ranges::all_of(nodes_, [](auto& n) { return n.is_available == n.is_eligible; })) {
@@ -94,6 +111,36 @@ class TargetPlanner {
     add_replica(group, destination);
   }
 
+  // Returns the replicas per unit of capacity that `node` has with `added_count` more.
+  [[nodiscard]] double get_load(size_t node, double added_count) const {
+    return (static_cast<double>(nodes_[node].groups.size()) + added_count) / weights_[node];
+  }
+
+  [[nodiscard]] bool needs_copy(GroupId group, size_t node) const {
+    return group < map_.groups.size() && !in_sync_groups_[node].contains(group);
+  }
+
+  [[nodiscard]] bool is_full(size_t node) const {
+    const auto entry = space_.find(nodes_[node].id);
+    return entry != space_.end() && !entry->second.is_above(Limit::kReplicas);
+  }
+
+  // True if `node` stays far from full with one more replica and those that it is receiving. Each
+  // counts with the mean size on `source`, which includes fragments and is therefore rather high.
+  [[nodiscard]] bool has_space_for_replica(size_t node, size_t source) const {
+    const auto entry = space_.find(nodes_[node].id);
+    const auto source_entry = space_.find(nodes_[source].id);
+    // A new manager waits for the reports of the targets that have ever sent one.
+    if (entry == space_.end() || source_entry == space_.end()) {
+      return map_.targets.at(nodes_[node].id).weight() == 0;
+    }
+    const uint64_t replica_bytes =
+        source_entry->second.stored_bytes / std::max<size_t>(in_sync_groups_[source].size(), 1);
+    const uint64_t copy_count = std::ranges::count_if(
+        nodes_[node].groups, [&](GroupId group) { return needs_copy(group, node); });
+    return entry->second.get_bytes_above(Limit::kBalancing) > (copy_count + 1) * replica_bytes;
+  }
+
   // True if `node` may hold the group once the replica on `replaced` is gone.
   [[nodiscard]] bool can_hold(GroupId group, size_t node, size_t replaced = kNoNode) const {
     return nodes_[node].is_available && std::ranges::none_of(groups_[group], [&](size_t member) {
@@ -112,15 +159,22 @@ class TargetPlanner {
     return cost;
   }
 
-  [[nodiscard]] std::optional<size_t> choose_holder(GroupId group, size_t replaced) const {
-    std::optional<std::tuple<size_t, size_t, size_t>> best;
+  // `is_optional`: the replica may stay on `replaced`, so only a node with space qualifies.
+  [[nodiscard]] std::optional<size_t> choose_holder(GroupId group, size_t replaced,
+                                                    bool is_optional = false) const {
+    std::optional<std::tuple<bool, double, size_t, size_t>> best;
     for (size_t node = 0; node < nodes_.size(); ++node) {
       if (!can_hold(group, node, replaced)) continue;
-      const std::tuple rank{nodes_[node].groups.size(), get_peer_cost(group, node, replaced), node};
+      if (is_optional &&
+          (is_full(node) || (needs_copy(group, node) && !has_space_for_replica(node, replaced)))) {
+        continue;
+      }
+      const std::tuple rank{is_full(node), get_load(node, 1), get_peer_cost(group, node, replaced),
+                            node};
       if (!best || rank < *best) best = rank;
     }
     if (!best) return std::nullopt;
-    return std::get<2>(*best);
+    return std::get<3>(*best);
   }
 
   // Returns the available nodes, with those of one host far apart, or nothing below three hosts.
@@ -180,18 +234,42 @@ class TargetPlanner {
     }
   }
 
-  // Moves a replica to the least loaded node that can take one from a node with two more.
-  bool move_one_replica() {
-    std::vector<std::pair<size_t, size_t>> loads;
+  // Also cancels the copies to `node`, which cannot finish.
+  void evacuate_if_full(size_t node) {
+    if (!nodes_[node].is_available || !is_full(node)) return;
+    size_t leaving_count = std::ranges::count_if(in_sync_groups_[node], [&](GroupId group) {
+      return std::ranges::count(groups_[group], node) == 0;
+    });
+    for (const GroupId group : std::vector(nodes_[node].groups)) {
+      const bool is_in_sync = in_sync_groups_[node].contains(group);
+      if (is_in_sync && leaving_count * kEvacuationDivisor >= in_sync_groups_[node].size())
+        continue;
+      if (const auto holder = choose_holder(group, node, /*is_optional=*/true)) {
+        move_replica(group, node, *holder);
+        if (is_in_sync) ++leaving_count;
+      }
+    }
+  }
+
+  // Returns the available nodes, by their load with `added_count` more replicas.
+  [[nodiscard]] std::vector<std::pair<double, size_t>> list_loads(double added_count) const {
+    std::vector<std::pair<double, size_t>> loads;
     for (size_t node = 0; node < nodes_.size(); ++node) {
-      if (nodes_[node].is_available) loads.emplace_back(nodes_[node].groups.size(), node);
+      if (nodes_[node].is_available) loads.emplace_back(get_load(node, added_count), node);
     }
     std::ranges::sort(loads);
-    for (const auto& [destination_load, destination] : loads) {
+    return loads;
+  }
+
+  // Moves a replica to the least loaded node that can take one from a more loaded node.
+  bool move_one_replica() {
+    const auto sources = list_loads(-kMoveThreshold);
+    for (const auto& [destination_load, destination] : list_loads(kMoveThreshold)) {
       std::optional<std::tuple<size_t, GroupId, size_t>> best;
-      size_t min_source_load = destination_load + 2;
-      for (auto it = loads.rbegin(); it != loads.rend() && it->first >= min_source_load; ++it) {
+      double min_source_load = destination_load;
+      for (auto it = sources.rbegin(); it != sources.rend() && it->first >= min_source_load; ++it) {
         const size_t source = it->second;
+        if (!has_space_for_replica(destination, source)) continue;
         for (const GroupId group : nodes_[source].groups) {
           if (!can_hold(group, destination, source)) continue;
           // On a tie a backup moves, which clients do not notice.
@@ -209,15 +287,20 @@ class TargetPlanner {
     return false;
   }
 
+  const ClusterMap& map_;
+  const SpaceTable& space_;
   std::vector<PlannedNode> nodes_;
+  std::vector<double> weights_;  // By node. An unknown capacity counts as the largest.
+  std::vector<std::set<GroupId>> in_sync_groups_;  // By node.
   std::vector<PlannedGroup> groups_;
   bool is_disk_awaited_ = false;  // Some group cannot recover from the present disks (R6).
 };
 
 }  // namespace
 
-std::vector<Targets> plan_targets(const ClusterMap& map, uint32_t group_count) {
-  return TargetPlanner(map).plan(group_count);
+std::vector<Targets> plan_targets(const ClusterMap& map, uint32_t group_count,
+                                  const SpaceTable& space) {
+  return TargetPlanner(map, space).plan(group_count);
 }
 
 }  // namespace seamfs

@@ -51,11 +51,15 @@ void assess_slowness(const wire::Slowness& slowness, const std::string& name, He
 void assess_disk(const DiskHealth& disk, const std::string& name, Health& health) {
   if (!disk.failure.empty()) return assess_failed_disk(disk, name, health);
   const wire::TargetStatistics& statistics = disk.statistics;
-  if (statistics.free_bytes() < statistics.stored_bytes() / 9) {
+  const TargetSpace space = decode_space(statistics);
+  if (space.capacity_bytes > 0 && !space.is_above(TargetSpace::Limit::kWeightReturn)) {
     health.warnings.push_back(fmt::format(
-        "{} has {:.1f} GB free; writes fail with ENOSPC when it is full. Delete files or add a "
-        "server.",
-        name, static_cast<double>(statistics.free_bytes()) / 1e9));
+        "{} is {}: {:.2f} GB are left for writes{}. Writes fail with ENOSPC when no other disk can "
+        "take them. Delete files or add a server.",
+        name, space.available_bytes == 0 ? "full" : "nearly full",
+        static_cast<double>(space.available_bytes) / 1e9,
+        space.is_above(TargetSpace::Limit::kMoves) ? ""
+                                                   : ", and rebuilds and drains onto it wait"));
   }
   if (statistics.damaged_segments() > 0) {
     health.problems.push_back(fmt::format(

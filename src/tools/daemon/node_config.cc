@@ -82,6 +82,8 @@ void read_manager_config(SettingsReader& settings, ManagerConfig& config) {
   manager.replacement_timeout = std::chrono::seconds(
       settings.get_integer("replacement_timeout_s", setting_bounds::kReplacementTimeoutSeconds));
   manager.stripes.is_enabled = settings.get_boolean("stripes", manager.stripes.is_enabled);
+  manager.stripes.parity_count =
+      settings.get_integer("parity_count", setting_bounds::kParityCount, 0);
 
   read_etcd_options(settings, config.etcd);
   config.etcd.member_index = manager.index;

@@ -137,6 +137,7 @@ class ClusterFileWriter {
                       {"etcd_directory", manager.etcd_directory},
                       {"etcd_client_addresses", list_managers(&ManagerSpec::etcd_client_port)},
                       {"etcd_peer_addresses", list_managers(&ManagerSpec::etcd_peer_port)}};
+    if (spec_.parity_count != 0) table.insert("parity_count", spec_.parity_count);
     // etcd's JSON gateway connects to its own member through the loopback address.
     SEAMFS_RETURN_IF_ERROR(
         add_certificate("etcd", {manager.name, Role::kManager, {manager.host, "127.0.0.1"}},

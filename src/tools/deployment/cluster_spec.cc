@@ -31,6 +31,7 @@ class SpecParser {
         settings.get_integer("replacement_timeout_s", setting_bounds::kReplacementTimeoutSeconds,
                              defaults.replacement_timeout / kSecond);
     spec_.has_stripes = settings.get_boolean("stripes", defaults.stripes.is_enabled);
+    spec_.parity_count = settings.get_integer("parity_count", setting_bounds::kParityCount, 0);
     spec_.certificate_days = settings.get_integer("certificate_days", {1, 3650}, 3650);
     listen_host_ = settings.get_string("listen_host", "0.0.0.0");
     settings.read_tables("manager", [this](SettingsReader& table) { read_manager(table); });
@@ -50,6 +51,11 @@ class SpecParser {
     if (std::ssize(failure_domains_) < kReplicaCount) {
       settings.reject("server", fmt::format("covers {} hosts; {} replicas need as many hosts",
                                             failure_domains_.size(), kReplicaCount));
+    } else if (spec_.has_stripes && std::ssize(failure_domains_) < spec_.parity_count + 2) {
+      settings.reject(
+          "parity_count",
+          fmt::format("is {}, which needs {} failure domains; the servers cover {}",
+                      spec_.parity_count, spec_.parity_count + 2, failure_domains_.size()));
     }
   }
 

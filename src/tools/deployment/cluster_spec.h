@@ -40,6 +40,7 @@ struct ClusterSpec {
   int64_t session_timeout_s = 0;
   int64_t session_hard_timeout_s = 0;
   int64_t replacement_timeout_s = 0;
+  int64_t parity_count = 0;  // 0: the manager chooses it.
   bool has_stripes = false;
   int64_t certificate_days = 0;
   std::vector<ManagerSpec> managers;

@@ -209,6 +209,11 @@ void SimulatedCluster::observe_message(const MessageView& message) {
       message.destination.starts_with("server")) {
     wire::MapUpdate update = response.map_update();
     if (response.has_encoded_map_update()) update.ParseFromString(response.encoded_map_update());
+    if (update.keeps_placement()) {
+      wire::MapUpdate placement = map_.make_client_snapshot();
+      placement.clear_revision();
+      update.MergeFrom(placement);
+    }
     if (update.revision() > map_.revision) map_.apply_update(update);
   }
   if (message.header.manager_request().has_heartbeat()) {

@@ -83,8 +83,10 @@ void BatchSender::send_stripe(const FileLayout& layout, Flushes flushes) {
   }
   const uint64_t byte_count = count_bytes(extents);
   const auto min_bytes = get_min_stripe_bytes();
+  const bool has_inline_space = std::ranges::none_of(flushes, &ChunkFlush::is_group_full);
   if (!min_bytes ||
-      byte_count < *min_bytes * divide_rounding_up(extents.size(), kMaxExtentsPerMinStripe) ||
+      (has_inline_space &&
+       byte_count < *min_bytes * divide_rounding_up(extents.size(), kMaxExtentsPerMinStripe)) ||
       extents.size() > stripe::kMaxStripeExtentCount) {
     return send_inline(layout, std::move(flushes));
   }
@@ -131,8 +133,14 @@ void BatchSender::send_inline(const FileLayout& layout, Flushes flushes) {
         make_request(layout.get_group(flush.extents.front().offset), layout);
     BufferList payload;
     encode_extents(flush.extents, request.mutable_flush()->mutable_extents(), payload);
-    auto handle_reply = [callback = std::move(flush.callback)](const Result<Reply>& reply) mutable {
-      callback(reply ? Status{} : std::unexpected(reply.error()));
+    auto handle_reply = [this, layout,
+                         flush = std::move(flush)](const Result<Reply>& reply) mutable {
+      if (reply) return flush.callback({});
+      if (reply.error().code != ENOSPC || std::exchange(flush.is_group_full, true) ||
+          !get_min_stripe_bytes()) {
+        return flush.callback(std::unexpected(reply.error()));
+      }
+      send_flush(layout, std::move(flush));
     };
     router_.submit(scope_, std::move(request), std::move(handle_reply), std::move(payload));
   }

@@ -11,8 +11,9 @@ namespace seamfs::client {
 // The dirty bytes of one chunk, which one flush request commits atomically.
 struct ChunkFlush {
   ExtentList extents;
-  Callback<void> callback;  // An error means that the bytes are lost.
-  int stripe_count = 0;     // Stripes that were written for these bytes.
+  Callback<void> callback;     // An error means that the bytes are lost.
+  int stripe_count = 0;        // Stripes that were written for these bytes.
+  bool is_group_full = false;  // They were refused inline, so a stripe of any size is tried.
 };
 
 // Sends the chunk flushes that one event starts. Those of one file form a batch, which travels as

@@ -34,27 +34,57 @@ Router::Router(Runtime& runtime, Network& network, SessionView& session, Router:
       listener_(listener),
       lazy_timer_(runtime),
       liveness_timer_(runtime),
+      link_task_(runtime, [this] { update_links({}); }),
       refusal_task_(runtime, [&session] { session.handle_refusal(); }) {}
 
 bool Router::apply_map() {
   fragment_client_.handle_map_change();
   std::vector<GroupId> changed_groups;
+  std::vector<GroupId> newly_unreported_groups;
   for (const auto& [id, group] : session_.get_map().groups) {
     if (id >= routes_.size()) routes_.resize(id + 1);
     Route& route = routes_[id];
     if (route.lease_epoch == group.lease_epoch()) continue;
     route = {group.lease_epoch(), group.primary(), route.version + 1};
     changed_groups.push_back(id);
+    if (route.lease_epoch > session_.get_creation_revision() && !used_groups_.contains(id) &&
+        unreported_groups_.insert(id).second) {
+      newly_unreported_groups.push_back(id);
+    }
   }
   if (changed_groups.empty()) return false;
   update_links(changed_groups);
+  for (const GroupId group : newly_unreported_groups) confirm_report(group);
   return true;
 }
 
+// A report has no response. The response to a later request shows that the primary has it.
+void Router::confirm_report(GroupId group) {
+  wire::DataRequest request = make_request(group, 0);
+  request.mutable_renewal();
+  add_request(report_scope_, std::move(request),
+              [this, group](const Result<Reply>& reply) {
+                if (!reply) used_groups_.insert(group);
+                unreported_groups_.erase(group);
+                link_task_.request();
+              },
+              {});
+}
+
+void Router::use_groups(const std::vector<GroupId>& groups) {
+  const size_t old_count = used_groups_.size();
+  used_groups_.insert(groups.begin(), groups.end());
+  if (used_groups_.size() != old_count) update_links({});
+}
+
 void Router::update_links(const std::vector<GroupId>& changed_groups) {
+  if (is_stopped_) return;
   absl::btree_set<TargetId> primaries;
-  for (const Route& route : routes_) {
-    if (route.lease_epoch != 0) primaries.insert(route.primary);
+  for (const auto* groups : {&used_groups_, &unreported_groups_}) {
+    for (const GroupId group : *groups) {
+      if (const Route route = get_route(group); route.lease_epoch != 0)
+        primaries.insert(route.primary);
+    }
   }
   primary_count_ = primaries.size();
   ServerLink::Listener& link_listener = *this;
@@ -72,6 +102,7 @@ void Router::update_links(const std::vector<GroupId>& changed_groups) {
 }
 
 void Router::stop() {
+  is_stopped_ = true;
   fragment_client_.stop();
   for (auto& [server, link] : links_) link.disconnect();
 }
@@ -106,6 +137,12 @@ void Router::send_keepalive() {
 
 RequestId Router::submit(const RequestScope& scope, wire::DataRequest request,
                          Callback<Reply> callback, BufferList payload) {
+  if (used_groups_.insert(request.group()).second) link_task_.request();
+  return add_request(scope, std::move(request), std::move(callback), std::move(payload));
+}
+
+RequestId Router::add_request(const RequestScope& scope, wire::DataRequest request,
+                              Callback<Reply> callback, BufferList payload) {
   const RequestId id = next_request_id_++;
   request.set_request_id(id);
   PendingRequest& pending =
@@ -252,8 +289,8 @@ ServerLink* Router::address_request(wire::DataRequest& request) {
   const Route route = get_route(request.group());
   if (route.lease_epoch == 0) return nullptr;
   request.set_lease_epoch(route.lease_epoch);
-  ServerLink& link = links_.at(route.primary);
-  return link.is_connected() ? &link : nullptr;
+  const auto link = links_.find(route.primary);
+  return link != links_.end() && link->second.is_connected() ? &link->second : nullptr;
 }
 
 void Router::transmit_request(PendingRequest& pending) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <deque>
 #include <map>
 #include <optional>
@@ -45,7 +47,8 @@ struct Route {
 
 // Sends requests to the primaries of their groups. On each new lease epoch or connection
 // generation it sends a report, resends the unanswered requests in their original order and
-// ignores older responses (L7, L8).
+// ignores older responses (L7, L8). It stays connected only to the primaries of the groups that
+// the session has used.
 class Router : private ServerLink::Listener {
  public:
   class Listener {
@@ -59,6 +62,8 @@ class Router : private ServerLink::Listener {
 
   // Returns true if a group's primary or lease epoch has changed.
   bool apply_map();
+  // Connects to the primaries of `groups` ahead of the first request.
+  void use_groups(const std::vector<GroupId>& groups);
   // Closes all connections.
   void stop();
   [[nodiscard]] Route get_route(GroupId group) const;
@@ -106,6 +111,9 @@ class Router : private ServerLink::Listener {
   void handle_response(const wire::DataResponse& response, Result<Reply> result);
   void fetch_references(const wire::DataResponse& response, ExtentList extents);
   void repeat_read(const std::shared_ptr<const wire::DataResponse>& response, const Error& error);
+  RequestId add_request(const RequestScope& scope, wire::DataRequest request,
+                        Callback<Reply> callback, BufferList payload);
+  void confirm_report(GroupId group);
   void update_links(const std::vector<GroupId>& changed_groups);
   void restart_groups(const std::vector<GroupId>& groups);
   ServerLink* address_request(wire::DataRequest& request);
@@ -123,7 +131,12 @@ class Router : private ServerLink::Listener {
   std::vector<Route> routes_;  // By group.
   // Never erased, so that a server's connection generation only increases.
   std::map<TargetId, ServerLink> links_;
-  size_t primary_count_ = 0;
+  size_t primary_count_ = 0;  // Of the groups below.
+  absl::btree_set<GroupId> used_groups_;
+  // Unused groups whose primary is newer than the session, and so may wait for its report (L7).
+  absl::btree_set<GroupId> unreported_groups_;
+  RequestScope report_scope_;
+  bool is_stopped_ = false;
 
   stripe::FragmentClient fragment_client_{runtime_, network_, session_.get_map()};
   stripe::StripeReader stripe_reader_{runtime_, fragment_client_, session_.get_map()};
@@ -138,6 +151,7 @@ class Router : private ServerLink::Listener {
   std::optional<TargetId> last_heard_target_;
   Timer lazy_timer_;
   Timer liveness_timer_;
+  CoalescedTask link_task_;
   CoalescedTask refusal_task_;
 };
 

@@ -1,0 +1,112 @@
+#include "shared/placement/capacity.h"
+
+#include <algorithm>
+#include <functional>
+#include <numeric>
+#include <vector>
+
+namespace seamfs {
+namespace {
+
+using Limit = TargetSpace::Limit;
+using HostBytes = std::vector<std::pair<uint64_t, std::string_view>>;  // Descending.
+
+// True if the values differ by more than 1/`divisor` of the larger one.
+bool differs_by_fraction(uint64_t first, uint64_t second, uint64_t divisor) {
+  const auto [low, high] = std::minmax(first, second);
+  return high - low > high / divisor;
+}
+
+uint32_t compute_weight(const SpaceTable& table, const wire::StripeSet::Member& member) {
+  const auto entry = table.find(member.target());
+  if (entry == table.end()) return member.weight();
+  const TargetSpace& space = entry->second;
+  if (!space.is_above(member.weight() == 0 ? Limit::kWeightReturn : Limit::kWeight)) return 0;
+  return std::clamp<uint64_t>(space.get_bytes_above(Limit::kFragments) / kMiB, 1, UINT32_MAX);
+}
+
+HostBytes sum_by_host(const ClusterMap& map, const SpaceTable& table,
+                      const std::function<uint64_t(const TargetSpace&)>& get_bytes) {
+  std::map<std::string_view, uint64_t> sums;
+  for (const auto& [id, space] : table) {
+    const wire::Target& target = map.targets.at(id);
+    if (!target.is_out() && !target.is_draining()) sums[target.host()] += get_bytes(space);
+  }
+  HostBytes hosts;
+  for (const auto& [host, byte_count] : sums) hosts.emplace_back(byte_count, host);
+  std::ranges::sort(hosts, std::greater());
+  return hosts;
+}
+
+uint64_t sum_bytes(const HostBytes& hosts) {
+  return std::transform_reduce(hosts.begin(), hosts.end(), uint64_t{0}, std::plus(),
+                               [](const auto& host) { return host.first; });
+}
+
+// Returns the length of the longest stripe that `hosts` can store. A host holds at most one of the
+// `width` fragments at each position, so the largest hosts may not fill.
+uint64_t compute_fragment_bytes(const HostBytes& hosts, size_t width) {
+  if (hosts.size() < width) return 0;
+  uint64_t remaining_bytes = sum_bytes(hosts);
+  uint64_t fragment_bytes = UINT64_MAX;
+  for (size_t index = 0; index < width; remaining_bytes -= hosts[index++].first) {
+    fragment_bytes = std::min(fragment_bytes, remaining_bytes / (width - index));
+  }
+  return fragment_bytes;
+}
+
+// Returns the file bytes that fit into `hosts` with the best coding that the map allows.
+uint64_t compute_file_bytes(const ClusterMap& map, const HostBytes& hosts) {
+  uint64_t file_bytes = compute_fragment_bytes(hosts, kReplicaCount);
+  for (const auto& [id, set] : map.stripe_sets) {
+    for (uint32_t count = 2; count <= set.max_data_count() && !set.is_retired(); ++count) {
+      file_bytes =
+          std::max(file_bytes, count * compute_fragment_bytes(hosts, count + set.parity_count()));
+    }
+  }
+  return file_bytes;
+}
+
+}  // namespace
+
+bool needs_new_plan(const SpaceTable& planned, const SpaceTable& current) {
+  return !std::ranges::equal(planned, current, [](const auto& first, const auto& second) {
+    const auto& [old_id, old_space] = first;
+    const auto& [id, space] = second;
+    return id == old_id &&
+           !differs_by_fraction(old_space.available_bytes, space.available_bytes, 16);
+  });
+}
+
+void update_member_weights(const SpaceTable& space, wire::StripeSet& set) {
+  const bool is_outdated = std::ranges::any_of(set.members(), [&space](const auto& member) {
+    return differs_by_fraction(member.weight(), compute_weight(space, member), 4);
+  });
+  if (!is_outdated) return;
+  for (auto& member : *set.mutable_members()) member.set_weight(compute_weight(space, member));
+}
+
+FileCapacity compute_file_capacity(const ClusterMap& map, const SpaceTable& space) {
+  const auto get_free_bytes = [](const TargetSpace& target) {
+    return target.get_bytes_above(Limit::kWeight);
+  };
+  return {compute_file_bytes(map, sum_by_host(map, space, &TargetSpace::capacity_bytes)),
+          compute_file_bytes(map, sum_by_host(map, space, get_free_bytes))};
+}
+
+std::optional<RebuildShortfall> find_rebuild_shortfall(const ClusterMap& map,
+                                                       const SpaceTable& space) {
+  HostBytes hosts = sum_by_host(map, space, [](const TargetSpace& target) {
+    return target.stored_bytes + target.get_bytes_above(Limit::kMoves);
+  });
+  if (hosts.size() <= kReplicaCount) return std::nullopt;
+  const std::string_view largest_host = hosts.front().second;
+  hosts.erase(hosts.begin());
+  const uint64_t remaining_bytes = compute_file_bytes(map, hosts);
+  const uint64_t stored_bytes =
+      compute_file_bytes(map, sum_by_host(map, space, &TargetSpace::stored_bytes));
+  if (stored_bytes <= remaining_bytes) return std::nullopt;
+  return RebuildShortfall{std::string(largest_host), stored_bytes - remaining_bytes};
+}
+
+}  // namespace seamfs

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "shared/cluster/cluster_map.h"
+#include "shared/common/target_space.h"
+
+// Computations on the space that the targets have reported, as pure functions.
+namespace seamfs {
+
+// Lacks the targets that have not reported to this manager.
+using SpaceTable = std::map<TargetId, TargetSpace>;
+
+// True if the planners may decide otherwise with `current` than with `planned`.
+bool needs_new_plan(const SpaceTable& planned, const SpaceTable& current);
+
+// Sets the members' weights from their space, if one of them is off by more than a quarter.
+void update_member_weights(const SpaceTable& space, wire::StripeSet& set);
+
+// In file bytes, for large writes.
+struct FileCapacity {
+  uint64_t total_bytes = 0;
+  uint64_t free_bytes = 0;
+};
+FileCapacity compute_file_capacity(const ClusterMap& map, const SpaceTable& space);
+
+struct RebuildShortfall {
+  std::string host;
+  uint64_t file_bytes = 0;  // Deleting these would make the rebuild fit.
+};
+// Returns the failure domain whose data the others are furthest from having space for, if any.
+// With three failure domains there is no rebuild, and the result is empty.
+std::optional<RebuildShortfall> find_rebuild_shortfall(const ClusterMap& map,
+                                                       const SpaceTable& space);
+
+}  // namespace seamfs

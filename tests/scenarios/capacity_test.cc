@@ -1,0 +1,86 @@
+// Full disks and full clusters.
+
+#include "scenarios/scenario.h"
+
+namespace seamfs::simulation {
+namespace {
+
+constexpr uint64_t kDiskBytes = 32 * kMiB;
+
+constexpr ByteRange get_batch_range(uint64_t index) { return {index * kMiB, (index + 1) * kMiB}; }
+
+ClusterOptions make_options(size_t server_count, bool has_stripes) {
+  ClusterOptions options{.server_count = server_count, .client_count = 1};
+  options.manager.group_count = 12;
+  options.manager.stripes.is_enabled = has_stripes;
+  options.manager.replacement_timeout = 5s;
+  options.disk.capacity_bytes = kDiskBytes;
+  return options;
+}
+
+Status save_batches(ScriptedFile& file, uint64_t begin, uint64_t end) {
+  for (uint64_t index = begin; index < end; ++index) {
+    SEAMFS_RETURN_IF_ERROR(save_range(file, get_batch_range(index)));
+  }
+  return {};
+}
+
+// The parameter enables stripes.
+class CapacityTest : public testing::TestWithParam<bool> {};
+
+TEST_P(CapacityTest, RebuildLeavesSpaceForWrites) {
+  SimulatedCluster cluster(make_options(4, GetParam()));
+  ASSERT_OK(cluster.connect_clients());
+  ScriptedFile file(cluster, 0, "survey");
+  ASSERT_OK(save_batches(file, 0, 32));
+  cluster.stop_server(3);
+  cluster.run_for(60s);
+  ASSERT_OK(save_batches(file, 32, 33));
+  ASSERT_OK(verify_range(file, {0, 33 * kMiB}));
+}
+
+TEST_P(CapacityTest, FullClusterRefusesWritesAndRecoversAfterDelete) {
+  SimulatedCluster cluster(make_options(6, GetParam()));
+  ASSERT_OK(cluster.connect_clients());
+  cluster.run_for(1s);
+  const auto capacity = start_client_call<Capacity>(cluster, 0, [](Client& client, auto callback) {
+                          client.get_capacity(std::move(callback));
+                        }).wait_for_result();
+  ASSERT_OK(capacity);
+  const uint64_t batch_count = capacity->free_bytes / kMiB * 9 / 10;
+  EXPECT_GE(batch_count, GetParam() ? 72 : 36);
+  ScriptedFile file(cluster, 0, "first");
+  ASSERT_OK(save_batches(file, 0, batch_count));
+  EXPECT_EQ(get_error_code(save_batches(file, batch_count, 200)), ENOSPC);
+  ASSERT_OK(verify_range(file, {0, 8 * kMiB}));
+
+  std::ignore = file.close();
+  ASSERT_OK(start_client_call<void>(cluster, 0, [](Client& client, auto callback) {
+              client.remove(kRootInode, "first", false, std::move(callback));
+            }).wait_for_result());
+  cluster.run_for(10s);
+  ScriptedFile second_file(cluster, 0, "second");
+  ASSERT_OK(save_batches(second_file, 0, batch_count));
+}
+
+INSTANTIATE_TEST_SUITE_P(Stripes, CapacityTest, testing::Bool());
+
+TEST(FullDiskTest, DiskThatAnotherUserFillsStopsNoStripedWriter) {
+  SimulatedCluster cluster(make_options(6, true));
+  ASSERT_OK(cluster.connect_clients());
+  ScriptedFile file(cluster, 0, "survey");
+  ASSERT_OK(save_batches(file, 0, 6));
+  cluster.get_disk(2).set_capacity(cluster.get_disk(2).get_used_bytes());
+  for (uint64_t index = 6; index < 12; ++index) {
+    ASSERT_OK(save_range(file, {index * kMiB, index * kMiB + kRecordBytes}));
+  }
+  ASSERT_OK(save_batches(file, 6, 24));
+  cluster.run_for(10s);
+  for (const auto& [id, group] : cluster.get_map().groups) {
+    EXPECT_EQ(std::ranges::count(group.targets(), 2), 0) << "group=" << id;
+  }
+  ASSERT_OK(verify_range(file, {0, 24 * kMiB}));
+}
+
+}  // namespace
+}  // namespace seamfs::simulation

@@ -1,0 +1,93 @@
+#include <gtest/gtest.h>
+
+#include "shared/placement/planned_sets.h"
+
+namespace seamfs {
+namespace {
+
+TEST(CapacityTest, ReplicasFollowCapacity) {
+  PlannedSets cluster(12);
+  cluster.add_server(3 * kDiskBytes);
+  cluster.add_server(kDiskBytes / 2);
+  cluster.add_server(kDiskBytes / 2);
+  cluster.apply_plans();
+  EXPECT_NEAR(cluster.count_replicas(0), 18, 1);
+  EXPECT_NEAR(cluster.count_replicas(12), 54, 2);
+  EXPECT_NEAR(cluster.count_replicas(13), 9, 1);
+  EXPECT_EQ(cluster.apply_plans(), 0);
+}
+
+TEST(CapacityTest, SlightlyDifferentCapacitiesMoveNothing) {
+  PlannedSets cluster(5);
+  for (auto& [id, target] : cluster.map.targets) target.set_weight(target.weight() + id);
+  EXPECT_EQ(cluster.apply_plans(), 0);
+}
+
+TEST(CapacityTest, BalancingFitsTheReportedSpace) {
+  PlannedSets cluster(6);
+  cluster.fill_disks(72);  // 3% for each replica.
+  cluster.add_server();
+  cluster.space.erase(6);
+  cluster.apply_plans();
+  EXPECT_EQ(cluster.count_replicas(6), 0);
+  cluster.space[6] = {kDiskBytes, 0, kDiskBytes / 5};
+  cluster.apply_plans();
+  EXPECT_EQ(cluster.count_replicas(6), 5);
+  EXPECT_EQ(cluster.apply_plans(), 0);
+}
+
+TEST(CapacityTest, NearlyFullDiskIsRelievedOnlyByDisksWithSpace) {
+  PlannedSets cluster(6);
+  cluster.fill_disks(88);
+  cluster.fill_disk(0, 96);
+  cluster.apply_plans();
+  EXPECT_EQ(cluster.count_replicas(0), 24);
+  cluster.fill_disks(50);
+  cluster.fill_disk(0, 96);
+  cluster.apply_plans();
+  EXPECT_EQ(cluster.count_replicas(0), 18);
+  EXPECT_EQ(cluster.apply_plans(), 0);
+}
+
+TEST(CapacityTest, WeightsChangeRarelyAndReachZeroBeforeDisksAreFull) {
+  PlannedSets cluster(6);
+  const auto get_weight = [&] { return cluster.get_newest_set().members(0).weight(); };
+  size_t change_count = 0;
+  for (uint64_t percent = 0; percent <= 91; ++percent) {
+    cluster.fill_disks(percent);
+    change_count += cluster.apply_plans();
+    ASSERT_GT(get_weight(), 0);
+  }
+  EXPECT_LE(change_count, 12);
+  for (const auto& [percent, has_weight] : {std::pair(93, false), {91, false}, {89, true}}) {
+    cluster.fill_disks(percent);
+    cluster.apply_plans();
+    EXPECT_EQ(get_weight() > 0, has_weight) << "percent=" << percent;
+  }
+}
+
+TEST(CapacityTest, FileCapacityFollowsCodingAndFailureDomains) {
+  const auto get_total = [](const PlannedSets& cluster) {
+    return compute_file_capacity(cluster.map, cluster.space).total_bytes;
+  };
+  EXPECT_EQ(get_total(PlannedSets(3)), kDiskBytes);
+  EXPECT_EQ(get_total(PlannedSets(6)), 4 * kDiskBytes);
+  EXPECT_EQ(get_total(PlannedSets(12)), 9 * kDiskBytes);
+  PlannedSets cluster(5);
+  cluster.add_server(100 * kDiskBytes);
+  EXPECT_EQ(get_total(cluster), 4 * kDiskBytes);
+  cluster.fill_disks(42);
+  EXPECT_NEAR(compute_file_capacity(cluster.map, cluster.space).free_bytes, 2 * kDiskBytes, kMiB);
+}
+
+TEST(CapacityTest, RebuildShortfallCountsNarrowerStripes) {
+  // Five servers store 3 + 2 fragments in 96% of their space.
+  PlannedSets cluster(6);
+  cluster.fill_disks(71);
+  EXPECT_FALSE(find_rebuild_shortfall(cluster.map, cluster.space));
+  cluster.fill_disks(73);
+  EXPECT_TRUE(find_rebuild_shortfall(cluster.map, cluster.space));
+}
+
+}  // namespace
+}  // namespace seamfs

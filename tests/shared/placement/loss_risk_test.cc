@@ -1,0 +1,104 @@
+// The rate of data loss by independent server failures, from the planners' real output. The
+// assumptions and results are in journal/parity-count.md.
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <set>
+
+#include "shared/placement/planned_sets.h"
+
+namespace seamfs {
+namespace {
+
+constexpr double kSecondsPerYear = 365.0 * 86400;
+constexpr double kFailuresPerSecond = 0.04 / kSecondsPerYear;  // Of one server.
+constexpr double kFileBytesPerServer = 2e12;
+constexpr double kRebuildBytesPerSecond = 250e6;  // Of one server, in each direction.
+constexpr double kReplacementSeconds = 60;
+// The share of a striped cluster's file bytes that groups hold: references and small batches.
+constexpr double kIndexShare = 0.02;
+
+struct Risk {
+  double fatal_count = 0;  // Of the combinations of servers whose loss loses data.
+  double rebuild_seconds = 0;
+  uint32_t failure_count = kReplicaCount;  // The size of a combination.
+
+  // All others of a combination must fail during the rebuild of the first.
+  [[nodiscard]] double get_losses_per_year() const {
+    return fatal_count * failure_count * kFailuresPerSecond * kSecondsPerYear *
+           std::pow(kFailuresPerSecond * rebuild_seconds, failure_count - 1);
+  }
+  [[nodiscard]] std::string format_cells() const {
+    return fmt::format("{:.0f}, {:.0f} min, {:.1e}", fatal_count, rebuild_seconds / 60,
+                       get_losses_per_year());
+  }
+};
+
+Risk assess_groups(PlannedSets cluster, double stored_share) {
+  std::set<std::set<TargetId>> triples;
+  for (const auto& [id, group] : cluster.map.groups) {
+    triples.emplace(group.targets().begin(), group.targets().end());
+  }
+  const auto old_groups = cluster.map.groups;
+  cluster.mark_out(0);
+  cluster.apply_plans();
+  std::map<TargetId, int> sent_counts;
+  std::map<TargetId, int> received_counts;
+  int max_count = 0;
+  for (const auto& [id, group] : cluster.map.groups) {
+    for (const TargetId target : group.targets()) {
+      if (std::ranges::count(old_groups.at(id).targets(), target) > 0) continue;
+      max_count = std::max({max_count, ++sent_counts[group.primary()], ++received_counts[target]});
+    }
+  }
+  const double group_bytes = stored_share * kFileBytesPerServer *
+                             static_cast<double>(cluster.map.targets.size()) / cluster.group_count;
+  return {static_cast<double>(triples.size()),
+          kReplacementSeconds + max_count * group_bytes / kRebuildBytesPerSecond};
+}
+
+Risk assess_stripes(const PlannedSets& cluster, uint32_t parity_count) {
+  Risk risk{.failure_count = parity_count + 1};
+  for (const auto& [id, set] : cluster.map.stripe_sets) {
+    const double size = set.members_size();
+    double combination_count = 1;
+    for (uint32_t index = 0; index <= parity_count; ++index) {
+      combination_count *= (size - index) / (index + 1);
+    }
+    risk.fatal_count += combination_count;
+    // A member stores (k + m) / k of its file bytes, and each is decoded from k others. Without a
+    // spare failure domain, the stripes are also written again.
+    const double width = std::min<double>(size, set.max_data_count() + parity_count);
+    const double rewrite_factor = width == size ? (width - 1) / (width - 1 - parity_count) : 0;
+    const double total_bytes = kFileBytesPerServer * width * (1 + rewrite_factor);
+    risk.rebuild_seconds =
+        std::max(risk.rebuild_seconds,
+                 kReplacementSeconds + total_bytes / (size - 1) / kRebuildBytesPerSecond);
+  }
+  return risk;
+}
+
+TEST(LossRiskTest, DefaultAboveSixServersIsSmallestParityThatIsSaferThanReplicas) {
+  fmt::print("| Servers | Replicas | Index | 2 parities | 3 parities |\n");
+  for (const uint32_t server_count : {6, 7, 10, 12, 24, 39, 80, 320}) {
+    const PlannedSets cluster(server_count);
+    const Risk replicas = assess_groups(cluster, 1);
+    const Risk index = assess_groups(cluster, kIndexShare);
+    fmt::print("| {} | {} | {} | {} | {} |\n", server_count, replicas.format_cells(),
+               index.format_cells(), assess_stripes(cluster, 2).format_cells(),
+               assess_stripes(cluster, 3).format_cells());
+    const auto is_safer = [&](uint32_t parity_count) {
+      return index.get_losses_per_year() +
+                 assess_stripes(cluster, parity_count).get_losses_per_year() <
+             replicas.get_losses_per_year();
+    };
+    EXPECT_FALSE(is_safer(2)) << "server_count=" << server_count;
+    EXPECT_TRUE(is_safer(3)) << "server_count=" << server_count;
+    EXPECT_EQ(cluster.get_newest_set().parity_count(), server_count > 6 ? 3 : 2);
+  }
+}
+
+}  // namespace
+}  // namespace seamfs
