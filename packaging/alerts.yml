@@ -38,9 +38,9 @@ groups:
         expr: seamfs_server_demoted_for_cpu > 0
         annotations: {summary: "{{ $labels.instance }} gets too little CPU time and was demoted. Check its load and limits."}
       - alert: SeamfsDiskNearlyFull
-        expr: seamfs_disk_free_bytes < seamfs_disk_stored_bytes / 9
+        expr: seamfs_disk_available_bytes < clamp_min(seamfs_disk_stored_bytes / 9, 320 * 2^20) and seamfs_disk_available_bytes < seamfs_disk_capacity_bytes / 4
         for: 1m
-        annotations: {summary: "{{ $labels.directory }} on {{ $labels.instance }} is 90% full. Delete files or add a server."}
+        annotations: {summary: "{{ $labels.directory }} on {{ $labels.instance }} is nearly full. Delete files or add a server."}
       - alert: SeamfsCorruptChunks
         expr: increase(seamfs_server_corrupt_chunks_total[1h]) > 0
         annotations: {summary: "{{ $labels.instance }} found corrupt data. Check its disk."}

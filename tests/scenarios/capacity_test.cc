@@ -5,9 +5,12 @@
 namespace seamfs::simulation {
 namespace {
 
-constexpr uint64_t kDiskBytes = 32 * kMiB;
+constexpr uint64_t kDiskBytes = 40 * kMiB;
+constexpr uint64_t kBatchBytes = 160 * kKiB;
 
-constexpr ByteRange get_batch_range(uint64_t index) { return {index * kMiB, (index + 1) * kMiB}; }
+constexpr ByteRange get_batch_range(uint64_t index) {
+  return {index * kBatchBytes, (index + 1) * kBatchBytes};
+}
 
 ClusterOptions make_options(size_t server_count, bool has_stripes) {
   ClusterOptions options{.server_count = server_count, .client_count = 1};
@@ -15,6 +18,8 @@ ClusterOptions make_options(size_t server_count, bool has_stripes) {
   options.manager.stripes.is_enabled = has_stripes;
   options.manager.replacement_timeout = 5s;
   options.disk.capacity_bytes = kDiskBytes;
+  options.disk.store.segment_bytes = kMiB;
+  options.disk.store.min_reserve_bytes = options.disk.store.max_reserve_bytes = 4 * kMiB;
   return options;
 }
 
@@ -32,11 +37,11 @@ TEST_P(CapacityTest, RebuildLeavesSpaceForWrites) {
   SimulatedCluster cluster(make_options(4, GetParam()));
   ASSERT_OK(cluster.connect_clients());
   ScriptedFile file(cluster, 0, "survey");
-  ASSERT_OK(save_batches(file, 0, 32));
+  ASSERT_OK(save_batches(file, 0, 224));
   cluster.stop_server(3);
   cluster.run_for(60s);
-  ASSERT_OK(save_batches(file, 32, 33));
-  ASSERT_OK(verify_range(file, {0, 33 * kMiB}));
+  ASSERT_OK(save_batches(file, 224, 232));
+  ASSERT_OK(verify_range(file, {0, 232 * kBatchBytes}));
 }
 
 TEST_P(CapacityTest, FullClusterRefusesWritesAndRecoversAfterDelete) {
@@ -47,11 +52,11 @@ TEST_P(CapacityTest, FullClusterRefusesWritesAndRecoversAfterDelete) {
                           client.get_capacity(std::move(callback));
                         }).wait_for_result();
   ASSERT_OK(capacity);
-  const uint64_t batch_count = capacity->free_bytes / kMiB * 9 / 10;
-  EXPECT_GE(batch_count, GetParam() ? 72 : 36);
+  const uint64_t batch_count = capacity->free_bytes / kBatchBytes * 9 / 10;
+  EXPECT_GE(capacity->free_bytes, (GetParam() ? 4 : 2) * (28 * kMiB));
   ScriptedFile file(cluster, 0, "first");
   ASSERT_OK(save_batches(file, 0, batch_count));
-  EXPECT_EQ(get_error_code(save_batches(file, batch_count, 200)), ENOSPC);
+  EXPECT_EQ(get_error_code(save_batches(file, batch_count, 2 * batch_count)), ENOSPC);
   ASSERT_OK(verify_range(file, {0, 8 * kMiB}));
 
   std::ignore = file.close();
@@ -74,12 +79,12 @@ TEST(FullDiskTest, DiskThatAnotherUserFillsStopsNoStripedWriter) {
   for (uint64_t index = 6; index < 12; ++index) {
     ASSERT_OK(save_range(file, {index * kMiB, index * kMiB + kRecordBytes}));
   }
-  ASSERT_OK(save_batches(file, 6, 24));
+  ASSERT_OK(save_batches(file, 6, 100));
   cluster.run_for(10s);
   for (const auto& [id, group] : cluster.get_map().groups) {
     EXPECT_EQ(std::ranges::count(group.targets(), 2), 0) << "group=" << id;
   }
-  ASSERT_OK(verify_range(file, {0, 24 * kMiB}));
+  ASSERT_OK(verify_range(file, {0, 100 * kBatchBytes}));
 }
 
 }  // namespace

@@ -113,8 +113,8 @@ Status FragmentService::check_admission(const Put& put) const {
   }
   if (context_.map.is_deleted(inode)) return make_error(ESTALE, "file is deleted: inode={}", inode);
   const ChunkId chunk = get_fragment_chunk(put.address);
-  if (!context_.store.has_space(chunk.group)) {
-    return make_error(ENOSPC, "target {} is full", context_.target);
+  if (!context_.store.get_space().is_above(TargetSpace::Limit::kFragments)) {
+    return make_error(ENOSPC, "target {} has no space for new stripes", context_.target);
   }
   if (context_.store.get_chunk_version(chunk) != Version{}) {
     return make_error(EEXIST, "target {} has a fragment of stripe {}", context_.target, stripe);

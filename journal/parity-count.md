@@ -1,0 +1,53 @@
+# The default parity count
+
+## Problem
+
+Any m + 1 members of a stripe set share some stripe, so all such combinations are fatal. Groups use at most
+8 triples per server. A stripe is also slower to rebuild, because each lost byte is decoded from k others. The
+first default, 2 parities up to ten failure domains, was a guess.
+
+## Model
+
+`tests/shared/placement/loss_risk_test.cc` computes the table from the real planners' groups and sets.
+
+- Servers have one disk and fail independently and for good, 4% a year each.
+- Each holds 2 TB of file bytes. A rebuild starts after 60 s and moves 250 MB/s per server and direction.
+- A group rebuild lasts as long as its busiest sender or receiver in the planner's replacement plan.
+- A stripe rebuild is spread evenly over the set. Without a spare failure domain it also rewrites the stripes.
+- The index holds 2% of the file bytes. References alone are about 0.2%; the rest allows for inline batches.
+- With C fatal combinations of n servers, failure rate λ and rebuild time T, losses occur at C n λ (λT)ⁿ⁻¹.
+
+Each cell has the fatal combinations, the rebuild time and the losses per year. Stripes add the index's rate.
+
+| Servers | Three replicas | Index | 2 parities | 3 parities |
+|---|---|---|---|---|
+| 6 | 18, 101 min, 1.3e-10 | 18, 3 min, 1.1e-13 | 20, 428 min, 2.5e-09 | 15, 561 min, 1.9e-13 |
+| 7 | 28, 84 min, 1.4e-10 | 28, 3 min, 1.4e-13 | 35, 390 min, 3.7e-09 | 35, 468 min, 2.5e-13 |
+| 10 | 70, 68 min, 2.2e-10 | 70, 2 min, 2.6e-13 | 120, 340 min, 9.6e-09 | 210, 371 min, 7.6e-13 |
+| 12 | 96, 68 min, 3.1e-10 | 96, 2 min, 3.6e-13 | 220, 324 min, 1.6e-08 | 495, 346 min, 1.5e-12 |
+| 24 | 192, 68 min, 6.1e-10 | 192, 2 min, 7.3e-13 | 2024, 82 min, 9.5e-09 | 10626, 88 min, 5.1e-13 |
+| 39 | 312, 68 min, 9.9e-10 | 312, 2 min, 1.2e-12 | 9139, 50 min, 1.6e-08 | 82251, 54 min, 8.9e-13 |
+| 80 | 640, 68 min, 2.0e-09 | 640, 2 min, 2.4e-12 | 4560, 99 min, 3.1e-08 | 19380, 106 min, 1.6e-12 |
+| 320 | 2560, 68 min, 8.1e-09 | 2560, 2 min, 9.7e-12 | 18240, 99 min, 1.2e-07 | 77520, 106 min, 6.6e-12 |
+
+## Decision
+
+Two parities are 15 to 52 times worse than replicas at every size, so the guess of ten was wrong. Three are
+160 to 500 times better, index included. They stay better until stripe repair is about 6 times slower than
+assumed on 12 servers, or 10 times from 24 on. Rebuild rates are assumed, not measured.
+
+The default is 3 from seven failure domains. Twelve servers then store 9 + 3, or 1.33 bytes per file byte.
+
+**Six servers are an exception.** They need 4 + 2 to halve the bytes written. They have about as many fatal
+triples as with replicas (20 against 18), but the rebuild takes four times as long, so the rate is 19 times
+higher: 2.5e-9 a year, which replicas reach at 100 servers. `parity_count = 3` gives 3 + 3.
+
+For three *simultaneous* losses no parity helps the index, whose triples are those of replication. With 3
+parities the chance of some loss is then the same as with replicas, while a given file, on 8 groups instead of
+all, is hit far less often. With four or more at once, stripes add their combinations: on 24 servers any four are
+fatal, against about a third of the quadruples with replicas. `parity_count = 4` or racks as failure domains
+address that.
+
+The count first followed the servers that were not out, so failures lowered the parity just when it was needed.
+Counting all servers would instead raise it when one of six is replaced. It now rises with the usable failure
+domains and falls only by a drain.
