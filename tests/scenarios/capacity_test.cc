@@ -18,6 +18,7 @@ ClusterOptions make_options(size_t server_count, bool has_stripes) {
   options.manager.stripes.is_enabled = has_stripes;
   options.manager.replacement_timeout = 5s;
   options.disk.capacity_bytes = kDiskBytes;
+  options.disk.max_latency = 200us;  // Writers avoid late members, which narrows their stripes.
   options.disk.store.segment_bytes = kMiB;
   options.disk.store.min_reserve_bytes = options.disk.store.max_reserve_bytes = 4 * kMiB;
   return options;
@@ -53,7 +54,8 @@ TEST_P(CapacityTest, FullClusterRefusesWritesAndRecoversAfterDelete) {
                         }).wait_for_result();
   ASSERT_OK(capacity);
   const uint64_t batch_count = capacity->free_bytes / kBatchBytes * 9 / 10;
-  EXPECT_GE(capacity->free_bytes, (GetParam() ? 4 : 2) * (28 * kMiB));
+  // Each disk keeps 4 MiB of reserve, 3 MiB of open segments and 8 MiB of margins.
+  EXPECT_GE(capacity->free_bytes, (GetParam() ? 4 : 2) * (25 * kMiB));
   ScriptedFile file(cluster, 0, "first");
   ASSERT_OK(save_batches(file, 0, batch_count));
   EXPECT_EQ(get_error_code(save_batches(file, batch_count, 2 * batch_count)), ENOSPC);

@@ -97,6 +97,7 @@ Status Backup::apply_request(const wire::GroupMessage& request, MessagePayload p
       return compare_page(request.page());
     case wire::GroupMessage::kCopy:
       if (state_ != State::kResyncing) break;
+      check_space();
       return apply_copy(request.copy(), std::move(payload));
     default:
       break;
@@ -195,6 +196,10 @@ Status Backup::apply_copy(const wire::ChunkCopy& copy, MessagePayload payload) {
   const auto chunk = decode_chunk(route_.group, copy.chunk());
   SEAMFS_RETURN_IF_ERROR(chunk);
   SEAMFS_RETURN_IF_ERROR(check_payload(*chunk, payload));
+  if (!copy.is_urgent() && refuses_moves()) {
+    *context_.channels.add_message(route_).mutable_refused_copy() = copy.chunk();
+    return {};
+  }
   const FileState file = context_.store.get_file_state(route_.group, chunk->inode);
   if (file.size_floor != copy.size_floor() ||
       file.modification_time_ns != copy.modification_time_ns()) {

@@ -142,7 +142,9 @@ Status GroupLeader::handle_reply(TargetId target, const Route& route,
   } else if (reply.has_difference() && resync) {
     return resync->handle_difference(reply.difference());
   } else if (reply.has_is_copy_durable() && resync) {
-    return resync->handle_durable_copy();
+    return resync->finish_copy();
+  } else if (reply.has_refused_copy() && resync) {
+    return resync->handle_refused_copy(reply.refused_copy());
   } else {
     return make_error(EPROTO, "unexpected reply: type={} state={}",
                       static_cast<int>(reply.body_case()), static_cast<int>(follower.state));

@@ -50,13 +50,20 @@ Status Resync::handle_difference(const wire::ListingDifference& difference) {
   return {};
 }
 
-Status Resync::handle_durable_copy() {
+Status Resync::finish_copy() {
   if (copy_send_times_.empty()) return make_error(EPROTO, "acknowledgement of an unsent copy");
   context_.resync_scheduler.pause_after_copy(context_.runtime.get_time() -
                                              copy_send_times_.front());
   copy_send_times_.pop_front();
   finish_step();
   return {};
+}
+
+Status Resync::handle_refused_copy(const wire::ChunkAddress& address) {
+  const auto chunk = decode_chunk(route_.group, address);
+  SEAMFS_RETURN_IF_ERROR(chunk);
+  add_pending_chunk(*chunk);
+  return finish_copy();
 }
 
 void Resync::set_conditions(bool is_urgent, bool is_backup_full) {
@@ -135,6 +142,7 @@ void Resync::send_copy(ChunkId chunk, const Result<ChunkData>& data) {
         *context_.channels.add_message(route_, data->extents, data->writers).mutable_copy();
     encode_chunk(chunk, copy.mutable_chunk());
     encode_version(data->version, copy.mutable_version());
+    copy.set_is_urgent(is_urgent_);
     copy.set_size_floor(file.size_floor);
     copy.set_modification_time_ns(file.modification_time_ns);
     context_.resync_bytes_total += count_inline_bytes(data->extents);

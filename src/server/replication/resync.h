@@ -19,7 +19,8 @@ class Resync : public std::enable_shared_from_this<Resync> {
 
   void forward_entry(const LogEntry& entry);
   Status handle_difference(const wire::ListingDifference& difference);
-  Status handle_durable_copy();
+  Status handle_refused_copy(const wire::ChunkAddress& address);
+  Status finish_copy();
   // `is_urgent`: the group cannot serve without a resync.
   void set_conditions(bool is_urgent, bool is_backup_full);
 
