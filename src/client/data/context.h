@@ -5,6 +5,7 @@
 #include "client/data/data_client.h"
 #include "client/data/flush/flusher.h"
 #include "client/data/memory_budget.h"
+#include "client/data/pattern_detector.h"
 #include "client/data/read_stream_counter.h"
 #include "client/data/routing/router.h"
 #include "client/data/session_gate.h"
@@ -21,6 +22,8 @@ struct Context {
   SessionGate& gate;
   ClientStatistics& statistics;
   ReadStreamCounter& read_streams;
+  // The slots that the node last wrote periodically. Its next file starts with them.
+  std::vector<WritePattern>& learned_patterns;
 };
 
 }  // namespace seamfs::client

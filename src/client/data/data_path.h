@@ -55,6 +55,7 @@ class DataPath : private Router::Listener {
   MemoryBudget budget_;
   SessionGate gate_;
   ReadStreamCounter read_streams_;
+  std::vector<WritePattern> learned_patterns_;
   Context context_;
   RequestScope scope_;
   SizeQueries sizes_;

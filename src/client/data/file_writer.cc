@@ -8,6 +8,8 @@ namespace {
 // Doubles each time that a write loses its pins, so that it completes on a slow network too.
 constexpr Duration kMinPinTimeout = std::chrono::milliseconds(20);
 constexpr int kMaxPinTimeoutDoublings = 7;
+// The records that the programs of one node may have begun and not finished.
+constexpr size_t kMaxPredictedRecordCount = 32;
 
 // False only in the simulator, which shows that page-sized leases lose data.
 bool are_leases_byte_exact() { return SEAMFS_RULE("L1") && SEAMFS_RULE("C2"); }
@@ -48,7 +50,8 @@ FileWriter::FileWriter(const Context& context, const FileLayout& layout, FileCac
       read_cache_(read_cache),
       flush_source_(flush_source),
       speculator_(context, layout, leases, *this),
-      advance_task_(context.runtime, [this] { advance_waiters(); }) {}
+      advance_task_(context.runtime, [this] { advance_waiters(); }),
+      round_trip_task_(context.runtime, [this] { ++context_.statistics.lease_round_trips; }) {}
 
 bool FileWriter::try_write(ExtentList& extents) {
   const ByteRange range{extents.front().offset, extents.back().get_range().end};
@@ -98,6 +101,7 @@ void FileWriter::start_write(Write write) {
   const bool is_predictable = !write.size_revision && are_leases_byte_exact();
   const ByteRange range = get_leased_range(get_written_range(write.extents));
   write.leased_range = range;
+  write.record_range = range;
   write.pinned_end = range.begin;
   pin_prefix(write);
   const bool is_leased = write.pinned_end == range.end;
@@ -116,7 +120,24 @@ void FileWriter::start_write(Write write) {
   }
   ++context_.statistics.lease_waits;
   if (const auto expired = rewrites_.record_unleased_write(range)) release_unused_range(*expired);
+  if (is_predictable && !waiting.is_in_stream) predict_record(waiting);
   request_missing_leases(waiting, {waiting.pinned_end, range.end});
+}
+
+// Lets the first write of a record without a pattern lease the record's other parts too.
+void FileWriter::predict_record(Write& write) {
+  const ByteRange range = write.leased_range;
+  if (std::ranges::any_of(predicted_records_,
+                          [range](ByteRange record) { return record.contains(range); })) {
+    write.is_in_stream = true;  // The grant of the record's other chunk may be in flight.
+    return;
+  }
+  write.record_range = speculator_.lease_record(range, !was_prediction_revoked_);
+  if (write.record_range == range) return;
+  predicted_records_.push_back(write.record_range);
+  if (predicted_records_.size() <= kMaxPredictedRecordCount) return;
+  release_unused_range(predicted_records_.front());
+  predicted_records_.pop_front();
 }
 
 // Returns `range` with some of the following bytes of its chunk that this client has leased.
@@ -198,7 +219,10 @@ void FileWriter::request_missing_leases(Write& write, ByteRange range) {
     if (is_being_revoked(piece) || leases_.is_writable(piece)) return;
     if (write.is_in_stream && speculator_.has_pending_request(group)) return;
     if (!write.requested_offsets.insert(piece.begin).second) return;
-    wire::DataRequest request = make_lease_request(layout_, group, StridedRange::from_range(piece));
+    const ByteRange extent =
+        write.record_range.intersect(get_chunk_range(get_chunk_index(piece.begin)));
+    wire::DataRequest request =
+        make_lease_request(layout_, group, StridedRange::from_range(extent));
     encode_range(piece, request.mutable_lease()->mutable_needed());
     request.mutable_lease()->set_is_whole_write(piece == write.leased_range &&
                                                 !write.size_revision &&
@@ -208,7 +232,7 @@ void FileWriter::request_missing_leases(Write& write, ByteRange range) {
                              handle_grant(id, piece, reply);
                            });
   });
-  if (was_idle && !write.requested_offsets.empty()) ++context_.statistics.lease_round_trips;
+  if (was_idle && !write.requested_offsets.empty()) count_round_trip();
 }
 
 void FileWriter::handle_grant(uint64_t write_id, ByteRange piece, const Result<Reply>& reply) {
@@ -274,6 +298,10 @@ void FileWriter::record_write(ByteRange range) {
 void FileWriter::revoke(GroupId group, ByteRange range, Task task) {
   rewrites_.erase_range(range);
   speculator_.handle_revoke(range);
+  if (std::ranges::any_of(predicted_records_,
+                          [range](ByteRange record) { return record.overlaps(range); })) {
+    was_prediction_revoked_ = true;
+  }
   // A truncation revokes the whole file and grants nothing until that has completed.
   if (get_first_piece(range) != range && SEAMFS_RULE("C6")) unpin_writes(range);
   advance_revoke(revokes_.insert(revokes_.end(), {group, range, std::move(task)}));
@@ -333,7 +361,10 @@ void FileWriter::release_flushed_ranges(const std::vector<ByteRange>& ranges) {
       layout_.get_group(flushed.begin), flushed, true,
       [&](GroupId group, const LeaseCache::Lease& lease) -> std::vector<ByteRange> {
         if (!lease.is_write || !lease.region.overlaps(flushed)) return {};
-        return list_unused_ranges(group, {lease.region.windows.get_bounds().begin, flushed.end});
+        const ByteRange passed{lease.region.windows.get_bounds().begin,
+                               std::min(flushed.end, speculator_.get_release_limit(lease.stream))};
+        if (passed.begin >= passed.end) return {};
+        return list_unused_ranges(group, passed);
       });
 }
 

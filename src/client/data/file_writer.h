@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include <deque>
 #include <list>
 
 #include "client/data/read_cache.h"
@@ -48,6 +49,7 @@ class FileWriter : private Speculator::Listener {
   };
   struct Write {
     ByteRange leased_range;
+    ByteRange record_range;  // Contains leased_range. The rest is requested speculatively.
     std::vector<CachedExtent> extents;
     Callback<void> callback;
     std::optional<Revision> size_revision;
@@ -66,11 +68,14 @@ class FileWriter : private Speculator::Listener {
     std::unique_ptr<Timer> unpin_timer;
   };
 
+  // The requests of one turn of the runtime leave together, and count as one round trip.
+  void count_round_trip() override { round_trip_task_.request(); }
   void handle_speculative_reply() override { advance_waiters(); }
   void release_stream(StreamId stream) override;
 
   void admit_write(ExtentList extents, Write write);
   void start_write(Write write);
+  void predict_record(Write& write);
   [[nodiscard]] ByteRange extend_under_leases(ByteRange range) const;
   [[nodiscard]] bool has_unsaved_bytes(ByteRange range) const;
   void check_hole(Write& write);
@@ -99,12 +104,15 @@ class FileWriter : private Speculator::Listener {
   RequestScope scope_;
   Speculator speculator_;
   RewriteTracker rewrites_;
+  std::deque<ByteRange> predicted_records_;  // The most recent is last.
+  bool was_prediction_revoked_ = false;
   LeasedHole hole_;
   std::list<Write> writes_;  // Those that wait for a lease or for the session's renewal.
   std::list<Revoke> revokes_;
   uint64_t next_write_id_ = 1;
   int64_t last_write_time_ns_ = 0;
   CoalescedTask advance_task_;
+  CoalescedTask round_trip_task_;
 };
 
 }  // namespace seamfs::client

@@ -14,6 +14,7 @@ struct WritePattern {
   uint64_t stride = 0;
 
   [[nodiscard]] bool is_sequential() const { return length == stride; }
+  [[nodiscard]] ByteRange get_first_slot() const { return {offset, offset + length}; }
   bool operator==(const WritePattern&) const = default;
 };
 
@@ -28,10 +29,15 @@ class PatternDetector {
   [[nodiscard]] std::optional<WritePattern> find_strided_pattern() const;
   // Returns a pattern that begins with the last write, if that has extended a long run.
   [[nodiscard]] std::optional<WritePattern> find_sequential_pattern() const;
+  // Returns the extent of the record that the last write begins, judging by the earlier runs that
+  // began with a write of the same size. If their lengths vary, `may_overestimate` selects the
+  // longest instead of the shortest.
+  [[nodiscard]] ByteRange predict_record(ByteRange last_write, bool may_overestimate) const;
 
  private:
   struct Run {
     ByteRange range;
+    ByteRange first_write;
     uint64_t write_count = 1;
     uint64_t last_write_bytes = 0;
     uint64_t equal_write_count = 1;  // Consecutive writes of last_write_bytes.

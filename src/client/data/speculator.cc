@@ -1,11 +1,16 @@
 #include "client/data/speculator.h"
 
 #include <bit>
+#include <tuple>
+#include <utility>
 
 namespace seamfs::client {
 namespace {
 
-constexpr size_t kMaxStreamCount = 8;
+constexpr size_t kMaxGuessedStreamCount = 8;
+constexpr size_t kMaxConfirmedStreamCount = 256;
+// File headers may precede the first record.
+constexpr uint64_t kMaxWritesBeforeLearnedPattern = 8;
 // A strided lease costs the same for any slot count and conflicts with no other writer of the
 // same stride, so its horizon starts large. A sequential one may cover another writer's region.
 constexpr uint64_t kInitialStridedSlotCount = 4096;
@@ -53,30 +58,52 @@ std::optional<StridedRange> Speculator::Stream::get_slots(ByteRange window) cons
 }
 
 bool Speculator::observe_write(ByteRange range, bool is_leased) {
+  ++write_count_;
+  history_.record_write(range);
   Stream* stream = find_stream(range);
   if (stream == nullptr || stream->pattern.is_sequential()) detector_.record_write(range);
-  if (!is_leased) stream = detect_stream(stream);
+  if (!is_leased) {
+    ++unleased_write_count_;
+    start_learned_streams(range);
+    start_confirmed_streams(range);
+    start_guessed_stream(range);
+    stream = find_stream(range);
+  }
   if (stream == nullptr) return false;
   if (!is_leased) repair_leases(*stream);
   advance_stream(*stream, range);
   return true;
 }
 
+ByteRange Speculator::lease_record(ByteRange range, bool may_overestimate) {
+  const ByteRange record = detector_.predict_record(range, may_overestimate);
+  for_each_piece(record, [&](ByteRange piece) {
+    if (piece.overlaps(range) || leases_.is_writable(piece)) return;
+    send_requests(0, StridedRange::from_range(piece), {layout_.get_group(piece.begin)});
+  });
+  return record;
+}
+
 void Speculator::add_hint(const StridedRange& pattern) {
   if (!pattern.is_valid()) return;
-  Stream& stream = start_stream({pattern.offset, pattern.length, pattern.stride},
-                                std::min(pattern.get_bounds().size(), kMaxHorizonBytes));
+  Stream& stream =
+      start_stream({pattern.offset, pattern.length, pattern.stride}, Evidence::kConfirmed);
+  stream.horizon_bytes = std::min(pattern.get_bounds().size(), kMaxHorizonBytes);
   stream.limit = pattern.get_bounds().end;
   extend_leases(stream);
 }
 
 void Speculator::handle_revoke(ByteRange range) {
+  if (range == kWholeFile && !streams_.empty())
+    save_learned_patterns(streams_.back().pattern.stride);
   for (size_t index = streams_.size(); index-- > 0;) {
     const Stream& stream = streams_[index];
     const auto slots = stream.get_slots({stream.progress, stream.requested_end});
     if (!slots || !slots->find_first(range)) continue;
     SEAMFS_COVER("client.speculation_revoked");
-    end_stream(index, true);
+    // A truncation does not disprove a pattern.
+    const bool is_failure = range != kWholeFile;
+    end_stream(index, is_failure);
   }
 }
 
@@ -86,54 +113,146 @@ void Speculator::add_skipped_ranges(ByteRange range, RangeSet& ranges) const {
   }
 }
 
-// Prefers a strided stream, because the parts of a large record also look sequential.
+uint64_t Speculator::get_release_limit(StreamId stream) const {
+  const auto found = std::ranges::find(streams_, stream, &Stream::id);
+  const bool is_active = found != streams_.end() && found->evidence == Evidence::kConfirmed &&
+                         write_count_ - found->last_write_index < WriteHistory::kMaxWriteCount;
+  return is_active ? found->progress : kMaxFileBytes;
+}
+
+// Prefers a strided stream, because the parts of a large record also look sequential, then a
+// confirmed one, then one that has not passed `range`.
 Speculator::Stream* Speculator::find_stream(ByteRange range) {
-  auto found = streams_.end();
-  for (auto stream = streams_.begin(); stream != streams_.end(); ++stream) {
-    if (stream->expects_write(range) &&
-        (found == streams_.end() || found->pattern.is_sequential())) {
-      found = stream;
+  const auto get_rank = [range](const Stream& stream) {
+    return std::tuple(!stream.pattern.is_sequential(), stream.evidence,
+                      stream.progress <= range.begin, stream.progress);
+  };
+  Stream* found = nullptr;
+  for (Stream& stream : streams_) {
+    if (stream.expects_write(range) && (found == nullptr || get_rank(stream) > get_rank(*found))) {
+      found = &stream;
     }
   }
-  if (found == streams_.end()) return nullptr;
-  std::rotate(found, found + 1, streams_.end());
-  return &streams_.back();
+  return found;
 }
 
-// Returns the stream of the last write: `current`, which may be null, or a new one.
-Speculator::Stream* Speculator::detect_stream(Stream* current) {
-  if (current != nullptr && !current->pattern.is_sequential()) return current;
-  if (backoff_write_count_ > 0) {
-    --backoff_write_count_;
-    return current;
+// Continues the patterns of the previous file, if one of the first writes lies in their slots.
+// They serve a further file only if they prove right in this one.
+void Speculator::start_learned_streams(ByteRange range) {
+  if (!streams_.empty() || unleased_write_count_ > kMaxWritesBeforeLearnedPattern ||
+      is_backing_off(Evidence::kGuessed) || is_backing_off(Evidence::kConfirmed)) {
+    return;
   }
-  if (const auto pattern = detector_.find_strided_pattern()) {
-    return &start_stream(*pattern, scale_horizon(pattern->stride, kInitialStridedSlotCount));
+  std::vector<WritePattern> patterns = context_.learned_patterns;
+  bool is_expected = false;
+  for (WritePattern& pattern : patterns) {
+    // Move to the first slot that begins less than one stride below `range`.
+    pattern.offset %= pattern.stride;
+    if (pattern.offset < range.begin) {
+      pattern.offset += (range.begin - pattern.offset) / pattern.stride * pattern.stride;
+    }
+    is_expected = is_expected || pattern.get_first_slot().contains(range);
   }
-  if (current != nullptr) return current;
-  if (const auto pattern = detector_.find_sequential_pattern()) {
-    return &start_stream(*pattern, scale_horizon(pattern->length, kInitialSequentialWriteCount));
-  }
-  return nullptr;
+  if (!is_expected) return;
+  context_.learned_patterns.clear();
+  start_missing_streams(patterns);
 }
 
-Speculator::Stream& Speculator::start_stream(WritePattern pattern, uint64_t horizon_bytes) {
-  if (streams_.size() == kMaxStreamCount) {
-    end_stream(0, streams_.front().write_count < kInitialSequentialWriteCount);
+void Speculator::start_confirmed_streams(ByteRange range) {
+  if (is_backing_off(Evidence::kConfirmed)) return;
+  const Stream* current = find_stream(range);
+  const bool is_confirmed = current != nullptr && current->evidence == Evidence::kConfirmed;
+  if (is_confirmed && has_pending_request(layout_.get_group(range.begin))) return;
+  if (const auto patterns = history_.find_periodic_patterns(); !patterns.empty()) {
+    end_disproved_streams(patterns);
+    start_missing_streams(patterns);
+  } else if (!is_confirmed) {
+    if (const auto pattern = history_.find_slot_pattern()) start_missing_streams({*pattern});
   }
+}
+
+void Speculator::start_guessed_stream(ByteRange range) {
+  const Stream* current = find_stream(range);
+  if (current != nullptr && !current->pattern.is_sequential()) return;
+  if (is_backing_off(Evidence::kGuessed) || is_backing_off(Evidence::kConfirmed)) return;
+  auto pattern = detector_.find_strided_pattern();
+  if (!pattern && current == nullptr) pattern = detector_.find_sequential_pattern();
+  if (pattern) start_stream(*pattern, Evidence::kGuessed);
+}
+
+void Speculator::start_missing_streams(const std::vector<WritePattern>& patterns) {
+  for (const WritePattern& pattern : patterns) {
+    const auto existing = std::ranges::find_if(streams_, [&](const Stream& stream) {
+      return (pattern.is_sequential()
+                  ? stream.pattern.is_sequential()
+                  : stream.pattern.stride == pattern.stride && stream.progress <= pattern.offset) &&
+             stream.expects_write(pattern.get_first_slot());
+    });
+    if (pattern.is_sequential()) {
+      // No repetition tells where another writer's region begins, so this remains a guess.
+      if (existing != streams_.end() || is_backing_off(Evidence::kGuessed)) continue;
+      extend_leases(start_stream(pattern, Evidence::kGuessed));
+    } else if (existing == streams_.end()) {
+      extend_leases(start_stream(pattern, Evidence::kConfirmed));
+    } else {
+      existing->evidence = Evidence::kConfirmed;
+    }
+  }
+}
+
+// Ends the detected streams that took a part of one period of `patterns` for a shorter period.
+// Their leases cover the slots of other writers.
+void Speculator::end_disproved_streams(const std::vector<WritePattern>& patterns) {
+  const WritePattern& first = patterns.front();
+  if (std::ranges::any_of(patterns, &WritePattern::is_sequential)) return;
+  for (size_t index = streams_.size(); index-- > 0;) {
+    const Stream& stream = streams_[index];
+    if (stream.pattern.stride < first.stride && stream.limit == kMaxFileBytes &&
+        stream.write_count < kSuccessfulWriteCount) {
+      end_stream(index, false);
+    }
+  }
+}
+
+void Speculator::save_learned_patterns(uint64_t stride) {
+  std::vector<WritePattern> patterns;
+  for (const Stream& stream : streams_) {
+    if (stream.pattern.stride == stride && !stream.pattern.is_sequential()) {
+      patterns.push_back(stream.pattern);
+    }
+  }
+  if (!patterns.empty()) context_.learned_patterns = std::move(patterns);
+}
+
+Speculator::Stream& Speculator::start_stream(WritePattern pattern, Evidence evidence) {
+  const size_t max_count =
+      evidence == Evidence::kGuessed ? kMaxGuessedStreamCount : kMaxConfirmedStreamCount;
+  if (std::cmp_greater_equal(std::ranges::count(streams_, evidence, &Stream::evidence),
+                             max_count)) {
+    const auto oldest = std::ranges::min_element(streams_, {}, [evidence](const Stream& stream) {
+      return std::pair(stream.evidence != evidence, stream.last_write_index);
+    });
+    end_stream(oldest - streams_.begin(), oldest->write_count < kInitialSequentialWriteCount);
+  }
+  const uint64_t slot_count =
+      pattern.is_sequential() ? kInitialSequentialWriteCount : kInitialStridedSlotCount;
   return streams_.emplace_back(Stream{.id = next_stream_id_++,
                                       .pattern = pattern,
+                                      .evidence = evidence,
+                                      .last_write_index = write_count_,
                                       .progress = pattern.offset,
                                       .requested_end = pattern.offset,
-                                      .horizon_bytes = horizon_bytes});
+                                      .horizon_bytes = scale_horizon(pattern.stride, slot_count)});
 }
 
 void Speculator::end_stream(size_t index, bool is_failure) {
   const StreamId id = streams_[index].id;
-  if (streams_[index].write_count >= kSuccessfulWriteCount) failure_count_ = 0;
-  if (is_failure) {
-    failure_count_ = std::min(failure_count_ + 1, kMaxFailureCount);
-    backoff_write_count_ = uint64_t{2} << failure_count_;
+  Backoff& backoff = get_backoff(streams_[index].evidence);
+  if (streams_[index].write_count >= kSuccessfulWriteCount) backoff.failure_count = 0;
+  // The streams of one period fail together, which counts once.
+  if (is_failure && unleased_write_count_ >= backoff.end_write_count) {
+    backoff.failure_count = std::min(backoff.failure_count + 1, kMaxFailureCount);
+    backoff.end_write_count = unleased_write_count_ + (uint64_t{2} << backoff.failure_count);
   }
   streams_.erase(streams_.begin() + static_cast<ptrdiff_t>(index));
   listener_.release_stream(id);
@@ -141,6 +260,11 @@ void Speculator::end_stream(size_t index, bool is_failure) {
 
 void Speculator::advance_stream(Stream& stream, ByteRange range) {
   ++stream.write_count;
+  stream.last_write_index = write_count_;
+  const uint64_t second_slot_begin = stream.pattern.offset + stream.pattern.stride;
+  if (stream.progress <= second_slot_begin && range.end > second_slot_begin) {
+    save_learned_patterns(stream.pattern.stride);
+  }
   if (const auto slots = stream.get_slots({stream.progress, range.begin})) {
     stream.skipped.insert(slots->get_bounds());
   }
@@ -178,7 +302,7 @@ void Speculator::repair_leases(Stream& stream) {
 
 void Speculator::send_requests(StreamId stream, const StridedRange& slots,
                                const std::vector<GroupId>& groups) {
-  ++context_.statistics.lease_round_trips;
+  listener_.count_round_trip();
   for (const GroupId group : groups) {
     ++pending_counts_[group];
     context_.router.submit(
@@ -196,7 +320,7 @@ void Speculator::handle_reply(StreamId id, GroupId group, uint64_t expected_end,
   uint64_t granted_end = 0;
   if (reply && reply->response->has_lease()) {
     const wire::Lease& grant = reply->response->lease();
-    if (stream == streams_.end()) {
+    if (id != 0 && stream == streams_.end()) {
       context_.router.send_release(group, layout_.inode, grant.id(), kWholeFile, false);
     } else {
       granted_end = leases_.add_lease(group, grant, id).windows.get_bounds().end;

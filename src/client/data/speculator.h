@@ -6,6 +6,7 @@
 #include "client/data/context.h"
 #include "client/data/lease_cache.h"
 #include "client/data/pattern_detector.h"
+#include "client/data/write_history.h"
 
 namespace seamfs::client {
 
@@ -16,6 +17,7 @@ class Speculator {
   class Listener {
    public:
     virtual ~Listener() = default;
+    virtual void count_round_trip() = 0;
     virtual void handle_speculative_reply() = 0;
     // Releases the stream's leases, except for the bytes that are in use.
     virtual void release_stream(StreamId stream) = 0;
@@ -27,6 +29,9 @@ class Speculator {
 
   // Returns true if the write belongs to a stream. `is_leased`: it needs no further lease.
   bool observe_write(ByteRange range, bool is_leased);
+  // Returns the probable extent of the record that `range`, the last observed write, begins, and
+  // requests its part in other chunks. The caller requests the part in the chunks of `range`.
+  ByteRange lease_record(ByteRange range, bool may_overestimate);
   void add_hint(const StridedRange& pattern);
   // Ends the streams that expected to write in `range`, and backs off.
   void handle_revoke(ByteRange range);
@@ -36,11 +41,23 @@ class Speculator {
   }
   // Inserts the parts of `range` that an out-of-order write may still need into `ranges`.
   void add_skipped_ranges(ByteRange range, RangeSet& ranges) const;
+  // Returns the offset from which `stream` needs its leases even on flushed bytes, because it
+  // follows another stream, as header patches follow traces.
+  [[nodiscard]] uint64_t get_release_limit(StreamId stream) const;
 
  private:
+  // A guess rests on three records. Wrong guesses must not delay a confirmed pattern, so each kind
+  // has its own stream limit and backoff.
+  enum class Evidence { kGuessed, kConfirmed };
+  struct Backoff {
+    int failure_count = 0;
+    uint64_t end_write_count = 0;  // No stream starts until unleased_write_count_ exceeds it.
+  };
   struct Stream {
     StreamId id = 0;
     WritePattern pattern;
+    Evidence evidence = Evidence::kGuessed;
+    uint64_t last_write_index = 0;
     uint64_t limit = kMaxFileBytes;
     uint64_t progress = 0;       // The end of the highest write.
     uint64_t requested_end = 0;  // Leases have been requested below this offset.
@@ -56,8 +73,19 @@ class Speculator {
   };
 
   Stream* find_stream(ByteRange range);
-  Stream* detect_stream(Stream* current);
-  Stream& start_stream(WritePattern pattern, uint64_t horizon_bytes);
+  void start_learned_streams(ByteRange range);
+  void start_confirmed_streams(ByteRange range);
+  void start_guessed_stream(ByteRange range);
+  void start_missing_streams(const std::vector<WritePattern>& patterns);
+  void end_disproved_streams(const std::vector<WritePattern>& patterns);
+  void save_learned_patterns(uint64_t stride);
+  Stream& start_stream(WritePattern pattern, Evidence evidence);
+  Backoff& get_backoff(Evidence evidence) {
+    return evidence == Evidence::kGuessed ? guessed_backoff_ : confirmed_backoff_;
+  }
+  bool is_backing_off(Evidence evidence) {
+    return unleased_write_count_ <= get_backoff(evidence).end_write_count;
+  }
   void end_stream(size_t index, bool is_failure);
   void advance_stream(Stream& stream, ByteRange range);
   void extend_leases(Stream& stream);
@@ -72,11 +100,14 @@ class Speculator {
   Listener& listener_;
   RequestScope scope_;
   PatternDetector detector_;
-  std::vector<Stream> streams_;  // The most recently written is last.
+  WriteHistory history_;
+  std::vector<Stream> streams_;
   StreamId next_stream_id_ = 1;
   absl::flat_hash_map<GroupId, uint32_t> pending_counts_;
-  int failure_count_ = 0;
-  uint64_t backoff_write_count_ = 0;  // No stream starts during this many unleased writes.
+  uint64_t write_count_ = 0;
+  uint64_t unleased_write_count_ = 0;
+  Backoff guessed_backoff_;
+  Backoff confirmed_backoff_;
 };
 
 }  // namespace seamfs::client

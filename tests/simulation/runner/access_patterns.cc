@@ -1,5 +1,8 @@
 #include "simulation/runner/access_patterns.h"
 
+#include <algorithm>
+#include <array>
+
 #include "shared/protocol/data.pb.h"
 
 namespace seamfs::simulation {
@@ -69,6 +72,37 @@ AccessPattern create_strided_writer(Random& random, FileShape shape, uint64_t sl
     }
     if (random.draw_boolean(sync_probability)) steps.push_back({kSync});
     if (!random.draw_boolean(rewrite_probability)) index += slot_count;
+    return steps;
+  };
+}
+
+// Writes several of each row's records, either the same ones in every row or others each time.
+AccessPattern create_channel_writer(Random& random, FileShape shape, uint64_t slot,
+                                    uint64_t slot_count) {
+  constexpr uint64_t kRowGroupCount = 5;
+  const uint64_t header_bytes = random.draw_boolean(0.5) ? shape.record_bytes / 4 : 0;
+  const bool is_header_last = random.draw_boolean(0.5);
+  const bool is_periodic = random.draw_boolean(0.6);
+  const bool is_batched = random.draw_boolean(0.5);
+  const double sync_probability = draw_sync_probability(random);
+  return [=, row = 0UL, channel_mask = 0UL](Random& random) mutable {
+    if (row == 0 || !is_periodic) channel_mask = random.draw_integer(1, (1 << kRowGroupCount) - 1);
+    StepList steps;
+    for (uint64_t channel = 0; channel < kRowGroupCount; ++channel) {
+      if ((channel_mask >> channel & 1) == 0) continue;
+      const ByteRange record =
+          shape.get_record((row * kRowGroupCount + channel) * slot_count + slot);
+      std::array parts{ByteRange{record.begin, record.begin + header_bytes},
+                       ByteRange{record.begin + header_bytes, record.end}};
+      if (is_header_last) std::ranges::reverse(parts);
+      for (const ByteRange part : parts) {
+        if (!part.empty())
+          steps.push_back({.kind = kWrite, .range = part, .is_batched = is_batched});
+      }
+    }
+    steps.back().is_batched = false;
+    if (random.draw_boolean(sync_probability)) steps.push_back({kSync});
+    ++row;
     return steps;
   };
 }
@@ -192,10 +226,12 @@ void add_file_actors(Random& random, size_t client_count, const std::string& fil
         {client_index % client_count, file_name, use == Use::kAppending, std::move(pattern)});
   };
 
+  const auto create_survey_writer =
+      random.choose_value({create_strided_writer, create_channel_writer});
   const size_t first_client = random.draw_index(client_count);
   for (uint64_t slot = 0; slot < writer_count; ++slot) {
     add_actor(first_client + slot,
-              use == Use::kSurvey       ? create_strided_writer(random, shape, slot, writer_count)
+              use == Use::kSurvey       ? create_survey_writer(random, shape, slot, writer_count)
               : use == Use::kSequential ? create_sequential_writer(random, shape)
               : use == Use::kAppending  ? create_appender(shape, slot == 0)
               : use == Use::kLocking    ? create_locker(shape)

@@ -20,6 +20,7 @@ struct Step {
   int lock_kind = 0;
   bool is_exclusive = false;
   bool is_blocking = false;
+  bool is_batched = false;  // Starts together with the next step, as in seamfs_pwrite_batch().
 };
 
 using StepList = std::deque<Step>;

@@ -189,13 +189,19 @@ void Workload::run_actor(Actor& actor) {
     const bool is_closing = is_stopping_ || random.draw_boolean(options_.reopen_probability);
     actor.steps = is_closing ? StepList{{kClose}} : actor.plan.pattern(random);
   }
-  client.run_step(actor.steps.front(), actor.handle, [this, &actor](const Operation& operation) {
-    handle_step_result(actor, operation);
-  });
+  const StepList batch(actor.steps.begin(),
+                       std::ranges::find(actor.steps, false, &Step::is_batched) + 1);
+  actor.running_call_count = batch.size();
+  for (const Step& step : batch) {
+    client.run_step(step, actor.handle, [this, &actor](const Operation& operation) {
+      handle_step_result(actor, operation);
+    });
+  }
 }
 
 void Workload::handle_step_result(Actor& actor, const Operation& operation) {
   actor.steps.pop_front();
+  if (--actor.running_call_count > 0) return;
   const int code = operation.has_succeeded() ? 0 : operation.status.error().code;
   if (operation.kind == kClose) {
     actor.handle.open = nullptr;

@@ -54,6 +54,7 @@ class Workload {
     ActorPlan plan;
     RecordingClient::Handle handle;
     StepList steps;
+    size_t running_call_count = 0;
     uint64_t burst_calls_left = 0;
     bool is_finished = false;
   };
