@@ -38,6 +38,13 @@ typedef struct seamfs_read_request {
   ssize_t result; /* Output: the byte count or a negative errno. */
 } seamfs_read_request;
 
+typedef struct seamfs_write_request {
+  const void* buffer;
+  size_t length;
+  uint64_t offset;
+  ssize_t result; /* Output: `length`, or a negative errno. */
+} seamfs_write_request;
+
 typedef struct seamfs_directory_entry {
   uint64_t inode;
   uint32_t mode; /* The file type bits of st_mode. */
@@ -95,6 +102,11 @@ ssize_t seamfs_pread_wait(seamfs_file* file, void* buffer, size_t length, uint64
 ssize_t seamfs_pread_batch(seamfs_file* file, seamfs_read_request* requests, size_t count);
 ssize_t seamfs_pread_wait_batch(seamfs_file* file, seamfs_read_request* requests, size_t count,
                                 uint32_t timeout_ms);
+
+/* Runs seamfs_pwrite for all requests and sets each `result`. Up to 1,024 disjoint requests or
+ * 16 MiB share one round trip. Overlapping requests take effect in their order. The batch is not
+ * atomic. Returns the number of requests that succeeded, or -EINVAL with O_APPEND. */
+ssize_t seamfs_pwrite_batch(seamfs_file* file, seamfs_write_request* requests, size_t count);
 
 /* Writes at the end of the file, atomically across nodes, and saves the bytes. `offset` receives
  * their position and may be NULL. */

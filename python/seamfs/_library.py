@@ -21,8 +21,9 @@ import numpy as np
 
 _SONAME = "libseamfs.so.0"
 
-# seamfs_read_request, as an array element, so that a batch is built without a Python loop.
-READ_REQUEST = np.dtype(
+# seamfs_read_request or seamfs_write_request, as an array element, so that a batch is built
+# without a Python loop.
+BATCH_REQUEST = np.dtype(
     [("buffer", np.uintp), ("length", np.uintp), ("offset", np.uint64), ("result", np.intp)]
 )
 
@@ -91,6 +92,7 @@ _SIGNATURES: dict[str, tuple[type | None, tuple[type, ...]]] = {
     "hint_writes": (c_int, (c_void_p, c_uint64, c_uint64, c_uint64, c_uint64)),
     "pread": (c_ssize_t, _TRANSFER),
     "pread_wait": (c_ssize_t, (*_TRANSFER, c_uint32)),
+    "pwrite_batch": (c_ssize_t, (c_void_p, c_void_p, c_size_t)),
     "pread_batch": (c_ssize_t, (c_void_p, c_void_p, c_size_t)),
     "pread_wait_batch": (c_ssize_t, (c_void_p, c_void_p, c_size_t, c_uint32)),
     "fsync": (c_int, (c_void_p,)),

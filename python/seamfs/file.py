@@ -8,14 +8,14 @@ import math
 import os
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 import numpy.typing as npt
 
 from ._handle import Handle
-from ._library import READ_REQUEST, check_result, load_library
+from ._library import BATCH_REQUEST, check_result, load_library
 from .status import FileStatus, read_status
 
 # Any C-contiguous object with the buffer protocol, which Python 3.11 has no type for.
@@ -48,7 +48,7 @@ def _check_offset(offset: int) -> int:
     return int(offset)
 
 
-def _view_bytes(buffer: Buffer, is_output: bool) -> tuple[object, int]:
+def _view_bytes(buffer: Buffer, is_output: bool) -> tuple[Any, int]:
     """Returns a ctypes argument that references the bytes of `buffer`, and their count."""
     if isinstance(buffer, bytes) and not is_output:
         return buffer, len(buffer)
@@ -60,6 +60,24 @@ def _view_bytes(buffer: Buffer, is_output: bool) -> tuple[object, int]:
     if view.readonly:
         return np.frombuffer(view, np.uint8).ctypes, view.nbytes
     return ctypes.byref(ctypes.c_char.from_buffer(view)), view.nbytes
+
+
+def _make_requests(
+    offsets: npt.ArrayLike, rows: npt.NDArray[Any], *, is_output: bool
+) -> npt.NDArray[Any]:
+    offsets = np.asarray(offsets)
+    if offsets.shape != rows.shape[:1] or offsets.ndim != 1:
+        raise ValueError(f"offsets has shape {offsets.shape}, the array has {rows.shape}")
+    requests = np.zeros(len(offsets), BATCH_REQUEST)
+    if not len(offsets):
+        return requests
+    if offsets.dtype.kind not in "iu" or offsets.min() < 0:
+        raise ValueError("offsets must be non-negative integers")
+    row_bytes = _view_bytes(rows, is_output)[1] // len(offsets)
+    requests["buffer"] = rows.ctypes.data + np.arange(len(offsets)) * row_bytes
+    requests["length"] = row_bytes
+    requests["offset"] = offsets
+    return requests
 
 
 class File(io.RawIOBase):
@@ -94,6 +112,23 @@ class File(io.RawIOBase):
         """Announces `count` writes of `length` bytes at offset + i * stride."""
         pattern = map(_check_offset, (offset, length, stride, count))
         self._handle.call(self._library.seamfs_hint_writes, *pattern)
+
+    def scatter(self, offsets: npt.ArrayLike, rows: npt.NDArray[Any]) -> None:
+        """Writes rows[i] at offsets[i]. The writes share a round trip, at any offsets."""
+        self._write_batch(_make_requests(offsets, rows, is_output=False))
+
+    def pwrite_batch(self, writes: Iterable[tuple[Buffer, int]]) -> None:
+        """As scatter(), for (buffer, offset) pairs of any lengths."""
+        views = [(*_view_bytes(buffer, False), _check_offset(offset)) for buffer, offset in writes]
+        requests = [
+            (ctypes.cast(pointer, ctypes.c_void_p).value or 0, length, offset, 0)
+            for pointer, length, offset in views
+        ]
+        self._write_batch(np.array(requests, BATCH_REQUEST))
+
+    def _write_batch(self, requests: npt.NDArray[Any]) -> None:
+        self._handle.call(self._library.seamfs_pwrite_batch, requests.ctypes.data, len(requests))
+        check_result(int(requests["result"].min(initial=0)))
 
     def fsync(self) -> None:
         self._handle.call(self._library.seamfs_fsync)
@@ -178,18 +213,7 @@ class File(io.RawIOBase):
     def _read_batch(
         self, offsets: npt.ArrayLike, output: npt.NDArray[Any], timeout: float | None
     ) -> npt.NDArray[Any]:
-        offsets = np.asarray(offsets)
-        if offsets.shape != output.shape[:1] or offsets.ndim != 1:
-            raise ValueError(f"offsets has shape {offsets.shape}, output has {output.shape}")
-        requests = np.zeros(len(offsets), READ_REQUEST)
-        if not len(offsets):
-            return requests
-        if offsets.dtype.kind not in "iu" or offsets.min() < 0:
-            raise ValueError("offsets must be non-negative integers")
-        row_bytes = _view_bytes(output, True)[1] // len(offsets)
-        requests["buffer"] = output.ctypes.data + np.arange(len(offsets)) * row_bytes
-        requests["length"] = row_bytes
-        requests["offset"] = offsets
+        requests = _make_requests(offsets, output, is_output=True)
         batch = (requests.ctypes.data, len(requests))
         if timeout is None:
             self._handle.call(self._library.seamfs_pread_batch, *batch)

@@ -91,6 +91,36 @@ def test_gather(files):
         reader.gather([0, 1], np.empty((3, 2), np.uint8))
 
 
+def test_scatter(files):
+    writer, reader = files
+    records = generate_records(700)
+    order = np.random.default_rng(3).permutation(700)
+    writer.scatter(order * RECORD_SIZE, records[order])
+    assert reader.pread(records.nbytes, 0) == records.tobytes()
+    with pytest.raises(ValueError, match="shape"):
+        writer.scatter([0, 1], records)
+
+
+def test_pwrite_batch_applies_overlapping_writes_in_order(files):
+    writer, reader = files
+    large = bytes(5 << 20)
+    writer.pwrite_batch([])
+    writer.pwrite_batch(
+        [
+            (large, 0),
+            (b"aaaa", 0),
+            (bytearray(b"dd"), 4),
+            (b"", 9),
+            (memoryview(b"bb"), 1),
+            (b"c", 2),
+        ]
+    )
+    assert reader.pread(7, 0) == b"abcadd\0"
+    with pytest.raises(OSError, match="size limit"):
+        writer.pwrite_batch([(b"x", 2**63 - 1), (b"y", 0)])
+    assert reader.pread(2, 0) == b"yb"
+
+
 def test_follow_never_yields_a_partial_record(files):
     writer, reader = files
     records = generate_records(3)

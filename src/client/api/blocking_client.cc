@@ -5,8 +5,6 @@
 namespace seamfs {
 namespace {
 
-constexpr uint64_t kMaxWriteBytes = 4 * kMiB;  // The limit of DataClient::write().
-
 // Touches the start of the buffer pool, so that the first writes take no page faults.
 void prefault_buffer_pool() {
   constexpr size_t kPrefaultBytes = 2 * kMiB;

@@ -12,6 +12,8 @@
 
 namespace seamfs {
 
+inline constexpr uint64_t kMaxWriteBytes = 4 * kMiB;  // The limit of DataClient::write().
+
 // The value type of the Callback that is the last parameter of a Client method.
 template <typename Method>
 struct CallbackValue;

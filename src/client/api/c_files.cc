@@ -4,6 +4,7 @@
 
 #include "client/api/allocation.h"
 #include "client/api/batch_read.h"
+#include "client/api/batch_write.h"
 #include "client/api/c_objects.h"
 #include "client/api/open_path.h"
 #include "client/api/posix_types.h"
@@ -104,6 +105,26 @@ ssize_t seamfs_pwrite(seamfs_file* file, const void* buffer, size_t length, uint
       SEAMFS_RETURN_IF_ERROR(client.call(&Client::sync, file->handle));
     }
     return length;
+  });
+}
+
+ssize_t seamfs_pwrite_batch(seamfs_file* file, seamfs_write_request* requests, size_t count) {
+  return run_c_call({file}, [&]() -> Result<ssize_t> {
+    SEAMFS_RETURN_IF_ERROR(check_writable(file));
+    if ((file->flags & O_APPEND) != 0) {
+      return make_error(EINVAL, "a batch of writes needs a file that is open without O_APPEND");
+    }
+    SEAMFS_RETURN_IF_ERROR(check_buffer(requests, count));
+    const std::span batch(requests, count);
+    for (const auto& request : batch) {
+      SEAMFS_RETURN_IF_ERROR(check_buffer(request.buffer, request.length));
+    }
+    const Status status = write_batch(get_client(file), file->handle, batch);
+    if (!status) report_error(status.error());
+    if ((file->flags & O_DSYNC) != 0) {
+      SEAMFS_RETURN_IF_ERROR(get_client(file).call(&Client::sync, file->handle));
+    }
+    return std::ranges::count_if(batch, [](const auto& request) { return request.result >= 0; });
   });
 }
 
