@@ -60,6 +60,22 @@ void add_layout_options(CLI::App& command, SurveyArguments& arguments) {
       .add_flag("--file-per-writer", arguments.is_file_per_writer,
                 "The sequential reference: a file for each writer, 1 MiB records, no header")
       ->excludes(files);
+  command
+      .add_option_function<uint32_t>(
+          "--shots",
+          [&options](uint32_t count) {
+            options.file_count = count;
+            options.is_file_per_shot = true;
+          },
+          "Write this many files in turn; each is presized, and removed once it is verified")
+      ->check(CLI::Range(1U, kMaxFileCount))
+      ->excludes("--files", "--file-per-writer", "--duration", "--uneven", "--random-sizes");
+  command
+      .add_option("--channels", options.channel_count, "Slots of each writer in a row, drawn once")
+      ->check(CLI::Range(1, 256))
+      ->excludes("--files", "--file-per-writer");
+  command.add_flag("--random-slots", options.has_random_slots,
+                   "A writer has other slots in every row, without a pattern");
   command.add_option("--batch", options.batch_records, "Records in a read; 0: 2 MiB, at most 32")
       ->check(CLI::Range(0, 4096));
 }
@@ -72,6 +88,10 @@ void add_writer_options(CLI::App& command, SurveyOptions& options) {
                   "Bytes per second of all writers; 0: unpaced");
   command.add_flag("--split-writes", options.splits_writes,
                    "Write the 240-byte trace header and the samples separately");
+  command
+      .add_flag("--batch-writes", options.batches_writes,
+                "Write up to 32 records with one call of seamfs_pwrite_batch")
+      ->excludes("--split-writes", "--mount");
   command.add_flag("--rewrite-header", options.rewrites_header,
                    "Every writer rewrites the file header before each fsync");
   command.add_flag("--keep", options.keeps_files, "Do not remove the file afterwards");

@@ -21,8 +21,11 @@ Status validate_options(const SurveyOptions& options) {
   const std::initializer_list<std::pair<bool, const char*>> conflicts{
       {options.cluster_file.empty() && options.mount_points.empty(),
        "CLUSTER_FILE or --mount is required"},
-      {options.file_count > std::min(options.writer_count, kMaxFileCount),
+      {!options.is_file_per_shot &&
+           options.file_count > std::min(options.writer_count, kMaxFileCount),
        "--files must not exceed --writers or 4096"},
+      {options.is_file_per_shot && (options.is_standby || !options.saved_log.empty()),
+       "--shots excludes --standby and --saved-log"},
       {options.file_name.empty() && (options.is_slice() || options.is_verify_only),
        "--verify, --writer-slice and --reader-slice require --file"},
       {exceeds(options.writer_slice, options.writer_count), "--writer-slice exceeds --writers"},
@@ -102,17 +105,15 @@ Status check_file_size(const SurveyContext& context, SurveyStorage& storage, uin
                     is_exact ? "" : "at least ", expected_size);
 }
 
-// Checks the sizes and removes the files. After wrong data the files stay, as evidence.
+// Checks the sizes and removes the files.
 Status finish_files(const SurveyContext& context) {
   const SurveyOptions& options = context.options;
   const auto storage = connect_coordinator(options);
   SEAMFS_RETURN_IF_ERROR(storage);
-  const bool removes_files = !options.keeps_files && !options.is_slice() &&
-                             !options.is_verify_only &&
-                             context.shared.measurements.wrong_bytes.get() == 0;
   for (uint32_t index = 0; index < options.file_count; ++index) {
+    if (context.shared.shots[index].is_removed) continue;
     SEAMFS_RETURN_IF_ERROR(check_file_size(context, **storage, index));
-    if (!removes_files) continue;
+    if (!context.should_remove_files()) continue;
     const std::string name = context.layout.get_file_name(index);
     SEAMFS_RETURN_IF_ERROR(check_result((*storage)->remove_file(name), "unlink " + name));
   }

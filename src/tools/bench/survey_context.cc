@@ -10,4 +10,18 @@ void SurveyContext::print_problem(std::string_view message) const {
   if (shared.message_count.get() <= kMaxMessageCount) fmt::print(stderr, "seamfs: {}\n", message);
 }
 
+bool SurveyContext::should_remove_files() const {
+  return !options.keeps_files && !options.is_slice() && !options.is_verify_only &&
+         shared.measurements.wrong_bytes.get() == 0;
+}
+
+Status SurveyContext::finish_shot(SurveyStorage& storage, uint32_t file_index) const {
+  ShotState& shot = shared.shots[file_index];
+  const uint32_t user_count = options.writer_count * (options.reader_count > 0 ? 2 : 1);
+  if (++shot.finished_count != user_count || !should_remove_files()) return {};
+  shot.is_removed = true;
+  const std::string name = layout.get_file_name(file_index);
+  return check_result(storage.remove_file(name), "unlink " + name);
+}
+
 }  // namespace seamfs::bench

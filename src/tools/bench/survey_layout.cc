@@ -2,7 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "shared/common/arithmetic.h"
 #include "tools/bench/record_data.h"
@@ -12,6 +14,15 @@ namespace seamfs::bench {
 SurveyLayout::SurveyLayout(const SurveyOptions& options) : options_(options) {
   for (uint32_t writer = 0; writer < options.writer_count; ++writer) {
     total_speed_ += get_relative_speed(writer);
+  }
+  channel_slots_.resize(size_t{options.writer_count} * options.channel_count);
+  std::iota(channel_slots_.begin(), channel_slots_.end(), 0);
+  if (options.channel_count == 1) return;
+  std::ranges::sort(channel_slots_, {},
+                    [&](uint32_t slot) { return mix_bits(options.seed + slot); });
+  for (auto first = channel_slots_.begin(); first != channel_slots_.end();
+       first += options.channel_count) {
+    std::sort(first, first + options.channel_count);
   }
 }
 
@@ -25,6 +36,7 @@ uint64_t SurveyLayout::get_file_key(uint32_t file_index) const {
 }
 
 uint32_t SurveyLayout::get_writer_count(uint32_t file_index) const {
+  if (options_.is_file_per_shot) return options_.writer_count;
   return divide_rounding_up(options_.writer_count - file_index, options_.file_count);
 }
 
@@ -42,8 +54,15 @@ ByteRange SurveyLayout::get_slot_range(uint32_t file_index, uint64_t slot) const
 
 ByteRange SurveyLayout::get_record_range(uint32_t writer, uint64_t record_index) const {
   const uint32_t file_index = get_file_index(writer);
-  return get_slot_range(file_index,
-                        record_index * get_writer_count(file_index) + writer / options_.file_count);
+  const uint64_t row = record_index / options_.channel_count;
+  const uint64_t row_slot_count = uint64_t{get_writer_count(file_index)} * options_.channel_count;
+  const uint64_t first_channel =
+      uint64_t{writer / get_concurrent_file_count()} * options_.channel_count;
+  const uint64_t rotation =
+      options_.has_random_slots ? mix_bits(options_.seed ^ row) % row_slot_count : 0;
+  const uint64_t slot =
+      channel_slots_[first_channel + record_index % options_.channel_count] + rotation;
+  return get_slot_range(file_index, row * row_slot_count + slot % row_slot_count);
 }
 
 uint64_t SurveyLayout::get_max_record_bytes() const {
@@ -56,7 +75,9 @@ double SurveyLayout::get_relative_speed(uint32_t writer) const {
 
 uint64_t SurveyLayout::get_record_count(uint32_t writer) const {
   if (options_.duration_seconds > 0) return UINT64_MAX;
-  return std::ceil(get_share(writer) * options_.total_bytes / options_.record_bytes - 1e-9);
+  const uint32_t shot_count = options_.is_file_per_shot ? options_.file_count : 1;
+  return std::ceil(get_share(writer) * options_.total_bytes / shot_count / options_.record_bytes -
+                   1e-9);
 }
 
 uint32_t SurveyLayout::get_batch_records() const {

@@ -34,10 +34,14 @@ struct SurveyOptions {
   uint32_t batch_records = 0;
   bool has_random_sizes = false;
   double speed_ratio = 1;
+  uint32_t channel_count = 1;
+  bool has_random_slots = false;
+  bool is_file_per_shot = false;  // Every writer writes each of the `file_count` files in turn.
 
   uint32_t fsync_interval = 32;
   uint64_t bytes_per_second = 0;
   bool splits_writes = false;
+  bool batches_writes = false;
   bool rewrites_header = false;
   bool is_standby = false;
   bool keeps_files = false;

@@ -50,11 +50,15 @@ class SurveyReader final : public SurveyNode {
   }
 
  private:
+  Result<std::unique_ptr<SurveyFile>> open_file(uint32_t file_index) {
+    return storage_.open_file(layout_.get_file_name(file_index),
+                              options_.is_verify_only ? O_RDONLY : O_RDONLY | O_CREAT);
+  }
+
   Result<SurveyFile*> get_file(uint32_t file_index) {
     std::unique_ptr<SurveyFile>& file = files_[file_index];
     if (!file) {
-      auto opened = storage_.open_file(layout_.get_file_name(file_index),
-                                       options_.is_verify_only ? O_RDONLY : O_RDONLY | O_CREAT);
+      auto opened = open_file(file_index);
       SEAMFS_RETURN_IF_ERROR(opened);
       file = std::move(*opened);
     }
@@ -64,12 +68,29 @@ class SurveyReader final : public SurveyNode {
   Status plan_followers() {
     for (uint32_t writer = reader_; writer < options_.writer_count;
          writer += options_.reader_count) {
-      const auto file = get_file(layout_.get_file_index(writer));
+      if (options_.is_file_per_shot) {
+        jobs_.emplace_back([this, writer] { return follow_shots(writer); });
+        continue;
+      }
+      const uint32_t file_index = layout_.get_file_index(writer);
+      const auto file = get_file(file_index);
       SEAMFS_RETURN_IF_ERROR(file);
-      jobs_.emplace_back([follower = WriterFollower(context_, **file, writer)]() mutable {
-        // Moved, so that its buffer is freed when the job ends.
-        return WriterFollower(std::move(follower)).verify_records();
-      });
+      jobs_.emplace_back(
+          [follower = WriterFollower(context_, **file, file_index, writer)]() mutable {
+            // Moved, so that its buffer is freed when the job ends.
+            return WriterFollower(std::move(follower)).verify_records();
+          });
+    }
+    return {};
+  }
+
+  Status follow_shots(uint32_t writer) {
+    for (uint32_t index = 0; index < options_.file_count && !context_.shared.is_aborted; ++index) {
+      auto file = open_file(index);
+      SEAMFS_RETURN_IF_ERROR(file);
+      SEAMFS_RETURN_IF_ERROR(WriterFollower(context_, **file, index, writer).verify_records());
+      file->reset();
+      SEAMFS_RETURN_IF_ERROR(context_.finish_shot(storage_, index));
     }
     return {};
   }

@@ -24,6 +24,10 @@ class ApiFile final : public SurveyFile {
   ssize_t write_bytes(std::span<const std::byte> bytes, uint64_t offset) override {
     return seamfs_pwrite(file_, bytes.data(), bytes.size(), offset);
   }
+  ssize_t write_batch(std::span<seamfs_write_request> requests) override {
+    return seamfs_pwrite_batch(file_, requests.data(), requests.size());
+  }
+  int set_size(uint64_t size) override { return seamfs_ftruncate(file_, size); }
   int sync_data() override { return seamfs_fsync(file_); }
   int64_t get_size() override {
     struct stat attributes{};
@@ -75,6 +79,8 @@ class MountFile final : public SurveyFile {
   ssize_t write_bytes(std::span<const std::byte> bytes, uint64_t offset) override {
     return convert_errno(pwrite(descriptor_.get(), bytes.data(), bytes.size(), offset));
   }
+  ssize_t write_batch(std::span<seamfs_write_request> /*requests*/) override { return -ENOTSUP; }
+  int set_size(uint64_t size) override { return convert_errno(ftruncate(descriptor_.get(), size)); }
   int sync_data() override { return convert_errno(fsync(descriptor_.get())); }
   int64_t get_size() override {
     struct stat attributes{};

@@ -16,6 +16,9 @@ class SurveyFile {
   virtual ~SurveyFile() = default;
 
   virtual ssize_t write_bytes(std::span<const std::byte> bytes, uint64_t offset) = 0;
+  // Returns the number of requests that succeeded. Only the C API supports it.
+  virtual ssize_t write_batch(std::span<seamfs_write_request> requests) = 0;
+  virtual int set_size(uint64_t size) = 0;
   virtual int sync_data() = 0;
   virtual int64_t get_size() = 0;
   // Sets the `result` of each request. With a `wait_timeout_ms`, which only the C API supports,

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 
+#include "shared/common/arithmetic.h"
 #include "tools/bench/record_checker.h"
 #include "tools/bench/saved_log.h"
 #include "tools/bench/survey_node.h"
@@ -9,6 +10,7 @@ namespace {
 
 constexpr size_t kTraceHeaderBytes = 240;
 constexpr uint64_t kLearningRecordCount = 16;
+constexpr size_t kMaxBatchRecordCount = 32;
 
 class SurveyWriter final : public SurveyNode {
  public:
@@ -20,7 +22,9 @@ class SurveyWriter final : public SurveyNode {
         storage_(storage),
         writer_(writer),
         file_index_(layout_.get_file_index(writer)),
-        buffer_(std::max(layout_.get_max_record_bytes(), options_.file_header_bytes)) {}
+        buffer_(std::max(
+            layout_.get_max_record_bytes() * (options_.batches_writes ? kMaxBatchRecordCount : 1),
+            options_.file_header_bytes)) {}
 
   Status open_files() override {
     auto file = storage_.open_file(layout_.get_file_name(file_index_), O_RDWR | O_CREAT);
@@ -33,9 +37,31 @@ class SurveyWriter final : public SurveyNode {
     const auto first_index = options_.is_standby ? find_resume_index() : 0;
     SEAMFS_RETURN_IF_ERROR(first_index);
     begin_time_ = interval_begin_time_ = get_wall_time_ns();
-    if (writer_ == file_index_) SEAMFS_RETURN_IF_ERROR(write_file_header());
+    SEAMFS_RETURN_IF_ERROR(options_.is_file_per_shot ? write_shots() : write_file(*first_index));
+    record_end();
+    return {};
+  }
 
-    uint64_t index = *first_index;
+ private:
+  Status write_shots() {
+    const uint64_t slot_count = divide_rounding_up(record_count_, options_.channel_count) *
+                                options_.channel_count * options_.writer_count;
+    const uint64_t size = layout_.get_slot_range(0, slot_count).begin;
+    for (; file_index_ < options_.file_count && !context_.shared.is_aborted; ++file_index_) {
+      if (!file_) SEAMFS_RETURN_IF_ERROR(open_files());
+      if (writer_ == 0) {
+        SEAMFS_RETURN_IF_ERROR(check_result(file_->set_size(size), "ftruncate"));
+        context_.shared.file_ends[file_index_].raise_to(size);
+      }
+      SEAMFS_RETURN_IF_ERROR(write_file(0));
+      file_.reset();
+      SEAMFS_RETURN_IF_ERROR(context_.finish_shot(storage_, file_index_));
+    }
+    return {};
+  }
+
+  Status write_file(uint64_t index) {
+    if (writer_ == layout_.get_file_index(writer_)) SEAMFS_RETURN_IF_ERROR(write_file_header());
     for (bool is_last = false; !is_last && !context_.shared.is_aborted;) {
       wait_for_turn();
       is_last = is_last_record(index);
@@ -45,11 +71,9 @@ class SurveyWriter final : public SurveyNode {
         if (!is_last) slow_down();
       }
     }
-    record_end();
     return {};
   }
 
- private:
   // A record that exists proves that its writer had saved all earlier fsync intervals.
   Result<uint64_t> find_resume_index() {
     if (options_.fsync_interval == 0) return 0;
@@ -99,7 +123,8 @@ class SurveyWriter final : public SurveyNode {
   }
 
   std::span<std::byte> generate_range(ByteRange range) {
-    const std::span<std::byte> bytes(buffer_.data(), range.size());
+    const std::span<std::byte> bytes(
+        buffer_.data() + batch_.size() * layout_.get_max_record_bytes(), range.size());
     generate_bytes(layout_.get_file_key(file_index_), range.begin, bytes);
     return bytes;
   }
@@ -116,7 +141,12 @@ class SurveyWriter final : public SurveyNode {
     const size_t split =
         options_.splits_writes && bytes.size() > kTraceHeaderBytes ? kTraceHeaderBytes : 0;
     if (split != 0) SEAMFS_RETURN_IF_ERROR(write_bytes(bytes.first(split), range.begin));
-    SEAMFS_RETURN_IF_ERROR(write_bytes(bytes.subspan(split), range.begin + split));
+    if (options_.batches_writes) {
+      batch_.push_back({bytes.data(), bytes.size(), range.begin});
+      if (batch_.size() == kMaxBatchRecordCount) SEAMFS_RETURN_IF_ERROR(write_batch());
+    } else {
+      SEAMFS_RETURN_IF_ERROR(write_bytes(bytes.subspan(split), range.begin + split));
+    }
 
     unsaved_bytes_ += range.size();
     written_end_ = range.end;
@@ -129,19 +159,34 @@ class SurveyWriter final : public SurveyNode {
   Status write_bytes(std::span<const std::byte> bytes, uint64_t offset) {
     const uint64_t start_time = get_wall_time_ns();
     const ssize_t result = file_->write_bytes(bytes, offset);
-    const uint64_t duration_ns = std::max(get_wall_time_ns(), start_time) - start_time;
-    measurements_.write_latency.record_duration(duration_ns);
-    if (written_count_ >= kLearningRecordCount) {
-      measurements_.steady_write_latency.record_duration(duration_ns);
-    }
-    total_write_ns_ += duration_ns;
+    record_write_latency(start_time);
     if (result == std::ssize(bytes)) return {};
     const std::string call = fmt::format("write at offset={} length={}", offset, bytes.size());
     SEAMFS_RETURN_IF_ERROR(check_result(result, call));
     return make_error(EIO, "{} returned {}", call, result);
   }
 
+  Status write_batch() {
+    if (batch_.empty()) return {};
+    const uint64_t start_time = get_wall_time_ns();
+    SEAMFS_RETURN_IF_ERROR(check_result(file_->write_batch(batch_), "batch of writes"));
+    record_write_latency(start_time);
+    const auto worst = std::ranges::min(batch_, {}, &seamfs_write_request::result);
+    batch_.clear();
+    return check_result(worst.result, fmt::format("write at offset={}", worst.offset));
+  }
+
+  void record_write_latency(uint64_t start_time) {
+    const uint64_t duration_ns = std::max(get_wall_time_ns(), start_time) - start_time;
+    measurements_.write_latency.record_duration(duration_ns);
+    if (written_count_ >= kLearningRecordCount) {
+      measurements_.steady_write_latency.record_duration(duration_ns);
+    }
+    total_write_ns_ += duration_ns;
+  }
+
   Status save_records(uint64_t record_count) {
+    SEAMFS_RETURN_IF_ERROR(write_batch());
     if (options_.rewrites_header) SEAMFS_RETURN_IF_ERROR(write_file_header());
     const uint64_t start_time = get_wall_time_ns();
     SEAMFS_RETURN_IF_ERROR(check_result(file_->sync_data(), "fsync"));
@@ -171,9 +216,10 @@ class SurveyWriter final : public SurveyNode {
   Measurements& measurements_;
   SurveyStorage& storage_;
   const uint32_t writer_;
-  const uint32_t file_index_;
+  uint32_t file_index_;
   const uint64_t record_count_ = layout_.get_record_count(writer_);
   std::vector<std::byte> buffer_;
+  std::vector<seamfs_write_request> batch_;  // The records in buffer_ that await their write.
   std::unique_ptr<SurveyFile> file_;
 
   uint64_t begin_time_ = 0;

@@ -9,13 +9,14 @@ constexpr double kBatchHorizonNs = 30e6;
 
 }  // namespace
 
-WriterFollower::WriterFollower(const SurveyContext& context, SurveyFile& file, uint32_t writer)
+WriterFollower::WriterFollower(const SurveyContext& context, SurveyFile& file, uint32_t file_index,
+                               uint32_t writer)
     : context_(context),
       options_(context.options),
       writer_(writer),
       is_polling_(!options_.is_verify_only &&
                   (options_.is_polling || !options_.mount_points.empty())),
-      checker_(context, file, context.layout.get_file_index(writer)),
+      checker_(context, file, file_index),
       record_count_(context.saved_counts.empty() ? context.layout.get_record_count(writer)
                                                  : context.saved_counts[writer]) {
   // Live followers all run at once, so they take their page faults before the start.
@@ -41,7 +42,7 @@ Status WriterFollower::verify_records() {
     }
   }
   // The first writer of a file writes its header before any record.
-  const bool has_header = writer_ < options_.file_count && record_count_ > 0;
+  const bool has_header = writer_ == context_.layout.get_file_index(writer_) && record_count_ > 0;
   return has_header ? checker_.verify_file_header() : Status();
 }
 

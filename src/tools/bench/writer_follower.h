@@ -7,7 +7,8 @@ namespace seamfs::bench {
 // Verifies the records of one writer in order: as they appear, or in a verify-only run at once.
 class WriterFollower {
  public:
-  WriterFollower(const SurveyContext& context, SurveyFile& file, uint32_t writer);
+  WriterFollower(const SurveyContext& context, SurveyFile& file, uint32_t file_index,
+                 uint32_t writer);
 
   // Fails if a read fails or the next record does not arrive within the timeout.
   Status verify_records();

@@ -16,6 +16,8 @@ struct FakeFile : SurveyFile {
   }
   int sync_data() override { return 0; }
   int64_t get_size() override { return 0; }
+  ssize_t write_batch(std::span<seamfs_write_request> /*requests*/) override { return -EROFS; }
+  int set_size(uint64_t /*size*/) override { return -EROFS; }
   void read_batch(std::span<seamfs_read_request> requests,
                   std::optional<uint32_t> /*wait_timeout_ms*/) override {
     for (seamfs_read_request& request : requests) handle_read(request);

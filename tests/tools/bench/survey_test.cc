@@ -47,6 +47,26 @@ class SurveyTest : public testing::Test {
   SurveyOptions options;
 };
 
+TEST_F(SurveyTest, ChannelsAtRandomSlotsFillTheFile) {
+  options.channel_count = 5;
+  options.has_random_slots = true;
+  run_without_faults(options);
+  EXPECT_EQ(std::filesystem::file_size(directory / "survey"),
+            options.file_header_bytes + kTotalBytes);
+}
+
+TEST_F(SurveyTest, WritesAFilePerShotAndRemovesIt) {
+  options.is_file_per_shot = true;
+  options.file_count = 4;
+  options.keeps_files = false;
+  run_without_faults(options);
+  EXPECT_TRUE(std::filesystem::is_empty(directory));
+  options.keeps_files = true;
+  run_without_faults(options);
+  EXPECT_EQ(std::filesystem::file_size(directory / "survey.3"),
+            options.file_header_bytes + kTotalBytes / 4);
+}
+
 TEST_F(SurveyTest, VerifiesEveryByteAndRemovesTheFile) {
   options.keeps_files = false;
   const Json report = run_without_faults(options);
