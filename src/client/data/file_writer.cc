@@ -120,7 +120,7 @@ void FileWriter::start_write(Write write) {
   }
   ++context_.statistics.lease_waits;
   if (const auto expired = rewrites_.record_unleased_write(range)) release_unused_range(*expired);
-  if (is_predictable && !waiting.is_in_stream) predict_record(waiting);
+  if (is_predictable) predict_record(waiting);
   request_missing_leases(waiting, {waiting.pinned_end, range.end});
 }
 

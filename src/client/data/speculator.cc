@@ -57,6 +57,14 @@ std::optional<StridedRange> Speculator::Stream::get_slots(ByteRange window) cons
                       count};
 }
 
+bool Speculator::Stream::has_unwritten_slot(ByteRange range) const {
+  const auto slots = get_slots({pattern.offset, requested_end});
+  if (!slots) return false;
+  const auto has_slot = [&](ByteRange part) { return slots->find_first(part).has_value(); };
+  return has_slot(range.intersect({progress, kMaxFileBytes})) ||
+         std::ranges::any_of(skipped.list_ranges(range), has_slot);
+}
+
 bool Speculator::observe_write(ByteRange range, bool is_leased) {
   ++write_count_;
   history_.record_write(range);
@@ -97,9 +105,7 @@ void Speculator::handle_revoke(ByteRange range) {
   if (range == kWholeFile && !streams_.empty())
     save_learned_patterns(streams_.back().pattern.stride);
   for (size_t index = streams_.size(); index-- > 0;) {
-    const Stream& stream = streams_[index];
-    const auto slots = stream.get_slots({stream.progress, stream.requested_end});
-    if (!slots || !slots->find_first(range)) continue;
+    if (!streams_[index].has_unwritten_slot(range)) continue;
     SEAMFS_COVER("client.speculation_revoked");
     // A truncation does not disprove a pattern.
     const bool is_failure = range != kWholeFile;

@@ -69,6 +69,7 @@ class Speculator {
 
     [[nodiscard]] uint64_t get_reorder_bytes() const;
     [[nodiscard]] bool expects_write(ByteRange range) const;
+    [[nodiscard]] bool has_unwritten_slot(ByteRange range) const;
     [[nodiscard]] std::optional<StridedRange> get_slots(ByteRange window) const;
   };
 

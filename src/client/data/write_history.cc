@@ -12,7 +12,9 @@ namespace seamfs::client {
 namespace {
 
 constexpr size_t kMinRepeatedWriteCount = 8;
-constexpr double kMaxChanceProbability = 0.002;
+// This many repeated writes prove a longer period, unless a shorter one explains them.
+constexpr size_t kConclusiveWriteCount = 16;
+constexpr double kMaxChanceProbability = 0.0002;
 
 }  // namespace
 
@@ -35,11 +37,12 @@ std::vector<WritePattern> WriteHistory::find_periodic_patterns() const {
   // Equally spaced channels repeat within a row too, so the longest repetition decides.
   size_t best_period = 0;
   size_t best_count = kMinRepeatedWriteCount - 1;
-  for (size_t period = 1; period + std::max(period, best_count) < writes_.size(); ++period) {
+  for (size_t period = 1; period + best_count < writes_.size(); ++period) {
     if (get_write(period).begin >= get_write(0).begin) continue;
     const size_t count =
         count_repeated_writes(period, get_write(0).begin - get_write(period).begin);
-    if (count <= std::max(period, best_count)) continue;
+    const bool is_proven = count > period || (best_period == 0 && count >= kConclusiveWriteCount);
+    if (!is_proven || count <= best_count) continue;
     best_period = period;
     best_count = count;
   }

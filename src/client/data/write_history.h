@@ -16,8 +16,8 @@ class WriteHistory {
 
   void record_write(ByteRange range);
 
-  // If the last write begins the third repetition of a sequence of writes, each time at the same
-  // distance, returns a pattern for each contiguous range of that repetition.
+  // If the last writes repeat earlier ones at a constant distance, returns a pattern for each
+  // contiguous range of the period that begins with the last write.
   [[nodiscard]] std::vector<WritePattern> find_periodic_patterns() const;
   // Returns the pattern of the last write alone, if it has more equally spaced predecessors than
   // chance explains. The order of the writes is irrelevant, as between independent programs.
