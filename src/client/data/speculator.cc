@@ -296,14 +296,17 @@ void Speculator::extend_leases(Stream& stream) {
 }
 
 // Asks again where a grant was cropped, at exponentially growing intervals: the conflicting
-// lease may be gone by now.
+// lease may be gone by now. The other streams of the period share that round trip.
 void Speculator::repair_leases(Stream& stream) {
   if (stream.cropped_groups.empty() || !std::has_single_bit(++stream.miss_count)) return;
-  const auto slots = stream.get_slots({stream.progress, stream.requested_end});
-  if (!slots) return;
-  SEAMFS_COVER("client.speculation_repaired");
-  const auto groups = std::exchange(stream.cropped_groups, {});
-  send_requests(stream.id, *slots, {groups.begin(), groups.end()});
+  for (Stream& cropped : streams_) {
+    if (cropped.pattern.stride != stream.pattern.stride || cropped.cropped_groups.empty()) continue;
+    const auto slots = cropped.get_slots({cropped.progress, cropped.requested_end});
+    if (!slots) continue;
+    SEAMFS_COVER("client.speculation_repaired");
+    const auto groups = std::exchange(cropped.cropped_groups, {});
+    send_requests(cropped.id, *slots, {groups.begin(), groups.end()});
+  }
 }
 
 void Speculator::send_requests(StreamId stream, const StridedRange& slots,
