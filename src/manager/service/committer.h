@@ -1,7 +1,7 @@
 #pragma once
 
-#include "manager/service/lifetime.h"
 #include "manager/service/metadata_store.h"
+#include "shared/common/lifetime.h"
 #include "shared/common/runtime.h"
 #include "shared/protocol/metadata.pb.h"
 

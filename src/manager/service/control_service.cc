@@ -87,6 +87,7 @@ Status ControlService::execute_request(const Request& request) {
     case ManagerRequest::kPerformanceReport:
     case ManagerRequest::kInSync:
     case ManagerRequest::kGroupReport:
+    case ManagerRequest::kStripeReport:
     case ManagerRequest::kTruncation:
     case ManagerRequest::kSessionReport:
       execute_server_report(request);
@@ -97,6 +98,8 @@ Status ControlService::execute_request(const Request& request) {
     case ManagerRequest::kAcceptLoss: {
       auto reply = losses_.accept_loss();
       SEAMFS_RETURN_IF_ERROR(reply);
+      stripe_repairs_.accept_loss(*reply);
+      servers_.request_plan();
       *response.mutable_accepted_loss() = std::move(*reply);
       break;
     }
@@ -141,6 +144,8 @@ void ControlService::execute_server_report(const Request& request) {
     servers_.handle_performance_report(*sender, message.performance_report());
   } else if (message.has_group_report()) {
     losses_.handle_report(*sender, message.group_report());
+  } else if (message.has_stripe_report()) {
+    if (stripe_repairs_.handle_report(*sender, message.stripe_report())) servers_.request_plan();
   } else if (message.has_truncation()) {
     truncations_.handle_progress(*sender, message.truncation());
   } else {

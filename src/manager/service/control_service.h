@@ -2,6 +2,7 @@
 
 #include "manager/service/directory_tree.h"
 #include "manager/service/loss_table.h"
+#include "manager/service/stripe_repair_table.h"
 #include "manager/service/truncation_table.h"
 
 namespace seamfs {
@@ -26,6 +27,7 @@ class ControlService {
 
   [[nodiscard]] const ServerRegistry& get_servers() const { return servers_; }
   [[nodiscard]] const LossTable& get_losses() const { return losses_; }
+  [[nodiscard]] const StripeRepairTable& get_stripe_repairs() const { return stripe_repairs_; }
 
  private:
   void execute_server_report(const Request& request);
@@ -38,6 +40,7 @@ class ControlService {
   ServerRegistry servers_{state_};
   SessionTable sessions_{state_, servers_};
   LossTable losses_{state_};
+  StripeRepairTable stripe_repairs_{state_};
   ResultTable results_{state_};
   InodeTable inodes_{state_, sessions_};
   DirectoryTree directories_{state_, inodes_};

@@ -74,6 +74,7 @@ wire::ManagerStatistics Leader::get_statistics() const {
       std::chrono::ceil<std::chrono::seconds>(backup_.get_age()).count());
   statistics.set_backup_copies(backup_.get_copy_count());
   statistics.set_sessions(map.sessions.size());
+  statistics.set_degraded_stripe_sets(service_.get_stripe_repairs().list_degraded_sets().size());
   statistics.set_degraded_groups(std::ranges::count_if(
       map.groups, [&map](const auto& entry) { return !map.is_fully_replicated(entry.second); }));
   return statistics;
@@ -224,6 +225,9 @@ void Leader::respond_with_status(Caller caller) {
   } else if (state_.head.is_serving()) {
     service_.get_servers().fill_status(status);
     service_.get_losses().fill_status(status);
+    for (auto& set : service_.get_stripe_repairs().list_degraded_sets()) {
+      *status.add_degraded_stripe_sets() = std::move(set);
+    }
   } else {
     status.add_problems(find_reason_to_wait().value_or("the manager is starting"));
   }

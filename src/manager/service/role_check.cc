@@ -21,6 +21,7 @@ Status check_role(const ManagerRequest& request, Role role) {
     case ManagerRequest::kPerformanceReport:
     case ManagerRequest::kInSync:
     case ManagerRequest::kGroupReport:
+    case ManagerRequest::kStripeReport:
     case ManagerRequest::kTruncation:
     case ManagerRequest::kDiskReply:
     case ManagerRequest::kSessionReport:

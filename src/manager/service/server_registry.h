@@ -18,6 +18,7 @@ class ServerRegistry {
 
   void load_server(const metadata::TargetRecord& record);
   StripeSetTable& get_stripe_sets() { return stripe_sets_; }
+  void request_plan() { needs_plan_ = true; }
   void load_group(const wire::Group& group) { state_.map.groups[group.id()] = group; }
 
   Status handle_heartbeat(const Request& request);

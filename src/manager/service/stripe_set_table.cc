@@ -9,19 +9,31 @@ void StripeSetTable::update_sets(const SpaceTable& space) {
   const Revision revision = state_.get_next_revision();
   for (wire::StripeSet& set :
        plan_stripe_sets(state_.map, state_.context.options.stripes, revision, space)) {
-    if (set.epoch() == revision) {
-      state_.head.set_last_session(state_.head.last_session() + 1);
-      set.set_cleaner_session(state_.head.last_session());
-    }
-    save_set(set);
+    save_stripe_set(state_, std::move(set));
+  }
+  const auto has_new_disk_id = [this](const wire::StripeSet::Member& member) {
+    return member.disk_id() == 0 && state_.map.targets.at(member.target()).disk_id() != 0;
+  };
+  for (const auto& [id, set] : state_.map.stripe_sets) {
+    if (std::ranges::any_of(set.members(), has_new_disk_id)) save_stripe_set(state_, set);
   }
 }
 
-void StripeSetTable::save_set(const wire::StripeSet& set) {
-  state_.put_record(keys::make_key(keys::kStripeSet, set.id()), set);
+void save_stripe_set(ControlState& state, wire::StripeSet set) {
+  if (set.epoch() == state.get_next_revision()) {
+    state.head.set_last_session(state.head.last_session() + 1);
+    set.set_cleaner_session(state.head.last_session());
+  }
+  for (auto& member : *set.mutable_members()) {
+    if (member.disk_id() == 0) member.set_disk_id(state.map.targets.at(member.target()).disk_id());
+  }
+  if (set.min_parity_count() == 0 || set.parity_count() < set.min_parity_count()) {
+    set.set_min_parity_count(set.parity_count());
+  }
+  state.put_record(keys::make_key(keys::kStripeSet, set.id()), set);
   wire::MapUpdate change;
-  *change.add_stripe_sets() = set;
-  state_.change_map(std::move(change));
+  *change.add_stripe_sets() = std::move(set);
+  state.change_map(std::move(change));
 }
 
 }  // namespace seamfs

@@ -14,9 +14,10 @@ class StripeSetTable {
   void update_sets(const SpaceTable& space);
 
  private:
-  void save_set(const wire::StripeSet& set);
-
   ControlState& state_;
 };
+
+// Stores and publishes a new or changed set, with the fields that record its history.
+void save_stripe_set(ControlState& state, wire::StripeSet set);
 
 }  // namespace seamfs

@@ -2,6 +2,16 @@
 
 namespace seamfs::fragments {
 
+Result<stripe::StripeAddress> decode_address(const wire::FragmentRequest& request) {
+  const stripe::StripeAddress address{request.set(), request.inode(), request.stripe()};
+  if (address.set >= kMaxStripeSetCount || address.inode == 0 || address.inode == UINT64_MAX ||
+      address.stripe == 0 || address.stripe == UINT64_MAX) {
+    return make_error(EINVAL, "invalid stripe: set={} inode={} stripe={}", address.set,
+                      address.inode, address.stripe);
+  }
+  return address;
+}
+
 std::optional<stripe::FragmentShape> get_fragment_shape(Version version) {
   if (version == Version{}) return std::nullopt;
   const auto get_byte = [&](int index) {

@@ -14,6 +14,9 @@ inline ChunkId get_fragment_chunk(const stripe::StripeAddress& address) {
   return {kFirstFragmentGroup + address.set, address.inode, address.stripe};
 }
 
+// Fails with EINVAL unless the request names a stripe that the store can hold.
+Result<stripe::StripeAddress> decode_address(const wire::FragmentRequest& request);
+
 // Returns nothing for the version of a chunk that does not exist.
 std::optional<stripe::FragmentShape> get_fragment_shape(Version version);
 

@@ -17,6 +17,10 @@ struct FragmentContext {
   wire::TargetStatistics& counters;
   // Fails unless the manager has issued the layout.
   std::function<Status(const wire::FileLayout&)> verify_layout;
+  std::function<void(wire::ManagerRequest)> send_to_manager;  // May lose the request.
+  // Executes a Close or a Replace. The callback runs later, unless the result is an error.
+  std::function<Status(const wire::FragmentRequest&, ExtentList, Callback<ExtentList>)>
+      start_reference_request;
 
   // Returns this process's entry in the set, or null unless the set is at `epoch`.
   [[nodiscard]] const wire::StripeSet::Member* find_membership(StripeSetId set,

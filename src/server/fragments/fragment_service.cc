@@ -8,16 +8,6 @@ namespace {
 
 using stripe::StripeAddress;
 
-Result<StripeAddress> decode_address(const wire::FragmentRequest& request) {
-  const StripeAddress address{request.set(), request.inode(), request.stripe()};
-  if (address.set >= kMaxStripeSetCount || address.inode == 0 || address.inode == UINT64_MAX ||
-      address.stripe == 0 || address.stripe == UINT64_MAX) {
-    return make_error(EINVAL, "invalid stripe: set={} inode={} stripe={}", address.set,
-                      address.inode, address.stripe);
-  }
-  return address;
-}
-
 Status validate_fragment(const ExtentList& extents) {
   const bool is_valid = extents.size() >= 2 &&
                         extents.size() <= stripe::kMaxStripeExtentCount + kMaxDataCount &&
@@ -39,7 +29,8 @@ void FragmentService::handle_message(ReceivedMessage message) {
       context_.network.close(message.connection);
       return handle_close(message.connection);
     }
-    auto extents = payload.read_extents(request.put().extents());
+    auto extents = payload.read_extents(request.has_put() ? request.put().extents()
+                                                          : request.replace().extents());
     const uint64_t byte_count = (extents ? count_bytes(*extents) : 0) +
                                 std::min(decode_range(request.get().range()).size(), kChunkBytes);
     const Requester requester =
@@ -50,7 +41,7 @@ void FragmentService::handle_message(ReceivedMessage message) {
     } else if (request.has_put() || request.has_get()) {
       status = start_request(requester, request, *std::move(extents));
     } else if (message.peer_role == Role::kServer) {
-      status = start_peer_request(requester, request);
+      status = start_peer_request(requester, request, *std::move(extents));
     } else {
       status = make_error(EPERM, "a client may only put and get fragments");
     }
@@ -78,28 +69,25 @@ Status FragmentService::start_request(const Requester& requester,
 }
 
 Status FragmentService::start_peer_request(const Requester& requester,
-                                           const wire::FragmentRequest& request) {
-  if (context_.find_membership(request.set(), request.epoch()) == nullptr) {
-    return make_error(EAGAIN, "target {} is no member of set {} at epoch {}", context_.target,
-                      request.set(), request.epoch());
+                                           const wire::FragmentRequest& request,
+                                           ExtentList extents) {
+  if (request.has_close() || request.has_replace()) {
+    SEAMFS_RETURN_IF_ERROR(decode_address(request));
+    return context_.start_reference_request(
+        request, std::move(extents), [this, requester](const Result<ExtentList>& references) {
+          if (!references) return connections_.fail_request(requester, references.error());
+          connections_.respond(requester, {}, *references);
+        });
   }
-  if (request.has_list()) {
-    fragments_.list_fragments({request.set(), request.inode(), request.stripe()},
-                              request.list().max_count(),
-                              [this, requester](wire::FragmentList list) {
-                                wire::FragmentResponse response;
-                                *response.mutable_list() = std::move(list);
-                                connections_.respond(requester, std::move(response));
-                              });
-    return {};
-  }
-  const auto address = decode_address(request);
-  SEAMFS_RETURN_IF_ERROR(address);
-  if (request.has_delete_fragment()) {
-    fragments_.delete_fragment(*address, [this, requester] { connections_.respond(requester); });
-    return {};
-  }
-  return make_error(EINVAL, "fragment request has no known body");
+  return repair_.start_request(request, [this, requester](Result<wire::FragmentResponse> response) {
+    if (!response) return connections_.fail_request(requester, response.error());
+    connections_.respond(requester, *std::move(response));
+  });
+}
+
+void FragmentService::handle_map_change() {
+  client_.handle_map_change();
+  repair_.handle_map_change();
 }
 
 Status FragmentService::check_admission(const Put& put) const {

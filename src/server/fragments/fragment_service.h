@@ -2,7 +2,7 @@
 
 #include "server/fragments/fragment_chunks.h"
 #include "server/fragments/fragment_connections.h"
-#include "server/fragments/fragment_store.h"
+#include "server/fragments/repair_service.h"
 
 namespace seamfs::fragments {
 
@@ -16,6 +16,9 @@ class FragmentService {
   void add_connection(ConnectionId id) { connections_.add_connection(id); }
   void handle_message(ReceivedMessage message);
   void handle_close(ConnectionId id) { connections_.remove_connection(id); }
+  void handle_map_change();
+  RepairService& get_repair() { return repair_; }
+  [[nodiscard]] const RepairService& get_repair() const { return repair_; }
 
  private:
   struct Put {
@@ -28,7 +31,8 @@ class FragmentService {
 
   Status start_request(const Requester& requester, const wire::FragmentRequest& request,
                        ExtentList extents);
-  Status start_peer_request(const Requester& requester, const wire::FragmentRequest& request);
+  Status start_peer_request(const Requester& requester, const wire::FragmentRequest& request,
+                            ExtentList extents);
   [[nodiscard]] Status check_admission(const Put& put) const;
   void store_fragment(Put put);
   void read_fragment(const Requester& requester, const stripe::StripeAddress& address,
@@ -37,6 +41,10 @@ class FragmentService {
   const FragmentContext context_;
   FragmentConnections connections_;
   FragmentStore fragments_{context_};
+  stripe::FragmentClient client_{context_.runtime, context_.network, context_.map};
+  ReferenceClient references_{context_.runtime, client_, context_.map};
+  RepairService repair_{
+      context_, fragments_, {context_.runtime, context_.map, client_, references_}};
 };
 
 }  // namespace seamfs::fragments

@@ -5,6 +5,7 @@ namespace {
 
 constexpr size_t kMaxPageFragmentCount = 1024;
 constexpr size_t kMaxPageFileCount = 16;
+constexpr size_t kMaxCheckedCount = 16;
 
 }  // namespace
 
@@ -35,16 +36,30 @@ void FragmentStore::list_fragments(const stripe::StripeAddress& first, size_t ma
           list_fragments(first, max_count, std::move(callback));
         });
   }
-  auto& queue = waiters_[get_fragment_chunk(first).group];
-  if (queue.empty()) return callback(std::move(page));
-  queue.back().emplace_back([page = std::move(page), callback = std::move(callback)]() mutable {
-    callback(std::move(page));
-  });
+  run_when_durable(get_fragment_chunk(first).group,
+                   [page = std::move(page), callback = std::move(callback)]() mutable {
+                     callback(std::move(page));
+                   });
 }
 
-void FragmentStore::forget_deleted_files() {
-  std::erase_if(corrupt_chunks_,
-                [&](const ChunkId& chunk) { return context_.map.is_deleted(chunk.inode); });
+void FragmentStore::run_when_durable(GroupId group, Task task) {
+  auto& queue = waiters_[group];
+  if (queue.empty()) return task();
+  queue.back().push_back(std::move(task));
+}
+
+void FragmentStore::forget_deleted_fragments() {
+  auto chunk = corrupt_chunks_.lower_bound(next_checked_chunk_);
+  for (size_t count = 0; count < kMaxCheckedCount && chunk != corrupt_chunks_.end(); ++count) {
+    const bool is_deleted =
+        context_.map.is_deleted(chunk->inode) ||
+        (context_.store.query_or_load(
+             [&store = context_.store, id = *chunk] { std::ignore = store.get_chunk_version(id); },
+             [] {}) &&
+         context_.store.get_chunk_version(*chunk) == Version{});
+    chunk = is_deleted ? corrupt_chunks_.erase(chunk) : std::next(chunk);
+  }
+  next_checked_chunk_ = chunk == corrupt_chunks_.end() ? ChunkId{} : *chunk;
 }
 
 wire::FragmentList FragmentStore::query_page(const stripe::StripeAddress& first,

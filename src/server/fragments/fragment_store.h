@@ -22,11 +22,14 @@ class FragmentStore {
   // Lists one page of a set. `callback` runs once the listed fragments are durable, which may be
   // within this call.
   void list_fragments(const stripe::StripeAddress& first, size_t max_count, ListCallback callback);
+  // Runs `task` once the group's earlier mutations are durable, which may be within this call.
+  void run_when_durable(GroupId group, Task task);
 
   // Returns false if the corruption was known.
   bool mark_corrupt(ChunkId chunk) { return corrupt_chunks_.insert(chunk).second; }
-  void forget_deleted_files();
-  [[nodiscard]] size_t get_corrupt_count() const { return corrupt_chunks_.size(); }
+  // Forgets the corruption of fragments that no longer exist.
+  void forget_deleted_fragments();
+  [[nodiscard]] const std::set<ChunkId>& get_corrupt_chunks() const { return corrupt_chunks_; }
 
  private:
   [[nodiscard]] wire::FragmentList query_page(const stripe::StripeAddress& first,
@@ -34,6 +37,7 @@ class FragmentStore {
 
   const FragmentContext& context_;
   std::set<ChunkId> corrupt_chunks_;
+  ChunkId next_checked_chunk_;
   // For each mutation that is not durable yet, oldest first, the tasks that wait for it.
   std::map<GroupId, std::deque<std::vector<Task>>> waiters_;
 };

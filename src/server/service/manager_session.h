@@ -34,6 +34,7 @@ class ManagerSession {
     virtual void handle_saved_tombstones(const RangeSet& inodes) = 0;
     // is_registered() has become true.
     virtual void handle_registration() = 0;
+    virtual void start_scrub() = 0;
     virtual void handle_open_files(const wire::OpenFileList& list) = 0;
     virtual void send_to_manager(wire::ManagerRequest request) = 0;
     // Returns the disk ID and the statistics.

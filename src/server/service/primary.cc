@@ -23,6 +23,17 @@ void Primary::handle_request(Request request) {
   group->second->handle_request(std::move(request));
 }
 
+Status Primary::start_reference_request(const wire::FragmentRequest& request, ExtentList extents,
+                                        Callback<ExtentList> callback) {
+  const GroupId id = request.has_close() ? request.close().group() : request.replace().group();
+  const auto group = groups_.find(id);
+  if (group == groups_.end()) {
+    return make_error(EAGAIN, "target {} is not the primary of group {}", server_.target, id);
+  }
+  return group->second->get_references().start_request(request, std::move(extents),
+                                                       std::move(callback));
+}
+
 void Primary::handle_disconnect(ConnectionId connection) {
   for (const auto& [id, group] : groups_) group->handle_disconnect(connection);
 }

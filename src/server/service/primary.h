@@ -12,6 +12,9 @@ class Primary {
       : server_(std::move(server)), sizes_(server_, groups_), report_timer_(server_.runtime) {}
 
   void handle_request(Request request);
+  // As ReferenceService::start_request().
+  Status start_reference_request(const wire::FragmentRequest& request, ExtentList extents,
+                                 Callback<ExtentList> callback);
   void handle_disconnect(ConnectionId connection);
   void handle_map_change(const MapChange& change);
   void handle_group_serving(GroupId group);

@@ -1,6 +1,5 @@
 #include "server/service/primary_group.h"
 
-#include "server/service/stripe_fence.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::server {
@@ -226,7 +225,7 @@ void PrimaryGroup::submit_flush(Request request) {
     }
   }
   if (const Status status =
-          check_references(*this, request.extents, request.message.flush().stripe_revision());
+          references_.check_references(request.extents, request.message.flush().stripe_revision());
       !status) {
     return request.fail(status.error());
   }

@@ -6,6 +6,7 @@
 #include "server/service/grace_period.h"
 #include "server/service/lock_service.h"
 #include "server/service/read_service.h"
+#include "server/service/reference_service.h"
 #include "server/service/truncation_service.h"
 
 namespace seamfs::server {
@@ -26,6 +27,7 @@ class PrimaryGroup final : public GroupContext {
   void check_timeouts(BlockingSessions& blocking_sessions);
   void handle_open_files(const wire::OpenFileList& list);
 
+  ReferenceService& get_references() { return references_; }
   [[nodiscard]] const GracePeriod& get_grace_period() const { return grace_period_; }
   // True if a renewal by this primary or an earlier one may still be valid (L6).
   [[nodiscard]] bool may_have_renewal(SessionId session) const;
@@ -56,6 +58,7 @@ class PrimaryGroup final : public GroupContext {
   ReadService reads_;
   TruncationService truncations_;
   GracePeriod grace_period_;
+  ReferenceService references_{*this};
   std::optional<TimePoint> service_start_time_;  // No earlier primary has served since (R3).
   std::deque<Request> queue_;  // Requests that arrived while can_serve() was false.
   bool is_advance_scheduled_ = false;

@@ -28,7 +28,10 @@ void Target::start() {
       .handle_failure = [this](const Error& error) { stop_after_error(error); },
       .handle_corruption =
           [this](ChunkId chunk) {
-            if (replicator_ && !has_failed_) replicator_->repair_chunk(chunk);
+            if (has_failed_) return;
+            if (is_fragment_group(chunk.group))
+              return fragments_.get_repair().handle_corruption(chunk);
+            if (replicator_) replicator_->repair_chunk(chunk);
           },
   };
   store_.open(std::move(observer), [this](Status status) {
@@ -74,6 +77,12 @@ void Target::run_periodic_work() {
   manager_.send_heartbeat();
   clients_.check_timeouts();
   primary_->check_timeouts();
+  fragments_.get_repair().run_periodic_work();
+}
+
+void Target::start_scrub() {
+  store_.start_scrub();
+  fragments_.get_repair().start_scrub();
 }
 
 void Target::send_to_manager(wire::ManagerRequest request) {
@@ -101,6 +110,7 @@ wire::TargetReport Target::make_report() const {
   statistics.set_disk_busy_microseconds_total(writes.busy_time / std::chrono::microseconds(1));
   statistics.set_client_connections(clients_.get_connection_count());
   replicator_->collect_statistics(statistics);
+  fragments_.get_repair().collect_statistics(statistics);
   if (performance_monitor_) performance_monitor_->collect_statistics(statistics);
   return report;
 }
@@ -175,6 +185,7 @@ void Target::handle_map_change(const MapChange& change) {
   clients_.refuse_expired_sessions(change);
   replicator_->handle_map_change();
   primary_->handle_map_change(change);
+  fragments_.handle_map_change();
   clients_.resume_after_map_change();
   if (!performance_monitor_) {
     performance_monitor_.emplace(

@@ -40,6 +40,10 @@ class Target final : private ConnectionHandler,
  private:
   Status start_serving();
   Status verify_layout(const wire::FileLayout& layout);
+  Status start_reference_request(const wire::FragmentRequest& request, ExtentList extents,
+                                 Callback<ExtentList> callback) {
+    return primary_->start_reference_request(request, std::move(extents), std::move(callback));
+  }
   void handle_saved_tombstones(const RangeSet& inodes) override;
   void schedule_repeated_deletion();
 
@@ -48,6 +52,7 @@ class Target final : private ConnectionHandler,
   void handle_close(ConnectionId connection, const Error& reason) override;
   void handle_map_change(const MapChange& change) override;
   void handle_registration() override { primary_->handle_registration(); }
+  void start_scrub() override;
   void handle_open_files(const wire::OpenFileList& list) override {
     primary_->handle_open_files(list);
   }
@@ -75,7 +80,9 @@ class Target final : private ConnectionHandler,
   std::optional<PerformanceMonitor> performance_monitor_;  // From the first map on.
   LayoutVerifier layout_verifier_;
   fragments::FragmentService fragments_{{id_, runtime_, network_, store_, manager_.get_map(),
-                                         counters_, std::bind_front(&Target::verify_layout, this)}};
+                                         counters_, std::bind_front(&Target::verify_layout, this),
+                                         std::bind_front(&Target::send_to_manager, this),
+                                         std::bind_front(&Target::start_reference_request, this)}};
   std::set<ConnectionId> peer_connections_;
   RangeSet recent_deletions_;
   Timer deletion_timer_;

@@ -152,7 +152,10 @@ class Reconstruction : public std::enable_shared_from_this<Reconstruction> {
   }
 
   bool accept_if_valid(Buffer bytes) {
-    if (read_.checksum && compute_crc32c(bytes.get_bytes()) != *read_.checksum) return false;
+    for (const auto& [range, checksum] : read_.checksums) {
+      const auto part = bytes.get_bytes().subspan(range.begin - read_.range.begin, range.size());
+      if (compute_crc32c(part) != checksum) return false;
+    }
     finish_read(std::move(bytes));
     return true;
   }

@@ -11,7 +11,7 @@ struct DegradedRead {
   StripeAddress address;
   uint32_t fragment_index = 0;
   ByteRange range;
-  std::optional<uint32_t> checksum;  // Of `range`. Parity has none.
+  std::vector<std::pair<ByteRange, uint32_t>> checksums;  // Of parts of `range`. Parity has none.
   // Has failed or is late, so its bytes are requested only if the others do not suffice.
   std::optional<TargetId> avoided_target;
   Duration late_time{};  // After this, a member that has not answered is bypassed.

@@ -53,18 +53,21 @@ void StripeReader::read_from_holder(ReadMap::iterator entry) {
   wire::FragmentRequest request =
       make_fragment_request({reference.set, entry->second.resolution->inode, reference.stripe}, 0);
   encode_range(reference.get_visible_range(), request.mutable_get()->mutable_range());
-  client_.submit(reference.holder, std::move(request),
-                 [this, id = entry->first](const Result<FragmentReply>& reply) {
-                   const auto current = reads_.find(id);
-                   if (current == reads_.end()) return;
-                   const Read& read = current->second;
-                   auto bytes = reply ? extract_bytes(*read.extent, reply->extents) : std::nullopt;
-                   if (!bytes) return read_from_set(current);
-                   mean_latency_ +=
-                       (runtime_.get_time() - read.start_time - mean_latency_) / kMeanSampleCount;
-                   if (bypass_debt_ > 0) --bypass_debt_;
-                   finish_read(id, *std::move(bytes));
-                 });
+  client_.submit(
+      reference.holder, std::move(request),
+      [this, id = entry->first](const Result<FragmentReply>& reply) {
+        const auto current = reads_.find(id);
+        if (current == reads_.end()) return;
+        const Read& read = current->second;
+        // Repair may have given the holder another fragment of the stripe.
+        const bool has_fragment =
+            reply && reply->response->shape().index() == read.extent->reference.fragment_index;
+        auto bytes = has_fragment ? extract_bytes(*read.extent, reply->extents) : std::nullopt;
+        if (!bytes) return read_from_set(current);
+        mean_latency_ += (runtime_.get_time() - read.start_time - mean_latency_) / kMeanSampleCount;
+        if (bypass_debt_ > 0) --bypass_debt_;
+        finish_read(id, *std::move(bytes));
+      });
 }
 
 void StripeReader::read_from_set(ReadMap::iterator entry) {
@@ -81,7 +84,7 @@ void StripeReader::read_from_set(ReadMap::iterator entry) {
   const DegradedRead request{.address = {reference.set, read.resolution->inode, reference.stripe},
                              .fragment_index = reference.fragment_index,
                              .range = reference.get_stored_range(),
-                             .checksum = extent.checksum,
+                             .checksums = {{reference.get_stored_range(), extent.checksum}},
                              .avoided_target = reference.holder,
                              .late_time = get_late_time()};
   start_degraded_read(runtime_, client_, set->second, request,

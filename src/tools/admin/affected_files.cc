@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <deque>
+#include <set>
 
 #include "client/api/directory_reader.h"
 #include "shared/cluster/cluster_map.h"
@@ -46,13 +47,27 @@ Status search_files(const std::filesystem::path& cluster_file,
 
 AffectedFiles find_affected_files(const std::filesystem::path& cluster_file,
                                   const wire::ClusterStatus& status) {
-  const bool is_waiting = !status.waiting_groups().empty();
-  if (!is_waiting && std::ranges::none_of(status.map().groups(), &wire::Group::has_loss)) return {};
+  bool is_waiting = !status.waiting_groups().empty();
+  std::set<InodeId> inodes_with_lost_stripes;
+  for (const wire::DegradedStripeSet& set : status.degraded_stripe_sets()) {
+    is_waiting |= set.may_have_unlisted_loss();
+    for (const auto& file : set.progress().lost().files())
+      inodes_with_lost_stripes.insert(file.inode());
+  }
+  for (const wire::StripeSet& set : status.map().stripe_sets()) {
+    for (const auto& file : set.accepted_loss().files())
+      inodes_with_lost_stripes.insert(file.inode());
+  }
+  if (!is_waiting && inodes_with_lost_stripes.empty() &&
+      std::ranges::none_of(status.map().groups(), &wire::Group::has_loss)) {
+    return {};
+  }
   ClusterMap map;
   map.apply_update(status.map());
   // Only a group itself knows which files it holds bytes of, so a waiting one affects all of them.
   const auto is_affected = [&](InodeId inode) {
-    return is_waiting || std::ranges::any_of(map.groups, [&](const auto& entry) {
+    return is_waiting || inodes_with_lost_stripes.contains(inode) ||
+           std::ranges::any_of(map.groups, [&](const auto& entry) {
              return map.get_lost_end(entry.first, inode) > 0;
            });
   };

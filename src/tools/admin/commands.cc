@@ -90,7 +90,8 @@ Result<int> drain_server(AdminConnection& admin, const Arguments& arguments) {
   while (arguments.waits) {
     const auto status = admin.get_status();
     SEAMFS_RETURN_IF_ERROR(status);
-    if (assess_health(*status).servers[arguments.server].group_count == 0) break;
+    const ServerHealth server = assess_health(*status).servers[arguments.server];
+    if (server.group_count + server.stripe_set_count == 0) break;
     std::this_thread::sleep_for(std::chrono::milliseconds(500));
   }
   return 0;

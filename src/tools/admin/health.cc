@@ -5,13 +5,15 @@
 #include "shared/cluster/cluster_map.h"
 #include "shared/cluster/statistics.h"
 #include "tools/admin/loss_report.h"
+#include "tools/admin/stripe_report.h"
 
 namespace seamfs {
 namespace {
 
-std::string get_state(bool is_up, bool is_out, bool is_draining, bool is_slow, size_t group_count) {
+std::string get_state(bool is_up, bool is_out, bool is_draining, bool is_slow,
+                      size_t membership_count) {
   if (!is_up) return is_out ? "out" : "down";
-  if (is_draining) return group_count == 0 ? "drained" : "draining";
+  if (is_draining) return membership_count == 0 ? "drained" : "draining";
   return is_slow ? "slow" : "up";
 }
 
@@ -84,6 +86,7 @@ void assess_server(ServerHealth& server, Health& health) {
     is_up |= disk.target.is_up();
     is_out &= disk.target.is_out();
     server.group_count += disk.group_count;
+    server.stripe_set_count += disk.stripe_set_count;
     server.primary_count += disk.primary_count;
     add_target_statistics(disk.statistics, disk.target.is_up(), server.statistics);
     const std::string disk_name =
@@ -95,7 +98,8 @@ void assess_server(ServerHealth& server, Health& health) {
     assess_slowness(slowness, slowness.resource() == wire::Slowness::DISK ? disk_name : name,
                     health);
   }
-  server.state = get_state(is_up, is_out, entry.is_draining(), is_slow, server.group_count);
+  server.state = get_state(is_up, is_out, entry.is_draining(), is_slow,
+                           server.group_count + server.stripe_set_count);
   if (server.state == "down" && !entry.is_draining()) {
     const bool is_awaited = std::ranges::any_of(server.disks, &DiskHealth::is_awaited);
     health.problems.push_back(fmt::format("{} is down. Read its log and restart it. {}", name,
@@ -114,7 +118,7 @@ Health assess_health(const wire::ClusterStatus& status) {
 
   uint64_t serving_count = 0;
   uint64_t pending_chunk_count = 0;
-  uint64_t damaged_segment_count = 0;
+  uint64_t damage_count = 0;
   std::map<TargetId, DiskHealth> disks;
   for (const auto& [id, directory] : status.target_directories()) disks[id].directory = directory;
   for (const auto& [id, failure] : status.target_failures()) disks[id].failure = failure;
@@ -126,7 +130,7 @@ Health assess_health(const wire::ClusterStatus& status) {
     entry.statistics = statistics->second;
     serving_count += entry.statistics.serving_groups();
     pending_chunk_count += entry.statistics.resync_pending_chunks();
-    damaged_segment_count += entry.statistics.damaged_segments();
+    damage_count += entry.statistics.damaged_segments() + entry.statistics.corrupt_fragments();
   }
   for (const auto& [id, group] : map.groups) {
     for (const auto& member : group.in_sync()) ++disks[member.target()].group_count;
@@ -145,10 +149,13 @@ Health assess_health(const wire::ClusterStatus& status) {
       if (disks.contains(disk.target())) disks[disk.target()].is_awaited = true;
     }
   }
+  for (const auto& [id, set] : map.stripe_sets) {
+    for (const auto& member : set.members()) ++disks[member.target()].stripe_set_count;
+  }
   for (auto& [id, disk] : disks) {
     const wire::Target& target = disk.target;
     disk.state = get_state(target.is_up(), target.is_out(), target.is_draining(), target.is_slow(),
-                           disk.group_count);
+                           disk.group_count + disk.stripe_set_count);
     health.servers[get_server_id(id)].disks.push_back(std::move(disk));
   }
   for (auto& [id, server] : health.servers) assess_server(server, health);
@@ -157,8 +164,9 @@ Health assess_health(const wire::ClusterStatus& status) {
   const uint64_t inactive_count = map.groups.size() - std::min(serving_count, map.groups.size());
   health.is_serving = !map.groups.empty() && inactive_count == 0;
   health.is_fully_replicated =
-      !map.groups.empty() && health.degraded_group_count == 0 && damaged_segment_count == 0;
+      !map.groups.empty() && health.degraded_group_count == 0 && damage_count == 0;
   assess_losses(status, health);
+  assess_stripes(status, health);
   if (inactive_count > 0 && status.waiting_groups().empty()) {
     health.problems.push_back(fmt::format(
         "{} groups do not serve, so reads and writes wait. They recover once two of their "

@@ -16,6 +16,7 @@ struct DiskHealth {
   wire::TargetStatistics statistics;
   std::string state;       // up, draining, drained, down or out.
   size_t group_count = 0;  // Groups in which it is an in-sync member.
+  size_t stripe_set_count = 0;
   size_t primary_count = 0;
   bool is_awaited = false;  // A group cannot recover without it.
 };
@@ -26,6 +27,7 @@ struct ServerHealth {
   wire::TargetStatistics statistics;
   std::string state;
   size_t group_count = 0;
+  size_t stripe_set_count = 0;
   size_t primary_count = 0;
 
   // Returns an entry with the server's ID, address, failure domain and incarnation.
@@ -38,6 +40,8 @@ struct Health {
   size_t group_count = 0;
   size_t degraded_group_count = 0;
   size_t moving_group_count = 0;  // Fully replicated, and being copied to another server.
+  uint64_t incomplete_stripe_count = 0;
+  uint64_t lost_stripe_count = 0;  // In sets with a loss that has not been accepted.
   std::map<ServerId, ServerHealth> servers;
   std::vector<std::string> problems;  // Each says what is wrong and what to do.
   std::vector<std::string> warnings;  // The same, for conditions that do not affect service yet.

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "shared/common/range_set.h"
+#include "tools/admin/stripe_report.h"
 
 namespace seamfs {
 namespace {
@@ -46,22 +47,14 @@ const char* describe_condition(Disk::Condition condition) {
 }
 
 void report_disks(const wire::ClusterStatus& status, Health& health) {
-  std::map<std::tuple<TargetId, uint64_t, Disk::Condition>, std::vector<GroupId>> groups_by_disk;
+  std::map<std::pair<TargetId, std::string>, std::vector<GroupId>> groups_by_disk;
   for (const wire::WaitingGroup& group : status.waiting_groups()) {
     for (const Disk& disk : group.disks()) {
-      groups_by_disk[{disk.target(), disk.disk_id(), disk.condition()}].push_back(group.group());
+      groups_by_disk[{disk.target(), describe_disk(status, disk)}].push_back(group.group());
     }
   }
   for (const auto& [disk, groups] : groups_by_disk) {
-    const auto& [target, disk_id, condition] = disk;
-    const auto directory = status.target_directories().find(target);
-    health.problems.push_back(fmt::format(
-        "The disk {} of server-{}{} {}. Groups: {}.",
-        disk_id == 0 ? "of format 1" : fmt::format("with disk_id {:016x}", disk_id),
-        get_server_id(target),
-        directory == status.target_directories().end() ? ""
-                                                       : fmt::format(" ({:?})", directory->second),
-        describe_condition(condition), format_groups(groups)));
+    health.problems.push_back(fmt::format("{} Groups: {}.", disk.second, format_groups(groups)));
   }
 }
 
@@ -108,6 +101,17 @@ std::string describe_outcomes(const Outcomes& outcomes) {
 
 }  // namespace
 
+std::string describe_disk(const wire::ClusterStatus& status, const Disk& disk) {
+  const auto& directories = status.target_directories();
+  const auto directory = directories.find(disk.target());
+  return fmt::format(
+      "The disk {} of server-{}{} {}.",
+      disk.disk_id() == 0 ? "of format 1" : fmt::format("with disk_id {:016x}", disk.disk_id()),
+      get_server_id(disk.target()),
+      directory == directories.end() ? "" : fmt::format(" ({:?})", directory->second),
+      describe_condition(disk.condition()));
+}
+
 void assess_losses(const wire::ClusterStatus& status, Health& health) {
   if (!status.waiting_groups().empty()) {
     report_disks(status, health);
@@ -141,7 +145,12 @@ Result<int> run_accept_loss(AdminConnection& admin) {
   const auto& groups = response->accepted_loss().groups();
   const Outcomes outcomes = classify_groups(groups);
   fmt::print("{}\n", groups.empty() ? "No group waits for a disk." : describe_outcomes(outcomes));
-  return outcomes.without_target.empty() ? 0 : 1;
+  bool is_complete = outcomes.without_target.empty();
+  for (const wire::DegradedStripeSet& set : response->accepted_loss().stripe_sets()) {
+    fmt::print("{}\n", describe_accepted_loss(set));
+    is_complete &= set.progress().is_complete();
+  }
+  return is_complete ? 0 : 1;
 }
 
 }  // namespace seamfs

@@ -5,6 +5,9 @@
 
 namespace seamfs {
 
+// Returns a sentence that identifies the disk and states its condition.
+std::string describe_disk(const wire::ClusterStatus& status, const wire::WaitingGroup::Disk& disk);
+
 // Adds the missing disks, the remedy for waiting groups, and the accepted losses.
 void assess_losses(const wire::ClusterStatus& status, Health& health);
 

@@ -229,17 +229,25 @@ void SimulatedCluster::observe_message(const MessageView& message) {
 }
 
 bool SimulatedCluster::is_fully_replicated() const {
-  const auto is_complete = [this](const auto& entry) {
+  const auto is_running = [this](const auto& member) {
+    const ServerProcess& process = servers_.at(get_server_id(member.target()));
+    return process.incarnation == member.incarnation() &&
+           map_.targets.at(member.target()).is_up() &&
+           !process.targets.at(get_disk_index(member.target())).node.is_crashed();
+  };
+  const auto is_complete = [&](const auto& entry) {
     const wire::Group& group = entry.second;
     return map_.is_fully_replicated(group) && group.in_sync_size() == group.targets_size() &&
            std::ranges::all_of(group.in_sync(), [&](const wire::Member& member) {
-             const ServerProcess& process = servers_.at(get_server_id(member.target()));
-             return process.incarnation == member.incarnation() &&
-                    !process.targets.at(get_disk_index(member.target())).node.is_crashed() &&
-                    std::ranges::count(group.targets(), member.target()) == 1;
+             return is_running(member) && std::ranges::count(group.targets(), member.target()) == 1;
            });
   };
-  return !map_.groups.empty() && std::ranges::all_of(map_.groups, is_complete);
+  const auto is_repaired = [&](const auto& entry) {
+    const wire::StripeSet& set = entry.second;
+    return set.repaired_epoch() == set.epoch() && std::ranges::all_of(set.members(), is_running);
+  };
+  return !map_.groups.empty() && std::ranges::all_of(map_.groups, is_complete) &&
+         std::ranges::all_of(map_.stripe_sets, is_repaired);
 }
 
 bool SimulatedCluster::wait_for_full_replication(Duration timeout) {

@@ -55,7 +55,8 @@ class SimulatedCluster : public Simulation {
   Status connect_clients();
   // Returns false after `timeout`.
   [[nodiscard]] bool wait_for_full_replication(Duration timeout = std::chrono::seconds(120));
-  // True if every group is in sync on exactly its targets, and these are running.
+  // True if every group is in sync on exactly its targets, every stripe set is repaired, and all
+  // their members are running.
   [[nodiscard]] bool is_fully_replicated() const;
 
   // A start function replaces a running process as after a crash. An index equal to the current

@@ -22,7 +22,8 @@ if(NOT SEAMFS_SANITIZERS)
                 R2:stale_primary R3:stale_primary L6.server:stale_primary M1:stale_manager
                 M1.guard:manager_pause
                 P8:bit_rot R1:crash R4:disk R5:triggered T1:none
-                L7.declare: L10.relay:manager_absence L11:manager_absence)
+                L7.declare: L10.relay:manager_absence L11:manager_absence
+                S2: S4.keep:crash)
     string(REGEX MATCH "^(.*):(.*)$" entry ${entry})
     if(CMAKE_MATCH_2)
       set(fault_arguments --faults ${CMAKE_MATCH_2})

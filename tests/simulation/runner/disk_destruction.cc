@@ -5,6 +5,7 @@
 #include "simulation/model/checker.h"
 #include "simulation/runner/disk_swapper.h"
 #include "simulation/runner/replica_checker.h"
+#include "simulation/runner/stripe_checker.h"
 
 namespace seamfs::simulation {
 namespace {
@@ -35,7 +36,7 @@ class DiskDestruction {
     }
     SEAMFS_RETURN_IF_ERROR(check_records());
     SEAMFS_RETURN_IF_ERROR(check_new_file());
-    return check_replicas(cluster_);
+    return check_replicas(cluster_, lost_stripes_);
   }
 
  private:
@@ -74,6 +75,32 @@ class DiskDestruction {
     // Without a remaining copy, only the manager can tell that a record is missing.
     if (!find_remaining_copies(file)) cluster_.run_for(kManagerRecordDelay);
     find_remaining_copies(file);
+    find_lost_stripes(file);
+  }
+
+  void find_lost_stripes(const ScriptedFile& file) {
+    RangeSet striped_ranges;
+    RangeSet decodable_ranges;
+    for (const auto& [address, fragments] : read_stored_stripes(cluster_)) {
+      std::set<uint32_t> indexes;
+      for (const StoredFragment& fragment : fragments) {
+        if (!replacements_.contains(fragment.holder)) indexes.insert(fragment.shape.index);
+      }
+      if (indexes.size() < fragments.front().shape.data_count) lost_stripes_.insert(address);
+      if (address.inode != file.get_inode().id()) continue;
+      const auto intact = std::ranges::find_if(
+          fragments, [](const StoredFragment& fragment) { return fragment.data.has_value(); });
+      if (intact == fragments.end()) continue;
+      const auto manifest = stripe::parse_manifest(intact->data->extents.back().data).value();
+      for (const Extent& extent : stripe::list_references(manifest, address.set, address.stripe)) {
+        striped_ranges.insert(extent.get_range());
+        if (!lost_stripes_.contains(address)) decodable_ranges.insert(extent.get_range());
+      }
+    }
+    for (Record& record : records_) {
+      record.has_remaining_copy &= !striped_ranges.contains_value(record.offset) ||
+                                   decodable_ranges.contains_value(record.offset);
+    }
   }
 
   // Returns true if every record has one.
@@ -140,6 +167,7 @@ class DiskDestruction {
   std::vector<Record> records_;
   std::map<TargetId, DiskImage> old_images_;
   std::map<TargetId, DiskImage> replacements_;
+  StripeAddresses lost_stripes_;
   bool has_stopped_server_ = false;
 };
 

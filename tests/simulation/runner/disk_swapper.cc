@@ -70,7 +70,10 @@ void DiskSwapper::schedule_swap(Duration mean_interval) {
 }
 
 void DiskSwapper::swap_disks() {
-  if (cluster_.is_fully_replicated()) old_targets_.clear();
+  if (cluster_.is_fully_replicated()) {
+    old_targets_.clear();
+    swapped_servers_.clear();
+  }
   const double stop_probability = random_.choose_value({0.3, 0.7, 1.0});
   const double swap_probability = random_.choose_value({0.3, 0.7, 1.0});
   for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
@@ -87,6 +90,12 @@ void DiskSwapper::swap_disks() {
 }
 
 void DiskSwapper::swap_disk(TargetId target) {
+  const StripeOptions& stripes = cluster_.get_options().manager.stripes;
+  if (stripes.is_enabled && swapped_servers_.size() == stripes.parity_count &&
+      !swapped_servers_.contains(get_server_id(target))) {
+    return;
+  }
+  swapped_servers_.insert(get_server_id(target));
   store_disk(target);
   const std::vector<StoredDisk>& disks = stored_disks_.at(target);
   if (disks.size() == 1 || random_.draw_boolean(0.35)) {

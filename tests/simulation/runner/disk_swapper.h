@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "simulation/cluster/cluster_operator.h"
 
@@ -12,7 +13,8 @@ namespace seamfs::simulation {
 // earlier. It destroys no disk, so the cluster must lose nothing.
 //
 // It stays where the nodes can tell: while a disk is old without being older than the commit
-// point in the map, no other disk is old.
+// point in the map, no other disk is old. With stripes, it changes the disks of no more servers
+// than there are parity fragments until the cluster is repaired.
 class DiskSwapper {
  public:
   explicit DiskSwapper(SimulatedCluster& cluster)
@@ -44,6 +46,7 @@ class DiskSwapper {
   ClusterOperator operator_;
   std::map<TargetId, std::vector<StoredDisk>> stored_disks_;  // Copies and removed disks.
   std::map<TargetId, Age> old_targets_;                       // Since the last full replication.
+  std::set<ServerId> swapped_servers_;                        // The same.
   bool is_stopped_ = false;
 };
 

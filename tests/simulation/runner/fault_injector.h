@@ -26,6 +26,9 @@ class FaultInjector {
   // Acts as the operator in the one case that needs one (docs/replication.md, Limits): the in-sync
   // set has two servers, both have restarted, and one is the damaged one. No loss is recorded.
   void give_up_damaged_copies();
+  // After a power loss, up to `count` servers stay down or have blank disks, and each group keeps
+  // a replica. The operator restarts the groups that have only one. Fails if that would lose data.
+  Status destroy_servers(size_t count);
   // A DiskSwapper stops servers and damages their data, so this object damages none.
   void allow_disk_swaps() {
     may_damage_data_ = false;

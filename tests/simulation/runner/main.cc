@@ -100,7 +100,6 @@ int main(int argc, char** argv) {
   app.add_flag("--expect-failure", arguments.is_failure_expected,
                "Succeed once a seed fails without the disabled rule and passes with it");
   app.add_flag("--trace", arguments.pool.run.is_tracing, "Print every message, call and fault");
-  app.add_flag("--stripes", arguments.pool.run.has_stripes, "Write stripes in every seed");
   app.add_flag("--coverage", arguments.is_printing_coverage, "Print the counts of rare paths");
   CLI11_PARSE(app, argc, argv);
   // A failed check must not lose the end of the trace.

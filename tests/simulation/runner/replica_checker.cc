@@ -19,6 +19,13 @@ std::string describe_extents(const ExtentList& extents) {
     uint32_t checksum = 0;
     for (; index < extents.size() && extents[index].offset == range.end; ++index) {
       checksum = extend_crc32c(checksum, extents[index].data.get_bytes());
+      if (extents[index].is_reference()) {
+        const StripeReference& reference = extents[index].reference;
+        const std::string location =
+            fmt::format(" stripe={}.{} shift={}", reference.stripe, reference.fragment_index,
+                        extents[index].offset - reference.get_visible_range().begin);
+        if (!text.ends_with(location)) text += fmt::format(" at={}{}", range.end, location);
+      }
       range.end = extents[index].get_range().end;
     }
     text += fmt::format(" [{}, {}) crc={:08x}", range.begin, range.end, checksum);
@@ -26,9 +33,10 @@ std::string describe_extents(const ExtentList& extents) {
   return text;
 }
 
-// Returns one line for each file and chunk that `target` stores for `group`.
+// Returns one line for each file and chunk that `target` stores for `group`, and adds the
+// stripes that they refer to.
 Result<std::vector<std::string>> describe_replica(SimulatedCluster& cluster, TargetId target,
-                                                  GroupId group) {
+                                                  GroupId group, StripeAddresses& stripes) {
   if (!cluster.is_target_ready(target)) return make_violation("target={} is not running", target);
   Store& store = cluster.get_store(target);
   std::vector<std::string> lines;
@@ -57,19 +65,24 @@ Result<std::vector<std::string>> describe_replica(SimulatedCluster& cluster, Tar
       return make_violation("a replica is unreadable\n  target={} group={} inode={} chunk={}: {}",
                             target, group, id.inode, id.index, data.error().message);
     }
+    for (const Extent& extent : data->extents) {
+      if (extent.is_reference())
+        stripes.insert({extent.reference.set, id.inode, extent.reference.stripe});
+    }
     lines.push_back(
         fmt::format("inode={} chunk={}{}", id.inode, id.index, describe_extents(data->extents)));
   }
   return lines;
 }
 
-Status compare_members(SimulatedCluster& cluster, const wire::Group& group) {
+Status compare_members(SimulatedCluster& cluster, const wire::Group& group,
+                       StripeAddresses& stripes) {
   const TargetId first = group.in_sync(0).target();
-  const auto expected = describe_replica(cluster, first, group.id());
+  const auto expected = describe_replica(cluster, first, group.id(), stripes);
   SEAMFS_RETURN_IF_ERROR(expected);
   for (const wire::Member& member : group.in_sync()) {
     if (member.target() == first) continue;
-    const auto actual = describe_replica(cluster, member.target(), group.id());
+    const auto actual = describe_replica(cluster, member.target(), group.id(), stripes);
     SEAMFS_RETURN_IF_ERROR(actual);
     if (*actual == *expected) continue;
     const auto [left, right] = std::ranges::mismatch(*expected, *actual);
@@ -80,23 +93,27 @@ Status compare_members(SimulatedCluster& cluster, const wire::Group& group) {
   return {};
 }
 
-Status compare_all_groups(SimulatedCluster& cluster) {
+Status compare_all_groups(SimulatedCluster& cluster, const StripeAddresses& lost_stripes) {
   Status status;
+  StripeAddresses stripes;
   // Every group is read even after a failure, because a read starts the repair of its chunk.
   for (GroupId id = 0; id < cluster.get_map().groups.size(); ++id) {
     const wire::Group group = cluster.get_map().groups.at(id);
-    if (Status result = compare_members(cluster, group); status) status = std::move(result);
+    if (Status result = compare_members(cluster, group, stripes); status)
+      status = std::move(result);
   }
+  for (const stripe::StripeAddress& address : lost_stripes) stripes.erase(address);
+  if (Status result = check_stripes(cluster, stripes); status) status = std::move(result);
   return status;
 }
 
 }  // namespace
 
-Status check_replicas(SimulatedCluster& cluster) {
-  Status status = compare_all_groups(cluster);
+Status check_replicas(SimulatedCluster& cluster, const StripeAddresses& lost_stripes) {
+  Status status = compare_all_groups(cluster, lost_stripes);
   for (int attempt = 1; !status && attempt < kMaxAttemptCount; ++attempt) {
     cluster.run_for(500ms);
-    status = compare_all_groups(cluster);
+    status = compare_all_groups(cluster, lost_stripes);
   }
   return status;
 }

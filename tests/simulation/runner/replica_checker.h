@@ -1,11 +1,12 @@
 #pragma once
 
-#include "simulation/cluster/simulated_cluster.h"
+#include "simulation/runner/stripe_checker.h"
 
 namespace seamfs::simulation {
 
 // Fails unless the in-sync members of every group store the same files, sizes and bytes, none
 // of them corrupt, and no deleted file. Runs the simulation, and gives repairs and deletions time.
-Status check_replicas(SimulatedCluster& cluster);
+// Also checks that every referenced stripe is complete, except `lost_stripes`.
+Status check_replicas(SimulatedCluster& cluster, const StripeAddresses& lost_stripes = {});
 
 }  // namespace seamfs::simulation

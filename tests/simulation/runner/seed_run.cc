@@ -107,6 +107,7 @@ std::string describe_map(const ClusterMap& map) {
   for (const auto& [id, group] : map.groups) {
     text += "\n  group " + group.ShortDebugString();
   }
+  for (const auto& [id, set] : map.stripe_sets) text += "\n  set " + set.ShortDebugString();
   return text;
 }
 
@@ -158,6 +159,9 @@ class Scenario {
 
     if (disk_swapper_ && random_.draw_boolean(0.4)) {
       return check_disk_destruction(cluster_, cluster_.get_options().client_count + 1);
+    }
+    if (has_final_faults && !cluster_.get_map().stripe_sets.empty() && random_.draw_boolean(0.3)) {
+      return read_after_server_destruction();
     }
     if (!has_final_faults || random_.draw_boolean(0.85)) return {};
     return random_.draw_boolean(0.15) ? read_with_old_metadata(std::move(old_metadata))
@@ -215,6 +219,13 @@ class Scenario {
     return workload_.read_all_files();
   }
 
+  Status read_after_server_destruction() {
+    SEAMFS_RETURN_IF_ERROR(wait_for_full_replication());
+    SEAMFS_RETURN_IF_ERROR(
+        faults_.destroy_servers(cluster_.get_options().manager.stripes.parity_count));
+    return workload_.read_all_files();
+  }
+
   Status read_after_power_loss() {
     SEAMFS_RETURN_IF_ERROR(wait_for_full_replication());
     faults_.restart_cluster(random_.draw_index(cluster_.get_server_count()));
@@ -234,7 +245,8 @@ class Scenario {
 RunResult run_seed(uint64_t seed, const RunOptions& options) {
   Random random(seed);
   ClusterOptions cluster_options = draw_cluster_options(random);
-  if (options.has_stripes) draw_stripe_options(random, cluster_options);
+  cluster_options.manager.stripes.is_enabled = false;
+  if (seed % 3 != 0) draw_stripe_options(random, cluster_options);
   SimulatedCluster cluster(cluster_options);
   cluster.set_tracing(options.is_tracing);
   const LogRedirection log_redirection(cluster);

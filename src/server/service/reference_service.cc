@@ -1,0 +1,134 @@
+#include "server/service/reference_service.h"
+
+#include <algorithm>
+
+#include "shared/common/test_hooks.h"
+#include "shared/protocol/conversions.h"
+
+namespace seamfs::server {
+namespace {
+
+SessionId get_writer(StripeId stripe) { return stripe >> 32; }
+
+// False only if the session has ended, or if a later epoch has replaced it as a cleaner's.
+bool may_commit_references(const ClusterMap& map, SessionId writer) {
+  SessionId last_session = map.sessions.empty() ? 0 : map.sessions.rbegin()->first;
+  for (const auto& [id, set] : map.stripe_sets) {
+    if (set.cleaner_session() == writer) return true;
+    last_session = std::max(last_session, set.cleaner_session());
+  }
+  return writer > last_session || map.sessions.contains(writer);
+}
+
+}  // namespace
+
+Status ReferenceService::check_references(const ExtentList& extents,
+                                          Revision stripe_revision) const {
+  for (const Extent& extent : extents) {
+    if (!extent.is_reference()) continue;
+    const StripeReference& reference = extent.reference;
+    const auto closed = closed_stripes_.find(get_writer(reference.stripe));
+    // An earlier primary may have told a collector that nothing refers to the stripe.
+    if ((stripe_revision < group_.lease_epoch && SEAMFS_RULE("S5.failover")) ||
+        (closed != closed_stripes_.end() && reference.stripe <= closed->second &&
+         SEAMFS_RULE("S5.close")) ||
+        !group_.server.map.stripe_sets.contains(reference.set)) {
+      return make_error(ETIME, "stripe {} of set {} is closed: revision={} lease_epoch={}",
+                        reference.stripe, reference.set, stripe_revision, group_.lease_epoch);
+    }
+  }
+  return {};
+}
+
+Status ReferenceService::start_request(const wire::FragmentRequest& request, ExtentList extents,
+                                       Callback<ExtentList> callback) {
+  ServerContext& server = group_.server;
+  // With the writer's revision in this map, every later primary has a higher lease epoch.
+  if (!group_.can_serve() || server.map.revision < request.close().stripe_revision()) {
+    return make_error(EAGAIN, "group {} does not serve yet", group_.id);
+  }
+  const ByteRange range = extents.empty()
+                              ? decode_range(request.close().range())
+                              : ByteRange{extents.front().offset, extents.back().get_range().end};
+  if (range.empty() || range.end > kMaxFileBytes || get_first_piece(range).end != range.end) {
+    return make_error(EINVAL, "range [{}, {}) is not within one chunk", range.begin, range.end);
+  }
+  if (server.map.is_deleted(request.inode())) {
+    return std::unexpected(make_deleted_file_error(request.inode()));
+  }
+  const ChunkId chunk{group_.id, request.inode(), get_chunk_index(range.begin)};
+  if (request.has_close()) {
+    close_stripe(request.stripe());
+    server.replicator.read(chunk, range,
+                           [stripe = request.stripe(),
+                            callback = std::move(callback)](Result<ChunkData> data) mutable {
+                             if (!data) return callback(std::unexpected(data.error()));
+                             std::erase_if(data->extents, [&](const Extent& extent) {
+                               return extent.reference.stripe != stripe;
+                             });
+                             callback(std::move(data->extents));
+                           });
+    return {};
+  }
+  auto prepare_mutation =
+      group_.bind_to_lifetime([this, request, extents = std::move(extents)](
+                                  const ChunkData& data, Result<Mutation>& result) {
+        result = make_replacement(request, extents, data);
+      });
+  auto submit_mutation = [&server, prepare_mutation = std::move(prepare_mutation),
+                          callback = std::move(callback)](const Result<ChunkData>& data) mutable {
+    if (!data) return callback(std::unexpected(data.error()));
+    Result<Mutation> mutation = make_error(EAGAIN, "the group has another primary");
+    prepare_mutation(*data, mutation);
+    if (!mutation) return callback(std::unexpected(mutation.error()));
+    if (mutation->extents.empty()) return callback(ExtentList());
+    server.replicator.submit(*std::move(mutation),
+                             [callback = std::move(callback)](const Status& status) mutable {
+                               if (!status) return callback(std::unexpected(status.error()));
+                               callback(ExtentList());
+                             });
+  };
+  server.replicator.read(chunk, range, std::move(submit_mutation));
+  return {};
+}
+
+void ReferenceService::close_stripe(StripeId stripe) {
+  const ClusterMap& map = group_.server.map;
+  if (closed_stripes_.size() > 2 * (map.sessions.size() + map.stripe_sets.size())) {
+    std::erase_if(closed_stripes_,
+                  [&](const auto& entry) { return !may_commit_references(map, entry.first); });
+  }
+  StripeId& closed_stripe = closed_stripes_[get_writer(stripe)];
+  closed_stripe = std::max(closed_stripe, stripe);
+}
+
+Result<Mutation> ReferenceService::make_replacement(const wire::FragmentRequest& request,
+                                                    const ExtentList& extents,
+                                                    const ChunkData& current) {
+  ServerContext& server = group_.server;
+  const ChunkId chunk{group_.id, request.inode(), get_chunk_index(extents.front().offset)};
+  const auto set = server.map.stripe_sets.find(request.set());
+  Version version;
+  if (!group_.can_serve() || server.map.is_deleted(chunk.inode) ||
+      set == server.map.stripe_sets.end() || set->second.epoch() != request.epoch() ||
+      !server.store.can_query([&] { version = server.store.get_chunk_version(chunk); }) ||
+      (version != current.version && SEAMFS_RULE("S6"))) {
+    return make_error(EAGAIN, "chunk {} of inode {} changed while it was rewritten", chunk.index,
+                      chunk.inode);
+  }
+  SEAMFS_RETURN_IF_ERROR(check_references(extents, request.replace().stripe_revision()));
+  Mutation mutation{.group = chunk.group, .inode = chunk.inode, .chunk_index = chunk.index};
+  for (size_t index = 0; index < current.extents.size(); ++index) {
+    if (current.extents[index].reference.stripe != request.stripe() && SEAMFS_RULE("S6")) continue;
+    const ByteRange range = current.extents[index].get_range();
+    auto extent = std::ranges::partition_point(
+        extents, [&](const Extent& other) { return other.get_range().end <= range.begin; });
+    for (; extent != extents.end() && extent->offset < range.end; ++extent) {
+      mutation.extents.push_back(extent->crop(range));
+      mutation.writers.push_back(current.writers[index]);
+    }
+  }
+  return mutation;
+}
+
+}  // namespace seamfs::server

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+
+#include "server/service/context.h"
+
+namespace seamfs::server {
+
+// One group's references to stripes: closes stripes (S5) and replaces references (S6).
+class ReferenceService {
+ public:
+  explicit ReferenceService(GroupContext& group) : group_(group) {}
+
+  // Fails with ETIME if `extents` refer to a stripe that is closed in the group.
+  // `stripe_revision` is the revision in that stripe's manifest.
+  [[nodiscard]] Status check_references(const ExtentList& extents, Revision stripe_revision) const;
+
+  // Executes a Close or a Replace. `callback` runs later, unless the result is an error.
+  Status start_request(const wire::FragmentRequest& request, ExtentList extents,
+                       Callback<ExtentList> callback);
+
+ private:
+  void close_stripe(StripeId stripe);
+  // Returns a mutation without extents if `current` has no reference to replace.
+  Result<Mutation> make_replacement(const wire::FragmentRequest& request, const ExtentList& extents,
+                                    const ChunkData& current);
+
+  GroupContext& group_;
+  // For each writer, the ID up to which its stripes are closed.
+  std::map<SessionId, StripeId> closed_stripes_;
+};
+
+}  // namespace seamfs::server

@@ -1,0 +1,78 @@
+#include "tools/admin/stripe_report.h"
+
+#include <fmt/format.h>
+
+#include "tools/admin/loss_report.h"
+
+namespace seamfs {
+namespace {
+
+constexpr const char* kLossEffect =
+    "Reads of the lost bytes fail with EIO. Write them again, or delete the affected files.";
+
+void report_loss(const wire::ClusterStatus& status, const wire::DegradedStripeSet& set,
+                 Health& health) {
+  for (const auto& disk : set.disks()) {
+    health.problems.push_back(
+        fmt::format("{} Stripe set: {}.", describe_disk(status, disk), set.progress().set()));
+  }
+  health.problems.push_back(fmt::format(
+      "In stripe set {}, {} stripes have too few intact fragments{}. Mount the missing disks, "
+      "replace old copies of disks by the current ones, and restart their servers. Only if these "
+      "disks are lost for good, run `seamfs accept-loss ADMIN_FILE`, which LOSES SAVED DATA: {}",
+      set.progress().set(), set.progress().lost().stripe_count(),
+      set.may_have_unlisted_loss() ? ", and others may have none" : "", kLossEffect));
+}
+
+}  // namespace
+
+void assess_stripes(const wire::ClusterStatus& status, Health& health) {
+  size_t unfinished_set_count = 0;
+  uint64_t repaired_count = 0;
+  std::string cause;
+  for (const wire::DegradedStripeSet& set : status.degraded_stripe_sets()) {
+    const wire::RepairProgress& progress = set.progress();
+    health.is_fully_replicated = false;
+    health.incomplete_stripe_count += progress.incomplete_count();
+    if (set.has_loss()) {
+      health.lost_stripe_count += progress.lost().stripe_count();
+      report_loss(status, set, health);
+      if (progress.is_complete()) continue;
+    }
+    ++unfinished_set_count;
+    repaired_count += progress.repaired_count();
+    if (!progress.last_error().empty()) {
+      cause = fmt::format(" The last repair error was {:?}.", progress.last_error());
+    }
+  }
+  if (unfinished_set_count > 0) {
+    health.problems.push_back(fmt::format(
+        "{} of {} stripe sets may lack fragments; {} stripes are known to await repair, and {} "
+        "have been repaired. Do not stop another server.{}",
+        unfinished_set_count, status.map().stripe_sets_size(), health.incomplete_stripe_count,
+        repaired_count, cause));
+  }
+  uint64_t accepted_count = 0;
+  for (const wire::StripeSet& set : status.map().stripe_sets()) {
+    accepted_count += set.accepted_loss().stripe_count();
+  }
+  if (accepted_count > 0) {
+    health.notes.push_back(
+        fmt::format("The loss of {} stripes was accepted. {}", accepted_count, kLossEffect));
+  }
+}
+
+std::string describe_accepted_loss(const wire::DegradedStripeSet& set) {
+  const wire::RepairProgress& progress = set.progress();
+  if (!progress.is_complete()) {
+    return fmt::format(
+        "Stripe set {} is still being repaired. Repeat this command when `seamfs status` shows no "
+        "stripes that await repair.",
+        progress.set());
+  }
+  return fmt::format("Stripe set {} continues without {}{} stripes. {}", progress.set(),
+                     set.may_have_unlisted_loss() ? "at least " : "",
+                     progress.lost().stripe_count(), kLossEffect);
+}
+
+}  // namespace seamfs

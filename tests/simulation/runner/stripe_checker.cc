@@ -1,0 +1,86 @@
+#include "simulation/runner/stripe_checker.h"
+
+#include "server/fragments/fragment_chunks.h"
+#include "simulation/cluster/scripted_file.h"
+#include "simulation/model/checker.h"
+#include "simulation/runner/disk_swapper.h"
+
+namespace seamfs::simulation {
+namespace {
+
+constexpr size_t kMaxListCount = 100'000;
+
+Status check_stripe(const wire::StripeSet& set, const std::vector<StoredFragment>& fragments) {
+  std::map<uint32_t, ExtentList> extents_by_index;
+  std::set<ServerId> servers;
+  for (const auto& [holder, shape, data] : fragments) {
+    if (std::ranges::count(set.members(), holder, &wire::StripeSet::Member::target) == 0) {
+      return make_error(EIO, "target={} has a fragment and is no member", holder);
+    }
+    SEAMFS_RETURN_IF_ERROR(data);
+    if (!servers.insert(get_server_id(holder)).second) {
+      return make_error(EIO, "server={} has two fragments", get_server_id(holder));
+    }
+    extents_by_index[shape.index].assign(data->extents.begin(), data->extents.end() - 1);
+  }
+  if (fragments.empty() || extents_by_index.size() < fragments.front().shape.get_width()) {
+    return make_error(EIO, "fragment_count={}", extents_by_index.size());
+  }
+  const stripe::FragmentShape shape = fragments.front().shape;
+  std::vector<ExtentList> data(shape.data_count);
+  for (uint32_t index = 0; index < shape.data_count; ++index) data[index] = extents_by_index[index];
+  uint32_t index = shape.data_count;
+  for (const Buffer& expected : stripe::compute_parity(data, shape.parity_count)) {
+    const Buffer parity = concatenate_extents(extents_by_index[index++]);
+    if (!std::ranges::equal(parity.get_bytes(), expected.get_bytes())) {
+      return make_error(EIO, "wrong parity");
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+StoredStripes read_stored_stripes(SimulatedCluster& cluster) {
+  std::vector<std::tuple<stripe::StripeAddress, StoredFragment, PendingCall<ChunkData>>> reads;
+  for (const TargetId target : list_targets(cluster)) {
+    if (!cluster.is_target_ready(target)) continue;
+    Store& store = cluster.get_store(target);
+    cluster.get_target(target).node.get_runtime().run_exclusive([&] {
+      for (const StripeSetId set : store.list_stripe_sets()) {
+        const GroupId group = kFirstFragmentGroup + set;
+        for (const FileState& file : store.list_files(group, 0, kMaxListCount)) {
+          for (const ChunkInfo& chunk : store.list_chunks({group, file.inode, 0}, kMaxListCount)) {
+            const auto& [address, fragment, call] = reads.emplace_back(
+                stripe::StripeAddress{set, file.inode, chunk.index},
+                StoredFragment{
+                    target,
+                    fragments::get_fragment_shape(chunk.version).value_or(stripe::FragmentShape())},
+                cluster);
+            store.read({group, file.inode, chunk.index}, {0, kChunkBytes}, call.make_callback());
+          }
+        }
+      }
+    });
+  }
+  StoredStripes stripes;
+  for (auto& [address, fragment, call] : reads) {
+    fragment.data = call.wait_for_result(std::chrono::seconds(5));
+    stripes[address].push_back(std::move(fragment));
+  }
+  return stripes;
+}
+
+Status check_stripes(SimulatedCluster& cluster, const StripeAddresses& addresses) {
+  StoredStripes stripes = read_stored_stripes(cluster);
+  for (const stripe::StripeAddress& address : addresses) {
+    const Status status =
+        check_stripe(cluster.get_map().stripe_sets.at(address.set), stripes[address]);
+    if (status) continue;
+    return make_violation("a referenced stripe is incomplete\n  set={} inode={} stripe={}: {}",
+                          address.set, address.inode, address.stripe, status.error().message);
+  }
+  return {};
+}
+
+}  // namespace seamfs::simulation
