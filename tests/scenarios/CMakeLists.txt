@@ -1,1 +1,1 @@
-seamfs_add_test(scenario_test seamfs_simulation_cluster)
+seamfs_add_test(scenario_test seamfs_simulation)

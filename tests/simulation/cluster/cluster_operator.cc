@@ -12,7 +12,7 @@ ClusterOperator::ClusterOperator(SimulatedCluster& cluster)
   });
 }
 
-std::vector<wire::WaitingGroup> ClusterOperator::list_waiting_groups() {
+wire::ClusterStatus ClusterOperator::get_status() {
   wire::ManagerRequest request;
   request.mutable_get_status();
   wire::ManagerResponse response;
@@ -20,8 +20,12 @@ std::vector<wire::WaitingGroup> ClusterOperator::list_waiting_groups() {
   for (int attempt = 0; attempt < 30 && !response.has_status(); ++attempt) {
     response = call_manager(request);
   }
-  const auto& groups = response.status().waiting_groups();
-  return {groups.begin(), groups.end()};
+  return response.status();
+}
+
+std::vector<wire::WaitingGroup> ClusterOperator::list_waiting_groups() {
+  const wire::ClusterStatus status = get_status();
+  return {status.waiting_groups().begin(), status.waiting_groups().end()};
 }
 
 bool ClusterOperator::accept_loss() {

@@ -9,7 +9,8 @@ class ClusterOperator {
  public:
   explicit ClusterOperator(SimulatedCluster& cluster);
 
-  // Empty also if no manager answers.
+  // Both results are empty if no manager answers.
+  wire::ClusterStatus get_status();
   std::vector<wire::WaitingGroup> list_waiting_groups();
   // Repeats the request until a manager has executed it. Returns false after 30 attempts.
   bool accept_loss();
