@@ -117,6 +117,7 @@ class StripeRepairTest : public testing::Test {
 
 TEST_F(StripeRepairTest, WaitsForDownMemberUntilItIsOutAndThenRebuildsEachFragmentOnce) {
   start_cluster(6, /*batch_count=*/1500);
+  cluster->run_for(70s);  // Deletes the duplicates of resent fragments.
   const size_t fragment_count = count_fragments(0);
   cluster->stop_server(0);
   cluster->run_for(10s);

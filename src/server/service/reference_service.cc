@@ -117,6 +117,10 @@ Result<Mutation> ReferenceService::make_replacement(const wire::FragmentRequest&
                       chunk.inode);
   }
   SEAMFS_RETURN_IF_ERROR(check_references(extents, request.replace().stripe_revision()));
+  if (count_inline_bytes(extents) > 0 &&
+      !server.store.get_space().is_above(TargetSpace::Limit::kWeight)) {
+    return make_error(ENOSPC, "target {} has no space for rewritten bytes", server.target);
+  }
   Mutation mutation{.group = chunk.group, .inode = chunk.inode, .chunk_index = chunk.index};
   for (size_t index = 0; index < current.extents.size(); ++index) {
     if (current.extents[index].reference.stripe != request.stripe() && SEAMFS_RULE("S6")) continue;
