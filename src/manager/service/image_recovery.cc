@@ -36,10 +36,30 @@ void skip_identifiers(const DiskInventory& inventory, Runtime& runtime, metadata
   head.set_last_truncation(head.revision());
 }
 
+// An old store may have served after the image was taken. A disk that has followed it has seen none
+// of the revisions that it skipped.
+void add_later_skipped_revisions(const DiskInventory& inventory, const metadata::Head& store_head,
+                                 metadata::Head& head) {
+  const ByteRange later_revisions{head.revision() + 1, inventory.get_seen_revision()};
+  std::set<ByteRange> ranges;
+  const auto add_ranges = [&](const auto& source) {
+    if (source.revision_key() != head.revision_key()) return;
+    for (const wire::Range& range : source.skipped_revisions()) {
+      ranges.insert(decode_range(range).intersect(later_revisions));
+    }
+  };
+  add_ranges(store_head);
+  for (const auto& [id, entry] : inventory.disks) add_ranges(entry.description.state());
+  for (const ByteRange range : ranges) {
+    if (!range.empty()) append_revision_range(range, *head.mutable_skipped_revisions());
+  }
+}
+
 // Every revision that a present disk has seen becomes valid. A missing disk that has seen a later
 // one ends the service when it returns (M3), so that a second recovery adds what it knows.
-void skip_revisions(const DiskInventory& inventory, Runtime& runtime, Revision store_revision,
-                    metadata::Head& head) {
+void skip_revisions(const DiskInventory& inventory, Runtime& runtime,
+                    const metadata::Head& store_head, metadata::Head& head) {
+  add_later_skipped_revisions(inventory, store_head, head);
   auto& skipped = *head.mutable_skipped_revisions();
   for (const auto& [id, entry] : inventory.disks) {
     const Revision seen = entry.description.seen_revision();
@@ -49,7 +69,7 @@ void skip_revisions(const DiskInventory& inventory, Runtime& runtime, Revision s
   }
   const Revision last_valid = std::max(head.revision(), inventory.get_seen_revision());
   const Revision revision =
-      std::max(last_valid, store_revision) + draw_skip(runtime, kSkippedRevisions);
+      std::max(last_valid, store_head.revision()) + draw_skip(runtime, kSkippedRevisions);
   append_revision_range({last_valid + 1, revision}, skipped);
   append_revision_range({head.revision() + 1, revision}, *head.mutable_replaced_revisions());
   head.set_revision(revision);
@@ -104,14 +124,14 @@ bool is_image_exact(const DiskInventory& inventory, const MetadataImage& image) 
 }
 
 Status recover_image(const DiskInventory& inventory, const StripeOptions& options,
-                     const wire::RecoverRequest& request, Runtime& runtime, Revision store_revision,
-                     MetadataImage& image) {
+                     const wire::RecoverRequest& request, Runtime& runtime,
+                     const metadata::Head& store_head, MetadataImage& image) {
   ClusterMap map = inventory.find_newest_map(image);
   wire::RecoveryReport report;
   report.set_nonce(request.nonce());
   report.set_is_exact(is_image_exact(inventory, image));
   report_missing_disks(inventory.list_missing_disks(map), image.head, report);
-  skip_revisions(inventory, runtime, store_revision, image.head);
+  skip_revisions(inventory, runtime, store_head, image.head);
   skip_identifiers(inventory, runtime, image.head);
   report.set_revision(image.head.revision());
 

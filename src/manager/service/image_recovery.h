@@ -11,7 +11,7 @@ namespace seamfs {
 // Turns a backup into contents from which a manager may serve (M5). An exact image keeps all its
 // records, so sessions continue. The result's head has the report.
 Status recover_image(const DiskInventory& inventory, const StripeOptions& options,
-                     const wire::RecoverRequest& request, Runtime& runtime, Revision store_revision,
-                     MetadataImage& image);
+                     const wire::RecoverRequest& request, Runtime& runtime,
+                     const metadata::Head& store_head, MetadataImage& image);
 
 }  // namespace seamfs

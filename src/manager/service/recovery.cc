@@ -137,7 +137,7 @@ Status Recovery::list_files() {
 
 Status Recovery::build_image() {
   SEAMFS_RETURN_IF_ERROR(recover_image(inventory_, state_.context.options.stripes, request_,
-                                       state_.context.runtime, state_.head.revision(), *image_));
+                                       state_.context.runtime, state_.head, *image_));
   image_->head.mutable_last_recovery()->set_source(source_name_);
   // Only the difference is written, which for an old store is usually one transaction.
   for (const auto& [key, value] : std::exchange(store_records_, {})) {
