@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kMaxGuessedStreamCount = 8;
 constexpr size_t kMaxConfirmedStreamCount = 256;
+// Among more writes, three records are often equally spaced by chance.
+constexpr uint64_t kMaxWritesBeforeStridedGuess = 12;
 // File headers may precede the first record.
 constexpr uint64_t kMaxWritesBeforeLearnedPattern = 8;
 // A strided lease costs the same for any slot count and conflicts with no other writer of the
@@ -181,7 +183,10 @@ void Speculator::start_guessed_stream(ByteRange range) {
   const Stream* current = find_stream(range);
   if (current != nullptr && !current->pattern.is_sequential()) return;
   if (is_backing_off(Evidence::kGuessed) || is_backing_off(Evidence::kConfirmed)) return;
-  auto pattern = detector_.find_strided_pattern();
+  std::optional<WritePattern> pattern;
+  if (unleased_write_count_ <= kMaxWritesBeforeStridedGuess) {
+    pattern = detector_.find_strided_pattern();
+  }
   if (!pattern && current == nullptr) pattern = detector_.find_sequential_pattern();
   if (pattern) start_stream(*pattern, Evidence::kGuessed);
 }

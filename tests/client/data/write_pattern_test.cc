@@ -168,6 +168,22 @@ TEST_F(WritePatternTest, LearnsHeadersPatchedTenRecordsLater) {
   EXPECT_EQ(take_round_trip_count(), 0);
 }
 
+TEST_F(WritePatternTest, DenseRandomSlotsStartNoSpeculation) {
+  uint64_t early_revoke_count = 0;
+  const auto count_revokes = [&] {
+    return get_statistics(0).revokes + get_statistics(1).revokes + get_statistics(2).revokes;
+  };
+  for (uint64_t index = 0; index < 1200; ++index) {
+    if (index == 200) {
+      take_round_trip_count();
+      early_revoke_count = count_revokes();
+    }
+    write_record(files[random.draw_index(3)], 2 * index);
+  }
+  EXPECT_EQ(take_round_trip_count(), 1000);
+  EXPECT_EQ(count_revokes(), early_revoke_count);
+}
+
 TEST_F(WritePatternTest, BatchWithoutPatternCostsOneRoundTrip) {
   const std::vector<uint64_t> slots = draw_slots(100, 100'000);
   size_t written_count = 0;
