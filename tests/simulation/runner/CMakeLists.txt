@@ -2,11 +2,11 @@ seamfs_add_library(seamfs_simulation seamfs_simulation_cluster seamfs_simulation
 add_executable(seamfs_simulator main.cc)
 target_link_libraries(seamfs_simulator PRIVATE seamfs_simulation)
 
-add_test(NAME simulator.fixed_seeds COMMAND seamfs_simulator --seeds 1..500 --jobs 2)
+add_test(NAME simulator.fixed_seeds COMMAND seamfs_simulator --seeds 1..500 --jobs 6)
 add_test(NAME simulator.metadata_loss
-         COMMAND seamfs_simulator --faults metadata_loss --seeds 1..1000 --jobs 2)
+         COMMAND seamfs_simulator --faults metadata_loss --seeds 1..1000 --jobs 6)
 add_test(NAME simulator.beyond_fault_model
-         COMMAND seamfs_simulator --mode beyond --seeds 1..300 --jobs 2)
+         COMMAND seamfs_simulator --mode beyond --seeds 1..300 --jobs 6)
 add_test(NAME simulator.seeds_that_failed
          COMMAND seamfs_simulator --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/failed_seeds.txt --jobs 2)
 add_test(NAME simulator.absent_managers
