@@ -65,6 +65,11 @@ def test_init_keeps_certificates_when_a_server_is_added(tmp_path):
     assert renewed == {"seamfs.pem", "etcd.pem"}
 
 
+def test_init_passes_parity_count_to_managers(tmp_path):
+    run_init(tmp_path, "parity_count = 3\n" + make_spec(5))
+    assert tomllib.loads((tmp_path / "manager-0" / "node.toml").read_text())["parity_count"] == 3
+
+
 def test_init_accepts_byte_order_mark_and_crlf(tmp_path):
     run_init(tmp_path, "\ufeff" + make_spec().replace("\n", "\r\n"))
     node = tomllib.loads((tmp_path / "server-1" / "node.toml").read_text())
@@ -76,6 +81,8 @@ def test_init_accepts_byte_order_mark_and_crlf(tmp_path):
     [
         ("failure_domain", "failure_domian", 'unknown setting "failure_domian"'),
         ('"rack-2"', '"rack-1"', "covers 2 hosts"),
+        ("listen_host", "parity_count = 1\nlisten_host", "parity_count"),
+        ("listen_host", "stripes = true\nparity_count = 2\nlisten_host", "needs 4 failure domains"),
         ("id = 2", "id = 1", "another server has"),
         ("id = 2", 'id = "2"', "must be an integer"),
         ("id = 2", "id = ", "cluster.toml:"),
