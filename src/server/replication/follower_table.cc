@@ -112,9 +112,9 @@ Follower* FollowerTable::find_follower(TargetId target) {
   return found == followers_.end() ? nullptr : &found->second;
 }
 
-bool FollowerTable::has_full_stream() const {
-  return std::ranges::any_of(followers_, [](const auto& entry) {
-    return entry.second.state == Follower::State::kStreaming && entry.second.is_full;
+bool FollowerTable::has_stream_with(bool Follower::* flag) const {
+  return std::ranges::any_of(followers_, [flag](const auto& entry) {
+    return entry.second.state == Follower::State::kStreaming && entry.second.*flag;
   });
 }
 

@@ -45,7 +45,7 @@ class FollowerTable {
 
   [[nodiscard]] Follower* find_follower(TargetId target);
   [[nodiscard]] const std::map<TargetId, Follower>& get_followers() const { return followers_; }
-  [[nodiscard]] bool has_full_stream() const;
+  [[nodiscard]] bool has_stream_with(bool Follower::* flag) const;
 
  private:
   void attach_follower(TargetId target);

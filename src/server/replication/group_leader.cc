@@ -80,9 +80,15 @@ void GroupLeader::notify_if_serving() {
   });
 }
 
+bool GroupLeader::accepts_moves() const {
+  return context_.store.get_space().is_above(TargetSpace::Limit::kMoves) &&
+         !followers_.has_stream_with(&Follower::refuses_moves);
+}
+
 void GroupLeader::submit(Mutation mutation, Callback<void> callback) {
   SEAMFS_CHECK(state_.is_recovered(), "group={}", state_.group.id());
-  const bool is_full = !context_.store.has_space(state_.group.id()) || followers_.has_full_stream();
+  const bool is_full = !context_.store.has_space(state_.group.id()) ||
+                       followers_.has_stream_with(&Follower::is_full);
   // References use the reserve until the manager has moved the group. Their bytes are stored.
   if (is_full && mutation.kind == Mutation::Kind::kWrite &&
       count_inline_bytes(mutation.extents) > 0) {

@@ -37,6 +37,7 @@ class GroupLeader : public std::enable_shared_from_this<GroupLeader> {
 
   // See Replicator.
   [[nodiscard]] bool is_serving();
+  [[nodiscard]] bool accepts_moves() const;
   void submit(Mutation mutation, Callback<void> callback);
   void wait_for_commit(Callback<void> callback);
   void read(ChunkId chunk, ByteRange range, int repair_count, Callback<ChunkData> callback);

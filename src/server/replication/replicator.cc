@@ -243,6 +243,8 @@ class ReplicatorImplementation final : public Replicator {
     return leader != nullptr && leader->is_serving();
   }
 
+  bool accepts_moves(GroupId group) override { return get_leader_role(group).accepts_moves(); }
+
   void submit(Mutation mutation, Callback<void> callback) override {
     GroupLeader& leader = get_leader_role(mutation.group);
     leader.submit(std::move(mutation), std::move(callback));

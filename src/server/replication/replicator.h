@@ -45,8 +45,10 @@ class Replicator {
   // store's metadata may be used. It includes uncommitted mutations: see wait_for_commit().
   [[nodiscard]] virtual bool is_serving(GroupId group) = 0;
 
-  // The next three require is_serving().
+  // The next four require is_serving().
 
+  // False if a member of the group has only the space left that clients' writes need.
+  [[nodiscard]] virtual bool accepts_moves(GroupId group) = 0;
   // Orders a kWrite or kTruncate, assigns its version and applies it to the local store before
   // it returns. Succeeds once it is committed. ENOSPC: a member is full and nothing was changed.
   // Successful callbacks of a group run in order.
