@@ -37,6 +37,9 @@ Two parities are 15 to 52 times worse than replicas at every size, so the guess 
 assumed on 12 servers, or 10 times from 24 on. Rebuild rates are assumed, not measured.
 
 The default is 3 from seven failure domains. Twelve servers then store 9 + 3, or 1.33 bytes per file byte.
+On 12 local servers, with 16 writers at 15 MB/s each and the machine overloaded by other work, disks wrote 1.42 to
+1.66 bytes per saved byte in nine runs. With the writers' lateness rules disabled they wrote 1.41 to 1.42 in three.
+A stripe as wide as its set has no spare, so each late fragment costs a narrower or an abandoned stripe.
 
 **Six servers are an exception.** They need 4 + 2 to halve the bytes written. They have about as many fatal
 triples as with replicas (20 against 18), but the rebuild takes four times as long, so the rate is 19 times
