@@ -25,6 +25,10 @@ groups:
         expr: max(seamfs_manager_degraded_groups * seamfs_manager_is_leader) > 0
         for: 10m
         annotations: {summary: "Groups have fewer than three replicas. Run seamfs status."}
+      - alert: SeamfsStripesDegraded
+        expr: max(seamfs_manager_degraded_stripe_sets * seamfs_manager_is_leader) > 0
+        for: 10m
+        annotations: {summary: "Stripes may lack fragments. Run seamfs status."}
       - alert: SeamfsDiskFailed
         expr: seamfs_disk_is_failed > 0
         annotations: {summary: "{{ $labels.directory }} on {{ $labels.instance }} has failed. Run seamfs status."}

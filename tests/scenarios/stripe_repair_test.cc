@@ -17,7 +17,6 @@ class StripeRepairTest : public testing::Test {
   void start_cluster(size_t server_count, uint64_t batch_count = 40, uint32_t data_count = 2) {
     ClusterOptions options{.server_count = server_count, .client_count = 2};
     options.manager.replacement_timeout = 20s;
-    options.manager.stripes.is_enabled = true;
     options.manager.stripes.max_data_count = data_count;
     options.manager.stripes.min_stripe_bytes = kKiB;
     options.manager.stripes.min_fragment_bytes = kKiB;

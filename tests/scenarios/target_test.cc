@@ -73,11 +73,12 @@ class TargetTest : public testing::Test {
     ASSERT_OK(save_to_every_group());
   }
 
-  SimulatedCluster cluster{
-      {.server_count = 4,
-       .client_count = 2,
-       .disk_counts = {kDiskCount},
-       .manager = {.group_count = kGroupCount, .replacement_timeout = kReplacementTimeout}}};
+  SimulatedCluster cluster{{.server_count = 4,
+                            .client_count = 2,
+                            .disk_counts = {kDiskCount},
+                            .manager = {.group_count = kGroupCount,
+                                        .stripes = {.max_file_group_count = kGroupCount},
+                                        .replacement_timeout = kReplacementTimeout}}};
   const Status connection_status = cluster.connect_clients();
   ScriptedFile writer{cluster, 0, "survey"};
   ScriptedFile reader{cluster, 1, "survey"};

@@ -8,7 +8,7 @@
 namespace seamfs {
 
 struct StripeOptions {
-  bool is_enabled = false;    // Otherwise all sets are retired, and new writes are replicated.
+  bool is_enabled = true;     // Otherwise all sets are retired, and new writes are replicated.
   uint32_t parity_count = 0;  // 0: chosen from the number of failure domains.
   uint32_t max_data_count = 12;
   uint32_t min_stripe_bytes = 128 * kKiB;

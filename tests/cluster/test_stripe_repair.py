@@ -1,0 +1,56 @@
+"""Destroyed and drained servers of a cluster with stripes, following docs/stripes.md."""
+
+import shutil
+import subprocess
+
+from local_cluster import SEAMFS, run_seamfs, wait_until
+
+SURVEY = ("--file", "/survey", "--writers", 4, "--duration", 600, "--json")
+
+
+def count_saved_records(saved_log):
+    return sum(map(int, saved_log.read_text().split())) if saved_log.exists() else 0
+
+
+def sum_statistic(status, name):
+    return sum(server["statistics"][name] for server in status["servers"])
+
+
+def test_survey_survives_two_destroyed_servers_and_a_crash_of_all_others(private_cluster, tmp_path):
+    cluster = private_cluster
+    cluster.start("--servers", 7)
+    saved_log = tmp_path / "saved"
+    command = ["bench", "survey", cluster.client_file, *SURVEY, "--saved-log", saved_log]
+    writer_options = ["--readers", 0, "--rate", "8MB", "--fsync-interval", 8, "--keep"]
+    with subprocess.Popen([SEAMFS, *map(str, command + writer_options)]) as survey:
+        try:
+            wait_until(lambda: count_saved_records(saved_log) >= 500)
+            assert sum_statistic(cluster.get_status(), "fragment_writes_total") > 0
+            cluster.kill_nodes("server-0", "server-1")
+            survivors = sorted(set(cluster.list_nodes()) - {"server-0", "server-1"})
+            cluster.kill_nodes(*survivors)
+        finally:
+            survey.terminate()
+    for server in ("server-0", "server-1"):
+        shutil.rmtree(cluster.directory / server / "data")
+    for node in survivors:
+        if not node.startswith("etcd"):
+            cluster.start_node(node)
+
+    # The groups that had replicas on both servers wait for the operator, and lose nothing.
+    def list_down_servers():
+        result = run_seamfs("status", cluster.client_file, check=False)
+        return [line for line in result.stdout.splitlines() if "is down. Read" in line]
+
+    wait_until(lambda: len(list_down_servers()) == 2)
+    for server_id in (0, 1):
+        run_seamfs("remove-server", cluster.admin_file, server_id)
+    assert "LOSE" not in run_seamfs("accept-loss", cluster.admin_file).stdout
+    run_seamfs(*command, "--verify")
+    cluster.wait_until_healthy()
+    assert cluster.get_status()["affected_files"] == []
+
+    run_seamfs("drain", cluster.admin_file, 2, "--wait")
+    wait_until(lambda: cluster.get_status()["servers"][2]["statistics"]["stored_bytes"] == 0)
+    cluster.kill_nodes("server-2", "server-3")
+    run_seamfs(*command, "--verify")
