@@ -118,7 +118,8 @@ Result<Mutation> ReferenceService::make_replacement(const wire::FragmentRequest&
   }
   SEAMFS_RETURN_IF_ERROR(check_references(extents, request.replace().stripe_revision()));
   if (count_inline_bytes(extents) > 0 &&
-      !server.store.get_space().is_above(TargetSpace::Limit::kWeight)) {
+      !(server.store.get_space().is_above(TargetSpace::Limit::kWeight) &&
+        server.replicator.accepts_moves(group_.id))) {
     return make_error(ENOSPC, "target {} has no space for rewritten bytes", server.target);
   }
   Mutation mutation{.group = chunk.group, .inode = chunk.inode, .chunk_index = chunk.index};
