@@ -9,7 +9,7 @@ namespace seamfs::fragments {
 class RepairCoordinator {
  public:
   RepairCoordinator(const FragmentContext& context, RepairContext repair_context)
-      : context_(context), repair_context_(std::move(repair_context)) {}
+      : context_(context), repair_context_(repair_context) {}
 
   void handle_map_change();
   void handle_corruption_report(StripeSetId set);
