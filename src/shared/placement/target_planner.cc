@@ -177,6 +177,26 @@ class TargetPlanner {
     return std::get<3>(*best);
   }
 
+  [[nodiscard]] const wire::Target& get_target(size_t node) const {
+    return map_.targets.at(nodes_[node].id);
+  }
+
+  // A group with a single copy does not serve, so it may use a draining target for the second.
+  [[nodiscard]] std::optional<size_t> choose_draining_holder(GroupId group) const {
+    std::set<size_t> hosts;
+    for (const size_t member : groups_[group]) {
+      if (!get_target(member).is_out()) hosts.insert(nodes_[member].host);
+    }
+    std::optional<size_t> best;
+    for (size_t node = 0; node < nodes_.size() && hosts.size() < 2; ++node) {
+      if (!get_target(node).is_up() || get_target(node).is_out() ||
+          hosts.contains(nodes_[node].host))
+        continue;
+      if (!best || get_load(node, 1) < get_load(*best, 1)) best = node;
+    }
+    return best;
+  }
+
   // Returns the available nodes, with those of one host far apart, or nothing below three hosts.
   [[nodiscard]] std::vector<size_t> make_ring() const {
     std::map<size_t, std::vector<size_t>> nodes_by_host;
@@ -229,7 +249,9 @@ class TargetPlanner {
         const auto same_host_count = std::ranges::count_if(
             groups_[group], [&](size_t other) { return nodes_[other].host == nodes_[node].host; });
         if (nodes_[node].is_eligible && same_host_count == 1) continue;
-        if (const auto holder = choose_holder(group, node)) move_replica(group, node, *holder);
+        std::optional<size_t> holder = choose_holder(group, node);
+        if (!holder && get_target(node).is_out()) holder = choose_draining_holder(group);
+        if (holder) move_replica(group, node, *holder);
       }
     }
   }

@@ -179,6 +179,20 @@ TEST(GroupPlannerTest, KeepsDrainingServerThatHasNoReplacement) {
   EXPECT_EQ(cluster.converge(), 0);
 }
 
+TEST(GroupPlannerTest, DrainedServerTakesSecondCopyIfNoOtherCan) {
+  PlannedCluster cluster(4, 4, 8);
+  cluster.map.targets[1].set_is_draining(true);
+  cluster.converge();
+  for (const TargetId lost_target : {2, 3}) {
+    cluster.map.targets[lost_target].set_is_up(false);
+    cluster.map.targets[lost_target].set_is_out(true);
+    cluster.apply_plan();
+    for (const auto& [id, group] : cluster.map.groups) {
+      EXPECT_EQ(std::ranges::count(group.targets(), 1), lost_target == 3 ? 1 : 0);
+    }
+  }
+}
+
 TEST(GroupPlannerTest, FailoverChangesOnlyThePrimariesOfTheFailedServer) {
   PlannedCluster cluster(6, 6, 48);
   const auto old_groups = cluster.map.groups;
