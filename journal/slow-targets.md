@@ -74,3 +74,14 @@ demoted, nor in two runs of 40 s at full load with one disk and one link at half
 
 Sending at 100× misses the 2 s. Crediting the probe's first 400 ms gained 0.14 s in the simulator and nothing here,
 probably because the target's reports cross the slow link too. Reports by its peers would avoid that.
+
+## Healthy links on separate machines
+
+The first runs on 24 machines demoted healthy servers four times, for link delays of 17 to 51 ms against
+medians of 4 to 7 ms. Stripe writers give a slower machine less load, and the detector read that as a link
+that does not carry its expected rate. The handovers also ended the sessions of a client machine that was cut
+off at the time.
+
+A floor of 80 ms for link delays missed the scenario with an inbound link three times too slow (p99 149 ms
+against a limit of 118). What separates the two is history: a slower machine has had its smaller share from the
+start. Below 80 ms the share must now have fallen by a third. All scenarios pass with that.

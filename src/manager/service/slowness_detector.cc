@@ -18,6 +18,8 @@ constexpr double kOutlierDelayRatio = 3;  // At the median load or above.
 constexpr double kMinOutlierDelayRatio = 1.5;
 constexpr double kOutlierServiceRateRatio = 2.5;
 constexpr double kMinBusyShare = 0.5;
+// A healthy link with half the speed of its peers reaches 50 ms under bursts of fragments.
+constexpr double kMildLinkDelaySeconds = 0.08;
 // These delays count whatever the expected rate is.
 constexpr double kExcessiveLinkDelaySeconds = 0.4;
 constexpr double kExcessiveLinkDelayRatio = 10;
@@ -133,6 +135,7 @@ void SlownessDetector::update_medians(TimePoint now) {
   for (size_t channel = 0; channel < kChannelCount; ++channel) {
     ServerMedian delays;
     ServerMedian rates;
+    ServerMedian smoothed_rates;
     ServerMedian proven_rates;
     ServerMedian service_rates;
     for (const auto& [id, target] : targets_) {
@@ -140,11 +143,13 @@ void SlownessDetector::update_medians(TimePoint now) {
       if (now - target.report_time > kReportLifetime || !measurement.delay_seconds) continue;
       delays.add_value(id, *measurement.delay_seconds);
       rates.add_value(id, measurement.rate);
+      smoothed_rates.add_value(id, measurement.smoothed_rate);
       proven_rates.add_value(id, measurement.proven_rate);
       service_rates.add_value(id, measurement.service_rate);
     }
     medians_.at(channel) = {.delay_seconds = delays.calculate_median(),
                             .rate = rates.calculate_median().value_or(0),
+                            .smoothed_rate = smoothed_rates.calculate_median().value_or(0),
                             .proven_rate = proven_rates.calculate_median().value_or(0),
                             .service_rate = service_rates.calculate_median().value_or(0)};
   }
@@ -219,8 +224,13 @@ void SlownessDetector::update_suspicion(Suspicion& suspicion, const Target& targ
   const bool is_cpu_delay_excessive = channel == kCpu &&
                                       delay_seconds >= kExcessiveCpuDelaySeconds &&
                                       own.rate <= kEqualLoadRatio * median.rate;
-  if (own.is_outlier && (std::min(own.rate, own.smoothed_rate) < kSlowRateShare * expected_rate ||
-                         is_link_delay_excessive || is_cpu_delay_excessive)) {
+  // Writers give such a link less load from the start, so only a fall of its share marks a fault.
+  const bool is_steadily_slower = is_link(channel) && delay_seconds < kMildLinkDelaySeconds &&
+                                  own.smoothed_rate * median.proven_rate >=
+                                      kSlowRateShare * own.proven_rate * median.smoothed_rate;
+  if (own.is_outlier && !is_steadily_slower &&
+      (std::min(own.rate, own.smoothed_rate) < kSlowRateShare * expected_rate ||
+       is_link_delay_excessive || is_cpu_delay_excessive)) {
     suspicion.delay_seconds = delay_seconds;
     const bool is_severe = is_link_delay_excessive || (delay_seconds >= kSevereDelaySeconds &&
                                                        own.rate < kSevereRateShare * expected_rate);
@@ -238,8 +248,9 @@ void SlownessDetector::update_suspicion(Suspicion& suspicion, const Target& targ
   } else {
     // Stripe writers avoid a late target, and a short delay without load proves little.
     const bool is_avoided = own.rate < kSlowRateShare * median.rate;
-    suspicion.score -= (is_avoided || own.is_outlier ? kMinDecayWeight : 1) * interval_seconds /
-                       kScoreDecaySeconds;
+    suspicion.score -=
+        ((is_avoided || own.is_outlier) && !is_steadily_slower ? kMinDecayWeight : 1) *
+        interval_seconds / kScoreDecaySeconds;
   }
   suspicion.score = std::clamp(suspicion.score, 0.0, 1.0);
 }
