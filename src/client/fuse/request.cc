@@ -42,6 +42,7 @@ fuse_req_t Request::take_request() {
   const std::lock_guard lock(mutex_);
   if (request_ != nullptr && interruption_) {
     fuse_req_interrupt_func(request_, nullptr, nullptr);  // Waits for a running callback.
+    interruption_->request_stop();  // An abandoned request may not have had its INTERRUPT yet.
   }
   return std::exchange(request_, nullptr);
 }
