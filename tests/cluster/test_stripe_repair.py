@@ -1,9 +1,13 @@
 """Destroyed and drained servers of a cluster with stripes, following docs/stripes.md."""
 
+import errno
+import os
 import shutil
 import subprocess
 
-from local_cluster import SEAMFS, run_seamfs, wait_until
+import pytest
+import seamfs
+from local_cluster import SEAMFS, expect_errno, run_seamfs, wait_until
 
 SURVEY = ("--file", "/survey", "--writers", 4, "--duration", 600, "--json")
 
@@ -54,3 +58,31 @@ def test_survey_survives_two_destroyed_servers_and_a_crash_of_all_others(private
     wait_until(lambda: cluster.get_status()["servers"][2]["statistics"]["stored_bytes"] == 0)
     cluster.kill_nodes("server-2", "server-3")
     run_seamfs(*command, "--verify")
+
+
+@pytest.mark.loads_library
+def test_status_names_lost_stripes_until_their_loss_is_accepted(private_cluster):
+    cluster = private_cluster
+    cluster.start("--servers", 4)
+    with seamfs.Client(cluster.client_file) as client, client.open("survey", "w") as file:
+        file.pwrite(os.urandom(4 << 20), 0)
+    servers = ("server-0", "server-1", "server-2")
+    cluster.kill_nodes(*servers)
+    for server in servers:
+        shutil.rmtree(cluster.directory / server / "data")
+        cluster.start_node(server)
+
+    def get_status_text():
+        return run_seamfs("status", cluster.client_file, check=False).stdout
+
+    wait_until(lambda: get_status_text().count("different data directory. Stripe set") == 3)
+    assert "/survey" in get_status_text() and "LOSES SAVED DATA" in get_status_text()
+    wait_until(lambda: run_seamfs("accept-loss", cluster.admin_file, check=False).returncode == 0)
+    cluster.wait_until_healthy()
+    assert "stripes was accepted" in get_status_text()
+    with (
+        seamfs.Client(cluster.client_file) as client,
+        client.open("survey") as file,
+        expect_errno(errno.EIO),
+    ):
+        file.pread(4 << 20, 0)
