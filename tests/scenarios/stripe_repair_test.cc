@@ -17,6 +17,7 @@ class StripeRepairTest : public testing::Test {
   void start_cluster(size_t server_count, uint64_t batch_count = 40, uint32_t data_count = 2) {
     ClusterOptions options{.server_count = server_count, .client_count = 2};
     options.manager.replacement_timeout = 20s;
+    options.server.collection = collection_options;
     options.manager.stripes.max_data_count = data_count;
     options.manager.stripes.min_stripe_bytes = kKiB;
     options.manager.stripes.min_fragment_bytes = kKiB;
@@ -108,6 +109,7 @@ class StripeRepairTest : public testing::Test {
     ASSERT_OK(sync.wait_for_result());
   }
 
+  CollectionOptions collection_options;
   std::unique_ptr<SimulatedCluster> cluster;
   std::unique_ptr<ClusterOperator> administrator;
   std::unique_ptr<ScriptedFile> file;
@@ -115,6 +117,7 @@ class StripeRepairTest : public testing::Test {
 };
 
 TEST_F(StripeRepairTest, WaitsForDownMemberUntilItIsOutAndThenRebuildsEachFragmentOnce) {
+  collection_options = {.grace_time = 200ms, .check_interval = 5ms};
   start_cluster(6, /*batch_count=*/1500);
   cluster->run_for(70s);  // Deletes the duplicates of resent fragments.
   const size_t fragment_count = count_fragments(0);

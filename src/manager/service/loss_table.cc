@@ -40,6 +40,27 @@ void LossTable::handle_report(TargetId sender, const wire::GroupReport& report) 
     group.set_epoch(state_.get_next_revision());
     save_group(group);
   }
+  record_present_disk(sender, report);
+}
+
+void LossTable::record_present_disk(TargetId sender, const wire::GroupReport& report) {
+  const auto target = state_.map.targets.find(sender);
+  if (target == state_.map.targets.end() || target->second.incarnation() != report.incarnation()) {
+    return;
+  }
+  const uint64_t disk_id = target->second.disk_id();
+  const auto names_disk = [disk_id](const wire::HistoryGap& gap) {
+    return std::ranges::count(gap.absent_disks(), disk_id) > 0;
+  };
+  std::vector<wire::Group> changes;
+  for (const auto& [id, group] : state_.map.groups) {
+    // A sender that knows a gap reports any commit that it has inside it.
+    if (!group.has_conflict() && report.revision() >= group.epoch() &&
+        std::ranges::any_of(group.gaps(), names_disk)) {
+      remove_absent_disks(changes.emplace_back(group), disk_id);
+    }
+  }
+  for (const wire::Group& group : changes) save_group(group);
 }
 
 Result<wire::AcceptLossReply> LossTable::accept_loss() {
@@ -56,6 +77,11 @@ Result<wire::AcceptLossReply> LossTable::accept_loss() {
     if (!waiting->has_best_target()) continue;
     changes.push_back(accept_group_loss(map, *waiting, *copies, state_.head.last_inode(),
                                         state_.get_next_revision()));
+  }
+  // The command also lets collection continue, but not in the call that restarts groups.
+  for (GroupId id = 0; reply.groups().empty() && id < map.groups.size(); ++id) {
+    wire::Group group = map.groups.at(id);
+    if (remove_absent_disks(group, std::nullopt)) save_group(group);
   }
   for (const wire::Group& group : changes) {
     SEAMFS_COVER("manager.loss_accepted");

@@ -32,6 +32,7 @@ class LossTable {
 
   // Returns nothing until every target that is up has reported since the group's last change.
   [[nodiscard]] std::optional<CopyTable> collect_copies(const wire::Group& group) const;
+  void record_present_disk(TargetId sender, const wire::GroupReport& report);
   void save_group(const wire::Group& group);
 
   ControlState& state_;

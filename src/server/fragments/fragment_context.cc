@@ -18,4 +18,9 @@ const wire::StripeSet::Member* FragmentContext::find_membership(StripeSetId set,
   return nullptr;
 }
 
+bool FragmentContext::is_coordinator(const wire::StripeSet& set) const {
+  return set.coordinator() == target && find_membership(set.id(), set.epoch()) != nullptr &&
+         map.targets.at(target).is_up();
+}
+
 }  // namespace seamfs::fragments

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "server/fragments/collection_options.h"
 #include "server/store/store.h"
 #include "shared/cluster/cluster_map.h"
 #include "shared/common/runtime.h"
@@ -21,10 +22,12 @@ struct FragmentContext {
   // Executes a Close or a Replace. The callback runs later, unless the result is an error.
   std::function<Status(const wire::FragmentRequest&, ExtentList, Callback<ExtentList>)>
       start_reference_request;
+  CollectionOptions collection;
 
   // Returns this process's entry in the set, or null unless the set is at `epoch`.
   [[nodiscard]] const wire::StripeSet::Member* find_membership(StripeSetId set,
                                                                uint64_t epoch) const;
+  [[nodiscard]] bool is_coordinator(const wire::StripeSet& set) const;
 };
 
 }  // namespace seamfs::fragments

@@ -88,6 +88,13 @@ Status FragmentService::start_peer_request(const Requester& requester,
 void FragmentService::handle_map_change() {
   client_.handle_map_change();
   repair_.handle_map_change();
+  auto old_collectors = std::exchange(collectors_, {});
+  for (const auto& [id, set] : context_.map.stripe_sets) {
+    if (!context_.is_coordinator(set)) continue;
+    auto old = old_collectors.extract(id);
+    if (old && old.mapped().get_epoch() == set.epoch()) collectors_.insert(std::move(old));
+    collectors_.try_emplace(id, context_, client_, references_, set);
+  }
 }
 
 Status FragmentService::check_admission(const Put& put) const {

@@ -3,6 +3,7 @@
 #include "server/fragments/fragment_chunks.h"
 #include "server/fragments/fragment_connections.h"
 #include "server/fragments/repair_service.h"
+#include "server/fragments/set_collector.h"
 
 namespace seamfs::fragments {
 
@@ -45,6 +46,7 @@ class FragmentService {
   ReferenceClient references_{context_.runtime, client_, context_.map};
   RepairService repair_{
       context_, fragments_, {context_.runtime, context_.map, client_, references_}};
+  std::map<StripeSetId, SetCollector> collectors_;
 };
 
 }  // namespace seamfs::fragments

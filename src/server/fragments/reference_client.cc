@@ -3,9 +3,53 @@
 #include <algorithm>
 
 #include "server/fragments/manifest_fetch.h"
+#include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
 
 namespace seamfs::fragments {
+namespace {
+
+constexpr size_t kMaxCollectedStripeCount = 8192;
+
+// True if the group may have committed a reference at `offset` that its present history lacks.
+bool may_have_lost_reference(const ClusterMap& map, const FileLayout& layout, uint64_t offset,
+                             Revision stripe_revision) {
+  const wire::Group& group = map.groups.at(layout.get_group(offset));
+  if (stripe_revision < group.loss().revision() &&
+      offset < map.get_lost_end(group.id(), layout.inode) && SEAMFS_RULE("S5.loss")) {
+    return true;
+  }
+  return std::ranges::any_of(group.gaps(), [&](const wire::HistoryGap& gap) {
+    return !gap.absent_disks().empty() && gap.data_version().epoch() <= stripe_revision &&
+           stripe_revision < gap.lease_epoch() && SEAMFS_RULE("S5.gap");
+  });
+}
+
+// Returns a handler for `reply_count` replies. `callback` gets all their extents, or an error.
+auto join_replies(size_t reply_count, Callback<ExtentList> callback) {
+  struct Join {
+    Callback<ExtentList> callback;
+    size_t unanswered_count = 0;
+    Result<ExtentList> result;
+  };
+  const auto join = std::make_shared<Join>(std::move(callback), reply_count);
+  return [join](const Result<stripe::FragmentReply>& reply) {
+    Result<ExtentList>& result = join->result;
+    if (!reply) result = std::unexpected(reply.error());
+    if (result) result->insert(result->end(), reply->extents.begin(), reply->extents.end());
+    if (--join->unanswered_count > 0) return;
+    if (result) std::ranges::sort(*result, {}, &Extent::offset);
+    join->callback(std::move(result));
+  };
+}
+
+Callback<ExtentList> discard_extents(Callback<void> callback) {
+  return [callback = std::move(callback)](const Result<ExtentList>& result) mutable {
+    callback(result ? Status() : std::unexpected(result.error()));
+  };
+}
+
+}  // namespace
 
 void ReferenceClient::close_stripe(const ListedStripe& stripe, Callback<LiveExtents> callback) {
   std::vector<TargetId> holders(stripe.fragments.size());
@@ -20,33 +64,74 @@ void ReferenceClient::close_stripe(const ListedStripe& stripe, Callback<LiveExte
     }
     wire::FragmentRequest request = stripe::make_fragment_request(address, 0);
     request.mutable_close()->set_stripe_revision(fetched->manifest.revision());
-    send_to_primaries(std::move(request), layout,
-                      stripe::list_references(fetched->manifest, address.set, address.stripe),
-                      [layout, callback = std::move(callback)](Result<ExtentList> live) mutable {
-                        if (!live) return callback(std::unexpected(live.error()));
-                        callback(LiveExtents{layout, *std::move(live)});
-                      });
+    ExtentList extents = stripe::list_references(fetched->manifest, address.set, address.stripe);
+    LiveExtents live{.layout = layout, .total_bytes = count_bytes(extents)};
+    live.may_have_lost_references = std::ranges::any_of(extents, [&](const Extent& extent) {
+      return may_have_lost_reference(map_, layout, extent.offset, fetched->manifest.revision());
+    });
+    if (!SEAMFS_RULE("S5.all_groups")) {
+      std::erase_if(extents,
+                    [&, first = layout.get_group(extents.front().offset)](const Extent& extent) {
+                      return layout.get_group(extent.offset) != first;
+                    });
+    }
+    send_to_primaries(
+        std::move(request), layout, extents,
+        [live, callback = std::move(callback)](Result<ExtentList> references) mutable {
+          if (!references) return callback(std::unexpected(references.error()));
+          live.references = *std::move(references);
+          callback(std::move(live));
+        });
   };
   fetch_manifest(client_, stripe.address, std::move(holders), std::move(close_in_groups));
 }
 
 void ReferenceClient::rewrite_stripe(const ListedStripe& stripe, Callback<void> callback) {
-  const wire::StripeSet& set = map_.stripe_sets.at(stripe.address.set);
-  Rewrite rewrite{.request = stripe::make_fragment_request(stripe.address, set.epoch()),
+  close_stripe(stripe, [this, address = stripe.address,
+                        epoch = map_.stripe_sets.at(stripe.address.set).epoch(),
+                        callback = std::move(callback)](Result<LiveExtents> live) mutable {
+    if (!live) return callback(std::unexpected(live.error()));
+    if (live->references.empty()) return callback({});
+    // The cleaner session of a later epoch may belong to another coordinator.
+    const auto set = map_.stripe_sets.find(address.set);
+    if (set == map_.stripe_sets.end() || set->second.epoch() != epoch) {
+      return callback(make_error(EAGAIN, "set {} has left epoch {}", address.set, epoch));
+    }
+    rewrite_extents(address, *std::move(live), /*allows_inline=*/true, std::move(callback));
+  });
+}
+
+void ReferenceClient::rewrite_extents(const stripe::StripeAddress& address, LiveExtents live,
+                                      bool allows_inline, Callback<void> callback) {
+  const wire::StripeSet& set = map_.stripe_sets.at(address.set);
+  Rewrite rewrite{.request = stripe::make_fragment_request(address, set.epoch()),
                   .session = set.cleaner_session(),
+                  .layout = live.layout,
+                  .allows_inline = allows_inline,
                   .callback = std::move(callback)};
   rewrite.request.mutable_replace();
-  close_stripe(stripe, [this, rewrite = std::move(rewrite)](Result<LiveExtents> live) mutable {
-    if (!live) return rewrite.callback(std::unexpected(live.error()));
-    if (live->references.empty()) return rewrite.callback({});
-    rewrite.layout = live->layout;
-    reader_.resolve_references(
-        live->layout.inode, std::move(live->references),
-        [this, rewrite = std::move(rewrite)](const Result<ExtentList>& bytes) mutable {
-          if (!bytes) return rewrite.callback(std::unexpected(bytes.error()));
-          write_bytes(std::move(rewrite), *bytes);
-        });
-  });
+  reader_.resolve_references(
+      address.inode, std::move(live.references),
+      [this, rewrite = std::move(rewrite)](const Result<ExtentList>& bytes) mutable {
+        if (!bytes) return rewrite.callback(std::unexpected(bytes.error()));
+        write_bytes(std::move(rewrite), *bytes);
+      });
+}
+
+void ReferenceClient::delete_stripe(const ListedStripe& stripe, uint64_t epoch,
+                                    Callback<void> callback) {
+  if (collected_stripes_.insert(stripe.address).second) collection_order_.push_back(stripe.address);
+  if (collection_order_.size() > kMaxCollectedStripeCount) {
+    collected_stripes_.erase(collection_order_.front());
+    collection_order_.pop_front();
+  }
+  const auto handle_reply =
+      join_replies(stripe.fragments.size(), discard_extents(std::move(callback)));
+  wire::FragmentRequest request = stripe::make_fragment_request(stripe.address, epoch);
+  request.mutable_delete_fragment();
+  for (const ListedFragment& fragment : stripe.fragments) {
+    client_.submit(fragment.holder, request, handle_reply);
+  }
 }
 
 void ReferenceClient::write_bytes(Rewrite rewrite, const ExtentList& bytes) {
@@ -59,42 +144,30 @@ void ReferenceClient::write_bytes(Rewrite rewrite, const ExtentList& bytes) {
       session, layout, bytes,
       [this, rewrite = std::move(rewrite),
        bytes](const Result<stripe::WrittenStripe>& written) mutable {
+        if (!written && !rewrite.allows_inline) {
+          return rewrite.callback(std::unexpected(written.error()));
+        }
         if (written) rewrite.request.mutable_replace()->set_stripe_revision(written->revision);
         replace_references(std::move(rewrite), written ? written->references : bytes);
       });
 }
 
 void ReferenceClient::replace_references(Rewrite rewrite, const ExtentList& extents) {
-  send_to_primaries(
-      std::move(rewrite.request), rewrite.layout, extents,
-      [callback = std::move(rewrite.callback)](const Result<ExtentList>& result) mutable {
-        callback(result ? Status() : std::unexpected(result.error()));
-      });
+  send_to_primaries(std::move(rewrite.request), rewrite.layout, extents,
+                    discard_extents(std::move(rewrite.callback)));
 }
 
 void ReferenceClient::send_to_primaries(wire::FragmentRequest request, const FileLayout& layout,
                                         const ExtentList& extents, Callback<ExtentList> callback) {
   std::map<uint64_t, ExtentList> chunks;
   for (const Extent& extent : extents) chunks[get_chunk_index(extent.offset)].push_back(extent);
-  struct Join {
-    Callback<ExtentList> callback;
-    size_t unanswered_count = 0;
-    Result<ExtentList> result;
-  };
-  const auto join = std::make_shared<Join>(std::move(callback), chunks.size());
-  const auto handle_reply = [join](const Result<stripe::FragmentReply>& reply) {
-    Result<ExtentList>& result = join->result;
-    if (!reply) result = std::unexpected(reply.error());
-    if (result) result->insert(result->end(), reply->extents.begin(), reply->extents.end());
-    if (--join->unanswered_count > 0) return;
-    if (result) std::ranges::sort(*result, {}, &Extent::offset);
-    join->callback(std::move(result));
-  };
+  const auto handle_reply = join_replies(chunks.size(), std::move(callback));
   for (const auto& [index, chunk] : chunks) {
     const GroupId group = layout.get_group(chunk.front().offset);
     BufferList payload;
     if (request.has_close()) {
       request.mutable_close()->set_group(group);
+      request.mutable_close()->set_group_epoch(map_.groups.at(group).epoch());
       encode_range({chunk.front().offset, chunk.back().get_range().end},
                    request.mutable_close()->mutable_range());
     } else {

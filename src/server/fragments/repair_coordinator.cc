@@ -12,11 +12,7 @@ void RepairCoordinator::handle_map_change() {
   const ClusterMap& map = context_.map;
   auto old_repairers = std::exchange(repairers_, {});
   for (const auto& [id, set] : map.stripe_sets) {
-    if (set.coordinator() != context_.target ||
-        context_.find_membership(id, set.epoch()) == nullptr ||
-        !map.targets.at(context_.target).is_up()) {
-      continue;
-    }
+    if (!context_.is_coordinator(set)) continue;
     auto old = old_repairers.extract(id);
     if (old && old.mapped().get_progress().epoch() == set.epoch()) {
       repairers_.insert(std::move(old));

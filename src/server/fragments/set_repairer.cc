@@ -104,6 +104,7 @@ bool SetRepairer::is_incomplete(const ListedStripe& stripe) const {
 void SetRepairer::queue_stripes(std::vector<ListedStripe> stripes) {
   Pass& pass = *pass_;
   for (ListedStripe& stripe : stripes) {
+    if (context_.references.is_collected(stripe.address)) continue;
     if (is_incomplete(stripe)) {
       ++pass.incomplete_count;
     } else if (!pass.is_scrub &&

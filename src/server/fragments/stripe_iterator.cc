@@ -10,6 +10,10 @@ StripeIterator::StripeIterator(stripe::FragmentClient& client, StripeSetId set, 
   for (const TargetId target : members) cursors_.push_back({.target = target});
 }
 
+void StripeIterator::seek_to(const stripe::StripeAddress& first) {
+  for (Cursor& cursor : cursors_) cursor.next_key = {first.inode, first.stripe};
+}
+
 bool StripeIterator::is_finished() const {
   return std::ranges::all_of(cursors_,
                              [](const Cursor& cursor) { return cursor.next_key == kEndKey; });

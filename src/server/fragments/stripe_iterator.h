@@ -31,6 +31,8 @@ class StripeIterator {
   StripeIterator(stripe::FragmentClient& client, StripeSetId set, uint64_t epoch,
                  const std::vector<TargetId>& members, uint32_t page_size = 512);
 
+  // Skips the stripes before `first`. Requires that no page has been read.
+  void seek_to(const stripe::StripeAddress& first);
   [[nodiscard]] bool is_finished() const;
   // Returns the next stripes, possibly none, after this call has returned. Requires that
   // is_finished() is false and that no call is in progress. Fails if a member is unreachable or at

@@ -15,7 +15,8 @@ class RepairOperation : public std::enable_shared_from_this<RepairOperation> {
   void run_step() {
     const auto members = repair_.members.lock();
     if (!members) return;
-    if (stripe_.fragments.empty() || context_.map.is_deleted(stripe_.address.inode)) {
+    if (stripe_.fragments.empty() || context_.map.is_deleted(stripe_.address.inode) ||
+        context_.references.is_collected(stripe_.address)) {
       return callback_(RepairOutcome::kComplete);
     }
     if (!status_) return callback_(std::unexpected(status_.error()));
@@ -90,6 +91,7 @@ class RepairOperation : public std::enable_shared_from_this<RepairOperation> {
                   outcome = std::move(outcome_if_referenced)](const Result<LiveExtents>& live) {
           if (!live) return self->fail_step(live.error());
           if (!live->references.empty()) return self->callback_(outcome);
+          if (live->may_have_lost_references) return self->callback_(RepairOutcome::kComplete);
           self->delete_stripe();
         });
   }

@@ -22,7 +22,7 @@ struct StripeRepair {
 };
 
 enum class RepairOutcome {
-  kComplete,  // Or deleted, because no file refers to it.
+  kComplete,  // Or no file refers to it.
   kLost,      // Referenced and undecodable.
 };
 

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "server/fragments/collection_options.h"
 #include "shared/common/types.h"
 
 namespace seamfs {
@@ -20,6 +21,7 @@ struct ServerOptions {
   Duration heartbeat_interval = std::chrono::milliseconds(500);
   // A session that owes a callback receipt or a lease report for this long is reported (L5).
   Duration callback_timeout = std::chrono::seconds(10);
+  CollectionOptions collection;
 };
 
 }  // namespace seamfs

@@ -44,7 +44,8 @@ Status ReferenceService::start_request(const wire::FragmentRequest& request, Ext
                                        Callback<ExtentList> callback) {
   ServerContext& server = group_.server;
   // With the writer's revision in this map, every later primary has a higher lease epoch.
-  if (!group_.can_serve() || server.map.revision < request.close().stripe_revision()) {
+  if (!group_.can_serve() ||
+      (server.map.revision < request.close().stripe_revision() && SEAMFS_RULE("S5.revision"))) {
     return make_error(EAGAIN, "group {} does not serve yet", group_.id);
   }
   const ByteRange range = extents.empty()
@@ -58,16 +59,25 @@ Status ReferenceService::start_request(const wire::FragmentRequest& request, Ext
   }
   const ChunkId chunk{group_.id, request.inode(), get_chunk_index(range.begin)};
   if (request.has_close()) {
+    // The sender judges from its map whether the group may have lost references.
+    if (request.close().group_epoch() != server.map.groups.at(group_.id).epoch()) {
+      return make_error(EAGAIN, "group {} is not at epoch {}", group_.id,
+                        request.close().group_epoch());
+    }
     close_stripe(request.stripe());
-    server.replicator.read(chunk, range,
-                           [stripe = request.stripe(),
-                            callback = std::move(callback)](Result<ChunkData> data) mutable {
-                             if (!data) return callback(std::unexpected(data.error()));
-                             std::erase_if(data->extents, [&](const Extent& extent) {
-                               return extent.reference.stripe != stripe;
-                             });
-                             callback(std::move(data->extents));
-                           });
+    auto filter_extents = [stripe = request.stripe(),
+                           callback = std::move(callback)](Result<ChunkData> data) mutable {
+      if (!data) return callback(std::unexpected(data.error()));
+      std::erase_if(data->extents,
+                    [&](const Extent& extent) { return extent.reference.stripe != stripe; });
+      callback(std::move(data->extents));
+    };
+    // A failover may undo an overwrite that is not committed.
+    if (SEAMFS_RULE("S5.commit")) {
+      server.replicator.read(chunk, range, std::move(filter_extents));
+    } else {
+      server.store.read(chunk, range, std::move(filter_extents));
+    }
     return {};
   }
   auto prepare_mutation =
@@ -112,7 +122,7 @@ Result<Mutation> ReferenceService::make_replacement(const wire::FragmentRequest&
   if (!group_.can_serve() || server.map.is_deleted(chunk.inode) ||
       set == server.map.stripe_sets.end() || set->second.epoch() != request.epoch() ||
       !server.store.can_query([&] { version = server.store.get_chunk_version(chunk); }) ||
-      (version != current.version && SEAMFS_RULE("S6"))) {
+      (version != current.version && SEAMFS_RULE("S6.version"))) {
     return make_error(EAGAIN, "chunk {} of inode {} changed while it was rewritten", chunk.index,
                       chunk.inode);
   }
@@ -124,7 +134,8 @@ Result<Mutation> ReferenceService::make_replacement(const wire::FragmentRequest&
   }
   Mutation mutation{.group = chunk.group, .inode = chunk.inode, .chunk_index = chunk.index};
   for (size_t index = 0; index < current.extents.size(); ++index) {
-    if (current.extents[index].reference.stripe != request.stripe() && SEAMFS_RULE("S6")) continue;
+    if (current.extents[index].reference.stripe != request.stripe() && SEAMFS_RULE("S6.current"))
+      continue;
     const ByteRange range = current.extents[index].get_range();
     auto extent = std::ranges::partition_point(
         extents, [&](const Extent& other) { return other.get_range().end <= range.begin; });

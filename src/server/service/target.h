@@ -82,7 +82,8 @@ class Target final : private ConnectionHandler,
   fragments::FragmentService fragments_{{id_, runtime_, network_, store_, manager_.get_map(),
                                          counters_, std::bind_front(&Target::verify_layout, this),
                                          std::bind_front(&Target::send_to_manager, this),
-                                         std::bind_front(&Target::start_reference_request, this)}};
+                                         std::bind_front(&Target::start_reference_request, this),
+                                         options_.collection}};
   std::set<ConnectionId> peer_connections_;
   RangeSet recent_deletions_;
   Timer deletion_timer_;

@@ -151,7 +151,7 @@ std::optional<wire::Group> apply_in_sync_request(const ClusterMap& map, TargetId
     member.set_disk_id(*disk_id);
   }
   raise_committed_version(group, decode_version(request.committed_version()));
-  if (request.has_gap()) add_history_gap(group, request.gap());
+  if (request.has_gap()) add_history_gap(group, found->second, request.gap());
   group.set_epoch(revision);
   return group;
 }

@@ -37,9 +37,9 @@ TEST(EvidenceTest, CommitPointOfAnyCopyExposesOldMember) {
 
 TEST(EvidenceTest, OnlyCommitInsideGapIsLostHistory) {
   wire::Group group;
-  add_history_gap(group, make_history_gap({.data_version = {5, 3}}, 7));
-  add_history_gap(group, make_history_gap({.data_version = {5, 3}}, 9));
-  add_history_gap(group, make_history_gap({.data_version = {9, 4}}, 12));
+  add_history_gap(group, group, make_history_gap({.data_version = {5, 3}}, 7));
+  add_history_gap(group, group, make_history_gap({.data_version = {5, 3}}, 9));
+  add_history_gap(group, group, make_history_gap({.data_version = {9, 4}}, 12));
   EXPECT_EQ(group.gaps_size(), 2);
   for (const Version version : {Version{5, 4}, Version{8, 1}, Version{9, 5}}) {
     EXPECT_TRUE(has_lost_history(group, {.committed_version = version}));

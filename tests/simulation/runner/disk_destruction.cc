@@ -52,6 +52,10 @@ class DiskDestruction {
     for (const TargetId target : list_targets(cluster_)) {
       if (random_.draw_boolean(0.6)) old_images_[target] = cluster_.get_disk(target).get_image();
     }
+    // An old image may refer to a stripe of which no fragment remains, because it was collected.
+    for (const auto& [address, fragments] : read_stored_stripes(cluster_)) {
+      lost_stripes_.insert(address);
+    }
     if (random_.draw_boolean(0.15) && !std::exchange(has_stopped_server_, true)) {
       cluster_.stop_server(random_.draw_index(cluster_.get_server_count()));
     }
@@ -86,6 +90,7 @@ class DiskDestruction {
       for (const StoredFragment& fragment : fragments) {
         if (!replacements_.contains(fragment.holder)) indexes.insert(fragment.shape.index);
       }
+      lost_stripes_.erase(address);
       if (indexes.size() < fragments.front().shape.data_count) lost_stripes_.insert(address);
       if (address.inode != file.get_inode().id()) continue;
       const auto intact = std::ranges::find_if(

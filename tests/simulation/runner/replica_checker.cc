@@ -102,8 +102,8 @@ Status compare_all_groups(SimulatedCluster& cluster, const StripeAddresses& lost
     if (Status result = compare_members(cluster, group, stripes); status)
       status = std::move(result);
   }
-  for (const stripe::StripeAddress& address : lost_stripes) stripes.erase(address);
-  if (Status result = check_stripes(cluster, stripes); status) status = std::move(result);
+  if (Status result = check_stripes(cluster, stripes, lost_stripes); status)
+    status = std::move(result);
   return status;
 }
 

@@ -89,6 +89,8 @@ void draw_stripe_options(Random& random, ClusterOptions& options) {
   stripes.min_fragment_bytes = random.choose_value({1, 512, 4096});
   stripes.min_set_size = random.choose_value({5, 20});
   stripes.max_file_group_count = random.choose_value({1, 2, 8});
+  options.server.collection.grace_time = random.choose_value<Duration>({0ms, 30ms, 500ms});
+  options.server.collection.check_interval = random.choose_value<Duration>({10ms, 40ms});
 }
 
 WorkloadOptions draw_workload_options(Random& random, const ClusterOptions& cluster) {

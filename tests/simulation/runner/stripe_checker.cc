@@ -1,6 +1,7 @@
 #include "simulation/runner/stripe_checker.h"
 
 #include "server/fragments/fragment_chunks.h"
+#include "shared/cluster/file_layout.h"
 #include "simulation/cluster/scripted_file.h"
 #include "simulation/model/checker.h"
 #include "simulation/runner/disk_swapper.h"
@@ -39,6 +40,24 @@ Status check_stripe(const wire::StripeSet& set, const std::vector<StoredFragment
   return {};
 }
 
+// True if no manifest is readable, or if a missing disk may have references to the stripe.
+bool is_retained(const ClusterMap& map, const std::vector<StoredFragment>& fragments) {
+  for (const StoredFragment& fragment : fragments) {
+    if (!fragment.data || fragment.data->extents.empty()) continue;
+    const auto manifest = stripe::parse_manifest(fragment.data->extents.back().data).value();
+    return std::ranges::any_of(manifest.offsets(), [&](uint64_t offset) {
+      const wire::Group& group = map.groups.at(decode_layout(manifest.layout()).get_group(offset));
+      return manifest.revision() < group.loss().revision() ||
+             std::ranges::any_of(
+                 group.gaps(),
+                 [&](const wire::HistoryGap& gap) {
+                   return !gap.absent_disks().empty() && manifest.revision() < gap.lease_epoch();
+                 });
+    });
+  }
+  return true;
+}
+
 }  // namespace
 
 StoredStripes read_stored_stripes(SimulatedCluster& cluster) {
@@ -71,14 +90,31 @@ StoredStripes read_stored_stripes(SimulatedCluster& cluster) {
   return stripes;
 }
 
-Status check_stripes(SimulatedCluster& cluster, const StripeAddresses& addresses) {
+Status check_stripes(SimulatedCluster& cluster, const StripeAddresses& addresses,
+                     const StripeAddresses& lost_stripes) {
   StoredStripes stripes = read_stored_stripes(cluster);
   for (const stripe::StripeAddress& address : addresses) {
+    if (lost_stripes.contains(address)) continue;
     const Status status =
         check_stripe(cluster.get_map().stripe_sets.at(address.set), stripes[address]);
     if (status) continue;
     return make_violation("a referenced stripe is incomplete\n  set={} inode={} stripe={}: {}",
                           address.set, address.inode, address.stripe, status.error().message);
+  }
+  for (const auto& [address, fragments] : stripes) {
+    // A drained disk may keep garbage until it joins the set again.
+    const auto is_on_member = [&set = cluster.get_map().stripe_sets.at(address.set)](
+                                  const StoredFragment& fragment) {
+      return std::ranges::count(set.members(), fragment.holder, &wire::StripeSet::Member::target) >
+             0;
+    };
+    if (addresses.contains(address) || std::ranges::none_of(fragments, is_on_member) ||
+        is_retained(cluster.get_map(), fragments)) {
+      continue;
+    }
+    return make_violation(
+        "an unreferenced stripe is still stored\n  set={} inode={} stripe={} target={}",
+        address.set, address.inode, address.stripe, fragments.front().holder);
   }
   return {};
 }

@@ -20,7 +20,9 @@ using StoredStripes = std::map<stripe::StripeAddress, std::vector<StoredFragment
 StoredStripes read_stored_stripes(SimulatedCluster& cluster);
 
 // Checks that each stripe has all its fragments, with correct parity, on members of its set in
-// distinct failure domains.
-Status check_stripes(SimulatedCluster& cluster, const StripeAddresses& addresses);
+// distinct failure domains, unless it is in `lost_stripes`, and that all other stripes are
+// collected.
+Status check_stripes(SimulatedCluster& cluster, const StripeAddresses& addresses,
+                     const StripeAddresses& lost_stripes = {});
 
 }  // namespace seamfs::simulation
