@@ -13,8 +13,8 @@ from pathlib import Path
 from typing import Any
 
 
-def run_json(*command: str) -> Any:
-    return json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
+def run_json(*command: str, check: bool = True) -> Any:
+    return json.loads(subprocess.run(command, capture_output=True, check=check).stdout)
 
 
 def get_resident_mib(pid_file: Path) -> int:
