@@ -89,6 +89,11 @@ class RepairOperation : public std::enable_shared_from_this<RepairOperation> {
     context_.references.close_stripe(
         stripe_, [self = shared_from_this(),
                   outcome = std::move(outcome_if_referenced)](const Result<LiveExtents>& live) {
+          // A leftover without a readable manifest cannot be closed, so it stays.
+          if (!live && live.error().code == EBADMSG &&
+              std::ranges::all_of(self->stripe_.fragments, &ListedFragment::is_corrupt)) {
+            return self->callback_(RepairOutcome::kComplete);
+          }
           if (!live) return self->fail_step(live.error());
           if (!live->references.empty()) return self->callback_(outcome);
           if (live->may_have_lost_references) return self->callback_(RepairOutcome::kComplete);
