@@ -63,14 +63,14 @@ struct IpsecFunctions {
   aes_gcm_enc_dec_finalize_t finish_decryption = nullptr;
 };
 
-// Returns null functions on a processor without VAES, where OpenSSL is as fast.
+// Returns null functions on a processor without VAES, on which no gain has been measured.
 IpsecFunctions select_ipsec_functions() {
   if (!__builtin_cpu_supports("vaes")) return {};
   const std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager(alloc_mb_mgr(0), free_mb_mgr);
   if (!manager) return {};
   IMB_ARCH architecture = IMB_ARCH_NONE;
   init_mb_mgr_auto(manager.get(), &architecture);
-  if (architecture != IMB_ARCH_AVX512 || imb_get_errno(manager.get()) != 0) return {};
+  if (architecture < IMB_ARCH_AVX2 || imb_get_errno(manager.get()) != 0) return {};
   return {manager->gcm128_pre,        manager->gcm128_init,         manager->gcm128_enc_update,
           manager->gcm128_dec_update, manager->gcm128_enc_finalize, manager->gcm128_dec_finalize};
 }

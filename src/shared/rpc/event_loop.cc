@@ -32,6 +32,11 @@ void EventLoop::stop() {
   if (thread_.joinable()) thread_.join();
 }
 
+void EventLoop::disable_wakeup_preemption() {
+  const sched_param parameters{};
+  pthread_setschedparam(thread_.native_handle(), SCHED_BATCH, &parameters);
+}
+
 void EventLoop::post_task(Task task) { asio::post(context_, std::move(task)); }
 
 }  // namespace seamfs::rpc

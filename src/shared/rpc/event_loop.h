@@ -20,6 +20,8 @@ class EventLoop {
 
   // Joins the thread. Pending tasks are destroyed with the loop.
   void stop();
+  // When no core is idle, the woken thread then waits for its turn, and finds more events at once.
+  void disable_wakeup_preemption();
   // Runs `task` on the loop's thread. Thread-safe.
   void post_task(Task task);
   [[nodiscard]] bool is_current_thread() {

@@ -9,10 +9,13 @@ constexpr unsigned kMinThreadsForTaskLoop = 4;
 }  // namespace
 
 TransportLoops::TransportLoops(unsigned data_thread_count) {
-  if (data_thread_count >= kMinThreadsForTaskLoop)
+  if (data_thread_count >= kMinThreadsForTaskLoop) {
     task_loop_ = std::make_unique<EventLoop>("seamfs-tasks");
+    task_loop_->disable_wakeup_preemption();
+  }
   for (unsigned index = 0; index < data_thread_count; ++index) {
     data_loops_.push_back(std::make_unique<EventLoop>(fmt::format("seamfs-data-{}", index)));
+    data_loops_.back()->disable_wakeup_preemption();
   }
 }
 
