@@ -13,6 +13,7 @@ constexpr Duration kCheckInterval = std::chrono::seconds(1);
 constexpr Duration kSilenceTimeout = std::chrono::seconds(4);
 constexpr Duration kRequestTimeout = std::chrono::seconds(30);
 constexpr Duration kIdleTimeout = std::chrono::seconds(60);
+constexpr size_t kMaxPreconnectedTargetCount = 32;
 
 }  // namespace
 
@@ -48,8 +49,23 @@ void FragmentClient::submit(TargetId target, wire::FragmentRequest request,
       kRequestOverheadBytes + count_bytes(payload) + decode_range(request.get().range()).size();
   link.pending.emplace_hint(link.pending.end(), last_request_id_,
                             PendingRequest{std::move(callback), now, window_bytes});
-  if (link.unsent.empty()) ready_targets_.push_back(target);
   link.unsent.emplace_back(std::move(request), std::move(payload));
+  request_send(target, link);
+}
+
+void FragmentClient::preconnect_targets() {
+  if (is_stopped_ || map_.stripe_sets.empty() || map_.targets.size() > kMaxPreconnectedTargetCount)
+    return;
+  for (const auto& [target, description] : map_.targets) {
+    if (!description.is_up() || links_.contains(target)) continue;
+    Link& link = links_[target];
+    link.last_progress_time = runtime_.get_time();
+    request_send(target, link);
+  }
+}
+
+void FragmentClient::request_send(TargetId target, Link& link) {
+  if (!std::exchange(link.is_ready, true)) ready_targets_.push_back(target);
   send_task_.request();
   if (!timeout_timer_.is_pending())
     timeout_timer_.start(kCheckInterval, [this] { check_timeouts(); });
@@ -59,6 +75,7 @@ void FragmentClient::send_requests(TargetId target) {
   const auto entry = links_.find(target);
   if (entry == links_.end()) return;
   Link& link = entry->second;
+  link.is_ready = false;
   if (link.connection == 0) {
     const auto description = map_.targets.find(target);
     if (description == map_.targets.end() || !description->second.is_up()) {
@@ -97,10 +114,7 @@ void FragmentClient::handle_message(ReceivedMessage message) {
     PendingRequest request = std::move(link.pending.extract(id).mapped());
     link.last_progress_time = runtime_.get_time();
     link.window_bytes -= request.window_bytes;
-    if (!link.unsent.empty()) {
-      ready_targets_.push_back(target->second);
-      send_task_.request();
-    }
+    if (!link.unsent.empty()) request_send(target->second, link);
     auto extents = payload_reader.read_extents(response.extents());
     if (response.has_error()) {
       request.callback(std::unexpected(decode_error(response.error())));

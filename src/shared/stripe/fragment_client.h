@@ -27,9 +27,12 @@ class FragmentClient final : private ConnectionHandler {
   // EHOSTUNREACH: the target is down, restarted, disconnected or silent; the outcome is unknown.
   void submit(TargetId target, wire::FragmentRequest request, Callback<FragmentReply> callback,
               BufferList payload = {});
+  // In a small cluster, connects to every target, so that no request waits for a TLS handshake.
+  void preconnect_targets();
   void handle_map_change();
   // Closes all connections. No callback runs afterwards.
   void stop();
+  [[nodiscard]] bool is_stopped() const { return is_stopped_; }
 
  private:
   struct PendingRequest {
@@ -42,12 +45,14 @@ class FragmentClient final : private ConnectionHandler {
     uint64_t incarnation = 0;
     TimePoint last_progress_time;
     uint64_t window_bytes = 0;  // Of the requests that were sent and are not answered.
+    bool is_ready = false;      // Listed in `ready_targets_`.
     std::deque<std::pair<wire::FragmentRequest, BufferList>> unsent;
     std::map<uint64_t, PendingRequest> pending;
   };
 
   void handle_message(ReceivedMessage message) override;
   void handle_close(ConnectionId connection, const Error& reason) override;
+  void request_send(TargetId target, Link& link);
   void send_requests(TargetId target);
   void close_link(TargetId target, std::string_view reason);
   void check_timeouts();

@@ -113,6 +113,7 @@ Route Router::get_route(GroupId group) const {
 
 void Router::set_idle_probing(bool is_enabled) {
   is_idle_probing_ = is_enabled;
+  if (is_enabled) fragment_client_.preconnect_targets();
   start_liveness_timer();
 }
 
