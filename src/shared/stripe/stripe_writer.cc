@@ -12,6 +12,8 @@ constexpr Duration kUnavailableTime = std::chrono::seconds(1);
 // A fragment is late after this many times its stripe's median latency.
 constexpr int kLateMedianCount = 4;
 constexpr Duration kMinLateTime = std::chrono::milliseconds(15);
+constexpr Duration kMaxNarrowingDelay = std::chrono::milliseconds(500);
+constexpr int kMeanSampleCount = 4;
 // Resends may add this share to the written bytes, after a burst.
 constexpr uint64_t kResendShareDivisor = 8;
 constexpr uint64_t kMaxResendDebtBytes = 4 * kMiB;
@@ -124,7 +126,13 @@ void StripeWriter::handle_durable_fragment(Write& write, uint32_t index, TargetI
   const size_t width = attempt.fragments.size();
   if (attempt.latencies.size() == (width + 1) / 2) {
     attempt.median_latency = runtime_.get_time() - attempt.start_time;
-    const Duration late_time = std::max(kLateMedianCount * attempt.median_latency, kMinLateTime);
+    Duration late_time = std::max(kLateMedianCount * attempt.median_latency, kMinLateTime);
+    // Without a spare the whole stripe is written again, which must not happen merely because the
+    // members of a saturated set have queues of different lengths.
+    if (attempt.used_target_count == attempt.placement.targets.size()) {
+      late_time =
+          std::max(late_time, std::min(kLateMedianCount * mean_latency_, kMaxNarrowingDelay));
+    }
     write.timer.start(late_time - attempt.median_latency,
                       [this, &write] { resend_late_fragments(write); });
   }
@@ -138,6 +146,7 @@ void StripeWriter::handle_durable_fragment(Write& write, uint32_t index, TargetI
   for (Extent& extent : references) {
     extent.reference.holder = attempt.fragments[extent.reference.fragment_index].holder.value_or(0);
   }
+  mean_latency_ += (runtime_.get_time() - attempt.start_time - mean_latency_) / kMeanSampleCount;
   ++statistics_.stripe_count;
   finish_write(write, WrittenStripe{manifest.revision(), std::move(references)});
 }

@@ -81,6 +81,7 @@ class StripeWriter {
   uint64_t last_write_id_ = 0;
   uint64_t last_sequence_ = 0;
   uint64_t resend_debt_bytes_ = 0;
+  Duration mean_latency_ = std::chrono::milliseconds(100);  // Of whole stripes.
   TimePoint unavailable_until_;
   WriterStatistics statistics_;
 };
