@@ -116,6 +116,27 @@ class StripeRepairTest : public testing::Test {
   uint64_t file_size = 0;
 };
 
+TEST_F(StripeRepairTest, DegradedReadsShareTheirSources) {
+  start_cluster(6, /*batch_count=*/40, /*data_count=*/4);
+  const HoldId hold = cluster->get_fabric().hold_messages([](const MessageView& message) {
+    return message.header.has_fragment_requests() && message.source != "client-1";
+  });
+  cluster->stop_server(0);
+  cluster->run_for(3s);
+  const auto requested_bytes = std::make_shared<uint64_t>();
+  cluster->add_message_observer([requested_bytes](const MessageView& message) {
+    if (message.source != "client-1") return;
+    for (const auto& request : message.header.fragment_requests().requests()) {
+      *requested_bytes += request.get().range().end() - request.get().range().begin();
+    }
+  });
+  ASSERT_OK(verify_file());
+  // One parity fragment replaces each missing data fragment.
+  EXPECT_GE(*requested_bytes, file_size);
+  EXPECT_LE(*requested_bytes, file_size * 11 / 10);
+  cluster->get_fabric().release_messages(hold);
+}
+
 TEST_F(StripeRepairTest, WaitsForDownMemberUntilItIsOutAndThenRebuildsEachFragmentOnce) {
   collection_options = {.grace_time = 200ms, .check_interval = 5ms};
   start_cluster(6, /*batch_count=*/1500);

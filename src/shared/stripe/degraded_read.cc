@@ -52,16 +52,18 @@ class Reconstruction : public std::enable_shared_from_this<Reconstruction> {
     wire::FragmentRequest request = make_fragment_request(read_.address, epoch_);
     encode_range(range, request.mutable_get()->mutable_range());
     ++unanswered_count_;
-    client_.submit(target, std::move(request),
-                   [self = shared_from_this(),
-                    handle_reply = std::move(handle_reply)](Result<FragmentReply> reply) mutable {
-                     if (!self->callback_) return;
-                     --self->unanswered_count_;
-                     self->has_absent_member_ |=
-                         !reply && reply.error().code != ENOENT && reply.error().code != EBADMSG;
-                     handle_reply(std::move(reply));
-                     if (self->callback_) self->advance_read();
-                   });
+    auto callback = [self = shared_from_this(),
+                     handle_reply = std::move(handle_reply)](Result<FragmentReply> reply) mutable {
+      if (!self->callback_) return;
+      --self->unanswered_count_;
+      self->has_absent_member_ |=
+          !reply && reply.error().code != ENOENT && reply.error().code != EBADMSG;
+      handle_reply(std::move(reply));
+      if (self->callback_) self->advance_read();
+    };
+    if (read_.cache == nullptr)
+      return client_.submit(target, std::move(request), std::move(callback));
+    read_.cache->submit_get(target, std::move(request), std::move(callback));
   }
 
   void end_phase() {

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "shared/stripe/fragment_client.h"
+#include "shared/stripe/get_cache.h"
 
 namespace seamfs::stripe {
 
@@ -14,7 +14,8 @@ struct DegradedRead {
   std::vector<std::pair<ByteRange, uint32_t>> checksums;  // Of parts of `range`. Parity has none.
   // Has failed or is late, so its bytes are requested only if the others do not suffice.
   std::optional<TargetId> avoided_target;
-  Duration late_time{};  // After this, a member that has not answered is bypassed.
+  Duration late_time{};       // After this, a member that has not answered is bypassed.
+  GetCache* cache = nullptr;  // With a cache, ENOENT may be out of date.
 };
 
 // Asks every member of the set which fragment it has, and then reads the range from a copy of the

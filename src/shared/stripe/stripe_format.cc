@@ -58,6 +58,24 @@ std::vector<ExtentList> partition_extents(const ExtentList& extents, uint32_t da
   return fragments;
 }
 
+// Cuts at the boundaries of `data_extents`, a fragment of the same length. With records of one
+// size, decoding a record then needs one stored extent of each parity fragment, not parts of two.
+ExtentList split_parity(const Buffer& parity, const ExtentList& data_extents) {
+  ExtentList extents;
+  uint64_t begin = 0;
+  for (auto extent = data_extents.begin(); extent != data_extents.end();) {
+    const uint64_t end = (extent++)->get_range().end;
+    if (extent != data_extents.end() && end - begin < kMaxExtentBytes / 2 &&
+        extent->get_range().end - begin <= kMaxExtentBytes) {
+      continue;
+    }
+    const Buffer part = parity.slice(begin, end - begin);
+    extents.push_back({std::exchange(begin, end), part, compute_crc32c(part.get_bytes())});
+  }
+  SEAMFS_CHECK(begin == parity.size(), "end={} parity_bytes={}", begin, parity.size());
+  return extents;
+}
+
 Extent make_manifest_extent(const wire::StripeManifest& manifest) {
   Buffer bytes = Buffer::allocate(manifest.ByteSizeLong());
   SEAMFS_CHECK(bytes.size() <= kMaxExtentBytes, "manifest_bytes={}", bytes.size());
@@ -82,8 +100,13 @@ EncodedStripe encode_stripe(const ExtentList& extents, uint32_t max_data_count,
       position += extent.data.size();
     }
   }
+  const auto longest_index = std::ranges::max_element(fragments, {},
+                                                      [](const ExtentList& fragment) {
+                                                        return fragment.back().get_range().end;
+                                                      }) -
+                             fragments.begin();
   for (const Buffer& parity : compute_parity(fragments, parity_count)) {
-    fragments.push_back(split_into_extents(parity));
+    fragments.push_back(split_parity(parity, fragments[longest_index]));
   }
   const Extent manifest_extent = make_manifest_extent(manifest);
   for (ExtentList& fragment : fragments) fragment.push_back(manifest_extent);

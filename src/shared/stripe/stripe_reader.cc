@@ -37,6 +37,13 @@ void StripeReader::resolve_references(InodeId inode, ExtentList extents,
                                       Callback<ExtentList> callback) {
   const auto resolution =
       std::make_shared<Resolution>(Resolution{inode, std::move(extents), std::move(callback)});
+  // Before the first get, so that a decode can share all of them.
+  if (std::ranges::any_of(resolution->extents, [this](const Extent& extent) {
+        const auto holder = map_.targets.find(extent.reference.holder);
+        return extent.is_reference() && (holder == map_.targets.end() || !holder->second.is_up());
+      })) {
+    cache_.enable_caching();
+  }
   for (Extent& extent : resolution->extents) {
     if (!extent.is_reference()) continue;
     ++resolution->unfinished_count;
@@ -53,7 +60,7 @@ void StripeReader::read_from_holder(ReadMap::iterator entry) {
   wire::FragmentRequest request =
       make_fragment_request({reference.set, entry->second.resolution->inode, reference.stripe}, 0);
   encode_range(reference.get_visible_range(), request.mutable_get()->mutable_range());
-  client_.submit(
+  cache_.submit_get(
       reference.holder, std::move(request),
       [this, id = entry->first](const Result<FragmentReply>& reply) {
         const auto current = reads_.find(id);
@@ -81,19 +88,33 @@ void StripeReader::read_from_set(ReadMap::iterator entry) {
                        make_error(EHOSTUNREACH, "stripe set {} is not in the map", reference.set));
   }
   ++degraded_read_count_;
+  cache_.enable_caching();
   const DegradedRead request{.address = {reference.set, read.resolution->inode, reference.stripe},
                              .fragment_index = reference.fragment_index,
                              .range = reference.get_stored_range(),
                              .checksums = {{reference.get_stored_range(), extent.checksum}},
                              .avoided_target = reference.holder,
-                             .late_time = get_late_time()};
+                             .late_time = get_late_time(),
+                             .cache = read.uses_cache ? &cache_ : nullptr};
   start_degraded_read(runtime_, client_, set->second, request,
                       [this, id, extent](Result<Buffer> bytes) {
-                        if (!bytes) return finish_read(id, std::unexpected(bytes.error()));
+                        if (!bytes) return handle_degraded_failure(id, bytes.error());
                         const Extent stored{extent.offset - extent.reference.skipped_bytes,
                                             *std::move(bytes), extent.checksum};
                         finish_read(id, stored.crop(extent.get_range()));
                       });
+}
+
+// Only current answers can prove that too few fragments exist (S3).
+void StripeReader::handle_degraded_failure(uint64_t id, const Error& error) {
+  const auto entry = reads_.find(id);
+  if (entry == reads_.end()) return;
+  cache_.clear_replies();
+  if (error.code != ENOENT || !std::exchange(entry->second.uses_cache, false)) {
+    return finish_read(id, std::unexpected(error));
+  }
+  entry->second.is_degraded = false;
+  read_from_set(entry);
 }
 
 void StripeReader::finish_read(uint64_t id, Result<Extent> bytes) {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "shared/stripe/fragment_client.h"
+#include "shared/stripe/get_cache.h"
 
 namespace seamfs::stripe {
 
@@ -34,11 +34,13 @@ class StripeReader {
     Extent* extent = nullptr;
     TimePoint start_time;
     bool is_degraded = false;
+    bool uses_cache = true;
   };
   using ReadMap = std::map<uint64_t, Read>;
 
   void read_from_holder(ReadMap::iterator entry);
   void read_from_set(ReadMap::iterator entry);
+  void handle_degraded_failure(uint64_t id, const Error& error);
   void finish_read(uint64_t id, Result<Extent> bytes);
   [[nodiscard]] Duration get_late_time() const;
   void bypass_late_holders();
@@ -46,6 +48,7 @@ class StripeReader {
   Runtime& runtime_;
   FragmentClient& client_;
   const ClusterMap& map_;
+  GetCache cache_{runtime_, client_};
   ReadMap reads_;  // Oldest first.
   uint64_t last_read_id_ = 0;
   Duration mean_latency_{};

@@ -72,6 +72,22 @@ TEST(StripeFormatTest, KeepsRecordsWholeWhenTheyDivideEvenly) {
   EXPECT_EQ(strip_manifests(stripe), (32 + 3 * 3) * kRecordBytes);
 }
 
+TEST(StripeFormatTest, CutsParityAtRecordBoundariesAndMergesSmallExtents) {
+  std::mt19937_64 random(1);
+  EncodedStripe stripe =
+      encode_stripe(make_extents(std::vector(32, kRecordBytes), random), 4, 2, {});
+  strip_manifests(stripe);
+  ASSERT_EQ(stripe.fragments.back().size(), 8);
+  for (const Extent& extent : stripe.fragments.back()) {
+    EXPECT_EQ(extent.data.size(), kRecordBytes);
+    EXPECT_TRUE(extent.has_valid_checksum());
+  }
+
+  stripe = encode_stripe(make_extents(std::vector(512, kKiB), random), 4, 2, {});
+  strip_manifests(stripe);
+  EXPECT_EQ(stripe.fragments.back().size(), 4);
+}
+
 TEST(StripeFormatTest, SplitsRecordsThatWouldLengthenTheParity) {
   std::mt19937_64 random(1);
   EncodedStripe stripe =
