@@ -19,13 +19,7 @@ ExtentReader::ExtentReader(StoreContext& context, SegmentTable& segments, const 
       segments_(segments),
       writer_(writer),
       appended_cache_(context.options.payload_cache_bytes),
-      read_cache_(context.options.read_cache_bytes),
-      prefetch_cache_(context.options.payload_cache_bytes / 4 * 3) {}
-
-void ExtentReader::cache_appended_payload(LogAddress address, const Buffer& payload) {
-  appended_cache_.insert(address, payload);
-  appended_cache_.evict_entries(prefetch_cache_.get_reserved_bytes());
-}
+      read_cache_(context.options.read_cache_bytes) {}
 
 void ExtentReader::read_extents(std::vector<ExtentLocation> locations, Mode mode,
                                 PayloadHandler handler) {
@@ -46,7 +40,14 @@ void ExtentReader::read_extents(std::vector<ExtentLocation> locations, Mode mode
         continue;
       }
     }
-    fetch_extent({request, index});
+    if (const Buffer* payload = find_in_memory(address, mode)) {
+      request->payloads[index] = *payload;
+    } else {
+      segments_.pin_segment(get_segment(address));
+      ++request->unread_count;
+      queued_extents_.emplace(address, RequestedExtent{request, index});
+      arrival_order_.push_back(address);
+    }
   }
   if (request->unread_count == 0) {
     context_.runtime.defer(
@@ -58,52 +59,6 @@ void ExtentReader::read_extents(std::vector<ExtentLocation> locations, Mode mode
       start_disk_reads();
     }));
   }
-}
-
-void ExtentReader::fetch_extent(RequestedExtent extent) {
-  Request& request = *extent.request;
-  Buffer& payload = request.payloads[extent.index];
-  const LogAddress address = extent.get_location().address;
-  if (const Buffer* cached = find_in_memory(address, request.mode)) {
-    payload = *cached;
-    return;
-  }
-  if (request.mode == Mode::kCached) {
-    payload = prefetch_cache_.take_payload(address);
-    if (!payload.empty()) return read_cache_.insert(address, payload);
-  }
-  segments_.pin_segment(get_segment(address));
-  ++request.unread_count;
-  if (request.mode == Mode::kCached) {
-    if (const auto waiters = prefetch_waiters_.find(address); waiters != prefetch_waiters_.end()) {
-      return waiters->second.push_back(std::move(extent));
-    }
-    demanded_addresses_.insert(address);
-    prefetch_cache_.record_demand_read(extent.get_location().stored_bytes);
-  }
-  queued_extents_.emplace(address, std::move(extent));
-  arrival_order_.push_back(address);
-}
-
-void ExtentReader::prefetch_extents(const ExtentLocation& origin,
-                                    std::span<const ExtentLocation> successors) {
-  if (!queued_extents_.contains(origin.address)) return;
-  std::vector<ExtentLocation> locations;
-  LogAddress address = origin.address + origin.stored_bytes;
-  for (const ExtentLocation& location : successors) {
-    if (location.address != address || find_in_memory(address, Mode::kCached) != nullptr ||
-        prefetch_cache_.contains(address) || prefetch_waiters_.contains(address) ||
-        demanded_addresses_.contains(address) ||
-        !prefetch_cache_.reserve_bytes(location.stored_bytes)) {
-      break;
-    }
-    prefetch_waiters_.try_emplace(address);
-    locations.push_back(location);
-    address += location.stored_bytes;
-  }
-  if (locations.empty()) return;
-  appended_cache_.evict_entries(prefetch_cache_.get_reserved_bytes());
-  read_extents(std::move(locations), Mode::kPrefetch, [](const auto&, const auto&) {});
 }
 
 const Buffer* ExtentReader::find_in_memory(LogAddress address, Mode mode) const {
@@ -146,14 +101,9 @@ void ExtentReader::start_disk_read(ExtentBatch extents) {
   const auto batch = std::make_shared<const ExtentBatch>(std::move(extents));
   // Runs without the runtime lock. Each read fills its own elements of `payloads`.
   auto verify_extents = [batch, begin](const Buffer& bytes) {
-    // Prefetched extents are used at different times, and a slice would keep them all in memory.
-    const bool is_copied = std::ranges::any_of(*batch, [](const RequestedExtent& extent) {
-      return extent.request->mode == Mode::kPrefetch;
-    });
     for (const RequestedExtent& extent : *batch) {
       const ExtentLocation& location = extent.get_location();
       Buffer payload = bytes.slice(location.address - begin, location.stored_bytes);
-      if (is_copied) payload = Buffer::copy_from(payload.get_bytes());
       if (compute_crc32c(payload.get_bytes()) == location.checksum || !SEAMFS_RULE("P8")) {
         extent.request->payloads[extent.index] = std::move(payload);
       }
@@ -183,25 +133,7 @@ void ExtentReader::finish_extent(const RequestedExtent& extent) {
   } else if (request.mode == Mode::kCached) {
     read_cache_.insert(address, request.payloads[extent.index]);
   }
-  if (request.mode == Mode::kCached) demanded_addresses_.erase(address);
-  if (request.mode == Mode::kPrefetch) finish_prefetch(extent);
   if (--request.unread_count == 0 && !context_.has_failed) request.run_handler();
-}
-
-void ExtentReader::finish_prefetch(const RequestedExtent& extent) {
-  const ExtentLocation& location = extent.get_location();
-  const Buffer& payload = extent.request->payloads[extent.index];
-  const auto waiters = prefetch_waiters_.extract(location.address);
-  if (payload.empty()) {
-    prefetch_cache_.cancel_reservation(location.stored_bytes);
-  } else {
-    prefetch_cache_.insert_payload(location.address, payload, context_.runtime.get_time());
-  }
-  if (!waiters.mapped().empty()) prefetch_cache_.take_payload(location.address);
-  for (const RequestedExtent& waiter : waiters.mapped()) {
-    waiter.request->payloads[waiter.index] = payload;
-    finish_extent(waiter);
-  }
 }
 
 void ExtentReader::Request::run_handler() {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <memory>
@@ -10,7 +9,6 @@
 #include "server/store/extent_map.h"
 #include "server/store/log_writer.h"
 #include "server/store/payload_cache.h"
-#include "server/store/prefetch_cache.h"
 
 namespace seamfs::store {
 
@@ -22,7 +20,6 @@ class ExtentReader {
   enum class Mode {
     kCached,    // Uses and fills the caches.
     kUncached,  // Reads from disk whatever is durable.
-    kPrefetch,  // Only for prefetch_extents().
   };
   // For each location, the bytes of the whole stored extent, or an empty buffer if they are
   // corrupt or unreadable.
@@ -32,14 +29,11 @@ class ExtentReader {
 
   ExtentReader(StoreContext& context, SegmentTable& segments, const LogWriter& writer);
 
-  void cache_appended_payload(LogAddress address, const Buffer& payload);
+  void cache_appended_payload(LogAddress address, const Buffer& payload) {
+    appended_cache_.insert(address, payload);
+  }
   // `locations` must be live at the time of the call. `handler` never runs from within it.
   void read_extents(std::vector<ExtentLocation> locations, Mode mode, PayloadHandler handler);
-  // If a disk read of `origin` is queued, adds a prefix of `successors` to it. They must be live,
-  // and are the extents that readers of `origin` are likely to request next.
-  void prefetch_extents(const ExtentLocation& origin, std::span<const ExtentLocation> successors);
-  void expire_prefetched_extents() { prefetch_cache_.expire_payloads(context_.runtime.get_time()); }
-  [[nodiscard]] bool has_queued_extents() const { return !queued_extents_.empty(); }
   // Returns for how long disk reads have been in progress without any of them completing.
   [[nodiscard]] Duration get_stall_time() const;
 
@@ -67,23 +61,17 @@ class ExtentReader {
   using ExtentQueue = absl::btree_multimap<LogAddress, RequestedExtent>;
   using ExtentBatch = std::vector<RequestedExtent>;  // Ascending, in one segment.
 
-  void fetch_extent(RequestedExtent extent);
   [[nodiscard]] const Buffer* find_in_memory(LogAddress address, Mode mode) const;
   void start_disk_reads();
   ExtentBatch dequeue_with_neighbors(ExtentQueue::iterator entry);
   void start_disk_read(ExtentBatch extents);
   void finish_extent(const RequestedExtent& extent);
-  void finish_prefetch(const RequestedExtent& extent);
 
   StoreContext& context_;
   SegmentTable& segments_;
   const LogWriter& writer_;
   PayloadCache appended_cache_;
   PayloadCache read_cache_;
-  PrefetchCache prefetch_cache_;  // Borrows its memory from `appended_cache_`.
-  // The requests that wait for each extent that is being prefetched.
-  absl::flat_hash_map<LogAddress, std::vector<RequestedExtent>> prefetch_waiters_;
-  absl::flat_hash_set<LogAddress> demanded_addresses_;  // Being read, so not to be prefetched.
   ExtentQueue queued_extents_;
   std::deque<LogAddress> arrival_order_;  // Also has addresses that were dequeued as neighbors.
   bool is_start_deferred_ = false;

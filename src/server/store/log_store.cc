@@ -98,7 +98,6 @@ class LogStore final : public Store {
         read.locations = list_extents(key, window, SIZE_MAX);
       }
       start_chunk_read(context_, segments_, reader_, std::move(read));
-      if (is_fragment_group(chunk.group)) prefetch_fragment(chunk, window);
     };
     if (queues_.can_run(chunk.group, 0, query_rows)) return start_read();
     queues_.add_operation(chunk.group, {query_rows, std::move(start_read)});
@@ -237,17 +236,6 @@ class LogStore final : public Store {
     return extents;
   }
 
-  // The extents of a fragment ascend in the file, so a sequential reader needs the later ones soon.
-  void prefetch_fragment(ChunkId chunk, ByteRange window) {
-    if (window.empty() || !reader_.has_queued_extents()) return;
-    const ChunkRow* row = catalog_.find_chunk(chunk).second;
-    if (row == nullptr) return;
-    const auto extents = row->extents.find_overlapping({window.end - 1, kChunkBytes});
-    // The last extent is the manifest.
-    if (extents.size() > 2)
-      reader_.prefetch_extents(extents[0], extents.subspan(1, extents.size() - 2));
-  }
-
   void submit_append(Append append) {
     if (context_.has_failed) return;
     const LogRecord& record = append.record;
@@ -290,7 +278,6 @@ class LogStore final : public Store {
   void schedule_maintenance() {
     maintenance_timer_.start(context_.options.checkpoint_interval, context_.guard_callback([this] {
       schedule_maintenance();
-      reader_.expire_prefetched_extents();
       checkpointer_.request_checkpoint();
       reclaimer_.resume_reclamation();
     }));

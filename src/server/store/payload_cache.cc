@@ -16,11 +16,7 @@ void PayloadCache::insert(LogAddress address, const Buffer& payload) {
   }
   charges_.push_back({address, kEntryOverheadBytes + payload.get_allocation_size()});
   charged_bytes_ += kEntryOverheadBytes;
-  evict_entries(0);
-}
-
-void PayloadCache::evict_entries(uint64_t free_bytes) {
-  for (; !charges_.empty() && charged_bytes_ + free_bytes > capacity_bytes_; charges_.pop_front()) {
+  for (; charged_bytes_ > capacity_bytes_; charges_.pop_front()) {
     payloads_.erase(charges_.front().address);
     charged_bytes_ -= charges_.front().byte_count;
   }

@@ -15,9 +15,7 @@ class PayloadCache {
   explicit PayloadCache(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
   void insert(LogAddress address, const Buffer& payload);
-  // Evicts entries until `free_bytes` of the capacity are unused.
-  void evict_entries(uint64_t free_bytes);
-  // The result is valid until the next insert() or evict_entries().
+  // The result is valid until the next insert().
   [[nodiscard]] const Buffer* find(LogAddress address) const;
 
  private:

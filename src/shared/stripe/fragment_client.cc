@@ -13,7 +13,6 @@ constexpr Duration kCheckInterval = std::chrono::seconds(1);
 constexpr Duration kSilenceTimeout = std::chrono::seconds(4);
 constexpr Duration kRequestTimeout = std::chrono::seconds(30);
 constexpr Duration kIdleTimeout = std::chrono::seconds(60);
-constexpr Duration kMaxHoldTime = std::chrono::milliseconds(2);
 constexpr size_t kMaxPreconnectedTargetCount = 32;
 
 }  // namespace
@@ -37,7 +36,6 @@ FragmentClient::FragmentClient(Runtime& runtime, Network& network, const Cluster
             for (const TargetId target : std::exchange(ready_targets_, {})) send_requests(target);
           },
           &Runtime::defer_output),
-      hold_timer_(runtime),
       timeout_timer_(runtime) {}
 
 void FragmentClient::submit(TargetId target, wire::FragmentRequest request,
@@ -51,16 +49,8 @@ void FragmentClient::submit(TargetId target, wire::FragmentRequest request,
       kRequestOverheadBytes + count_bytes(payload) + decode_range(request.get().range()).size();
   link.pending.emplace_hint(link.pending.end(), last_request_id_,
                             PendingRequest{std::move(callback), now, window_bytes});
-  // References arrive from many primaries, so without a hold most gets would have a frame each.
-  const bool is_held = request.has_get() && link.window_bytes > 0;
   link.unsent.emplace_back(std::move(request), std::move(payload));
-  if (!is_held) return request_send(target, link);
-  if (hold_timer_.is_pending()) return;
-  hold_timer_.start(kMaxHoldTime, [this] {
-    for (auto& [held_target, held_link] : links_) {
-      if (!held_link.unsent.empty()) request_send(held_target, held_link);
-    }
-  });
+  request_send(target, link);
 }
 
 void FragmentClient::preconnect_targets() {
@@ -157,7 +147,6 @@ void FragmentClient::stop() {
   is_stopped_ = true;
   for (const auto& [connection, target] : std::exchange(targets_, {})) network_.close(connection);
   links_.clear();
-  hold_timer_.cancel();
   timeout_timer_.cancel();
 }
 

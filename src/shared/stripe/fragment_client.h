@@ -66,7 +66,6 @@ class FragmentClient final : private ConnectionHandler {
   std::map<ConnectionId, TargetId> targets_;
   std::vector<TargetId> ready_targets_;
   CoalescedTask send_task_;
-  Timer hold_timer_;
   Timer timeout_timer_;
 };
 
