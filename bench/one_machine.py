@@ -10,13 +10,14 @@ import json
 import os
 import re
 import shutil
+import signal
 import statistics
 import subprocess
 import tempfile
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -36,12 +37,13 @@ UNTUNED_PATTERNS = [
 # Script and environment.
 PEERS: dict[str, tuple[str, dict[str, str]]] = {
     # With the kernel's page cache, readers that poll get stale zeros and wrong bytes.
-    "cephfs": ("cephfs.sh", {"CEPHFS_OSD_GIB": "2", "CEPH_ARGS": "--fuse_disable_pagecache=true"}),
-    "cephfs-lazyio": ("cephfs.sh", {"CEPHFS_OSD_GIB": "3", "CEPHFS_LAZYIO": "true"}),
+    "cephfs": ("cephfs.sh", {"CEPHFS_OSD_GIB": "3", "CEPH_ARGS": "--fuse_disable_pagecache=true"}),
+    "cephfs-lazyio": ("cephfs.sh", {"CEPHFS_OSD_GIB": "5", "CEPHFS_LAZYIO": "true"}),
     "glusterfs": ("glusterfs.sh", {}),
     "moosefs": ("moosefs.sh", {}),
 }
 THROTTLE_TIMEOUT_SECONDS = 60
+STORED_BYTES_PER_BYTE = 1.5  # Stripes of 4 + 2.
 
 
 def run_command(*arguments: object, environment: dict[str, str] | None = None) -> str:
@@ -131,8 +133,8 @@ class Benchmark:
     def measure_disk(self) -> float:
         """Returns the write rate in GB/s."""
         direct = "--direct=1 --ioengine=io_uring --numjobs=4"
-        # As many bytes as the survey's three replicas, and durable, so no cache hides the disk.
-        direct += f" --size={self.survey_bytes * 3 // 4 // 2**20}M"
+        # As many bytes as the survey's stripes, and durable, so no cache hides the disk.
+        direct += f" --size={int(self.survey_bytes * STORED_BYTES_PER_BYTE) // 4 // 2**20}M"
         rates = [
             self.run_fio(f"{direct} --rw=write --bs=1M --iodepth=16 --end_fsync=1")["write"],
             self.run_fio(f"{direct} --rw=read --bs=1M --iodepth=16 --runtime=3")["read"],
@@ -159,8 +161,9 @@ class Benchmark:
     def get_server_cpu_seconds(self) -> float:
         tick_count = 0
         for path in self.cluster.glob("server-*/pid"):
-            fields = Path(f"/proc/{path.read_text().strip()}/stat").read_text().split()
-            tick_count += int(fields[13]) + int(fields[14])
+            with suppress(FileNotFoundError):  # The server was killed.
+                fields = Path(f"/proc/{path.read_text().strip()}/stat").read_text().split()
+                tick_count += int(fields[13]) + int(fields[14])
         return tick_count / os.sysconf("SC_CLK_TCK")
 
     def run_survey(self, options: str) -> Report:
@@ -204,22 +207,19 @@ class Benchmark:
             run_command(self.binary, "local", "down", self.cluster)
             Path("/proc/sys/vm/drop_caches").write_text("1")
             run_command(self.binary, "local", "up", self.cluster)
-            report = self.run_survey(f"{file_options} --verify --readers 8 {option}")
-            print(f"cold-{name} {report['verified_gb_per_second']:.2f}", *describe_result(report))
+            self.measure_read(f"cold-{name}", f"{file_options} {option}")
+
+    def measure_read(self, name: str, options: str) -> None:
+        report = self.run_survey(f"{options} --verify --readers 8")
+        print(f"{name} {report['verified_gb_per_second']:.2f}", *describe_result(report))
 
     def measure_mounts(self, name: str, mounts: list[str]) -> None:
         # LazyIO can give readers wrong bytes, which would end the run.
         options = f"--writers 16 --readers {0 if 'lazyio' in name else 2} "
         options += " ".join(f"--mount {mount}" for mount in mounts)
-        # The first run is the smaller one. The timeout exceeds both, so that a reader with stale
-        # cached pages cannot stop the writers early.
-        for interval, seconds in [(1, 4), (32, 8)]:
-            self.wait_until_unthrottled()
-            self.measure_survey(
-                f"{name}-fsync{interval}",
-                f"{options} --fsync-interval {interval} --duration {seconds} --timeout 12",
-                "fsync write_to_read",
-            )
+        self.wait_until_unthrottled()
+        # With this timeout, a reader with stale cached pages cannot stop the writers early.
+        self.measure_survey(name, f"{options} --duration 30 --timeout 40", "fsync write_to_read")
 
     def measure_own_mounts(self) -> None:
         mounts = [self.directory / f"mount-{index}" for index in range(MOUNT_COUNT)]
@@ -255,7 +255,7 @@ class Benchmark:
             self.wait_until_unthrottled()
             rates[name] = measurements[name]()
         print(
-            f"survey/(fio/3)={3 * rates['survey'] / rates['fio']:.2f}",
+            f"survey/(fio/1.5)={STORED_BYTES_PER_BYTE * rates['survey'] / rates['fio']:.2f}",
             f"survey/file-per-writer={rates['survey'] / rates['file-per-writer']:.2f}",
         )
 
@@ -276,23 +276,47 @@ class Benchmark:
         print(f"local write+fdatasync={statistics.median(durations) * 1e3:.3g}")
 
     def run_latency_suite(self) -> None:
-        self.wait_until_unthrottled()
+        """Measures writes that are too small for a stripe."""
+        workloads = {
+            "idle": "--writers 1 --fsync-interval 1 --bytes 50MB",
+            "fsync-per-record": "--writers 16 --fsync-interval 1 --duration 2",
+            "small-writes": "--writers 16 --record-size 1000 --duration 2",
+        }
+        self.measure_local_sync()
         with self.start_cluster():
-            for _ in range(2):
-                self.measure_local_sync()
-                options = "--writers 1 --readers 0 --fsync-interval 1 --bytes 50MB --keep"
-                self.measure_survey("idle", options, "write fsync")
-            peak_rate = self.measure_survey("survey", f"{SURVEY_NODES} {self.size_option} --keep")
-        self.wait_until_unthrottled()
-        with self.start_cluster():
-            self.measure_paced_survey(peak_rate)
+            for name, options in workloads.items():
+                self.measure_survey(name, f"{options} --readers 0 --keep", "fsync")
 
-    def run_writer_count_suite(self, rotation: int) -> None:
+    def allocate_segments(self) -> None:
+        """Leaves free segments for one survey, because a guest touches new memory slowly."""
+        self.run_survey(f"--writers 24 --readers 0 --bytes {int(self.survey_bytes * 1.1)}")
+
+    def measure_writer_counts(self, rotation: int) -> None:
         for count in rotate_names(["100", "1000"], rotation):
-            self.wait_until_unthrottled()
-            with self.start_cluster():
-                options = f"--writers {count} --readers 40 {self.size_option} --keep"
-                self.measure_survey(f"{count}-writers", options, "startup")
+            options = f"--writers {count} --readers 40 {self.size_option}"
+            self.measure_survey(f"{count}-writers", options, "startup")
+
+    def run_core_count_suite(self) -> None:
+        """Pins four servers to 2 and to 5 cores each. Needs 32 cores, of which writers get 12."""
+        with self.start_cluster("--servers=4", "--disks=4"):
+            os.sched_setaffinity(0, range(20, 32))
+            for core_count in [5, 5, 2]:  # The first run allocates the segments.
+                for index, path in enumerate(self.cluster.glob("server-*/pid")):
+                    cores = f"{index * core_count}-{(index + 1) * core_count - 1}"
+                    run_command("taskset", "-apc", cores, path.read_text().strip())
+                options = f"--writers 48 --readers 0 {self.size_option}"
+                self.measure_survey(f"{core_count}-cores", options, "cpu")
+
+    def run_degraded_suite(self) -> None:
+        file_options = f"--writers 400 {self.size_option} --file survey"
+        with self.start_cluster():
+            self.run_survey(f"{file_options} --readers 0 --keep")
+            self.measure_cold_reads(file_options)
+            for name in ["server-1", "server-4"]:
+                os.kill(int((self.cluster / name / "pid").read_text()), signal.SIGKILL)
+            # The first read includes the recovery of the groups that had both servers.
+            for name, option in [("first", ""), ("gather", ""), ("sequential", "--sequential")]:
+                self.measure_read(f"degraded-{name}", f"{file_options} {option}")
 
     def run_pattern_suite(self) -> None:
         """Prints each pattern's rate and its ratio to the mean of the surveys before and after.
@@ -313,20 +337,13 @@ class Benchmark:
         survey_rate = statistics.mean(survey_rates)
         print(*(f"{name.lstrip('-')}:{rate / survey_rate:.2f}" for name, rate in rates.items()))
 
-    def run_cpu_suite(self) -> None:
-        variants: dict[str, list[str]] = {
-            "encrypted": [],
-            "unencrypted": ["--no-payload-encryption"],
-        }
-        for name, options in variants.items():
-            with self.start_cluster(*options):
-                for segments in ["new", "recycled"]:
-                    rate = self.measure_survey(
-                        f"{name}-{segments}", f"{SURVEY_NODES} {self.size_option}", "cpu"
-                    )
-                if name == "encrypted":
-                    self.measure_paced_survey(rate)
-        print(run_command(self.binary.with_name("byte_roofline"), self.directory), end="")
+    def run_cpu_suite(self, rotation: int) -> None:
+        with self.start_cluster():
+            self.allocate_segments()
+            options = f"{SURVEY_NODES} {self.size_option}"
+            rate = self.measure_survey("survey", options, "cpu fsync write_to_read")
+            self.measure_paced_survey(rate)
+            self.measure_writer_counts(rotation)
 
     def measure_peer(self, name: str, script_directory: Path) -> None:
         script_name, environment = PEERS[name]
@@ -355,8 +372,10 @@ def describe_result(report: Report) -> list[str]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("suite", choices=["disk", "latency", "writers", "patterns", "cpu", "peers"])
-    parser.add_argument("scratch_directory", type=Path, help="for `cpu`, use a tmpfs")
+    parser.add_argument(
+        "suite", choices=["disk", "latency", "degraded", "cores", "patterns", "cpu", "peers"]
+    )
+    parser.add_argument("scratch_directory", type=Path, help="for `cpu` and `cores`, use a tmpfs")
     parser.add_argument("--binary", type=Path, default=Path("build/release/bin/seamfs"))
     parser.add_argument("--gigabytes", type=float, default=8, help="size of a survey")
     parser.add_argument(
@@ -380,9 +399,10 @@ def main() -> None:
         suites: dict[str, Callable[[], object]] = {
             "disk": lambda: benchmark.run_disk_suite(arguments.rotation),
             "latency": benchmark.run_latency_suite,
-            "writers": lambda: benchmark.run_writer_count_suite(arguments.rotation),
+            "degraded": benchmark.run_degraded_suite,
+            "cores": benchmark.run_core_count_suite,
             "patterns": benchmark.run_pattern_suite,
-            "cpu": benchmark.run_cpu_suite,
+            "cpu": lambda: benchmark.run_cpu_suite(arguments.rotation),
             "peers": lambda: benchmark.run_peer_suite(
                 arguments.peers, arguments.peer_scripts.resolve(), arguments.rotation
             ),
