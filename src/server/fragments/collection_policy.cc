@@ -55,10 +55,14 @@ void CollectionPolicy::record_reclamation(uint64_t live_bytes, uint64_t total_by
   const double dead_share = 1 - static_cast<double>(live_bytes) / static_cast<double>(total_bytes);
   check_credit_ = std::min(check_credit_ + kCreditPerDeadStripe * dead_share, kMaxCredit);
   exhaustive_check_count_ = kExhaustiveCheckCount;
+  has_found_garbage_ = true;
 }
 
 void CollectionPolicy::finish_sweep() {
   ++sweep_index_;
+  if (!std::exchange(has_found_garbage_, false)) {
+    check_credit_ = std::min(check_credit_, kMaxIdleCredit);
+  }
   previous_stripe_count_ = std::exchange(stripe_count_, 0);
 }
 

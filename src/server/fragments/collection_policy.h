@@ -27,6 +27,7 @@ class CollectionPolicy {
   uint64_t exhaustive_check_count_ = 0;  // This many next stripes are all checked.
   uint64_t stripe_count_ = 0;            // In the current sweep so far.
   uint64_t previous_stripe_count_ = 0;
+  bool has_found_garbage_ = false;  // In the current sweep.
   double dead_byte_budget_ = 0;
 };
 

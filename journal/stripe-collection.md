@@ -1,0 +1,53 @@
+# Collecting stripes without slowing a survey
+
+A stripe is immutable, so overwrites, truncates and dead writers leave bytes that nothing refers to. Only
+the groups know which. Asking them about one stripe costs a manifest read and a request for each of up to 32
+chunks: 0.6 ms of server CPU in an `-O1` build, against about 15 ms to write and read it. A survey has
+millions of stripes and almost no garbage, while a churning set must be checked every few seconds.
+
+## Safety
+
+`tests/models/test_stripe_collection_rules.py` checks S5 and S6 in 96,893 states with the cleaner and 40,939
+with two groups. Each of eight removed rules gives a counterexample of at most seven steps. The scenario
+tests run nine such cases on the real code, with and without the rule.
+
+The first form of S5 trusted any serving group. Review found three ways in which that breaks P9.
+
+- After an accepted loss, a group answers "no reference" for every stripe that it has forgotten.
+- A group that recovers from two undetectably old disks lacks references that the third disk has. R7 keeps
+  that disk's copy, but its fragments would be gone when it returns. Keeping every stripe of a gap would
+  leak after each power loss, so a gap now names its absent disks, and the manager removes each one that reports.
+- A replacement is a write, so it would make `accept-loss` prefer the recovered history to that disk's. The
+  cleaner waits until the group has had another write.
+
+## Pacing
+
+| Option | Result |
+|---|---|
+| A fixed rate | Calculated: 10 checks a second need 28 hours for a million stripes. The churn below needs 800. |
+| Checks in proportion to writes | Calculated: 10 to 20 for each new stripe, which is 40% to 80% more CPU for a survey. |
+| Hints from the primaries when a reference dies | Not built. They miss dead writers and are lost at a failover, so a sweep is needed too. They would find isolated garbage much sooner. |
+| A sample, with credit for garbage found | Chosen. |
+
+`bench/churn.py`: 6 servers on tmpfs, 4 + 2, 50 MB/s, 3 to 4 GB live, a writer killed every 10 s, on a busy
+machine. One run each; the second changed two things, whose separate gains we did not measure.
+
+| Policy | Stored bytes over live bytes and parity |
+|---|---|
+| 24 checks for each dead stripe; all of the next 128 stripes after a find | 1.25 to 1.38 |
+| 48 checks; the 128 end when the credit does | 1.10 to 1.19, except for the peaks below |
+
+The first policy was slowest just after a small find: it spent 13 s on 128 live stripes at the idle rate.
+
+Two peaks remained. One sample had 1.29 right after 0.4 GB were dropped. Six in a row had 1.28 to 1.38 and then
+fell by one file's size without any collection. That matches a deleted file that a killed writer still had
+open, which exists until the session ends after 120 s.
+
+The cleaner rewrote 0.46 bytes for each saved byte. The segment files took 1.8 to 3.4 times the live bytes
+and parity, because the store compacts lazily while its disk is mostly free.
+
+## Cost for a survey
+
+Sweeping 3 GB of live stripes took 0.07 cores: 2.2% of the servers' CPU in a survey paced at 300 MB/s. That
+cost does not grow with the survey's rate. Stripes that writers abandon are garbage and earn credit. On an
+overloaded machine they were 14% of all stripes, and their collection added 12% to the servers' CPU.
