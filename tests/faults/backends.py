@@ -18,6 +18,7 @@ SIGNATURES = {
     "get_error_message": (c_char_p,),
     "open": (c_int, c_pointer, c_char_p, c_int, c_uint32, POINTER(c_pointer)),
     "pwrite": (c_ssize_t, c_pointer, c_pointer, c_size_t, c_uint64),
+    "pwrite_batch": (c_ssize_t, c_pointer, c_pointer, c_size_t),
     "append": (c_ssize_t, c_pointer, c_pointer, c_size_t, POINTER(c_uint64)),
     "pread": (c_ssize_t, c_pointer, c_pointer, c_size_t, c_uint64),
     "pread_wait": (c_ssize_t, c_pointer, c_pointer, c_size_t, c_uint64, c_uint32),
@@ -41,7 +42,9 @@ class DirectoryEntry(ctypes.Structure):
     _fields_ = [("inode", c_uint64), ("mode", c_uint32), ("name", ctypes.c_char * 256)]
 
 
-class ReadRequest(ctypes.Structure):
+class BatchRequest(ctypes.Structure):
+    """The layout of both seamfs_read_request and seamfs_write_request."""
+
     _fields_ = [
         ("buffer", c_pointer),
         ("length", c_size_t),
@@ -99,9 +102,9 @@ class LibraryBackend:
         offset = c_uint64()
         return self._call_function("append", file, data, len(data), byref(offset)), offset.value
 
-    def read_batch(self, name, file, buffers, offsets, *arguments):
+    def run_batch(self, name, file, buffers, offsets, *arguments):
         """Runs seamfs_NAME_batch. Returns the byte count or negative errno of each request."""
-        requests = (ReadRequest * len(buffers))()
+        requests = (BatchRequest * len(buffers))()
         for index, (buffer, offset) in enumerate(zip(buffers, offsets, strict=True)):
             requests[index] = (ctypes.addressof(buffer), len(buffer), offset, -errno.EINPROGRESS)
         count = self._call_function(f"{name}_batch", file, requests, len(requests), *arguments)

@@ -9,6 +9,7 @@ import os
 import shutil
 import subprocess
 import sys
+import threading
 import time
 import traceback
 from pathlib import Path
@@ -23,6 +24,8 @@ BUILD_DIRECTORY = Path(os.environ.get("SEAMFS_BUILD_DIRECTORY", REPOSITORY / "bu
 # network namespace of the run.
 ISOLATION_PREFIX = ["unshare", "--net", "--mount-proc", "--pid", "--kill-child"]
 ISOLATION_PREFIX += ["bash", "-c", '"$@"; exit $?', "init"]
+STRIPE_COUNTERS = {"fragment_writes_total", "fragment_written_bytes_total"}
+STRIPE_COUNTERS |= {"fragment_read_bytes_total", "rebuilt_fragments_total"}
 
 
 def count_faults_under_load(faults, calls):
@@ -35,6 +38,19 @@ def count_faults_under_load(faults, calls):
     )
 
 
+def accumulate_counters(cluster, totals):
+    """Adds up the servers' STRIPE_COUNTERS. A restart resets them, so totals are lower bounds."""
+    last_values = collections.Counter()
+    while True:
+        time.sleep(1)
+        for server in cluster.get_status().get("servers", []):
+            for name in STRIPE_COUNTERS & server.get("statistics", {}).keys():
+                value, last_value = int(server["statistics"][name]), last_values[server["id"], name]
+                if value:  # A new leader reports 0 until it has the server's statistics.
+                    totals[name] += value - last_value if value >= last_value else value
+                    last_values[server["id"], name] = value
+
+
 def run_seed(options):
     """Runs inside the namespaces, and writes result.json."""
     seed = options.isolated_seed
@@ -42,8 +58,10 @@ def run_seed(options):
     directory.mkdir()
     cluster = NamespaceCluster(options.output_directory / "bin", directory, seed, options.rate)
     driver = FaultDriver(cluster, seed)
+    counters = dict.fromkeys(STRIPE_COUNTERS, 0)
     try:
-        cluster.start_cluster()
+        cluster.start_cluster(options.upgrade_from)
+        threading.Thread(target=accumulate_counters, args=(cluster, counters), daemon=True).start()
         try:
             driver.inject_faults(-(-options.faults // len(options.seeds)))
         except FullDiskError as error:
@@ -72,6 +90,8 @@ def run_seed(options):
             "faults under load": count_faults_under_load(driver.records, calls),
             "repaired chunks": server_logs.count("repaired inode="),
             "rebuilt indexes": server_logs.count("rebuilt index"),
+            "corrupt fragments": server_logs.count("corrupt fragment:"),
+            **counters,
         },
     }
     (directory / "result.json").write_text(json.dumps(result, indent=2))
@@ -109,6 +129,9 @@ def main():
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
     parser.add_argument("--faults", type=int, default=300, help="minimum total over all seeds")
     parser.add_argument("--rate", type=float, default=50, help="see recorder.py")
+    parser.add_argument(
+        "--upgrade-from", type=os.path.abspath, help="an older `seamfs` that writes the first files"
+    )
     parser.add_argument("--isolated-seed", type=int, help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.isolated_seed is None:

@@ -215,6 +215,9 @@ class ContentCheck:
     def _is_valid_source(self, source, read, cutoff):
         if source.name == "ftruncate" and read.name == "pread_wait":
             return False
+        is_same_batch = source.batch_id and source.batch_id == cutoff.call.batch_id
+        if is_same_batch and source.id < cutoff.call.id:
+            return False
         is_other_reader = cutoff.call.name == "pread" and cutoff.call.process is not source.process
         deadline = source.visibility_deadline if is_other_reader else source.effect_deadline
         return not (

@@ -19,18 +19,20 @@ import time
 from namespace_cluster import (
     CLIENTS,
     DISK_SIZE,
+    ETCD_MEMBERS,
     HOSTS,
     MANAGERS,
     SERVERS,
+    get_network_prefix,
     partition_host,
     run_command,
     wait_until,
 )
 
-ETCD_MEMBERS = [manager.replace("manager", "etcd") for manager in MANAGERS]
 EXPIRY_SECONDS = 12  # Above the default session timeout of 10 s.
 MIN_EXPIRY_SECONDS = 6  # The last renewal may precede the fault by a third of that timeout.
 LATE_MANAGER_SECONDS = [0, 2, 5, 9]  # Two etcd members wait 3 s for the third.
+SLOW_LINK_QDISC = ["tbf", "rate", "4mbit", "burst", "64kb", "latency", "200ms"]
 PROCESS_FAULTS = ["kill", "pause", "partition", "one_way_partition"]
 SERVER_DISK_FAULTS = ["old_disk", "empty_disk", "segment_corruption", "index_corruption"]
 SERVER_DISK_FAULTS += ["full_disk"]
@@ -186,6 +188,22 @@ class Fault:
         self.record.update(host=MANAGERS, peers=peers)
         self.record.update(connect_errors=["ETIMEDOUT"], outage=[start_time, time.time()])
 
+    def inject_slow_link(self):
+        """Limits one direction until `seamfs status` names the server (P10)."""
+        is_sending = self.record["is_sending"] = self.random.random() < 0.5
+        prefix, device = (get_network_prefix(self.host), "eth0") if is_sending else ([], self.host)
+
+        def is_reported_slow():
+            servers = self.cluster.get_status().get("servers")
+            return servers and servers[SERVERS.index(self.host)]["state"] == "slow"
+
+        run_command(*prefix, "tc", "qdisc", "add", "dev", device, "root", *SLOW_LINK_QDISC)
+        try:
+            wait_until(is_reported_slow, f"`seamfs status` reports {self.host} as slow")
+            time.sleep(self.duration)
+        finally:
+            run_command(*prefix, "tc", "qdisc", "delete", "dev", device, "root")
+
     def inject_one_way_partition(self):
         self.inject_partition([self.random.choice(["input", "output"])])
 
@@ -294,7 +312,7 @@ class FaultDriver:
         generator = random.Random(self._seed)
         draw_items = functools.partial(draw_without_replacement, generator)
         first_kinds = draw_items(
-            [*SERVER_DISK_FAULTS, *CLUSTER_FAULTS, "double_kill", "replacement"]
+            [*SERVER_DISK_FAULTS, *CLUSTER_FAULTS, "double_kill", "replacement", "slow_link"]
         )
         server_kinds = draw_items(PROCESS_FAULTS)
         control_disk_kinds = draw_items(

@@ -26,6 +26,7 @@ class Call:
     start_time: float
     end_time: float = math.inf  # Infinite if the call never returned.
     variant: str = ""  # The kind of append, batch or lock.
+    batch_id: int = 0  # Shared by the writes of one batch, whose IDs ascend in request order.
     path: str = ""
     entry_paths: list | None = None  # Of mkdir, rename or rmdir.
     handle: int = 0

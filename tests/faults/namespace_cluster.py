@@ -19,10 +19,11 @@ import urllib.request
 from pathlib import Path
 
 from excuses import CONNECT_ERROR_SECONDS
-from recorder import WORKLOADS, CallLog
+from recorder import WORKLOADS, CallLog, get_generation
 
-SERVERS = [f"server-{index}" for index in range(5)]
+SERVERS = [f"server-{index}" for index in range(6)]
 MANAGERS = [f"manager-{index}" for index in range(3)]
+ETCD_MEMBERS = [manager.replace("manager", "etcd") for manager in MANAGERS]
 CLIENTS = [f"client-{index}" for index in range(5)]
 MOUNT_CLIENTS = CLIENTS[1:3]
 HOSTS = SERVERS + MANAGERS + CLIENTS
@@ -30,6 +31,7 @@ ADDRESSES = {host: f"10.213.0.{index + 10}" for index, host in enumerate(HOSTS)}
 DISK_SIZE = "4g"
 ETCD_CLIENT_PORT = 7402
 PROGRESS_TIMEOUT_SECONDS = 90
+OLD_VERSION_SECONDS = 10
 RECORDER = Path(__file__).with_name("recorder.py")
 
 
@@ -106,10 +108,35 @@ class NamespaceCluster:
         self._seamfs = binary_directory / "seamfs"
         self._library = binary_directory / "libseamfs.so"
         self._seed, self._rate = seed, rate
+        self._first_generation = get_generation()
         self._processes = {}
         self._lock = threading.RLock()
 
-    def start_cluster(self):
+    def start_cluster(self, old_executable=None):
+        """If given, `old_executable` creates the cluster and its first files."""
+        if old_executable:
+            self._upgrade_old_cluster(old_executable)
+        else:
+            self._create_nodes()
+        for host in CLIENTS:
+            self.start_client(host)
+
+    def _upgrade_old_cluster(self, old_executable):
+        new_executable, self._seamfs = self._seamfs, old_executable
+        self._create_nodes()
+        for host in MOUNT_CLIENTS:
+            self.start_client(host)
+        time.sleep(OLD_VERSION_SECONDS)
+        self.stop_clients()
+        self.send_signal(MOUNT_CLIENTS, signal.SIGTERM)
+        self.wait_until_healthy()
+        self.kill_nodes(HOSTS + ETCD_MEMBERS)
+        self._seamfs = new_executable
+        for host in MANAGERS + SERVERS:
+            self.start_node(host)
+        self.wait_until_healthy()
+
+    def _create_nodes(self):
         create_network()
         self.state_directory.mkdir()
         run_command("mount", "-t", "tmpfs", "tmpfs", self.state_directory)
@@ -129,8 +156,6 @@ class NamespaceCluster:
             self.start_node(host)
         threading.Thread(target=self._supervise_nodes, daemon=True).start()
         self.wait_until_healthy()
-        for host in CLIENTS:
-            self.start_client(host)
 
     def run_seamfs(self, *arguments):
         return subprocess.run(
@@ -216,6 +241,7 @@ class NamespaceCluster:
     def start_client(self, host):
         arguments = ["--client-index", CLIENTS.index(host), "--client-count", len(CLIENTS)]
         arguments += ["--seed", self._seed, "--rate", self._rate, "--duration", 86400]
+        arguments += ["--first-generation", self._first_generation]
         if host in MOUNT_CLIENTS:
             arguments += ["--mount", self._start_mount(host)]
         self._spawn_recorder(host, host, *arguments)
@@ -229,7 +255,7 @@ class NamespaceCluster:
             wait_until(condition, f"every thread in {path.name} makes progress")
 
     def stop_clients(self):
-        recorders = [self._processes[host] for host in CLIENTS if host in self._processes]
+        recorders = [self._processes.pop(host) for host in CLIENTS if host in self._processes]
         for recorder in recorders:
             recorder.terminate()
         wait_until(lambda: None not in [each.poll() for each in recorders], "the recorders exit")

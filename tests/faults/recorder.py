@@ -2,6 +2,7 @@
 """Runs one client's workload and logs the start and the result of every call as JSON lines."""
 
 import argparse
+import collections
 import concurrent.futures
 import contextlib
 import ctypes
@@ -100,6 +101,33 @@ class RecordedFile:
             length=length,
         )
 
+    def write_batch(self, ranges):
+        """Logs each (offset, length) as a pwrite. Raises the OSError of a failed request."""
+        if not self._backend.is_library:
+            for offset, length in ranges:
+                self.pwrite(offset, length)
+            return
+        offsets = [offset for offset, _ in ranges]
+        requests = [(self._log.allocate_id(), *byte_range) for byte_range in ranges]
+        buffers = [
+            ctypes.create_string_buffer(generate_payload(write_id, offset, offset + length), length)
+            for write_id, offset, length in requests
+        ]
+        fields = {"name": "pwrite", "variant": "batch", "batch_id": self._log.allocate_id()}
+        for write_id, offset, length in requests:
+            self._log.append_event(
+                event="start", id=write_id, offset=offset, length=length, **self._identity, **fields
+            )
+        try:
+            counts = self._backend.run_batch("pwrite", self._file, buffers, offsets)
+        except OSError as error:
+            counts = [-error.errno] * len(ranges)
+        for (write_id, _, _), count in zip(requests, counts, strict=True):
+            outcome = {"error": errno.errorcode[-count]} if count < 0 else {"result": count}
+            self._log.append_event(event="end", id=write_id, **outcome)
+        if min(counts) < 0:
+            raise OSError(-min(counts), "seamfs_pwrite_batch failed")
+
     def append(self, length):
         write_id = self._log.allocate_id() | APPEND_ID_FLAG
         # The kernel splits a write at page boundaries of its buffer, which must be cell boundaries.
@@ -159,7 +187,7 @@ class RecordedFile:
                 event="start", id=call_id, offset=offset, length=length, **fields
             )
         try:
-            counts = self._backend.read_batch(
+            counts = self._backend.run_batch(
                 name, self._file, buffers, offsets, *arguments.values()
             )
         except OSError as error:
@@ -207,7 +235,7 @@ class Workload:
         self.random = random.Random(f"{options.seed}/{options.client_index}/{self.kind}")
 
     def run_until_stopped(self, stop_event):
-        first_generation = get_generation()
+        first_generation = self.options.first_generation
         while not stop_event.is_set():
             generation, step_count = get_generation(), self.random.randint(5, 150)
             if self.random.random() < 0.2:
@@ -248,17 +276,25 @@ class SurveyWorkload(Workload):
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
-        self._next_rows = {}
+        self._next_rows = collections.Counter()
+
+    def _allocate_record(self, path):
+        """Returns the offset and length of this client's next record."""
+        slot = self._next_rows[path] * self.options.client_count + self.options.client_index
+        self._next_rows[path] += 1
+        return HEADER_SIZE + slot * RECORD_SIZE, RECORD_SIZE
 
     def run_step(self, file, path):
-        row, client_count = self._next_rows.get(path, 0), self.options.client_count
+        row, client_count = self._next_rows[path], self.options.client_count
         slot = max(0, (row + 2) * client_count - int(self.random.expovariate(0.2 / client_count)))
         offset = HEADER_SIZE + slot * RECORD_SIZE
-        match self.choose_call(write=45, rewrite=1, fsync=14, pread=20, wait=14, batch=4, fstat=6):
+        weights = {"write": 45, "rewrite": 1, "fsync": 14, "pread": 20, "wait": 14, "fstat": 6}
+        match self.choose_call(**weights, batch=4, write_batch=4):
             case "write":
-                self._next_rows[path] = row + 1
-                own_slot = row * client_count + self.options.client_index
-                file.pwrite(HEADER_SIZE + own_slot * RECORD_SIZE, RECORD_SIZE)
+                file.pwrite(*self._allocate_record(path))
+            case "write_batch":
+                record_count = self.random.randint(3, 10)
+                file.write_batch([self._allocate_record(path) for _ in range(record_count)])
             case "rewrite":
                 file.pwrite(offset, RECORD_SIZE)
             case "pread":
@@ -280,6 +316,7 @@ class OverlapWorkload(Workload):
 
     kind = "overlap"
     truncate_weight = 0
+    write_batch_weight = 2
 
     def choose_range(self):
         length = int(2 ** self.random.uniform(0, 17))
@@ -292,9 +329,12 @@ class OverlapWorkload(Workload):
     def run_step(self, file, path):
         offset, length = self.choose_range()
         weights = {"write": 40, "fsync": 10, "pread": 25, "hot": 10, "wait": 5, "fstat": 8}
-        match self.choose_call(**weights, batch=4, truncate=self.truncate_weight):
+        weights.update(truncate=self.truncate_weight, write_batch=self.write_batch_weight)
+        match self.choose_call(**weights, batch=4):
             case "write":
                 file.pwrite(offset, length)
+            case "write_batch":
+                file.write_batch([self.choose_range() for _ in range(4)])
             case "pread":
                 file.pread(offset, length)
             case "hot":  # A repeated range, which the client caches under a read lease.
@@ -315,6 +355,19 @@ class TruncateWorkload(OverlapWorkload):
     kind = "truncate"
     rate_share = 0.5
     truncate_weight = 4
+
+
+class StripeWorkload(OverlapWorkload):
+    """Overlapping ranges in 3 MiB. Half fill a stripe alone; the others crop references."""
+
+    kind = "stripe"
+    rate_share = 0.5
+    truncate_weight = 1
+    write_batch_weight = 4
+
+    def choose_range(self):
+        exponent_range = self.random.choice([(5, 17), (17, 19.5)])
+        return self.random.randrange(3 * CHUNK_SIZE), int(2 ** self.random.uniform(*exponent_range))
 
 
 class AppendWorkload(Workload):
@@ -369,7 +422,7 @@ class NamespaceWorkload(Workload):
             stop_event.wait(self.random.expovariate(self.options.rate / 5))
 
 
-WORKLOADS = [SurveyWorkload, OverlapWorkload, TruncateWorkload]
+WORKLOADS = [SurveyWorkload, OverlapWorkload, TruncateWorkload, StripeWorkload]
 WORKLOADS += [AppendWorkload, LockWorkload, NamespaceWorkload]
 
 
@@ -411,6 +464,9 @@ def parse_options():
     parser.add_argument("--rate", type=float, default=100, help="calls/s of the busiest thread")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--prefix", default="history-", help="of file names; unique per history")
+    parser.add_argument(
+        "--first-generation", type=int, default=get_generation(), help="of the files to revisit"
+    )
     parser.add_argument("--final-read", action="store_true", help="read all files and exit")
     parser.add_argument("--output", required=True, help="the log, which is appended to")
     options = parser.parse_args()

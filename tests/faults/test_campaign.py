@@ -17,5 +17,6 @@ def test_short_campaign_has_no_violation(tmp_path):
     assert sum(result["faults"].values()) >= 30
     names = ["pwrite", "fsync", "pread", "pread_wait", "fstat", "ftruncate", "close"]
     names += ["pwrite/O_APPEND", "pread/batch", "pread_wait/batch", "lock/F_WRLCK", "rename"]
-    for name in names:
+    assert result["coverage"]["fragment_written_bytes_total"] > result["calls"]["saved bytes"] / 4
+    for name in [*names, "pwrite/batch"]:
         assert result["calls"][f"{name} ok"] > 0

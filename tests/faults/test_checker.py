@@ -85,6 +85,16 @@ def test_run_encoding_is_lossless():
     assert decoded == data
 
 
+@pytest.mark.parametrize("visible_index", [0, 1])
+def test_overlapping_writes_of_a_batch_must_apply_in_order(history, visible_index):
+    write_ids = [history.start_call(0, "pwrite", length=1000, batch_id=1) for _ in range(2)]
+    for write_id in write_ids:
+        history.add_event(0, "end", id=write_id, result=1000)
+    history.add_call(0, "fsync")
+    promises = history.list_violated_promises(generate_payload(write_ids[visible_index], 0, 1000))
+    assert promises == (set() if visible_index == 1 else {"P1/P3/P5"})
+
+
 def test_written_range_omits_a_hole_that_equals_the_payload():
     write_id = next(each for each in range(1, 9999) if generate_payload(each, 64, 65) == b"\0")
     data = bytes(33) + generate_payload(write_id, 65, 128)
