@@ -18,7 +18,9 @@ The first form of S5 trusted any serving group. Review found three ways in which
   that disk's copy, but its fragments would be gone when it returns. Keeping every stripe of a gap would
   leak after each power loss, so a gap now names its absent disks, and the manager removes each one that reports.
 - A replacement is a write, so it would make `accept-loss` prefer the recovered history to that disk's. The
-  cleaner waits until the group has had another write.
+  cleaner waits until the group has had another write. Repair does not wait, because that would leave
+  stripes short of parity after one lost disk and a power loss. If it has rewritten a stripe, `accept-loss`
+  therefore gives up the returning disk's last writes, which read as `EIO`. This case is open.
 
 ## Pacing
 
@@ -51,3 +53,4 @@ and parity, because the store compacts lazily while its disk is mostly free.
 Sweeping 3 GB of live stripes took 0.07 cores: 2.2% of the servers' CPU in a survey paced at 300 MB/s. That
 cost does not grow with the survey's rate. Stripes that writers abandon are garbage and earn credit. On an
 overloaded machine they were 14% of all stripes, and their collection added 12% to the servers' CPU.
+Since writers narrow a stripe less eagerly, the same survey leaves no garbage in the sample: 101 checks in 10 s.
