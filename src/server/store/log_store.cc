@@ -119,10 +119,17 @@ class LogStore final : public Store {
     if (row == nullptr || !row->is_paged() || !context_.index_reader.is_probing()) return;
     const Duration delay = fragmented_work_end_ - context_.runtime.get_time();
     if (delay <= Duration{}) {
+      ++admitted_query_count_;
       return catalog_.get_chunks().prefetch_range(key, get_chunk_window(chunk, range));
     }
-    context_.index_reader.suspend_probe(
-        [this, delay](Task task) { context_.runtime.schedule(delay, std::move(task)); });
+    context_.index_reader.suspend_probe([this, delay](Task task) {
+      context_.runtime.schedule(
+          delay, [this, count = admitted_query_count_, task = std::move(task)]() mutable {
+            // Reads that do not wait here, such as the collector's, must not starve those that do.
+            if (count == admitted_query_count_) fragmented_work_end_ = {};
+            task();
+          });
+    });
   }
 
   std::vector<GroupId> list_groups() override {
@@ -322,7 +329,8 @@ class LogStore final : public Store {
   Timer maintenance_timer_;
   Timer audit_timer_;
   TimePoint fragmented_work_end_;  // Until then, no further read of a fragmented chunk is admitted.
-  GroupRows groups_;               // As after the queued operations.
+  uint64_t admitted_query_count_ = 0;
+  GroupRows groups_;  // As after the queued operations.
   Callback<void> open_callback_;
 };
 
