@@ -125,7 +125,10 @@ bool should_stop(const RunningMember& own, const Peers& peers, TimePoint now) {
     });
   }
   if (has_kind(peers, Kind::kServing) && (own.is_catching_up || own.has_served)) return false;
-  const bool is_isolated = own.has_served && !has_kind(peers, Kind::kRunning);
+  // A peer that has exited during a cold start waits until it can read this member's log again. An
+  // unreachable peer may still be starting.
+  const bool is_isolated = !has_kind(peers, Kind::kRunning) && !has_kind(peers, Kind::kServing) &&
+                           (own.has_served || !has_kind(peers, Kind::kUnreachable));
   return now - own.service_time >= (is_isolated ? kIsolationTimeout : kQuorumTimeout);
 }
 

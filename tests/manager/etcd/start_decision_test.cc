@@ -72,6 +72,19 @@ TEST(StartDecisionTest, ForcedQuorumNeedsAllMembersAndASingleLog) {
   EXPECT_EQ(decide_all({kBlank, kLagging, kNewest}, 0s, true), "wss");
 }
 
+TEST(StartDecisionTest, ColdStartIsAbandonedEarlyOnlyIfBothPeersAreStopped) {
+  const auto should_stop_after = [](Duration elapsed, Kind partner_kind) {
+    return should_stop({}, {{.probe = {.kind = partner_kind}}, {.probe = {.kind = Kind::kStopped}}},
+                       TimePoint(elapsed));
+  };
+  EXPECT_FALSE(should_stop_after(1s, Kind::kStopped));
+  EXPECT_TRUE(should_stop_after(2s, Kind::kStopped));
+  for (const Kind kind : {Kind::kUnreachable, Kind::kRunning, Kind::kServing}) {
+    EXPECT_FALSE(should_stop_after(9s, kind));
+    EXPECT_TRUE(should_stop_after(10s, kind));
+  }
+}
+
 TEST(StartDecisionTest, CopyIsRedundantOnlyIfItsRevisionIsKnownToBeInTheHistory) {
   metadata::Head head;
   head.set_revision(300);
