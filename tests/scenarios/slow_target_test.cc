@@ -204,7 +204,10 @@ TEST_P(SlowResourceTest, SurveyKeepsItsRate) {
   EXPECT_LT(std::max(transition.max_latency, after.max_latency) / 1ms, 2000);
   EXPECT_GT(after.rate, 0.95 * healthy.rate);
   if (fault == Fault::kSend && factor == 3 && batch_size == kStripeBatchBytes) {
-    GTEST_SKIP() << "known limit: this link still carries its reads, so it is not demoted";
+    // This link still carries its load, so it is not demoted (docs/slow-servers.md, Limits).
+    EXPECT_THAT(demotions, IsEmpty());
+    EXPECT_LE(after.p99_latency / 1ms, 3 * healthy.p99_latency / 1ms);
+    return;
   }
   EXPECT_LE(after.p99_latency / 1ms, 2 * healthy.p99_latency / 1ms);
   EXPECT_THAT(demotions, ElementsAre(kVictim));
