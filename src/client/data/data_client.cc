@@ -120,7 +120,7 @@ class SessionDataClient : public DataClient {
     if (range.empty()) {
       callback(ReadResult{});
     } else {
-      handle->get_file().read(range, std::move(callback));
+      handle->get_file().get_reader().read(range, std::move(callback));
     }
   }
 

@@ -6,7 +6,7 @@
 namespace seamfs::client {
 
 // The cached bytes of one file, as byte-exact extents in three layers: dirty over in flight over
-// clean. It records no holes and no end of the file (C4).
+// clean. Holes and the end of the file are never cached (C4).
 class FileCache {
  public:
   explicit FileCache(MemoryBudget& budget) : budget_(budget) {}

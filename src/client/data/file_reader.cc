@@ -11,8 +11,7 @@ void FileReader::read(ByteRange range, Callback<ReadResult> callback) {
   auto read = std::make_shared<Read>(Read{.range = range,
                                           .callback = std::move(callback),
                                           .is_cacheable = record_read(range),
-                                          .missing = RangeSet(range),
-                                          .earlier_size = last_size_});
+                                          .missing = RangeSet(range)});
   read_ahead_.wait_for_requests(range, [this, read] { start_round(read); });
   read_ahead_.observe_read({range, read}, read->request_count > 0);
 }
@@ -64,10 +63,6 @@ void FileReader::start_round(const ReadPointer& read) {
   for (const Extent& extent : cached_extents) {
     context_.statistics.cache_hit_bytes += extent.data.size();
   }
-  if (old_count == 0 && !read->missing.empty()) {
-    if (const auto end = tail_.try_read(read->missing, read->extents))
-      return finish_read(*read, *end);
-  }
   read->request_count = 0;
   read->has_found_data = false;
   send_requests(read);
@@ -99,15 +94,12 @@ void FileReader::handle_reply(const ReadPointer& read, const Result<Reply>& repl
       fill_missing_ranges(extent, read->missing, read->extents);
     }
     read->has_found_data |= read->extents.size() > old_count;
-    read->thaw_revision = std::max(read->thaw_revision, reply->response->read().thaw_revision());
   } else {
     read->error = reply.error();
   }
   if (--read->unanswered_count == 0) finish_round(read);
 }
 
-// A hole is returned as zeros only if the size lay beyond it before it was observed, and no
-// truncation came between. Otherwise a read could show zeros that the file never had.
 void FileReader::finish_round(const ReadPointer& read) {
   if (read->error) {
     read->callback(std::unexpected(*read->error));
@@ -117,16 +109,29 @@ void FileReader::finish_round(const ReadPointer& read) {
     // One chunk may have shown a write that another chunk did not show yet.
     SEAMFS_COVER("client.holes_reread");
     start_round(read);
-  } else if (read->missing.get_bounds().end <= read->earlier_size.size &&
-             read->thaw_revision <= read->earlier_size.revision) {
-    SEAMFS_COVER("client.hole_below_earlier_size");
-    finish_read(*read, read->range.end);
-  } else if (!read->size) {
+  } else if (read->size && !read->missing.overlaps({0, read->size->size})) {
+    finish_read(*read, read->missing.get_bounds().begin);
+  } else {
     query_saved_size(read->missing.get_bounds().begin,
                      [this, read](const Result<SizeSample>& size) { handle_size(read, size); });
-  } else if (!read->missing.overlaps({0, read->size->size})) {
-    finish_read(*read, read->missing.get_bounds().begin);
-  } else if (read->thaw_revision > read->size->revision) {
+  }
+}
+
+// A hole is returned as zeros only if the size lay beyond it before it was observed, and no
+// truncation came between. Otherwise a read could show zeros that the file never had.
+void FileReader::handle_size(const ReadPointer& read, const Result<SizeSample>& size) {
+  if (!size) {
+    read->callback(std::unexpected(size.error()));
+  } else if (!read->size) {
+    read->size = *size;
+    if (!read->missing.overlaps({0, size->size})) {
+      finish_read(*read, read->missing.get_bounds().begin);
+    } else if (SEAMFS_RULE("L3")) {
+      start_round(read);
+    } else {
+      finish_read(*read, size->size);
+    }
+  } else if (size->thaw_revision > read->size->revision) {
     SEAMFS_COVER("client.read_straddles_truncation");
     read->size.reset();
     read->missing = RangeSet(read->range);
@@ -135,21 +140,6 @@ void FileReader::finish_round(const ReadPointer& read) {
   } else {
     const auto unconfirmed_hole = read->missing.find_first({read->size->size, kMaxFileBytes});
     finish_read(*read, unconfirmed_hole ? unconfirmed_hole->begin : read->range.end);
-  }
-}
-
-void FileReader::handle_size(const ReadPointer& read, const Result<SizeSample>& size) {
-  if (!size) return read->callback(std::unexpected(size.error()));
-  last_size_ = *size;
-  read->size = *size;
-  read->earlier_size = {};
-  read->thaw_revision = 0;
-  if (!read->missing.overlaps({0, size->size})) {
-    finish_read(*read, read->missing.get_bounds().begin);
-  } else if (SEAMFS_RULE("L3")) {
-    start_round(read);
-  } else {
-    finish_read(*read, size->size);
   }
 }
 

@@ -2,7 +2,6 @@
 
 #include "client/data/read_ahead.h"
 #include "client/data/size_queries.h"
-#include "client/data/tail_lease.h"
 
 namespace seamfs::client {
 
@@ -10,13 +9,12 @@ namespace seamfs::client {
 class FileReader {
  public:
   FileReader(const Context& context, const FileLayout& layout, FileCache& cache,
-             ReadCache& read_cache, SizeQueries& sizes, TailLease& tail)
+             ReadCache& read_cache, SizeQueries& sizes)
       : context_(context),
         layout_(layout),
         cache_(cache),
         read_cache_(read_cache),
         sizes_(sizes),
-        tail_(tail),
         read_ahead_(context, read_cache) {}
 
   // As DataClient::read().
@@ -36,8 +34,6 @@ class FileReader {
     RangeSet missing;
     ExtentList extents;
     std::optional<SizeSample> size;  // Sampled before the current round began.
-    SizeSample earlier_size;         // Sampled before the read began.
-    Revision thaw_revision = 0;  // The highest in the replies since the newest of those samples.
 
     size_t request_count = 0;  // These four describe the current round.
     size_t unanswered_count = 0;
@@ -59,11 +55,9 @@ class FileReader {
   FileCache& cache_;
   ReadCache& read_cache_;
   SizeQueries& sizes_;
-  TailLease& tail_;
   RequestScope scope_;
   ReadAhead read_ahead_;
   RangeSet recent_reads_;
-  SizeSample last_size_;  // A lower bound of the size until the next truncation.
 };
 
 }  // namespace seamfs::client

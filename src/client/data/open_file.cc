@@ -26,19 +26,7 @@ OpenFile::OpenFile(const Context& context, const FileLayout& layout, SizeQueries
       external_leases_(context, layout_, leases_),
       read_cache_(context, layout_, cache_, leases_),
       writer_(context, layout_, cache_, leases_, read_cache_, *this),
-      tail_(context, layout_, cache_, leases_, sizes),
-      reader_(context, layout_, cache_, read_cache_, sizes, tail_) {}
-
-void OpenFile::read(ByteRange range, Callback<ReadResult> callback) {
-  // A client that only follows the end of the file must not hold leases that its writers need.
-  if (writer_.get_last_write_time_ns() == 0) return reader_.read(range, std::move(callback));
-  reader_.read(range,
-               [this, range, callback = std::move(callback)](Result<ReadResult> result) mutable {
-                 if (result && result->length < range.size())
-                   tail_.request_lease(range.begin + result->length);
-                 callback(std::move(result));
-               });
-}
+      reader_(context, layout_, cache_, read_cache_, sizes) {}
 
 void OpenFile::append(Buffer data, bool is_lock_held, Callback<uint64_t> callback) {
   if (is_lock_held) return write_at_end(std::move(data), std::move(callback));
@@ -99,12 +87,8 @@ void OpenFile::get_size(Callback<FileSize> callback) {
 }
 
 void OpenFile::revoke(GroupId group, ByteRange range, Task task) {
-  // FileWriter::revoke() runs its task in the step in which it releases `range` from all leases.
   external_leases_.revoke(range, std::bind_front(&FileWriter::revoke, &writer_, group, range),
-                          [this, range, task = std::move(task)]() mutable {
-                            tail_.invalidate_range(range);
-                            task();
-                          });
+                          std::move(task));
 }
 
 Status OpenFile::check_no_loss_since(uint64_t loss_count) const {
@@ -121,14 +105,12 @@ ExtentList OpenFile::begin_flush(uint64_t chunk_index) {
 
 void OpenFile::finish_flush(const std::vector<ByteRange>& ranges, const Status& status) {
   for (const ByteRange range : ranges) {
-    if (status) tail_.record_flush(range);
     cache_.finish_flush(range);
     if (status) context_.statistics.saved_bytes += range.size();
   }
   if (!status) {
     SEAMFS_COVER("client.flush_failed");
     ++loss_count_;
-    tail_.invalidate_range(kWholeFile);
     external_leases_.invalidate({ranges.front().begin, ranges.back().end}, [] {});
     const int code = status.error().code;
     last_loss_ = {code == ENOSPC || code == ESTALE ? code : EIO,

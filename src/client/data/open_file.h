@@ -15,12 +15,11 @@ class OpenFile : private FlushSource {
 
   [[nodiscard]] const FileLayout& get_layout() const override { return layout_; }
   FileWriter& get_writer() { return writer_; }
+  FileReader& get_reader() { return reader_; }
   LeaseCache& get_leases() { return leases_; }
   ExternalLeases& get_external_leases() { return external_leases_; }
   [[nodiscard]] uint64_t get_unsaved_byte_count() const { return cache_.get_unsaved_byte_count(); }
 
-  // As DataClient::read().
-  void read(ByteRange range, Callback<ReadResult> callback);
   // Runs `callback` with the offset once `data` is saved or lost.
   void append(Buffer data, bool is_lock_held, Callback<uint64_t> callback);
   void get_size(Callback<FileSize> callback);
@@ -46,7 +45,6 @@ class OpenFile : private FlushSource {
   ExternalLeases external_leases_;
   ReadCache read_cache_;
   FileWriter writer_;
-  TailLease tail_;
   FileReader reader_;
   uint64_t loss_count_ = 0;
   Error last_loss_;

@@ -1,7 +1,5 @@
 #include "client/data/read_cache.h"
 
-#include "client/data/tail_lease.h"
-
 namespace seamfs::client {
 
 ReadCache::~ReadCache() {
@@ -90,9 +88,8 @@ void ReadCache::evict_range(ByteRange range) {
   cache_.erase_clean(range);
   leases_.release_ranges(layout_.get_group(range.begin), range, true,
                          [range](GroupId, const LeaseCache::Lease& lease) {
-                           const bool is_kept = lease.is_write ||
-                                                lease.stream == kExternalCacheStream ||
-                                                lease.stream == kTailStream;
+                           const bool is_kept =
+                               lease.is_write || lease.stream == kExternalCacheStream;
                            return is_kept ? std::vector<ByteRange>{} : std::vector{range};
                          });
 }

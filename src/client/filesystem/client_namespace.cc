@@ -64,21 +64,6 @@ FileAttributes merge_attributes(wire::Inode inode, const FileSize& size) {
   return {std::move(inode), size.size, size.stored_bytes, size.has_accepted_loss};
 }
 
-// Joins the concurrent requests for a regular file's inode and size.
-struct AttributeQuery {
-  Callback<FileAttributes> callback;
-  std::optional<Result<wire::Inode>> inode;
-  std::optional<Result<FileSize>> size;
-
-  void finish_if_complete() {
-    if (!callback || !inode) return;
-    if (!*inode) return std::exchange(callback, nullptr)(std::unexpected(inode->error()));
-    if (!size) return;
-    if (!*size) return callback(std::unexpected(size->error()));
-    callback(merge_attributes(std::move(**inode), **size));
-  }
-};
-
 }  // namespace
 
 void Client::call_namespace(Request request, Callback<Reply> callback, SessionId required_session) {
@@ -160,20 +145,6 @@ void Client::refresh_inode(InodeId inode, Callback<wire::Inode> callback) {
 }
 
 void Client::get_attributes(InodeId inode, Callback<FileAttributes> callback) {
-  // A layout never changes, so the size query need not wait for the refresh of a cached inode.
-  if (const wire::Inode* cached = inodes_->find_any(inode);
-      cached != nullptr && S_ISREG(cached->mode())) {
-    const auto query =
-        std::make_shared<AttributeQuery>(AttributeQuery{.callback = std::move(callback)});
-    get_size(get_file_layout(*cached), [query](Result<FileSize> size) {
-      query->size = std::move(size);
-      query->finish_if_complete();
-    });
-    return get_inode(inode, [query](Result<wire::Inode> file) {
-      query->inode = std::move(file);
-      query->finish_if_complete();
-    });
-  }
   auto add_size = [this](wire::Inode file, Callback<FileAttributes> done) {
     if (!S_ISREG(file.mode())) {
       const uint64_t size = file.symlink_target().size();

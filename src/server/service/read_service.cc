@@ -258,9 +258,6 @@ void ReadService::finish_store_read(Read& read, Version version, ExtentList exte
   } else if (is_read_ahead) {
     extents.clear();
   }
-  const InodeId inode = request.get_inode();
-  reply.set_thaw_revision(group_.is_frozen(inode) ? UINT64_MAX
-                                                  : group_.server.get_thaw_revision(inode));
 
   wire::TargetStatistics& counters = group_.server.counters;
   counters.set_reads_total(counters.reads_total() + 1);
