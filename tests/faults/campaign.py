@@ -16,7 +16,7 @@ from pathlib import Path
 
 from checker import find_violations, load_history, summarize_calls
 from fault_driver import FaultDriver
-from namespace_cluster import FullDiskError, NamespaceCluster
+from namespace_cluster import CLIENTS, FullDiskError, NamespaceCluster
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("SEAMFS_BUILD_DIRECTORY", REPOSITORY / "build" / "test"))
@@ -74,6 +74,7 @@ def run_seed(options):
     except Exception:
         cluster.problems.append(f"at {time.time():.3f}: {traceback.format_exc()}")
         (directory / "status.json").write_text(json.dumps(cluster.get_status(), indent=2))
+        cluster.kill_nodes(CLIENTS)  # Logs that still grow would show reads of unknown writes.
     for log_path in cluster.state_directory.glob("manager-*/disk/log"):
         shutil.copy(log_path, directory / f"{log_path.parents[1].name}-etcd.log")
     processes, calls = load_history(directory.glob("history-*.jsonl"))

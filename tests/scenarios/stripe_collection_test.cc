@@ -288,6 +288,36 @@ TEST(StripeCollectionTest, ContinuesWhenAbsentDiskReturnsOrItsLossIsAccepted) {
   }
 }
 
+// No new stripe may depend on three empty directories, because mounting the disks hides them.
+TEST(StripeCollectionTest, MountingMissingDisksLosesNothingThatWasWrittenMeanwhile) {
+  CollectionScenario scenario;
+  const auto get_batch = [](uint64_t index) {
+    return ByteRange{index * kBatchBytes, (index + 1) * kBatchBytes};
+  };
+  std::map<TargetId, DiskImage> disks;
+  for (TargetId target = 0; disks.size() < 3; ++target) {
+    if (target == scenario.primary) continue;
+    scenario.cluster.stop_server(target);
+    disks[target] = scenario.cluster.get_disk(target).get_image();
+    scenario.cluster.get_disk(target).restore_image({});
+    scenario.cluster.start_server(target);
+  }
+  scenario.cluster.run_for(10s);
+  for (uint64_t index = 0; index < 40; ++index)
+    ASSERT_OK(save_range(scenario.file, get_batch(index)));
+  ASSERT_TRUE(scenario.administrator.get_status().degraded_stripe_sets().at(0).has_loss());
+  for (const auto& [target, disk] : disks) {
+    scenario.cluster.stop_server(target);
+    scenario.cluster.get_disk(target).restore_image(disk);
+    scenario.cluster.start_server(target);
+  }
+  ASSERT_TRUE(scenario.cluster.wait_for_full_replication());
+  ASSERT_OK(scenario.verify_uncached({0, get_batch(40).begin}));
+  scenario.cluster.run_for(2s);  // A writer that found no set stays inline for a second.
+  ASSERT_OK(save_range(scenario.file, get_batch(40)));
+  EXPECT_EQ(scenario.count_stripes(), 1);
+}
+
 TEST(StripeCollectionTest, ChecksLiveStripesSlowlyAndFindsGarbageAmongThemSoon) {
   constexpr uint64_t kStripeCount = 3000;
   constexpr uint64_t kLiveCount = 2000;

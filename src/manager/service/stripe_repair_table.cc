@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <set>
 
 #include "manager/service/stripe_set_table.h"
+#include "shared/cluster/stripe_set_loss.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs {
@@ -88,18 +88,15 @@ wire::DegradedStripeSet StripeRepairTable::assess_set(const wire::StripeSet& set
   const auto report = reports_.find(set.id());
   if (report != reports_.end() && report->second.epoch() == set.epoch()) progress = report->second;
   progress.set_set(set.id());
-  std::set<std::string_view> lost_hosts;
   for (const Member& member : set.members()) {
     const wire::Target& target = state_.map.targets.at(member.target());
-    const bool is_replaced = member.disk_id() != 0 && member.disk_id() != target.disk_id();
-    if (target.is_up() && !is_replaced) continue;
-    if (is_replaced || target.is_out()) lost_hosts.insert(target.host());
+    if (target.is_up() && !is_disk_replaced(member, target)) continue;
     Disk& disk = *result.add_disks();
     disk.set_target(member.target());
     disk.set_disk_id(member.disk_id());
     disk.set_condition(target.is_up() ? Disk::REPLACED : Disk::DOWN);
   }
-  result.set_may_have_unlisted_loss(lost_hosts.size() > set.min_parity_count() &&
+  result.set_may_have_unlisted_loss(has_more_losses_than_parity(state_.map, set) &&
                                     SEAMFS_RULE("S4.unlisted"));
   result.set_has_loss(result.may_have_unlisted_loss() ||
                       !is_accepted(progress.lost(), set.accepted_loss()));

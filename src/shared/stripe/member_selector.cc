@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "shared/cluster/stripe_set_loss.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::stripe {
@@ -27,7 +28,8 @@ double divide_durations(Duration dividend, Duration divisor) {
 std::optional<Placement> MemberSelector::select_placement() {
   std::vector<std::pair<double, StripeSetId>> sets;
   for (const auto& [id, set] : map_.stripe_sets) {
-    if (set.is_retired()) continue;
+    // If the missing disks return together, they hide more fragments than parity replaces (P9).
+    if (set.is_retired() || has_more_losses_than_parity(map_, set)) continue;
     double weight = 0;
     for (const auto& member : set.members()) weight += get_weight(member);
     if (weight > 0) sets.emplace_back(draw_sort_key(weight), id);
