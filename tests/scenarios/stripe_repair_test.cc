@@ -188,6 +188,39 @@ TEST_F(StripeRepairTest, RebuildsCorruptFragments) {
   EXPECT_EQ(sum_statistic(&wire::TargetStatistics::corrupt_fragments), 0);
 }
 
+TEST_F(StripeRepairTest, DeletesFragmentWithoutManifestOnlyIfNothingRefersToIt) {
+  start_cluster(6, /*batch_count=*/1);
+  for (uint64_t index = 1; index <= 40; ++index) {
+    ASSERT_OK(save_range(*file, {index * kChunkBytes, index * kChunkBytes + kBatchBytes}));
+  }
+  const auto [referenced, fragments] = *read_stored_stripes(*cluster).rbegin();
+  stripe::StripeAddress unreferenced = referenced;
+  unreferenced.stripe += 1000;
+  for (const StoredFragment& fragment : fragments) {
+    // Only the first fragment remains, with an invalid manifest.
+    ExtentList extents;
+    if (&fragment == &fragments.front()) {
+      extents = fragment.data->extents;
+      extents.back() = copy_to_extents(kManifestPosition, std::as_bytes(std::span("x"))).front();
+    }
+    cluster->get_target(fragment.holder).node.get_runtime().run_exclusive([&] {
+      for (const stripe::StripeAddress& address : {referenced, unreferenced}) {
+        cluster->get_store(fragment.holder)
+            .append(fragments::make_fragment_mutation(address, fragment.data->version.epoch,
+                                                      fragment.shape, extents),
+                    [] {});
+      }
+    });
+  }
+  cluster->run_for(1s);
+  cluster->start_server(0);
+  cluster->run_for(20s);
+  const StoredStripes stripes = read_stored_stripes(*cluster);
+  EXPECT_TRUE(stripes.contains(referenced));
+  EXPECT_FALSE(stripes.contains(unreferenced));
+  EXPECT_EQ(sum_statistic(&wire::TargetStatistics::lost_stripes), 1);
+}
+
 TEST_F(StripeRepairTest, ScrubReplacesWrongParityThatHasValidChecksums) {
   start_cluster(6);
   const auto [address, fragments] = *read_stored_stripes(*cluster).begin();

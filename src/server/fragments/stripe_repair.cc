@@ -1,5 +1,6 @@
 #include "server/fragments/stripe_repair.h"
 
+#include "server/fragments/reference_search.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::fragments {
@@ -89,16 +90,19 @@ class RepairOperation : public std::enable_shared_from_this<RepairOperation> {
     context_.references.close_stripe(
         stripe_, [self = shared_from_this(),
                   outcome = std::move(outcome_if_referenced)](const Result<LiveExtents>& live) {
-          // A leftover without a readable manifest cannot be closed, so it stays.
-          if (!live && live.error().code == EBADMSG &&
-              std::ranges::all_of(self->stripe_.fragments, &ListedFragment::is_corrupt)) {
-            return self->callback_(RepairOutcome::kComplete);
-          }
-          if (!live) return self->fail_step(live.error());
-          if (!live->references.empty()) return self->callback_(outcome);
-          if (live->may_have_lost_references) return self->callback_(RepairOutcome::kComplete);
-          self->delete_stripe();
+          if (live || live.error().code != EBADMSG) return self->handle_references(outcome, live);
+          SEAMFS_COVER("repair.no_manifest");
+          search_references(self->context_.client, self->context_.map, self->stripe_,
+                            std::bind_front(&RepairOperation::handle_references, self, outcome));
         });
+  }
+
+  void handle_references(const Result<RepairOutcome>& outcome_if_referenced,
+                         const Result<LiveExtents>& live) {
+    if (!live) return fail_step(live.error());
+    if (!live->references.empty()) return callback_(outcome_if_referenced);
+    if (live->may_have_lost_references) return callback_(RepairOutcome::kComplete);
+    delete_stripe();
   }
 
   void delete_stripe() {

@@ -51,12 +51,14 @@ Status ReferenceService::start_request(const wire::FragmentRequest& request, Ext
   const ByteRange range = extents.empty()
                               ? decode_range(request.close().range())
                               : ByteRange{extents.front().offset, extents.back().get_range().end};
-  if (range.empty() || range.end > kMaxFileBytes || get_first_piece(range).end != range.end) {
+  const bool has_many_chunks = get_first_piece(range).end != range.end;
+  if (range.empty() || range.end > kMaxFileBytes || (has_many_chunks && !request.has_close())) {
     return make_error(EINVAL, "range [{}, {}) is not within one chunk", range.begin, range.end);
   }
   if (server.map.is_deleted(request.inode())) {
     return std::unexpected(make_deleted_file_error(request.inode()));
   }
+  if (has_many_chunks) return close_in_stored_chunk(request, std::move(callback));
   const ChunkId chunk{group_.id, request.inode(), get_chunk_index(range.begin)};
   if (request.has_close()) {
     // The sender judges from its map whether the group may have lost references.
@@ -100,6 +102,30 @@ Status ReferenceService::start_request(const wire::FragmentRequest& request, Ext
   };
   server.replicator.read(chunk, range, std::move(submit_mutation));
   return {};
+}
+
+Status ReferenceService::close_in_stored_chunk(wire::FragmentRequest request,
+                                               Callback<ExtentList> callback) {
+  Store& store = group_.server.store;
+  const ByteRange range = decode_range(request.close().range());
+  const ChunkId first{group_.id, request.inode(), get_chunk_index(range.begin)};
+  const auto query_chunks = [&store, first] { std::ignore = store.list_chunks(first, 2); };
+  if (!store.can_query(query_chunks)) {
+    store.load_index(query_chunks, [callback = std::move(callback)]() mutable {
+      callback(make_error(EINTR, "the index rows were not in memory"));
+    });
+    return {};
+  }
+  std::vector<ChunkInfo> chunks = store.list_chunks(first, 2);
+  std::erase_if(chunks, [&](const ChunkInfo& chunk) {
+    return !get_chunk_range(chunk.index).overlaps(range);
+  });
+  if (chunks.size() > 1) {
+    return make_error(E2BIG, "range [{}, {}) has several stored chunks", range.begin, range.end);
+  }
+  const uint64_t index = chunks.empty() ? first.index : chunks.front().index;
+  encode_range(range.intersect(get_chunk_range(index)), request.mutable_close()->mutable_range());
+  return start_request(request, {}, std::move(callback));
 }
 
 void ReferenceService::close_stripe(StripeId stripe) {

@@ -20,6 +20,9 @@ class ReferenceService {
                        Callback<ExtentList> callback);
 
  private:
+  // For a Close whose range exceeds one chunk. E2BIG: the group stores several chunks of the range.
+  // EINTR: the request may be repeated at once.
+  Status close_in_stored_chunk(wire::FragmentRequest request, Callback<ExtentList> callback);
   void close_stripe(StripeId stripe);
   // Returns a mutation without extents if `current` has no reference to replace.
   Result<Mutation> make_replacement(const wire::FragmentRequest& request, const ExtentList& extents,

@@ -83,8 +83,6 @@ class DiskDestruction {
   }
 
   void find_lost_stripes(const ScriptedFile& file) {
-    RangeSet striped_ranges;
-    RangeSet decodable_ranges;
     for (const auto& [address, fragments] : read_stored_stripes(cluster_)) {
       std::set<uint32_t> indexes;
       for (const StoredFragment& fragment : fragments) {
@@ -92,20 +90,27 @@ class DiskDestruction {
       }
       lost_stripes_.erase(address);
       if (indexes.size() < fragments.front().shape.data_count) lost_stripes_.insert(address);
-      if (address.inode != file.get_inode().id()) continue;
-      const auto intact = std::ranges::find_if(
-          fragments, [](const StoredFragment& fragment) { return fragment.data.has_value(); });
-      if (intact == fragments.end()) continue;
-      const auto manifest = stripe::parse_manifest(intact->data->extents.back().data).value();
-      for (const Extent& extent : stripe::list_references(manifest, address.set, address.stripe)) {
-        striped_ranges.insert(extent.get_range());
-        if (!lost_stripes_.contains(address)) decodable_ranges.insert(extent.get_range());
-      }
     }
     for (Record& record : records_) {
-      record.has_remaining_copy &= !striped_ranges.contains_value(record.offset) ||
-                                   decodable_ranges.contains_value(record.offset);
+      for (const Extent& extent : read_stored_extents(file, record.get_range())) {
+        record.has_remaining_copy &= !lost_stripes_.contains(
+            {extent.reference.set, file.get_inode().id(), extent.reference.stripe});
+      }
     }
+  }
+
+  ExtentList read_stored_extents(const ScriptedFile& file, ByteRange range) {
+    const wire::Group group = file.get_group(range.begin);
+    const TargetId target = std::ranges::find_if(group.in_sync(), [this](const auto& member) {
+                              return cluster_.is_target_ready(member.target());
+                            })->target();
+    const PendingCall<ChunkData> call(cluster_);
+    cluster_.get_target(target).node.get_runtime().run_exclusive([&] {
+      cluster_.get_store(target).read(
+          {group.id(), file.get_inode().id(), get_chunk_index(range.begin)}, range,
+          call.make_callback());
+    });
+    return call.wait_for_result().value().extents;
   }
 
   // Returns true if every record has one.

@@ -1,0 +1,70 @@
+#include "server/fragments/reference_search.h"
+
+#include <algorithm>
+#include <memory>
+
+#include "shared/protocol/conversions.h"
+
+namespace seamfs::fragments {
+namespace {
+
+struct Search {
+  stripe::FragmentClient& client;
+  Callback<LiveExtents> callback;
+  size_t unfinished_group_count = 0;
+  Result<LiveExtents> result;
+};
+
+// Bisects `ranges` until each has at most one chunk of the group.
+void search_group(const std::shared_ptr<Search>& search, TargetId primary,
+                  wire::FragmentRequest request, std::vector<ByteRange> ranges) {
+  if (ranges.empty() || !search->result || !search->result->references.empty()) {
+    if (--search->unfinished_group_count == 0) search->callback(std::move(search->result));
+    return;
+  }
+  encode_range(ranges.back(), request.mutable_close()->mutable_range());
+  auto handle_reply = [search, primary, request, ranges = std::move(ranges)](
+                          const Result<stripe::FragmentReply>& reply) mutable {
+    if (reply) {
+      ranges.pop_back();
+      if (search->result && !reply->extents.empty()) search->result->references = reply->extents;
+    } else if (reply.error().code == E2BIG && ranges.back().size() > kChunkBytes) {
+      const ByteRange range = ranges.back();
+      const uint64_t middle = range.begin + range.size() / kChunkBytes / 2 * kChunkBytes;
+      ranges.back().begin = middle;
+      ranges.push_back({range.begin, middle});
+    } else if (reply.error().code != EINTR) {
+      search->result = std::unexpected(reply.error());
+    }
+    search_group(search, primary, std::move(request), std::move(ranges));
+  };
+  search->client.submit(primary, std::move(request), std::move(handle_reply));
+}
+
+// True if the group may have lost a reference to a stripe of any revision from `write_epoch` on.
+bool may_have_lost_references(const ClusterMap& map, const wire::Group& group,
+                              const ListedStripe& stripe) {
+  return (stripe.write_epoch < group.loss().revision() &&
+          map.get_lost_end(group.id(), stripe.address.inode) > 0) ||
+         std::ranges::any_of(group.gaps(), [&](const wire::HistoryGap& gap) {
+           return !gap.absent_disks().empty() && stripe.write_epoch < gap.lease_epoch();
+         });
+}
+
+}  // namespace
+
+void search_references(stripe::FragmentClient& client, const ClusterMap& map,
+                       const ListedStripe& stripe, Callback<LiveExtents> callback) {
+  const auto search = std::make_shared<Search>(client, std::move(callback), map.groups.size());
+  wire::FragmentRequest request = stripe::make_fragment_request(stripe.address, 0);
+  // The writer's revision is below the epoch that followed the stripe's.
+  request.mutable_close()->set_stripe_revision(map.revision);
+  for (const auto& [id, group] : map.groups) {
+    search->result->may_have_lost_references |= may_have_lost_references(map, group, stripe);
+    request.mutable_close()->set_group(id);
+    request.mutable_close()->set_group_epoch(group.epoch());
+    search_group(search, group.primary(), request, {{0, kMaxFileBytes}});
+  }
+}
+
+}  // namespace seamfs::fragments
