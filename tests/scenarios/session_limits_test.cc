@@ -74,6 +74,22 @@ TEST_F(SessionLimitsTest, ClientThatReachesOnlyServersKeepsItsSessionAndFollowsF
   ASSERT_OK(file_a.close());
 }
 
+TEST(KeepaliveTest, ClientFindsTheServersThatReachTheManager) {
+  ClusterOptions options{.server_count = 8, .client_count = 1};
+  options.disk_counts = {4, 4, 4, 1, 1, 1, 1, 1};
+  SimulatedCluster cluster(options);
+  ASSERT_OK(cluster.connect_clients());
+  const SessionId session = cluster.get_client(0).get_session_id();
+  for (const std::string& name :
+       {get_client_name(0), get_server_name(0), get_server_name(1), get_server_name(2)}) {
+    for (size_t index = 0; index < kManagerCount; ++index) {
+      cluster.get_fabric().partition_nodes(name, get_manager_name(index));
+    }
+  }
+  EXPECT_FALSE(cluster.run_until(
+      [&] { return cluster.get_map().sessions.at(session).silent_revision() != 0; }, 120s));
+}
+
 TEST_F(SessionLimitsTest, ReadersGetSavedBytesAndReturningClientLosesNothing) {
   ASSERT_OK(file_a.lock(wire::FileLock::EXCLUSIVE, kRecord));
   isolate_node_a_with_unsaved_write();

@@ -84,7 +84,8 @@ void ClientTable::handle_message(ReceivedMessage message) {
     contacts_.record_message(connection->get_session());
     if (batch.has_keepalive()) handle_keepalive(*connection, batch.keepalive());
   }
-  if (batch.is_probe() && is_usable(*connection)) connection->answer_probe();
+  if (batch.is_probe() && !batch.has_keepalive() && is_usable(*connection))
+    connection->answer_probe();
   PayloadReader payload(std::move(message.payload), std::move(message.verified_slices));
   const SharedCounter flush_count = std::make_shared<uint64_t>();
   for (wire::DataRequest& request : *batch.mutable_requests()) {
@@ -104,10 +105,12 @@ void ClientTable::handle_keepalive(const ClientConnection& connection,
   const bool has_new_primary = std::ranges::any_of(map_.groups, [&](const auto& entry) {
     return entry.second.lease_epoch() > keepalive.map_revision();
   });
-  if (!has_new_primary) return;
-  SEAMFS_COVER("server.map_forwarded");
   wire::Envelope envelope;
-  *envelope.mutable_server_batch()->mutable_map() = map_.make_client_snapshot();
+  envelope.mutable_server_batch()->set_is_keepalive_relayed(is_manager_responsive_);
+  if (has_new_primary) {
+    SEAMFS_COVER("server.map_forwarded");
+    *envelope.mutable_server_batch()->mutable_map() = map_.make_client_snapshot();
+  }
   network_.send(connection.get_id(), std::move(envelope));
 }
 

@@ -30,6 +30,8 @@ class ClientTable {
   ClientTable(Runtime& runtime, Network& network, const ClusterMap& map,
               const ServerOptions& options, Observer& observer);
 
+  void set_manager_responsive(bool is_responsive) { is_manager_responsive_ = is_responsive; }
+
   void handle_accept(ConnectionId id);
   void handle_message(ReceivedMessage message);
   // Forgets a connection that has sent no hello, and leaves it open. Returns false for any other.
@@ -87,6 +89,7 @@ class ClientTable {
   const ClusterMap& map_;
   const ServerOptions& options_;
   Observer& observer_;
+  bool is_manager_responsive_ = false;
   std::map<ConnectionId, Client> clients_;
   absl::flat_hash_map<SessionId, SessionState> sessions_;
   SessionContacts contacts_;

@@ -75,6 +75,7 @@ void Target::stop_after_error(const Error& error) {
 
 void Target::run_periodic_work() {
   manager_.send_heartbeat();
+  clients_.set_manager_responsive(manager_.is_manager_responsive());
   clients_.check_timeouts();
   primary_->check_timeouts();
   fragments_.get_repair().run_periodic_work();

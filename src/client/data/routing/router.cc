@@ -9,7 +9,6 @@ namespace {
 
 // Half of the server's limit of unanswered requests, so that reads cannot starve flushes.
 constexpr size_t kMaxActiveReadCount = 32768;
-constexpr size_t kKeepaliveTargetCount = 3;
 constexpr int kMaxChecksumRetryCount = 2;
 // With more servers, the next flush to the same server, which carries the release, is later.
 constexpr Duration kLazyDelayPerServer = std::chrono::milliseconds(5);
@@ -117,17 +116,9 @@ void Router::set_idle_probing(bool is_enabled) {
   start_liveness_timer();
 }
 
-// The target that was heard last is probably running. The others are in case it has no manager.
 void Router::send_keepalive() {
-  const auto& known_targets = session_.get_map().targets;
-  absl::btree_set<TargetId> targets;
-  if (last_heard_target_) targets.insert(*last_heard_target_);
-  while (targets.size() < std::min(known_targets.size(), kKeepaliveTargetCount)) {
-    const auto index = static_cast<ptrdiff_t>(runtime_.generate_random() % known_targets.size());
-    targets.insert(std::next(known_targets.begin(), index)->first);
-  }
   ServerLink::Listener& link_listener = *this;
-  for (const TargetId target : targets) {
+  for (const TargetId target : keepalive_targets_.select_targets(runtime_, session_.get_map())) {
     ServerLink& link =
         links_.try_emplace(target, runtime_, network_, session_, link_listener, target)
             .first->second;
@@ -241,7 +232,7 @@ void Router::restart_groups(const std::vector<GroupId>& groups) {
 void Router::handle_batch(TargetId server, const wire::ServerBatch& batch, Buffer payload) {
   const uint64_t frame_bytes = payload.get_allocation_size();
   ++frame_sequence_;
-  last_heard_target_ = server;
+  keepalive_targets_.record_batch(server, batch.is_keepalive_relayed());
   PayloadReader payload_reader(std::move(payload));
   for (const wire::DataResponse& response : batch.responses()) {
     auto extents = payload_reader.read_extents(response.read().extents());

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/data/routing/keepalive_targets.h"
 #include "client/data/routing/requests.h"
 #include "client/data/routing/server_link.h"
 #include "shared/protocol/conversions.h"
@@ -148,7 +149,7 @@ class Router : private ServerLink::Listener {
   uint64_t frame_sequence_ = 0;
 
   bool is_idle_probing_ = false;
-  std::optional<TargetId> last_heard_target_;
+  KeepaliveTargets keepalive_targets_;
   Timer lazy_timer_;
   Timer liveness_timer_;
   CoalescedTask link_task_;
