@@ -4,7 +4,8 @@
 Run `sudo tests/cluster/stored_cluster.py tests/cluster/stored_clusters/VERSION.tar.xz` for each
 release that changes a format. Never regenerate an existing archive. An archive contains
 manifest.json, an etcd snapshot and the data directories of three servers, and no keys. In an
-archive named VERSION-disks.tar.xz, each server has three data directories.
+archive named VERSION-disks.tar.xz, each server has three data directories. One named
+VERSION-stripes.tar.xz has four servers, the minimum for stripes.
 """
 
 import hashlib
@@ -21,7 +22,6 @@ from pathlib import Path
 
 from local_cluster import RECORD_SIZE, LocalCluster, run_seamfs
 
-SERVERS = ["server-0", "server-1", "server-2"]
 DATA_DIRECTORIES = ["data", "data-1", "data-2"]
 MIB = 1 << 20
 HASHED_BYTES = 4 * MIB  # At each end of a file. Only sparse files are larger.
@@ -73,8 +73,21 @@ def write_range(path, offset, length):
     os.close(descriptor)
 
 
+def write_striped_files(directory):
+    """On four servers, leaves whole, cropped and dead references, and inline extents among them."""
+    directory.mkdir()
+    for name in ("overwritten", "truncated", "deleted"):
+        write_range(directory / name, 3600, 3 * MIB)
+    write_range(directory / "overwritten", MIB - 200_001, 400_000)
+    write_range(directory / "overwritten", 2 * MIB + 77, 1000)
+    os.truncate(directory / "truncated", MIB + 300_001)
+    os.truncate(directory / "truncated", 3 * MIB)
+    (directory / "deleted").unlink()
+
+
 def write_checkpointed_files(roots):
     root = roots[0]
+    write_striped_files(root / "striped-early")
     (root / "line" / "empty-directory").mkdir(parents=True)
     for index in range(50):
         if index != 41:
@@ -104,6 +117,7 @@ def write_replayed_files(roots):
     os.truncate(root / "truncated-late", 1000)
     os.truncate(root / "truncated-late", 2 * MIB)
     (root / "deleted-late").unlink()
+    write_striped_files(root / "striped-late")
 
 
 def list_etcd_urls(manager_directory, setting):
@@ -115,16 +129,25 @@ def run_etcdctl(*arguments, directory):
     subprocess.run(["etcdctl", *arguments], cwd=directory, check=True, capture_output=True)
 
 
+def has_stripes(archive):
+    return "-stripes." in archive.name
+
+
+def list_servers(archive):
+    return [f"server-{index}" for index in range(4 if has_stripes(archive) else 3)]
+
+
 def list_data_directories(archive):
     return DATA_DIRECTORIES if "-disks." in archive.name else DATA_DIRECTORIES[:1]
 
 
 def configure_cluster(archive, cluster):
     """Leaves `cluster` stopped and without data."""
-    cluster.start("--servers", len(SERVERS))
+    server_count = len(list_servers(archive))
+    cluster.start("--servers", server_count)
     cluster.stop()
     cluster.remove_data()
-    for server_id in range(len(SERVERS)):
+    for server_id in range(server_count):
         cluster.set_data_directories(server_id, list_data_directories(archive))
 
 
@@ -139,10 +162,13 @@ def write_archive(archive, cluster, reference_directory):
         write_replayed_files(roots)
     manifest = create_manifest(cluster, mounts[0])
     assert manifest["tree"] == describe_tree(reference_directory)
+    if has_stripes(archive):
+        assert cluster.get_status()["servers"][0]["statistics"]["fragment_writes_total"] > 0
     (cluster.directory / "manifest.json").write_text(json.dumps(manifest, indent=1))
 
     # SIGKILL leaves log frames after the checkpoint. The snapshot must not be older than they are.
-    cluster.kill_nodes(*SERVERS)
+    servers = list_servers(archive)
+    cluster.kill_nodes(*servers)
     manager_directory = cluster.directory / "manager-0"
     run_etcdctl(
         f"--endpoints={list_etcd_urls(manager_directory, 'etcd_client_addresses')[0]}",
@@ -151,7 +177,7 @@ def write_archive(archive, cluster, reference_directory):
         directory=manager_directory,
     )
     members = ["manifest.json", "etcd.db", "authority/identity.toml"]
-    members += [f"{server}/{name}" for server in SERVERS for name in list_data_directories(archive)]
+    members += [f"{server}/{name}" for server in servers for name in list_data_directories(archive)]
     command = ["tar", "--create", "--xz", "--sparse", "--hole-detection=raw", "--exclude=LOG*"]
     subprocess.run([*command, "--file", archive, *members], cwd=cluster.directory, check=True)
 

@@ -5,10 +5,10 @@ from pathlib import Path
 
 import pytest
 from local_cluster import run_seamfs, wait_until
-from stored_cluster import SERVERS, create_manifest, restore_archive
+from stored_cluster import create_manifest, list_servers, restore_archive
 
 ARCHIVE_DIRECTORY = Path(__file__).parent / "stored_clusters"
-RELEASES = ["0.1.0", "0.1.0-disks"]
+RELEASES = ["0.1.0", "0.1.0-disks", "0.2.0-stripes"]
 
 
 @pytest.mark.parametrize("release", RELEASES)
@@ -29,17 +29,28 @@ def test_stored_cluster_keeps_names_attributes_and_bytes(private_cluster, releas
     assert create_manifest(private_cluster, mount) == expected
 
 
+def test_stored_parity_restores_the_bytes_of_a_dead_server(private_cluster):
+    cluster = private_cluster
+    expected = restore_archive(ARCHIVE_DIRECTORY / "0.2.0-stripes.tar.xz", cluster)
+    cluster.start()
+    cluster.kill_nodes("server-0")
+    assert create_manifest(cluster, cluster.mount()) == expected
+    wait_until(lambda: cluster.get_status()["servers"][1]["statistics"]["fragment_reads_total"])
+
+
 @pytest.mark.parametrize("formatted_count", [1, 3])
 def test_upgrade_waits_for_disks_that_are_not_mounted(private_cluster, formatted_count):
     cluster = private_cluster
-    expected = restore_archive(ARCHIVE_DIRECTORY / "0.1.0-disks.tar.xz", cluster)
-    directories = [cluster.directory / server / "data-1" for server in SERVERS]
+    archive = ARCHIVE_DIRECTORY / "0.1.0-disks.tar.xz"
+    expected = restore_archive(archive, cluster)
+    servers = list_servers(archive)
+    directories = [cluster.directory / server / "data-1" for server in servers]
     for directory in directories:
         directory.rename(directory.with_name("unmounted"))
     # The first servers format a new directory at the path, and the others cannot.
     for directory in directories[formatted_count:]:
         (directory / "foreign").mkdir(parents=True)
-    for node in ["manager-0", "manager-1", "manager-2", *SERVERS]:
+    for node in ["manager-0", "manager-1", "manager-2", *servers]:
         cluster.start_node(node)
 
     def do_all_servers_serve():
@@ -51,7 +62,7 @@ def test_upgrade_waits_for_disks_that_are_not_mounted(private_cluster, formatted
     wait_until(do_all_servers_serve)
     assert not cluster.get_status()["serving"]
 
-    cluster.kill_nodes(*SERVERS)
+    cluster.kill_nodes(*servers)
     for directory in directories:
         shutil.rmtree(directory)
         directory.with_name("unmounted").rename(directory)
