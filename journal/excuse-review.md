@@ -1,6 +1,6 @@
 # Independent review of the checkers and of the changed tests
 
-The review read both checkers' code, forged histories for each excuse, and ran the reproducers on d62d1d6.
+The review read both checkers' code, forged histories for each excuse, and repeated the known failures on d62d1d6.
 
 ## Excuses that were loose
 

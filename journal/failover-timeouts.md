@@ -44,7 +44,7 @@ stopped. The six remaining servers ended within 9% of each other in stored bytes
 ## Ten tries on separate machines
 
 Four tries on one busy machine (commit dd3980b) had given a longest fsync of 0.24 to 0.40 s for a kill and 1.01
-to 1.34 s for a pause. `docs/replication.md` has the series of ten. The first attempt at it, on six servers, was
+to 1.34 s for a pause. [Earlier measurements](earlier-measurements.md#failover) has the series of ten. The first attempt at it, on six servers, was
 worse and is not the one reported there:
 
 - After the ten kills the cluster no longer held the paced 215 MB/s: it saved 196, then 140 MB/s. We did not find

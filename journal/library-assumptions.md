@@ -1,8 +1,8 @@
 # Assumptions about libraries and the kernel
 
 Two independent reviews listed what the code assumes of each dependency. "Source" says what it was
-compared with: a source file of the named version, an installed header or man page (6.03), our earlier
-study of the kernel's `fs/fuse`, or a test. We do not use io_uring, but programs may use it on a mount.
+compared with: a source file of the named version, an installed header or man page (6.03), the kernel's
+`fs/fuse`, or a test. We do not use io_uring, but programs may use it on a mount.
 
 ## etcd 3.4.23
 
@@ -26,21 +26,21 @@ study of the kernel's `fs/fuse`, or a test. We do not use io_uring, but programs
 
 | Assumption | Source | Verdict |
 |---|---|---|
-| `direct_io` gives exact ranges, and refuses shared mappings | Kernel study | Holds |
-| No FSYNC follows an `O_DSYNC` write | Kernel study | Holds; the write handler syncs |
+| `direct_io` gives exact ranges, and refuses shared mappings | `fs/fuse` | Holds |
+| No FSYNC follows an `O_DSYNC` write | `fs/fuse` | Holds; the write handler syncs |
 | `RWF_DSYNC` arrives as `O_DSYNC` | `fuse_write_flags`, `do_write` in libfuse | Holds |
-| The offset of an `O_APPEND` write is stale | Kernel study | Holds; the handler ignores it |
+| The offset of an `O_APPEND` write is stale | `fs/fuse` | Holds; the handler ignores it |
 | Every append carries `O_APPEND` | `fuse_write_flags` | **Wrong for `RWF_APPEND`**. Fixed where `/proc` shows the call, which excludes io_uring: see mount-appends.md |
 | The kernel serializes the writes to an inode, and sends a call's pieces in order | `fuse_dio_wr_exclusive_lock`, `fuse_direct_io` | Holds without `FOPEN_PARALLEL_DIRECT_WRITES` and `FUSE_CAP_ASYNC_DIO` |
 | A write only raises the cached size | `fuse_write_update_attr` | Holds |
 | `/proc/TID/syscall` shows consistent registers, or "running" | `task_current_syscall` in `lib/syscall.c` | Holds |
 | The caller is still in its call when we read `/proc` | Code, then reproduced | **Fixed** in 95d84c4: not after we have answered for a killed caller. Its `RWF_APPEND` became a plain write |
 | A piece with the expected thread, offset and call length continues an append | `fuse_direct_io` reports no early end | **Open**: after a short append, that thread's next append of the same length is taken for its rest. It fails once with `ETIMEDOUT` if 3 s have passed, and may otherwise lose its lock early. From reading |
-| Errors of FLUSH reach `close`; those of RELEASE are lost | Kernel study | Holds |
+| Errors of FLUSH reach `close`; those of RELEASE are lost | `fs/fuse` | Holds |
 | `O_TRUNC` arrives in OPEN | `fuse_common.h` | Holds |
 | Without `HANDLE_KILLPRIV` the daemon need not clear set-ID bits | `fuse_common.h` | Not so under `direct_io`; the open handler already clears them |
 | An interrupt before registration is not lost | `fuse_lowlevel.h` | Holds |
-| Asynchronous direct reads end at the kernel's size | Kernel study | Holds; documented |
+| Asynchronous direct reads end at the kernel's size | `fs/fuse` | Holds; documented |
 | libfuse starts a worker when all are busy, and cancels none inside a handler | `fuse_do_work` | Holds |
 | BATCH_FORGET reaches the `forget` handler | `do_batch_forget` | Holds, once per inode |
 
