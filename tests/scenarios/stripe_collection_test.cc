@@ -1,5 +1,6 @@
 // Collection of unreferenced stripes (S5), and the cleaner (S6).
 #include "scenarios/scenario.h"
+#include "server/fragments/fragment_chunks.h"
 #include "simulation/cluster/cluster_operator.h"
 #include "simulation/runner/replica_checker.h"
 
@@ -286,6 +287,35 @@ TEST(StripeCollectionTest, ContinuesWhenAbsentDiskReturnsOrItsLossIsAccepted) {
     scenario.cluster.run_for(10s);
     EXPECT_EQ(scenario.count_stripes(), 0) << "disk_returns=" << disk_returns;
   }
+}
+
+TEST(StripeCollectionTest, DeletesCorruptLeftoverAlthoughADiskIsAbsent) {
+  CollectionScenario scenario;
+  SimulatedCluster& cluster = scenario.cluster;
+  ASSERT_OK(save_range(scenario.file, kBatch));
+  cluster.stop_server(scenario.group.targets(2));
+  for (const int index : {0, 1}) cluster.start_server(scenario.group.targets(index));
+  cluster.run_for(90s);
+  ASSERT_OK(scenario.file.truncate(0));
+  const auto [address, stored] = *read_stored_stripes(cluster).begin();
+  for (size_t index = 1; index < stored.size(); ++index) {
+    const TargetId holder = stored[index].holder;
+    cluster.get_target(holder).node.get_runtime().run_exclusive([&] {
+      cluster.get_store(holder).append(fragments::make_fragment_mutation(address, 0, {}, {}),
+                                       [] {});
+    });
+  }
+  cluster.run_for(70s);
+  ASSERT_EQ(scenario.count_stripes(), 1);
+  for (int count = 0; count < 20; ++count)
+    ASSERT_TRUE(cluster.get_disk(stored[0].holder).corrupt_payload());
+  wire::ManagerRequest request;
+  request.mutable_start_scrub();
+  cluster.send_admin_request(request);
+  cluster.run_for(20s);
+  EXPECT_GT(scenario.sum_statistic(&wire::TargetStatistics::corrupt_chunks_total), 0);
+  EXPECT_EQ(scenario.sum_statistic(&wire::TargetStatistics::corrupt_fragments), 0);
+  EXPECT_EQ(scenario.sum_statistic(&wire::TargetStatistics::damaged_segments), 0);
 }
 
 // No new stripe may depend on three empty directories, because mounting the disks hides them.

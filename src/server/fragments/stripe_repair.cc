@@ -1,6 +1,9 @@
 #include "server/fragments/stripe_repair.h"
 
+#include <algorithm>
+
 #include "server/fragments/reference_search.h"
+#include "shared/cluster/stripe_set_loss.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::fragments {
@@ -101,8 +104,20 @@ class RepairOperation : public std::enable_shared_from_this<RepairOperation> {
                          const Result<LiveExtents>& live) {
     if (!live) return fail_step(live.error());
     if (!live->references.empty()) return callback_(outcome_if_referenced);
-    if (live->may_have_lost_references) return callback_(RepairOutcome::kComplete);
+    if (live->may_have_lost_references && !is_corrupt_leftover()) {
+      return callback_(RepairOutcome::kComplete);
+    }
     delete_stripe();
+  }
+
+  // True if the stripe has a corrupt fragment, and was incomplete even before the set lost disks.
+  // Nothing can repair that fragment, so its disk would be reported as damaged without end.
+  [[nodiscard]] bool is_corrupt_leftover() const {
+    const auto set = context_.map.stripe_sets.find(stripe_.address.set);
+    return stripe_.fragments.size() < stripe_.data_count &&
+           std::ranges::any_of(stripe_.fragments, &ListedFragment::is_corrupt) &&
+           set != context_.map.stripe_sets.end() && !set->second.has_accepted_loss() &&
+           !has_more_losses_than_parity(context_.map, set->second);
   }
 
   void delete_stripe() {
