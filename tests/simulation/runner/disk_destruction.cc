@@ -100,7 +100,7 @@ class DiskDestruction {
   }
 
   ExtentList read_stored_extents(const ScriptedFile& file, ByteRange range) {
-    const wire::Group group = file.get_group(range.begin);
+    const wire::Group& group = file.get_group(range.begin);
     const TargetId target = std::ranges::find_if(group.in_sync(), [this](const auto& member) {
                               return cluster_.is_target_ready(member.target());
                             })->target();
