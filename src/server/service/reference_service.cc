@@ -8,6 +8,9 @@
 namespace seamfs::server {
 namespace {
 
+// Of the concurrent replacements in one chunk, one succeeds at each attempt.
+constexpr int kMaxReplaceAttemptCount = 64;
+
 SessionId get_writer(StripeId stripe) { return stripe >> 32; }
 
 // False only if the session has ended, or if a later epoch has replaced it as a cleaner's.
@@ -82,26 +85,39 @@ Status ReferenceService::start_request(const wire::FragmentRequest& request, Ext
     }
     return {};
   }
+  replace_references(request, std::move(extents), /*attempt_count=*/1, std::move(callback));
+  return {};
+}
+
+void ReferenceService::replace_references(const wire::FragmentRequest& request, ExtentList extents,
+                                          int attempt_count, Callback<ExtentList> callback) {
+  const ByteRange range{extents.front().offset, extents.back().get_range().end};
   auto prepare_mutation =
-      group_.bind_to_lifetime([this, request, extents = std::move(extents)](
-                                  const ChunkData& data, Result<Mutation>& result) {
-        result = make_replacement(request, extents, data);
+      group_.bind_to_lifetime([this](Result<Mutation>& result, const auto&... arguments) {
+        result = make_replacement(arguments...);
       });
-  auto submit_mutation = [&server, prepare_mutation = std::move(prepare_mutation),
+  auto submit_mutation = [this, request, extents = std::move(extents), attempt_count,
+                          prepare_mutation,
                           callback = std::move(callback)](const Result<ChunkData>& data) mutable {
     if (!data) return callback(std::unexpected(data.error()));
     Result<Mutation> mutation = make_error(EAGAIN, "the group has another primary");
-    prepare_mutation(*data, mutation);
+    prepare_mutation(mutation, request, extents, *data);
+    // A rewrite that fails in some chunks leaves two partly dead stripes, which cause further ones.
+    if (!mutation && mutation.error().code == EBUSY && attempt_count < kMaxReplaceAttemptCount) {
+      SEAMFS_COVER("server.replacement_repeated");
+      return replace_references(request, std::move(extents), attempt_count + 1,
+                                std::move(callback));
+    }
     if (!mutation) return callback(std::unexpected(mutation.error()));
     if (mutation->extents.empty()) return callback(ExtentList());
-    server.replicator.submit(*std::move(mutation),
-                             [callback = std::move(callback)](const Status& status) mutable {
-                               if (!status) return callback(std::unexpected(status.error()));
-                               callback(ExtentList());
-                             });
+    group_.server.replicator.submit(*std::move(mutation),
+                                    [callback = std::move(callback)](const Status& status) mutable {
+                                      if (!status) return callback(std::unexpected(status.error()));
+                                      callback(ExtentList());
+                                    });
   };
-  server.replicator.read(chunk, range, std::move(submit_mutation));
-  return {};
+  group_.server.replicator.read({group_.id, request.inode(), get_chunk_index(range.begin)}, range,
+                                std::move(submit_mutation));
 }
 
 Status ReferenceService::close_in_stored_chunk(wire::FragmentRequest request,
@@ -144,12 +160,15 @@ Result<Mutation> ReferenceService::make_replacement(const wire::FragmentRequest&
   ServerContext& server = group_.server;
   const ChunkId chunk{group_.id, request.inode(), get_chunk_index(extents.front().offset)};
   const auto set = server.map.stripe_sets.find(request.set());
-  Version version;
   if (!group_.can_serve() || server.map.is_deleted(chunk.inode) ||
-      set == server.map.stripe_sets.end() || set->second.epoch() != request.epoch() ||
-      !server.store.can_query([&] { version = server.store.get_chunk_version(chunk); }) ||
+      set == server.map.stripe_sets.end() || set->second.epoch() != request.epoch()) {
+    return make_error(EAGAIN, "group {}, set {} or inode {} has changed", group_.id, request.set(),
+                      chunk.inode);
+  }
+  Version version;
+  if (!server.store.can_query([&] { version = server.store.get_chunk_version(chunk); }) ||
       (version != current.version && SEAMFS_RULE("S6.version"))) {
-    return make_error(EAGAIN, "chunk {} of inode {} changed while it was rewritten", chunk.index,
+    return make_error(EBUSY, "chunk {} of inode {} changed while it was rewritten", chunk.index,
                       chunk.inode);
   }
   SEAMFS_RETURN_IF_ERROR(check_references(extents, request.replace().stripe_revision()));
