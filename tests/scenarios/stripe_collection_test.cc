@@ -367,6 +367,24 @@ TEST(StripeCollectionTest, ChecksLiveStripesSlowlyAndFindsGarbageAmongThemSoon) 
   ASSERT_OK(scenario.verify_uncached({0, kLiveCount * kBatchBytes}));
 }
 
+TEST(StripeCollectionTest, ConcurrentReplacementsInOneChunkAllSucceed) {
+  CollectionScenario scenario({3s, 10ms});
+  size_t error_count = 0;
+  for (uint64_t offset = 0; offset < 12 * kBatchBytes; offset += kBatchBytes) {
+    ASSERT_OK(save_range(scenario.file, {offset, offset + kBatchBytes}));
+    ASSERT_OK(save_range(scenario.file, {offset, offset + kFirstHalf.end}));
+  }
+  scenario.cluster.add_message_observer([&](const MessageView& message) {
+    error_count += std::ranges::count_if(message.header.fragment_responses().responses(),
+                                         &wire::FragmentResponse::has_error);
+  });
+  scenario.cluster.run_for(20s);
+  EXPECT_EQ(error_count, 0);
+  EXPECT_EQ(scenario.sum_statistic(&wire::TargetStatistics::rewritten_stripe_bytes_total),
+            6 * kBatchBytes);
+  ASSERT_OK(scenario.verify_uncached({0, 12 * kBatchBytes}));
+}
+
 TEST(StripeCollectionTest, RewritesOnlyTheLiveBytes) {
   CollectionScenario scenario;
   scenario.fabric.release_messages(scenario.hold_replacement());
