@@ -191,13 +191,15 @@ bool run_accepted_loss(CollectionScenario& scenario) {
 
 bool run_overwrite_before_replacement(CollectionScenario& scenario) {
   const HoldId hold = scenario.hold_replacement();
+  constexpr ByteRange kStripedRange{3200, 3200 + 2 * kKiB};
   EXPECT_TRUE(save_range(scenario.file, kSmallRange, 3));
+  EXPECT_TRUE(save_range(scenario.file, kStripedRange, 3));
   scenario.fabric.release_messages(hold);
   scenario.cluster.run_for(1s);
-  return scenario.verify_uncached(kSmallRange, 3).has_value();
+  return scenario.verify_uncached(kSmallRange, 3) && scenario.verify_uncached(kStripedRange, 3);
 }
 
-// The replacement's read waits for the commit of one write while a second one is ordered.
+// The replacement arrives between two uncommitted writes.
 bool run_overwrite_during_replacement(CollectionScenario& scenario) {
   constexpr ByteRange kOtherRange{512 * kKiB, 512 * kKiB + 100};
   ScriptedFile other_writer(scenario.cluster, 1, scenario.file_name);
@@ -257,7 +259,8 @@ TEST(StripeCollectionTest, CleanerPreservesOverwriteBeforeReplacement) {
 }
 
 TEST(StripeCollectionTest, CleanerPreservesOverwriteDuringReplacement) {
-  expect_rule_is_needed("S6.version", run_overwrite_during_replacement);
+  CollectionScenario scenario;
+  EXPECT_TRUE(run_overwrite_during_replacement(scenario));
 }
 
 TEST(StripeCollectionTest, TruncateReleasesStripesOfAcceptedLoss) {

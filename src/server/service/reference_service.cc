@@ -8,9 +8,6 @@
 namespace seamfs::server {
 namespace {
 
-// Of the concurrent replacements in one chunk, one succeeds at each attempt.
-constexpr int kMaxReplaceAttemptCount = 64;
-
 SessionId get_writer(StripeId stripe) { return stripe >> 32; }
 
 // False only if the session has ended, or if a later epoch has replaced it as a cleaner's.
@@ -21,6 +18,14 @@ bool may_commit_references(const ClusterMap& map, SessionId writer) {
     last_session = std::max(last_session, set.cleaner_session());
   }
   return writer > last_session || map.sessions.contains(writer);
+}
+
+Callback<void> make_responder(ExtentList extents, Callback<ExtentList> callback) {
+  return
+      [extents = std::move(extents), callback = std::move(callback)](const Status& status) mutable {
+        if (!status) return callback(std::unexpected(status.error()));
+        callback(std::move(extents));
+      };
 }
 
 }  // namespace
@@ -63,6 +68,11 @@ Status ReferenceService::start_request(const wire::FragmentRequest& request, Ext
   }
   if (has_many_chunks) return close_in_stored_chunk(request, std::move(callback));
   const ChunkId chunk{group_.id, request.inode(), get_chunk_index(range.begin)};
+  ChunkData current;
+  if (!server.store.can_query([&] { current = server.store.list_references(chunk, range); })) {
+    restart_after_load(request, std::move(extents), range, std::move(callback));
+    return {};
+  }
   if (request.has_close()) {
     // The sender judges from its map whether the group may have lost references.
     if (request.close().group_epoch() != server.map.groups.at(group_.id).epoch()) {
@@ -70,54 +80,45 @@ Status ReferenceService::start_request(const wire::FragmentRequest& request, Ext
                         request.close().group_epoch());
     }
     close_stripe(request.stripe());
-    auto filter_extents = [stripe = request.stripe(),
-                           callback = std::move(callback)](Result<ChunkData> data) mutable {
-      if (!data) return callback(std::unexpected(data.error()));
-      std::erase_if(data->extents,
-                    [&](const Extent& extent) { return extent.reference.stripe != stripe; });
-      callback(std::move(data->extents));
-    };
+    std::erase_if(current.extents, [&](const Extent& extent) {
+      return extent.reference.stripe != request.stripe();
+    });
+    auto respond = make_responder(std::move(current.extents), std::move(callback));
     // A failover may undo an overwrite that is not committed.
     if (SEAMFS_RULE("S5.commit")) {
-      server.replicator.read(chunk, range, std::move(filter_extents));
+      server.replicator.wait_for_commit(group_.id, std::move(respond));
     } else {
-      server.store.read(chunk, range, std::move(filter_extents));
+      server.runtime.defer(std::bind_front(std::move(respond), Status()));
     }
     return {};
   }
-  replace_references(request, std::move(extents), /*attempt_count=*/1, std::move(callback));
+  Result<Mutation> mutation = make_replacement(request, extents, current);
+  SEAMFS_RETURN_IF_ERROR(mutation);
+  if (mutation->extents.empty()) {
+    server.replicator.wait_for_commit(group_.id, make_responder({}, std::move(callback)));
+  } else {
+    server.replicator.submit(*std::move(mutation), make_responder({}, std::move(callback)));
+  }
   return {};
 }
 
-void ReferenceService::replace_references(const wire::FragmentRequest& request, ExtentList extents,
-                                          int attempt_count, Callback<ExtentList> callback) {
-  const ByteRange range{extents.front().offset, extents.back().get_range().end};
-  auto prepare_mutation =
-      group_.bind_to_lifetime([this](Result<Mutation>& result, const auto&... arguments) {
-        result = make_replacement(arguments...);
+void ReferenceService::restart_after_load(const wire::FragmentRequest& request, ExtentList extents,
+                                          ByteRange range, Callback<ExtentList> callback) {
+  Store& store = group_.server.store;
+  const ChunkId chunk{group_.id, request.inode(), get_chunk_index(range.begin)};
+  const auto shared_callback = std::make_shared<Callback<ExtentList>>(std::move(callback));
+  auto restart = group_.bind_to_lifetime(
+      [this, request, extents = std::move(extents), shared_callback](Status& status) {
+        status = start_request(request, extents, [shared_callback](Result<ExtentList> result) {
+          (*shared_callback)(std::move(result));
+        });
       });
-  auto submit_mutation = [this, request, extents = std::move(extents), attempt_count,
-                          prepare_mutation,
-                          callback = std::move(callback)](const Result<ChunkData>& data) mutable {
-    if (!data) return callback(std::unexpected(data.error()));
-    Result<Mutation> mutation = make_error(EAGAIN, "the group has another primary");
-    prepare_mutation(mutation, request, extents, *data);
-    // A rewrite that fails in some chunks leaves two partly dead stripes, which cause further ones.
-    if (!mutation && mutation.error().code == EBUSY && attempt_count < kMaxReplaceAttemptCount) {
-      SEAMFS_COVER("server.replacement_repeated");
-      return replace_references(request, std::move(extents), attempt_count + 1,
-                                std::move(callback));
-    }
-    if (!mutation) return callback(std::unexpected(mutation.error()));
-    if (mutation->extents.empty()) return callback(ExtentList());
-    group_.server.replicator.submit(*std::move(mutation),
-                                    [callback = std::move(callback)](const Status& status) mutable {
-                                      if (!status) return callback(std::unexpected(status.error()));
-                                      callback(ExtentList());
-                                    });
-  };
-  group_.server.replicator.read({group_.id, request.inode(), get_chunk_index(range.begin)}, range,
-                                std::move(submit_mutation));
+  store.load_index([&store, chunk, range] { std::ignore = store.list_references(chunk, range); },
+                   [restart = std::move(restart), shared_callback]() mutable {
+                     Status status = make_error(EAGAIN, "the group has another primary");
+                     restart(status);
+                     if (!status) (*shared_callback)(std::unexpected(status.error()));
+                   });
 }
 
 Status ReferenceService::close_in_stored_chunk(wire::FragmentRequest request,
@@ -163,12 +164,6 @@ Result<Mutation> ReferenceService::make_replacement(const wire::FragmentRequest&
   if (!group_.can_serve() || server.map.is_deleted(chunk.inode) ||
       set == server.map.stripe_sets.end() || set->second.epoch() != request.epoch()) {
     return make_error(EAGAIN, "group {}, set {} or inode {} has changed", group_.id, request.set(),
-                      chunk.inode);
-  }
-  Version version;
-  if (!server.store.can_query([&] { version = server.store.get_chunk_version(chunk); }) ||
-      (version != current.version && SEAMFS_RULE("S6.version"))) {
-    return make_error(EBUSY, "chunk {} of inode {} changed while it was rewritten", chunk.index,
                       chunk.inode);
   }
   SEAMFS_RETURN_IF_ERROR(check_references(extents, request.replace().stripe_revision()));

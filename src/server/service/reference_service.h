@@ -24,10 +24,9 @@ class ReferenceService {
   // EINTR: the request may be repeated at once.
   Status close_in_stored_chunk(wire::FragmentRequest request, Callback<ExtentList> callback);
   void close_stripe(StripeId stripe);
-  void replace_references(const wire::FragmentRequest& request, ExtentList extents,
-                          int attempt_count, Callback<ExtentList> callback);
-  // Returns a mutation without extents if `current` has no reference to replace. EBUSY: `current`
-  // is outdated.
+  void restart_after_load(const wire::FragmentRequest& request, ExtentList extents, ByteRange range,
+                          Callback<ExtentList> callback);
+  // Returns a mutation without extents if `current` has no reference to replace.
   Result<Mutation> make_replacement(const wire::FragmentRequest& request, const ExtentList& extents,
                                     const ChunkData& current);
 

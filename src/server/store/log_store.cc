@@ -183,6 +183,20 @@ class LogStore final : public Store {
     return ranges;
   }
 
+  ChunkData list_references(ChunkId chunk, ByteRange range) override {
+    const auto [key, row] = find_chunk(chunk);
+    if (row == nullptr) return {};
+    ChunkData data{.version = row->version};
+    const ByteRange window = get_chunk_window(chunk, range);
+    catalog_.get_chunks().prefetch_range(key, window);
+    for (const ExtentLocation& location : catalog_.get_chunks().list_extents(key, window)) {
+      if (!location.is_reference()) continue;
+      data.extents.push_back(make_extent(location, {}, chunk.get_range().begin));
+      data.writers.push_back(location.writer);
+    }
+    return data;
+  }
+
   void raise_seen_revision(Revision revision) override { writer_.raise_seen_revision(revision); }
   [[nodiscard]] Revision get_seen_revision() const override { return writer_.get_seen_revision(); }
   MetadataFiles& get_metadata_files() override { return device_->get_metadata_files(); }

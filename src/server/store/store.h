@@ -187,6 +187,8 @@ class Store {
   [[nodiscard]] virtual std::vector<WrittenRange> list_written_ranges(ChunkId chunk,
                                                                       ByteRange range,
                                                                       size_t max_count) = 0;
+  // As read(), without the inline extents.
+  [[nodiscard]] virtual ChunkData list_references(ChunkId chunk, ByteRange range) = 0;
 
   // The newest control-plane revision that this server has seen (M3). It is durable no later
   // than any mutation appended afterwards, and soon without one.
