@@ -1,6 +1,8 @@
 #include "shared/stripe/degraded_read.h"
 
+#include <algorithm>
 #include <bitset>
+#include <numeric>
 
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
@@ -86,7 +88,14 @@ class Reconstruction : public std::enable_shared_from_this<Reconstruction> {
   void request_sources() {
     std::vector<size_t> selected;
     IndexSet indexes;
-    for (size_t index = 0; index < sources_.size(); ++index) {
+    // Data comes before parity, because the application often reads it anyway.
+    std::vector<size_t> order(sources_.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::stable_sort(order, {}, [this](size_t index) {
+      return std::pair(sources_[index].state == Source::State::kLocated,
+                       sources_[index].shape.index >= get_data_count());
+    });
+    for (const size_t index : order) {
       const Source& source = sources_[index];
       if (phase_ == Phase::kReadingAll) {
         selected.push_back(index);
