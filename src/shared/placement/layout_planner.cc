@@ -12,8 +12,12 @@ FileLayout plan_file_layout(const ClusterMap& map, const StripeOptions& options,
   if (std::ranges::all_of(std::views::values(map.stripe_sets), &wire::StripeSet::is_retired)) {
     return layout;
   }
-  layout.group_count = std::min(
-      {total_count, options.max_file_group_count, static_cast<uint32_t>(map.targets.size())});
+  // Eight groups commit the references of about as many bytes as this many targets store.
+  constexpr uint32_t kTargetsPerIndexUnit = 26;
+  const auto target_count = static_cast<uint32_t>(map.targets.size());
+  const uint32_t unit_count = std::max(target_count / kTargetsPerIndexUnit, 1U);
+  layout.group_count =
+      std::min({total_count, unit_count * options.max_file_group_count, target_count});
   // Fibonacci hashing spreads any arithmetic sequence of inodes evenly over the blocks of groups.
   const uint64_t block_count = (total_count + layout.group_count - 1) / layout.group_count;
   const uint64_t block = (((inode * 0x9e3779b97f4a7c15) >> 32) * block_count) >> 32;

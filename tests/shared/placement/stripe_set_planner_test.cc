@@ -88,6 +88,14 @@ TEST(StripeSetPlannerTest, GrowthAndDisablingRetireSetsWithTheirMembers) {
   EXPECT_EQ(plan_file_layout(cluster.map, cluster.options, 2, 1).group_count, cluster.group_count);
 }
 
+TEST(StripeSetPlannerTest, IndexWidensWithTheCluster) {
+  for (const auto& [server_count, expected_group_count] :
+       {std::pair{6U, 6U}, {24U, 8U}, {80U, 24U}}) {
+    const PlannedSets cluster(server_count);
+    EXPECT_EQ(plan_file_layout(cluster.map, {}, 2, 1).group_count, expected_group_count);
+  }
+}
+
 TEST(StripeSetPlannerTest, NarrowLayoutsSpreadEvenlyOverGroups) {
   const PlannedSets cluster(24);
   for (const InodeId step : {1, 2, 3}) {
