@@ -66,7 +66,7 @@ void SetCollector::advance_sweep() {
     const ListedStripe stripe = std::move(candidates_.front().stripe);
     candidates_.pop_front();
     if (context_.map.is_deleted(stripe.address.inode) ||
-        !policy_.sample_stripe(context_.runtime.generate_random())) {
+        !policy_.sample_stripe(stripe.address.stripe)) {
       continue;
     }
     ++running_count_;
