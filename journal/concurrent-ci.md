@@ -21,4 +21,6 @@ All times are from a machine with a load of 60 to 140 on 32 cores. No serial run
 - A killed process loses `/proc/PID/cmdline` before its last thread closes the descriptors. A restarted node then found its port
   in use, or its data directory locked.
 - A killed lock waiter whose request was abandoned before its INTERRUPT arrived stayed in the queue.
+- The collector's reads of a fragmented chunk used the store's budget without waiting for it, so one simulated read waited 37 times,
+  27 s in all. A waiter now proceeds if no other waiter has during its delay.
 - Overwriting a locked `pthread_rwlock_t` after `fork` gave 189 TSan reports. `ForkGuard` now counts in an atomic.

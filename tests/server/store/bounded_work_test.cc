@@ -71,6 +71,19 @@ TEST_F(FragmentedChunkTest, ReadJoinsExtentsAndDelaysOnlyOtherFragmentedReads) {
             expected_.size() / 4 / get_simulated_store_options().step_extent_count);
 }
 
+TEST_F(FragmentedChunkTest, ReadsWithoutPrefetchDoNotStarveWaitingRead) {
+  const auto start_read = [&] { store->read(kChunk, kWholeFile, [](const auto& /*result*/) {}); };
+  start_read();
+  bool is_admitted = false;
+  store->load_index([&] { store->prefetch_chunk(kChunk, kWholeFile); },
+                    [&] { is_admitted = true; });
+  for (int round = 0; round < 20 && !is_admitted; ++round) {
+    simulation.run_for(1s);  // Less than the delay that each read causes.
+    start_read();
+  }
+  EXPECT_TRUE(is_admitted);
+}
+
 TEST(BoundedWorkTest, DeletesGroupWithManyFilesInStepsAcrossCrash) {
   SimulatedStore subject;
   ASSERT_TRUE(subject.restart());
