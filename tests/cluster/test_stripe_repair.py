@@ -54,6 +54,8 @@ def test_survey_survives_two_destroyed_servers_and_a_crash_of_all_others(private
     cluster.wait_until_healthy()
     assert cluster.get_status()["affected_files"] == []
 
+    # Unreferenced stripes are kept for the destroyed disks until this runs while no group waits.
+    run_seamfs("accept-loss", cluster.admin_file)
     run_seamfs("drain", cluster.admin_file, 2, "--wait")
     wait_until(lambda: cluster.get_status()["servers"][2]["statistics"]["stored_bytes"] == 0)
     cluster.kill_nodes("server-2", "server-3")
