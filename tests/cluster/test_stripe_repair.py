@@ -9,7 +9,8 @@ import pytest
 import seamfs
 from local_cluster import SEAMFS, expect_errno, run_seamfs, wait_until
 
-SURVEY = ("--file", "/survey", "--writers", 4, "--duration", 600, "--json")
+# Each record is large enough for a stripe, however slowly the records follow each other.
+SURVEY = ("--file", "/survey", "--writers", 4, "--record-size", 141024, "--duration", 600, "--json")
 
 
 def count_saved_records(saved_log):
