@@ -45,9 +45,22 @@ All ran on a loaded machine. None found a wrong byte, a wrong size or a false fs
 | f739165, with appends, batch reads and locks | 1 to 3 | 304 | None |
 | 4d2becc, with directory changes too | 4 to 6 | 303 | 1 false alarm |
 | 505b7a7 | 1 to 3 | 304 | None |
+| bf6e853, with stripes, write batches and six servers | 1 to 3 | 108 | 1 connect timeout (finding 6) |
+| 6fc2f57, with collection and slow links | 2, 6, 7 | 115 | 1 cluster that stayed unhealthy (finding 8) |
+| ea70cf1 | 2, 4, 8 | 123 | None |
+| b686784, `--rate 90` | 1, 5, 7, 9 | 149 | None |
+| 7edaba5 | 1 to 4 | 288 | None |
 
 On separate machines, with real power loss, 0377e0e (20 faults, 56,154 calls), f739165 (30 faults, 115,413
 calls) and 505b7a7 (the same 30 faults, 145,784 calls) had no violation.
+
+These ran on virtual machines whose power loss drops unsynced writes:
+
+| Commit | Setup | Faults | Result |
+|---|---|---|---|
+| 505b7a7 | 3 managers, 5 servers, 6 recorders (2 on mounts), one machine each, 30 faults in 205 s | Power loss of single servers, a manager and clients, of all servers, of all managers, and twice of both; kills and pauses of each role and of etcd members; two-way and one-way partitions; an old and an empty disk for a server and for etcd; a disk limited to 20 operations/s | 145,784 calls, 1.6 GB saved, 4.3 GB read, no violation at a tolerance of 100 ms or 20 ms. The longest call took 27 s: two clients died just before a cold start of the managers, which restarts the session timers |
+| c3cd6b0 | 6 servers, a survey of 60 writers at full speed | Power loss of one server, then of every machine | Healthy 6 s after the restart; all 4.86 GB that were saved verify |
+| Between c3cd6b0 and 7d6e242 | Two mounts | A writer is cut off for 22 s with 8 unsaved records, and a standby rewrites their slots | The writer's fsync fails with `EIO`; both nodes read the standby's bytes |
 
 ## Findings
 
@@ -68,6 +81,20 @@ calls) and 505b7a7 (the same 30 faults, 145,784 calls) had no violation.
    6 s, the session was still active after four terms before, and has ended now. A cold start
    still restarts the timers: on separate machines, two dead clients and a power loss of all managers
    stalled calls for 28 s (f739165) and 27 s (505b7a7).
+6. **An etcd cold start stalled for 10 s** if one of its two members was killed again. That member's supervisor
+   needs the other's log summary, which a running member does not serve. The running member now stops after 2 s if
+   both others are stopped. The time to a leader fell from 11.6, 14.9 and 13.6 s to 6.1, 6.7 and 5.8 s. With the
+   third manager unreachable the wait is still 10 s, because an unreachable member may be starting.
+7. **Mounting three missing disks lost saved data (P9).** A one-off script restarted three of six servers on
+   empty directories for 65 s, and then returned their disks, as the status advises. Two stripes stayed lost.
+   No client wrote meanwhile, so the cleaner must have moved them onto the empty directories. A scenario test
+   showed the same loss for clients' new writes, so pausing the cleaner, the first idea, was too little. Such a
+   set now takes no new stripes, and runs with three and four empty directories lost nothing. The simulator's
+   `DiskSwapper` cannot find this, because with stripes it swaps the disks of at most m servers.
+8. **A server reported corrupt fragments without end**, while no stripe was incomplete. Repair skipped an
+   undecodable leftover if it had no intact manifest, or if an absent disk might refer to it. The logs do not show
+   which applied. Both kinds are now deleted if no file refers to them; the second only if it is corrupt and the
+   set has lost no more disks than it has parity.
 
 ## False alarms
 
