@@ -24,3 +24,4 @@ All times are from a machine with a load of 60 to 140 on 32 cores. No serial run
 - The collector's reads of a fragmented chunk used the store's budget without waiting for it, so one simulated read waited 37 times,
   27 s in all. A waiter now proceeds if no other waiter has during its delay.
 - Overwriting a locked `pthread_rwlock_t` after `fork` gave 189 TSan reports. `ForkGuard` now counts in an atomic.
+- A drained server kept fragments in 4 of 10 runs in which collection overlapped the drain. It now asks for one more repair pass.

@@ -173,12 +173,17 @@ void RepairService::report_foreign_sets() {
     const auto set = context_.map.stripe_sets.find(id);
     if (set == context_.map.stripe_sets.end()) continue;
     const uint64_t epoch = set->second.epoch();
-    if (listed_epochs_[id] == epoch || context_.find_membership(id, epoch) != nullptr) continue;
+    if (context_.find_membership(id, epoch) != nullptr) continue;
     const auto has_fragments = [&store = context_.store, id] {
       return !store.list_files(kFirstFragmentGroup + id, 0, 1).empty();
     };
     if (context_.store.query_or_load([has_fragments] { has_fragments(); }, [] {}) &&
         has_fragments()) {
+      // A pass skips stripes whose collection has begun, so a member that left may still have some.
+      // Lost stripes stay on it for ever, so it asks for only one more pass.
+      if (listed_epochs_[id] == epoch &&
+          retry_epochs_.try_emplace(id, epoch).first->second != epoch)
+        continue;
       request.mutable_stripe_report()->add_foreign_sets(id);
     }
   }

@@ -50,6 +50,7 @@ class RepairService {
   RepairCoordinator coordinator_;
   std::set<StripeSetId> unreported_sets_;  // With corruption that their coordinator may not know.
   std::map<StripeSetId, uint64_t> listed_epochs_;
+  std::map<StripeSetId, uint64_t> retry_epochs_;
   uint64_t corruption_count_ = 0;
   uint64_t repaired_count_ = 0;
 };
