@@ -50,6 +50,7 @@ All ran on a loaded machine. None found a wrong byte, a wrong size or a false fs
 | ea70cf1 | 2, 4, 8 | 123 | None |
 | b686784, `--rate 90` | 1, 5, 7, 9 | 149 | None |
 | 7edaba5 | 1 to 4 | 288 | None |
+| 8575280 | 5, 6, 8 | 113 | None |
 
 On separate machines, with real power loss, 0377e0e (20 faults, 56,154 calls), f739165 (30 faults, 115,413
 calls) and 505b7a7 (the same 30 faults, 145,784 calls) had no violation.
