@@ -6,6 +6,9 @@
 
 namespace seamfs {
 
+// More than any cold start skips.
+inline constexpr uint64_t kRecoverySkippedRevisions = uint64_t{1} << 40;
+
 // What the disks that are present have told a recovery.
 struct DiskInventory {
   struct Entry {

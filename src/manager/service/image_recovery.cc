@@ -13,7 +13,6 @@ namespace {
 
 // The lost history may have used identifiers that no disk knows. Each skip is from one to two
 // times its constant, at random, because that history may contain a recovery too.
-constexpr uint64_t kSkippedRevisions = uint64_t{1} << 40;  // More than any cold start skips.
 constexpr uint64_t kSkippedInodes = uint64_t{1} << 24;
 constexpr uint64_t kSkippedSessions = uint64_t{1} << 22;
 constexpr int kMaxReportedTargets = 16;
@@ -69,7 +68,7 @@ void skip_revisions(const DiskInventory& inventory, Runtime& runtime,
   }
   const Revision last_valid = std::max(head.revision(), inventory.get_seen_revision());
   const Revision revision =
-      std::max(last_valid, store_head.revision()) + draw_skip(runtime, kSkippedRevisions);
+      std::max(last_valid, store_head.revision()) + draw_skip(runtime, kRecoverySkippedRevisions);
   append_revision_range({last_valid + 1, revision}, skipped);
   append_revision_range({head.revision() + 1, revision}, *head.mutable_replaced_revisions());
   head.set_revision(revision);

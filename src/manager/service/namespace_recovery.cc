@@ -51,6 +51,19 @@ class NamespaceEditor {
     }));
   }
 
+  // Replaces a recorded layout that does not find all stored chunks.
+  Status correct_layout(InodeId id, const std::vector<wire::StoredFile>& parts) {
+    InodeRecord record = get_inode(id);
+    if (!S_ISREG(record.inode().mode())) return {};
+    const FileLayout recorded = get_stored_layout(record.inode());
+    const auto layout = find_layout(recorded, parts);
+    SEAMFS_RETURN_IF_ERROR(layout);
+    if (*layout == recorded) return {};
+    encode_layout(*layout, record.mutable_inode()->mutable_layout());
+    image_.put_record(keys::make_key(keys::kInode, id), record);
+    return {};
+  }
+
   Status link_if_nameless(InodeId id, const std::vector<wire::StoredFile>& parts) {
     InodeRecord record = get_inode(id);
     if (map_.is_deleted(id) || record.inode().link_count() != 0) return {};
@@ -66,13 +79,17 @@ class NamespaceEditor {
   }
 
  private:
+  [[nodiscard]] Result<FileLayout> find_layout(const FileLayout& preferred,
+                                               const std::vector<wire::StoredFile>& parts) const {
+    if (const auto layout = derive_layout(preferred, map_.groups.size(), parts)) return *layout;
+    return make_error(ENOTRECOVERABLE, "the chunks of inode={} fit no layout of up to {} groups",
+                      preferred.inode, map_.groups.size());
+  }
+
   Result<InodeRecord> derive_inode(InodeId id, const std::vector<wire::StoredFile>& parts) const {
-    const auto layout = derive_layout(plan_file_layout(map_, options_, id, image_.head.revision()),
-                                      map_.groups.size(), parts);
-    if (!layout) {
-      return make_error(ENOTRECOVERABLE, "the chunks of inode={} fit no layout of up to {} groups",
-                        id, map_.groups.size());
-    }
+    const auto layout =
+        find_layout(plan_file_layout(map_, options_, id, image_.head.revision()), parts);
+    SEAMFS_RETURN_IF_ERROR(layout);
     InodeRecord record = make_owned_inode(id, S_IFREG | 0600);
     encode_layout(*layout, record.mutable_inode()->mutable_layout());
     record.mutable_inode()->set_modification_time_ns(
@@ -147,6 +164,7 @@ Status recover_namespace(const DiskInventory& inventory, const ClusterMap& map,
   NamespaceEditor editor(map, options, request, time_ns, image, report);
   editor.remove_deleted_inodes();
   for (const auto& [id, parts] : inventory.files) {
+    SEAMFS_RETURN_IF_ERROR(editor.correct_layout(id, parts));
     SEAMFS_RETURN_IF_ERROR(editor.link_if_nameless(id, parts));
   }
   return {};

@@ -236,9 +236,13 @@ void Recovery::read_files(TargetId target, GroupId group, InodeId first_inode) {
   command.mutable_list_files()->set_group(group);
   command.mutable_list_files()->set_first_inode(first_inode);
   send_command(target, std::move(command), [this, target, group](const wire::DiskReply& reply) {
+    // A recovery since the image may have derived another layout for any of its files.
+    const bool is_image_superseded =
+        inventory_.get_seen_revision() >= image_->head.revision() + kRecoverySkippedRevisions;
     for (const wire::StoredFile& file : reply.files()) {
       const std::string key = keys::make_key(keys::kInode, file.inode());
-      if (image_->get_record<metadata::InodeRecord>(key).inode().link_count() == 0) {
+      if (is_image_superseded ||
+          image_->get_record<metadata::InodeRecord>(key).inode().link_count() == 0) {
         auto& parts = inventory_.files[file.inode()];
         parts.push_back(file);
         read_chunks(target, file.inode(), parts.size() - 1, 0);

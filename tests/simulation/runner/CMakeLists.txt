@@ -40,3 +40,8 @@ if(NOT SEAMFS_SANITIZERS)
                      --seeds 1..30000 --jobs 2 --faults none)
   endforeach()
 endif()
+
+# Two recoveries that disagree on a file's layout.
+foreach(seed 7003528 7057156 7072952)
+  add_test(NAME simulator.beyond_seed_${seed} COMMAND seamfs_simulator --mode beyond --seed ${seed})
+endforeach()
