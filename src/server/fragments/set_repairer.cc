@@ -160,7 +160,10 @@ void SetRepairer::record_lost_stripe(InodeId inode) {
 }
 
 void SetRepairer::finish_pass(const Status& status) {
-  const bool is_complete = status && pass_->incomplete_count == 0;
+  // This many absent failure domains can hold a whole stripe, which no running member lists.
+  constexpr size_t kMinStripeWidth = 3;
+  const bool is_complete = status && pass_->incomplete_count == 0 &&
+                           pass_->members->absent_domain_count < kMinStripeWidth;
   const Duration duration = context_.runtime.get_time() - pass_->start_time;
   progress_.set_is_complete(is_complete && !needs_pass_);
   if (status) {

@@ -41,7 +41,7 @@ if(NOT SEAMFS_SANITIZERS)
   endforeach()
 endif()
 
-# Two recoveries that disagree on a file's layout.
-foreach(seed 7003528 7057156 7072952)
+# Two recoveries that disagree on a file's layout; the last, a repair while most members are down.
+foreach(seed 7003528 7057156 7072952 7060007)
   add_test(NAME simulator.beyond_seed_${seed} COMMAND seamfs_simulator --mode beyond --seed ${seed})
 endforeach()
