@@ -1,6 +1,6 @@
 # From 6 to 320 servers
 
-The results are in `docs/scaling.md`. This entry has the steps, the bottlenecks and the mistakes.
+The results are in [fleet-replicas.md](fleet-replicas.md). This entry has the steps, the bottlenecks and the mistakes.
 
 ## The machines
 

@@ -5,7 +5,7 @@ The commands are those of `0270fed`. [docs/performance.md](../docs/performance.m
 Six servers, all clients and one virtual disk share an otherwise idle 32-vCPU AMD EPYC guest with Linux 6.18.
 Settings are the defaults: three replicas, durable, encrypted, no hints. Writers call fsync every 32 records and
 readers verify every byte. Each cell lists alternating runs in order, at commit `e20c8de` unless another is named.
-No SeamFS run had a wrong byte or an error. [Scaling](../docs/scaling.md) has the runs on many machines.
+No SeamFS run had a wrong byte or an error. [Another entry](fleet-replicas.md) has the runs on many machines.
 
 ```sh
 sudo bench/one_machine.py disk /var/tmp --rotation 0    # then 1 and 2; also with --gigabytes 3.5

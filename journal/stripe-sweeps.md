@@ -20,3 +20,23 @@ replacement is one step and needs no version check.
 One cause remains. If a group recovers from two undetectably old disks, and repair then rewrites a stripe,
 `accept-loss` prefers that history to the newest disk when it returns. Making repair wait would leave stripes
 short of parity after one lost disk and a power loss, which is far more likely.
+
+## The first large sweep
+
+99,180 seeds in each mode at 2e1bdb7. Check that commit out to reproduce them.
+
+| Mode | Count | Failure | Seeds | Cause |
+|---|---|---|---|---|
+| Default | 8 | An unreferenced stripe stays | 7030772, 7046129, 7052305 | Not examined |
+| Default | 2 | No full replication | 7022661, 7075169 | Not examined |
+| Default | 1 | An open fails with an earlier session's `EIO` | 7040124 | Not examined |
+| Beyond | 3 | Zeros or a short file after `seamfs recover` | 7003528, 7057156, 7072952 | Fixed. One recovery derived another layout, and a second one restored the original from an older backup. |
+| Beyond | 12 | `EIO`, too few fragments | 7060007, 7045811, 7014355 | In the first, repair ended on an empty listing while five of six servers were down: fixed. In the second, the simulated operator does not return disks that only a stripe set names. The third has both the first's bug and more than m absent holders. Nine not examined. |
+| Beyond | 6 | Saved records are part of an accepted loss | 7022530, 7059857, 7059829 | Probably the remaining cause above |
+| Beyond | 3 | No full replication | 7056845, 7091765, 7000734 | Not examined |
+| Beyond | 2 | A referenced stripe is incomplete | 7062379, 7015195 | Not examined |
+| Beyond | 1 | `EIO` after a metadata loss | 7009284 | Not examined |
+| Beyond | 1 | A saved range is listed as a hole | 7090125 | `DiskSwapper::get_age` trusts a commit that etcd had not recorded, so it injected old disks that no node can detect. |
+
+`DiskSwapper` changes at most m servers of a cluster with stripes. That limit hid a loss that the fault
+campaign found, and should go.
