@@ -106,6 +106,8 @@ void DeviceFilter::finish_request() {
 // Sleeping under `read_mutex_` would keep the polling worker from taking the next request.
 ssize_t DeviceFilter::read_request(int device, void* buffer, size_t size) {
   finish_request();  // libfuse may have answered the last one itself.
+  // libfuse cancels a worker in epoll_wait(), so its thread-local state must share nothing by then.
+  current_request = {};
   ssize_t result = try_read_request(device, buffer, size);
   while (result == -EAGAIN) {
     epoll_event event{};
