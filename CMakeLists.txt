@@ -1,6 +1,7 @@
 cmake_minimum_required(VERSION 3.25)
-project(seamfs VERSION 0.2.0 LANGUAGES C CXX)
+project(seamfs VERSION 0.3.0 LANGUAGES C CXX)
 
+option(SEAMFS_BUILD_SERVER "Build the server, the manager and the commands that deploy them" ON)
 option(SEAMFS_BUILD_TESTS "Build the tests, with the hooks of common/test_hooks.h" OFF)
 set(SEAMFS_SANITIZERS "" CACHE STRING "Value of -fsanitize=")
 
@@ -44,7 +45,10 @@ add_library(seamfs_asio INTERFACE)
 target_compile_definitions(seamfs_asio INTERFACE ASIO_DISABLE_STD_ALIGNED_ALLOC ASIO_HAS_CO_AWAIT=1
                            ASIO_HAS_STD_COROUTINE=1)
 
-seamfs_add_subdirectories(src)
+if(NOT SEAMFS_BUILD_SERVER)
+  set(excluded_directories server manager tools/daemon tools/deployment)
+endif()
+seamfs_add_subdirectories(src ${excluded_directories})
 add_subdirectory(bench)
 add_subdirectory(examples)
 add_subdirectory(python)

@@ -3,3 +3,8 @@ target_link_libraries(call_latency PRIVATE seamfs spdlog::spdlog)
 
 add_executable(byte_roofline byte_roofline.cc)
 target_link_libraries(byte_roofline PRIVATE seamfs_rpc seamfs_stripe seamfs_asio)
+
+add_executable(fragment_load fragment_load.cc)
+target_link_libraries(fragment_load PRIVATE seamfs_api)
+
+add_executable(delay_relay delay_relay.cc)

@@ -97,7 +97,7 @@ class Writer:
                         file.truncate(kept_count * RECORD_SIZE)
                     else:
                         file.close()
-                        client.unlink(self.path)
+                        client.unlink(self.path, permanently=True)
                         file = client.open(self.path, "c+")
                     self.saved_seeds[kept_count:] = 0
                 indexes = self.select_batch()
@@ -165,7 +165,7 @@ def main() -> None:
     parser.add_argument("--mb-per-second", type=float, default=50, help="of all writers together")
     parser.add_argument("--servers", default="6")
     parser.add_argument(
-        "--coding-ratio", type=float, default=1.5, help="(k + m) / k of a full stripe"
+        "--coding-ratio", type=float, default=5 / 3, help="(k + m) / k of a full stripe"
     )
     options = parser.parse_args()
     subprocess.run(

@@ -21,12 +21,21 @@ def get_cpu_seconds(process_ids: list[int]) -> float:
     )
 
 
+def count_tcp_segments() -> int:
+    """Returns the segments that were sent in this network namespace."""
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    names, values = (line.split() for line in lines if line.startswith("Tcp:"))
+    return int(values[names.index("OutSegs")])
+
+
 def measure_survey(seamfs: Path, cluster: Path, survey_options: list[str]) -> None:
     server_ids = [int(path.read_text()) for path in cluster.glob("server-*/pid")]
     server_seconds = -get_cpu_seconds(server_ids)
+    segment_count = -count_tcp_segments()
     command = [str(seamfs), "bench", "survey", str(cluster / "client.toml"), "--json"]
     report = json.loads(subprocess.check_output(command + survey_options))
     server_seconds += get_cpu_seconds(server_ids)
+    segment_count += count_tcp_segments()
 
     seconds = {**report["cpu_seconds"], "servers": server_seconds}
     saved_gb = report["saved_bytes"] / 1e9
@@ -38,6 +47,7 @@ def measure_survey(seamfs: Path, cluster: Path, survey_options: list[str]) -> No
     print(
         f"{report['saved_gb_per_second']:.2f} GB/s | core-s/GB: {costs} | p99 ms: {latencies}"
         f" | startup {report['startup_seconds']:.1f} s"
+        f" | {segment_count / report['raw']['written_records']:.1f} TCP segments per record"
     )
 
 
@@ -46,10 +56,13 @@ def main() -> None:
     parser.add_argument("seamfs", type=Path, help="the program")
     parser.add_argument("directory", type=Path, help="parent of the temporary cluster directory")
     parser.add_argument("--no-payload-encryption", action="store_true")
+    parser.add_argument("--servers", type=int, default=6)
     parser.add_argument("--runs", type=int, default=1, help="surveys, each removed before the next")
     parser.add_argument("survey_options", nargs="*", help="options of `seamfs bench survey`")
     arguments = parser.parse_intermixed_args()
-    cluster_options = ["--no-payload-encryption"] if arguments.no_payload_encryption else []
+    cluster_options = [f"--servers={arguments.servers}"]
+    if arguments.no_payload_encryption:
+        cluster_options.append("--no-payload-encryption")
 
     with tempfile.TemporaryDirectory(prefix="seamfs-", dir=arguments.directory) as cluster:
         try:

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Measures six servers on one machine against fio and other file systems.
+"""Measures six servers on one machine against fio.
 
-Prints one line for each measurement. docs/performance.md explains them. Needs root, fio, and 40 GB
+Prints one line for each measurement. See docs/performance.md. Needs root, fio, and 40 GB
 in SCRATCH_DIRECTORY.
 """
 
@@ -17,7 +17,7 @@ import tempfile
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -25,7 +25,6 @@ Report = dict[str, Any]
 
 SURVEY_NODES = "--writers 400 --readers 40"
 FILE_PER_WRITER_NODES = "--file-per-writer --writers 40 --readers 4"
-MOUNT_COUNT = 18
 UNTUNED_PATTERNS = [
     "--random-sizes",
     "--uneven=20",
@@ -34,16 +33,8 @@ UNTUNED_PATTERNS = [
     "--files=8",
     "--poll",
 ]
-# Script and environment.
-PEERS: dict[str, tuple[str, dict[str, str]]] = {
-    # With the kernel's page cache, readers that poll get stale zeros and wrong bytes.
-    "cephfs": ("cephfs.sh", {"CEPHFS_OSD_GIB": "3", "CEPH_ARGS": "--fuse_disable_pagecache=true"}),
-    "cephfs-lazyio": ("cephfs.sh", {"CEPHFS_OSD_GIB": "5", "CEPHFS_LAZYIO": "true"}),
-    "glusterfs": ("glusterfs.sh", {}),
-    "moosefs": ("moosefs.sh", {}),
-}
 THROTTLE_TIMEOUT_SECONDS = 60
-STORED_BYTES_PER_BYTE = 1.5  # Stripes of 4 + 2.
+STORED_BYTES_PER_BYTE = 5 / 3  # Stripes of 3 + 2.
 
 
 def run_command(*arguments: object, environment: dict[str, str] | None = None) -> str:
@@ -213,23 +204,6 @@ class Benchmark:
         report = self.run_survey(f"{options} --verify --readers 8")
         print(f"{name} {report['verified_gb_per_second']:.2f}", *describe_result(report))
 
-    def measure_mounts(self, name: str, mounts: list[str]) -> None:
-        # LazyIO can give readers wrong bytes, which would end the run.
-        options = f"--writers 16 --readers {0 if 'lazyio' in name else 2} "
-        options += " ".join(f"--mount {mount}" for mount in mounts)
-        self.wait_until_unthrottled()
-        # With this timeout, a reader with stale cached pages cannot stop the writers early.
-        self.measure_survey(name, f"{options} --duration 30 --timeout 40", "fsync write_to_read")
-
-    def measure_own_mounts(self) -> None:
-        mounts = [self.directory / f"mount-{index}" for index in range(MOUNT_COUNT)]
-        with self.start_cluster(), ExitStack() as stack:
-            for mount in mounts:
-                mount.mkdir(exist_ok=True)
-                run_command(self.binary, "mount", self.cluster / "client.toml", mount)
-                stack.callback(run_command, "umount", mount)
-            self.measure_mounts("mounts", [str(mount) for mount in mounts])
-
     def measure_interleaved_file(self) -> float:
         file_options = f"--writers 400 {self.size_option} --file survey"
         with self.start_cluster():
@@ -255,7 +229,7 @@ class Benchmark:
             self.wait_until_unthrottled()
             rates[name] = measurements[name]()
         print(
-            f"survey/(fio/1.5)={STORED_BYTES_PER_BYTE * rates['survey'] / rates['fio']:.2f}",
+            f"survey/(fio*0.6)={STORED_BYTES_PER_BYTE * rates['survey'] / rates['fio']:.2f}",
             f"survey/file-per-writer={rates['survey'] / rates['file-per-writer']:.2f}",
         )
 
@@ -345,25 +319,6 @@ class Benchmark:
             self.measure_paced_survey(rate)
             self.measure_writer_counts(rotation)
 
-    def measure_peer(self, name: str, script_directory: Path) -> None:
-        script_name, environment = PEERS[name]
-        script, directory = script_directory / script_name, self.directory / "peer"
-        try:
-            mounts = run_command(script, "up", directory, MOUNT_COUNT, environment=environment)
-            self.measure_mounts(name, mounts.split())
-        except (RuntimeError, subprocess.CalledProcessError) as error:
-            print(f"{name} failed: {str(error)[-200:]}")
-        finally:
-            run_command(script, "down", directory)
-
-    def run_peer_suite(self, peers: list[str], script_directory: Path, rotation: int) -> None:
-        self.probe_write_rate()  # The reference, before a peer's setup can throttle the disk.
-        for name in rotate_names(["seamfs", *peers], rotation):
-            if name == "seamfs":
-                self.measure_own_mounts()
-            else:
-                self.measure_peer(name, script_directory)
-
 
 def describe_result(report: Report) -> list[str]:
     counts = [f"{key}={report[key]}" for key in ["wrong_bytes", "errors"] if report[key]]
@@ -373,7 +328,7 @@ def describe_result(report: Report) -> list[str]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
-        "suite", choices=["disk", "latency", "degraded", "cores", "patterns", "cpu", "peers"]
+        "suite", choices=["disk", "latency", "degraded", "cores", "patterns", "cpu"]
     )
     parser.add_argument("scratch_directory", type=Path, help="for `cpu` and `cores`, use a tmpfs")
     parser.add_argument("--binary", type=Path, default=Path("build/release/bin/seamfs"))
@@ -384,16 +339,7 @@ def main() -> None:
         default=0,
         help="rotates the order of the compared measurements; use 0, 1 and 2 for three runs",
     )
-    parser.add_argument("--peers", nargs="+", choices=list(PEERS), default=list(PEERS))
-    parser.add_argument(
-        "--peer-scripts",
-        type=Path,
-        help="has cephfs.sh, glusterfs.sh and moosefs.sh, each with the commands "
-        "`up DIRECTORY MOUNT_COUNT`, which prints the mount points, and `down DIRECTORY`",
-    )
     arguments = parser.parse_args()
-    if arguments.suite == "peers" and arguments.peer_scripts is None:
-        parser.error("the peers suite needs --peer-scripts")
     with tempfile.TemporaryDirectory(dir=arguments.scratch_directory) as directory:
         benchmark = Benchmark(arguments.binary.resolve(), Path(directory), arguments.gigabytes)
         suites: dict[str, Callable[[], object]] = {
@@ -403,9 +349,6 @@ def main() -> None:
             "cores": benchmark.run_core_count_suite,
             "patterns": benchmark.run_pattern_suite,
             "cpu": lambda: benchmark.run_cpu_suite(arguments.rotation),
-            "peers": lambda: benchmark.run_peer_suite(
-                arguments.peers, arguments.peer_scripts.resolve(), arguments.rotation
-            ),
         }
         suites[arguments.suite]()
 

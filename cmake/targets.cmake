@@ -1,6 +1,10 @@
-# Adds every directory below `parent` that has a CMakeLists.txt.
+# Adds every directory below `parent` that has a CMakeLists.txt. Further arguments are
+# subdirectories to omit.
 function(seamfs_add_subdirectories parent)
   file(GLOB_RECURSE list_files CONFIGURE_DEPENDS ${parent}/CMakeLists.txt)
+  foreach(excluded_directory ${ARGN})
+    list(FILTER list_files EXCLUDE REGEX "/${parent}/${excluded_directory}/([a-z]+/)?CMakeLists.txt$")
+  endforeach()
   foreach(list_file ${list_files})
     get_filename_component(directory ${list_file} DIRECTORY)
     add_subdirectory(${directory})
@@ -8,12 +12,17 @@ function(seamfs_add_subdirectories parent)
 endfunction()
 
 # Builds the current directory's sources as the static library `name`. Further arguments are
-# its dependencies.
+# its dependencies. RECURSIVE includes the sources of subdirectories.
 function(seamfs_add_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  cmake_parse_arguments(argument RECURSIVE "" "" ${ARGN})
+  if(argument_RECURSIVE)
+    file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+  else()
+    file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  endif()
   list(FILTER sources EXCLUDE REGEX "(_test|_fuzzer|/main|_main)\\.cc$")
   add_library(${name} STATIC ${sources})
-  target_link_libraries(${name} PUBLIC ${ARGN})
+  target_link_libraries(${name} PUBLIC ${argument_UNPARSED_ARGUMENTS})
 endfunction()
 
 # Builds the current directory's *_test.cc files as the GoogleTest program `name`. Further

@@ -8,7 +8,7 @@ disk every later `ENOSPC`, and the first fault every later timeout.
 
 ## Decisions
 
-- Each excuse has a range and an interval (docs/testing.md, docs/fault-tests.md). The simulator extends an interval through
+- Each excuse has a range and an interval (docs/internals/testing.md, docs/internals/fault-tests.md). The simulator extends an interval through
   faults that follow within 5 s, because a manager cannot finish a truncate or an expiry while it is down.
 - The excuse for `EIO` after a bit flip was deleted instead of bounded. A serving group has a second intact replica, and none
   of 6,000 seeds needed it.

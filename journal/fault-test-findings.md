@@ -2,7 +2,7 @@
 
 The simulator shares its authors' assumptions and replaces sockets, RocksDB, etcd and FUSE.
 `tests/faults` was written from the documentation alone and runs the real ones.
-[docs/fault-tests.md](../docs/fault-tests.md) is the manual.
+[docs/internals/fault-tests.md](../docs/internals/fault-tests.md) is the manual.
 
 ## Design
 
@@ -123,3 +123,24 @@ A second reading, also from the documentation alone, found these holes. All are 
 **Appends** reuse the byte checks: their payload repeats one cell, so it is the same at any multiple of
 32, and the final read gives each its offset. The cost is that pieces of one append could be reordered
 unnoticed. In a real history, 60 appends were replaced by zeros or by another ID. All 60 were rejected.
+
+## Scripted scenarios for 0.3.0
+
+The campaign's overlapping writes lay in spans of one chunk, and no thread read regularly enough to start
+read-ahead. Two workloads and `scenarios.py` were added. The scenarios found two bugs that no simulator seed had.
+
+**A stale `pread`.** A mount had cached a sealed file and was stopped. The seal was lifted, another node saved new bytes,
+and `pread` returned the old ones without asking the mount.
+
+| Remedy | Verdict |
+|---|---|
+| Lift a seal only once the sessions that cache the file have ended | The kernel keeps serving pages after that |
+| `direct_io` with `FUSE_DIRECT_IO_ALLOW_MMAP` | It would allow writable shared mappings of every file (P2) |
+| `FUSE_CAP_AUTO_INVAL_DATA` | Chosen. Each cached `read` sends GETATTR, which the mount answers locally under the seal's lease |
+
+With that flag a changed modification time drops all pages, so lookups now repeat the time of the last GETATTR.
+The cost of the additional request was not measured. Mappings do not send it.
+
+**An fsync that never returned.** In a full cluster, a client waits instead of failing while stripes are being collected.
+The primary reported an overwrite to the collector before it was refused, so each retry renewed the reason to wait, for
+all clients. Only accepted writes are reported now.

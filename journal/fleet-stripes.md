@@ -1,6 +1,6 @@
 # Stripes on 6 to 160 machines
 
-The current figures are in `docs/scaling.md`. None is from the last commit: the series ran while repair and
+The figures of 0.2.0 are at the end. None is from the last commit: the series ran while repair and
 collection were being written.
 
 | Series | Code |
@@ -60,3 +60,52 @@ they are too mild to deserve a demotion, and each one moves primaries. A client 
 loses its session to the file's next writer; that happened in two of our three runs with a cut-off client, both
 before the link rule was corrected. The tolerated delay of 10 ms needs to rise, and a new primary needs a way to
 keep a silent client's leases.
+
+## The figures of 0.2.0
+
+### Throughput
+
+Servers receive at least 1.28 bytes for each saved byte, so the network's limit is about 265 MB/s per server.
+
+| Servers | Writers + readers | Client machines | Saved GB/s | MB/s per server | Disk bytes per saved byte |
+|---|---|---|---|---|---|
+| 24 | 400 + 40 | 45 | 2.56 to 3.52, median 3.27 (26 runs of 62 s) | 136 | 1.35 |
+| 80 | 400 + 40 | 90 | 5.0 | 63 | 1.40 |
+| 80 | 1,000 + 40 | 90 | 5.8 | 73 | 1.38 |
+| 160 | 400 + 60 | 140 | 5.9 | 37 | 1.40 |
+| 160 | 1,000 + 60 | 140 | 8.1 | 51 | 1.45 |
+
+On 24 servers, alternating with 0.1.0, stripes saved 2.8 and 2.4 times as much. On 6 servers with disks
+limited to 80 MiB/s they saved 0.31 to 0.32 GB/s in three runs, and 0.1.0 at best 0.17. From 80 servers on, an fsync
+of about 100 ms limits each writer, and 400 writers do not sustain 6 GB/s.
+
+### Paced writers
+
+| Servers | Writers | GB/s | Readers | fsync p50, p99 (ms) | Write to read p50, p99 (ms) | Disk bytes per saved byte |
+|---|---|---|---|---|---|---|
+| 24 | 400 | 2.0 | C API | 107, 436 | 235, 654 | 1.42 |
+| 24 | 100 | 1.5 | C API | 61, 124 | 103, 226 | 1.39 |
+| 12 | 60 | 0.9 | C API | 57, 90 | 103, 164 | 1.46 |
+| 12 | 60 | 0.9 | Mounts | 63, 96 | 721, 2,047 | 1.45 |
+| 12 | 60 | 0.9 | C API, polling ahead | 55, 96 | 654, 1,946 | 1.46 |
+
+### Faults
+
+24 servers and 400 writers at 60% of the peak. Each survey was back at its rate within 3 s. The longest fsync
+of a healthy run is 1.1 s.
+
+| One server's | Longest fsync when 3, 10 and 100 times too slow |
+|---|---|
+| Disk | 0.8, 1.8 and 1.4 s |
+| Link | 0.9, 2.0 and 1.7 s |
+| CPU | 1.3, 1.4 and 1.6 s |
+
+| Fault | Result |
+|---|---|
+| One disk 10 times too slow, unpaced for 30 s | 0.90 of the healthy rate |
+| Managers cut off for 300 s, at 0.9 GB/s | Longest fsync 0.28 s |
+| A client machine cut off for 60 s, at 1.5 GB/s | It loses nothing, provided that [no primary changes](../docs/guarantees.md#absent-clients) meanwhile |
+| Two servers destroyed at 1 GB/s, then a power loss of all other machines on disks that drop unsynced writes | The operator runs `seamfs accept-loss`. All 35.7 GB that were saved verify, and with `remove-server` the cluster is healthy within 40 s. |
+
+Under full load these machines are [demoted](../docs/slow-servers.md) without any injected fault, about 20 times in
+30 minutes on 24 servers, for CPU or disk delays of tens of milliseconds.

@@ -41,6 +41,24 @@ Four mistakes, each found by a test:
   failed with `ESTALE` after 2.6 s, once in a campaign of 30 faults. Ignoring the failure would leave a size at which an invisible
   `RWF_APPEND` writes, so the call now waits. `lseek` cannot, because an `unlink` may hold that lock and wait for the file's.
 
+## Replies that zero pages
+
+Once, on an overloaded machine, the differential test's `splice` returned zeros from the start of the last appended record to the end
+of its page. A follower that splices beside a `utime` loop on its node and appends on another then failed within 15 appends, in 6 of 6 runs.
+
+| Step | Evidence | The follower then failed in |
+|---|---|---|
+| Guess: a late SETATTR reply lowers a raised size, and `truncate_pagecache` zeroes the page in the pipe. The size now stays at that of a pending reply | Real: 8 of 9 runs in which a real-time process keeps the caller from its CPU | 10 of 10 |
+| Guess: `filemap_splice_read` takes a page and only then reads the size, so a preempted splice returns the zeros after the old end. The mount waited, through `/proc`, until recent readers had run | None in 6,000 appends with three polling followers on four overloaded cores. The wait made appends up to 3.2 times slower and cannot cover threads that sent no READ, so the next commit removed it | 20 of 20 |
+| A trace of `/dev/fuse` showed zeros in a page that had been read whole. `fuse_do_setattr` and `fuse_file_fallocate` of 7.3 call `truncate_pagecache_range` from the old size to the new one, as if that were a new hole. A notification now raises the size before those replies | The cause | 0 of 48 |
+
+Replies to GETATTR and LOOKUP zero the last page too. If they would change the size, a notification now makes the kernel ignore them.
+Two more faults appeared on the way:
+
+- An `O_APPEND` write at an outdated, larger size raises the cached size beyond the end. If a READ had cached the last page
+  meanwhile, splices returned its zeros. Such a READ now waits until the kernel has applied the write.
+- A barrier raised the size and then asked whether a SETATTR was pending. If another thread ended that in between, nobody raised the size again.
+
 ## Pages
 
 | Option | Result |
@@ -79,6 +97,7 @@ flag, a short io_uring read on 7.3 had also returned its bytes repeatedly: 6,291
 | An invisible `RWF_APPEND` fills a hole | `generic_write_checks` sets the offset, and `fuse_write_flags` sends only `f_flags` and the sync flags. Refusing it too failed 14 of 600 untraceable survey records |
 | `syncfs` returns at once | `fuse_sync_fs` returns 0 on `!fc->sync_fs`. Only virtiofs, newer fuseblk and `FUSE_HAS_SYNCFS` set that. The last is requested, but no kernel that offers it has been run |
 | A stopped mount's pages stay readable | `filemap_get_pages` finds them without a request |
+| A splice that is preempted while the size rises may have zeros beyond the old size. Not observed | `filemap_splice_read` calls `i_size_read` after `filemap_get_pages` |
 | A splice that overlaps the arrival of another node's truncate has zeros beyond the new size | `truncate_inode_partial_folio` zeroes a page that is already in the pipe, as on a local file system |
 
 fuseblk is not the default: it needs root and a loop device, changes the mount's type and source, and makes every

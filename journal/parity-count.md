@@ -54,3 +54,39 @@ address that.
 The count first followed the servers that were not out, so failures lowered the parity just when it was needed.
 Counting all servers would instead raise it when one of six is replaced. It now rises with the usable failure
 domains and falls only by a drain.
+
+## With a spare failure domain and a measured rate
+
+Two of 24 machines were rebuilt under a survey at 70 to 100 MB/s of written fragments, or 38 to 55 MB/s read by each
+server. That was with at most 6 tasks for each member; the limit is now 20. The test uses 38 MB/s for stripes, and keeps
+the assumed 250 MB/s for replicas, which favors them. The cell for 3 parities on six servers is for 3 + 3, without a spare.
+
+| Servers | Three replicas | 2 parities | 3 parities |
+|---|---|---|---|
+| 6 | 1.3e-10 | 1.1e-08 | 5.3e-11 |
+| 7 | 1.4e-10 | 1.3e-08 | 1.7e-12 |
+| 12 | 3.1e-10 | 9.7e-08 | 2.4e-11 |
+| 24 | 6.1e-10 | 4.0e-07 | 1.4e-10 |
+| 80 | 2.0e-09 | 1.3e-06 | 4.6e-10 |
+| 320 | 8.1e-09 | 5.3e-06 | 1.8e-09 |
+
+At equal rates, the spare alone lowers the ratio of six servers from 19 to 1.9. They remain the exception, because
+2 + 3 would store 2.5 bytes for each byte.
+
+## Both at measured rates
+
+Granting replicas 250 MB/s compared an idle link with a loaded one, which made six servers look 85 times riskier. On 40 machines
+under a survey, one run each, a server's stripes were rebuilt at 112 MB/s, for which each member of the set reads 70 MB/s. Its
+replicas, only 1 GB, were rebuilt at 130 MB/s in all, and 210 in the best second. The model reaches 210 with 36 MB/s for the busiest server.
+On 14 simulated servers with limited links, replicas likewise got 0.11 of the links and stripes 0.27.
+
+| Servers | Default | Over replicas | If both had the same rate |
+|---|---|---|---|
+| 4 | 2 + 2 | 5.5 | 21 |
+| 5 | 2 + 2 | 0.38 | 1.4 |
+| 6 | 3 + 2 | 0.52 | 2.0 |
+| 7 to 320 | k + 3 | 0.0005 to 0.0015 | 0.001 to 0.008 |
+
+The margin of five and six servers is within the uncertainty of these rates, which were not measured at that size. Four
+servers have room for neither a third parity nor a spare, so the only safer layout is replicas, at 3 bytes for each byte
+instead of 2. The defaults stay: 2e-8 losses a year is the rate of replicas on 24 servers.

@@ -26,7 +26,7 @@ shift when the code or the simulator changes.
 | The same | 3584 | The size was checked before and after the hole, but a truncate and a new write lay between the two checks. | Size replies carry the revision of the last truncate, and the read restarts. |
 | A read returns a hole and, above it, bytes that were written after the hole was filled | 2488 | The hole's writer got its lease after the read's callbacks, and the later writer's flush arrived first. | The hole is read again once the size is known. |
 | A read ends below the client's own unsaved bytes | 16182; 2 in 20,000 | The read flushes the last unsaved byte to get a committed size. That flush failed with `ENOSPC`, and the size hid the other unsaved bytes. | All unsaved bytes above the hole are flushed first (df7612f). |
-| A group never recovers after all servers restart | 7788, 8831; 2 in 20,000 | The newest member had an uncommitted write in a chunk with a corrupt extent. Repair needed a replica with the same chunk version, and there was none. | Repair merges the uncommitted writes, and with three in-sync members the damaged primary resigns (4d953d3). With two it is **not fixed**: an operator must empty the damaged disk (docs/replication.md, Limits). |
+| A group never recovers after all servers restart | 7788, 8831; 2 in 20,000 | The newest member had an uncommitted write in a chunk with a corrupt extent. Repair needed a replica with the same chunk version, and there was none. | Repair merges the uncommitted writes, and with three in-sync members the damaged primary resigns (4d953d3). With two it is **not fixed**: an operator must empty the damaged disk (docs/internals/replication.md, Limits). |
 | An append lands at the size from before a concurrent truncate | 12, 153; 29 in 3,000 | The truncate completed between the append's size query and its write lease. | The grant carries the revision of the last truncate (7d6e242). |
 | fsync never returns, without any fault | 215579; 1 in 30,000 | A write across a chunk boundary filled the flush queue after its first piece. That flush also took the second piece from the cache, and the second chunk was then marked dirty with nothing to send. | All pieces are queued before any is sent. |
 | The cluster stays down after the leading manager is isolated | 209727; 1 in 30,000 | The leader had resigned within the last 30 s, so it stayed, and marked every server as down. Its test for isolation counted only servers that were up. | A leader with no server up resigns too. |

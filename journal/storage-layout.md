@@ -28,7 +28,7 @@ delete or reopen a 2 TB file without work in proportion to it under the runtime 
 ## Measured
 
 On a busy machine, one run, with 42.5 million 16-byte extents in 1.9 million chunks (the commands are
-in docs/storage.md):
+in docs/internals/storage.md):
 
 | | |
 |---|---|

@@ -4,7 +4,7 @@
 
 With stripes, the survey on tmpfs was to save twice as much as `0270fed`, at 0.6 of the roofline and 0.4 of the
 servers' CPU time. **All three are missed:** it reaches 1.3 times, 0.41 and 0.53
-([figures](../docs/performance.md)).
+([figures](measurements-0.2.0.md)).
 
 **The roofline** now has 2.5 loopback hops and 1.5 file writes for each saved byte, with coding. Unlike the earlier
 one it includes encryption, five bytes for each saved byte. It costs 5.2 core-seconds per GB, against our 10.9.

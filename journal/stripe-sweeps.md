@@ -35,8 +35,8 @@ short of parity after one lost disk and a power loss, which is far more likely.
 | Beyond | 6 | Saved records are part of an accepted loss | 7022530, 7059857, 7059829 | Probably the remaining cause above |
 | Beyond | 3 | No full replication | 7056845, 7091765, 7000734 | Not examined |
 | Beyond | 2 | A referenced stripe is incomplete | 7062379, 7015195 | Not examined |
-| Beyond | 1 | `EIO` after a metadata loss | 7009284 | Not examined |
+| Beyond | 1 | `EIO` after a metadata loss | 7009284 | The test. A group moved to three blank disks, and the test then removed all three. |
 | Beyond | 1 | A saved range is listed as a hole | 7090125 | `DiskSwapper::get_age` trusts a commit that etcd had not recorded, so it injected old disks that no node can detect. |
 
-`DiskSwapper` changes at most m servers of a cluster with stripes. That limit hid a loss that the fault
-campaign found, and should go.
+`DiskSwapper` changed at most m servers of a cluster with stripes, which hid a loss that the fault campaign found.
+The limit and the remaining cause above are gone; see [stripe-maintainer.md](stripe-maintainer.md).

@@ -55,3 +55,6 @@ groups:
       - alert: SeamfsSessionsExpired
         expr: increase(seamfs_manager_expired_sessions_total[10m]) > 0
         annotations: {summary: "A client lost its session. Run seamfs holes on its files."}
+      - alert: SeamfsCertificateExpires
+        expr: seamfs_certificate_expiry_time_seconds - time() < 30 * 86400
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days. Renew it."}

@@ -5,7 +5,10 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 preset=${1:-release}
 
-scripts/install-packages.sh build
-[[ $preset == release ]] || scripts/install-packages.sh test
+case $preset in
+  client) scripts/install-packages.sh client ;;
+  release) scripts/install-packages.sh build ;;
+  *) scripts/install-packages.sh build test ;;
+esac
 cmake --preset "$preset" --log-level WARNING
 nice cmake --build "build/$preset" --parallel "$(nproc)"

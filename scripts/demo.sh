@@ -10,4 +10,4 @@ trap '$seamfs local down "$cluster_directory"; rm -rf "$cluster_directory"' EXIT
 
 $seamfs local up "$cluster_directory"
 $seamfs bench survey "$cluster_directory/client.toml" --writers 40 --readers 4
-$seamfs status "$cluster_directory/client.toml"
+$seamfs status "$cluster_directory/client.toml" --wait 60

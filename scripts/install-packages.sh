@@ -1,19 +1,20 @@
 #!/usr/bin/env bash
 # Usage: install-packages.sh SET...
-# Installs the missing Debian packages of the sets `build`, `test`, `lint` and `package`.
+# Installs the missing Debian packages of the sets `client`, `build`, `test`, `lint` and `package`.
 set -euo pipefail
 
 declare -A package_sets=(
-  [build]="ccache cmake etcd-server fuse3 g++ libabsl-dev libasio-dev libcli11-dev
-    libcurl4-openssl-dev libfuse3-dev libisal-dev libjemalloc-dev libprotobuf-dev librocksdb-dev
-    libspdlog-dev libssl-dev libtomlplusplus-dev mold ninja-build nlohmann-json3-dev pkg-config
-    prometheus-cpp-dev protobuf-compiler zlib1g-dev"
+  [client]="ccache cmake fuse3 g++ libabsl-dev libasio-dev libcli11-dev libcurl4-openssl-dev
+    libfuse3-dev libisal-dev libjemalloc-dev libprotobuf-dev libspdlog-dev libssl-dev
+    libtomlplusplus-dev mold ninja-build nlohmann-json3-dev pkg-config prometheus-cpp-dev
+    protobuf-compiler zlib1g-dev"
   [test]="etcd-client fio iproute2 libaio1 libgmock-dev libgtest-dev nftables openssl
     python3-numpy python3-pytest python3-pytest-timeout python3-pytest-xdist python3-segyio rsync"
   [lint]="clang-19 clang-format-19 clang-tidy-19 git libclang-rt-19-dev mypy"
-  [package]="dpkg-dev file"
+  [package]="dpkg-dev file git python3-pip python3-setuptools python3-venv python3-wheel"
 )
-[[ $(uname -m) != x86_64 ]] || package_sets[build]+=" libipsec-mb-dev"
+[[ $(uname -m) != x86_64 ]] || package_sets[client]+=" libipsec-mb-dev"
+package_sets[build]="${package_sets[client]} etcd-server librocksdb-dev"
 
 missing_packages=()
 for set_name in "$@"; do

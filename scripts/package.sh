@@ -1,8 +1,12 @@
 #!/usr/bin/env bash
-# Builds build/release/seamfs_VERSION_ARCHITECTURE.deb.
+# Builds the Debian packages `seamfs` and `seamfs-client` and the Python wheel in build/packages.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 scripts/install-packages.sh package
-scripts/build.sh
-cmake --build build/release --target package
+rm -rf build/packages
+for preset in release client; do
+  scripts/build.sh $preset
+  cpack --config build/$preset/CPackConfig.cmake -B build/packages
+done
+/usr/bin/python3 -m pip wheel --no-index --no-build-isolation --wheel-dir build/packages .

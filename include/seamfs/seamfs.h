@@ -51,6 +51,26 @@ typedef struct seamfs_directory_entry {
   char name[256];
 } seamfs_directory_entry;
 
+/* An event of the audit log. An entry of the trash is the event of its deletion. */
+typedef struct seamfs_event {
+  uint64_t id; /* Ascending. */
+  int64_t time_ns;
+  uint64_t inode;
+  int64_t size; /* Of a file in the trash, from a few seconds after its deletion. Otherwise -1. */
+  int64_t uid;  /* -1 if unknown. */
+  uint64_t session;
+  uint32_t process_id;
+  uint32_t is_admin;
+  uint64_t reserved[4];
+  char action[32];
+  char node_name[256];
+  char path[4096];
+  char detail[4096];
+} seamfs_event;
+
+#define SEAMFS_PROTECTED 1
+#define SEAMFS_SEALED 2
+
 /* Counters since seamfs_connect, except for the two gauges. */
 typedef struct seamfs_statistics {
   uint64_t written_bytes;
@@ -67,6 +87,13 @@ typedef struct seamfs_statistics {
   uint64_t reserved[13];
 } seamfs_statistics;
 
+/* One bucket of the latency histogram of a phase, such as "fsync" or "stripe_write". */
+typedef struct seamfs_latency_bucket {
+  const char* phase; /* A static string. */
+  uint64_t upper_bound_ns;
+  uint64_t count; /* Since seamfs_connect. Excludes the lower buckets. */
+} seamfs_latency_bucket;
+
 /* `options` may be NULL. */
 int seamfs_connect(const char* cluster_file, const seamfs_options* options, seamfs_client** client);
 /* Saves and closes the files that are still open, waiting at most 30 s. No other call on the
@@ -78,6 +105,9 @@ void seamfs_disconnect(seamfs_client* client);
 /* Describes the last failure of a call on this thread. */
 const char* seamfs_get_error_message(void);
 int seamfs_get_statistics(seamfs_client* client, seamfs_statistics* statistics);
+/* Returns the number of buckets that are not empty, and stores the first `capacity` of them. */
+ssize_t seamfs_get_latencies(seamfs_client* client, seamfs_latency_bucket* buckets,
+                             size_t capacity);
 
 /* `flags` may have O_CREAT, O_EXCL, O_TRUNC, O_APPEND, O_SYNC, O_DSYNC and O_NOFOLLOW. */
 int seamfs_open(seamfs_client* client, const char* path, int flags, mode_t mode,
@@ -117,8 +147,8 @@ int seamfs_hint_writes(seamfs_file* file, uint64_t offset, uint64_t length, uint
                        uint64_t count);
 /* Raises the size to `size` unless it is larger. Safe while other nodes write. */
 int seamfs_extend(seamfs_file* file, uint64_t size);
-/* As seamfs_extend to offset + length, but returns -ENOSPC if the range exceeds the free capacity.
- * Reserves nothing. */
+/* Reserves space for the range, which other files then cannot take, and calls seamfs_extend for its
+ * end. Returns -ENOSPC, and changes nothing, if the space is not free. */
 int seamfs_fallocate(seamfs_file* file, uint64_t offset, uint64_t length);
 /* Return the first written or unwritten offset from `offset` on, as SEEK_DATA and SEEK_HOLE. */
 int64_t seamfs_seek_data(seamfs_file* file, uint64_t offset);
@@ -139,6 +169,38 @@ int seamfs_chmod(seamfs_client* client, const char* path, mode_t mode);
 int seamfs_chown(seamfs_client* client, const char* path, uid_t uid, gid_t gid);
 /* `times` holds the access and the modification time, as for utimensat(). */
 int seamfs_utimens(seamfs_client* client, const char* path, const struct timespec times[2]);
+
+/* A protected file can be written, but not shrunk, deleted or replaced. A directory passes that on
+ * to its new files and directories. A sealed file cannot change at all. Refused calls return
+ * -EPERM. Lifting either needs the admin certificate, and returns -EACCES without it. */
+int seamfs_protect(seamfs_client* client, const char* path);
+int seamfs_unprotect(seamfs_client* client, const char* path);
+/* Returns -ENODATA, and seals nothing, unless the `length` bytes from `offset` are written. */
+int seamfs_seal(seamfs_client* client, const char* path, uint64_t offset, uint64_t length);
+int seamfs_unseal(seamfs_client* client, const char* path);
+/* Returns a combination of SEAMFS_PROTECTED and SEAMFS_SEALED. */
+int seamfs_get_protection(seamfs_client* client, const char* path);
+
+/* Reserves space for the first `size` bytes of the file, which is created if necessary. Unlike
+ * seamfs_fallocate it leaves the file size, and its reservation survives a truncate. */
+int seamfs_reserve(seamfs_client* client, const char* path, uint64_t size);
+/* Ends the file's reservation. For a protected file it needs the admin certificate. */
+int seamfs_unreserve(seamfs_client* client, const char* path);
+/* Returns the reserved bytes that the file has not written yet. */
+int64_t seamfs_get_reservation(seamfs_client* client, const char* path);
+
+/* As seamfs_unlink, but the file does not enter the trash. */
+int seamfs_unlink_permanently(seamfs_client* client, const char* path);
+/* Return the next 1 to `count` events after `previous_id`, or 0 at the end. The audit log needs the
+ * admin certificate. */
+ssize_t seamfs_list_trash(seamfs_client* client, uint64_t previous_id, seamfs_event* events,
+                          size_t count);
+ssize_t seamfs_read_audit_log(seamfs_client* client, uint64_t previous_id, seamfs_event* events,
+                              size_t count);
+/* Moves an entry of the trash to `path`, which must not exist. Creates missing directories. */
+int seamfs_restore(seamfs_client* client, uint64_t id, const char* path);
+/* Deletes an entry of the trash. Needs the admin certificate. */
+int seamfs_purge(seamfs_client* client, uint64_t id);
 
 /* A directory is for one thread at a time, and must be closed before its client. */
 int seamfs_opendir(seamfs_client* client, const char* path, seamfs_directory** directory);

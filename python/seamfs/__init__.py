@@ -2,6 +2,7 @@
 
 from .client import Client
 from .file import File, Record
+from .protection import Event, Protection
 from .status import FileStatus
 
-__all__ = ["Client", "File", "FileStatus", "Record"]
+__all__ = ["Client", "Event", "File", "FileStatus", "Protection", "Record"]

@@ -41,6 +41,28 @@ class DirectoryEntry(ctypes.Structure):
     _fields_ = [("inode", c_uint64), ("mode", c_uint32), ("name", c_char * 256)]
 
 
+class EventFields(ctypes.Structure):
+    _fields_ = [
+        ("id", c_uint64),
+        ("time_ns", c_int64),
+        ("inode", c_uint64),
+        ("size", c_int64),
+        ("uid", c_int64),
+        ("session", c_uint64),
+        ("process_id", c_uint32),
+        ("is_admin", c_uint32),
+        ("reserved", c_uint64 * 4),
+        ("action", c_char * 32),
+        ("node_name", c_char * 256),
+        ("path", c_char * 4096),
+        ("detail", c_char * 4096),
+    ]
+
+
+class LatencyBucket(ctypes.Structure):
+    _fields_ = [("phase", c_char_p), ("upper_bound_ns", c_uint64), ("count", c_uint64)]
+
+
 class Stat(ctypes.Structure):
     """struct stat of x86-64, or the generic layout of the other 64-bit Linux architectures."""
 
@@ -85,6 +107,7 @@ _SIGNATURES: dict[str, tuple[type | None, tuple[type, ...]]] = {
     "disconnect_checked": (c_int, (c_void_p,)),
     "get_error_message": (c_char_p, ()),
     "get_statistics": (c_int, (c_void_p, c_void_p)),
+    "get_latencies": (c_ssize_t, (c_void_p, c_void_p, c_size_t)),
     "open": (c_int, (c_void_p, c_char_p, c_int, c_uint32, c_void_p)),
     "close": (c_int, (c_void_p,)),
     "pwrite": (c_ssize_t, _TRANSFER),
@@ -98,11 +121,25 @@ _SIGNATURES: dict[str, tuple[type | None, tuple[type, ...]]] = {
     "fsync": (c_int, (c_void_p,)),
     "fstat": (c_int, (c_void_p, c_void_p)),
     "ftruncate": (c_int, (c_void_p, c_uint64)),
+    "fallocate": (c_int, (c_void_p, c_uint64, c_uint64)),
     "stat": (c_int, (c_void_p, c_char_p, c_void_p)),
     "mkdir": (c_int, (c_void_p, c_char_p, c_uint32)),
     "rmdir": (c_int, (c_void_p, c_char_p)),
     "unlink": (c_int, (c_void_p, c_char_p)),
     "rename": (c_int, (c_void_p, c_char_p, c_char_p)),
+    "protect": (c_int, (c_void_p, c_char_p)),
+    "unprotect": (c_int, (c_void_p, c_char_p)),
+    "seal": (c_int, (c_void_p, c_char_p, c_uint64, c_uint64)),
+    "unseal": (c_int, (c_void_p, c_char_p)),
+    "get_protection": (c_int, (c_void_p, c_char_p)),
+    "reserve": (c_int, (c_void_p, c_char_p, c_uint64)),
+    "unreserve": (c_int, (c_void_p, c_char_p)),
+    "get_reservation": (c_int64, (c_void_p, c_char_p)),
+    "unlink_permanently": (c_int, (c_void_p, c_char_p)),
+    "list_trash": (c_ssize_t, (c_void_p, c_uint64, c_void_p, c_size_t)),
+    "read_audit_log": (c_ssize_t, (c_void_p, c_uint64, c_void_p, c_size_t)),
+    "restore": (c_int, (c_void_p, c_uint64, c_char_p)),
+    "purge": (c_int, (c_void_p, c_uint64)),
     "opendir": (c_int, (c_void_p, c_char_p, c_void_p)),
     "readdir": (c_int, (c_void_p, c_void_p)),
     "closedir": (None, (c_void_p,)),
@@ -111,9 +148,10 @@ _SIGNATURES: dict[str, tuple[type | None, tuple[type, ...]]] = {
 
 @functools.cache
 def load_library() -> ctypes.CDLL:
-    """Loads $SEAMFS_LIBRARY, else the release build of this checkout, else the installed one."""
-    built_library = Path(__file__).resolve().parents[2] / "build" / "release" / "lib" / _SONAME
-    default_library = str(built_library) if built_library.exists() else _SONAME
+    """Loads $SEAMFS_LIBRARY, else the library of the wheel, of this checkout or of the system."""
+    package_directory = Path(__file__).resolve().parent
+    paths = [package_directory / _SONAME, package_directory / "../../build/release/lib" / _SONAME]
+    default_library = next((str(path) for path in paths if path.exists()), _SONAME)
     library = ctypes.CDLL(os.environ.get("SEAMFS_LIBRARY", default_library))
     for name, (result_type, argument_types) in _SIGNATURES.items():
         function = getattr(library, f"seamfs_{name}")

@@ -5,18 +5,22 @@ import contextlib
 import ctypes
 import os
 import weakref
+from collections.abc import Callable, Iterator
 from typing import Self
 
 from ._handle import Handle
 from ._library import (
     STATISTICS_NAMES,
     DirectoryEntry,
+    EventFields,
+    LatencyBucket,
     Options,
     Statistics,
     check_result,
     load_library,
 )
-from .file import File, convert_to_milliseconds
+from .file import File, check_offset, convert_to_milliseconds
+from .protection import Event, Protection, convert_event
 from .status import FileStatus, read_status
 
 PathLike = str | bytes | os.PathLike[str] | os.PathLike[bytes]
@@ -110,8 +114,11 @@ class Client:
     def rmdir(self, path: PathLike) -> None:
         self._handle.call(self._library.seamfs_rmdir, _encode_path(path))
 
-    def unlink(self, path: PathLike) -> None:
-        self._handle.call(self._library.seamfs_unlink, _encode_path(path))
+    def unlink(self, path: PathLike, *, permanently: bool = False) -> None:
+        """Moves the file to the trash, unless `permanently`."""
+        library = self._library
+        function = library.seamfs_unlink_permanently if permanently else library.seamfs_unlink
+        self._handle.call(function, _encode_path(path))
 
     def rename(self, old_path: PathLike, new_path: PathLike) -> None:
         self._handle.call(
@@ -135,8 +142,75 @@ class Client:
                 library.seamfs_closedir(directory)
         return names
 
+    def protect(self, path: PathLike) -> None:
+        """Refuses to shrink, delete or replace the file, or the directory's new files."""
+        self._handle.call(self._library.seamfs_protect, _encode_path(path))
+
+    def unprotect(self, path: PathLike) -> None:
+        """Needs the admin certificate."""
+        self._handle.call(self._library.seamfs_unprotect, _encode_path(path))
+
+    def seal(self, path: PathLike, *, complete_bytes: int = 0) -> None:
+        """Refuses every change. Fails with ENODATA if the first `complete_bytes` have a hole."""
+        self._handle.call(self._library.seamfs_seal, _encode_path(path), 0, complete_bytes)
+
+    def unseal(self, path: PathLike) -> None:
+        """Needs the admin certificate."""
+        self._handle.call(self._library.seamfs_unseal, _encode_path(path))
+
+    def get_protection(self, path: PathLike) -> Protection:
+        return Protection(
+            self._handle.call(self._library.seamfs_get_protection, _encode_path(path))
+        )
+
+    def reserve(self, path: PathLike, size: int) -> None:
+        """Reserves space for the first `size` bytes of the file, which is created if necessary."""
+        self._handle.call(self._library.seamfs_reserve, _encode_path(path), check_offset(size))
+
+    def unreserve(self, path: PathLike) -> None:
+        """Needs the admin certificate if the file is protected."""
+        self._handle.call(self._library.seamfs_unreserve, _encode_path(path))
+
+    def get_reservation(self, path: PathLike) -> int:
+        """Returns the reserved bytes that the file has not written yet."""
+        return self._handle.call(self._library.seamfs_get_reservation, _encode_path(path))
+
+    def list_trash(self) -> list[Event]:
+        """Returns the deleted and replaced files that can be restored, oldest first."""
+        return list(self._read_events(self._library.seamfs_list_trash, 0))
+
+    def restore(self, entry: Event, path: PathLike | None = None) -> None:
+        """Moves an entry of list_trash() to `path`, by default its old one."""
+        encoded_path = _encode_path(entry.path if path is None else path)
+        self._handle.call(self._library.seamfs_restore, entry.id, encoded_path)
+
+    def purge(self, entry: Event) -> None:
+        """Deletes an entry of list_trash(). Needs the admin certificate."""
+        self._handle.call(self._library.seamfs_purge, entry.id)
+
+    def read_audit_log(self, previous_id: int = 0) -> Iterator[Event]:
+        """Yields the events after `previous_id`. Needs the admin certificate."""
+        return self._read_events(self._library.seamfs_read_audit_log, previous_id)
+
+    def _read_events(self, function: Callable[..., int], previous_id: int) -> Iterator[Event]:
+        page = (EventFields * 250)()
+        while count := self._handle.call(function, previous_id, page, len(page)):
+            yield from map(convert_event, page[:count])
+            previous_id = page[count - 1].id
+
     def get_statistics(self) -> dict[str, int]:
         """Returns the fields of seamfs_statistics."""
         statistics = Statistics()
         self._handle.call(self._library.seamfs_get_statistics, statistics)
         return dict(zip(STATISTICS_NAMES, statistics, strict=False))
+
+    def get_latencies(self) -> dict[str, dict[int, int]]:
+        """Returns each phase's histogram: the counts by their bucket's upper bound in ns."""
+        function = self._library.seamfs_get_latencies
+        buckets = (LatencyBucket * 0)()
+        while (bucket_count := self._handle.call(function, buckets, len(buckets))) > len(buckets):
+            buckets = (LatencyBucket * (2 * bucket_count))()
+        histograms: dict[str, dict[int, int]] = {}
+        for bucket in buckets[:bucket_count]:
+            histograms.setdefault(bucket.phase.decode(), {})[bucket.upper_bound_ns] = bucket.count
+        return histograms

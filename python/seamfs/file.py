@@ -42,7 +42,7 @@ def convert_to_milliseconds(seconds: float) -> int:
     return min(max(math.ceil(seconds * 1000), 0), 2**32 - 1)
 
 
-def _check_offset(offset: int) -> int:
+def check_offset(offset: int) -> int:
     if not 0 <= offset < 2**63:
         raise ValueError(f"{offset} is not a valid offset or size")
     return int(offset)
@@ -97,7 +97,7 @@ class File(io.RawIOBase):
     def pwrite(self, data: Buffer, offset: int) -> int:
         """Caches all of `data`. It is saved by fsync() and close()."""
         return self._handle.call(
-            self._library.seamfs_pwrite, *_view_bytes(data, False), _check_offset(offset)
+            self._library.seamfs_pwrite, *_view_bytes(data, False), check_offset(offset)
         )
 
     def append(self, data: Buffer) -> int:
@@ -110,7 +110,7 @@ class File(io.RawIOBase):
 
     def hint_writes(self, offset: int, length: int, stride: int, count: int) -> None:
         """Announces `count` writes of `length` bytes at offset + i * stride."""
-        pattern = map(_check_offset, (offset, length, stride, count))
+        pattern = map(check_offset, (offset, length, stride, count))
         self._handle.call(self._library.seamfs_hint_writes, *pattern)
 
     def scatter(self, offsets: npt.ArrayLike, rows: npt.NDArray[Any]) -> None:
@@ -119,7 +119,7 @@ class File(io.RawIOBase):
 
     def pwrite_batch(self, writes: Iterable[tuple[Buffer, int]]) -> None:
         """As scatter(), for (buffer, offset) pairs of any lengths."""
-        views = [(*_view_bytes(buffer, False), _check_offset(offset)) for buffer, offset in writes]
+        views = [(*_view_bytes(buffer, False), check_offset(offset)) for buffer, offset in writes]
         requests = [
             (ctypes.cast(pointer, ctypes.c_void_p).value or 0, length, offset, 0)
             for pointer, length, offset in views
@@ -141,12 +141,12 @@ class File(io.RawIOBase):
     def pread_into(self, buffer: Buffer, offset: int) -> int:
         """As pread(), into a NumPy array or another buffer. Returns the byte count."""
         return self._handle.call(
-            self._library.seamfs_pread, *_view_bytes(buffer, True), _check_offset(offset)
+            self._library.seamfs_pread, *_view_bytes(buffer, True), check_offset(offset)
         )
 
     def pread_wait(self, buffer: Array, offset: int, timeout: float | None = None) -> Array:
         """Waits until all bytes for `buffer` are saved, and reads them. Raises TimeoutError."""
-        arguments = (*_view_bytes(buffer, True), _check_offset(offset))
+        arguments = (*_view_bytes(buffer, True), check_offset(offset))
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
         while True:
             wait_seconds = min(deadline - time.monotonic(), _WAIT_SLICE_SECONDS)
@@ -261,13 +261,19 @@ class File(io.RawIOBase):
             offset += self.stat().st_size
         elif whence != os.SEEK_SET:
             raise ValueError(f"unsupported {whence=}")
-        self._position = _check_offset(offset)
+        self._position = check_offset(offset)
         return self._position
 
     def truncate(self, size: int | None = None) -> int:
-        size = self._position if size is None else _check_offset(size)
+        size = self._position if size is None else check_offset(size)
         self._handle.call(self._library.seamfs_ftruncate, size)
         return size
+
+    def fallocate(self, offset: int, length: int) -> None:
+        """Reserves space for the range and extends the file to its end, or fails with ENOSPC."""
+        self._handle.call(
+            self._library.seamfs_fallocate, check_offset(offset), check_offset(length)
+        )
 
     def close(self) -> None:
         """Saves the writes, after the calls of other threads have returned."""

@@ -83,6 +83,9 @@ def write_striped_files(directory):
     os.truncate(directory / "truncated", MIB + 300_001)
     os.truncate(directory / "truncated", 3 * MIB)
     (directory / "deleted").unlink()
+    # Several chunks of one span: among the growing ones, and in one of the full length.
+    write_range(directory / "short-spans", 27 * MIB + 5, 3 * MIB)
+    write_range(directory / "long-span", (1 << 40) + 5, 3 * MIB)
 
 
 def write_checkpointed_files(roots):

@@ -1,4 +1,4 @@
-"""Blank and lost server disks on real processes, following docs/replication.md."""
+"""Blank and lost server disks on real processes, following docs/internals/replication.md."""
 
 import errno
 import json
@@ -95,14 +95,26 @@ def test_accepted_loss_reads_as_eio_until_the_file_is_repaired(survey_cluster):
     survey_cluster.kill_nodes(*SERVERS[:2])
     assert "LOSE SAVED DATA" in restart_with_blank_disks(survey_cluster, SERVERS[:2])
     assert run_seamfs("accept-loss", survey_cluster.client_file, check=False).returncode != 0
-    run_seamfs("accept-loss", survey_cluster.admin_file)
+    preview = run_seamfs("accept-loss", survey_cluster.admin_file, "--dry-run").stdout
+    assert "LOSE SAVED DATA" in preview and '"/survey"' in preview
+    assert "LOSE SAVED DATA" in run_seamfs("accept-loss", survey_cluster.admin_file).stdout
     survey_cluster.wait_until_healthy()
 
     assert survey_cluster.get_status()["affected_files"] == ["/survey"]
+    path = survey_cluster.mount() / "survey"
+    with expect_errno(errno.EIO):
+        read_range(survey_cluster, 0, 4 * MIB)
+    with expect_errno(errno.EIO):
+        path.stat()
+    with seamfs.Client(survey_cluster.client_file) as client, expect_errno(errno.EIO):
+        client.stat("survey")
+    assert run_seamfs("salvage", survey_cluster.admin_file, check=False).returncode != 0
+    run_seamfs("salvage", survey_cluster.admin_file, "survey")
+    wait_until(lambda: os.access(path, os.R_OK))
+
     assert read_range(survey_cluster, 0, 4 * MIB) == CONTENT[: 4 * MIB]
     with expect_errno(errno.EIO):
         read_range(survey_cluster, 0, 8 * MIB)
-    path = survey_cluster.mount() / "survey"
     with expect_errno(errno.EIO):
         path.read_bytes()
     with open(path, "rb", buffering=0) as file, expect_errno(errno.EIO):
@@ -118,3 +130,44 @@ def test_accepted_loss_reads_as_eio_until_the_file_is_repaired(survey_cluster):
     save_range(survey_cluster, 4 * MIB, 8 * MIB)
     os.truncate(path, 8 * MIB)
     assert path.read_bytes() == CONTENT
+
+
+def test_status_lists_only_the_files_that_a_loss_affects(private_cluster):
+    private_cluster.start("--servers", 9)
+    paths = [f"/file-{index}" for index in range(24)]
+    with seamfs.Client(private_cluster.client_file) as client:
+        for path in paths:
+            with client.open(path, "w") as file:
+                file.pwrite(b"saved", 0)
+    wait_until(lambda: private_cluster.get_status()["moving_groups"] == 0)
+    private_cluster.wait_until_healthy()
+    layout = json.loads(
+        run_seamfs("layout", private_cluster.client_file, paths[0], "--json").stdout
+    )
+    (group,) = (group for group in layout["groups"] if group["group"] == layout["span"]["group"])
+    servers = [f"server-{server}" for server in group["in_sync_servers"]]
+    private_cluster.kill_nodes(*servers)
+    for server in servers:
+        shutil.rmtree(private_cluster.directory / server / "data")
+        private_cluster.start_node(server)
+
+    def accept_losses():
+        run_seamfs("accept-loss", private_cluster.admin_file, check=False)
+        return run_seamfs("status", private_cluster.client_file, check=False).returncode == 0
+
+    wait_until(lambda: private_cluster.get_status()["waiting_groups"] > 0)
+    wait_until(accept_losses)
+
+    def list_affected_files():
+        status = private_cluster.get_status()
+        return not status["has_more_affected_files"] and set(status["affected_files"])
+
+    affected_paths = wait_until(list_affected_files)
+    assert paths[0] in affected_paths and affected_paths < set(paths)
+    with seamfs.Client(private_cluster.client_file) as client:
+        for path in affected_paths:
+            with expect_errno(errno.EIO):
+                client.stat(path)
+        for path in set(paths) - affected_paths:
+            with client.open(path) as file:
+                assert bytes(file.pread(100, 0)) == b"saved"

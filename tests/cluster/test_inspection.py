@@ -1,4 +1,4 @@
-"""`seamfs holes` and `seamfs extents`."""
+"""`seamfs holes`, `seamfs extents` and `seamfs layout`."""
 
 import contextlib
 import json
@@ -73,3 +73,22 @@ def test_extents_name_the_writing_nodes(cluster, survey):
     summary = run_seamfs("extents", cluster.client_file, survey, "--summary").stdout.splitlines()
     assert summary[3].split()[:2] == [str(20 * RECORD_SIZE), "20"]
     assert summary[3].endswith("node-2")
+
+
+def test_layout_names_the_servers_of_each_span(cluster, survey):
+    def get_layout(*options):
+        return json.loads(
+            run_seamfs("layout", cluster.client_file, survey, "--json", *options).stdout
+        )
+
+    report = get_layout()
+    assert report["span"]["begin"] <= get_offset(60) < report["span"]["end"]
+    groups = {group["group"]: group for group in report["groups"]}
+    group = groups[report["span"]["group"]]
+    assert group["primary_server"] in group["in_sync_servers"]
+    next_span = get_layout("--offset", report["span"]["end"])["span"]
+    assert next_span["begin"] == report["span"]["end"]
+    assert next_span["group"] in groups.keys() - {group["group"]}
+    lines = run_seamfs("layout", cluster.client_file, survey).stdout.splitlines()
+    assert f"is in group {group['group']}," in lines[0]
+    assert [int(line.split()[0]) for line in lines[3:]] == list(groups)

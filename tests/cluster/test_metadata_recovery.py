@@ -1,4 +1,4 @@
-"""Follows "Recover from the loss of etcd" in docs/operations.md."""
+"""Follows "Recover from the loss of etcd" in docs/troubleshooting.md."""
 
 import json
 import os
@@ -95,7 +95,7 @@ def test_backup_file_restores_names_and_newer_files_are_found(private_cluster, t
     wait_for_stored_bytes(private_cluster, 2 * len(old_data))
     run_seamfs("backup", private_cluster.admin_file, tmp_path / "backup")
     with seamfs.Client(private_cluster.client_file) as client:
-        client.unlink("/deleted")
+        client.unlink("/deleted", permanently=True)
     # Until the servers delete its data, the file may return whole.
     wait_for_stored_bytes(private_cluster, len(old_data))
     new_inode = write_file(private_cluster, "/new", new_data)

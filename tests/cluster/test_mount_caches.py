@@ -150,9 +150,9 @@ def test_asynchronous_read_does_not_block_its_submission(private_cluster):
             assert queue.read(file.fileno(), 100, 0) == b"text"
 
 
-@needs_root
-@pytest.mark.skipif(KERNEL_VERSION < (6, 18), reason="the kernel sends fuseblk no SYNCFS")
-def test_syncfs_saves_on_a_block_device_mount(cluster, descriptors, unique_name, tmp_path):
+@pytest.fixture
+def block_device_path(cluster, descriptors, unique_name, tmp_path):
+    """The file of `descriptors` on a fuseblk mount."""
     (tmp_path / "image").write_bytes(bytes(mmap.PAGESIZE))
     command = ["losetup", "--find", "--show", tmp_path / "image"]
     device = subprocess.run(command, capture_output=True, text=True, check=False).stdout.strip()
@@ -162,8 +162,23 @@ def test_syncfs_saves_on_a_block_device_mount(cluster, descriptors, unique_name,
         mount = cluster.mount("-o", f"blkdev,fsname={device}")
     finally:
         subprocess.run(["losetup", "--detach", device], check=True)  # Deferred until the unmount.
-    with open(mount / unique_name / "file", "r+b", buffering=0) as file:
+    return mount / unique_name / "file"
+
+
+@needs_root
+@pytest.mark.skipif(KERNEL_VERSION < (6, 18), reason="the kernel sends fuseblk no SYNCFS")
+def test_syncfs_saves_on_a_block_device_mount(block_device_path, descriptors):
+    with open(block_device_path, "r+b", buffering=0) as file:
         for size in range(2, 40, 2):
             os.pwrite(file.fileno(), b"x", size - 1)
             assert ctypes.CDLL(None).syncfs(file.fileno()) == 0
             assert os.fstat(descriptors[0]).st_size == size
+
+
+@needs_root
+def test_splice_on_a_block_device_mount_sees_growth_within_a_page(block_device_path, descriptors):
+    with Caller(block_device_path, is_traceable=True) as reader:
+        for size in range(1000, 5000, 1000):
+            os.pwritev(descriptors[0], [b"x"], size - 1, os.RWF_DSYNC)
+            assert reader.barrier_fstat() == size
+            assert reader.read_splice(1000, size - 1) == b"x"

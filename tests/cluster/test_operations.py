@@ -4,6 +4,7 @@ import concurrent.futures
 import json
 import os
 import re
+import socket
 import tomllib
 import urllib.request
 
@@ -28,7 +29,7 @@ def sum_statistic(cluster, name):
 def fetch_metrics(cluster, node):
     config = tomllib.loads((cluster.directory / node / "node.toml").read_text())
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(f"http://{config['metrics_address']}/metrics") as response:
+    with opener.open(f"http://{config['metrics_address']}/metrics", timeout=20) as response:
         return response.read().decode()
 
 
@@ -58,12 +59,13 @@ def test_status_names_a_dead_server_until_it_has_caught_up(private_cluster):
     private_cluster.start("--servers", 3)
     private_cluster.kill_nodes("server-1")
     run_survey(private_cluster, *KEPT_SURVEY, "--keep")
-    result = run_seamfs("status", private_cluster.client_file, check=False)
-    assert result.returncode == 1
-    assert re.search(r"Problem: server-1 .* is down", result.stdout)
+    for options in ((), ("--wait", 1)):
+        result = run_seamfs("status", private_cluster.client_file, *options, check=False)
+        assert result.returncode == 1
+        assert re.search(r"Problem: server-1 .* is down", result.stdout)
 
     private_cluster.start_node("server-1")
-    private_cluster.wait_until_healthy()
+    assert "Healthy" in run_seamfs("status", private_cluster.client_file, "--wait", 90).stdout
     private_cluster.kill_nodes("server-0")
     run_survey(private_cluster, *KEPT_SURVEY, "--verify")
 
@@ -153,3 +155,35 @@ def test_alert_rules_use_exported_metrics(cluster):
     exported = set(re.findall(r"^(seamfs_\w+)[ {]", metrics, re.MULTILINE))
     used = set(re.findall(r"seamfs_\w+", (REPOSITORY / "packaging" / "alerts.yml").read_text()))
     assert used and used <= exported
+
+
+def test_benchmark_reports_each_phase(cluster):
+    report = run_survey(cluster, "--writers", 4, "--readers", 1, "--bytes", "30MB")
+    for phase in ("lease_request", "stripe_write", "reference_commit", "lookup", "fragment_read"):
+        latency = report[f"{phase}_ms"]
+        assert latency["count"] > 0 and 0 < latency["p50"] <= latency["max"], phase
+
+
+def test_clients_shows_the_rate_and_latency_of_a_writer(cluster, mounts, unique_name):
+    def write_and_find_activity():
+        os.pwrite(descriptor, bytes(500_000), 0)
+        os.fsync(descriptor)
+        clients = json.loads(run_seamfs("clients", cluster.client_file, "--json").stdout)
+        names = ("saved_bytes_per_second", "fsync_us", "stripe_write_us", "commit_us")
+        return any(all(client["activity"][name] > 0 for name in names) for client in clients)
+
+    descriptor = os.open(mounts[0] / unique_name, os.O_CREAT | os.O_WRONLY)
+    wait_until(write_and_find_activity)
+    os.close(descriptor)
+
+
+def test_idle_connection_does_not_block_metrics(cluster):
+    config = tomllib.loads((cluster.directory / "server-0" / "node.toml").read_text())
+    with socket.create_connection(tuple(config["metrics_address"].split(":"))):
+        assert "seamfs_server_saved_bytes_total" in fetch_metrics(cluster, "server-0")
+
+
+def test_every_metric_has_help_text(cluster):
+    metrics = fetch_metrics(cluster, "server-0") + fetch_metrics(cluster, "manager-0")
+    names = re.findall(r"^# TYPE (seamfs_\w+)", metrics, re.MULTILINE)
+    assert names and names == re.findall(r"^# HELP (seamfs_\w+) \w", metrics, re.MULTILINE)

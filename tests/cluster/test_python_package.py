@@ -160,6 +160,7 @@ def test_namespace(client, unique_name):
     assert (status.st_mode, status.st_size) == (stat.S_IFREG | 0o600, 3)
     assert status.st_mtime_ns >= client.stat(unique_name).st_mtime_ns - 3600 * 10**9
     assert client.get_statistics()["saved_bytes"] == 3
+    assert sum(client.get_latencies()["fsync"].values()) >= 1
     with expect_errno(errno.ENOTEMPTY):
         client.rmdir(unique_name)
     client.unlink(f"{unique_name}/b")

@@ -22,3 +22,23 @@ def test_flush_keeps_a_later_modification_time(descriptors):
         os.utime(setter, ns=(index, index))
         os.fsync(writer)
         assert os.fstat(setter).st_mtime_ns == index
+
+
+def test_listing_in_progress_sees_another_nodes_changes(directories):
+    writer, reader = directories[:2]
+    names = [f"{index:02}" for index in range(40)]
+    for name in names:
+        (writer / name).write_bytes(b"old")
+    time.sleep(2.5)  # The writer withdraws its declarations, which allows leases on the contents.
+    assert os.listdir(reader) == names
+    for index, name in enumerate(names):
+        expected = b"old"
+        if index % 10 == 9:
+            expected = b"changed"
+            (writer / name).write_bytes(expected)
+        elif index % 10 == 4:
+            expected = b"old and more"
+            with (writer / name).open("ab") as file:
+                file.write(b" and more")
+        assert (reader / name).stat().st_size == len(expected)
+        assert (reader / name).read_bytes() == expected

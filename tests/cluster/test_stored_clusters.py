@@ -8,7 +8,7 @@ from local_cluster import run_seamfs, wait_until
 from stored_cluster import create_manifest, list_servers, restore_archive
 
 ARCHIVE_DIRECTORY = Path(__file__).parent / "stored_clusters"
-RELEASES = ["0.1.0", "0.1.0-disks", "0.2.0-stripes"]
+RELEASES = ["0.1.0", "0.1.0-disks", "0.2.0-stripes", "0.3.0-stripes"]
 
 
 @pytest.mark.parametrize("release", RELEASES)
@@ -29,9 +29,10 @@ def test_stored_cluster_keeps_names_attributes_and_bytes(private_cluster, releas
     assert create_manifest(private_cluster, mount) == expected
 
 
-def test_stored_parity_restores_the_bytes_of_a_dead_server(private_cluster):
+@pytest.mark.parametrize("release", ["0.2.0-stripes", "0.3.0-stripes"])
+def test_stored_parity_restores_the_bytes_of_a_dead_server(private_cluster, release):
     cluster = private_cluster
-    expected = restore_archive(ARCHIVE_DIRECTORY / "0.2.0-stripes.tar.xz", cluster)
+    expected = restore_archive(ARCHIVE_DIRECTORY / f"{release}.tar.xz", cluster)
     cluster.start()
     cluster.kill_nodes("server-0")
     assert create_manifest(cluster, cluster.mount()) == expected

@@ -1,7 +1,10 @@
-"""Destroyed and drained servers of a cluster with stripes, following docs/stripes.md."""
+"""Destroyed and drained servers of a cluster with stripes, following docs/internals/stripes.md."""
 
 import errno
+import itertools
+import json
 import os
+import re
 import shutil
 import subprocess
 
@@ -52,11 +55,19 @@ def test_survey_survives_two_destroyed_servers_and_a_crash_of_all_others(private
         run_seamfs("remove-server", cluster.admin_file, server_id)
     assert "LOSE" not in run_seamfs("accept-loss", cluster.admin_file).stdout
     run_seamfs(*command, "--verify")
+
+    # Five servers need narrower stripes. Rewriting and collection wait for the destroyed disks
+    # until accept-loss runs while no group waits.
+    def is_healthy_or_awaits_operator():
+        result = run_seamfs("status", cluster.client_file, check=False)
+        pattern = r" (\d+) of \1 groups fully replicated.*cannot be rewritten.*seamfs accept-loss"
+        return result.returncode == 0 or re.search(pattern, result.stdout, re.DOTALL)
+
+    wait_until(is_healthy_or_awaits_operator)
+    assert "LOSE" not in run_seamfs("accept-loss", cluster.admin_file).stdout
     cluster.wait_until_healthy()
     assert cluster.get_status()["affected_files"] == []
 
-    # Unreferenced stripes are kept for the destroyed disks until this runs while no group waits.
-    run_seamfs("accept-loss", cluster.admin_file)
     run_seamfs("drain", cluster.admin_file, 2, "--wait")
     wait_until(lambda: cluster.get_status()["servers"][2]["statistics"]["stored_bytes"] == 0)
     cluster.kill_nodes("server-2", "server-3")
@@ -89,3 +100,46 @@ def test_status_names_lost_stripes_until_their_loss_is_accepted(private_cluster)
         expect_errno(errno.EIO),
     ):
         file.pread(4 << 20, 0)
+
+
+def test_holes_and_seal_count_the_records_of_lost_stripes_as_missing(private_cluster):
+    cluster = private_cluster
+    cluster.start("--servers", 6)
+    contents = ("--file", "survey", "--writers", 1, "--record-size", 141024, "--bytes", 28 * 141024)
+    options = ("--readers", 0, "--fsync-interval", 1, "--keep", "--writer-slice", "0:1")
+    run_seamfs("bench", "survey", cluster.client_file, *contents, *options)
+    file = (cluster.client_file, "survey", "--header-size", 3600, "--record-size", 141024)
+    run_seamfs("holes", *file)
+
+    # The index survives, because each group keeps a member.
+    groups = json.loads(run_seamfs("layout", *file[:2], "--json").stdout)["groups"]
+    stored_bytes = [
+        server["statistics"]["stored_bytes"] for server in cluster.get_status()["servers"]
+    ]
+    indexes = next(
+        indexes
+        for indexes in itertools.combinations(
+            sorted(range(6), key=lambda index: -stored_bytes[index]), 3
+        )
+        if all(set(indexes) != set(group["in_sync_servers"]) for group in groups)
+    )
+    servers = [f"server-{index}" for index in indexes]
+    cluster.kill_nodes(*servers)
+    for server in servers:
+        shutil.rmtree(cluster.directory / server / "data")
+        cluster.start_node(server)
+
+    def accept_all_losses():
+        run_seamfs("accept-loss", cluster.admin_file, check=False)
+        result = run_seamfs("status", cluster.client_file, check=False)
+        return "stripes was accepted" in result.stdout and "groups wait" not in result.stdout
+
+    wait_until(accept_all_losses)
+    result = run_seamfs("holes", *file, "--json", check=False)
+    assert result.returncode == 2
+    report = json.loads(result.stdout)
+    assert report["missing_record_count"] + report["partial_record_count"] > 0
+    assert "lost stripes" in run_seamfs("seal", *file, "--check", check=False).stderr
+    run_seamfs("bench", "survey", cluster.client_file, *contents, *options)
+    run_seamfs("holes", *file)
+    run_seamfs("seal", *file, "--check")

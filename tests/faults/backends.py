@@ -28,6 +28,8 @@ SIGNATURES = {
     "fsync": (c_int, c_pointer),
     "fstat": (c_int, c_pointer, c_pointer),
     "ftruncate": (c_int, c_pointer, c_uint64),
+    "fallocate": (c_int, c_pointer, c_uint64, c_uint64),
+    "stat": (c_int, c_pointer, c_char_p, c_pointer),
     "close": (c_int, c_pointer),
     "mkdir": (c_int, c_pointer, c_char_p, c_uint32),
     "rename": (c_int, c_pointer, c_char_p, c_char_p),
@@ -129,6 +131,14 @@ class LibraryBackend:
         self._call_function("fstat", file, words)
         return words[STAT_SIZE_WORD_INDEX]
 
+    def stat(self, path):
+        words = (c_uint64 * STAT_WORD_COUNT)()
+        self._call_function("stat", self._client, path.encode(), words)
+        return words[STAT_SIZE_WORD_INDEX]
+
+    def fallocate(self, file, offset, length):
+        self._call_function("fallocate", file, offset, length)
+
     def ftruncate(self, file, size):
         self._call_function("ftruncate", file, size)
 
@@ -142,6 +152,7 @@ class MountBackend:
     pwrite = staticmethod(os.pwrite)
     fsync = staticmethod(os.fsync)
     ftruncate = staticmethod(os.ftruncate)
+    fallocate = staticmethod(os.posix_fallocate)
     close = staticmethod(os.close)
 
     def __init__(self, mount_point):
@@ -177,3 +188,6 @@ class MountBackend:
 
     def fstat(self, file):
         return os.fstat(file).st_size
+
+    def stat(self, path):
+        return os.stat(os.path.join(self._mount_point, path)).st_size

@@ -57,7 +57,7 @@ def run_seed(options):
     directory = options.output_directory / f"seed-{seed}"
     directory.mkdir()
     cluster = NamespaceCluster(options.output_directory / "bin", directory, seed, options.rate)
-    driver = FaultDriver(cluster, seed)
+    driver = FaultDriver(cluster, seed, options.fill_disks)
     counters = dict.fromkeys(STRIPE_COUNTERS, 0)
     try:
         cluster.start_cluster(options.upgrade_from)
@@ -133,6 +133,7 @@ def main():
     parser.add_argument(
         "--upgrade-from", type=os.path.abspath, help="an older `seamfs` that writes the first files"
     )
+    parser.add_argument("--fill-disks", action="store_true", help="every round fills all disks")
     parser.add_argument("--isolated-seed", type=int, help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.isolated_seed is None:

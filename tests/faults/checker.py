@@ -23,7 +23,7 @@ def get_size_range(call):
 
 def check_sizes(calls, tolerance):
     """P4 for fstat and pread on one file. Also rejects a size that no call can have produced."""
-    sources = [call for call in calls if call.name in ("pwrite", "ftruncate")]
+    sources = [call for call in calls if call.name in ("pwrite", "ftruncate", "fallocate")]
     sources.sort(key=lambda source: -source.end_offset)
     all_truncates = [source for source in sources if source.name == "ftruncate"]
     for call in calls:
@@ -41,8 +41,10 @@ def check_sizes(calls, tolerance):
             lambda each, size=greatest_size: each.end_offset > size, sources
         ):
             is_own = source.process is call.process and source.intact_until > call.end_time
+            # A failed append has shrunk to the bytes that it stored.
+            is_accepted = source.is_successful or source.is_append
             is_required = source.saved_time < start_time or (
-                is_own and source.end_time < call.start_time
+                is_own and is_accepted and source.end_time < call.start_time
             )
             if is_required and source.start_time > shrink_time + tolerance:
                 yield "P4", f"{call}\n  implies a size below the end of: {source}"
@@ -66,12 +68,15 @@ def check_sizes(calls, tolerance):
 
 
 def check_handle(calls):
-    """P7: after fsync has failed, neither fsync nor close succeeds on that handle."""
+    """P7: after fsync has reported a loss, neither fsync nor close succeeds on that handle.
+
+    ENOSPC reports no loss: the bytes are kept, and a later success must have saved them.
+    """
     failed_call = None
     for call in calls:
         if call.name in ("fsync", "close") and call.is_successful and failed_call:
             yield "P7", f"{call}\n  succeeded after: {failed_call}"
-        if call.name == "fsync" and call.error:
+        if call.name == "fsync" and call.error and call.error != "ENOSPC":
             failed_call = call
 
 

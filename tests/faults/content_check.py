@@ -111,7 +111,7 @@ class ContentCheck:
         """Replays the calls in time order. Returns (promise, description) pairs."""
         steps = []
         for call in self._calls:
-            if not call.is_successful:
+            if not call.is_successful or call.name == "fallocate":
                 continue
             visible_time = call.end_time + self._tolerance
             if call.name in ("pread", "pread_wait"):

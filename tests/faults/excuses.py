@@ -1,4 +1,4 @@
-"""Everything that the checker accepts because of a fault, with its bounds (docs/fault-tests.md)."""
+"""What the checker accepts because of a fault, with its bounds (docs/internals/fault-tests.md)."""
 
 import math
 
@@ -68,7 +68,7 @@ def bound_write(write, faults):
     write.effect_deadline = write.visibility_deadline = get_last_time(write, faults)
     kill = find_kill(write.process, faults)
     loss_time = kill["start_time"] if kill else math.inf
-    for fault in list_faults(faults, write.process.client, ["EIO", "ENOSPC"]):
+    for fault in list_faults(faults, write.process.client, ["EIO"]):
         start_time, end_time = get_effect_interval(fault)
         if write.start_time <= end_time:
             loss_time = min(loss_time, start_time)
@@ -84,10 +84,20 @@ def bound_effects(calls, faults):
     """Sets the times within which each write and truncate takes effect, is hidden or is lost."""
     error_faults = sorted((each for each in faults if each.get("errors")), key=get_effect_interval)
     for call in calls:
-        if call.name == "ftruncate":
+        if call.name in ("ftruncate", "fallocate"):
             bound_truncate(call, faults)
         elif call.name == "pwrite":
             bound_write(call, error_faults)
+
+
+def get_recovery_end_time(call, end_time, faults):
+    """A slow machine exceeds `end_time`, which `seamfs status` must confirm for a timeout."""
+    service_times = [
+        kill["service_time"] + CONNECT_LATENCY_SECONDS
+        for kill in list_faults(faults, call.process.client, ["killed"])
+        if call.error == "ETIMEDOUT" and "service_time" in kill and kill["start_time"] <= end_time
+    ]
+    return max([end_time, *service_times])
 
 
 def is_connect_error_excused(call, faults, tolerance):
@@ -96,7 +106,8 @@ def is_connect_error_excused(call, faults, tolerance):
     return call.end_time - call.start_time >= timeout and any(
         call.error in fault.get("connect_errors", ())
         and fault["outage"][0] - CONNECT_LATENCY_SECONDS - tolerance <= call.start_time
-        and call.end_time <= fault["outage"][1] + recovery_time + tolerance
+        and call.end_time - tolerance
+        <= get_recovery_end_time(call, fault["outage"][1] + recovery_time, faults)
         for fault in faults
     )
 

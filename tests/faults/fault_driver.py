@@ -9,6 +9,7 @@ import concurrent.futures
 import contextlib
 import errno
 import functools
+import itertools
 import json
 import os
 import random
@@ -25,6 +26,7 @@ from namespace_cluster import (
     SERVERS,
     get_network_prefix,
     partition_host,
+    read_log,
     run_command,
     wait_until,
 )
@@ -32,6 +34,8 @@ from namespace_cluster import (
 EXPIRY_SECONDS = 12  # Above the default session timeout of 10 s.
 MIN_EXPIRY_SECONDS = 6  # The last renewal may precede the fault by a third of that timeout.
 LATE_MANAGER_SECONDS = [0, 2, 5, 9]  # Two etcd members wait 3 s for the third.
+FULL_CLUSTER_SECONDS = 16
+FIRST_FREE_BYTES, LAST_FREE_BYTES = 256 << 20, 64 << 20  # Of each disk, while they shrink.
 SLOW_LINK_QDISC = ["tbf", "rate", "4mbit", "burst", "64kb", "latency", "200ms"]
 PROCESS_FAULTS = ["kill", "pause", "partition", "one_way_partition"]
 SERVER_DISK_FAULTS = ["old_disk", "empty_disk", "segment_corruption", "index_corruption"]
@@ -85,14 +89,25 @@ class Fault:
                 delay=MIN_EXPIRY_SECONDS,
             )
 
+    def run_injection(self):
+        getattr(self, f"inject_{self.kind}")()
+
     def inject_kill(self):
         self.cluster.kill_nodes([self.host])
         time.sleep(self.duration)
         if self.host in CLIENTS:
             self.record["errors"] = ["killed"]
-            self.cluster.start_client(self.host)
+            self._restart_client()
         elif self.host not in ETCD_MEMBERS:  # The manager restarts its etcd member.
             self.cluster.start_node(self.host)
+
+    def _restart_client(self):
+        """Also records until when `seamfs status`, beside the connect, finds no service."""
+        with concurrent.futures.ThreadPoolExecutor(1) as executor:
+            start = executor.submit(self.cluster.start_client, self.host)
+            wait_until(lambda: self.cluster.get_status().get("serving"), "the cluster serves")
+            self.record["service_time"] = time.time()
+            start.result()
 
     def inject_double_kill(self):
         hosts = self.random.sample(SERVERS if self.host in SERVERS else MANAGERS, 2)
@@ -286,17 +301,43 @@ class Fault:
         (disk / "filler").unlink()
         run_command("mount", "-o", f"remount,size={DISK_SIZE}", disk)
 
+    def inject_full_cluster(self):
+        """Shrinks all disks until the workload has filled them, and then restarts one server."""
+        self.record["errors"] = ["ENOSPC", "short append"]
+        disks = [self.cluster.get_data_directory(host).parent for host in SERVERS]
+        logs = {path: path.stat().st_size for path in self.cluster.list_history_paths()}
+        free_bytes = FIRST_FREE_BYTES
+
+        def shrink_disks_until_refusal():
+            nonlocal free_bytes
+            for disk in disks:
+                usage = shutil.disk_usage(disk)
+                size = min(usage.total, usage.used + free_bytes)
+                run_command("mount", "-o", f"remount,size={size}", disk)
+            free_bytes = max(LAST_FREE_BYTES, free_bytes * 9 // 10)
+            time.sleep(1)
+            return any('"ENOSPC"' in read_log(path, offset) for path, offset in logs.items())
+
+        try:
+            wait_until(shrink_disks_until_refusal, "a call fails with ENOSPC")
+            time.sleep(FULL_CLUSTER_SECONDS / 2)
+            self.inject_kill()
+            time.sleep(FULL_CLUSTER_SECONDS / 2)
+        finally:
+            for disk in disks:
+                run_command("mount", "-o", f"remount,size={DISK_SIZE}", disk)
+
 
 class FaultDriver:
-    def __init__(self, cluster, seed):
-        self._cluster, self._seed = cluster, seed
+    def __init__(self, cluster, seed, fills_disks=False):
+        self._cluster, self._seed, self._fills_disks = cluster, seed, fills_disks
         self.records = []
 
     def _inject_fault(self, fault):
         fault.record["start_time"] = time.time()
         self.records.append(fault.record)
         try:
-            getattr(fault, f"inject_{fault.kind}")()
+            fault.run_injection()
         finally:
             fault.record["end_time"] = time.time()
             with open(self._cluster.output_directory / "faults.jsonl", "a") as log_file:
@@ -334,7 +375,7 @@ class FaultDriver:
                 fault.record["kind"] = f"etcd {kind}"
             return fault
 
-        for kind in first_kinds:
+        for kind in itertools.repeat("full_cluster") if self._fills_disks else first_kinds:
             first_hosts = [corrupted_server] if kind.endswith("_corruption") else SERVERS
             server_faults = [create_fault(kind, first_hosts)]
             server_faults += [create_fault(next(server_kinds), SERVERS) for _ in range(2)]

@@ -30,7 +30,7 @@ class Call:
     path: str = ""
     entry_paths: list | None = None  # Of mkdir, rename or rmdir.
     handle: int = 0
-    offset: int = 0  # For ftruncate, the new size.
+    offset: int = 0  # For ftruncate and fallocate, the size.
     length: int = 0
     timeout_ms: int = 0
     result: int = 0
@@ -101,7 +101,7 @@ def mark_saved_writes(handle_calls):
             continue
         if call.name in ("fsync", "close"):
             saved_time, intact_until = call.end_time, math.inf
-        elif call.name == "ftruncate" or call.is_append:
+        elif call.name in ("ftruncate", "fallocate") or call.is_append:
             call.saved_time, call.intact_until = call.end_time, math.inf
         elif call.name == "pwrite":
             call.saved_time, call.intact_until = saved_time, intact_until

@@ -18,8 +18,9 @@ import time
 import urllib.request
 from pathlib import Path
 
+from call_log import CallLog
 from excuses import CONNECT_ERROR_SECONDS
-from recorder import WORKLOADS, CallLog, get_generation
+from workloads import WORKLOADS, get_generation
 
 SERVERS = [f"server-{index}" for index in range(6)]
 MANAGERS = [f"manager-{index}" for index in range(3)]
@@ -55,10 +56,14 @@ def wait_until(condition, description):
         time.sleep(0.15)
 
 
-def has_calls_of_all_workloads(log_path, offset):
+def read_log(log_path, offset):
     with open(log_path, "a+") as log_file:
         log_file.seek(offset)
-        text = log_file.read()
+        return log_file.read()
+
+
+def has_calls_of_all_workloads(log_path, offset):
+    text = read_log(log_path, offset)
     return all(f"-{workload.kind}-" in text for workload in WORKLOADS)
 
 
@@ -246,9 +251,12 @@ class NamespaceCluster:
             arguments += ["--mount", self._start_mount(host)]
         self._spawn_recorder(host, host, *arguments)
 
+    def list_history_paths(self):
+        return [self.output_directory / f"history-{host}.jsonl" for host in CLIENTS]
+
     def wait_for_client_progress(self):
         """Waits until each thread of each recorder has started another call."""
-        paths = [self.output_directory / f"history-{host}.jsonl" for host in CLIENTS]
+        paths = self.list_history_paths()
         offsets = {path: path.stat().st_size if path.exists() else 0 for path in paths}
         for path, offset in offsets.items():
             condition = functools.partial(has_calls_of_all_workloads, path, offset)
@@ -262,7 +270,16 @@ class NamespaceCluster:
 
     def run_final_read(self):
         recorder = self._spawn_recorder("final", CLIENTS[0], "--final-read")
-        wait_until(lambda: recorder.poll() is not None, "the final read completes")
+        log_path = self.output_directory / "history-final.jsonl"
+        log_path.touch()
+
+        def has_progress(log_size):
+            return recorder.poll() is not None or log_path.stat().st_size > log_size
+
+        # The amount to read grows with the run, so the timeout applies to each call.
+        while recorder.poll() is None:
+            condition = functools.partial(has_progress, log_path.stat().st_size)
+            wait_until(condition, "the final read makes progress")
 
     def _list_process_ids(self, name):
         """`name` is a host, or etcd-N for the etcd member of manager-N."""

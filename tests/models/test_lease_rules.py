@@ -1,4 +1,4 @@
-"""Exhaustive models of the lease and session rules in docs/architecture.md.
+"""Exhaustive models of the lease and session rules in docs/internals/architecture.md.
 
 Time is discrete. Messages may be delayed without limit or lost, so every partition and every
 absence of the managers is covered. Clock drift is not modelled.

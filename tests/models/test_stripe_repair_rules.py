@@ -1,4 +1,4 @@
-"""Exhaustive model of rules S2 and S4 in docs/architecture.md, for one stripe.
+"""Exhaustive model of rules S2 and S4 in docs/internals/architecture.md, for one stripe.
 
 A writer, the current coordinator and the previous one run concurrently. Members learn epochs late.
 Disks are replaced, members are drained and coordinators change at any time, also during a repair.

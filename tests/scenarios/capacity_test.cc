@@ -1,41 +1,15 @@
 // Full disks and full clusters.
 
-#include "scenarios/scenario.h"
+#include "scenarios/small_disks.h"
 
-namespace seamfs::simulation {
+namespace seamfs::simulation::small_disks {
 namespace {
-
-constexpr uint64_t kDiskBytes = 40 * kMiB;
-constexpr uint64_t kBatchBytes = 160 * kKiB;
-
-constexpr ByteRange get_batch_range(uint64_t index) {
-  return {index * kBatchBytes, (index + 1) * kBatchBytes};
-}
-
-ClusterOptions make_options(size_t server_count, bool has_stripes) {
-  ClusterOptions options{.server_count = server_count, .client_count = 1};
-  options.manager.group_count = 12;
-  options.manager.stripes.is_enabled = has_stripes;
-  options.manager.replacement_timeout = 5s;
-  options.disk.capacity_bytes = kDiskBytes;
-  options.disk.max_latency = 200us;  // Writers avoid late members, which narrows their stripes.
-  options.disk.store.segment_bytes = kMiB;
-  options.disk.store.min_reserve_bytes = options.disk.store.max_reserve_bytes = 4 * kMiB;
-  return options;
-}
-
-Status save_batches(ScriptedFile& file, uint64_t begin, uint64_t end) {
-  for (uint64_t index = begin; index < end; ++index) {
-    SEAMFS_RETURN_IF_ERROR(save_range(file, get_batch_range(index)));
-  }
-  return {};
-}
 
 // The parameter enables stripes.
 class CapacityTest : public testing::TestWithParam<bool> {};
 
 TEST_P(CapacityTest, RebuildLeavesSpaceForWrites) {
-  SimulatedCluster cluster(make_options(4, GetParam()));
+  SimulatedCluster cluster(make_small_disk_options(4, GetParam()));
   ASSERT_OK(cluster.connect_clients());
   ScriptedFile file(cluster, 0, "survey");
   ASSERT_OK(save_batches(file, 0, 224));
@@ -46,7 +20,7 @@ TEST_P(CapacityTest, RebuildLeavesSpaceForWrites) {
 }
 
 TEST_P(CapacityTest, FullClusterRefusesWritesAndRecoversAfterDelete) {
-  SimulatedCluster cluster(make_options(6, GetParam()));
+  SimulatedCluster cluster(make_small_disk_options(6, GetParam()));
   ASSERT_OK(cluster.connect_clients());
   cluster.run_for(1s);
   const auto capacity = start_client_call<Capacity>(cluster, 0, [](Client& client, auto callback) {
@@ -72,8 +46,27 @@ TEST_P(CapacityTest, FullClusterRefusesWritesAndRecoversAfterDelete) {
 
 INSTANTIATE_TEST_SUITE_P(Stripes, CapacityTest, testing::Bool());
 
+Status overwrite_stripe_in_full_cluster() {
+  SimulatedCluster cluster(make_small_disk_options(6, /*has_stripes=*/true));
+  SEAMFS_RETURN_IF_ERROR(cluster.connect_clients());
+  ScriptedFile file(cluster, 0, "survey");
+  SEAMFS_RETURN_IF_ERROR(save_batches(file, 0, 4));
+  for (size_t index = 0; index < cluster.get_server_count(); ++index) {
+    cluster.get_disk(index).set_capacity(6 * kMiB);
+  }
+  cluster.run_for(5s);
+  SEAMFS_RETURN_IF_ERROR(write_range(file, {0, 100}));
+  return file.start_sync().wait_for_result(30s);
+}
+
+TEST(FullClusterTest, RefusedOverwriteFailsInsteadOfWaitingForItsOwnSpace) {
+  EXPECT_EQ(get_error_code(overwrite_stripe_in_full_cluster()), ENOSPC);
+  const DisabledRule rule("C7.report");
+  EXPECT_EQ(get_error_code(overwrite_stripe_in_full_cluster()), ETIME);
+}
+
 TEST(FullDiskTest, DiskThatAnotherUserFillsStopsNoStripedWriter) {
-  SimulatedCluster cluster(make_options(6, true));
+  SimulatedCluster cluster(make_small_disk_options(6, true));
   ASSERT_OK(cluster.connect_clients());
   ScriptedFile file(cluster, 0, "survey");
   ASSERT_OK(save_batches(file, 0, 6));
@@ -90,4 +83,4 @@ TEST(FullDiskTest, DiskThatAnotherUserFillsStopsNoStripedWriter) {
 }
 
 }  // namespace
-}  // namespace seamfs::simulation
+}  // namespace seamfs::simulation::small_disks

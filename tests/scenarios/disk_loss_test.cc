@@ -41,6 +41,27 @@ class DiskLossTest : public testing::Test {
     ASSERT_TRUE(cluster.wait_for_full_replication());
   }
 
+  // Overwrites kFirst and appends kSecond on two disks, and accepts their loss. Returns one of
+  // them.
+  DiskImage lose_latest_writes() {
+    cluster.stop_server(2);
+    EXPECT_TRUE(save_range(file, kFirst, 2));
+    EXPECT_TRUE(save_range(file, kSecond));
+    cluster.run_for(1s);
+    stop_servers();
+    DiskImage newest_image = cluster.get_disk(0).get_image();
+    for (const TargetId id : {0, 1}) cluster.get_disk(id).restore_image({});
+    start_servers({0, 1, 2});
+    accept_loss();
+    return newest_image;
+  }
+
+  void replace_disk(TargetId id, DiskImage image) {
+    cluster.stop_server(id);
+    cluster.get_disk(id).restore_image(std::move(image));
+    start_servers({id});
+  }
+
   // Servers 0 and 1 recover on disks that lack kSecond, of which the manager has not heard.
   void recover_from_undetectably_old_disks() {
     const HoldId hold = cluster.get_fabric().hold_messages([](const MessageView& message) {
@@ -100,6 +121,7 @@ TEST_F(DiskLossTest, StoredCommitPointExposesThreeOldDisks) {
   start_servers({0, 1, 2});
   EXPECT_EQ(get_disk_conditions().at(2), Disk::OUTDATED);
   accept_loss();
+  administrator.salvage_files();
   ASSERT_OK(verify_range(file, kFirst));
   EXPECT_EQ(get_error_code(file.read(kSecond)), EIO);
 }
@@ -111,6 +133,7 @@ TEST_F(DiskLossTest, AcceptedLossOutlivesRestartsUntilBytesAreWrittenOrTruncated
   for (const TargetId id : {0, 1}) cluster.get_disk(id).restore_image({});
   start_servers({0, 1, 2});
   accept_loss();
+  administrator.salvage_files({file.get_inode().id()});
   ASSERT_OK(file.truncate(kSecond.end));
   for (size_t index = 0; index < kManagerCount; ++index) cluster.start_manager(index);
   start_servers({0, 1, 2});
@@ -121,6 +144,61 @@ TEST_F(DiskLossTest, AcceptedLossOutlivesRestartsUntilBytesAreWrittenOrTruncated
   EXPECT_EQ(file.read({kSecond.begin, 1000}), make_bytes(kSecond));
 }
 
+TEST_F(DiskLossTest, OlderBytesAndShorterSizeAreServedOnlyAfterSalvage) {
+  lose_latest_writes();
+  administrator.salvage_files({file.get_inode().id() + 1});
+  EXPECT_EQ(get_error_code(file.get_size()), EIO);
+  ASSERT_OK(file.close());
+  ASSERT_OK(cluster.connect_client(0));
+  ScriptedFile reopened(cluster, 0, "survey");
+  EXPECT_EQ(get_error_code(reopened.read(kFirst)), EIO);
+  ASSERT_OK(save_range(reopened, {0, 50}, 3));
+  ASSERT_OK(reopened.truncate(kFirst.end));  // Also empties the cache.
+  ASSERT_OK(verify_range(reopened, {0, 50}, 3));
+  EXPECT_EQ(get_error_code(reopened.read(kFirst)), EIO);
+
+  administrator.salvage_files({reopened.get_inode().id()});
+  ASSERT_OK(verify_range(reopened, {50, kFirst.end}, 1));
+}
+
+TEST_F(DiskLossTest, ClientOfFormat2GetsNoShorterSize) {
+  lose_latest_writes();
+  cluster.get_fabric().set_features(get_client_name(1), 0);
+  ASSERT_OK(cluster.connect_client(1));
+  const auto get_attributes = [this](Client& client, Callback<FileAttributes> callback) {
+    client.get_attributes(file.get_inode().id(), std::move(callback));
+  };
+  const auto attributes =
+      start_client_call<FileAttributes>(cluster, 1, get_attributes).wait_for_result();
+  EXPECT_EQ(get_error_code(attributes), EIO);
+}
+
+TEST_F(DiskLossTest, DiskThatReturnsAfterAcceptedLossRestoresItsWrites) {
+  replace_disk(0, lose_latest_writes());
+  EXPECT_EQ(get_disk_conditions().at(0), Disk::CONFLICTING);
+  accept_loss();
+  administrator.salvage_files();
+  EXPECT_EQ(file.get_size(), kSecond.end);
+  ASSERT_OK(file.truncate(kSecond.end));
+  ASSERT_OK(verify_range(file, kFirst, 2));
+  ASSERT_OK(verify_range(file, kSecond));
+}
+
+TEST_F(DiskLossTest, ReturnedDiskDoesNotExtendAcceptedLossToLaterFiles) {
+  DiskImage returned_image = lose_latest_writes();
+  ScriptedFile later_file(cluster, 0, "later");
+  ASSERT_OK(save_range(later_file, kFirst));
+  // The operator first sets the disk aside, which keeps its copy, and then gives it up.
+  for (const bool is_set_aside : {true, false}) {
+    replace_disk(0, returned_image);
+    EXPECT_EQ(get_disk_conditions().at(0), Disk::CONFLICTING);
+    returned_image = cluster.get_disk(0).get_image();
+    if (is_set_aside) replace_disk(0, {});
+    accept_loss();
+    EXPECT_EQ(later_file.read({0, 1000}), make_bytes(kFirst));
+  }
+}
+
 TEST_F(DiskLossTest, LateDiskWithNewerHistoryStopsGroupAndIsNotResynced) {
   recover_from_undetectably_old_disks();
   start_servers({2});
@@ -128,6 +206,14 @@ TEST_F(DiskLossTest, LateDiskWithNewerHistoryStopsGroupAndIsNotResynced) {
   EXPECT_EQ(get_disk_conditions().at(2), Disk::CONFLICTING);
   accept_loss();
   EXPECT_EQ(read.wait_for_result(), make_bytes(kSecond));
+}
+
+TEST_F(DiskLossTest, DetectsResyncOfLateDiskWithNewerHistory) {
+  const DisabledRule rule("R7");
+  recover_from_undetectably_old_disks();
+  start_servers({2});
+  EXPECT_TRUE(cluster.is_fully_replicated());
+  EXPECT_EQ(get_error_code(verify_range(file, kSecond)), EILSEQ);
 }
 
 TEST_F(DiskLossTest, SurplusCopyWithNewerHistoryIsNotDeleted) {

@@ -1,140 +1,13 @@
-// Backups of the metadata, and recovery from a lost or old metadata store (M5).
+// Recovery from a lost or old metadata store (M5).
 
 #include <gmock/gmock.h>
-#include <sys/stat.h>
 
-#include "manager/service/metadata_image.h"
-#include "scenarios/scenario.h"
-#include "simulation/cluster/recovery_command.h"
+#include "scenarios/metadata_recovery_fixture.h"
 
 namespace seamfs::simulation {
 namespace {
 
 using testing::HasSubstr;
-
-constexpr ByteRange kRange{0, 5 * kChunkBytes + 100};
-
-class MetadataRecoveryTest : public testing::Test {
- protected:
-  explicit MetadataRecoveryTest(ClusterOptions options = {.client_count = 1})
-      : cluster(std::move(options)) {}
-  void SetUp() override { ASSERT_OK(cluster.connect_clients()); }
-
-  template <typename T, typename... Parameters, typename... Arguments>
-  PendingCall<T> start_call(void (Client::*method)(Parameters...), Arguments... arguments) {
-    return start_client_call<T>(cluster, 0, [=](Client& client, Callback<T> callback) {
-      (client.*method)(arguments..., std::move(callback));
-    });
-  }
-  PendingCall<CreateResult> start_create(InodeId parent, const std::string& name, uint32_t type) {
-    wire::NamespaceRequest::Create request;
-    request.set_mode(type | 0755);
-    return start_call<CreateResult>(&Client::create, parent, name, request);
-  }
-  Result<wire::Inode> look_up(InodeId parent, const std::string& name) {
-    return start_call<wire::Inode>(&Client::lookup, parent, name).wait_for_result();
-  }
-  Status remove_entry(const std::string& name, bool is_directory = false) {
-    return start_call<void>(&Client::remove, kRootInode, name, is_directory).wait_for_result();
-  }
-  Status rename_entry(InodeId parent, const std::string& name, InodeId new_parent,
-                      const std::string& new_name) {
-    wire::NamespaceRequest::Rename request;
-    request.set_new_parent(new_parent);
-    request.set_new_name(new_name);
-    return start_call<void>(&Client::rename, parent, name, request).wait_for_result();
-  }
-
-  // Returns the inode number as text, which is the file's name in lost+found.
-  std::string save_file(const std::string& name, uint64_t version = 1) {
-    ScriptedFile file(cluster, 0, name);
-    EXPECT_TRUE(save_range(file, kRange, version));
-    EXPECT_TRUE(file.close());
-    return std::to_string(file.get_inode().id());
-  }
-  Status verify_file(const std::string& name, uint64_t version = 1) {
-    SEAMFS_RETURN_IF_ERROR(look_up(kRootInode, name));
-    ScriptedFile file(cluster, 0, name);
-    return verify_range(file, kRange, version);
-  }
-  Status verify_found_file(const std::string& name, uint64_t version = 1) {
-    const auto directory = look_up(kRootInode, "lost+found");
-    SEAMFS_RETURN_IF_ERROR(directory);
-    SEAMFS_RETURN_IF_ERROR(rename_entry(directory->id(), name, kRootInode, name));
-    return verify_file(name, version);
-  }
-
-  std::string get_backup(size_t server = 2) {
-    cluster.run_for(3s);
-    return cluster.get_disk(server).get_image().metadata_files.at("backup");
-  }
-  void expect_current_backup(size_t server) {
-    const auto image = decode_backup(get_backup(server));
-    ASSERT_OK(image);
-    auto expected_records = cluster.get_metadata().get_contents();
-    expected_records.erase(keys::kHead);
-    EXPECT_TRUE(image->records == expected_records);
-  }
-  // Restarts the server after `edit` has changed its metadata files.
-  void edit_metadata_files(size_t server, const std::function<void(RecordMap&)>& edit) {
-    cluster.stop_server(server, StopMode::kPowerLoss);
-    DiskImage image = cluster.get_disk(server).get_image();
-    edit(image.metadata_files);
-    cluster.get_disk(server).restore_image(std::move(image));
-    cluster.start_server(server);
-  }
-  void lose_store() { cluster.get_metadata().restore({}); }
-  void restart_servers() {
-    for (size_t index = 0; index < cluster.get_server_count(); ++index) cluster.start_server(index);
-  }
-  Result<wire::RecoveryReport> run_recovery(RecoveryCommand::Options options = {}) {
-    cluster.run_for(1s);
-    const PendingCall<wire::RecoveryReport> call(cluster);
-    command.start(std::move(options), call.make_callback());
-    return call.wait_for_result();
-  }
-  // Also replaces the client, whose session may have ended.
-  Result<wire::RecoveryReport> recover_and_reconnect(RecoveryCommand::Options options = {}) {
-    auto report = run_recovery(std::move(options));
-    if (report) SEAMFS_RETURN_IF_ERROR(cluster.connect_client(0));
-    return report;
-  }
-
-  SimulatedCluster cluster;
-  RecoveryCommand command{cluster};
-};
-
-TEST_F(MetadataRecoveryTest, BackupEqualsStoreThatChangesDuringItsScan) {
-  for (int index = 0; index < 3000; ++index) {
-    start_create(kRootInode, std::to_string(index), S_IFDIR);
-  }
-  cluster.run_for(2s);
-  cluster.start_manager(cluster.find_leader().value());
-  for (int index = 0; index < 300; ++index) {
-    ASSERT_OK(rename_entry(kRootInode, std::to_string(999 - index), kRootInode,
-                           std::to_string(1000 + index)));
-    cluster.run_for(10ms);
-    // Every backup that a disk has kept is a state in which each name has its inode.
-    const auto image = decode_backup(cluster.get_disk(2).get_image().metadata_files.at("backup"));
-    ASSERT_OK(image);
-    ASSERT_EQ(std::ranges::distance(image->list_records(keys::kEntry)) + 1,
-              std::ranges::distance(image->list_records(keys::kInode)));
-  }
-  for (size_t server = 0; server < 3; ++server) expect_current_backup(server);
-}
-
-TEST_F(MetadataRecoveryTest, BackupGrowsOnlyByChanges) {
-  for (int index = 0; index < 1000; ++index) {
-    start_create(kRootInode, std::to_string(index), S_IFDIR);
-  }
-  const std::string backup = get_backup();
-  cluster.run_for(30s);
-  EXPECT_EQ(get_backup(), backup);
-  ASSERT_OK(remove_entry("7", true));
-  EXPECT_TRUE(get_backup().starts_with(backup));
-  EXPECT_LT(get_backup().size(), backup.size() + kKiB);
-  expect_current_backup(2);
-}
 
 TEST_F(MetadataRecoveryTest, RefusesOnHealthyCluster) {
   EXPECT_EQ(get_error_code(run_recovery()), EALREADY);
@@ -344,16 +217,31 @@ TEST_F(MetadataRecoveryTest, FileOnlyOnMissingDisksIsFoundWhenTheyReturn) {
 }
 
 TEST_F(MetadataRecoveryTest, Format1IsMigrated) {
+  create_directories(3000);
   save_file("survey");
-  auto contents = cluster.get_metadata().get_contents();
-  auto head = parse_record<metadata::Head>(keys::kHead, contents.at(keys::kHead)).value();
-  head.set_format_version(1);
-  contents[keys::kHead] = head.SerializeAsString();
-  cluster.get_metadata().restore(contents);
+  const auto is_split_key = [](const auto& record) {
+    return record.first.starts_with(keys::kSplit);
+  };
+  size_t split_key_count = 0;
+  edit_store([&](RecordMap& contents) {
+    auto head = decode_head(contents.at(keys::kHead)).value();
+    head.set_format_version(1);
+    head.clear_checksum_state();
+    head.clear_state_digest();
+    head.clear_enabled_features();
+    split_key_count = std::erase_if(contents, is_split_key);
+    for (auto& [key, value] : contents) ASSERT_OK(remove_record_checksum(key, value, true));
+    contents[keys::kHead] = head.SerializeAsString();
+  });
   cluster.run_for(5s);
   ASSERT_OK(verify_file("survey"));
-  ASSERT_TRUE(head.ParseFromString(cluster.get_metadata().get_contents().at(keys::kHead)));
-  EXPECT_EQ(head.format_version(), 2);
+  expect_current_backup(2);
+  const RecordMap& contents = cluster.get_metadata().get_contents();
+  const auto head = decode_head(contents.at(keys::kHead)).value();
+  EXPECT_EQ(head.format_version(), keys::kFormatVersion);
+  EXPECT_EQ(head.checksum_state(), metadata::Head::ALL_RECORDS);
+  EXPECT_GT(split_key_count, 0);
+  EXPECT_EQ(std::ranges::count_if(contents, is_split_key), split_key_count);
 }
 
 TEST_F(MetadataRecoveryTest, InterruptedRewriteIsRepeated) {
@@ -412,6 +300,39 @@ TEST_F(StripeRecoveryTest, LayoutsAndSetsAreRebuiltFromDisks) {
   EXPECT_GT(sets.at(lost_set.id()).cleaner_session(), lost_set.cleaner_session());
   EXPECT_GE(sets.rbegin()->first, lost_set.id() + 256);
   EXPECT_FALSE(sets.rbegin()->second.is_retired());
+}
+
+class SpanRecoveryTest : public StripeRecoveryTest {
+ protected:
+  // Recovers a file with spans from a backup that lacks it.
+  Status recover_file_with_spans() {
+    add_servers(6);
+    const std::string backup = get_backup();
+    ScriptedFile file(cluster, 0, "survey");
+    const auto get_range = [](uint64_t index) { return get_record_range(index * 100); };
+    for (uint64_t index = 0; index < 20; ++index)
+      SEAMFS_RETURN_IF_ERROR(write_range(file, get_range(index)));
+    SEAMFS_RETURN_IF_ERROR(save_range(file, kRange));
+    SEAMFS_RETURN_IF_ERROR(file.close());
+    lose_store();
+    SEAMFS_RETURN_IF_ERROR(recover_and_reconnect({backup}));
+    const std::string name = std::to_string(file.get_inode().id());
+    SEAMFS_RETURN_IF_ERROR(verify_found_file(name));
+    ScriptedFile found(cluster, 0, name);
+    for (uint64_t index = 0; index < 20; ++index)
+      SEAMFS_RETURN_IF_ERROR(verify_range(found, get_range(index)));
+    return {};
+  }
+};
+
+TEST_F(SpanRecoveryTest, LayoutIsReadFromTheGroups) {
+  ASSERT_OK(recover_file_with_spans());
+  EXPECT_TRUE(cluster.get_map().is_enabled(kFormat3Feature));
+}
+
+TEST_F(SpanRecoveryTest, FailsWithoutTheStoredLayout) {
+  const DisabledRule rule("U2");
+  EXPECT_FALSE(recover_file_with_spans());
 }
 
 TEST_F(StripeRecoveryTest, CurrentSetGetsNewEpochAndCleanerSession) {

@@ -51,6 +51,14 @@ inline Status verify_range(ScriptedFile& file, ByteRange range, uint64_t version
   return verify_bytes(file, range.begin, make_bytes(range, version));
 }
 
+inline Result<wire::NamespaceReply> execute_call(SimulatedCluster& cluster, size_t node,
+                                                 const wire::NamespaceRequest& request) {
+  const auto start = [request](Client& client, auto callback) {
+    client.execute_call(request, std::move(callback));
+  };
+  return start_client_call<wire::NamespaceReply>(cluster, node, start).wait_for_result();
+}
+
 // Makes SEAMFS_RULE(name) false while this object exists.
 class DisabledRule {
  public:
@@ -66,6 +74,8 @@ class ScenarioFixture : public testing::Test {
   static constexpr size_t kNodeA = 0;
   static constexpr size_t kNodeB = 1;
   static constexpr size_t kNodeC = 2;
+
+  explicit ScenarioFixture(ClusterOptions options = {}) : cluster(std::move(options)) {}
 
   ScriptedFile open_file(size_t node, const std::string& name = "survey") {
     return {cluster, node, name};
@@ -111,7 +121,7 @@ class ScenarioFixture : public testing::Test {
     return make_error(ENODATA, "node {} does not cache [{}, {})", node, range.begin, range.end);
   }
 
-  SimulatedCluster cluster{{.client_count = 3}};
+  SimulatedCluster cluster;
   const Status connection_status = cluster.connect_clients();
   ScriptedFile file_a = open_file(kNodeA);
   ScriptedFile file_b = open_file(kNodeB);

@@ -90,6 +90,28 @@ TEST(KeepaliveTest, ClientFindsTheServersThatReachTheManager) {
       [&] { return cluster.get_map().sessions.at(session).silent_revision() != 0; }, 120s));
 }
 
+TEST(KeepaliveTest, SessionSurvivesTheLossOfThreeRounds) {
+  SimulatedCluster cluster({.client_count = 1});
+  ASSERT_OK(cluster.connect_clients());
+  const SessionId session = cluster.get_client(0).get_session_id();
+  Fabric& fabric = cluster.get_fabric();
+  for (size_t index = 0; index < kManagerCount; ++index) {
+    fabric.partition_nodes(get_client_name(0), get_manager_name(index));
+  }
+  const auto is_silent = [&] {
+    return cluster.get_map().sessions.at(session).silent_revision() != 0;
+  };
+  for (int round = 0; round < 3; ++round) {
+    const HoldId hold = fabric.hold_messages(
+        [](const MessageView& message) { return message.header.client_batch().has_keepalive(); });
+    ASSERT_TRUE(cluster.run_until(
+        [&] { return fabric.get_held_count(hold) == cluster.get_server_count(); }));
+    fabric.reset_connections(get_client_name(0));
+    fabric.release_messages(hold);
+  }
+  EXPECT_FALSE(cluster.run_until(is_silent, 20s));
+}
+
 TEST_F(SessionLimitsTest, ReadersGetSavedBytesAndReturningClientLosesNothing) {
   ASSERT_OK(file_a.lock(wire::FileLock::EXCLUSIVE, kRecord));
   isolate_node_a_with_unsaved_write();
@@ -121,7 +143,7 @@ TEST_F(SessionLimitsTest, HardTimeoutEndsSessionAndNothingIsApplied) {
   ASSERT_OK(verify_range(file_b, kRecord, 1));
 }
 
-TEST_F(SessionLimitsTest, ConflictingWriteEndsSilentSessionAndNothingIsApplied) {
+TEST_F(SessionLimitsTest, ConflictingWriteCostsSilentSessionOnlyThoseBytes) {
   isolate_node_a_with_unsaved_write();
   const auto write = file_b.start_write(0, make_bytes({0, 1}, 1));
   cluster.run_for(9s);
@@ -129,7 +151,9 @@ TEST_F(SessionLimitsTest, ConflictingWriteEndsSilentSessionAndNothingIsApplied) 
   ASSERT_OK(write.wait_for_result(3s));
   cluster.get_fabric().heal_partitions();
   EXPECT_EQ(get_error_code(file_a.sync()), EIO);
-  ASSERT_OK(verify_range(file_c, kRecord, 1));
+  ASSERT_OK(verify_range(file_c, {0, 1}, 1));
+  ASSERT_OK(verify_range(file_c, {1, kRecord.end}, 2));
+  EXPECT_TRUE(has_session_a());
 }
 
 TEST_F(SessionLimitsTest, NonBlockingLockEndsSilentSession) {
@@ -142,11 +166,16 @@ TEST_F(SessionLimitsTest, NonBlockingLockEndsSilentSession) {
   EXPECT_FALSE(has_session_a());
 }
 
-TEST_F(SessionLimitsTest, TruncateEndsSilentSession) {
+TEST_F(SessionLimitsTest, TruncateCostsSilentSessionOnlyTheBytesThatItCutsOff) {
   isolate_node_a_with_unsaved_write();
   cluster.run_for(30s);
-  ASSERT_OK(file_b.start_truncate(0).wait_for_result(1s));
-  EXPECT_FALSE(has_session_a());
+  ASSERT_OK(file_b.start_truncate(100).wait_for_result(1s));
+  ASSERT_OK(file_b.truncate(200));
+  cluster.get_fabric().heal_partitions();
+  EXPECT_EQ(file_a.get_size(), 200);
+  EXPECT_EQ(get_error_code(file_a.sync()), EIO);
+  EXPECT_EQ(file_c.read(kRecord), make_bytes({0, 100}, 2) + std::string(100, '\0'));
+  EXPECT_TRUE(has_session_a());
 }
 
 TEST_F(SessionLimitsTest, TimeWithoutManagersDoesNotCountAndReadersSkipSilentWriter) {
@@ -184,15 +213,19 @@ TEST_F(SessionLimitsTest, GracePeriodCoversOnlyTheOpenFilesOfAnAbsentClient) {
 // Each case runs with all rules, and then without the one that keeps B from missing A's write.
 class RenewalRuleTest : public testing::Test {
  protected:
-  // A server finds a client silent long before its renewal runs out.
+  // A server without managers finds a client silent long before its renewal runs out.
   static bool is_write_missed(bool has_failover) {
-    SimulatedCluster cluster({.client_count = 2, .server = {.callback_timeout = 2s}});
+    ClusterOptions options{.client_count = 2, .server = {.callback_timeout = 2s}};
+    options.manager.session_timeout = 30s;
+    SimulatedCluster cluster(options);
     EXPECT_TRUE(cluster.connect_clients());
     ScriptedFile writer(cluster, 0, "survey");
     ScriptedFile reader(cluster, 1, "survey");
     EXPECT_TRUE(writer.write(0, "old"));
     cluster.get_fabric().isolate_node(get_client_name(0));
     if (has_failover) cluster.stop_server(get_server_id(writer.get_group(0).primary()));
+    cluster.run_for(2s);
+    for (size_t index = 0; index < kManagerCount; ++index) cluster.stop_manager(index);
     EXPECT_EQ(reader.read({0, 3}), "");
     return writer.start_write(0, "new").wait_for_result(1s) && reader.read({0, 3}) != "new";
   }

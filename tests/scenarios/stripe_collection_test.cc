@@ -216,6 +216,59 @@ bool run_overwrite_during_replacement(CollectionScenario& scenario) {
   return scenario.verify_uncached(kSmallRange, 3).has_value();
 }
 
+bool run_recovery_with_corrupt_manifests(CollectionScenario& scenario) {
+  scenario.roll_back_two_members();
+  SimulatedCluster& cluster = scenario.cluster;
+  cluster.run_for(70s);
+  const auto [address, stored] = *read_stored_stripes(cluster).begin();
+  // Only the first fragment remains, with an invalid manifest.
+  ExtentList extents = stored.front().data->extents;
+  extents.back() = copy_to_extents(kManifestPosition, std::as_bytes(std::span("x"))).front();
+  for (const StoredFragment& fragment : stored) {
+    const Mutation mutation = fragments::make_fragment_mutation(
+        address, fragment.data->version.epoch, fragment.shape, std::exchange(extents, {}));
+    cluster.get_target(fragment.holder).node.get_runtime().run_exclusive([&] {
+      cluster.get_store(fragment.holder).append(mutation, [] {});
+    });
+  }
+  scenario.cluster.run_for(20s);
+  return scenario.count_stripes() == 1;
+}
+
+// Returns whether the primary refuses the Close, whose sender cannot know of a loss in the new
+// epoch.
+bool run_close_across_group_epochs(CollectionScenario& scenario) {
+  SimulatedCluster& cluster = scenario.cluster;
+  const HoldId hold = scenario.fabric.hold_messages([&](const MessageView& message) {
+    const auto is_sender = [&](TargetId target) {
+      return message.source == get_server_name(target);
+    };
+    return std::ranges::none_of(scenario.group.targets(), is_sender) &&
+           std::ranges::any_of(message.header.fragment_requests().requests(),
+                               &wire::FragmentRequest::has_close);
+  });
+  EXPECT_TRUE(save_range(scenario.file, kBatch));
+  EXPECT_TRUE(cluster.run_until([&] { return scenario.fabric.get_held_count(hold) > 0; }));
+  const auto is_answered = std::make_shared<bool>();
+  cluster.start_server(
+      scenario.group.targets(scenario.group.targets(0) == scenario.primary ? 1 : 0));
+  cluster.run_for(2s);
+  EXPECT_GT(scenario.file.get_group(0).epoch(), scenario.group.epoch());
+  EXPECT_EQ(scenario.file.get_group(0).primary(), scenario.primary);
+  scenario.fabric.hold_messages([](const MessageView& message) {
+    return std::ranges::any_of(message.header.fragment_requests().requests(),
+                               &wire::FragmentRequest::has_maintain);
+  });
+  cluster.add_message_observer([is_answered](const MessageView& message) {
+    for (const auto& response : message.header.fragment_responses().responses()) {
+      *is_answered |= std::ranges::any_of(response.extents(), &wire::Extent::has_reference);
+    }
+  });
+  scenario.fabric.release_messages(hold);
+  cluster.run_for(500ms);
+  return !*is_answered;
+}
+
 void expect_rule_is_needed(const std::string& rule,
                            const std::function<bool(CollectionScenario&)>& run_scenario) {
   EXPECT_TRUE(run_scenario(*std::make_unique<CollectionScenario>()));
@@ -248,6 +301,14 @@ TEST(StripeCollectionTest, KeepsStripeThatAnotherGroupRefersTo) {
 
 TEST(StripeCollectionTest, KeepsStripeThatAbsentDiskMayReferTo) {
   expect_rule_is_needed("S5.gap", run_recovery_without_newest_disk);
+}
+
+TEST(StripeCollectionTest, KeepsStripeWithoutManifestThatAbsentDiskMayReferTo) {
+  expect_rule_is_needed("S5.search", run_recovery_with_corrupt_manifests);
+}
+
+TEST(StripeCollectionTest, PrimaryRefusesCloseFromAnotherGroupEpoch) {
+  expect_rule_is_needed("S5.group_epoch", run_close_across_group_epochs);
 }
 
 TEST(StripeCollectionTest, KeepsStripesOfGroupWithAcceptedLoss) {

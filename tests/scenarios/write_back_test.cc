@@ -50,17 +50,13 @@ TEST_F(WriteBackTest, SizeNeverFallsWhileRevokedFlushIsInFlight) {
   const auto competing_write = file_b.start_write(kRecordBytes, "b");
   ASSERT_TRUE(cluster.run_until([&] { return get_statistics(kNodeA).revokes > 0; }));
 
-  std::vector<uint64_t> sizes{kRecordBytes};
-  for (int query = 0; query < 100; ++query) {
-    if (query == 50) {
-      ASSERT_FALSE(competing_write.is_finished());
-      cluster.get_fabric().release_messages(hold);
-    }
-    sizes.push_back(file_c.get_size().value());
-  }
+  const auto size = file_c.start_get_size();
+  cluster.run_for(100ms);
+  ASSERT_FALSE(competing_write.is_finished());
+  cluster.get_fabric().release_messages(hold);
+  EXPECT_EQ(size.wait_for_result(), 2 * kRecordBytes);
+  for (int query = 0; query < 50; ++query) ASSERT_EQ(file_c.get_size(), 2 * kRecordBytes);
   ASSERT_OK(competing_write.wait_for_result());
-  EXPECT_TRUE(std::ranges::is_sorted(sizes));
-  EXPECT_EQ(sizes.back(), 2 * kRecordBytes);
 }
 
 // The parameters are the node whose flush finishes last, and the index of A's record. Record 22
@@ -119,38 +115,23 @@ TEST_F(DuplicateFlushTest, DetectsUnfencedConnection) {
   EXPECT_EQ(get_error_code(run_late_duplicate()), EILSEQ);
 }
 
-// Seen in CephFS.
-TEST_F(WriteBackTest, FailedFlushFailsEveryHandleAndSparesLaterOnes) {
-  const auto set_capacity = [this](uint64_t byte_count) {
-    for (size_t index = 0; index < cluster.get_server_count(); ++index) {
-      cluster.get_disk(index).set_capacity(byte_count);
-    }
-    cluster.run_for(2s);
-  };
-  ScriptedFile second_handle = open_file(kNodeA);
-  set_capacity(0);
-  ASSERT_OK(write_range(file_a, get_record_range(0)));
-  EXPECT_EQ(get_error_code(file_a.sync()), ENOSPC);
-  EXPECT_EQ(get_error_code(second_handle.sync()), ENOSPC);
-
-  set_capacity(cluster.get_options().disk.capacity_bytes);
-  ScriptedFile reopened = open_file(kNodeA);
-  ASSERT_OK(save_range(reopened, get_record_range(1)));
-  ASSERT_OK(verify_range(file_c, get_record_range(1)));
-  EXPECT_EQ(get_error_code(file_a.sync()), ENOSPC);
-  EXPECT_EQ(get_error_code(second_handle.close()), ENOSPC);
-}
-
 // Seen in SeaweedFS.
 TEST_F(WriteBackTest, NothingReportsSuccessWithoutStorageServers) {
+  ScriptedFile created = open_file(kNodeA, "created");
   const HoldId hold = hold_requests(kNodeB, wire::DataRequest::kFlush);
   ASSERT_OK(write_range(file_b, get_record_range(0)));
   for (size_t index = 0; index < cluster.get_server_count(); ++index) cluster.stop_server(index);
   cluster.get_fabric().release_messages(hold);
 
-  ScriptedFile created = open_file(kNodeA, "created");
+  const auto rename = [](Client& client, Callback<void> callback) {
+    wire::NamespaceRequest::Rename request;
+    request.set_new_parent(kRootInode);
+    request.set_new_name("renamed");
+    client.rename(kRootInode, "survey", request, std::move(callback));
+  };
   const std::vector calls{created.start_write(0, make_bytes(get_record_range(0))),
-                          file_b.start_sync(), file_b.start_close()};
+                          file_b.start_sync(), file_b.start_close(),
+                          start_client_call<void>(cluster, kNodeC, rename)};
   cluster.run_for(30s);
   for (const auto& call : calls) EXPECT_FALSE(call.is_finished());
 

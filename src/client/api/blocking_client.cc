@@ -72,6 +72,12 @@ Result<std::optional<wire::FileLock>> BlockingClient::lock(HandleId handle,
   return completion.wait();
 }
 
+PhaseLatencies BlockingClient::get_latencies() {
+  PhaseLatencies latencies;
+  run_exclusive([&](Client& client) { latencies = client.get_latencies(); });
+  return latencies;
+}
+
 ClientStatistics BlockingClient::get_statistics() {
   ClientStatistics statistics;
   run_exclusive([&](Client& client) { statistics = client.get_statistics(); });

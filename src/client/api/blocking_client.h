@@ -47,6 +47,18 @@ class BlockingClient {
     return completion.wait();
   }
 
+  // As call(), for a change that the audit log attributes to another process.
+  template <typename Method, typename... Arguments>
+  Status call_for(CallingProcess process, Method method, Arguments&&... arguments) {
+    Completion<void> completion;
+    transport_->run_exclusive_and_send([&] {
+      const CallingProcess own_process = client_.exchange_calling_process(process);
+      (client_.*method)(std::forward<Arguments>(arguments)..., completion.make_callback());
+      client_.exchange_calling_process(own_process);
+    });
+    return completion.wait();
+  }
+
   // Runs `function(client)` under the runtime lock.
   template <typename Function>
   void run_exclusive(Function function) {
@@ -57,7 +69,11 @@ class BlockingClient {
   // A stop request makes a blocked call fail with EINTR.
   Result<std::optional<wire::FileLock>> lock(HandleId handle, wire::LockRequest request,
                                              const std::stop_token& stop_token = {});
+  [[nodiscard]] CertificateInfo get_certificate() const {
+    return transport_->get_own_certificate();
+  }
   ClientStatistics get_statistics();
+  PhaseLatencies get_latencies();
 
  private:
   std::unique_ptr<Transport> transport_;

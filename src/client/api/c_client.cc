@@ -84,3 +84,22 @@ int seamfs_get_statistics(seamfs_client* client, seamfs_statistics* statistics) 
     return {};
   });
 }
+
+ssize_t seamfs_get_latencies(seamfs_client* client, seamfs_latency_bucket* buckets,
+                             size_t capacity) {
+  return run_c_call({client}, [&]() -> Result<ssize_t> {
+    if (buckets == nullptr && capacity > 0) {
+      return make_error(EINVAL, "buckets is NULL, but capacity={}", capacity);
+    }
+    const PhaseLatencies latencies = client->client->get_latencies();
+    size_t bucket_count = 0;
+    for (size_t phase = 0; phase < kPhaseNames.size(); ++phase) {
+      for (const auto [upper_bound_ns, count] : latencies.histograms[phase].list_buckets()) {
+        if (bucket_count < capacity)
+          buckets[bucket_count] = {kPhaseNames[phase], upper_bound_ns, count};
+        ++bucket_count;
+      }
+    }
+    return bucket_count;
+  });
+}

@@ -183,6 +183,7 @@ int seamfs_fstat(seamfs_file* file, struct stat* attributes) {
   return run_c_call({file, attributes}, [&]() -> Status {
     const auto result = get_client(file).call(&Client::get_file_attributes, file->handle);
     SEAMFS_RETURN_IF_ERROR(result);
+    SEAMFS_RETURN_IF_ERROR(result->check_size());
     *attributes = make_stat(*result);
     return {};
   });

@@ -41,6 +41,7 @@ int stat_path(seamfs_client* client, const char* path, FinalSymlink final_symlin
     SEAMFS_RETURN_IF_ERROR(check_output(output));
     const auto attributes = client->client->call(&Client::get_attributes, resolved.inode->id());
     SEAMFS_RETURN_IF_ERROR(attributes);
+    SEAMFS_RETURN_IF_ERROR(attributes->check_size());
     *output = make_stat(*attributes);
     return {};
   });
@@ -108,6 +109,18 @@ int seamfs_statvfs(seamfs_client* client, struct statvfs* attributes) {
 
 int seamfs_unlink(seamfs_client* client, const char* path) {
   return remove_path(client, path, false);
+}
+
+int seamfs_unlink_permanently(seamfs_client* client, const char* path) {
+  return run_on_path(client, path, FinalSymlink::kKeep, [&](const ResolvedPath& entry) -> Status {
+    SEAMFS_RETURN_IF_ERROR(check_removable(entry));
+    wire::NamespaceRequest request;
+    request.set_inode(entry.parent.id());
+    request.set_name(entry.name);
+    request.mutable_remove()->set_skips_trash(true);
+    SEAMFS_RETURN_IF_ERROR(client->client->call(&Client::execute_call, std::move(request)));
+    return {};
+  });
 }
 
 int seamfs_rmdir(seamfs_client* client, const char* path) {

@@ -22,7 +22,7 @@ Result<CreateResult> create_file(BlockingClient& client, const ResolvedPath& pat
   auto request =
       make_create_request(S_IFREG | (mode & ALLPERMS & ~get_umask()), geteuid(), getegid());
   request.set_is_exclusive(false);
-  return client.call(&Client::create, path.parent.id(), path.name, std::move(request));
+  return client.call(&Client::create_for_open, path.parent.id(), path.name, std::move(request));
 }
 
 }  // namespace
@@ -31,31 +31,42 @@ Result<HandleId> open_path(BlockingClient& client, std::string_view path, int fl
   if ((flags & O_ACCMODE) == O_ACCMODE || (flags & (O_DIRECTORY | O_PATH)) != 0) {
     return make_error(EINVAL, "unsupported open flags {:#o}", flags);
   }
+  if ((get_required_access(flags) & W_OK) != 0 && client.get_certificate().is_read_only) {
+    return make_error(EROFS, "the client's certificate is read-only");
+  }
   const bool is_exclusive = (flags & O_CREAT) != 0 && (flags & O_EXCL) != 0;
   const bool keeps_symlink = is_exclusive || (flags & O_NOFOLLOW) != 0;
   const auto resolve = (flags & O_CREAT) != 0 ? resolve_path : resolve_existing_path;
   const auto resolved =
-      resolve(client, path, keeps_symlink ? FinalSymlink::kKeep : FinalSymlink::kFollow);
+      resolve(client, path, keeps_symlink ? FinalSymlink::kKeep : FinalSymlink::kFollow,
+              /*is_for_open=*/true);
   SEAMFS_RETURN_IF_ERROR(resolved);
 
   const Result<CreateResult> file =
       resolved->inode ? CreateResult{*resolved->inode} : create_file(client, *resolved, mode);
   SEAMFS_RETURN_IF_ERROR(file);
-  if (file->is_created) return open_inode(client, file->inode.id(), false);
+  if (file->is_created) return open_inode(client, file->inode.id(), flags & ~O_TRUNC);
   if (is_exclusive) return make_error(EEXIST, "{} exists", path);
   if (S_ISDIR(file->inode.mode())) return make_error(EISDIR, "{} is a directory", path);
   SEAMFS_RETURN_IF_ERROR(check_access(file->inode, get_required_access(flags)));
+  SEAMFS_RETURN_IF_ERROR(check_seal(file->inode, flags));
   if (!is_root_user()) SEAMFS_RETURN_IF_ERROR(clear_set_id_bits(client, file->inode.id(), flags));
-  return open_inode(client, file->inode.id(), (flags & O_TRUNC) != 0);
+  return open_inode(client, file->inode.id(), flags);
 }
 
-Result<HandleId> open_inode(BlockingClient& client, InodeId inode, bool is_truncated) {
-  auto handle = client.call(&Client::open, inode);
-  if (!handle || !is_truncated) return handle;
+Result<HandleId> open_inode(BlockingClient& client, InodeId inode, int flags) {
+  const bool is_read_only = (flags & O_ACCMODE) == O_RDONLY;
+  auto handle = client.call(is_read_only ? &Client::open_for_reading : &Client::open, inode);
+  if (!handle || (flags & O_TRUNC) == 0) return handle;
   const Status truncated = client.call(&Client::truncate_file, *handle, 0);
   if (truncated) return handle;
   std::ignore = client.call(&Client::close, *handle);
   return std::unexpected(truncated.error());
+}
+
+Status check_seal(const wire::Inode& inode, int flags) {
+  if (!inode.is_sealed() || (get_required_access(flags) & W_OK) == 0) return {};
+  return make_error(EPERM, "inode={} is sealed, and cannot be opened for writing", inode.id());
 }
 
 Status clear_set_id_bits(BlockingClient& client, InodeId inode, int flags) {

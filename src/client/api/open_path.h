@@ -10,11 +10,13 @@ namespace seamfs {
 // the access mode, O_APPEND and O_SYNC.
 Result<HandleId> open_path(BlockingClient& client, std::string_view path, int flags, mode_t mode);
 
-// Opens an existing inode and, for `is_truncated`, empties it.
-Result<HandleId> open_inode(BlockingClient& client, InodeId inode, bool is_truncated);
+// Opens an existing inode, and empties it if `flags` has O_TRUNC.
+Result<HandleId> open_inode(BlockingClient& client, InodeId inode, int flags);
 
 // Clears the set-user-ID and set-group-ID bits, for an open with `flags` by a user other than
 // root. POSIX does that at the first write, where it would cost a check per write.
 Status clear_set_id_bits(BlockingClient& client, InodeId inode, int flags);
+// Fails with EPERM if `flags` would change a sealed file. The servers would refuse its writes.
+Status check_seal(const wire::Inode& inode, int flags);
 
 }  // namespace seamfs

@@ -21,9 +21,10 @@ std::string pop_component(std::string& path) {
 }
 
 Result<wire::Inode> look_up_component(BlockingClient& client, const wire::Inode& directory,
-                                      const std::string& name) {
+                                      const std::string& name, bool is_for_open) {
   if (name.empty() || name == ".") return directory;
-  if (name != "..") return client.call(&Client::lookup, directory.id(), name);
+  const auto method = is_for_open ? &Client::look_up_for_open : &Client::lookup;
+  if (name != "..") return client.call(method, directory.id(), name);
   return client.call(&Client::get_inode,
                      directory.id() == kRootInode ? kRootInode : directory.parent());
 }
@@ -31,7 +32,7 @@ Result<wire::Inode> look_up_component(BlockingClient& client, const wire::Inode&
 }  // namespace
 
 Result<ResolvedPath> resolve_path(BlockingClient& client, std::string_view path,
-                                  FinalSymlink final_symlink) {
+                                  FinalSymlink final_symlink, bool is_for_open) {
   if (path.empty()) return make_error(ENOENT, "the path is empty");
   if (path.size() >= PATH_MAX) return make_error(ENAMETOOLONG, "path has {} bytes", path.size());
   const auto root = client.call(&Client::get_inode, kRootInode);
@@ -45,8 +46,12 @@ Result<ResolvedPath> resolve_path(BlockingClient& client, std::string_view path,
     resolved.name = name == "." || name == ".." ? "" : name;
     resolved.has_trailing_slash = !rest.empty();
     if (!name.empty()) SEAMFS_RETURN_IF_ERROR(check_access(resolved.parent, X_OK));
-    auto inode = look_up_component(client, resolved.parent, name);
-    if (!inode && inode.error().code == ENOENT && is_last) return resolved;
+    auto inode = look_up_component(client, resolved.parent, name, is_for_open);
+    if (!inode && inode.error().code == ENOENT) {
+      if (is_last) return resolved;
+      return make_error(ENOENT, "{}: no such file, because the directory {} does not exist", path,
+                        name);
+    }
     SEAMFS_RETURN_IF_ERROR(inode);
 
     if (S_ISLNK(inode->mode()) && (!is_last || final_symlink == FinalSymlink::kFollow)) {
@@ -66,8 +71,8 @@ Result<ResolvedPath> resolve_path(BlockingClient& client, std::string_view path,
 }
 
 Result<ResolvedPath> resolve_existing_path(BlockingClient& client, std::string_view path,
-                                           FinalSymlink final_symlink) {
-  auto resolved = resolve_path(client, path, final_symlink);
+                                           FinalSymlink final_symlink, bool is_for_open) {
+  auto resolved = resolve_path(client, path, final_symlink, is_for_open);
   if (resolved && !resolved->inode) return make_error(ENOENT, "{}: no such file", path);
   return resolved;
 }

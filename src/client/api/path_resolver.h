@@ -18,10 +18,10 @@ struct ResolvedPath {
 // Walks `path` from the root and checks search permissions. An absolute symbolic link also starts
 // at the root of the file system.
 Result<ResolvedPath> resolve_path(BlockingClient& client, std::string_view path,
-                                  FinalSymlink final_symlink);
+                                  FinalSymlink final_symlink, bool is_for_open = false);
 
 // As resolve_path(), and fails with ENOENT unless the result has an inode.
 Result<ResolvedPath> resolve_existing_path(BlockingClient& client, std::string_view path,
-                                           FinalSymlink final_symlink);
+                                           FinalSymlink final_symlink, bool is_for_open = false);
 
 }  // namespace seamfs

@@ -23,7 +23,7 @@ struct Context {
   ClientStatistics& statistics;
   ReadStreamCounter& read_streams;
   // The slots that the node last wrote periodically. Its next file starts with them.
-  std::vector<WritePattern>& learned_patterns;
+  std::vector<SlotPattern>& learned_patterns;
 };
 
 }  // namespace seamfs::client

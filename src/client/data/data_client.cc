@@ -19,7 +19,9 @@ class SessionDataClient : public DataClient {
  public:
   SessionDataClient(Runtime& runtime, Network& network, SessionView& session,
                     const ClientOptions& options)
-      : path_(std::make_unique<DataPath>(runtime, network, session, options, statistics_)) {
+      : runtime_(runtime),
+        session_(session),
+        path_(std::make_unique<DataPath>(runtime, network, session, options, statistics_)) {
     path_->handle_map_change();
   }
 
@@ -29,6 +31,10 @@ class SessionDataClient : public DataClient {
 
   void send_keepalive() override {
     if (path_) path_->get_context().router.send_keepalive();
+  }
+
+  [[nodiscard]] wire::DataPathReport make_report() const override {
+    return path_ ? path_->make_report() : wire::DataPathReport();
   }
 
   [[nodiscard]] bool is_file_in_use(InodeId inode) const override {
@@ -95,10 +101,13 @@ class SessionDataClient : public DataClient {
   void sync(HandleId id, Callback<void> callback) override {
     const Handle* handle = start_operation(id, callback);
     if (handle == nullptr) return;
-    path_->get_context().flusher.flush_range(
-        handle->get_layout().inode, kWholeFile, std::nullopt,
-        [handle = *handle, callback = std::move(callback)]() mutable {
-          callback(handle.check_no_loss());
+    path_->get_context().flusher.sync_range(
+        handle->get_layout().inode, kWholeFile,
+        [this, handle = *handle, callback = std::move(callback),
+         start_time = runtime_.get_time()](const Status& status) mutable {
+          session_.record_latency(Phase::kFsync, start_time);
+          const Status loss_status = handle.check_no_loss();
+          callback(loss_status ? status : loss_status);
         });
   }
 
@@ -120,7 +129,7 @@ class SessionDataClient : public DataClient {
     if (range.empty()) {
       callback(ReadResult{});
     } else {
-      handle->get_file().get_reader().read(range, std::move(callback));
+      handle->get_file().read(range, std::move(callback));
     }
   }
 
@@ -138,7 +147,7 @@ class SessionDataClient : public DataClient {
     if (range.begin > range.end || range.end > kMaxFileBytes) {
       callback(make_error(EINVAL, "read beyond the maximum file size: offset={}", range.begin));
     } else {
-      path_->get_saved_reads().read(handle->get_layout(), range, timeout, std::move(callback));
+      path_->get_saved_reads().read(handle->get_file(), range, timeout, std::move(callback));
     }
   }
 
@@ -200,7 +209,8 @@ class SessionDataClient : public DataClient {
         return make_error(EFBIG, "write beyond the maximum file size: offset={}",
                           extents.front().offset);
       }
-      return check_no_loss();
+      SEAMFS_RETURN_IF_ERROR(check_no_loss());
+      return entry->file->check_space();
     }
   };
 
@@ -250,6 +260,8 @@ class SessionDataClient : public DataClient {
     };
   }
 
+  Runtime& runtime_;
+  SessionView& session_;
   ClientStatistics statistics_;
   std::unique_ptr<DataPath> path_;  // Null after the session has ended.
   absl::flat_hash_map<HandleId, Handle> handles_;

@@ -30,6 +30,7 @@ struct FileSize {
   int64_t modification_time_ns = 0;  // Of the newest write, or 0.
   uint64_t stored_bytes = 0;         // At least the saved bytes. May exceed `size`.
   bool has_accepted_loss = false;
+  bool is_hidden = false;  // The file may have been longer, and has not been salvaged (R8).
 };
 
 struct ExtentListing {
@@ -66,6 +67,8 @@ class DataClient {
   virtual void handle_map_change() = 0;
   // Has a few servers tell the manager that this session is live (L10).
   virtual void send_keepalive() = 0;
+  // For the session's next renewal.
+  [[nodiscard]] virtual wire::DataPathReport make_report() const = 0;
   // True if the session may hold leases or locks on the file.
   [[nodiscard]] virtual bool is_file_in_use(InodeId inode) const = 0;
   // Drops the cache, closes the connections and fails all current and later operations with
@@ -88,8 +91,9 @@ class DataClient {
                       Callback<uint64_t> callback) = 0;
   // Succeeds once every earlier write of this client to the file is saved. If accepted bytes of
   // the file were lost while the handle was open, it fails, now and on every later call (P7).
+  // While the file is out of space it fails with ENOSPC, and the bytes are saved later (C7).
   virtual void sync(HandleId handle, Callback<void> callback) = 0;
-  // Succeeds once every earlier write of this client to any file is saved or lost.
+  // Succeeds once every earlier write of this client to any file is saved, lost or out of space.
   virtual void flush_all_files(Callback<void> callback) = 0;
   // Leases these future writes ahead.
   virtual void hint_writes(HandleId handle, const StridedRange& pattern) = 0;

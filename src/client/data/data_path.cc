@@ -1,10 +1,15 @@
 #include "client/data/data_path.h"
 
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
 namespace seamfs::client {
 
 DataPath::DataPath(Runtime& runtime, Network& network, SessionView& session,
                    const ClientOptions& options, ClientStatistics& statistics)
-    : router_(runtime, network, session, *this),
+    : session_(session),
+      router_(runtime, network, session, *this),
       flusher_(runtime, router_, session),
       budget_(runtime, options.cache_bytes, [this] { flusher_.flush_all(); }),
       gate_(runtime, router_, [this] { handle_renewal(); }),
@@ -79,9 +84,68 @@ ClientStatistics DataPath::get_statistics() const {
   return statistics;
 }
 
+wire::DataPathReport DataPath::make_report() const {
+  wire::DataPathReport report;
+  router_.get_reachability().fill_report(report);
+  const auto is_reclaiming = [](const auto& entry) {
+    return entry.second.file->get_reclaimer().is_active() && SEAMFS_RULE("L13.keep");
+  };
+  if (std::ranges::none_of(files_, is_reclaiming)) {
+    report.set_reclaimed_generation(router_.get_lease_generation());
+  }
+  return report;
+}
+
+bool DataPath::has_lost_locks(const wire::Session& session) const {
+  return std::ranges::any_of(session.suspensions(), [this](const wire::Suspension& suspension) {
+    return suspension.lease_generation() > router_.get_lease_generation() &&
+           std::ranges::any_of(suspension.unlocked_inodes(),
+                               [this](InodeId inode) { return locks_.has_locks(inode); });
+  });
+}
+
+// Revokes every lease. The flushes that this causes are refused, which hands the unsaved bytes to
+// the files' reclaimers.
+void DataPath::handle_suspension(const wire::Session& session) {
+  if (has_lost_locks(session) && SEAMFS_RULE("L12.locks")) {
+    SEAMFS_COVER("client.locks_lost");
+    return session_.handle_refusal();
+  }
+  spdlog::info("session {} was suspended and reclaims its unsaved writes", session.id());
+  router_.suspend_flushes();
+  const auto remaining_count = std::make_shared<size_t>(1);
+  const auto count_revoke = [this, remaining_count, generation = session.lease_generation()] {
+    if (--*remaining_count > 0) return;
+    context_.runtime.defer([this, generation, scope = scope_.get_token()] {
+      if (!scope.expired()) resume_session(generation);
+    });
+  };
+  for (FileEntry& entry : std::views::values(files_)) {
+    for (const GroupId group : entry.file->get_layout().list_all_groups()) {
+      ++*remaining_count;
+      ++entry.reference_count;
+      entry.file->revoke(group, kWholeFile, [this, &entry, count_revoke] {
+        release_file(entry);
+        count_revoke();
+      });
+    }
+  }
+  count_revoke();
+}
+
+void DataPath::resume_session(uint64_t lease_generation) {
+  router_.resume_session(lease_generation);
+  for (auto& [inode, entry] : files_) entry.file->get_reclaimer().send_requests();
+}
+
 void DataPath::fill_report(GroupId group, wire::LeaseReport& report) {
   for (const auto& [inode, entry] : files_) entry.file->get_leases().fill_report(group, report);
   locks_.fill_report(group, report);
+}
+
+void DataPath::handle_lookup_revoke(InodeId inode, ByteRange range) {
+  FileEntry* entry = find_file(inode);
+  if (entry != nullptr && SEAMFS_RULE("L15.drop")) entry->file->get_reader().drop_prefetched(range);
 }
 
 void DataPath::handle_callback(const wire::DataResponse& response) {
@@ -105,11 +169,20 @@ void DataPath::handle_callback(const wire::DataResponse& response) {
     } else if (is_revoke) {
       entry->file->get_leases().record_early_revoke(callback.lease_id(), range);
       entry->file->revoke(group, range, std::move(complete));
+    } else if (callback.skips_refused_bytes()) {
+      flusher_.get_space_waiter().wait_while_space_remains(
+          inode,
+          [&](Task task) { flusher_.flush_for_reader(inode, range, group, std::move(task)); },
+          [complete = std::move(complete)](const Status& /*status*/) mutable { complete(); });
     } else {
-      flusher_.flush_range(inode, range, group, std::move(complete));
+      flusher_.flush_for_reader(inode, range, group, std::move(complete));
     }
   }
   if (running_callbacks_.contains(key)) send_callback_reply(key, inode, false);
+  if (callback.has_truncated_range()) {
+    // The primary of another group may not have frozen the range yet, and would serve stale bytes.
+    flusher_.get_space_waiter().drop_flushes(inode, callback.truncated_range().begin(), group);
+  }
 }
 
 // After a report, the primary repeats the callbacks that it still needs (L8).

@@ -39,23 +39,29 @@ class DataPath : private Router::Listener {
   SavedReads& get_saved_reads() { return saved_reads_; }
   HeldLocks& get_locks() { return locks_; }
   [[nodiscard]] ClientStatistics get_statistics() const;
+  [[nodiscard]] wire::DataPathReport make_report() const;
 
  private:
   // A callback's group, route version and ID.
   using CallbackKey = std::tuple<GroupId, uint64_t, uint64_t>;
 
+  void handle_lookup_revoke(InodeId inode, ByteRange range) override;
   void fill_report(GroupId group, wire::LeaseReport& report) override;
   void handle_callback(const wire::DataResponse& response) override;
+  void handle_suspension(const wire::Session& session) override;
+  [[nodiscard]] bool has_lost_locks(const wire::Session& session) const;
+  void resume_session(uint64_t lease_generation);
   void send_callback_reply(CallbackKey key, InodeId inode, bool is_complete);
   void handle_renewal();
   void close_unused_files();
 
+  SessionView& session_;
   Router router_;
   Flusher flusher_;
   MemoryBudget budget_;
   SessionGate gate_;
   ReadStreamCounter read_streams_;
-  std::vector<WritePattern> learned_patterns_;
+  std::vector<SlotPattern> learned_patterns_;
   Context context_;
   RequestScope scope_;
   SizeQueries sizes_;

@@ -62,8 +62,35 @@ void FileCache::finish_flush(ByteRange range) {
   if (!SEAMFS_RULE("C3")) dirty_.erase(range);
 }
 
+void FileCache::copy_flush_to_clean(ByteRange range) {
+  for (CachedExtent& entry : in_flight_.extract(range)) {
+    clean_.insert({entry.extent.crop(entry.extent.get_range().intersect(range)), entry.charge});
+    in_flight_.insert(std::move(entry));
+  }
+}
+
+bool FileCache::is_clean(ByteRange range) const {
+  uint64_t byte_count = 0;
+  clean_.for_each_overlap(range, [&](const Extent& extent) {
+    byte_count += extent.get_range().intersect(range).size();
+  });
+  return byte_count == range.size();
+}
+
+void FileCache::refuse_flush(ByteRange range) {
+  for (CachedExtent& entry : in_flight_.extract(range)) refused_.insert(std::move(entry));
+}
+
+void FileCache::restore_refused(ByteRange range) {
+  for (CachedExtent& entry : refused_.extract(range)) {
+    write({entry.extent.crop(entry.extent.get_range().intersect(range)), entry.charge});
+    refused_.insert(std::move(entry));
+  }
+  refused_.erase(range);
+}
+
 void FileCache::read(RangeSet& missing, ExtentList& output) const {
-  for (const ExtentMap* layer : {&dirty_, &in_flight_, &clean_}) {
+  for (const ExtentMap* layer : {&dirty_, &in_flight_, &refused_, &clean_}) {
     layer->for_each_overlap(missing.get_bounds(), [&](const Extent& extent) {
       fill_missing_ranges(extent, missing, output);
     });

@@ -5,8 +5,8 @@
 
 namespace seamfs::client {
 
-// The cached bytes of one file, as byte-exact extents in three layers: dirty over in flight over
-// clean. Holes and the end of the file are never cached (C4).
+// The cached bytes of one file, as byte-exact extents in four layers: dirty over in flight over
+// refused over clean. It records no holes and no end of the file (C4).
 class FileCache {
  public:
   explicit FileCache(MemoryBudget& budget) : budget_(budget) {}
@@ -17,26 +17,34 @@ class FileCache {
   ExtentList begin_flush(uint64_t chunk_index);
   // Drops the bytes in flight in `range`. A rewrite during the flush stays dirty (C3).
   void finish_flush(ByteRange range);
+  // Keeps the bytes in flight in `range` as refused bytes, which no flush takes (L13).
+  void refuse_flush(ByteRange range);
+  // Makes the refused bytes in `range` dirty again.
+  void restore_refused(ByteRange range);
+  void erase_refused(ByteRange range) { refused_.erase(range); }
 
   // The caller holds a read lease on the bytes and has no newer version of them.
   void insert_clean(CachedExtent entry) { clean_.insert(std::move(entry)); }
+  // As insert_clean(), for the bytes in flight in `range`, which have been saved.
+  void copy_flush_to_clean(ByteRange range);
   void erase_clean(ByteRange range) { clean_.erase(range); }
+  [[nodiscard]] bool is_clean(ByteRange range) const;
 
   // Moves the newest cached version of the bytes in `missing` to `output`, in no particular
   // order, and erases them from `missing`.
   void read(RangeSet& missing, ExtentList& output) const;
-  // Calls `visit` with the range of each dirty or in-flight extent that overlaps `range`.
+  // Calls `visit` with the range of each dirty, in-flight or refused extent that overlaps `range`.
   template <typename Visitor>
   void for_each_unsaved_range(ByteRange range, Visitor visit) const {
-    for (const ExtentMap* layer : {&dirty_, &in_flight_}) {
+    for (const ExtentMap* layer : {&dirty_, &in_flight_, &refused_}) {
       layer->for_each_overlap(range, [&](const Extent& extent) { visit(extent.get_range()); });
     }
   }
   [[nodiscard]] uint64_t get_unsaved_end() const {
-    return std::max(dirty_.get_end(), in_flight_.get_end());
+    return std::max({dirty_.get_end(), in_flight_.get_end(), refused_.get_end()});
   }
   [[nodiscard]] uint64_t get_unsaved_byte_count() const {
-    return dirty_.get_byte_count() + in_flight_.get_byte_count();
+    return dirty_.get_byte_count() + in_flight_.get_byte_count() + refused_.get_byte_count();
   }
 
  private:
@@ -45,6 +53,7 @@ class FileCache {
   MemoryBudget& budget_;
   ExtentMap dirty_{budget_.get_node_pool()};
   ExtentMap in_flight_{budget_.get_node_pool()};
+  ExtentMap refused_{budget_.get_node_pool()};
   ExtentMap clean_{budget_.get_node_pool()};
 };
 

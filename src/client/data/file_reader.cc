@@ -11,9 +11,15 @@ void FileReader::read(ByteRange range, Callback<ReadResult> callback) {
   auto read = std::make_shared<Read>(Read{.range = range,
                                           .callback = std::move(callback),
                                           .is_cacheable = record_read(range),
-                                          .missing = RangeSet(range)});
-  read_ahead_.wait_for_requests(range, [this, read] { start_round(read); });
-  read_ahead_.observe_read({range, read}, read->request_count > 0);
+                                          .missing = RangeSet(range),
+                                          .size = last_size_,
+                                          .is_size_inherited = last_size_.has_value()});
+  read_prefetched(range, [this, read](const ExtentList& extents) { start_round(read, extents); });
+}
+
+void FileReader::read_prefetched(ByteRange range, PrefetchCache::ExtentHandler handler) {
+  read_ahead_.observe_read(range);
+  read_cache_.get_prefetched().read_range(range, std::move(handler));
 }
 
 void FileReader::get_size(Callback<FileSize> callback) {
@@ -45,9 +51,10 @@ bool FileReader::record_read(ByteRange range) {
   return false;
 }
 
-void FileReader::start_round(const ReadPointer& read) {
+void FileReader::start_round(const ReadPointer& read, const ExtentList& prefetched) {
   const size_t old_count = read->extents.size();
   cache_.read(read->missing, read->extents);
+  for (const Extent& extent : prefetched) fill_missing_ranges(extent, read->missing, read->extents);
   const auto cached_extents = std::span(read->extents).subspan(old_count);
   bool is_renewed = true;
   for (const Extent& extent : cached_extents) {
@@ -65,6 +72,7 @@ void FileReader::start_round(const ReadPointer& read) {
   }
   read->request_count = 0;
   read->has_found_data = false;
+  read->thaw_revision = 0;
   send_requests(read);
   if (read->request_count == 0) finish_round(read);
 }
@@ -76,9 +84,11 @@ void FileReader::send_requests(const ReadPointer& read) {
     if (gaps.empty()) return;
     piece = {gaps.front().begin, gaps.back().end};
     ++read->request_count;
-    auto callback = [this, read](const Result<Reply>& reply) { handle_reply(read, reply); };
+    auto callback = [this, read, piece](const Result<Reply>& reply) {
+      handle_reply(read, piece, reply);
+    };
     if (read->is_cacheable) {
-      read_cache_.fetch(piece, wire::ReadRequest::COHERENT, std::move(callback));
+      read_cache_.fetch(piece, std::move(callback));
     } else {
       context_.router.submit(scope_, make_read_request(layout_, piece, wire::ReadRequest::COHERENT),
                              std::move(callback));
@@ -87,13 +97,19 @@ void FileReader::send_requests(const ReadPointer& read) {
   read->unanswered_count = read->request_count;
 }
 
-void FileReader::handle_reply(const ReadPointer& read, const Result<Reply>& reply) {
+void FileReader::handle_reply(const ReadPointer& read, ByteRange piece,
+                              const Result<Reply>& reply) {
   if (reply) {
     const size_t old_count = read->extents.size();
     for (const Extent& extent : reply->extents) {
       fill_missing_ranges(extent, read->missing, read->extents);
     }
     read->has_found_data |= read->extents.size() > old_count;
+    if (read->missing.overlaps(piece)) {
+      const wire::ReadReply& body = reply->response->read();
+      read->thaw_revision = std::max<Revision>(
+          read->thaw_revision, body.has_thaw_revision() ? body.thaw_revision() : UINT64_MAX);
+    }
   } else {
     read->error = reply.error();
   }
@@ -101,6 +117,12 @@ void FileReader::handle_reply(const ReadPointer& read, const Result<Reply>& repl
 }
 
 void FileReader::finish_round(const ReadPointer& read) {
+  const bool is_size_valid =
+      read->size && (read->thaw_revision <= read->size->revision || !SEAMFS_RULE("C4.thaw"));
+  if (std::exchange(read->is_size_inherited, false) &&
+      (!is_size_valid || read->missing.get_bounds().end > read->size->size)) {
+    read->size.reset();
+  }
   if (read->error) {
     read->callback(std::unexpected(*read->error));
   } else if (read->missing.empty()) {
@@ -111,6 +133,8 @@ void FileReader::finish_round(const ReadPointer& read) {
     start_round(read);
   } else if (read->size && !read->missing.overlaps({0, read->size->size})) {
     finish_read(*read, read->missing.get_bounds().begin);
+  } else if (read->size && is_size_valid) {
+    finish_with_holes(*read);
   } else {
     query_saved_size(read->missing.get_bounds().begin,
                      [this, read](const Result<SizeSample>& size) { handle_size(read, size); });
@@ -123,7 +147,7 @@ void FileReader::handle_size(const ReadPointer& read, const Result<SizeSample>& 
   if (!size) {
     read->callback(std::unexpected(size.error()));
   } else if (!read->size) {
-    read->size = *size;
+    read->size = last_size_ = *size;
     if (!read->missing.overlaps({0, size->size})) {
       finish_read(*read, read->missing.get_bounds().begin);
     } else if (SEAMFS_RULE("L3")) {
@@ -138,9 +162,14 @@ void FileReader::handle_size(const ReadPointer& read, const Result<SizeSample>& 
     read->extents.clear();
     start_round(read);
   } else {
-    const auto unconfirmed_hole = read->missing.find_first({read->size->size, kMaxFileBytes});
-    finish_read(*read, unconfirmed_hole ? unconfirmed_hole->begin : read->range.end);
+    finish_with_holes(*read);
   }
+}
+
+void FileReader::finish_with_holes(Read& read) {
+  SEAMFS_CHECK(read.size.has_value());
+  const auto unconfirmed_hole = read.missing.find_first({read.size->size, kMaxFileBytes});
+  finish_read(read, unconfirmed_hole ? unconfirmed_hole->begin : read.range.end);
 }
 
 void FileReader::finish_read(Read& read, uint64_t end) {

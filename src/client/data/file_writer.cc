@@ -87,14 +87,18 @@ void FileWriter::write_exclusive(ExtentList extents, Callback<void> callback) {
 
 void FileWriter::admit_write(ExtentList extents, Write write) {
   const uint64_t byte_count = get_memory_bytes(extents);
-  context_.budget.wait_for_space(
-      byte_count, [this, extents = std::move(extents), write = std::move(write)]() mutable {
-        write.extents.reserve(extents.size());
-        for (Extent& extent : extents) {
-          write.extents.push_back(charge_extent(context_.budget, std::move(extent)));
-        }
-        start_write(std::move(write));
-      });
+  auto start = [this, extents = std::move(extents),
+                write = std::move(write)](const Status& status) mutable {
+    if (!status) return write.callback(status);
+    write.extents.reserve(extents.size());
+    for (Extent& extent : extents) {
+      write.extents.push_back(charge_extent(context_.budget, std::move(extent)));
+    }
+    start_write(std::move(write));
+  };
+  if (context_.budget.make_space(byte_count)) return start({});
+  context_.flusher.get_space_waiter().wait_for_memory(layout_.inode, context_.budget, byte_count,
+                                                      std::move(start));
 }
 
 void FileWriter::start_write(Write write) {
@@ -288,10 +292,14 @@ void FileWriter::commit_write(Write& write) {
 }
 
 void FileWriter::record_write(ByteRange range) {
-  if (hole_.range.overlaps(range)) hole_.range.begin = std::min(range.end, hole_.range.end);
-  read_cache_.invalidate_pending_reads(range);
   last_write_time_ns_ = context_.runtime.get_wall_time_ns();
   context_.statistics.written_bytes += range.size();
+  record_dirty_range(range);
+}
+
+void FileWriter::record_dirty_range(ByteRange range) {
+  if (hole_.range.overlaps(range)) hole_.range.begin = std::min(range.end, hole_.range.end);
+  read_cache_.invalidate_pending_reads(range);
   context_.flusher.add_write(flush_source_, range);
 }
 

@@ -35,9 +35,12 @@ class FileWriter : private Speculator::Listener {
   void revoke(GroupId group, ByteRange range, Task task);
   // The flush of `ranges`, which are ascending and in one chunk, has finished.
   void release_flushed_ranges(const std::vector<ByteRange>& ranges);
+  // The cached bytes of `range` have become dirty, under write leases.
+  void record_dirty_range(ByteRange range);
   // Retries the waiting writes and revokes.
   void advance_waiters();
 
+  [[nodiscard]] bool is_being_revoked(ByteRange piece) const;
   [[nodiscard]] int64_t get_last_write_time_ns() const { return last_write_time_ns_; }
 
  private:
@@ -80,7 +83,6 @@ class FileWriter : private Speculator::Listener {
   [[nodiscard]] bool has_unsaved_bytes(ByteRange range) const;
   void check_hole(Write& write);
   void handle_listing(uint64_t write_id, int unpin_count, const Result<ExtentListing>& listing);
-  [[nodiscard]] bool is_being_revoked(ByteRange piece) const;
   [[nodiscard]] uint64_t find_usable_end(ByteRange range) const;
   void pin_prefix(Write& write) const;
   void request_missing_leases(Write& write, ByteRange range);

@@ -19,7 +19,7 @@ LeaseRegion LeaseCache::add_lease(GroupId group, const wire::Lease& grant, Strea
   }
   if (!region->empty()) {
     const ByteRange bounds = region->pattern.get_bounds().intersect(region->windows.get_bounds());
-    Lease lease{grant.id(), grant.is_write(), stream, *region};
+    Lease lease{grant.id(), grant.is_write(), stream, *region, grant_count_++};
     if (get_first_piece(bounds) == bounds) {
       chunk_leases_.emplace(ChunkKey{group, get_chunk_index(bounds.begin)}, std::move(lease));
     } else {
@@ -38,10 +38,11 @@ void LeaseCache::record_early_revoke(uint64_t lease_id, ByteRange range) {
   early_revokes_[lease_id].insert(range);
 }
 
-bool LeaseCache::is_writable(ByteRange piece) const {
+template <typename Predicate>
+bool LeaseCache::is_covered(ByteRange piece, Predicate is_eligible) const {
   const ChunkKey key{layout_.get_group(piece.begin), get_chunk_index(piece.begin)};
-  const auto remove_leased_prefix = [&piece](const Lease& lease) {
-    const auto run = lease.is_write ? lease.region.find_first(piece) : std::nullopt;
+  const auto remove_leased_prefix = [&](const Lease& lease) {
+    const auto run = is_eligible(lease) ? lease.region.find_first(piece) : std::nullopt;
     if (run && run->begin == piece.begin) piece.begin = run->end;
     return piece.empty();
   };
@@ -55,6 +56,14 @@ bool LeaseCache::is_writable(ByteRange piece) const {
     }
   } while (piece.begin != previous_begin);
   return false;
+}
+
+bool LeaseCache::is_writable(ByteRange piece) const {
+  return is_covered(piece, [](const Lease& lease) { return lease.is_write; });
+}
+
+bool LeaseCache::is_readable(ByteRange piece, uint64_t grant_count) const {
+  return is_covered(piece, [=](const Lease& lease) { return lease.grant_index < grant_count; });
 }
 
 void LeaseCache::release_ranges(GroupId group, ByteRange range, bool is_lazy,

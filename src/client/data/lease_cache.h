@@ -14,6 +14,8 @@ namespace seamfs::client {
 using StreamId = uint64_t;
 // Marks the read leases of ExternalLeases.
 inline constexpr StreamId kExternalCacheStream = UINT64_MAX;
+// Marks the tail lease of HoleCache.
+inline constexpr StreamId kTailStream = UINT64_MAX - 1;
 
 // The leases that this client holds on one file. Each mirrors the server's record exactly: it
 // changes only by the releases that are also sent.
@@ -24,6 +26,7 @@ class LeaseCache {
     bool is_write = false;
     StreamId stream = 0;  // The speculation that obtained it, or 0.
     LeaseRegion region;
+    uint64_t grant_index = 0;
   };
   // Returns the ranges to release from a lease.
   using ReleaseSelector = absl::FunctionRef<std::vector<ByteRange>(GroupId, const Lease&)>;
@@ -42,6 +45,9 @@ class LeaseCache {
   [[nodiscard]] ByteRange get_watched_range() const { return watched_range_; }
   // True if write leases cover `piece`, which is in one chunk.
   [[nodiscard]] bool is_writable(ByteRange piece) const;
+  [[nodiscard]] uint64_t get_grant_count() const { return grant_count_; }
+  // True if leases of any kind among the first `grant_count` cover `piece`, which is in one chunk.
+  [[nodiscard]] bool is_readable(ByteRange piece, uint64_t grant_count) const;
   // Offers `select` the leases of `group` that may overlap `range`.
   void release_ranges(GroupId group, ByteRange range, bool is_lazy, ReleaseSelector select);
   void release_in_all_groups(ReleaseSelector select);
@@ -50,6 +56,8 @@ class LeaseCache {
  private:
   using ChunkKey = std::pair<GroupId, uint64_t>;  // A group and a chunk index.
 
+  template <typename Predicate>
+  [[nodiscard]] bool is_covered(ByteRange piece, Predicate is_eligible) const;
   [[nodiscard]] std::span<const Lease> get_wide_leases(GroupId group) const;
   void release_chunk_leases(ChunkKey first, ChunkKey last, bool is_lazy, ReleaseSelector select);
   void release_wide_leases(GroupId group, bool is_lazy, ReleaseSelector select);
@@ -61,6 +69,7 @@ class LeaseCache {
   absl::btree_multimap<ChunkKey, Lease> chunk_leases_;  // Those within one chunk.
   std::vector<std::vector<Lease>> wide_leases_;         // The others, by group. Grows on demand.
   std::map<uint64_t, RangeSet> early_revokes_;          // By lease ID.
+  uint64_t grant_count_ = 0;
   Revision thaw_revision_ = 0;
   ByteRange watched_range_;
 };

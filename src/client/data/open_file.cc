@@ -26,9 +26,22 @@ OpenFile::OpenFile(const Context& context, const FileLayout& layout, SizeQueries
       external_leases_(context, layout_, leases_),
       read_cache_(context, layout_, cache_, leases_),
       writer_(context, layout_, cache_, leases_, read_cache_, *this),
-      reader_(context, layout_, cache_, read_cache_, sizes) {}
+      reader_(context, layout_, cache_, read_cache_, sizes),
+      holes_(context, layout_, cache_, leases_, sizes) {}
+
+void OpenFile::read(ByteRange range, Callback<ReadResult> callback) {
+  if (auto result = holes_.try_read(range)) return callback(*std::move(result));
+  if (!holes_.is_writing()) return reader_.read(range, std::move(callback));
+  reader_.read(range,
+               [this, range, callback = std::move(callback)](Result<ReadResult> result) mutable {
+                 if (result) holes_.observe_read(range, *result);
+                 callback(std::move(result));
+               });
+}
 
 void OpenFile::append(Buffer data, bool is_lock_held, Callback<uint64_t> callback) {
+  if (const Status status = check_space(); !status)
+    return callback(std::unexpected(status.error()));
   if (is_lock_held) return write_at_end(std::move(data), std::move(callback));
   const uint64_t owner = context_.runtime.generate_random();
   auto unlock = [this, owner, callback = std::move(callback)](Result<uint64_t> offset) mutable {
@@ -66,9 +79,11 @@ void OpenFile::save_at_size(Buffer data, const SizeSample& size, Callback<uint64
   const ByteRange range{size.size, size.size + data.size()};
   auto save = [this, data, range, callback = std::move(callback)](const Status& status) mutable {
     if (status) {
-      context_.flusher.flush_range(
-          layout_.inode, range, std::nullopt,
-          [range, callback = std::move(callback)]() mutable { callback(range.begin); });
+      context_.flusher.sync_range(
+          layout_.inode, range,
+          [range, callback = std::move(callback)](const Status& saved) mutable {
+            callback(saved ? Result<uint64_t>(range.begin) : std::unexpected(saved.error()));
+          });
     } else if (status.error().code == EAGAIN || status.error().code == EEXIST) {
       write_at_end(std::move(data), std::move(callback));
     } else {
@@ -80,15 +95,24 @@ void OpenFile::save_at_size(Buffer data, const SizeSample& size, Callback<uint64
 
 void OpenFile::get_size(Callback<FileSize> callback) {
   const int64_t write_time_ns = get_unsaved_byte_count() > 0 ? writer_.get_last_write_time_ns() : 0;
-  reader_.get_size([write_time_ns, callback = std::move(callback)](Result<FileSize> size) mutable {
-    if (size) size->modification_time_ns = std::max(size->modification_time_ns, write_time_ns);
-    callback(std::move(size));
-  });
+  reader_.get_size(
+      [this, write_time_ns, callback = std::move(callback)](Result<FileSize> size) mutable {
+        if (reclaimer_.is_active()) {  // The unsaved bytes may have been truncated.
+          return context_.gate.wait_for_renewal(
+              [this, callback = std::move(callback)]() mutable { get_size(std::move(callback)); });
+        }
+        if (size) size->modification_time_ns = std::max(size->modification_time_ns, write_time_ns);
+        callback(std::move(size));
+      });
 }
 
 void OpenFile::revoke(GroupId group, ByteRange range, Task task) {
+  holes_.handle_revoke();
   external_leases_.revoke(range, std::bind_front(&FileWriter::revoke, &writer_, group, range),
-                          std::move(task));
+                          [this, task = std::move(task)]() mutable {
+                            holes_.handle_revoke();  // A newer tail lease has lost `range` too.
+                            task();
+                          });
 }
 
 Status OpenFile::check_no_loss_since(uint64_t loss_count) const {
@@ -103,20 +127,26 @@ ExtentList OpenFile::begin_flush(uint64_t chunk_index) {
   return cache_.begin_flush(chunk_index);
 }
 
+void OpenFile::record_loss(ByteRange range, const Error& error) {
+  SEAMFS_COVER("client.flush_failed");
+  ++loss_count_;
+  external_leases_.invalidate(range, [] {});
+  last_loss_ = {error.code == ENOSPC || error.code == ESTALE ? error.code : EIO,
+                fmt::format("written bytes were lost: inode={} offset={}: {}", layout_.inode,
+                            range.begin, error.message)};
+}
+
 void OpenFile::finish_flush(const std::vector<ByteRange>& ranges, const Status& status) {
+  if (!status && status.error().code == ENOLCK && context_.router.is_suspended()) {
+    for (const ByteRange range : ranges) reclaimer_.add_refused_range(range);
+    return;
+  }
   for (const ByteRange range : ranges) {
+    holes_.record_flush(range, status.has_value());
     cache_.finish_flush(range);
     if (status) context_.statistics.saved_bytes += range.size();
   }
-  if (!status) {
-    SEAMFS_COVER("client.flush_failed");
-    ++loss_count_;
-    external_leases_.invalidate({ranges.front().begin, ranges.back().end}, [] {});
-    const int code = status.error().code;
-    last_loss_ = {code == ENOSPC || code == ESTALE ? code : EIO,
-                  fmt::format("written bytes were lost: inode={} offset={}: {}", layout_.inode,
-                              ranges.front().begin, status.error().message)};
-  }
+  if (!status) record_loss({ranges.front().begin, ranges.back().end}, status.error());
   writer_.release_flushed_ranges(ranges);
 }
 

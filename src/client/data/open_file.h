@@ -4,6 +4,8 @@
 #include "client/data/file_reader.h"
 #include "client/data/file_writer.h"
 #include "client/data/held_locks.h"
+#include "client/data/hole_cache.h"
+#include "client/data/write_reclaimer.h"
 
 namespace seamfs::client {
 
@@ -17,23 +19,33 @@ class OpenFile : private FlushSource {
   FileWriter& get_writer() { return writer_; }
   FileReader& get_reader() { return reader_; }
   LeaseCache& get_leases() { return leases_; }
+  WriteReclaimer& get_reclaimer() { return reclaimer_; }
   ExternalLeases& get_external_leases() { return external_leases_; }
   [[nodiscard]] uint64_t get_unsaved_byte_count() const { return cache_.get_unsaved_byte_count(); }
 
+  // As DataClient::read().
+  void read(ByteRange range, Callback<ReadResult> callback);
   // Runs `callback` with the offset once `data` is saved or lost.
   void append(Buffer data, bool is_lock_held, Callback<uint64_t> callback);
   void get_size(Callback<FileSize> callback);
   // Gives up the leases of `group` on `range`, then runs `task`.
   void revoke(GroupId group, ByteRange range, Task task);
 
+  [[nodiscard]] Status check_space() const {
+    return context_.flusher.get_space_waiter().check_space(layout_.inode);
+  }
   // Counts the flushes that failed.
   [[nodiscard]] uint64_t get_loss_count() const { return loss_count_; }
   // Fails if a flush has failed since get_loss_count() returned `loss_count` (P7).
   [[nodiscard]] Status check_no_loss_since(uint64_t loss_count) const;
 
  private:
+  [[nodiscard]] int64_t get_write_time_ns() const override {
+    return writer_.get_last_write_time_ns();
+  }
   ExtentList begin_flush(uint64_t chunk_index) override;
   void finish_flush(const std::vector<ByteRange>& ranges, const Status& status) override;
+  void record_loss(ByteRange range, const Error& error);
   void write_at_end(Buffer data, Callback<uint64_t> callback);
   void save_at_size(Buffer data, const SizeSample& size, Callback<uint64_t> callback);
 
@@ -46,6 +58,9 @@ class OpenFile : private FlushSource {
   ReadCache read_cache_;
   FileWriter writer_;
   FileReader reader_;
+  HoleCache holes_;
+  WriteReclaimer reclaimer_{context_, cache_, leases_,
+                            writer_,  *this,  std::bind_front(&OpenFile::record_loss, this)};
   uint64_t loss_count_ = 0;
   Error last_loss_;
 };

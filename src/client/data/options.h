@@ -11,6 +11,7 @@ struct ClientOptions {
   std::vector<std::string> manager_addresses;
   std::string node_name;
   uint32_t process_id = 0;
+  uint32_t uid = 0;
   uint64_t cache_bytes = 64 * kMiB;
   Duration connect_timeout = std::chrono::seconds(10);
 };

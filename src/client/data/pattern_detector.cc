@@ -47,10 +47,10 @@ void PatternDetector::record_write(ByteRange range) {
   runs_.erase(neighbor);
 }
 
-std::optional<WritePattern> PatternDetector::find_strided_pattern() const {
+std::optional<SlotPattern> PatternDetector::find_strided_pattern() const {
   if (runs_.empty()) return std::nullopt;
   const ByteRange last = runs_.back().range;
-  std::optional<WritePattern> best;
+  std::optional<SlotPattern> best;
   for (const Run& lowest : runs_) {
     const uint64_t length = lowest.range.size();
     if (lowest.range.begin >= last.begin || length < last.size()) continue;
@@ -65,7 +65,7 @@ std::optional<WritePattern> PatternDetector::find_strided_pattern() const {
   return best;
 }
 
-std::optional<WritePattern> PatternDetector::find_sequential_pattern() const {
+std::optional<SlotPattern> PatternDetector::find_sequential_pattern() const {
   if (runs_.empty()) return std::nullopt;
   const Run& run = runs_.back();
   if (run.equal_write_count < kSequentialEqualWriteCount &&
@@ -73,7 +73,7 @@ std::optional<WritePattern> PatternDetector::find_sequential_pattern() const {
     return std::nullopt;
   }
   const uint64_t length = run.last_write_bytes;
-  return WritePattern{run.range.end - length, length, length};
+  return SlotPattern{run.range.end - length, length, length};
 }
 
 ByteRange PatternDetector::predict_record(ByteRange last_write, bool may_overestimate) const {

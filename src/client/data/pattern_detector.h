@@ -8,14 +8,14 @@
 namespace seamfs::client {
 
 // Slots of `length` bytes at offset + i * stride, without end.
-struct WritePattern {
+struct SlotPattern {
   uint64_t offset = 0;
   uint64_t length = 0;
   uint64_t stride = 0;
 
   [[nodiscard]] bool is_sequential() const { return length == stride; }
   [[nodiscard]] ByteRange get_first_slot() const { return {offset, offset + length}; }
-  bool operator==(const WritePattern&) const = default;
+  bool operator==(const SlotPattern&) const = default;
 };
 
 // Finds a strided or sequential pattern in the recent writes to a file (L1). Adjacent writes
@@ -26,9 +26,9 @@ class PatternDetector {
 
   // Returns the pattern that the last write continues. Its offset is that of the last write's
   // run. Needs three equally spaced runs, in any order and with other writes in between.
-  [[nodiscard]] std::optional<WritePattern> find_strided_pattern() const;
+  [[nodiscard]] std::optional<SlotPattern> find_strided_pattern() const;
   // Returns a pattern that begins with the last write, if that has extended a long run.
-  [[nodiscard]] std::optional<WritePattern> find_sequential_pattern() const;
+  [[nodiscard]] std::optional<SlotPattern> find_sequential_pattern() const;
   // Returns the extent of the record that the last write begins, judging by the earlier runs that
   // began with a write of the same size. If their lengths vary, `may_overestimate` selects the
   // longest instead of the shortest.

@@ -1,58 +1,78 @@
 #pragma once
 
-#include <list>
-
-#include "client/data/read_cache.h"
+#include "client/data/access_history.h"
+#include "client/data/prefetch_cache.h"
 
 namespace seamfs::client {
 
-// Fills the cache ahead of the sequential and strided read streams of one file. Streams are
-// recognized by their offsets, so concurrent threads may share a handle. It never causes a
-// callback (L3).
+// Predicts the reads of one file, and has their bytes prefetched. Streams are recognized by their
+// offsets, so one thread may interleave many, and concurrent threads may share a handle.
 class ReadAhead {
  public:
-  struct ObservedRead {
-    ByteRange range;
-    std::weak_ptr<const void> operation;  // Expires when the read has finished.
-  };
+  ReadAhead(const Context& context, PrefetchCache& cache)
+      : context_(context), cache_(cache), call_task_(context.runtime, [this] { finish_call(); }) {}
 
-  ReadAhead(const Context& context, ReadCache& read_cache)
-      : context_(context), read_cache_(read_cache) {}
-
-  // `is_cache_miss` is true if the read had to send requests of its own.
-  void observe_read(ObservedRead read, bool is_cache_miss);
-  // Runs `task` once the requests that now overlap `range` are answered, possibly at once.
-  void wait_for_requests(ByteRange range, Task task);
+  // To be called before the read takes its bytes from the cache.
+  void observe_read(ByteRange range);
 
  private:
+  // The reads that start in one event.
+  struct Call {
+    ByteRange range;  // The first of a batch.
+    ByteRange last_range;
+    uint64_t range_count = 1;  // Above 1 for a batch, whose ranges are not all adjacent.
+    bool is_strided = true;
+    bool is_requested = true;
+    bool is_available = true;
+
+    void add_range(ByteRange next);
+    // Requires a batch.
+    [[nodiscard]] uint64_t get_stride() const {
+      return (last_range.begin - range.begin) / (range_count - 1);
+    }
+  };
   struct Stream {
-    ObservedRead last_read;
-    uint64_t stride = 0;           // 0 for a sequential stream.
-    uint64_t predicted_bytes = 0;  // Read since the stream began or its read-ahead last failed.
+    ByteRange slot;       // Of the last read.
+    uint64_t stride = 0;  // 0 for a sequential stream.
     uint64_t requested_end = 0;
+    TimePoint last_read_time;
+    double recent_bytes = 0;  // The bytes that were read, with exponential decay.
+    uint64_t read_count = 0;
+    uint64_t batch_range_count = 0;  // Of the last batch.
+    ByteRange probe;
+    uint64_t probe_batch_count = 0;  // How far ahead the probe was when it was requested.
+    uint64_t granted_end = 0;
+    bool may_fetch_gaps = true;
     ReadStreamCounter::Token token;
 
-    [[nodiscard]] bool predicts_range(ByteRange range) const;
-  };
-  struct Request {
-    ByteRange range;
-    MemoryBudget::Charge charge;
-    std::vector<Task> waiters;
+    // Returns the slot of this stream that `range` reads, if there is one.
+    [[nodiscard]] std::optional<ByteRange> match_range(ByteRange range) const;
+    [[nodiscard]] bool fetches_gaps() const;
   };
 
-  void detect_stream(ObservedRead read);
+  void finish_call();
+  void finish_batch(const Call& call);
+  Stream& add_stream(ByteRange slot, uint64_t stride);
+  void guess_stream(const Call& call);
   // Returns the unmatched read that is adjacent to `range`, or midway between it and another one.
-  [[nodiscard]] const ObservedRead* find_predecessor(ByteRange range) const;
-  void advance_stream(Stream& stream, ObservedRead read, bool is_cache_miss);
-  void request_window(Stream& stream, uint64_t max_window_bytes);
-  void request_slots(Stream& stream, uint64_t max_window_bytes);
-  bool send_request(ByteRange piece);
+  [[nodiscard]] const ByteRange* find_predecessor(ByteRange range) const;
+  // Returns true if it has added streams.
+  bool search_history();
+  void advance_stream(Stream& stream, ByteRange slot, const Call& call);
+  void request_span(Stream& stream, uint64_t window_bytes);
+  void request_slots(Stream& stream, uint64_t slot_count);
 
   const Context& context_;
-  ReadCache& read_cache_;
-  std::list<Stream> streams_;                  // The most recently used first.
-  std::vector<ObservedRead> unmatched_reads_;  // The oldest first.
-  std::list<Request> requests_;
+  PrefetchCache& cache_;
+  std::optional<Call> call_;
+  CoalescedTask call_task_;
+  std::vector<Stream> streams_;
+  std::vector<ByteRange> unmatched_reads_;  // The oldest first.
+  AccessHistory history_;
+  ByteRange last_range_;
+  // A search of the history that finds nothing doubles the number of misses until the next one.
+  uint32_t search_interval_ = 1;
+  uint32_t miss_count_ = 0;
 };
 
 }  // namespace seamfs::client

@@ -6,10 +6,10 @@ ReadCache::~ReadCache() {
   for (const auto id : eviction_ids_) context_.budget.remove_evictable(id);
 }
 
-void ReadCache::fetch(ByteRange piece, wire::ReadRequest::Mode mode, Callback<Reply> callback) {
+void ReadCache::fetch(ByteRange piece, Callback<Reply> callback) {
   const auto read = pending_reads_.insert(pending_reads_.end(), {piece});
   cache_.for_each_unsaved_range(piece, [&](ByteRange range) { read->outdated.insert(range); });
-  wire::DataRequest request = make_read_request(layout_, piece, mode);
+  wire::DataRequest request = make_read_request(layout_, piece, wire::ReadRequest::COHERENT);
   request.mutable_read()->set_is_lease_requested(true);
   context_.gate.renew_if_due(request.group());
   context_.router.submit(scope_, std::move(request),
@@ -22,14 +22,8 @@ void ReadCache::fetch(ByteRange piece, wire::ReadRequest::Mode mode, Callback<Re
                          });
 }
 
-bool ReadCache::is_cached(ByteRange range) const {
-  RangeSet missing(range);
-  ExtentList extents;
-  cache_.read(missing, extents);
-  return missing.empty();
-}
-
 void ReadCache::invalidate_pending_reads(ByteRange range) {
+  if (SEAMFS_RULE("L15.drop_written")) prefetched_.drop_range(range);
   if (!SEAMFS_RULE("C4")) return;
   for (PendingRead& read : pending_reads_) {
     if (!read.range.overlaps(range)) continue;
@@ -88,8 +82,7 @@ void ReadCache::evict_range(ByteRange range) {
   cache_.erase_clean(range);
   leases_.release_ranges(layout_.get_group(range.begin), range, true,
                          [range](GroupId, const LeaseCache::Lease& lease) {
-                           const bool is_kept =
-                               lease.is_write || lease.stream == kExternalCacheStream;
+                           const bool is_kept = lease.is_write || lease.stream != 0;
                            return is_kept ? std::vector<ByteRange>{} : std::vector{range};
                          });
 }

@@ -7,6 +7,7 @@
 #include "client/data/context.h"
 #include "client/data/file_cache.h"
 #include "client/data/lease_cache.h"
+#include "client/data/prefetch_cache.h"
 
 namespace seamfs::client {
 
@@ -20,8 +21,8 @@ class ReadCache {
   ~ReadCache();
 
   // Reads `piece`, which is in one chunk, and caches what the reply's lease covers.
-  void fetch(ByteRange piece, wire::ReadRequest::Mode mode, Callback<Reply> callback);
-  [[nodiscard]] bool is_cached(ByteRange range) const;
+  void fetch(ByteRange piece, Callback<Reply> callback);
+  PrefetchCache& get_prefetched() { return prefetched_; }
   // The bytes were written or revoked, so replies to earlier requests must not cache them.
   void invalidate_pending_reads(ByteRange range);
 
@@ -40,6 +41,7 @@ class ReadCache {
   FileCache& cache_;
   LeaseCache& leases_;
   RequestScope scope_;
+  PrefetchCache prefetched_{context_, layout_, cache_};
   std::list<PendingRead> pending_reads_;
   absl::btree_set<MemoryBudget::EvictionId> eviction_ids_;
   uint64_t charged_frame_sequence_ = 0;

@@ -7,25 +7,38 @@ constexpr Duration kMaxTimeout = std::chrono::days(365);
 
 }  // namespace
 
-void SavedReads::read(const FileLayout& layout, ByteRange range, Duration timeout,
+void SavedReads::read(OpenFile& file, ByteRange range, Duration timeout,
                       Callback<ReadResult> callback) {
   const Key key{context_.runtime.get_time() + std::min(timeout, kMaxTimeout), next_sequence_++};
   reads_.emplace_hint(reads_.end(), key, Read{range, std::move(callback)});
   start_timer(key.first);
   // The result must not be older than this client's own writes.
-  context_.flusher.flush_range(layout.inode, range, std::nullopt,
-                               [this, key, layout] { send_requests(key, layout); });
+  context_.flusher.flush_range(
+      file.get_layout().inode, range, std::nullopt, [this, key, range, &file] {
+        if (!reads_.contains(key)) return;
+        file.get_reader().read_prefetched(
+            range, [this, key, layout = file.get_layout()](ExtentList extents) {
+              send_requests(key, layout, std::move(extents));
+            });
+      });
 }
 
-void SavedReads::send_requests(Key key, const FileLayout& layout) {
+void SavedReads::send_requests(Key key, const FileLayout& layout, ExtentList prefetched) {
   const auto entry = reads_.find(key);
   if (entry == reads_.end()) return;
   Read& read = entry->second;
-  for_each_piece(read.range, [&](ByteRange piece) {
+  context_.statistics.cache_hit_bytes += count_bytes(prefetched);
+  read.extents = std::move(prefetched);
+  const auto send_request = [&](ByteRange piece) {
     read.requests.push_back(context_.router.submit(
         scope_, make_read_request(layout, piece, wire::ReadRequest::WAIT),
         [this, key, piece](Result<Reply> reply) { handle_reply(key, piece, std::move(reply)); }));
-  });
+  };
+  uint64_t offset = read.range.begin;
+  for (const Extent& extent : read.extents) {
+    for_each_piece({std::exchange(offset, extent.get_range().end), extent.offset}, send_request);
+  }
+  for_each_piece({offset, read.range.end}, send_request);
   read.unanswered_count = read.requests.size();
   if (read.requests.empty()) finish_read(key, {});
 }

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "client/data/context.h"
+#include "client/data/open_file.h"
 
 namespace seamfs::client {
 
@@ -12,8 +12,8 @@ class SavedReads {
  public:
   explicit SavedReads(const Context& context) : context_(context), timer_(context.runtime) {}
 
-  void read(const FileLayout& layout, ByteRange range, Duration timeout,
-            Callback<ReadResult> callback);
+  // `file` must live until `callback` has run.
+  void read(OpenFile& file, ByteRange range, Duration timeout, Callback<ReadResult> callback);
 
  private:
   using Key = std::pair<TimePoint, uint64_t>;  // The deadline and a sequence number.
@@ -25,7 +25,7 @@ class SavedReads {
     ExtentList extents;
   };
 
-  void send_requests(Key key, const FileLayout& layout);
+  void send_requests(Key key, const FileLayout& layout, ExtentList prefetched);
   void handle_reply(Key key, ByteRange piece, Result<Reply> reply);
   void finish_read(Key key, const Status& status);
   void start_timer(TimePoint deadline);

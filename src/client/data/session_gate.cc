@@ -25,12 +25,17 @@ bool SessionGate::try_pass(const FileLayout& layout, ByteRange range) {
 bool SessionGate::try_pass(GroupId group) {
   const TimePoint now = runtime_.get_time();
   Renewal& renewal = renewals_[group];
+  if (renewal.hold_count > 0 && SEAMFS_RULE("L13.gate")) return false;
   if (now < renewal.end_time) {
     if (now >= renewal.due_time) renew_if_due(group);
     return true;
   }
   if (!std::exchange(renewal.is_awaited, true)) request_renewal(group, /*is_lazy=*/false);
   return !SEAMFS_RULE("L6");
+}
+
+void SessionGate::release_group(GroupId group) {
+  if (--renewals_[group].hold_count == 0) resume_waiters();
 }
 
 void SessionGate::renew_if_due(GroupId group) {

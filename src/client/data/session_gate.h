@@ -28,6 +28,9 @@ class SessionGate {
   bool try_pass(GroupId group);
   // Requests the group's renewal, if it is due, with the next message to its primary.
   void renew_if_due(GroupId group);
+  // try_pass() fails for a group until each hold has been released (L13).
+  void hold_group(GroupId group) { ++renewals_[group].hold_count; }
+  void release_group(GroupId group);
   // Runs `task` once, when a try_pass() that has just failed should be repeated.
   void wait_for_renewal(Task task) { waiting_tasks_.push_back(std::move(task)); }
 
@@ -36,6 +39,7 @@ class SessionGate {
     TimePoint end_time = TimePoint::min();
     TimePoint due_time = TimePoint::min();
     bool is_awaited = false;
+    int hold_count = 0;
   };
 
   void request_renewal(GroupId group, bool is_lazy);

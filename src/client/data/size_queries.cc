@@ -69,6 +69,7 @@ void SizeQueries::handle_reply(Query& query, const Result<Reply>& reply) {
     sample.revision = std::min(sample.revision, size.revision());
     sample.thaw_revision = std::max(sample.thaw_revision, size.thaw_revision());
     sample.has_accepted_loss |= size.has_accepted_loss();
+    sample.is_hidden |= size.is_hidden();
     sample.is_lower_bound |= size.is_lower_bound();
     if (--query.unanswered_count > 0) return;
     if (sample.thaw_revision > sample.revision) {

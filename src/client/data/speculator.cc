@@ -69,7 +69,8 @@ bool Speculator::Stream::has_unwritten_slot(ByteRange range) const {
 
 bool Speculator::observe_write(ByteRange range, bool is_leased) {
   ++write_count_;
-  history_.record_write(range);
+  written_bytes_ += range.size();
+  history_.record_access(range);
   Stream* stream = find_stream(range);
   if (stream == nullptr || stream->pattern.is_sequential()) detector_.record_write(range);
   if (!is_leased) {
@@ -109,9 +110,14 @@ void Speculator::handle_revoke(ByteRange range) {
   for (size_t index = streams_.size(); index-- > 0;) {
     if (!streams_[index].has_unwritten_slot(range)) continue;
     SEAMFS_COVER("client.speculation_revoked");
-    // A truncation does not disprove a pattern.
-    const bool is_failure = range != kWholeFile;
-    end_stream(index, is_failure);
+    // A truncation does not disprove a pattern. One that presizes the file leaves the next slots.
+    const bool is_truncation = range.end == kMaxFileBytes;
+    if (is_truncation && range.begin > streams_[index].progress) {
+      const std::vector<GroupId> groups = layout_.list_all_groups();
+      streams_[index].cropped_groups.insert(groups.begin(), groups.end());
+    } else {
+      end_stream(index, /*is_failure=*/!is_truncation);
+    }
   }
 }
 
@@ -124,7 +130,7 @@ void Speculator::add_skipped_ranges(ByteRange range, RangeSet& ranges) const {
 uint64_t Speculator::get_release_limit(StreamId stream) const {
   const auto found = std::ranges::find(streams_, stream, &Stream::id);
   const bool is_active = found != streams_.end() && found->evidence == Evidence::kConfirmed &&
-                         write_count_ - found->last_write_index < WriteHistory::kMaxWriteCount;
+                         write_count_ - found->last_write_index < AccessHistory::kMaxAccessCount;
   return is_active ? found->progress : kMaxFileBytes;
 }
 
@@ -151,9 +157,10 @@ void Speculator::start_learned_streams(ByteRange range) {
       is_backing_off(Evidence::kGuessed) || is_backing_off(Evidence::kConfirmed)) {
     return;
   }
-  std::vector<WritePattern> patterns = context_.learned_patterns;
+  std::vector<SlotPattern> patterns = context_.learned_patterns;
   bool is_expected = false;
-  for (WritePattern& pattern : patterns) {
+  for (SlotPattern& pattern : patterns) {
+    if (pattern.is_sequential() && range.begin != 0) return;
     // Move to the first slot that begins less than one stride below `range`.
     pattern.offset %= pattern.stride;
     if (pattern.offset < range.begin) {
@@ -183,7 +190,7 @@ void Speculator::start_guessed_stream(ByteRange range) {
   const Stream* current = find_stream(range);
   if (current != nullptr && !current->pattern.is_sequential()) return;
   if (is_backing_off(Evidence::kGuessed) || is_backing_off(Evidence::kConfirmed)) return;
-  std::optional<WritePattern> pattern;
+  std::optional<SlotPattern> pattern;
   if (unleased_write_count_ <= kMaxWritesBeforeStridedGuess) {
     pattern = detector_.find_strided_pattern();
   }
@@ -191,8 +198,8 @@ void Speculator::start_guessed_stream(ByteRange range) {
   if (pattern) start_stream(*pattern, Evidence::kGuessed);
 }
 
-void Speculator::start_missing_streams(const std::vector<WritePattern>& patterns) {
-  for (const WritePattern& pattern : patterns) {
+void Speculator::start_missing_streams(const std::vector<SlotPattern>& patterns) {
+  for (const SlotPattern& pattern : patterns) {
     const auto existing = std::ranges::find_if(streams_, [&](const Stream& stream) {
       return (pattern.is_sequential()
                   ? stream.pattern.is_sequential()
@@ -213,9 +220,9 @@ void Speculator::start_missing_streams(const std::vector<WritePattern>& patterns
 
 // Ends the detected streams that took a part of one period of `patterns` for a shorter period.
 // Their leases cover the slots of other writers.
-void Speculator::end_disproved_streams(const std::vector<WritePattern>& patterns) {
-  const WritePattern& first = patterns.front();
-  if (std::ranges::any_of(patterns, &WritePattern::is_sequential)) return;
+void Speculator::end_disproved_streams(const std::vector<SlotPattern>& patterns) {
+  const SlotPattern& first = patterns.front();
+  if (std::ranges::any_of(patterns, &SlotPattern::is_sequential)) return;
   for (size_t index = streams_.size(); index-- > 0;) {
     const Stream& stream = streams_[index];
     if (stream.pattern.stride < first.stride && stream.limit == kMaxFileBytes &&
@@ -226,7 +233,7 @@ void Speculator::end_disproved_streams(const std::vector<WritePattern>& patterns
 }
 
 void Speculator::save_learned_patterns(uint64_t stride) {
-  std::vector<WritePattern> patterns;
+  std::vector<SlotPattern> patterns;
   for (const Stream& stream : streams_) {
     if (stream.pattern.stride == stride && !stream.pattern.is_sequential()) {
       patterns.push_back(stream.pattern);
@@ -235,7 +242,7 @@ void Speculator::save_learned_patterns(uint64_t stride) {
   if (!patterns.empty()) context_.learned_patterns = std::move(patterns);
 }
 
-Speculator::Stream& Speculator::start_stream(WritePattern pattern, Evidence evidence) {
+Speculator::Stream& Speculator::start_stream(SlotPattern pattern, Evidence evidence) {
   const size_t max_count =
       evidence == Evidence::kGuessed ? kMaxGuessedStreamCount : kMaxConfirmedStreamCount;
   if (std::cmp_greater_equal(std::ranges::count(streams_, evidence, &Stream::evidence),
@@ -275,6 +282,11 @@ void Speculator::advance_stream(Stream& stream, ByteRange range) {
   const uint64_t second_slot_begin = stream.pattern.offset + stream.pattern.stride;
   if (stream.progress <= second_slot_begin && range.end > second_slot_begin) {
     save_learned_patterns(stream.pattern.stride);
+  }
+  // A program that writes this file from its start, as tar does, writes its next one so too.
+  if (stream.pattern.is_sequential() && range.begin > 0 && range.end == written_bytes_ &&
+      context_.learned_patterns.empty()) {
+    context_.learned_patterns = {{0, stream.pattern.length, stream.pattern.length}};
   }
   if (const auto slots = stream.get_slots({stream.progress, range.begin})) {
     stream.skipped.insert(slots->get_bounds());

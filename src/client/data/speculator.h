@@ -3,10 +3,10 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "client/data/access_history.h"
 #include "client/data/context.h"
 #include "client/data/lease_cache.h"
 #include "client/data/pattern_detector.h"
-#include "client/data/write_history.h"
 
 namespace seamfs::client {
 
@@ -55,7 +55,7 @@ class Speculator {
   };
   struct Stream {
     StreamId id = 0;
-    WritePattern pattern;
+    SlotPattern pattern;
     Evidence evidence = Evidence::kGuessed;
     uint64_t last_write_index = 0;
     uint64_t limit = kMaxFileBytes;
@@ -77,10 +77,10 @@ class Speculator {
   void start_learned_streams(ByteRange range);
   void start_confirmed_streams(ByteRange range);
   void start_guessed_stream(ByteRange range);
-  void start_missing_streams(const std::vector<WritePattern>& patterns);
-  void end_disproved_streams(const std::vector<WritePattern>& patterns);
+  void start_missing_streams(const std::vector<SlotPattern>& patterns);
+  void end_disproved_streams(const std::vector<SlotPattern>& patterns);
   void save_learned_patterns(uint64_t stride);
-  Stream& start_stream(WritePattern pattern, Evidence evidence);
+  Stream& start_stream(SlotPattern pattern, Evidence evidence);
   Backoff& get_backoff(Evidence evidence) {
     return evidence == Evidence::kGuessed ? guessed_backoff_ : confirmed_backoff_;
   }
@@ -101,12 +101,13 @@ class Speculator {
   Listener& listener_;
   RequestScope scope_;
   PatternDetector detector_;
-  WriteHistory history_;
+  AccessHistory history_;
   std::vector<Stream> streams_;
   StreamId next_stream_id_ = 1;
   absl::flat_hash_map<GroupId, uint32_t> pending_counts_;
   uint64_t write_count_ = 0;
   uint64_t unleased_write_count_ = 0;
+  uint64_t written_bytes_ = 0;
   Backoff guessed_backoff_;
   Backoff confirmed_backoff_;
 };

@@ -3,9 +3,14 @@
 
 #include <sys/stat.h>
 
+#include <functional>
+
 #include "client/filesystem/callbacks.h"
+#include "client/filesystem/directory_prefetcher.h"
 #include "client/filesystem/inode_cache.h"
+#include "client/filesystem/leased_inodes.h"
 #include "client/filesystem/session_keeper.h"
+#include "shared/common/test_hooks.h"
 
 namespace seamfs {
 
@@ -13,8 +18,12 @@ FileLayout get_file_layout(const wire::Inode& inode) { return decode_layout(inod
 
 Client::Client(Runtime& runtime, Network& network, ClientOptions options)
     : runtime_(runtime),
+      node_name_(options.node_name.substr(0, kMaxNodeNameBytes)),
+      calling_process_{options.process_id, options.uid},
       sessions_(std::make_unique<SessionKeeper>(runtime, network, std::move(options))),
       inodes_(std::make_unique<InodeCache>(runtime)),
+      leases_(std::make_unique<LeasedInodes>(runtime, *this)),
+      prefetcher_(std::make_unique<DirectoryPrefetcher>(runtime, *leases_)),
       disconnect_timer_(runtime) {}
 
 Client::~Client() = default;
@@ -52,9 +61,28 @@ SessionId Client::get_session_id() const {
   return session != nullptr ? session->get_id() : 0;
 }
 
+bool Client::is_file_in_use(InodeId inode) const {
+  return get_session_id() != 0 && get_data_client().is_file_in_use(inode);
+}
+
 ClientStatistics Client::get_statistics() const { return sessions_->get_statistics(); }
 
+const PhaseLatencies& Client::get_latencies() const { return sessions_->get_latencies(); }
+
+void Client::get_cluster_map(Callback<ClusterMap> callback) {
+  make_deferred(runtime_, std::move(callback))(sessions_->get_map());
+}
+
 void Client::open(InodeId inode, Callback<HandleId> callback) {
+  open_handle(inode, /*is_writable=*/true, std::move(callback));
+}
+
+void Client::open_for_reading(InodeId inode, Callback<HandleId> callback) {
+  prefetcher_->observe_open(inode);
+  open_handle(inode, /*is_writable=*/false, std::move(callback));
+}
+
+void Client::open_handle(InodeId inode, bool is_writable, Callback<HandleId> callback) {
   const auto add_handle = [this](const wire::Inode& file, Session& session) -> Result<HandleId> {
     if (is_disconnecting_) return make_error(ENOTCONN, "the client is disconnecting");
     const FileLayout layout = get_file_layout(file);
@@ -64,17 +92,27 @@ void Client::open(InodeId inode, Callback<HandleId> callback) {
                               session.get_data_client().open(layout)};
     return next_handle_++;
   };
-  auto open_inode = [this, add_handle](const wire::Inode& file, Callback<HandleId> done) {
+  const auto finish_open = [this, is_writable, add_handle](
+                               const wire::Inode& file, Session* session, Callback<HandleId> done) {
+    const Duration delay = sessions_->get_declared_files().get_write_delay(file.id());
+    if (is_writable && delay > Duration::zero() && SEAMFS_RULE("M11.write_delay")) {
+      runtime_.schedule(delay, [this, inode = file.id(), done = std::move(done)]() mutable {
+        open(inode, std::move(done));
+      });
+      return;
+    }
+    if (is_writable && SEAMFS_RULE("M11.own_open")) leases_->drop_inode(file.id());
+    done(add_handle(file, *session));
+  };
+  auto open_inode = [this, finish_open](const wire::Inode& file, Callback<HandleId> done) {
+    if (const Status status = check_data_access(); !status)
+      return done(std::unexpected(status.error()));
     if (!S_ISREG(file.mode())) {
       return done(make_error(S_ISDIR(file.mode()) ? EISDIR : ELOOP,
                              "inode {} is not a regular file", file.id()));
     }
     sessions_->declare_file(
-        file.id(),
-        on_success<Session*>(std::move(done),
-                             [add_handle, file](Session* session, Callback<HandleId> opened) {
-                               opened(add_handle(file, *session));
-                             }));
+        file.id(), on_success<Session*>(std::move(done), std::bind_front(finish_open, file)));
   };
   get_inode(inode, on_success<wire::Inode>(std::move(callback), std::move(open_inode)));
 }
@@ -91,11 +129,17 @@ void Client::close(HandleId handle, Callback<void> callback) {
   handles_.erase(handle);
 }
 
+Status Client::check_data_access() const {
+  if (!is_admin_) return {};
+  return make_error(EACCES, "the data and sizes of files need a client certificate (client.toml)");
+}
+
 void Client::release_file(InodeId inode) {
   const auto file = open_files_.find(inode);
   if (--file->second.handle_count > 0) return;
   open_files_.erase(file);
   inodes_->unpin(inode);
+  sessions_->release_file(inode);
   if (is_disconnecting_ && open_files_.empty()) runtime_.defer([this] { finish_disconnect(); });
 }
 
@@ -169,7 +213,16 @@ void Client::hint_writes(HandleId handle, const StridedRange& pattern) {
 }
 
 void Client::read(HandleId handle, ByteRange range, Callback<ReadResult> callback) {
-  run_on_handle(handle, std::move(callback), &DataClient::read, range);
+  const Result<Handle> found = find_handle(handle);
+  if (!found || !leases_->has_entry(found->inode)) {
+    return run_on_handle(handle, std::move(callback), &DataClient::read, range);
+  }
+  leases_->find_bytes(
+      found->inode, range,
+      [this, handle, range, callback = std::move(callback)](const ReadResult* leased) mutable {
+        if (leased != nullptr) return make_deferred(runtime_, std::move(callback))(*leased);
+        run_on_handle(handle, std::move(callback), &DataClient::read, range);
+      });
 }
 
 void Client::lease_for_external_cache(HandleId handle, ByteRange piece, ExternalCache* cache,
@@ -231,10 +284,12 @@ void Client::resize_file(HandleId handle, uint64_t size, bool is_grow_only,
   request.set_inode(found->inode);
   request.mutable_truncate()->set_size(size);
   request.mutable_truncate()->set_is_grow_only(is_grow_only);
-  change_namespace(std::move(request), std::move(callback), found->session);
+  send_truncate(std::move(request), std::move(callback), found->session);
 }
 
 void Client::get_size(const FileLayout& layout, Callback<FileSize> callback) {
+  if (const Status status = check_data_access(); !status)
+    return callback(std::unexpected(status.error()));
   auto query = [this, layout](Session* session, Callback<FileSize> done) {
     Callback<FileSize> retry_after_expiry = [this, layout, session_id = session->get_id(),
                                              done = std::move(done)](auto size) mutable {

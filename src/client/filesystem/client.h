@@ -13,7 +13,9 @@
 
 namespace seamfs {
 
+class DirectoryPrefetcher;
 class InodeCache;
+class LeasedInodes;
 class SessionKeeper;
 
 inline constexpr std::chrono::seconds kDisconnectTimeout{30};
@@ -24,6 +26,10 @@ struct FileAttributes {
   uint64_t size = 0;
   uint64_t stored_bytes = 0;  // As in FileSize.
   bool has_accepted_loss = false;
+  bool is_size_hidden = false;
+
+  // Fails with EIO if no application may be given `size` (R8).
+  [[nodiscard]] Status check_size() const;
 };
 
 struct CreateResult {
@@ -34,6 +40,11 @@ struct CreateResult {
 struct DirectoryPage {
   std::vector<wire::NamespaceReply::Entry> entries;
   bool has_more_entries = false;
+};
+
+struct CallingProcess {
+  uint32_t process_id = 0;
+  uint32_t uid = 0;
 };
 
 struct Capacity {
@@ -67,12 +78,19 @@ class Client {
   // Each call that changes the namespace, an attribute or a size first waits until this client's
   // earlier writes to all files are saved or lost. So does an unlock.
   void lookup(InodeId parent, std::string name, Callback<wire::Inode> callback);
+  // As lookup(). It saves the round trip of the open that follows.
+  void look_up_for_open(InodeId parent, std::string name, Callback<wire::Inode> callback);
   // May miss another node's changes of the last second, unless lookup() has returned them.
   void get_inode(InodeId inode, Callback<wire::Inode> callback);
+  // As get_inode(), but always asks the manager.
+  void refresh_inode(InodeId inode, Callback<wire::Inode> callback);
   // get_inode(), with the current size and write time from the storage servers (P4).
   void get_attributes(InodeId inode, Callback<FileAttributes> callback);
   void create(InodeId parent, std::string name, wire::NamespaceRequest::Create request,
               Callback<CreateResult> callback);
+  // As create(). It saves the round trip of the open that follows.
+  void create_for_open(InodeId parent, std::string name, wire::NamespaceRequest::Create request,
+                       Callback<CreateResult> callback);
   // After remove() and rename(), a file without a name stays usable while any client has it open.
   void remove(InodeId parent, std::string name, bool is_directory, Callback<void> callback);
   void rename(InodeId parent, std::string name, wire::NamespaceRequest::Rename request,
@@ -83,12 +101,24 @@ class Client {
   void set_attributes(InodeId inode, wire::NamespaceRequest::SetAttributes changes,
                       Callback<void> callback);
   void truncate(InodeId inode, uint64_t size, Callback<void> callback);
+  // Sends any call as it is.
+  void execute_call(wire::NamespaceRequest request, Callback<wire::NamespaceReply> callback) {
+    call_namespace(std::move(request), std::move(callback));
+  }
+  // The audit log names `process` for the changes that are called later. Returns the previous one.
+  CallingProcess exchange_calling_process(CallingProcess process) {
+    return std::exchange(calling_process_, process);
+  }
   void get_capacity(Callback<Capacity> callback);
   // Describes the given sessions, which may have ended.
   void list_sessions(std::vector<SessionId> sessions, Callback<wire::SessionList> callback);
+  // Returns the cluster map, as this client last received it.
+  void get_cluster_map(Callback<ClusterMap> callback);
 
   // Opens a regular file. The operations on a handle are those of DataClient.
   void open(InodeId inode, Callback<HandleId> callback);
+  // As open(), without waiting for other nodes' inode leases. The caller must not write.
+  void open_for_reading(InodeId inode, Callback<HandleId> callback);
   void close(HandleId handle, Callback<void> callback);
   void write(HandleId handle, ExtentList extents, Callback<void> callback);
   void write_exclusive(HandleId handle, ExtentList extents, Callback<void> callback);
@@ -111,10 +141,13 @@ class Client {
   void extend_file(HandleId handle, uint64_t size, Callback<void> callback);
 
   [[nodiscard]] bool is_open(InodeId inode) const { return open_files_.contains(inode); }
+  // As DataClient::is_file_in_use().
+  [[nodiscard]] bool is_file_in_use(InodeId inode) const;
   // The current session, or 0 while there is none.
   [[nodiscard]] SessionId get_session_id() const;
   // The counters cover all sessions.
   [[nodiscard]] ClientStatistics get_statistics() const;
+  [[nodiscard]] const PhaseLatencies& get_latencies() const;
 
  private:
   struct Handle {
@@ -133,6 +166,9 @@ class Client {
                      Arguments&&... arguments);
   [[nodiscard]] DataClient& get_data_client() const;
   [[nodiscard]] Result<Handle> find_handle(HandleId handle) const;
+  // Storage servers refuse the admin certificate, so a request to them would wait forever.
+  [[nodiscard]] Status check_data_access() const;
+  void open_handle(InodeId inode, bool is_writable, Callback<HandleId> callback);
   void release_file(InodeId inode);
   void finish_disconnect();
   // Defers `task` until every earlier write is saved or lost.
@@ -145,19 +181,28 @@ class Client {
   void change_namespace(wire::NamespaceRequest request, Callback<void> callback,
                         SessionId required_session = 0);
   void resize_file(HandleId handle, uint64_t size, bool is_grow_only, Callback<void> callback);
-  void refresh_inode(InodeId inode, Callback<wire::Inode> callback);
+  void send_truncate(wire::NamespaceRequest request, Callback<void> callback,
+                     SessionId required_session = 0);
+  void query_attributes(InodeId inode, Callback<FileAttributes> callback);
+  // Sends both requests at once.
+  void query_inode_and_size(const FileLayout& layout, Callback<FileAttributes> callback);
   void get_size(const FileLayout& layout, Callback<FileSize> callback);
   void save_writes(InodeId inode, Callback<void> callback);
   // Saves all nodes' writes to the file and returns the time of the newest saved write.
   void get_write_time(InodeId inode, Callback<int64_t> callback);
 
   Runtime& runtime_;
+  const std::string node_name_;
+  CallingProcess calling_process_;
   std::unique_ptr<SessionKeeper> sessions_;
   std::unique_ptr<InodeCache> inodes_;
+  std::unique_ptr<LeasedInodes> leases_;
+  std::unique_ptr<DirectoryPrefetcher> prefetcher_;
   std::map<HandleId, Handle> handles_;
   std::map<InodeId, OpenFile> open_files_;
   std::set<InodeId> overdue_refreshes_;  // Open files whose inode the manager has not sent in time.
   HandleId next_handle_ = 1;
+  bool is_admin_ = false;  // Known once the manager has returned an inode.
 
   bool is_disconnecting_ = false;
   Callback<void> disconnect_callback_;

@@ -3,7 +3,9 @@
 
 #include "client/filesystem/callbacks.h"
 #include "client/filesystem/client.h"
+#include "client/filesystem/directory_prefetcher.h"
 #include "client/filesystem/inode_cache.h"
+#include "client/filesystem/leased_inodes.h"
 #include "client/filesystem/session_keeper.h"
 
 namespace seamfs {
@@ -25,7 +27,7 @@ Request make_request(InodeId inode, std::string name = {}) {
 
 bool is_read_only(const Request& request) {
   return request.has_lookup() || request.has_get_inode() || request.has_read_directory() ||
-         request.has_get_capacity();
+         request.has_get_capacity() || request.has_list_events() || request.has_list_reservations();
 }
 
 Status validate_request(const Request& request) {
@@ -51,6 +53,12 @@ Callback<Reply> extract_inode(Callback<wire::Inode> callback) {
   });
 }
 
+Callback<Reply> extract_create_result(Callback<CreateResult> callback) {
+  return on_success<Reply>(std::move(callback), [](Reply reply, Callback<CreateResult> done) {
+    done(CreateResult{std::move(*reply.mutable_inode()), reply.is_created()});
+  });
+}
+
 FileAttributes merge_attributes(wire::Inode inode, const FileSize& size) {
   const int64_t write_time = size.modification_time_ns;
   if (write_time > inode.data_time_baseline_ns()) {
@@ -61,10 +69,17 @@ FileAttributes merge_attributes(wire::Inode inode, const FileSize& size) {
     }
     inode.set_change_time_ns(std::max(inode.change_time_ns(), write_time));
   }
-  return {std::move(inode), size.size, size.stored_bytes, size.has_accepted_loss};
+  return {std::move(inode), size.size, size.stored_bytes, size.has_accepted_loss, size.is_hidden};
 }
 
 }  // namespace
+
+Status FileAttributes::check_size() const {
+  if (!is_size_hidden) return {};
+  return make_error(
+      EIO, "inode={} may have lost its end beyond size={}; `seamfs salvage` makes it readable",
+      inode.id(), size);
+}
 
 void Client::call_namespace(Request request, Callback<Reply> callback, SessionId required_session) {
   if (const Status status = validate_request(request); !status) {
@@ -73,6 +88,10 @@ void Client::call_namespace(Request request, Callback<Reply> callback, SessionId
   if (is_read_only(request)) {
     return send_namespace_request(std::move(request), std::move(callback), required_session);
   }
+  wire::Actor& actor = *request.mutable_actor();
+  actor.set_node_name(node_name_);
+  actor.set_process_id(calling_process_.process_id);
+  actor.set_uid(calling_process_.uid);
   // Another node may take the change as the signal that this node's files are complete.
   flush_all_files([this, request = std::move(request), callback = std::move(callback),
                    required_session]() mutable {
@@ -86,17 +105,33 @@ void Client::call_namespace(Request request, Callback<Reply> callback, SessionId
 void Client::send_namespace_request(Request request, Callback<Reply> callback,
                                     SessionId required_session) {
   const bool is_change = !is_read_only(request);
+  if (is_change) {
+    leases_->start_change(request);
+    prefetcher_->observe_change();
+  }
+  auto handle_response = [this, is_change, start_time = runtime_.get_time(),
+                          generation = sessions_->get_declared_files().get_generation(),
+                          callback = std::move(callback)](auto response) mutable {
+    if (is_change) {
+      inodes_->invalidate_all();
+      leases_->finish_change();
+    }
+    if (!response) return callback(std::unexpected(std::move(response.error())));
+    Reply& reply = *response->mutable_namespace_reply();
+    is_admin_ |= reply.is_admin();
+    if (reply.has_directory()) inodes_->insert_unless_outdated(reply.directory(), start_time);
+    if (reply.has_inode()) inodes_->insert(reply.inode());
+    if (reply.has_write_delay_ms()) {
+      sessions_->get_declared_files().record_declaration(reply.inode().id(), generation,
+                                                         reply.write_delay_ms());
+    }
+    callback(std::move(reply));
+  };
   wire::ManagerRequest envelope;
   *envelope.mutable_namespace_request() = std::move(request);
   sessions_->call(std::move(envelope),
                   {.is_repeatable = !is_change, .required_session = required_session},
-                  [this, is_change, callback = std::move(callback)](auto response) mutable {
-                    if (is_change) inodes_->invalidate_all();
-                    if (!response) return callback(std::unexpected(std::move(response.error())));
-                    Reply& reply = *response->mutable_namespace_reply();
-                    if (reply.has_inode()) inodes_->insert(reply.inode());
-                    callback(std::move(reply));
-                  });
+                  std::move(handle_response));
 }
 
 void Client::change_namespace(Request request, Callback<void> callback,
@@ -107,9 +142,13 @@ void Client::change_namespace(Request request, Callback<void> callback,
 }
 
 void Client::lookup(InodeId parent, std::string name, Callback<wire::Inode> callback) {
-  Request request = make_request(parent, std::move(name));
-  request.mutable_lookup();
-  call_namespace(std::move(request), extract_inode(std::move(callback)));
+  prefetcher_->observe_lookup(parent, name);
+  leases_->look_up(parent, std::move(name), /*declares_file=*/false, std::move(callback));
+}
+
+void Client::look_up_for_open(InodeId parent, std::string name, Callback<wire::Inode> callback) {
+  prefetcher_->observe_lookup(parent, name);
+  leases_->look_up(parent, std::move(name), /*declares_file=*/true, std::move(callback));
 }
 
 void Client::get_inode(InodeId inode, Callback<wire::Inode> callback) {
@@ -145,6 +184,19 @@ void Client::refresh_inode(InodeId inode, Callback<wire::Inode> callback) {
 }
 
 void Client::get_attributes(InodeId inode, Callback<FileAttributes> callback) {
+  leases_->find_attributes(
+      inode, [this, inode, callback = std::move(callback)](const FileAttributes* leased) mutable {
+        if (leased == nullptr) return query_attributes(inode, std::move(callback));
+        make_deferred(runtime_, std::move(callback))(*leased);
+      });
+}
+
+void Client::query_attributes(InodeId inode, Callback<FileAttributes> callback) {
+  if (is_open(inode) && inodes_->find_fresh(inode) == nullptr) {
+    if (const wire::Inode* stale = inodes_->find_any(inode)) {
+      return query_inode_and_size(get_file_layout(*stale), std::move(callback));
+    }
+  }
   auto add_size = [this](wire::Inode file, Callback<FileAttributes> done) {
     if (!S_ISREG(file.mode())) {
       const uint64_t size = file.symlink_target().size();
@@ -159,14 +211,43 @@ void Client::get_attributes(InodeId inode, Callback<FileAttributes> callback) {
   get_inode(inode, on_success<wire::Inode>(std::move(callback), std::move(add_size)));
 }
 
+void Client::query_inode_and_size(const FileLayout& layout, Callback<FileAttributes> callback) {
+  struct Query {
+    Callback<FileAttributes> callback;
+    std::optional<Result<wire::Inode>> inode;
+    std::optional<Result<FileSize>> size;
+
+    void finish_if_complete() {
+      if (!inode || !size) return;
+      if (!*inode) return callback(std::unexpected(inode->error()));
+      if (!*size) return callback(std::unexpected(size->error()));
+      callback(merge_attributes(**inode, **size));
+    }
+  };
+  const auto query = std::make_shared<Query>(Query{std::move(callback)});
+  get_inode(layout.inode, [query](Result<wire::Inode> inode) {
+    query->inode.emplace(std::move(inode));
+    query->finish_if_complete();
+  });
+  get_size(layout, [query](Result<FileSize> size) {
+    query->size.emplace(std::move(size));
+    query->finish_if_complete();
+  });
+}
+
 void Client::create(InodeId parent, std::string name, Request::Create request,
                     Callback<CreateResult> callback) {
   Request envelope = make_request(parent, std::move(name));
   *envelope.mutable_create() = std::move(request);
-  call_namespace(std::move(envelope),
-                 on_success<Reply>(std::move(callback), [](Reply reply, auto done) {
-                   done(CreateResult{std::move(*reply.mutable_inode()), reply.is_created()});
-                 }));
+  call_namespace(std::move(envelope), extract_create_result(std::move(callback)));
+}
+
+void Client::create_for_open(InodeId parent, std::string name, Request::Create request,
+                             Callback<CreateResult> callback) {
+  Request envelope = make_request(parent, std::move(name));
+  *envelope.mutable_create() = std::move(request);
+  envelope.set_declares_file(true);
+  call_namespace(std::move(envelope), extract_create_result(std::move(callback)));
 }
 
 void Client::remove(InodeId parent, std::string name, bool is_directory, Callback<void> callback) {
@@ -186,11 +267,12 @@ void Client::read_directory(InodeId inode, std::string previous_name,
                             Callback<DirectoryPage> callback) {
   Request request = make_request(inode, std::move(previous_name));
   request.mutable_read_directory()->set_max_count(kDirectoryPageEntries);
-  call_namespace(std::move(request),
-                 on_success<Reply>(std::move(callback), [](const Reply& reply, auto done) {
-                   done(DirectoryPage{{reply.entries().begin(), reply.entries().end()},
-                                      reply.has_more_entries()});
-                 }));
+  auto return_page = [this, inode](const Reply& reply, Callback<DirectoryPage> done) {
+    DirectoryPage page{{reply.entries().begin(), reply.entries().end()}, reply.has_more_entries()};
+    prefetcher_->observe_page(inode, page);
+    done(std::move(page));
+  };
+  call_namespace(std::move(request), on_success<Reply>(std::move(callback), return_page));
 }
 
 void Client::set_attributes(InodeId inode, Request::SetAttributes changes,
@@ -224,7 +306,25 @@ void Client::get_write_time(InodeId inode, Callback<int64_t> callback) {
 void Client::truncate(InodeId inode, uint64_t size, Callback<void> callback) {
   Request request = make_request(inode);
   request.mutable_truncate()->set_size(size);
-  change_namespace(std::move(request), std::move(callback));
+  send_truncate(std::move(request), std::move(callback));
+}
+
+// The manager knows no sizes, so on a protected file it accepts only a truncate that cannot shrink.
+void Client::send_truncate(Request request, Callback<void> callback, SessionId required_session) {
+  Request growth = request;
+  growth.mutable_truncate()->set_is_grow_only(true);
+  auto handle_result = [this, growth, required_session,
+                        callback = std::move(callback)](Status status) mutable {
+    if (status || status.error().code != EPERM) return callback(std::move(status));
+    auto grow = [this, growth, required_session, status](const FileAttributes& file,
+                                                         Callback<void> done) {
+      if (file.size > growth.truncate().size()) return done(status);
+      change_namespace(growth, std::move(done), required_session);
+    };
+    get_attributes(growth.inode(),
+                   on_success<FileAttributes>(std::move(callback), std::move(grow)));
+  };
+  change_namespace(std::move(request), std::move(handle_result), required_session);
 }
 
 void Client::get_capacity(Callback<Capacity> callback) {

@@ -1,8 +1,10 @@
 #include "client/filesystem/declared_files.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "client/filesystem/callbacks.h"
+#include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
 
 namespace seamfs {
@@ -14,13 +16,36 @@ constexpr int kMaxInodesPerRequest = 8192;
 }  // namespace
 
 void DeclaredFiles::declare_file(InodeId inode, Callback<Session*> callback) {
-  const auto [file, is_new] = files_.try_emplace(inode);
-  file->second.waiters.push_back(std::move(callback));
-  if (file->second.is_confirmed) {
+  File& file = files_[inode];
+  file.waiters.push_back(std::move(callback));
+  if (file.is_confirmed) {
     resume_waiters(inode);
-  } else if (is_new && is_set_sent_) {
+  } else if (file.waiters.size() == 1 && is_set_sent_) {
     send_open(inode);
   }
+}
+
+void DeclaredFiles::record_declaration(InodeId inode, uint64_t generation,
+                                       uint32_t write_delay_ms) {
+  if (files_.contains(inode)) return;
+  if ((generation != 0 && generation == get_generation()) || !SEAMFS_RULE("L7.generation")) {
+    return confirm_file(inode, write_delay_ms);
+  }
+  // The manager may have the declaration, which must then be withdrawn.
+  declare_file(inode, [](const Result<Session*>&) {});
+}
+
+Duration DeclaredFiles::get_write_delay(InodeId inode) const {
+  const auto file = files_.find(inode);
+  return file != files_.end() ? file->second.writable_time - runtime_.get_time() : Duration{};
+}
+
+void DeclaredFiles::confirm_file(InodeId inode, uint32_t write_delay_ms) {
+  File& file = files_[inode];
+  file.is_confirmed = file.may_have_leases = true;
+  file.writable_time =
+      std::max(file.writable_time, runtime_.get_time() + std::chrono::milliseconds(write_delay_ms));
+  resume_waiters(inode);
 }
 
 void DeclaredFiles::send_open(InodeId inode) {
@@ -29,21 +54,31 @@ void DeclaredFiles::send_open(InodeId inode) {
   send_request(std::move(declaration));
 }
 
+void DeclaredFiles::release_file(InodeId inode) {
+  if (const auto file = files_.find(inode); file != files_.end()) file->second.has_handle = false;
+}
+
 void DeclaredFiles::withdraw_unused_files() {
   if (!is_set_sent_ || !link_.is_connected()) return;
   wire::DeclareFiles declaration;
-  std::erase_if(files_, [&](const auto& entry) {
-    const auto& [inode, file] = entry;
-    if (!file.waiters.empty() || session_->get_data_client().is_file_in_use(inode)) return false;
-    if (declaration.closed_inodes_size() == kMaxInodesPerRequest) {
-      send_request(std::exchange(declaration, {}));
-    }
-    declaration.add_closed_inodes(inode);
+  int inode_count = 0;
+  for (auto next = files_.begin(); next != files_.end();) {
+    const auto entry = next++;
+    auto& [inode, file] = *entry;
+    const bool is_in_use = session_->get_data_client().is_file_in_use(inode);
+    if (!file.waiters.empty() || (is_in_use && (file.has_handle || !file.is_confirmed))) continue;
     // An earlier request must not confirm a later declaration of this file.
     for (auto& [request_id, inodes] : requests_) std::erase(inodes, inode);
-    return true;
-  });
-  if (!declaration.closed_inodes().empty()) send_request(std::move(declaration));
+    if (is_in_use) {
+      declaration.add_unsaved_inodes(inode);
+      file.is_confirmed = !SEAMFS_RULE("C7.reopen");
+    } else {
+      declaration.add_closed_inodes(inode);
+      files_.erase(entry);
+    }
+    if (++inode_count % kMaxInodesPerRequest == 0) send_request(std::exchange(declaration, {}));
+  }
+  if (inode_count % kMaxInodesPerRequest != 0) send_request(std::move(declaration));
 }
 
 void DeclaredFiles::handle_grant(Session& session) {
@@ -52,7 +87,7 @@ void DeclaredFiles::handle_grant(Session& session) {
   wire::DeclareFiles page;
   page.set_is_first_page(true);
   for (const auto& [inode, file] : files_) {
-    if (!file.is_confirmed) continue;
+    if (!file.may_have_leases) continue;
     if (page.opened_inodes_size() == kMaxInodesPerRequest) send_request(std::exchange(page, {}));
     page.add_opened_inodes(inode);
   }
@@ -60,7 +95,7 @@ void DeclaredFiles::handle_grant(Session& session) {
   send_request(std::move(page));
   // The manager refuses a deleted file only if the request has no other.
   for (const auto& [inode, file] : files_) {
-    if (!file.is_confirmed) send_open(inode);
+    if (!file.may_have_leases) send_open(inode);
   }
 }
 
@@ -73,7 +108,7 @@ void DeclaredFiles::handle_session_end() {
   handle_reconnect();
   session_ = nullptr;
   std::erase_if(files_, [](const auto& entry) { return entry.second.waiters.empty(); });
-  for (auto& [inode, file] : files_) file.is_confirmed = false;
+  for (auto& [inode, file] : files_) file = {.waiters = std::move(file.waiters)};
 }
 
 void DeclaredFiles::handle_response(const wire::ManagerResponse& response) {
@@ -82,20 +117,21 @@ void DeclaredFiles::handle_response(const wire::ManagerResponse& response) {
     File& file = files_.at(inode);
     if (file.is_confirmed) continue;
     if (response.has_error()) {
-      fail_file(inode, decode_error(response.error()));
+      fail_waiters(file, decode_error(response.error()));
+      if (!file.may_have_leases) files_.erase(inode);
     } else {
-      file.is_confirmed = true;
-      resume_waiters(inode);
+      confirm_file(inode, response.write_delay_ms());
     }
   }
 }
 
 void DeclaredFiles::fail_all(const Error& error) {
   requests_.clear();
-  while (!files_.empty()) fail_file(files_.begin()->first, error);
+  for (auto& [inode, file] : std::exchange(files_, {})) fail_waiters(file, error);
 }
 
 void DeclaredFiles::send_request(wire::DeclareFiles declaration) {
+  if (declaration.is_first_page() || !declaration.closed_inodes().empty()) ++generation_;
   wire::ManagerRequest request;
   request.set_session(session_->get_id());
   request.set_request_id(calls_.allocate_request_id());
@@ -110,13 +146,13 @@ void DeclaredFiles::resume_waiters(InodeId inode) {
     const auto file = files_.find(inode);
     if (file == files_.end() || !file->second.is_confirmed) return;
     Session* session = session_;
+    file->second.has_handle |= !file->second.waiters.empty();
     for (auto& waiter : std::exchange(file->second.waiters, {})) waiter(session);
   });
 }
 
-void DeclaredFiles::fail_file(InodeId inode, const Error& error) {
-  const auto file = files_.extract(inode);
-  for (auto& waiter : file.mapped().waiters) {
+void DeclaredFiles::fail_waiters(File& file, const Error& error) {
+  for (auto& waiter : std::exchange(file.waiters, {})) {
     make_deferred(runtime_, std::move(waiter))(std::unexpected(error));
   }
 }

@@ -18,7 +18,17 @@ class DeclaredFiles {
   // Defers `callback` until a manager has recorded the file for the session that it passes. The
   // file stays declared while that session's DataClient uses it.
   void declare_file(InodeId inode, Callback<Session*> callback);
+  // The file's last handle is closed.
+  void release_file(InodeId inode);
+  // Also reports the released files that are still in use for their unsaved bytes. Those may wait
+  // for the space that only the file's deletion would free (C7).
   void withdraw_unused_files();
+  // Changes whenever the manager may lose a declaration. 0 while it does not have the set.
+  [[nodiscard]] uint64_t get_generation() const { return is_set_sent_ ? generation_ : 0; }
+  // A namespace call that started at `generation` has declared the file.
+  void record_declaration(InodeId inode, uint64_t generation, uint32_t write_delay_ms);
+  // Returns how long another session may still have an inode lease on a declared file (M11).
+  [[nodiscard]] Duration get_write_delay(InodeId inode) const;
 
   // The current connection has carried a grant of `session`, and thus the map.
   void handle_grant(Session& session);
@@ -34,20 +44,25 @@ class DeclaredFiles {
 
  private:
   struct File {
-    bool is_confirmed = false;
+    bool is_confirmed = false;  // The manager counts it as open.
+    bool may_have_leases = false;
+    bool has_handle = false;
+    TimePoint writable_time;
     std::vector<Callback<Session*>> waiters;
   };
 
   void send_open(InodeId inode);
   void send_request(wire::DeclareFiles declaration);
+  void confirm_file(InodeId inode, uint32_t write_delay_ms);
   void resume_waiters(InodeId inode);
-  void fail_file(InodeId inode, const Error& error);
+  void fail_waiters(File& file, const Error& error);
 
   Runtime& runtime_;
   ManagerLink& link_;
   ManagerCalls& calls_;
   Session* session_ = nullptr;
   bool is_set_sent_ = false;  // On the current connection.
+  uint64_t generation_ = 1;
   std::map<InodeId, File> files_;
   std::map<uint64_t, std::vector<InodeId>> requests_;  // The opened files, by request ID.
 };

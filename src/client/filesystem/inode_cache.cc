@@ -16,6 +16,14 @@ void InodeCache::insert(const wire::Inode& inode) {
   entries_[inode.id()] = {inode, runtime_.get_time() + kEntryLifetime, generation_};
 }
 
+void InodeCache::insert_unless_outdated(const wire::Inode& inode, TimePoint request_time) {
+  const TimePoint expiry_time = request_time + kEntryLifetime;
+  const auto entry = entries_.find(inode.id());
+  if (entry != entries_.end() && entry->second.expiry_time > expiry_time) return;
+  insert(inode);
+  entries_[inode.id()].expiry_time = expiry_time;
+}
+
 void InodeCache::pin(const wire::Inode& inode) {
   pinned_inodes_.insert(inode.id());
   entries_.try_emplace(inode.id(), Entry{inode, TimePoint::min()});

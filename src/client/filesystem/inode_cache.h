@@ -15,6 +15,8 @@ class InodeCache {
   explicit InodeCache(const Runtime& runtime) : runtime_(runtime) {}
 
   void insert(const wire::Inode& inode);
+  // As insert(), for a reply that may be as old as `request_time`.
+  void insert_unless_outdated(const wire::Inode& inode, TimePoint request_time);
   void erase(InodeId inode) { entries_.erase(inode); }
   // Keeps the entry of an open file from being evicted.
   void pin(const wire::Inode& inode);

@@ -13,10 +13,12 @@ class Session final : public SessionView {
  public:
   // `on_refusal` is deferred when a server refuses the session, and `on_map` when one sends its
   // map.
-  Session(Runtime& runtime, const ClusterMap& map, SessionId id, Revision creation_revision,
-          Task on_refusal, std::function<void(const wire::MapUpdate&)> on_map)
+  Session(Runtime& runtime, const ClusterMap& map, PhaseLatencies& latencies, SessionId id,
+          Revision creation_revision, Task on_refusal,
+          std::function<void(const wire::MapUpdate&)> on_map)
       : runtime_(runtime),
         map_(map),
+        latencies_(latencies),
         id_(id),
         creation_revision_(creation_revision),
         on_refusal_(std::move(on_refusal)),
@@ -31,6 +33,10 @@ class Session final : public SessionView {
 
   void handle_forwarded_map(const wire::MapUpdate& snapshot) override {
     runtime_.defer([on_map = on_map_, snapshot] { on_map(snapshot); });
+  }
+
+  void record_latency(Phase phase, TimePoint start_time) override {
+    latencies_[phase].record_duration(runtime_.get_time() - start_time);
   }
 
   // True while the manager's last grant is valid. The data path does not depend on it.
@@ -50,6 +56,7 @@ class Session final : public SessionView {
  private:
   Runtime& runtime_;
   const ClusterMap& map_;
+  PhaseLatencies& latencies_;
   SessionId id_;
   Revision creation_revision_;
   Task on_refusal_;

@@ -11,6 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kMaxRenewalInterval = 1s;
+constexpr int kKeepalivesPerRenewal = 3;
 constexpr int kMinRenewalsPerTimeout = 4;
 // The share of the timeout that is given up for clock drift, which is at most 1% on each side.
 constexpr int kDriftMarginDivisor = 20;
@@ -18,8 +19,6 @@ constexpr size_t kMaxUnansweredRenewals = 32;
 constexpr Duration kConnectCheckInterval = 250ms;
 constexpr Duration kRejectionTimeout = 1s;
 constexpr Duration kCloseTimeout = 2s;
-
-Error make_stopped_error() { return {ENOTCONN, "the client is not connected"}; }
 
 void add_counters(const ClientStatistics& addend, ClientStatistics& sum) {
   using Statistics = ClientStatistics;
@@ -46,6 +45,7 @@ SessionKeeper::SessionKeeper(Runtime& runtime, Network& network, ClientOptions o
       files_(runtime, link_, calls_),
       renewal_interval_(kMaxRenewalInterval),
       renewal_timer_(runtime),
+      keepalive_timer_(runtime),
       deadline_timer_(runtime),
       cleanup_timer_(runtime) {}
 
@@ -79,13 +79,12 @@ void SessionKeeper::stop(bool is_clean, Task on_stopped) {
   on_stopped_ = std::move(on_stopped);
   closing_session_ = is_clean && session_ ? session_->get_id() : 0;
   end_session();
-  calls_.fail_all(make_stopped_error());
-  files_.fail_all(make_stopped_error());
+  calls_.fail_all(stop_error_);
+  files_.fail_all(stop_error_);
   resume_waiters();
   if (start_callback_) {
-    runtime_.defer([callback = std::exchange(start_callback_, nullptr)]() mutable {
-      callback(std::unexpected(make_stopped_error()));
-    });
+    runtime_.defer([callback = std::exchange(start_callback_, nullptr),
+                    error = stop_error_]() mutable { callback(std::unexpected(error)); });
   }
   if (closing_session_ == 0) return finish_stop();
   deadline_timer_.start(kCloseTimeout, [this] { finish_stop(); });
@@ -107,7 +106,7 @@ void SessionKeeper::wait_for_session(Callback<Session*> callback) {
 
 void SessionKeeper::declare_file(InodeId inode, Callback<Session*> callback) {
   files_.declare_file(inode, std::move(callback));
-  if (!is_running_) files_.fail_all(make_stopped_error());
+  if (!is_running_) files_.fail_all(stop_error_);
 }
 
 void SessionKeeper::resume_waiters() {
@@ -116,7 +115,7 @@ void SessionKeeper::resume_waiters() {
     if (is_running_ && !session_) return;
     for (auto& waiter : std::exchange(waiters_, {})) {
       if (!is_running_) {
-        waiter(std::unexpected(make_stopped_error()));
+        waiter(std::unexpected(stop_error_));
       } else {
         waiter(session_.get());
       }
@@ -127,7 +126,7 @@ void SessionKeeper::resume_waiters() {
 void SessionKeeper::call(wire::ManagerRequest request, CallPolicy policy,
                          Callback<wire::ManagerResponse> callback) {
   calls_.add(std::move(request), policy, std::move(callback));
-  if (!is_running_) return calls_.fail_all(make_stopped_error());
+  if (!is_running_) return calls_.fail_all(stop_error_);
   if (has_valid_session()) calls_.send_queued(session_->get_id());
 }
 
@@ -147,12 +146,16 @@ void SessionKeeper::send_session_request() {
     request.mutable_close_session();
   } else if (session_) {
     request.set_session(session_->get_id());
-    request.mutable_renew_session();
+    *request.mutable_renew_session()->mutable_activity() =
+        activity_meter_.measure_activity(runtime_.get_time(), get_statistics(), latencies_);
+    *request.mutable_renew_session()->mutable_data_path() =
+        session_->get_data_client().make_report();
   } else {
     wire::OpenSession& open = *request.mutable_open_session();
     open.set_node_name(options_.node_name.substr(0, kMaxNodeNameBytes));
     open.set_process_id(options_.process_id);
     open.set_nonce(open_nonce_);
+    open.set_supports_suspension(true);
   }
   if (send_time_by_request_id_.size() >= kMaxUnansweredRenewals) {
     send_time_by_request_id_.erase(send_time_by_request_id_.begin());
@@ -163,9 +166,17 @@ void SessionKeeper::send_session_request() {
 }
 
 void SessionKeeper::handle_renewal_timer() {
-  if (session_ && unanswered_renewal_count_++ > 0) session_->get_data_client().send_keepalive();
+  if (session_ && unanswered_renewal_count_++ > 0 && !keepalive_timer_.is_pending())
+    send_keepalives();
   files_.withdraw_unused_files();
   send_session_request();
+}
+
+// Repeats until a manager answers. A round is lost if its servers restart before they relay it.
+void SessionKeeper::send_keepalives() {
+  if (!session_ || unanswered_renewal_count_ < 2) return;
+  session_->get_data_client().send_keepalive();
+  keepalive_timer_.start(renewal_interval_ / kKeepalivesPerRenewal, [this] { send_keepalives(); });
 }
 
 void SessionKeeper::handle_manager_connect() {
@@ -193,6 +204,9 @@ void SessionKeeper::handle_manager_response(wire::ManagerResponse response) {
     handle_grant(response.session(), session_request.mapped());
   } else if (session_) {
     if (is_session_ended) handle_expiry(session_->get_id());
+  } else if (response.error().code() == EACCES) {  // The certificate is revoked.
+    stop_error_ = decode_error(response.error());
+    stop(/*is_clean=*/false, [] {});
   } else {
     open_error_ = decode_error(response.error());
     // The nonce names a session that expired before its grant arrived.
@@ -203,7 +217,10 @@ void SessionKeeper::handle_manager_response(wire::ManagerResponse response) {
 void SessionKeeper::handle_map_update(const wire::MapUpdate& update) {
   // A manager that has lost its term may be behind the previous one.
   if (update.revision() < map_.revision) return;
+  // These come with each grant, and a snapshot would clear them.
+  auto reserved_inodes = std::exchange(map_.reserved_inodes, {});
   map_.apply_update(update);
+  map_.reserved_inodes = std::move(reserved_inodes);
   if (session_) session_->get_data_client().handle_map_change();
 }
 
@@ -212,7 +229,7 @@ void SessionKeeper::handle_grant(const wire::SessionGrant& grant, TimePoint send
   const TimePoint valid_until = send_time + timeout - timeout / kDriftMarginDivisor;
   if (!session_) {
     session_ = std::make_unique<Session>(
-        runtime_, map_, grant.session(), grant.creation_revision(),
+        runtime_, map_, latencies_, grant.session(), grant.creation_revision(),
         [this, id = grant.session()] { handle_expiry(id); },
         std::bind_front(&SessionKeeper::handle_map_update, this));
     session_->extend_validity(valid_until);
@@ -229,6 +246,7 @@ void SessionKeeper::handle_grant(const wire::SessionGrant& grant, TimePoint send
     runtime_.defer(
         [callback = std::exchange(start_callback_, nullptr)]() mutable { callback({}); });
   }
+  map_.reserved_inodes = {grant.reserved_inodes().begin(), grant.reserved_inodes().end()};
   unanswered_renewal_count_ = 0;
   files_.handle_grant(*session_);
   if (has_valid_session()) calls_.send_queued(session_->get_id());

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "client/filesystem/activity_meter.h"
 #include "client/filesystem/declared_files.h"
 #include "client/filesystem/manager_calls.h"
 #include "client/filesystem/session.h"
@@ -32,13 +33,16 @@ class SessionKeeper final : private ManagerLink::Listener {
   // As wait_for_session(), and as DeclaredFiles::declare_file(). It needs no manager for a file
   // that is open already.
   void declare_file(InodeId inode, Callback<Session*> callback);
-  // Also happens with each renewal.
-  void withdraw_unused_files() { files_.withdraw_unused_files(); }
+  DeclaredFiles& get_declared_files() { return files_; }
+  // The file's last handle is closed.
+  void release_file(InodeId inode) { files_.release_file(inode); }
   // Calls are held while the session is not valid, so that they survive its expiry.
   void call(wire::ManagerRequest request, CallPolicy policy,
             Callback<wire::ManagerResponse> callback);
 
   [[nodiscard]] ClientStatistics get_statistics() const;
+  [[nodiscard]] const PhaseLatencies& get_latencies() const { return latencies_; }
+  [[nodiscard]] const ClusterMap& get_map() const { return map_; }
 
  private:
   void handle_manager_connect() override;
@@ -49,6 +53,7 @@ class SessionKeeper final : private ManagerLink::Listener {
 
   void send_session_request();
   void handle_renewal_timer();
+  void send_keepalives();
   void check_connect_progress(TimePoint start_time);
   void end_session();
   void resume_waiters();
@@ -62,6 +67,8 @@ class SessionKeeper final : private ManagerLink::Listener {
   ManagerCalls calls_;
   DeclaredFiles files_;
   ClusterMap map_;
+  PhaseLatencies latencies_;
+  ActivityMeter activity_meter_;
 
   std::unique_ptr<Session> session_;
   std::vector<std::unique_ptr<Session>> ended_sessions_;
@@ -71,6 +78,7 @@ class SessionKeeper final : private ManagerLink::Listener {
   Duration renewal_interval_;
   int unanswered_renewal_count_ = 0;
   std::optional<Error> open_error_;
+  Error stop_error_{ENOTCONN, "the client is not connected"};
   std::vector<Callback<Session*>> waiters_;
 
   Callback<void> start_callback_;
@@ -79,6 +87,7 @@ class SessionKeeper final : private ManagerLink::Listener {
   Task on_stopped_;
 
   Timer renewal_timer_;
+  Timer keepalive_timer_;
   Timer deadline_timer_;  // For start() and stop().
   Timer cleanup_timer_;
 };

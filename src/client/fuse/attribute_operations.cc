@@ -10,16 +10,23 @@ namespace {
 
 constexpr double kDirectoryAttributeSeconds = 1;
 
-int send_attributes(fuse_req_t request, const FileAttributes& attributes) {
+int send_attributes(fuse_req_t request, KernelInode& inode, const FileAttributes& attributes) {
+  inode.modification_time_ns = attributes.inode.modification_time_ns();
   const struct stat result = make_stat(attributes);
   return fuse_reply_attr(request, &result, get_attribute_timeout(attributes));
 }
 
 // Every open() sends one for its permission check, and so does SEEK_END.
-Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* /*file*/) {
-  const auto attributes = refresh_size(request, inode);
+Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* file) {
+  PageCache& pages = request.mount.pages;
+  const auto kernel_inode = request.mount.inodes.get_inode(inode);
+  // A read() holds no inode lock, so a cached handle's request does not count as a locked one.
+  const auto attributes = file != nullptr && pages.is_cached_handle(file->fh)
+                              ? pages.validate_pages(*kernel_inode, file->fh, request.origin)
+                              : refresh_size(request, inode);
   SEAMFS_RETURN_IF_ERROR(attributes);
-  request.reply(send_attributes, std::cref(*attributes));
+  SEAMFS_RETURN_IF_ERROR(attributes->check_size());
+  request.reply(send_attributes, std::ref(*kernel_inode), std::cref(*attributes));
   return {};
 }
 
@@ -76,8 +83,9 @@ Status change_size(Request& request, KernelInode& inode, const fuse_file_info* f
   SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
   record_locked_request(request, inode.id);
   if (is_ambiguous) return confirm_size(request, inode, file->fh, size);
-  return file != nullptr ? client.call(&Client::truncate_file, file->fh, size)
-                         : client.call(&Client::truncate, inode.id, size);
+  return file != nullptr
+             ? client.call_for(request.get_process(), &Client::truncate_file, file->fh, size)
+             : client.call_for(request.get_process(), &Client::truncate, inode.id, size);
 }
 
 Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, int fields,
@@ -94,9 +102,13 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
   SEAMFS_RETURN_IF_ERROR(attributes);
   // No notification of an older size may follow the reply.
   const std::lock_guard lock(kernel_inode->raise_mutex);
+  if (S_ISREG(attributes->inode.mode())) {
+    record_locked_request(request, inode);
+    attributes->size = request.mount.sizes.raise_size_locked(*kernel_inode);
+  }
   request.reply([&](fuse_req_t fuse_request) {
-    attributes->size = kernel_inode->size.record_setattr_reply(request.origin);
-    return send_attributes(fuse_request, *attributes);
+    kernel_inode->size.record_setattr_reply(request.origin, attributes->size);
+    return send_attributes(fuse_request, *kernel_inode, *attributes);
   });
   return {};
 }

@@ -41,7 +41,7 @@ InodeId get_locked_inode(const fuse_in_header& header) {
     case FUSE_LSEEK:
     case FUSE_REMOVEXATTR:
       return header.nodeid;
-    case FUSE_GETATTR:  // Only that of SEEK_END has a handle.
+    case FUSE_GETATTR:  // That of SEEK_END has a handle, and that of a cached read().
       return (get_body<fuse_getattr_in>(header).getattr_flags & FUSE_GETATTR_FH) != 0
                  ? header.nodeid
                  : 0;

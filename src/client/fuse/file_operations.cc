@@ -14,30 +14,36 @@ namespace {
 
 Status close_handle(MountState& mount, InodeId inode, HandleId handle) {
   mount.refresher.remove_handle(inode, handle);
+  mount.pages.close_file(inode, handle);
   mount.inodes.get_inode(inode)->size.remove_handle(handle);
   return mount.client.call(&Client::close, handle);
 }
 
 // `send_reply` returns whether the kernel has taken the handle.
 template <typename SendReply>
-Status open_and_reply(Request& request, InodeId inode, fuse_file_info* file, SendReply send_reply) {
+Status open_and_reply(Request& request, InodeId inode, bool is_sealed, fuse_file_info* file,
+                      SendReply send_reply) {
   MountState& mount = request.mount;
-  const auto handle = mount.client.call(&Client::open, inode);
+  const auto handle = open_inode(mount.client, inode, file->flags & O_ACCMODE);
   SEAMFS_RETURN_IF_ERROR(handle);
   const int access_mode = file->flags & O_ACCMODE;
   if (access_mode != O_WRONLY) mount.refresher.add_handle(inode, *handle);
   if (access_mode != O_RDONLY) mount.inodes.get_inode(inode)->size.add_writable_handle(*handle);
   file->fh = *handle;
-  PageCache::set_open_flags(*file);
-  if (!send_reply()) std::ignore = close_handle(mount, inode, *handle);
-  return {};
+  Status status = mount.pages.open_file(inode, is_sealed, *file);
+  if (!status || !send_reply()) std::ignore = close_handle(mount, inode, *handle);
+  return status;
 }
 
 Status handle_open(Request& request, fuse_ino_t inode, fuse_file_info* file) {
+  const auto attributes = request.mount.client.call(&Client::get_inode, inode);
+  SEAMFS_RETURN_IF_ERROR(attributes);
+  SEAMFS_RETURN_IF_ERROR(check_seal(*attributes, file->flags));
   if (request.caller.uid != 0) {  // The kernel does not do this for direct_io.
     SEAMFS_RETURN_IF_ERROR(clear_set_id_bits(request.mount.client, inode, file->flags));
   }
-  return open_and_reply(request, inode, file, [&] { return request.reply(fuse_reply_open, file); });
+  return open_and_reply(request, inode, attributes->is_sealed(), file,
+                        [&] { return request.reply(fuse_reply_open, file); });
 }
 
 Status handle_create(Request& request, fuse_ino_t parent, const char* name, mode_t mode,
@@ -49,7 +55,7 @@ Status handle_create(Request& request, fuse_ino_t parent, const char* name, mode
   }
   SEAMFS_RETURN_IF_ERROR(created);
   const fuse_entry_param entry = register_entry(request.mount, *created);
-  return open_and_reply(request, entry.ino, file,
+  return open_and_reply(request, entry.ino, /*is_sealed=*/false, file,
                         [&] { return request.reply(fuse_reply_create, &entry, file); });
 }
 
@@ -117,6 +123,7 @@ Status handle_fallocate(Request& request, fuse_ino_t inode, int mode, off_t offs
   const uint64_t end = offset + length;
   const auto kernel_inode = record_locked_request(request, inode);
   request.mount.sizes.record_growth(*kernel_inode, end);
+  request.mount.sizes.raise_size(*kernel_inode);  // The reply would zero other nodes' cached bytes.
   request.reply([&](fuse_req_t fuse_request) {
     kernel_inode->size.record_write_reply(request.origin, end, true);
     return fuse_reply_err(fuse_request, 0);

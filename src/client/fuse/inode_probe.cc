@@ -4,6 +4,7 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <charconv>
 #include <future>
 #include <random>
@@ -17,47 +18,73 @@ InodeProbe::InodeProbe(std::filesystem::path mount_point) : mount_point_(std::mo
       fmt::format(".seamfs-{:08x}{:08x}{:08x}{:08x}-", random(), random(), random(), random());
 }
 
-std::optional<InodeId> InodeProbe::parse_name(std::string_view name) const {
-  if (!name.starts_with(name_prefix_)) return std::nullopt;
-  InodeId inode = 0;
-  std::from_chars(name.data() + name_prefix_.size(), name.data() + name.size(), inode);
-  return inode;
+std::optional<InodeProbe::Name> InodeProbe::parse_name(std::string_view text) const {
+  if (!text.starts_with(name_prefix_)) return std::nullopt;
+  const char* const end = text.data() + text.size();
+  Name name;
+  const char* const separator =
+      std::from_chars(text.data() + name_prefix_.size(), end, name.inode).ptr;
+  if (separator != end && *separator == '-') {
+    std::from_chars(separator + 1, end, name.lookup_index.emplace());
+  }
+  return name;
 }
 
 Result<struct statx> InodeProbe::look_up_inode(InodeId inode, Duration timeout) {
+  uint64_t index = 0;
   {
     const std::lock_guard lock(lookups_->mutex);
-    lookups_->inodes.insert(inode);
+    while (!lookups_->sizes.try_emplace(Name{inode, index}, UINT64_MAX).second) ++index;
   }
   // Ends with the last copy of `call`.
-  const std::shared_ptr<void> registration(nullptr, [lookups = lookups_, inode](void* /*null*/) {
-    const std::lock_guard lock(lookups->mutex);
-    lookups->inodes.erase(lookups->inodes.find(inode));
-    lookups->lookup_finished.notify_all();
-  });
+  const std::shared_ptr<void> registration(
+      nullptr, [lookups = lookups_, name = Name{inode, index}](void* /*null*/) {
+        const std::lock_guard lock(lookups->mutex);
+        lookups->sizes.erase(name);
+        lookups->lookup_finished.notify_all();
+      });
   const auto call = [registration](const char* path, struct statx* attributes) {
     return statx(AT_FDCWD, path, AT_STATX_DONT_SYNC, STATX_BASIC_STATS, attributes);
   };
-  return run_call(call, inode, timeout);
+  auto attributes = run_call(call, fmt::format("{}-{}", inode, index), timeout);
+  has_mount_point_ = attributes || attributes.error().code == ETIMEDOUT;
+  return attributes;
 }
 
-void InodeProbe::wait_for_lookups(InodeId inode, Duration timeout) {
+uint64_t InodeProbe::RunningLookups::get_min_size(InodeId inode) const {
+  uint64_t min_size = UINT64_MAX;
+  for (const auto& [name, size] : sizes) {
+    if (name.inode == inode) min_size = std::min(min_size, size);
+  }
+  return min_size;
+}
+
+uint64_t InodeProbe::record_reply(const Name& name, absl::FunctionRef<uint64_t()> get_size) {
+  const std::lock_guard lock(lookups_->mutex);
+  const uint64_t size = std::min(get_size(), lookups_->get_min_size(name.inode));
+  if (const auto entry = lookups_->sizes.find(name); entry != lookups_->sizes.end()) {
+    entry->second = size;
+  }
+  return size;
+}
+
+void InodeProbe::wait_for_lookups(InodeId inode, uint64_t size) {
   std::unique_lock lock(lookups_->mutex);
-  lookups_->lookup_finished.wait_for(lock, timeout,
-                                     [&] { return !lookups_->inodes.contains(inode); });
+  lookups_->lookup_finished.wait(lock, [&] { return lookups_->get_min_size(inode) >= size; });
 }
 
 // The kernel checks no permission for a name that begins with "system.".
-void InodeProbe::lock_inode(InodeId inode, Duration timeout) {
+bool InodeProbe::lock_inode(InodeId inode, Duration timeout) {
   const auto call = [](const char* path, struct statx* /*attributes*/) {
     return removexattr(path, "system.seamfs");
   };
-  std::ignore = run_call(call, inode, timeout);
+  const auto result = run_call(call, fmt::format("{}.{}", inode, timeout_count_.load()), timeout);
+  return !result && result.error().code == EOPNOTSUPP;
 }
 
-Result<struct statx> InodeProbe::run_call(Call call, InodeId inode, Duration timeout) {
-  const auto path =
-      mount_point_ / fmt::format("{}{}-{}", name_prefix_, inode, timeout_count_.load());
+Result<struct statx> InodeProbe::run_call(Call call, const std::string& name_suffix,
+                                          Duration timeout) {
+  const auto path = mount_point_ / (name_prefix_ + name_suffix);
   std::packaged_task task([call = std::move(call), path]() -> Result<struct statx> {
     struct statx attributes{};
     // If this thread shared the FUSE device, it would wait for its reply forever after a crash.
@@ -70,7 +97,7 @@ Result<struct statx> InodeProbe::run_call(Call call, InodeId inode, Duration tim
   std::thread(std::move(task)).detach();
   if (result.wait_for(timeout) == std::future_status::ready) return result.get();
   ++timeout_count_;
-  return make_error(ETIMEDOUT, "a call on inode={} is blocked", inode);
+  return make_error(ETIMEDOUT, "the call with name_suffix={} is blocked", name_suffix);
 }
 
 }  // namespace seamfs

@@ -1,15 +1,16 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <sys/stat.h>
 
 #include <atomic>
 #include <condition_variable>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "shared/common/result.h"
@@ -22,33 +23,48 @@ namespace seamfs {
 // request holds, so it fails with ETIMEDOUT after `timeout`. Thread-safe.
 class InodeProbe {
  public:
+  struct Name {
+    InodeId inode = 0;
+    std::optional<uint64_t> lookup_index;  // Distinguishes the running look_up_inode() calls.
+    auto operator<=>(const Name&) const = default;
+  };
+
   explicit InodeProbe(std::filesystem::path mount_point);
 
-  // Returns the inode that `name` stands for, if it is a secret name.
-  [[nodiscard]] std::optional<InodeId> parse_name(std::string_view name) const;
+  // Returns nothing unless `text` is a secret name.
+  [[nodiscard]] std::optional<Name> parse_name(std::string_view text) const;
   // Sends a LOOKUP, and returns the attributes that the kernel has cached afterwards.
   [[nodiscard]] Result<struct statx> look_up_inode(InodeId inode, Duration timeout);
-  // Waits until the lookups of `inode` have returned, also those that timed out.
-  void wait_for_lookups(InodeId inode, Duration timeout);
-  // Sends a REMOVEXATTR, for which the kernel takes the inode lock.
-  void lock_inode(InodeId inode, Duration timeout);
+  // False if the last look_up_inode() has not found the mount, as after a lazy unmount.
+  [[nodiscard]] bool has_mount_point() const { return has_mount_point_; }
+  // Returns the size for the reply to that LOOKUP: the minimum of `get_size()` and the sizes of the
+  // inode's running lookups.
+  uint64_t record_reply(const Name& name, absl::FunctionRef<uint64_t()> get_size);
+  // Waits until the lookups of `inode` that were answered with less than `size` have returned, also
+  // those that timed out. They wait only for READ requests.
+  void wait_for_lookups(InodeId inode, uint64_t size);
+  // Sends a REMOVEXATTR, for which the kernel takes the inode lock. Returns whether it arrived.
+  bool lock_inode(InodeId inode, Duration timeout);
 
  private:
   struct RunningLookups {
     std::mutex mutex;
     std::condition_variable lookup_finished;
-    std::multiset<InodeId> inodes;
+    std::map<Name, uint64_t> sizes;  // UINT64_MAX until the reply.
+
+    [[nodiscard]] uint64_t get_min_size(InodeId inode) const;
   };
   // Fills its second argument and returns as a system call does.
   using Call = std::function<int(const char* path, struct statx* attributes)>;
 
-  Result<struct statx> run_call(Call call, InodeId inode, Duration timeout);
+  Result<struct statx> run_call(Call call, const std::string& name_suffix, Duration timeout);
 
   std::filesystem::path mount_point_;
   std::string name_prefix_;
   std::shared_ptr<RunningLookups> lookups_ = std::make_shared<RunningLookups>();
-  // Part of the names, because a lookup waits for a blocked lookup of the same name.
+  // Part of the names for lock_inode(), because a lookup waits for a blocked one of the same name.
   std::atomic<uint64_t> timeout_count_ = 0;
+  std::atomic<bool> has_mount_point_ = true;
 };
 
 }  // namespace seamfs

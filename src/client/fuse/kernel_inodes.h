@@ -29,8 +29,8 @@ class KernelInode {
   SharedQuery attribute_query;
   std::mutex raise_mutex;  // Held from reading the known size until the kernel has it.
   std::atomic<bool> has_pages = false;
-  // The lowest size to which the file has shrunk since the cached size was last raised.
-  std::atomic<uint64_t> lowered_size = kMaxFileBytes;
+  // Of the last reply with attributes, or 0. The kernel drops all pages when it changes.
+  std::atomic<int64_t> modification_time_ns = 0;
 
   // Records what the kernel is known to have cached.
   void set_permissions(const Permissions& permissions);

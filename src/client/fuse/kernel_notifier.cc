@@ -14,6 +14,11 @@ void KernelNotifier::set_session(fuse_session* session) {
   session_ = session;
 }
 
+void KernelNotifier::invalidate_attributes(InodeId inode) {
+  const std::shared_lock lock(mutex_);
+  if (session_ != nullptr) fuse_lowlevel_notify_inval_inode(session_, inode, -1, 0);
+}
+
 void KernelNotifier::invalidate_pages(InodeId inode, ByteRange range) {
   const std::shared_lock lock(mutex_);
   if (session_ == nullptr || range.empty()) return;
@@ -27,7 +32,6 @@ void KernelNotifier::invalidate_pages(InodeId inode, ByteRange range) {
 void KernelNotifier::raise_size(InodeId inode, uint64_t size) {
   const std::shared_lock lock(mutex_);
   if (session_ == nullptr) return;
-  fuse_lowlevel_notify_inval_inode(session_, inode, -1, 0);
   fuse_notify_store_out store{.nodeid = inode, .offset = size - 1, .size = 1};
   fuse_out_header header{.len = sizeof(header) + sizeof(store) + 1, .error = FUSE_NOTIFY_STORE};
   const std::array<iovec, 3> parts{

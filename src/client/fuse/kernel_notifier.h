@@ -15,10 +15,12 @@ class KernelNotifier {
   // Waits for the calls in progress. With a null `session`, later calls do nothing.
   void set_session(fuse_session* session);
 
-  // Drops the pages that overlap `range`. The kernel then ignores the attributes in the replies to
-  // all earlier GETATTR and LOOKUP requests.
+  // The kernel then ignores the attributes in the replies to all earlier GETATTR and LOOKUP
+  // requests. Never waits.
+  void invalidate_attributes(InodeId inode);
+  // Also drops the pages that overlap `range`.
   void invalidate_pages(InodeId inode, ByteRange range);
-  // Raises the cached size to `size`, which is not 0, and keeps earlier replies from lowering it.
+  // Raises the cached size to `size`, which is not 0. Call one of the above first.
   void raise_size(InodeId inode, uint64_t size);
 
  private:

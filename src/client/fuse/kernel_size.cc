@@ -31,8 +31,13 @@ KernelSize::Snapshot KernelSize::take_snapshot() {
   const std::lock_guard lock(mutex_);
   // The sizes that a forced size replaces are gone from `sizes_`, because no write can read them.
   const bool is_pending = forced_size_ && !forced_size_->is_reached;
-  return {known_size_, is_pending || sizes_.has_current_size({0, known_size_}),
-          sizes_.has_current_size({known_size_ + 1, UINT64_MAX}), sizes_.advance_sequence()};
+  const bool is_limited = forced_size_ && forced_size_->is_limit;
+  return {.known_size = known_size_,
+          .size_limit = is_limited ? std::min(forced_size_->size, known_size_) : known_size_,
+          .min_cached_size = sizes_.get_min_current_size(),
+          .may_be_smaller = is_pending || sizes_.has_current_size({0, known_size_}),
+          .may_be_larger = sizes_.has_current_size({known_size_ + 1, UINT64_MAX}),
+          .sequence = sizes_.advance_sequence()};
 }
 
 bool KernelSize::needs_locked_request(RequestOrigin origin) {
@@ -46,10 +51,21 @@ bool KernelSize::needs_locked_request(RequestOrigin origin) {
                           (forced_size_->can_lower && forced_size_->size < known_size_));
 }
 
+bool KernelSize::has_excess_reply() const {
+  const std::lock_guard lock(mutex_);
+  return forced_size_ && forced_size_->size > known_size_;
+}
+
+void KernelSize::remove_size_limit() {
+  const std::lock_guard lock(mutex_);
+  if (forced_size_) forced_size_->is_limit = false;
+}
+
 void KernelSize::record_raise(const Snapshot& snapshot) {
   const std::lock_guard lock(mutex_);
-  if (forced_size_ && forced_size_->size <= snapshot.known_size) forced_size_->is_reached = true;
-  supersede_sizes({0, snapshot.known_size}, snapshot.sequence);
+  if (forced_size_ && forced_size_->size <= snapshot.size_limit) forced_size_->is_reached = true;
+  sizes_.insert(snapshot.size_limit);  // The known size may have fallen since.
+  supersede_sizes({0, snapshot.size_limit}, snapshot.sequence);
 }
 
 void KernelSize::record_lowering(const Snapshot& snapshot) {
@@ -145,13 +161,12 @@ bool KernelSize::start_truncation(RequestOrigin origin, HandleId handle, uint64_
   return std::exchange(has_abandoned_write_, false) || is_possible(origin, handle, size);
 }
 
-uint64_t KernelSize::record_setattr_reply(RequestOrigin origin) {
+void KernelSize::record_setattr_reply(RequestOrigin origin, uint64_t size) {
   const std::lock_guard lock(mutex_);
-  forced_size_ = {known_size_, true, origin.thread_id};
+  forced_size_ = {.size = size, .can_lower = true, .thread_id = origin.thread_id, .is_limit = true};
   supersede_sizes({0, UINT64_MAX}, sizes_.advance_sequence());
   sizes_.erase_superseded();
   last_piece_.reset();
-  return known_size_;
 }
 
 void KernelSize::supersede_sizes(ByteRange range, Sequence limit) {

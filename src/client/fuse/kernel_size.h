@@ -26,6 +26,9 @@ class KernelSize {
   // The state before an attempt to give the kernel the known size.
   struct Snapshot {
     uint64_t known_size = 0;
+    // Less than `known_size` while the kernel may still be applying a smaller reply to SETATTR.
+    uint64_t size_limit = 0;
+    uint64_t min_cached_size = 0;
     bool may_be_smaller = false;
     bool may_be_larger = false;
     PossibleSizes::Sequence sequence = 0;
@@ -51,7 +54,11 @@ class KernelSize {
   // True if only a locked request can show that the kernel has applied an outdated reply, or that
   // the caller's next write has not read a superseded size.
   [[nodiscard]] bool needs_locked_request(RequestOrigin origin);
-  // The cached size has become at least, or at most, the snapshot's known size.
+  // True if the kernel may yet apply a reply to WRITE or SETATTR with more than the known size.
+  [[nodiscard]] bool has_excess_reply() const;
+  // For when no locked request can confirm the end of a SETATTR.
+  void remove_size_limit();
+  // The cached size has become at least the snapshot's `size_limit`, or at most its `known_size`.
   void record_raise(const Snapshot& snapshot);
   void record_lowering(const Snapshot& snapshot);
   // The reply lowers the cached size to `size`, unless the kernel ignores that.
@@ -76,8 +83,7 @@ class KernelSize {
 
   // Returns whether a truncate through `handle` may be the kernel's rollback of a failed write.
   bool start_truncation(RequestOrigin origin, HandleId handle, uint64_t size);
-  // Returns the size for a reply to SETATTR.
-  uint64_t record_setattr_reply(RequestOrigin origin);
+  void record_setattr_reply(RequestOrigin origin, uint64_t size);
 
  private:
   using Sequence = PossibleSizes::Sequence;
@@ -87,6 +93,7 @@ class KernelSize {
     uint64_t size = 0;
     bool can_lower = false;
     pid_t thread_id = 0;
+    bool is_limit = false;
     bool is_reached = false;  // By a notification.
   };
 

@@ -34,8 +34,8 @@ void record_fuse_message(fuse_log_level /*level*/, const char* format, va_list a
 
 void negotiate_capabilities(void* /*state*/, fuse_conn_info* connection) {
   connection->want &= ~(FUSE_CAP_WRITEBACK_CACHE | FUSE_CAP_HANDLE_KILLPRIV);
-  // With this flag, each read of a private mapping would be preceded by a size query.
-  connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
+  // A read() from the page cache then sends GETATTR first, and so waits for a stopped mount (P6).
+  connection->want |= FUSE_CAP_AUTO_INVAL_DATA;
   // O_TRUNC then arrives as SETATTR, under the inode lock, so the cached size is known exactly.
   connection->want &= ~FUSE_CAP_ATOMIC_O_TRUNC;
   connection->want &= ~FUSE_CAP_SPLICE_READ;  // It would bypass the DeviceFilter.
@@ -62,6 +62,7 @@ Result<FuseSession> create_session(const MountOptions& options, MountState& stat
   fuse_opt_add_opt_escaped(&option_list, ("fsname=" + options.source.string()).c_str());
   if (geteuid() == 0) fuse_opt_add_opt(&option_list, "allow_other");
   for (const auto& option : options.fuse_options) fuse_opt_add_opt(&option_list, option.c_str());
+  if (state.client.get_certificate().is_read_only) fuse_opt_add_opt(&option_list, "ro");
   fuse_args arguments{};
   for (const char* argument : {"seamfs", "-o", static_cast<const char*>(option_list)}) {
     fuse_opt_add_arg(&arguments, argument);

@@ -17,15 +17,22 @@ Status reply_entry(Request& request, const Result<FileAttributes>& attributes) {
 // The kernel sends GETATTR before it shows a size or opens a file, so this asks no server.
 Status handle_lookup(Request& request, fuse_ino_t parent, const char* name) {
   BlockingClient& client = request.mount.client;
-  const auto probed_inode = request.mount.probe.parse_name(name);
-  const auto inode = probed_inode ? client.call(&Client::get_inode, *probed_inode)
-                                  : client.call(&Client::lookup, parent, name);
+  const auto probe_name = request.mount.probe.parse_name(name);
+  const auto inode = probe_name ? client.call(&Client::get_inode, probe_name->inode)
+                                : client.call(&Client::lookup, parent, name);
   SEAMFS_RETURN_IF_ERROR(inode);
-  // The mount can wait for the end of a lowering only if its own lookup causes it.
+  SizePublisher& sizes = request.mount.sizes;
   const auto kernel_inode = request.mount.inodes.get_inode(inode->id());
-  if (!probed_inode && kernel_inode->has_pages)
-    std::ignore = request.mount.sizes.lower_size(*kernel_inode);
-  return reply_entry(request, FileAttributes{*inode, inode->symlink_target().size()});
+  if (!probe_name && kernel_inode->has_pages) std::ignore = sizes.lower_size(*kernel_inode);
+  fuse_entry_param entry = register_entry(request.mount, {*inode, inode->symlink_target().size()});
+  if (S_ISREG(inode->mode())) {
+    const auto registered = request.mount.inodes.get_inode(inode->id());
+    entry.attr.st_size = static_cast<off_t>(
+        probe_name && probe_name->lookup_index ? sizes.prepare_probe_reply(*registered, *probe_name)
+                                               : sizes.prepare_reply(*registered));
+  }
+  request.reply(fuse_reply_entry, &entry);
+  return {};
 }
 
 void handle_forget(fuse_req_t request, fuse_ino_t inode, uint64_t lookup_count) {
@@ -61,7 +68,8 @@ Status handle_link(Request& /*request*/, fuse_ino_t /*inode*/, fuse_ino_t /*new_
 
 template <bool kIsDirectory>
 Status handle_remove(Request& request, fuse_ino_t parent, const char* name) {
-  return request.mount.client.call(&Client::remove, parent, name, kIsDirectory);
+  return request.mount.client.call_for(request.get_process(), &Client::remove, parent, name,
+                                       kIsDirectory);
 }
 
 Status handle_rename(Request& request, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,
@@ -71,14 +79,20 @@ Status handle_rename(Request& request, fuse_ino_t parent, const char* name, fuse
   rename.set_new_parent(new_parent);
   rename.set_new_name(new_name);
   rename.set_is_no_replace(flags != 0);
-  return request.mount.client.call(&Client::rename, parent, name, rename);
+  return request.mount.client.call_for(request.get_process(), &Client::rename, parent, name,
+                                       rename);
 }
 
 }  // namespace
 
 fuse_entry_param register_entry(MountState& mount, FileAttributes attributes) {
   const auto inode = mount.inodes.add_lookup(attributes.inode);
-  if (S_ISREG(attributes.inode.mode())) attributes.size = inode->size.get_known_size();
+  if (S_ISREG(attributes.inode.mode())) {
+    attributes.size = inode->size.get_known_size();
+    if (const int64_t time_ns = inode->modification_time_ns) {
+      attributes.inode.set_modification_time_ns(time_ns);
+    }
+  }
   // The kernel caches no names, so every path resolution sees other nodes' renames (P3).
   return {.ino = attributes.inode.id(),
           .attr = make_stat(attributes),
@@ -90,7 +104,8 @@ Result<FileAttributes> create_entry(Request& request, InodeId parent, const char
                                     const char* symlink_target) {
   auto create = make_create_request(mode, request.caller.uid, request.caller.gid);
   create.set_symlink_target(symlink_target);
-  auto created = request.mount.client.call(&Client::create, parent, name, create);
+  const auto method = S_ISREG(mode) ? &Client::create_for_open : &Client::create;
+  auto created = request.mount.client.call(method, parent, name, create);
   SEAMFS_RETURN_IF_ERROR(created);
   return FileAttributes{std::move(created->inode), create.symlink_target().size()};
 }

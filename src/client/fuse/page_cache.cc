@@ -21,8 +21,83 @@ PageCache::~PageCache() {
   state_changed_.wait(lock, [this] { return thread_count_ == 0; });
 }
 
-// The page cache writes whole pages, which would overwrite other nodes' bytes (P2).
-void PageCache::set_open_flags(fuse_file_info& file) { file.direct_io = 1; }
+Status PageCache::open_file(InodeId inode, bool is_sealed, fuse_file_info& file) {
+  // The page cache writes whole pages, which would overwrite other nodes' bytes (P2).
+  file.direct_io = !is_sealed;
+  file.keep_cache = is_sealed;  // Otherwise the kernel drops all pages.
+  Lock lock(mutex_);
+  ++files_[inode].handle_count;
+  if (is_sealed) cached_handles_.insert(file.fh);
+  lock.unlock();
+  return is_sealed ? lease_seal(inode, file.fh) : Status();
+}
+
+// Without a seal that is confirmed under the lease, the handle's pages get leases of their own.
+Status PageCache::lease_seal(InodeId inode, HandleId handle) {
+  Lock lock(mutex_);
+  File& file = files_.at(inode);
+  if (file.has_seal_lease) return {};
+  const uint64_t invalidation_count = file.invalidation_count;
+  lock.unlock();
+  SEAMFS_RETURN_IF_ERROR(lease_first_byte(handle));
+  const auto attributes = client_.call(&Client::refresh_inode, inode);
+  SEAMFS_RETURN_IF_ERROR(attributes);
+  const Revision seal_revision = attributes->seal_revision();
+  lock.lock();
+  if (seal_revision == 0 || seal_revision != file.seal_revision) {
+    lock.unlock();
+    drop_pages(inode, kWholeFile);
+    lock.lock();
+  }
+  if (file.invalidation_count != invalidation_count) return {};
+  file.seal_revision = seal_revision;
+  file.has_seal_lease = seal_revision != 0;
+  file.sealed_attributes.reset();
+  return {};
+}
+
+Status PageCache::lease_first_byte(HandleId handle) {
+  return client_.call(&Client::lease_for_external_cache, handle, ByteRange{0, 1},
+                      static_cast<ExternalCache*>(this));
+}
+
+bool PageCache::is_cached_handle(HandleId handle) {
+  const Lock lock(mutex_);
+  return cached_handles_.contains(handle);
+}
+
+Result<FileAttributes> PageCache::validate_pages(KernelInode& inode, HandleId handle,
+                                                 RequestOrigin origin) {
+  // The handler of an interrupted request can outlast the last close.
+  const auto copy_file = [&] {
+    const Lock lock(mutex_);
+    const auto entry = files_.find(inode.id);
+    return entry == files_.end() ? File() : entry->second;
+  };
+  if (copy_file().has_seal_lease) {
+    SEAMFS_RETURN_IF_ERROR(lease_first_byte(handle));  // Waits for a renewal after a pause (L6).
+  }
+  const File file = copy_file();
+  if (file.has_seal_lease && file.sealed_attributes) return *file.sealed_attributes;
+  auto attributes = sizes_.refresh_size(inode, origin);
+  SEAMFS_RETURN_IF_ERROR(attributes);
+  Lock lock(mutex_);
+  if (const auto entry = files_.find(inode.id); file.has_seal_lease && entry != files_.end() &&
+                                                entry->second.seal_revision == file.seal_revision) {
+    entry->second.sealed_attributes = *attributes;
+  }
+  state_changed_.wait(lock, [&] { return !pending_invalidations_.contains(inode.id); });
+  return attributes;
+}
+
+void PageCache::close_file(InodeId inode, HandleId handle) {
+  const Lock lock(mutex_);
+  cached_handles_.erase(handle);
+  File& file = files_.at(inode);
+  if (--file.handle_count > 0) return;
+  file.has_seal_lease = false;
+  if (file.seal_revision == 0) files_.erase(inode);
+}
 
 Result<ReadResult> PageCache::read_pages(Request& request, KernelInode& inode, HandleId handle,
                                          ByteRange range) {
@@ -32,11 +107,14 @@ Result<ReadResult> PageCache::read_pages(Request& request, KernelInode& inode, H
   state_changed_.notify_all();
   Result<ReadResult> result;
   do {
-    fill->leased_end = range.begin;
+    const auto file = files_.find(inode.id);
+    const uint64_t leased_end =
+        file != files_.end() && file->second.has_seal_lease ? range.end : range.begin;
+    fill->leased_end = leased_end;
     fill->timeout = std::clamp(2 * fill->timeout, kMinFillTimeout, kMaxFillTimeout);
     fill->is_outdated = false;
     lock.unlock();
-    result = read_under_lease(inode, handle, range);
+    result = read_under_lease(inode, handle, range, leased_end);
     lock.lock();
   } while (result && fill->is_outdated);
   fills_.erase(fill);
@@ -45,9 +123,10 @@ Result<ReadResult> PageCache::read_pages(Request& request, KernelInode& inode, H
   return result;
 }
 
-Result<ReadResult> PageCache::read_under_lease(KernelInode& inode, HandleId handle,
-                                               ByteRange range) {
-  for (ByteRange rest = range; !rest.empty(); rest.begin = get_first_piece(rest).end) {
+Result<ReadResult> PageCache::read_under_lease(KernelInode& inode, HandleId handle, ByteRange range,
+                                               uint64_t leased_end) {
+  for (ByteRange rest{leased_end, range.end}; !rest.empty();
+       rest.begin = get_first_piece(rest).end) {
     SEAMFS_RETURN_IF_ERROR(client_.call(&Client::lease_for_external_cache, handle,
                                         get_first_piece(rest), static_cast<ExternalCache*>(this)));
   }
@@ -58,11 +137,7 @@ Result<ReadResult> PageCache::read_under_lease(KernelInode& inode, HandleId hand
         client_.call(&Client::read, handle, ByteRange{range.end, range.end + 1}));
   }
   if (!result || result->length == range.size()) return result;
-  // The kernel fills the rest with zeros, which are file content if its cached size covers them.
-  const uint64_t end = range.begin + result->length;
-  if (end < inode.size.get_known_size()) SEAMFS_RETURN_IF_ERROR(sizes_.query_attributes(inode));
-  SEAMFS_RETURN_IF_ERROR(sizes_.lower_size(inode));
-  inode.size.record_short_read(end);
+  SEAMFS_RETURN_IF_ERROR(sizes_.prepare_short_read(inode, range.begin + result->length));
   return result;
 }
 
@@ -81,8 +156,23 @@ void PageCache::handle_grant(InodeId inode, ByteRange piece) {
 
 void PageCache::invalidate(InodeId inode, ByteRange range, Task task) {
   const Lock lock(mutex_);
-  start_thread([this, inode, range, task = std::move(task)]() mutable {
-    drop_pages(inode, range);
+  if (const auto entry = files_.find(inode); entry != files_.end()) {
+    File& file = entry->second;
+    ++file.invalidation_count;
+    if (std::exchange(file.has_seal_lease, false)) range = kWholeFile;
+    if (file.handle_count == 0) {
+      range = {};  // Nothing can read the pages before the next open.
+    } else {
+      file.seal_revision = 0;
+    }
+  }
+  const auto pending = pending_invalidations_.insert(inode);
+  start_thread([this, inode, range, pending, task = std::move(task)]() mutable {
+    if (!range.empty()) drop_pages(inode, range);
+    {
+      const Lock thread_lock(mutex_);
+      pending_invalidations_.erase(pending);
+    }
     client_.run_exclusive([&](Client& /*client*/) { std::exchange(task, nullptr)(); });
   });
 }

@@ -23,6 +23,8 @@ class PossibleSizes {
 
   // True if a call that began after `start` can have read `size`.
   [[nodiscard]] bool contains(uint64_t size, Sequence start) const;
+  // Requires a size that is not superseded.
+  [[nodiscard]] uint64_t get_min_current_size() const { return current_sizes_.begin()->first; }
   // Includes superseded sizes.
   [[nodiscard]] uint64_t get_max_size() const;
   [[nodiscard]] bool has_superseded_size() const { return !superseded_sizes_.empty(); }

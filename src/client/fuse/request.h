@@ -8,6 +8,7 @@
 #include <optional>
 #include <thread>
 
+#include "client/filesystem/client.h"
 #include "client/fuse/kernel_size.h"
 #include "shared/common/result.h"
 #include "shared/common/types.h"
@@ -33,6 +34,9 @@ class Request {
     return request != nullptr && send(request, arguments...) == 0;
   }
 
+  [[nodiscard]] CallingProcess get_process() const {
+    return {static_cast<uint32_t>(caller.pid), caller.uid};
+  }
   // Fails with EINTR if a reply has been sent. The caller may then have left its system call, so
   // what was read about that call is valid only if this succeeds afterwards.
   Status check_unanswered();

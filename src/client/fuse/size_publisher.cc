@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
+
 namespace seamfs {
 namespace {
 
@@ -14,12 +16,7 @@ Result<FileAttributes> SizePublisher::query_attributes(KernelInode& inode) {
   auto attributes = inode.attribute_query.run_query([&] {
     inode.size.start_query();
     auto result = client_.call(&Client::get_attributes, inode.id);
-    if (!result) return result;
-    if (result->size < std::min(inode.size.get_known_size(), inode.lowered_size.load())) {
-      inode.lowered_size = result->size;
-    }
-    prepare_growth(inode, result->size);
-    inode.size.finish_query(result->size);
+    if (result) inode.size.finish_query(result->size);
     return result;
   });
   if (attributes) attributes->size = inode.size.get_known_size();
@@ -27,16 +24,30 @@ Result<FileAttributes> SizePublisher::query_attributes(KernelInode& inode) {
 }
 
 void SizePublisher::record_growth(KernelInode& inode, uint64_t end) {
-  prepare_growth(inode, end);
   inode.size.record_growth(end);
+  if (!inode.has_pages) return;
+  const uint64_t old_size = inode.size.take_snapshot().min_cached_size;
+  if (old_size < end) prepare_growth(inode, old_size, end);
 }
 
-// A lookup that has lowered the size zeroes the rest of the last page, and then drops the page.
-// Until then a larger size would expose those zeros.
-void SizePublisher::prepare_growth(KernelInode& inode, uint64_t size) {
-  if (inode.has_pages && size > inode.size.get_known_size()) {
-    probe_.wait_for_lookups(inode.id, kProbeTimeout);
+// The pages from `old_size` on may hold zeros that are no file content: from a short READ, or from
+// read-ahead that raced with a lowering, which needs neither a READ nor a lease.
+void SizePublisher::prepare_growth(KernelInode& inode, uint64_t old_size, uint64_t new_size) {
+  probe_.wait_for_lookups(inode.id, new_size);
+  notifier_.invalidate_pages(inode.id, {old_size, kMaxFileBytes + 1});
+}
+
+uint64_t SizePublisher::prepare_reply(KernelInode& inode) {
+  const KernelSize::Snapshot snapshot = inode.size.take_snapshot();
+  if (snapshot.may_be_smaller ||
+      (snapshot.may_be_larger && inode.has_pages && probe_.has_mount_point())) {
+    notifier_.invalidate_attributes(inode.id);
   }
+  return snapshot.known_size;
+}
+
+uint64_t SizePublisher::prepare_probe_reply(KernelInode& inode, const InodeProbe::Name& name) {
+  return probe_.record_reply(name, [&] { return inode.size.take_snapshot().size_limit; });
 }
 
 Status SizePublisher::publish_size(KernelInode& inode, bool waits_for_root) {
@@ -46,12 +57,16 @@ Status SizePublisher::publish_size(KernelInode& inode, bool waits_for_root) {
 
 void SizePublisher::raise_size(KernelInode& inode) {
   const std::lock_guard lock(inode.raise_mutex);
+  raise_size_locked(inode);
+}
+
+uint64_t SizePublisher::raise_size_locked(KernelInode& inode) {
   const KernelSize::Snapshot snapshot = inode.size.take_snapshot();
-  if (!snapshot.may_be_smaller || snapshot.known_size == 0) return;
-  // Read-ahead that raced with a lowering has filled pages with zeros, without a READ or a lease.
-  notifier_.invalidate_pages(inode.id, {inode.lowered_size.exchange(kMaxFileBytes), kMaxFileBytes});
-  notifier_.raise_size(inode.id, snapshot.known_size);
+  if (!snapshot.may_be_smaller || snapshot.size_limit == 0) return snapshot.size_limit;
+  prepare_growth(inode, snapshot.min_cached_size, snapshot.size_limit);
+  notifier_.raise_size(inode.id, snapshot.size_limit);
   inode.size.record_raise(snapshot);
+  return snapshot.size_limit;
 }
 
 Status SizePublisher::lower_size(KernelInode& inode, bool waits_for_root) {
@@ -62,6 +77,15 @@ Status SizePublisher::lower_size(KernelInode& inode, bool waits_for_root) {
     if (cached.stx_size <= previous.known_size) inode.size.record_lowering(previous);
     return cached.stx_size <= std::max(previous.known_size, snapshot.known_size);
   });
+}
+
+// The kernel fills the rest with zeros, which are file content if its cached size covers them.
+Status SizePublisher::prepare_short_read(KernelInode& inode, uint64_t end) {
+  if (end < inode.size.get_known_size()) SEAMFS_RETURN_IF_ERROR(query_attributes(inode));
+  if (inode.size.has_excess_reply()) probe_.lock_inode(inode.id, kProbeTimeout);
+  SEAMFS_RETURN_IF_ERROR(lower_size(inode));
+  inode.size.record_short_read(end);
+  return {};
 }
 
 // The kernel checks permissions against its cache, and ignores a reply after a notification.
@@ -102,14 +126,16 @@ Result<FileAttributes> SizePublisher::refresh_size(KernelInode& inode, RequestOr
   // The first round may only turn an outdated reply into a superseded size.
   for (int round = 0;
        round < 2 && !origin.has_inode_lock && inode.size.needs_locked_request(origin); ++round) {
-    probe_.lock_inode(inode.id, kProbeTimeout);
+    if (!probe_.lock_inode(inode.id, kProbeTimeout) && round > 0) inode.size.remove_size_limit();
     SEAMFS_RETURN_IF_ERROR(publish_size(inode, waits_for_root));
   }
+  // Another locked request may have ended a SETATTR since the last attempt.
+  SEAMFS_RETURN_IF_ERROR(publish_size(inode, waits_for_root));
   if (!inode.has_permissions(get_permissions(attributes->inode))) {
     SEAMFS_RETURN_IF_ERROR(publish_permissions(inode, waits_for_root));
   }
   inode.size.record_barrier(origin);
-  attributes->size = inode.size.get_known_size();
+  attributes->size = prepare_reply(inode);
   return attributes;
 }
 

@@ -9,6 +9,10 @@ namespace seamfs {
 
 // Brings the kernel's cached file sizes up to date. SEEK_END, splices, mappings and asynchronous
 // reads use them, and the kernel ignores the size in a reply that races with another call.
+//
+// Some time after a reply has changed the cached size, the kernel zeroes the pages beyond the old
+// and the new size in place, even in a pipe. So no reply with attributes raises a size. Only those
+// to SETATTR and to the probe's LOOKUP lower it, and nothing raises it again until they have ended.
 // Thread-safe.
 class SizePublisher {
  public:
@@ -17,23 +21,31 @@ class SizePublisher {
 
   // Asks the servers, and updates the known size.
   Result<FileAttributes> query_attributes(KernelInode& inode);
-  // This node has written up to `end`.
+  // This node has written up to `end`. Call before the reply. May wait for a READ request.
   void record_growth(KernelInode& inode, uint64_t end);
   // Gives the kernel the known size, by the next two calls.
   Status publish_size(KernelInode& inode, bool waits_for_root = false);
   // May wait for a READ request.
   void raise_size(KernelInode& inode);
+  // Requires `inode.raise_mutex`. Returns the size that the kernel now has at least.
+  uint64_t raise_size_locked(KernelInode& inode);
   // Fails with ESTALE if the kernel keeps a larger size, as it does during a truncate or fallocate.
   // A request on the root directory can block it for as long as the cluster is unavailable. With
   // `waits_for_root`, that is no failure.
   Status lower_size(KernelInode& inode, bool waits_for_root = false);
+  // lower_size() for a READ of pages that has met the end of the file at `end`.
+  Status prepare_short_read(KernelInode& inode, uint64_t end);
   // query_attributes() and publish_size(). `origin` must be outside any write.
   Result<FileAttributes> refresh_size(KernelInode& inode, RequestOrigin origin = {});
+
+  // Return the size for a reply to GETATTR or LOOKUP, and to the LOOKUP of the probe's `name`.
+  uint64_t prepare_reply(KernelInode& inode);
+  uint64_t prepare_probe_reply(KernelInode& inode, const InodeProbe::Name& name);
 
   std::atomic<size_t> root_request_count = 0;  // Handlers that run for the root directory.
 
  private:
-  void prepare_growth(KernelInode& inode, uint64_t size);
+  void prepare_growth(KernelInode& inode, uint64_t old_size, uint64_t new_size);
   Status publish_permissions(KernelInode& inode, bool waits_for_root);
   // No notification lowers a size, so this repeats a LOOKUP until the kernel has applied a reply.
   Status repeat_lookup(InodeId inode, bool waits_for_root,

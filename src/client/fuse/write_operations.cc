@@ -80,6 +80,10 @@ Status handle_write(Request& request, fuse_ino_t inode_id, const char* data, siz
   const bool is_answered = request.reply([&](fuse_req_t fuse_request) {
     if (!file_offset) return fuse_reply_err(fuse_request, file_offset.error().code);
     inode->size.record_write_reply(request.origin, end, evidence.is_locked);
+    // An append at an outdated size raises the cached one beyond the end of the file.
+    if (const uint64_t known_size = inode->size.get_known_size(); known_size < end) {
+      mount.pages.drop_written_pages(*inode, {known_size, end});
+    }
     return fuse_reply_write(fuse_request, size);
   });
   if (!is_answered || !file_offset) inode->size.record_failed_write(end, !is_answered);

@@ -6,7 +6,7 @@
 #include <absl/strings/strip.h>
 
 #include "manager/etcd/summary_server.h"
-#include "manager/service/keys.h"
+#include "manager/service/storage/keys.h"
 
 namespace seamfs {
 namespace {
@@ -62,12 +62,10 @@ Result<metadata::Head> EtcdClusterClient::read_head(const EtcdMember& member) {
                            Json::object({{"key", absl::Base64Escape(keys::kHead)}}), kQueryTimeout);
   SEAMFS_RETURN_IF_ERROR(response);
   std::string value;
-  metadata::Head head;
-  if (!absl::Base64Unescape(get_string(*response, "/kvs/0/value"), &value) ||
-      !head.ParseFromString(value)) {
-    return make_error(EBADMSG, "{} returned a corrupt head record", member.name);
+  if (!absl::Base64Unescape(get_string(*response, "/kvs/0/value"), &value)) {
+    return make_error(EIO, "{} returned a value that is not Base64", member.name);
   }
-  return head;
+  return decode_head(std::move(value));
 }
 
 Result<EtcdClusterClient::MemberStatus> EtcdClusterClient::read_status(const EtcdMember& member) {

@@ -45,6 +45,12 @@ bool EtcdDirectory::is_catching_up() const {
   return fs::exists(path_ / kPrevious, error);
 }
 
+uint64_t EtcdDirectory::get_database_bytes() const {
+  std::error_code error;
+  const uint64_t size = fs::file_size(path_ / kMember / "snap" / "db", error);
+  return error ? 0 : size;
+}
+
 Status EtcdDirectory::move_data_aside() try {
   const fs::path member = path_ / kMember;
   SEAMFS_RETURN_IF_ERROR(create_synced_directories(member));

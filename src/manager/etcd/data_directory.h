@@ -18,6 +18,7 @@ class EtcdDirectory {
 
   [[nodiscard]] DataSummary read_summary() const;
   [[nodiscard]] bool is_catching_up() const;
+  [[nodiscard]] uint64_t get_database_bytes() const;  // 0 if there is none.
 
   // Leaves the member without a log, and catching up.
   Status move_data_aside();

@@ -1,15 +1,15 @@
 #include "manager/etcd/etcd_store.h"
 
-#include <arpa/inet.h>
+#include <spdlog/spdlog.h>
 
 #include <condition_variable>
-#include <cstring>
 #include <deque>
 #include <mutex>
 #include <thread>
 
-#include "manager/etcd/http_client.h"
-#include "shared/protocol/etcd.pb.h"
+#include "manager/etcd/copy_comparison.h"
+#include "manager/etcd/transaction_client.h"
+#include "manager/service/storage/keys.h"
 
 namespace seamfs {
 namespace {
@@ -20,76 +20,29 @@ using namespace std::chrono_literals;
 constexpr Duration kBaseTimeout = 700ms;
 constexpr Duration kTimeoutPerKey = 250us;
 constexpr size_t kMaxTimeoutFactor = 4;
-// A gRPC message follows a compression flag and its length, in 32 big-endian bits.
-constexpr size_t kMessagePrefixBytes = 5;
+// A copy that is not needed gets less time, and is left alone for a while after a failure.
+constexpr int kOptionalTimeoutDivisor = 3;
+constexpr Duration kOptionalRetryDelay = 10s;
 
-void encode_guard(const KeyValue& guard, etcd::Comparison& comparison) {
-  comparison.set_key(guard.key);
-  if (guard.value.empty()) return comparison.set_version(0);
-  comparison.set_target(etcd::Comparison::VALUE);
-  comparison.set_value(guard.value);
+TimePoint get_time() { return std::chrono::steady_clock::now(); }
+
+std::string get_single_value(const std::vector<KeyValue>& records) {
+  return records.empty() ? std::string() : records.front().value;
 }
 
-void encode_reads(const std::vector<RangeRead>& reads,
-                  google::protobuf::RepeatedPtrField<etcd::Operation>& operations) {
-  for (const RangeRead& read : reads) {
-    etcd::Operation::Range& range = *operations.Add()->mutable_range();
-    range.set_key(read.begin);
-    range.set_range_end(read.end);
-    range.set_limit(read.max_count);
-  }
-}
-
-std::string encode_transaction(const Transaction& transaction) {
-  etcd::TransactionRequest request;
-  for (const auto& [key, value] : transaction.puts) {
-    etcd::Operation::Put& put = *request.add_success()->mutable_put();
-    put.set_key(key);
-    put.set_value(value);
-  }
-  for (const std::string& key : transaction.deletes) {
-    request.add_success()->mutable_delete_range()->set_key(key);
-  }
-  encode_reads(transaction.reads, *request.mutable_success());
-  if (!transaction.is_read_only()) {
-    encode_guard(transaction.guard, *request.add_comparisons());
-    encode_reads(transaction.reads, *request.mutable_failure());
-  }
-  std::string body(kMessagePrefixBytes, '\0');
-  request.AppendToString(&body);
-  const uint32_t length = htonl(body.size() - kMessagePrefixBytes);
-  std::memcpy(&body[1], &length, sizeof(length));
-  return body;
-}
-
-Result<ReadResults> decode_results(const std::string& body, size_t read_count) {
-  etcd::TransactionResponse response;
-  if (body.size() < kMessagePrefixBytes ||
-      !response.ParseFromArray(&body[kMessagePrefixBytes], body.size() - kMessagePrefixBytes)) {
-    return make_error(EIO, "etcd returned a malformed response: size={}", body.size());
-  }
-  ReadResults results;
-  for (etcd::OperationResult& result : *response.mutable_results()) {
-    if (!result.has_range()) continue;
-    std::vector<KeyValue>& records = results.emplace_back();
-    for (etcd::Pair& pair : *result.mutable_range()->mutable_pairs()) {
-      records.push_back({std::move(*pair.mutable_key()), std::move(*pair.mutable_value())});
-    }
-  }
-  if (results.size() != read_count) {
-    return make_error(EIO, "etcd returned {} ranges, expected {}", results.size(), read_count);
-  }
-  return results;
+bool has_lost_guard(const Transaction& transaction, const std::string& head) {
+  return std::ranges::any_of(transaction.puts, [&head](const KeyValue& put) {
+    return put.key == keys::kHead && put.value != head;
+  });
 }
 
 class EtcdStore : public MetadataStore {
  public:
   EtcdStore(Runtime& runtime, const EtcdOptions& options)
-      : runtime_(runtime),
-        members_(options.members),
-        tls_(options.tls),
-        member_index_(options.member_index),
-        thread_([this](const std::stop_token& stop) { run_calls(stop); }) {}
+      : runtime_(runtime), member_index_(options.member_index) {
+    for (const EtcdMember& member : options.members) members_.push_back({{member, options.tls}});
+    thread_ = std::jthread([this](const std::stop_token& stop) { run_calls(stop); });
+  }
 
   void execute(Transaction transaction, Callback<ReadResults> callback) override {
     const std::scoped_lock lock(mutex_);
@@ -101,6 +54,11 @@ class EtcdStore : public MetadataStore {
   struct Call {
     Transaction transaction;
     Callback<ReadResults> callback;
+  };
+
+  struct Member {
+    TransactionClient client;
+    TimePoint failure_time = TimePoint::min();
   };
 
   void run_calls(const std::stop_token& stop) {
@@ -118,30 +76,123 @@ class EtcdStore : public MetadataStore {
   }
 
   Result<ReadResults> send_transaction(const Transaction& transaction) {
-    const auto response = call_member(members_[member_index_].client_address, transaction);
-    if (!response) {
-      if (response.error().code == ETIMEDOUT) {
-        ++timeout_count_;
-        // libcurl keeps an HTTP/2 connection after a timeout, even if its peer is gone.
-        client_ = {tls_, HttpClient::Protocol::kGrpc};
-      }
-      member_index_ = (member_index_ + 1) % members_.size();
-      return std::unexpected(response.error());
+    auto reply = call_member(members_[member_index_], transaction, compute_timeout(transaction));
+    const Status status =
+        reply ? verify_results(transaction, reply->results) : std::unexpected(reply.error());
+    if (!status) {
+      timeout_count_ += status.error().code == ETIMEDOUT;
+      if (status.error().code != EAGAIN) member_index_ = (member_index_ + 1) % members_.size();
+      return std::unexpected(status.error());
     }
     timeout_count_ = 0;
-    return decode_results(*response, transaction.reads.size());
+    return std::move(reply->results);
   }
 
-  Result<std::string> call_member(const std::string& address, const Transaction& transaction) {
-    auto response =
-        client_.send_request(address, "/etcdserverpb.KV/Txn", encode_transaction(transaction),
-                             compute_timeout(transaction));
-    SEAMFS_RETURN_IF_ERROR(response);
-    if (const std::string status = client_.get_response_field("grpc-status"); status != "0") {
-      return make_error(EIO, "{}: grpc-status={} grpc-message={}", address, status,
-                        client_.get_response_field("grpc-message"));
+  static Result<MemberReply> call_member(Member& member, const Transaction& transaction,
+                                         Duration timeout) {
+    auto reply = member.client.send_transaction(transaction, timeout);
+    if (!reply) member.failure_time = get_time();
+    return reply;
+  }
+
+  // Every change replaces the head, so members with the same `head` must have the same records.
+  // The last of `reads` is that of the head.
+  Result<MemberReply> read_at_head(Member& member, const Transaction& reads,
+                                   const std::string& head, bool is_optional) {
+    if (is_optional && get_time() < member.failure_time + kOptionalRetryDelay) {
+      return make_error(EIO, "{} has failed recently", member.client.get_name());
     }
-    return response;
+    auto reply = call_member(member, reads,
+                             compute_timeout(reads) / (is_optional ? kOptionalTimeoutDivisor : 1));
+    if (!reply || get_single_value(reply->results.back()) == head) return reply;
+    member.failure_time = get_time();
+    return make_error(EIO, "{} has another head record", member.client.get_name());
+  }
+
+  // Fails with EAGAIN after a repair.
+  Status verify_results(const Transaction& transaction, const ReadResults& results) {
+    if (results.empty() || transaction.reads.back().begin != keys::kHead) return {};
+    const std::string head = get_single_value(results.back());
+    SEAMFS_RETURN_IF_ERROR(decode_head(head));
+    const bool reads_only_head = std::ranges::all_of(transaction.reads, [](const RangeRead& read) {
+      return read.begin == keys::kHead && read.end.empty();
+    });
+    if (reads_only_head || has_lost_guard(transaction, head)) return {};
+
+    const auto differing_keys = compare_copies(transaction.reads, results, head);
+    SEAMFS_RETURN_IF_ERROR(differing_keys);
+    std::set<std::string> suspect_keys = list_corrupt_keys(results);
+    suspect_keys.insert(differing_keys->begin(), differing_keys->end());
+    if (suspect_keys.empty()) return {};
+    Transaction repair = plan_repair(suspect_keys, head);
+    if (repair.is_read_only()) {
+      if (differing_keys->empty()) return {};
+      return make_error(EBADMSG, "two etcd members differ in the record {:?}: start the third",
+                        *differing_keys->begin());
+    }
+    // A deletion alone would advance etcd's revision only in the members that have the key.
+    repair.puts.push_back(repair.guard);
+    SEAMFS_RETURN_IF_ERROR(call_member(members_[member_index_], repair, compute_timeout(repair)));
+    return make_error(EAGAIN, "{} metadata records were repaired", suspect_keys.size());
+  }
+
+  // Returns the keys in which other members differ from `results`. Fails unless one answers.
+  Result<std::set<std::string>> compare_copies(const std::vector<RangeRead>& reads,
+                                               const ReadResults& results,
+                                               const std::string& head) {
+    const Transaction repetition{.reads = narrow_reads(reads, results)};
+    Result<std::set<std::string>> keys = make_error(EIO, "etcd has no second member");
+    for (Member* member : list_members_by_last_failure()) {
+      if (member == &members_[member_index_]) continue;
+      if (keys && std::ranges::none_of(reads, &RangeRead::checks_all_copies)) break;
+      const auto reply = read_at_head(*member, repetition, head, /*is_optional=*/keys.has_value());
+      if (reply) {
+        if (!keys) keys.emplace();
+        keys->merge(list_differing_keys(results, reply->results));
+      } else if (!keys) {
+        keys = std::unexpected(reply.error());
+      }
+    }
+    return keys;
+  }
+
+  // Returns a transaction that gives every member the intact value of each key that has one.
+  Transaction plan_repair(const std::set<std::string>& suspect_keys, const std::string& head) {
+    Transaction lookup;
+    for (const std::string& key : suspect_keys) {
+      if (!key.empty() && key != keys::kHead) lookup.reads.push_back({.begin = key});
+    }
+    std::vector<std::vector<RecordCopy>> copies(lookup.reads.size());
+    lookup.reads.push_back({.begin = keys::kHead});
+    for (Member& member : members_) {
+      const auto reply = read_at_head(member, lookup, head, /*is_optional=*/false);
+      for (size_t index = 0; reply && index < copies.size(); ++index) {
+        copies[index].push_back(
+            {get_single_value(reply->results[index]), reply->etcd_revisions[index]});
+      }
+    }
+    Transaction repair{.guard = {keys::kHead, head}};
+    for (size_t index = 0; index < copies.size(); ++index) {
+      const std::string& key = lookup.reads[index].begin;
+      const auto value = choose_intact_value(key, copies[index], members_.size());
+      if (!value) continue;
+      spdlog::warn("etcd's copies of the record {:?} differ, so it is rewritten from an intact one",
+                   key);
+      if (value->empty()) {
+        repair.deletes.push_back(key);
+      } else {
+        repair.puts.push_back({key, *value});
+      }
+    }
+    return repair;
+  }
+
+  std::vector<Member*> list_members_by_last_failure() {
+    std::vector<Member*> members;
+    members.reserve(members_.size());
+    for (Member& member : members_) members.push_back(&member);
+    std::ranges::stable_sort(members, {}, &Member::failure_time);
+    return members;
   }
 
   // Grows once every member has timed out, in case all of them are merely slow.
@@ -153,9 +204,7 @@ class EtcdStore : public MetadataStore {
   }
 
   Runtime& runtime_;
-  const std::vector<EtcdMember> members_;
-  const TlsFiles tls_;
-  HttpClient client_{tls_, HttpClient::Protocol::kGrpc};
+  std::vector<Member> members_;
   size_t member_index_;
   size_t timeout_count_ = 0;  // Since the last success.
 

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "manager/etcd/options.h"
-#include "manager/service/metadata_store.h"
+#include "manager/service/storage/metadata_store.h"
 #include "shared/common/runtime.h"
 
 namespace seamfs {

@@ -11,7 +11,7 @@
 #include <fstream>
 #include <thread>
 
-#include "manager/service/metadata_store.h"
+#include "manager/service/storage/metadata_store.h"
 #include "shared/common/durable_file.h"
 #include "shared/common/process.h"
 #include "shared/common/types.h"

@@ -7,7 +7,7 @@
 #include <optional>
 #include <set>
 
-#include "manager/service/keys.h"
+#include "manager/service/storage/keys.h"
 #include "shared/common/arithmetic.h"
 #include "shared/common/buffer.h"
 #include "shared/protocol/etcd.pb.h"
@@ -72,6 +72,7 @@ std::optional<HeadChange> decode_head_change(const UnknownFieldSet& entry) {
     return std::nullopt;
   }
   for (const etcd::Operation& operation : transaction.success()) {
+    if (operation.put().value() == transaction.comparisons(0).value()) continue;  // A repair (M6).
     metadata::Head head;
     if (operation.put().key() == keys::kHead && head.ParseFromString(operation.put().value())) {
       return HeadChange{guard.sequence(), guard.revision(), head.revision()};

@@ -132,6 +132,13 @@ bool should_stop(const RunningMember& own, const Peers& peers, TimePoint now) {
   return now - own.service_time >= (is_isolated ? kIsolationTimeout : kQuorumTimeout);
 }
 
+bool has_damaged_head(const Result<metadata::Head>& own_head, const Peers& peers) {
+  if (!own_head) return own_head.error().code == EBADMSG && has_kind(peers, Kind::kServing);
+  return std::ranges::all_of(peers, [&own_head](const PeerState& peer) {
+    return peer.probe.kind == Kind::kServing && peer.probe.head.sequence() > own_head->sequence();
+  });
+}
+
 bool is_contained_in_history(const LogSummary& log, const metadata::Head& head) {
   const Revision revision = log.last_revision;
   const auto& skipped_ranges = head.skipped_revisions();

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "manager/etcd/raft_log.h"
+#include "shared/common/result.h"
 #include "shared/common/types.h"
 #include "shared/protocol/metadata.pb.h"
 
@@ -74,6 +75,10 @@ struct RunningMember {
 
 // True if a running member must stop, so that it takes part in a new comparison of the logs.
 bool should_stop(const RunningMember& own, const std::vector<PeerState>& peers, TimePoint now);
+
+// True if the result of a linearizable read from the local member, after the probes of `peers`,
+// shows that its database is damaged and that another one is not (M6).
+bool has_damaged_head(const Result<metadata::Head>& own_head, const std::vector<PeerState>& peers);
 
 // True if the history that ends in `head` is known to contain every change in `log`.
 bool is_contained_in_history(const LogSummary& log, const metadata::Head& head);

@@ -20,6 +20,10 @@ using Kind = MemberProbe::Kind;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kServiceCheckInterval = 500ms;
 constexpr Duration kWaitLogInterval = 10s;
+// A member reads its whole database before it votes.
+constexpr Duration kLoadTimePerMiB = 200ms;
+// After a start that found no quorum, the next one waits longer for peers on overloaded machines.
+constexpr Duration kRepeatedStartAllowance = 4s;
 constexpr Duration kForceDuration = 5s;
 // The restart delay doubles while the member exits within kStableRunTime.
 constexpr Duration kMaxRestartDelay = 2s;
@@ -79,7 +83,10 @@ class ThreadedSupervisor : public EtcdSupervisor {
 
   // Returns when the member has stopped.
   void watch_member() {
-    RunningMember own{.is_catching_up = directory_.is_catching_up(), .service_time = get_time()};
+    RunningMember own{.is_catching_up = directory_.is_catching_up(),
+                      .service_time = get_time() + start_allowance_ +
+                                      kLoadTimePerMiB * (directory_.get_database_bytes() / kMiB)};
+    start_allowance_ = kRepeatedStartAllowance;
     std::vector<PeerState> peers = create_peer_states();
     while (sleep_unless_stopped(stop_, kPollInterval)) {
       if (!process_.is_running()) {
@@ -88,7 +95,9 @@ class ThreadedSupervisor : public EtcdSupervisor {
       if (own.revision && get_time() - own.service_time < kServiceCheckInterval) continue;
       probe_peers(peers, nullptr);
       const bool was_serving = own.revision.has_value();
-      check_service(own);
+      const auto head = client_.read_head(options_.get_local_member());
+      if (has_damaged_head(head, peers)) return discard_database();
+      record_service(head, own);
       // One failed read may be due to a pause of this process.
       if ((own.revision || !was_serving) && should_stop(own, peers, get_time())) {
         spdlog::warn("{} stops, because {}{}", get_name(),
@@ -99,13 +108,22 @@ class ThreadedSupervisor : public EtcdSupervisor {
     }
   }
 
-  void check_service(RunningMember& own) {
-    const auto head = client_.read_head(options_.get_local_member());
+  // Every guard fails in a member with a damaged head, so no transaction can repair it.
+  void discard_database() {
+    spdlog::error("{} has a damaged head record, and will copy another member's data", get_name());
+    process_.stop();
+    if (const Status status = directory_.move_data_aside(); !status) {
+      spdlog::warn("cannot update the directory of {}: {}", get_name(), status.error().message);
+    }
+  }
+
+  void record_service(const Result<metadata::Head>& head, RunningMember& own) {
     own.revision = head ? std::optional(head->revision()) : std::nullopt;
     if (!head) return;
     if (!std::exchange(own.has_served, true)) {
       spdlog::info("{} has caught up: revision={}", get_name(), head->revision());
       is_bootstrapping_ = false;
+      start_allowance_ = {};
       if (const Status status = directory_.finish_catch_up(*head); !status) {
         spdlog::warn("cannot update the directory of {}: {}", get_name(), status.error().message);
       }
@@ -212,6 +230,7 @@ class ThreadedSupervisor : public EtcdSupervisor {
   EtcdDirectory directory_{options_};
   EtcdClusterClient client_{options_};
   bool is_bootstrapping_ = false;  // member/ is from this supervisor's attempt to create a cluster.
+  Duration start_allowance_{};
   std::atomic<TimePoint> force_end_time_ = TimePoint::min();
   std::stop_token stop_;
   std::jthread thread_;

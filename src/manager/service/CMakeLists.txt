@@ -1,1 +1,1 @@
-seamfs_add_library(seamfs_manager seamfs_cluster seamfs_placement)
+seamfs_add_library(seamfs_manager RECURSIVE seamfs_cluster seamfs_placement)

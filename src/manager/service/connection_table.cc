@@ -32,6 +32,19 @@ void ConnectionTable::close(ConnectionId connection) {
   if (connections_.erase(connection) != 0) network_.close(connection);
 }
 
+std::vector<CertificateInfo> ConnectionTable::list_certificates() const {
+  std::vector<CertificateInfo> certificates{network_.get_own_certificate()};
+  for (const auto& [id, connection] : connections_) {
+    const PeerIdentity* peer = network_.find_peer(id);
+    if (peer == nullptr) continue;
+    CertificateInfo& certificate = certificates.emplace_back(peer->certificate);
+    if (connection.certificate_expiry_time != 0) {
+      certificate.expiry_time = connection.certificate_expiry_time;
+    }
+  }
+  return certificates;
+}
+
 void ConnectionTable::announce_leadership() {
   for (auto& [id, connection] : connections_) {
     if (connection.greeting_sequence != 0) continue;
@@ -92,8 +105,9 @@ void ConnectionTable::publish_update(const wire::MapUpdate& update) {
   *client_update.mutable_targets() = update.targets();
   *client_update.mutable_groups() = update.groups();
   *client_update.mutable_stripe_sets() = update.stripe_sets();
-  const bool concerns_clients =
-      !update.targets().empty() || !update.stripe_sets().empty() || !update.groups().empty();
+  client_update.set_enabled_features(update.enabled_features());
+  const bool concerns_clients = update.enabled_features() != 0 || !update.targets().empty() ||
+                                !update.stripe_sets().empty() || !update.groups().empty();
   const wire::ManagerResponse server_response = make_update_response(update);
   const wire::ManagerResponse client_response = make_update_response(std::move(client_update));
 

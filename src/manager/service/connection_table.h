@@ -33,6 +33,12 @@ class ConnectionTable {
   void set_placement_hash(ConnectionId connection, uint64_t hash) {
     connections_.at(connection).placement_hash = hash;
   }
+  // The peer has a certificate with this expiry time for its next connection. 0: unknown.
+  void set_certificate_expiry(ConnectionId connection, int64_t expiry_time) {
+    connections_.at(connection).certificate_expiry_time = expiry_time;
+  }
+  // Returns the newest certificates of this manager and of its peers.
+  [[nodiscard]] std::vector<CertificateInfo> list_certificates() const;
   // Sends a snapshot of the committed `map` unless the connection is subscribed. A subscribed
   // server is told the revision, which it persists (M3).
   void subscribe(ConnectionId connection, const ClusterMap& map);
@@ -44,6 +50,7 @@ class ConnectionTable {
     uint64_t greeting_sequence = 0;
     bool is_subscribed = false;
     Revision sent_revision = 0;
+    int64_t certificate_expiry_time = 0;
     uint64_t placement_hash = 0;
   };
 

@@ -1,8 +1,10 @@
 #include "manager/service/control_service.h"
 
+#include <spdlog/spdlog.h>
+
 #include <sys/stat.h>
 
-#include "manager/service/keys.h"
+#include "manager/service/storage/keys.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs {
@@ -46,8 +48,17 @@ Status ControlService::load_record(const KeyValue& record) {
   if (key.starts_with(keys::kOrphan)) {
     return load_into(inodes_, &InodeTable::load_orphan, record);
   }
+  if (key.starts_with(keys::kReservation)) {
+    return load_into(reservations_, &ReservationTable::load_reservation, record);
+  }
+  if (key == keys::kReservedSpace) {
+    return load_into(reservations_, &ReservationTable::load_reserved_space, record);
+  }
   if (key.starts_with(keys::kResult)) {
     return load_into(results_, &ResultTable::load_result, record);
+  }
+  if (key.starts_with(keys::kSeal)) {
+    return load_into(truncations_, &TruncationTable::load_seal, record);
   }
   if (key.starts_with(keys::kServer)) {
     return load_into(servers_, &ServerRegistry::load_server, record);
@@ -65,11 +76,22 @@ Status ControlService::load_record(const KeyValue& record) {
 }
 
 void ControlService::start(bool is_warm) {
+  features_.enable_supported_features();
   inodes_.create_root_if_absent();
   if (is_warm) sessions_.resume_timers();
 }
 
 Status ControlService::execute_request(const Request& request) {
+  if (request.peer.certificate.is_read_only &&
+      state_.map.is_writable_session(request.message.session())) {
+    return make_error(ESHUTDOWN, "session={} is not read-only", request.message.session());
+  }
+  SEAMFS_RETURN_IF_ERROR(dispatch_request(request));
+  features_.record_request(request);
+  return {};
+}
+
+Status ControlService::dispatch_request(const Request& request) {
   const ManagerRequest& message = request.message;
   wire::ManagerResponse response;
   switch (message.body_case()) {
@@ -78,10 +100,11 @@ Status ControlService::execute_request(const Request& request) {
     case ManagerRequest::kRenewSession:
       return sessions_.renew_session(request);
     case ManagerRequest::kDeclareFiles:
-      return sessions_.declare_files(request);
+      return declare_files(request);
     case ManagerRequest::kNamespaceRequest:
       return execute_namespace_request(request);
     case ManagerRequest::kHeartbeat:
+      SEAMFS_RETURN_IF_ERROR(features_.check_heartbeat(request));
       return servers_.handle_heartbeat(request);
     case ManagerRequest::kFailureReport:
     case ManagerRequest::kPerformanceReport:
@@ -95,7 +118,11 @@ Status ControlService::execute_request(const Request& request) {
     case ManagerRequest::kCloseSession:
       sessions_.close_session(message.session());
       break;
+    case ManagerRequest::kRevokeCertificate:
+      SEAMFS_RETURN_IF_ERROR(revoke_certificate(request));
+      break;
     case ManagerRequest::kAcceptLoss: {
+      SEAMFS_RETURN_IF_ERROR(servers_.check_loss_acceptance());
       auto reply = losses_.accept_loss();
       SEAMFS_RETURN_IF_ERROR(reply);
       stripe_repairs_.accept_loss(*reply);
@@ -112,21 +139,53 @@ Status ControlService::execute_request(const Request& request) {
     default:
       SEAMFS_RETURN_IF_ERROR(execute_admin_request(message));
   }
+  audit_admin_request(state_, message);
   state_.respond(request.get_caller(), std::move(response));
   return {};
 }
 
+Status ControlService::revoke_certificate(const Request& request) {
+  constexpr int kMaxRevokedCount = 1024;  // Every transaction writes the list.
+  const uint64_t serial = request.message.revoke_certificate();
+  if (state_.map.revoked_certificates.contains(serial)) return {};
+  if (!state_.map.is_enabled(kFormat3Feature)) {
+    return make_error(EOPNOTSUPP,
+                      "upgrade all managers and servers before you revoke a certificate");
+  }
+  if (serial == 0 || serial == request.peer.certificate.serial) {
+    return make_error(EINVAL, "serial={:016x} is zero or that of this command's own certificate",
+                      serial);
+  }
+  if (state_.head.revoked_certificates_size() >= kMaxRevokedCount) {
+    return make_error(ENOSPC, "{} certificates are revoked, which is the limit", kMaxRevokedCount);
+  }
+  spdlog::warn("certificate {:016x} is revoked by {:?} at {}", serial,
+               request.peer.certificate.name, request.peer.address);
+  state_.head.add_revoked_certificates(serial);
+  wire::MapUpdate change;
+  change.add_revoked_certificates(serial);
+  state_.change_map(std::move(change));
+  sessions_.evict_certificate(serial);
+  return {};
+}
+
 void ControlService::check_timeouts() {
+  features_.enable_supported_features();
   servers_.check_timeouts();
   sessions_.check_timeouts();
   losses_.save_changes();
   results_.collect_garbage();
+  inode_leases_.erase_expired_leases();
+  reservations_.advance_measurement();
+  trash_measurer_.advance_measurement();
+  trash_purger_.purge_due_files();
   inodes_.collect_garbage();
 }
 
 void ControlService::complete_batch() {
   servers_.update_groups();
   truncations_.advance_truncations();
+  reservations_.publish_reserved_space();
 }
 
 void ControlService::execute_server_report(const Request& request) {
@@ -158,10 +217,13 @@ Status ControlService::execute_admin_request(const ManagerRequest& message) {
     case ManagerRequest::kEvictSession:
       return sessions_.evict_session(message.evict_session().session(), "an operator evicted it");
     case ManagerRequest::kSetDraining:
-      return servers_.set_draining(message.set_draining().server(),
-                                   message.set_draining().is_draining());
+      return servers_.set_draining(message.set_draining());
+    case ManagerRequest::kSetMaintenance:
+      return servers_.set_maintenance(message.set_maintenance());
     case ManagerRequest::kRemoveServer:
       return servers_.remove_server(message.remove_server().server());
+    case ManagerRequest::kSalvageFiles:
+      return losses_.salvage_files(message.salvage_files());
     case ManagerRequest::kStartScrub:
       state_.head.set_scrub_generation(state_.head.scrub_generation() + 1);
       state_.mark_changed();
@@ -178,24 +240,93 @@ Status ControlService::execute_namespace_request(const Request& request) {
   SEAMFS_RETURN_IF_ERROR(saved_reply);
   if (*saved_reply != nullptr) {
     SEAMFS_COVER("manager.saved_result_returned");
-    state_.respond(caller, **saved_reply);
+    state_.respond_after_backup(caller, **saved_reply);
     return {};
   }
 
   const SessionId session = request.message.session();
   const NamespaceRequest& call = request.message.namespace_request();
-  if (call.has_truncate()) return truncations_.enqueue_truncation(request);
+  if ((call.has_set_protection() || call.has_reserve()) &&
+      !state_.map.is_enabled(kFormat3Feature)) {
+    return make_error(
+        EOPNOTSUPP, "protections and reservations need version 0.3.0 on every manager and server");
+  }
+  const auto changed_inodes = directories_.list_changed_inodes(call);
+  SEAMFS_RETURN_IF_ERROR(changed_inodes);
+  SEAMFS_RETURN_IF_ERROR(inode_leases_.check_change(session, *changed_inodes));
+  if (call.has_truncate() || call.set_protection().has_is_sealed()) {
+    return truncations_.enqueue_truncation(request);
+  }
+  if (call.has_list_events()) {
+    read_events(
+        state_, call.list_events().is_trash() ? keys::kTrash : keys::kAudit,
+        call.list_events().previous_id(),
+        [this, caller, is_admin = call.actor().is_admin()](Result<wire::NamespaceReply> reply) {
+          if (reply) reply->set_is_admin(is_admin);
+          state_.respond(caller, reply);
+        });
+    return {};
+  }
   if (call.has_read_directory()) {
     return directories_.read_directory(call, [this, caller](Result<wire::NamespaceReply> reply) {
       state_.respond(caller, reply);
     });
   }
-  const auto reply = execute_namespace_call(call);
+  auto reply = execute_namespace_call(call);
   SEAMFS_RETURN_IF_ERROR(reply);
-  if (reply->is_created() || call.has_remove() || call.has_rename() || call.has_set_attributes()) {
-    results_.save_result(session, caller.request_id, *reply);
+  if (call.has_remove()) reservations_.handle_deletion(reply->inode().id(), session);
+  reply->set_is_admin(call.actor().is_admin());
+  if (call.has_lookup() || call.has_create() || call.has_get_inode()) {
+    SEAMFS_RETURN_IF_ERROR(FeatureTable::check_layout(request, reply->inode()));
   }
-  state_.respond(caller, reply);
+  if (reply->is_created() || call.has_remove() || call.has_rename() || call.has_set_attributes() ||
+      call.has_set_protection() || call.has_restored_id() || call.has_purged_id() ||
+      call.has_reserve() || call.has_unreserve()) {
+    results_.save_result(session, caller.request_id, *reply);
+    extend_reply(session, call, *reply);
+    state_.respond_after_backup(caller, *reply);
+  } else {
+    extend_reply(session, call, *reply);
+    state_.respond(caller, reply);
+  }
+  return {};
+}
+
+void ControlService::extend_reply(SessionId session, const NamespaceRequest& call,
+                                  wire::NamespaceReply& reply) {
+  const InodeId inode = reply.inode().id();
+  const bool is_regular = S_ISREG(reply.inode().mode());
+  if (call.lookup().lease() != wire::NO_LEASE && call.name() != "." && call.name() != ".." &&
+      state_.map.is_enabled(kFormat3Feature) &&
+      (!truncations_.is_pending(inode) || !SEAMFS_RULE("M11.truncation"))) {
+    const bool covers_data = is_regular && call.lookup().lease() == wire::DATA_LEASE &&
+                             (!sessions_.may_be_open(inode, session) || !SEAMFS_RULE("M11.open"));
+    if (inode_leases_.try_grant(session, reply.inode(), covers_data)) {
+      reply.set_lease(covers_data ? wire::DATA_LEASE : wire::INODE_LEASE);
+    }
+  }
+  if (call.declares_file() && is_regular && sessions_.try_declare_file(session, inode)) {
+    reply.set_write_delay_ms(inode_leases_.get_write_delay_ms(session, inode));
+  }
+  if (!call.has_create() && !call.has_remove()) return;
+  if (const auto directory = inodes_.find_inode(call.inode())) {
+    *reply.mutable_directory() = directory->inode();
+  }
+}
+
+Status ControlService::declare_files(const Request& request) {
+  const wire::DeclareFiles& files = request.message.declare_files();
+  wire::ManagerResponse response;
+  // The pages repeat earlier declarations.
+  if (!files.is_last_page() && files.opened_inodes_size() == 1) {
+    const InodeId inode = files.opened_inodes(0);
+    response.set_write_delay_ms(inode_leases_.get_write_delay_ms(request.message.session(), inode));
+    if (response.write_delay_ms() > 0 && (request.features & kFormat3Feature) == 0) {
+      return make_error(kLeaseConflict, "inode={} is leased", inode);
+    }
+  }
+  SEAMFS_RETURN_IF_ERROR(sessions_.declare_files(request));
+  state_.respond(request.get_caller(), std::move(response));
   return {};
 }
 
@@ -210,12 +341,30 @@ Result<wire::NamespaceReply> ControlService::execute_namespace_call(const Namesp
       return directories_.remove(call);
     case NamespaceRequest::kRename:
       return directories_.rename(call);
+    case NamespaceRequest::kRestoredId:
+      return directories_.restore(call);
+    case NamespaceRequest::kPurgedId: {
+      const auto entry = trash_.find_entry(call.purged_id());
+      SEAMFS_RETURN_IF_ERROR(entry);
+      trash_.purge_file(*entry, &call.actor(), {});
+      return reply;
+    }
     case NamespaceRequest::kGetInode:
+    case NamespaceRequest::kSetProtection:
     case NamespaceRequest::kSetAttributes:
       return execute_inode_call(call);
-    case NamespaceRequest::kGetCapacity:
-      servers_.fill_capacity(reply);
+    case NamespaceRequest::kGetCapacity: {
+      const FileCapacity capacity = reservations_.compute_unreserved_capacity();
+      reply.set_total_bytes(capacity.total_bytes);
+      reply.set_free_bytes(capacity.free_bytes);
       return reply;
+    }
+    case NamespaceRequest::kReserve:
+      return reservations_.reserve_space(call);
+    case NamespaceRequest::kUnreserve:
+      return reservations_.unreserve_space(call);
+    case NamespaceRequest::kListReservations:
+      return reservations_.list_reservations(call);
     default:
       return make_error(ENOSYS, "the namespace call on inode={} has an unknown type", call.inode());
   }
@@ -224,7 +373,9 @@ Result<wire::NamespaceReply> ControlService::execute_namespace_call(const Namesp
 Result<wire::NamespaceReply> ControlService::execute_inode_call(const NamespaceRequest& call) {
   auto record = inodes_.find_inode(call.inode());
   SEAMFS_RETURN_IF_ERROR(record);
+  if (call.has_set_protection()) SEAMFS_RETURN_IF_ERROR(set_protection(call, *record));
   if (call.has_set_attributes()) {
+    SEAMFS_RETURN_IF_ERROR(check_unsealed(*record));
     apply_attributes(call.set_attributes(), *record->mutable_inode());
     record->mutable_inode()->set_change_time_ns(state_.context.runtime.get_wall_time_ns());
     inodes_.save_inode(*record);
@@ -232,6 +383,18 @@ Result<wire::NamespaceReply> ControlService::execute_inode_call(const NamespaceR
   wire::NamespaceReply reply;
   *reply.mutable_inode() = record->inode();
   return reply;
+}
+
+Status ControlService::set_protection(const NamespaceRequest& call, metadata::InodeRecord& record) {
+  wire::Inode& inode = *record.mutable_inode();
+  if (inode.link_count() == 0) return make_error(ENOENT, "inode={} was deleted", inode.id());
+  const auto path = inodes_.find_path(record);
+  SEAMFS_RETURN_IF_ERROR(path);
+  inode.set_is_protected(call.set_protection().is_protected());
+  inodes_.save_inode(record);
+  append_audit_event(
+      state_, {inode.is_protected() ? "protect" : "unprotect", &call.actor(), inode.id(), *path});
+  return {};
 }
 
 }  // namespace seamfs

@@ -1,9 +1,12 @@
 #pragma once
 
-#include "manager/service/directory_tree.h"
-#include "manager/service/loss_table.h"
-#include "manager/service/stripe_repair_table.h"
-#include "manager/service/truncation_table.h"
+#include "manager/service/files/directory_tree.h"
+#include "manager/service/files/inode_leases.h"
+#include "manager/service/files/loss_table.h"
+#include "manager/service/files/trash_measurer.h"
+#include "manager/service/files/trash_purger.h"
+#include "manager/service/files/truncation_table.h"
+#include "manager/service/servers/stripe_repair_table.h"
 
 namespace seamfs {
 
@@ -11,7 +14,10 @@ namespace seamfs {
 // transaction is in flight.
 class ControlService {
  public:
-  explicit ControlService(ControlState& state) : state_(state) {}
+  ControlService(ControlState& state, DiskClient& disks)
+      : state_(state),
+        reservations_(state, disks, servers_, sessions_, inodes_),
+        trash_measurer_(state, disks, sessions_, trash_) {}
 
   // Takes one record of the keys that a leader loads at the start.
   Status load_record(const KeyValue& record);
@@ -27,24 +33,38 @@ class ControlService {
 
   [[nodiscard]] const ServerRegistry& get_servers() const { return servers_; }
   [[nodiscard]] const LossTable& get_losses() const { return losses_; }
+  [[nodiscard]] const ReservationTable& get_reservations() const { return reservations_; }
   [[nodiscard]] const StripeRepairTable& get_stripe_repairs() const { return stripe_repairs_; }
 
  private:
+  Status revoke_certificate(const Request& request);
+  Status dispatch_request(const Request& request);
   void execute_server_report(const Request& request);
   Status execute_admin_request(const wire::ManagerRequest& message);
   Status execute_namespace_request(const Request& request);
+  Status declare_files(const Request& request);
+  // Adds the parts of a reply that hold only now, and so must not be saved with its result.
+  void extend_reply(SessionId session, const wire::NamespaceRequest& call,
+                    wire::NamespaceReply& reply);
   Result<wire::NamespaceReply> execute_namespace_call(const wire::NamespaceRequest& call);
   Result<wire::NamespaceReply> execute_inode_call(const wire::NamespaceRequest& call);
+  Status set_protection(const wire::NamespaceRequest& call, metadata::InodeRecord& record);
 
   ControlState& state_;
+  FeatureTable features_{state_};
   ServerRegistry servers_{state_};
   SessionTable sessions_{state_, servers_};
   LossTable losses_{state_};
   StripeRepairTable stripe_repairs_{state_};
   ResultTable results_{state_};
-  InodeTable inodes_{state_, sessions_};
-  DirectoryTree directories_{state_, inodes_};
-  TruncationTable truncations_{state_, inodes_, results_, sessions_};
+  InodeLeases inode_leases_{state_.context.runtime};
+  InodeTable inodes_{state_, sessions_, features_};
+  ReservationTable reservations_;
+  TrashTable trash_{state_, inodes_};
+  TrashMeasurer trash_measurer_;
+  TrashPurger trash_purger_{state_, servers_, sessions_, reservations_, trash_};
+  DirectoryTree directories_{state_, inodes_, trash_};
+  TruncationTable truncations_{state_, inodes_, results_, sessions_, reservations_};
 };
 
 }  // namespace seamfs

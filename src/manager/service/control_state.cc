@@ -1,6 +1,6 @@
 #include "manager/service/control_state.h"
 
-#include "manager/service/keys.h"
+#include "manager/service/storage/keys.h"
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
 
@@ -22,11 +22,51 @@ ControlState::ControlState(const ManagerContext& manager_context, Committer& com
       last_advance_time_(context.runtime.get_time()) {
   map.revision = head.revision();
   map.thaw_revision = head.thaw_revision();
+  map.enabled_features = head.enabled_features();
+  map.revoked_certificates = {head.revoked_certificates().begin(),
+                              head.revoked_certificates().end()};
 }
 
 void ControlState::advance_active_time() {
   const TimePoint now = context.runtime.get_time();
   active_time_ += std::min(now - std::exchange(last_advance_time_, now), kMaxStepInterval);
+}
+
+bool ControlState::load_record(KeyValue& record) {
+  const bool is_intact = verify_record(record);
+  index_state_record(record.key, record.value);
+  return is_intact && !record.key.starts_with(keys::kSplit);
+}
+
+void ControlState::finish_load() {
+  if (corruption_ || !writes_checksums() || state_digest_ == head.state_digest() ||
+      !SEAMFS_RULE("M6.digest")) {
+    return;
+  }
+  corruption_ =
+      make_error(EBADMSG, "a metadata record is missing or old: digest={:x} expected={:x}",
+                 state_digest_, head.state_digest())
+          .error();
+}
+
+bool ControlState::verify_record(KeyValue& record) {
+  const Status status = remove_record_checksum(
+      record.key, record.value,
+      committer_.get_committed_head().checksum_state() == metadata::Head::ALL_RECORDS);
+  if (status) return true;
+  SEAMFS_COVER("manager.corrupt_record");
+  if (!corruption_) corruption_ = status.error();
+  record.value = "corrupt";
+  return false;
+}
+
+void ControlState::index_state_record(const std::string& key, const std::string& value) {
+  const uint32_t checksum = value.empty() ? 0 : compute_record_checksum(key, value);
+  state_digest_ += checksum - std::exchange(state_checksums_[key], checksum);
+  if (value.empty()) state_checksums_.erase(key);
+  if (!key.starts_with(keys::kSplit)) return;
+  if (value.empty()) return split_keys_.erase(key.substr(keys::kSplit.size()));
+  split_keys_.insert(key.substr(keys::kSplit.size()));
 }
 
 void ControlState::put_record(const std::string& key, const google::protobuf::MessageLite& record) {
@@ -39,8 +79,19 @@ void ControlState::write_value(const std::string& key, std::string value) {
   SEAMFS_CHECK(!committer_.is_busy(), "key={}", key);
   mark_changed();
   batch_.byte_count += key.size() + value.size();
-  if (!key.starts_with(keys::kState)) cache_.insert(key, value);
+  if (key.starts_with(keys::kState)) {
+    index_state_record(key, value);
+  } else {
+    cache_.insert(key, value);
+    if (writes_checksums() && SplitKeys::is_sampled(key)) {
+      write_value(std::string(keys::kSplit) + key, value.empty() ? "" : "1");
+    }
+  }
   batch_.writes[key] = std::move(value);
+}
+
+void ControlState::rewrite_record(const KeyValue& record) {
+  if (!batch_.writes.contains(record.key)) write_value(record.key, record.value);
 }
 
 std::shared_ptr<RecordMap> ControlState::track_writes() {
@@ -85,6 +136,30 @@ void ControlState::respond_with_error(Caller caller, const Error& error) {
   respond(caller, std::move(response));
 }
 
+void ControlState::respond_after_backup(Caller caller, const wire::NamespaceReply& reply) {
+  wire::ManagerResponse response;
+  response.set_request_id(caller.request_id);
+  *response.mutable_namespace_reply() = reply;
+  batch_.has_urgent_response = true;
+  batch_.responses.push_back({.connection = caller.connection,
+                              .message = std::move(response),
+                              .awaits_backup = SEAMFS_RULE("M7")});
+}
+
+void ControlState::confirm_backup(Revision revision) {
+  backup_revision_ = std::max(backup_revision_, revision);
+  auto& responses = responses_after_backup_;
+  for (; !responses.empty() && responses.front().first <= backup_revision_; responses.pop_front()) {
+    Response& response = responses.front().second;
+    context.connections.send(response.connection, std::move(response.message));
+  }
+}
+
+Revision ControlState::get_awaited_backup_revision() const {
+  if (std::ranges::any_of(batch_.responses, &Response::awaits_backup)) return get_next_revision();
+  return responses_after_backup_.empty() ? 0 : responses_after_backup_.back().first;
+}
+
 void ControlState::respond_with_grant(Caller caller, wire::ManagerResponse response,
                                       bool is_urgent) {
   response.set_request_id(caller.request_id);
@@ -102,7 +177,7 @@ bool ControlState::is_batch_full() const {
 
 void ControlState::submit_batch(bool is_commit_due, Task handle_completion) {
   const bool needs_commit = is_commit_due || batch_.is_changed || batch_.has_urgent_response;
-  Transaction transaction{.reads = list_reads()};
+  Transaction transaction{.reads = prepare_reads()};
   if (!needs_commit && transaction.reads.empty()) return;
 
   context.statistics.set_transactions_total(context.statistics.transactions_total() + 1);
@@ -120,18 +195,22 @@ void ControlState::submit_batch(bool is_commit_due, Task handle_completion) {
     if (value.empty()) {
       transaction.deletes.push_back(key);
     } else {
+      if (writes_checksums()) append_record_checksum(key, value);
       transaction.puts.push_back({key, std::move(value)});
     }
   }
   if (batch_.is_changed) head.set_revision(get_next_revision());
+  if (batch_.is_changed && writes_checksums()) head.set_state_digest(state_digest_);
   committer_.commit(head, std::move(transaction), std::move(handler));
 }
 
-std::vector<RangeRead> ControlState::list_reads() const {
+std::vector<RangeRead> ControlState::prepare_reads() {
   std::vector<RangeRead> reads;
   reads.reserve(batch_.missing_keys.size() + batch_.range_reads.size());
   for (const std::string& key : batch_.missing_keys) reads.push_back({.begin = key});
-  for (const auto& [range, handler] : batch_.range_reads) reads.push_back(range);
+  for (PendingRead& read : batch_.range_reads) {
+    read.narrowed_end = reads.emplace_back(split_keys_.narrow_range(read.range)).end;
+  }
   return reads;
 }
 
@@ -145,7 +224,11 @@ void ControlState::complete_commit() {
   }
   for (Response& response : std::exchange(batch_.responses, {})) {
     if (response.is_grant) context.connections.subscribe(response.connection, map);
-    context.connections.send(response.connection, std::move(response.message));
+    if (response.awaits_backup && head.revision() > backup_revision_) {
+      responses_after_backup_.emplace_back(head.revision(), std::move(response));
+    } else {
+      context.connections.send(response.connection, std::move(response.message));
+    }
   }
 }
 
@@ -156,11 +239,29 @@ void ControlState::complete_reads(ReadResults results) {
 
   auto result = results.begin();
   for (const std::string& key : std::exchange(batch_.missing_keys, {})) {
-    cache_.insert(key, result->empty() ? std::string() : std::move(result->front().value));
+    if (result->empty()) {
+      cache_.insert(key, {});
+    } else if (verify_record(result->front())) {
+      cache_.insert(key, std::move(result->front().value));
+    }
     ++result;
   }
   batch_.range_key_count = 0;
-  for (auto& [range, handler] : std::exchange(batch_.range_reads, {})) handler(*result++);
+  for (PendingRead& read : std::exchange(batch_.range_reads, {})) {
+    RangePage page{std::move(*result++)};
+    for (KeyValue& record : page.records) verify_record(record);
+    if (page.records.size() == read.range.max_count) {
+      page.next_key = keys::make_successor(page.records.back().key);
+    } else if (read.narrowed_end != read.range.end) {
+      page.next_key = std::move(read.narrowed_end);
+    }
+    if (page.records.empty() && page.next_key) {
+      read.range.begin = std::move(*page.next_key);
+      read_range(std::move(read.range), std::move(read.handler));
+    } else {
+      read.handler(page);
+    }
+  }
 }
 
 }  // namespace seamfs

@@ -1,15 +1,17 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
 #include <set>
 
-#include "manager/service/committer.h"
 #include "manager/service/connection_table.h"
 #include "manager/service/options.h"
-#include "manager/service/record_cache.h"
 #include "manager/service/request_queue.h"
+#include "manager/service/storage/committer.h"
+#include "manager/service/storage/record_cache.h"
+#include "manager/service/storage/split_keys.h"
 #include "shared/cluster/cluster_map.h"
 
 namespace seamfs {
@@ -39,12 +41,18 @@ Result<Record> parse_record(const std::string& key, const std::string& value) {
   return record;
 }
 
+// The first records of a range. They may be fewer than its limit, but not none, if more follow.
+struct RangePage {
+  std::vector<KeyValue> records;
+  std::optional<std::string> next_key;  // Nothing at the end of the range.
+};
+
 // A leader's state, and the batch of changes and responses that awaits the next transaction.
 // Changes are made in place, and only while no transaction is in flight. They become visible to
 // peers when the batch commits. If it does not, the whole state is discarded with the term.
 class ControlState {
  public:
-  using RangeHandler = std::move_only_function<void(const std::vector<KeyValue>&)>;
+  using RangeHandler = std::move_only_function<void(const RangePage&)>;
 
   ControlState(const ManagerContext& context, Committer& committer);
 
@@ -58,6 +66,15 @@ class ControlState {
   [[nodiscard]] TimePoint get_active_time() const { return active_time_; }
   void advance_active_time();
 
+  // Takes one of the records that a leader loads at the start, and removes its checksum. Returns
+  // false if it is corrupt, or concerns only this class.
+  bool load_record(KeyValue& record);
+  // Checks that the loaded records are those that the head describes.
+  void finish_load();
+  // Returns the first sign of damage that the store could not repair (M6). From then on, no record
+  // of a RangePage may be trusted.
+  [[nodiscard]] const std::optional<Error>& get_corruption() const { return corruption_; }
+
   // Returns the revision that the open batch will have.
   [[nodiscard]] Revision get_next_revision() const { return head.revision() + 1; }
   // Sets the key to `record`, which has a field that is not the default.
@@ -65,6 +82,8 @@ class ControlState {
   void delete_record(const std::string& key) { write_value(key, {}); }
   // An empty `value` deletes the key.
   void write_value(const std::string& key, std::string value);
+  // Writes a record of the last transaction's results again, unless it has changed since.
+  void rewrite_record(const KeyValue& record);
   // Returns a map to which each batch adds its writes when it is submitted.
   [[nodiscard]] std::shared_ptr<RecordMap> track_writes();
   // Applies `change` to the map and publishes it with the batch. The caller persists it.
@@ -92,6 +111,12 @@ class ControlState {
   void respond(Caller caller, wire::ManagerResponse response);
   void respond(Caller caller, const Result<wire::NamespaceReply>& reply);
   void respond_with_error(Caller caller, const Error& error);
+  // For a call that changed the namespace. Also waits for confirm_backup() (M7).
+  void respond_after_backup(Caller caller, const wire::NamespaceReply& reply);
+  // A recovery will have the changes up to `revision`, or know that it lacks some.
+  void confirm_backup(Revision revision);
+  // Returns the newest revision for which a response waits, or 0.
+  [[nodiscard]] Revision get_awaited_backup_revision() const;
   // Responds after a transaction that starts later than this call (L5), and subscribes the
   // connection to the map. Starts that transaction only if `is_urgent`.
   void respond_with_grant(Caller caller, wire::ManagerResponse response, bool is_urgent);
@@ -108,6 +133,12 @@ class ControlState {
     ConnectionId connection = 0;
     wire::ManagerResponse message;
     bool is_grant = false;
+    bool awaits_backup = false;
+  };
+  struct PendingRead {
+    RangeRead range;
+    RangeHandler handler;
+    std::string narrowed_end;
   };
   struct Batch {
     RecordMap writes;  // An empty value deletes the key.
@@ -117,17 +148,29 @@ class ControlState {
     std::vector<Response> responses;
     bool has_urgent_response = false;
     std::set<std::string> missing_keys;
-    std::vector<std::pair<RangeRead, RangeHandler>> range_reads;
+    std::vector<PendingRead> range_reads;
     size_t range_key_count = 0;
   };
 
-  [[nodiscard]] std::vector<RangeRead> list_reads() const;
+  std::vector<RangeRead> prepare_reads();
+  // Removes the checksum. Returns false, and replaces the value, if the record is corrupt.
+  bool verify_record(KeyValue& record);
+  void index_state_record(const std::string& key, const std::string& value);
+  [[nodiscard]] bool writes_checksums() const {
+    return head.checksum_state() != metadata::Head::NO_RECORDS;
+  }
   void complete_commit();
   void complete_reads(ReadResults results);
 
   Committer& committer_;
   RecordCache cache_;
   Batch batch_;
+  SplitKeys split_keys_;
+  absl::flat_hash_map<std::string, uint32_t> state_checksums_;  // By key.
+  uint32_t state_digest_ = 0;
+  std::optional<Error> corruption_;
+  std::deque<std::pair<Revision, Response>> responses_after_backup_;
+  Revision backup_revision_ = 0;
   std::vector<std::weak_ptr<RecordMap>> write_trackers_;
   TimePoint active_time_;
   TimePoint last_advance_time_;

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "manager/service/keys.h"
+#include "manager/service/storage/keys.h"
 
 namespace seamfs {
 namespace {
@@ -39,14 +39,14 @@ void Election::record_head(const metadata::Head& head) {
 void Election::poll_head() { execute({}); }
 
 void Election::claim_term(metadata::Head head) {
-  head.set_format_version(keys::kFormatVersion);
+  head.set_format_version(std::max(head.format_version(), keys::kMinWrittenFormatVersion));
   head.set_cluster_id(options_.cluster_id);
   head.set_term(head.term() + 1);
   head.set_leader_index(options_.index);
   head.set_term_nonce(runtime_.generate_random());
   head.set_sequence(head.sequence() + 1);
   head.set_is_serving(false);
-  claimed_value_ = head.SerializeAsString();
+  claimed_value_ = encode_head(head);
   execute({.guard = {keys::kHead, *observed_value_}, .puts = {{keys::kHead, claimed_value_}}});
 }
 
@@ -81,9 +81,9 @@ void Election::handle_head(const std::string& value) {
 }
 
 Result<metadata::Head> Election::parse_head(const std::string& value) const {
-  metadata::Head head;
-  if (value.empty()) return head;
-  if (!head.ParseFromString(value)) return make_error(EBADMSG, "the head record is corrupt");
+  auto decoded_head = decode_head(value);
+  if (!decoded_head || value.empty()) return decoded_head;
+  const metadata::Head& head = *decoded_head;
   if (head.format_version() == 0 || head.format_version() > keys::kFormatVersion) {
     return make_error(EPROTO, "the metadata has format_version={}, this program supports 1 to {}",
                       head.format_version(), keys::kFormatVersion);

@@ -4,8 +4,8 @@
 #include <optional>
 #include <set>
 
-#include "manager/service/metadata_store.h"
 #include "manager/service/options.h"
+#include "manager/service/storage/metadata_store.h"
 #include "shared/common/runtime.h"
 #include "shared/protocol/metadata.pb.h"
 

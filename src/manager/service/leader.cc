@@ -2,7 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "manager/service/keys.h"
+#include "manager/service/certificate_report.h"
+#include "manager/service/storage/keys.h"
 
 namespace seamfs {
 namespace {
@@ -28,7 +29,7 @@ Leader::Leader(const ManagerContext& context, const ElectionResult& election,
     : context_(context),
       committer_(context.runtime, context.store, election.head, std::move(handle_loss)),
       state_(context, committer_),
-      service_(state_),
+      service_(state_, disks_),
       revision_check_(election.is_warm, context.options.initial_server_count),
       tick_timer_(context.runtime) {
   if (election.head.is_recovering()) {
@@ -74,6 +75,7 @@ wire::ManagerStatistics Leader::get_statistics() const {
       std::chrono::ceil<std::chrono::seconds>(backup_.get_age()).count());
   statistics.set_backup_copies(backup_.get_copy_count());
   statistics.set_sessions(map.sessions.size());
+  statistics.set_reserved_bytes(service_.get_reservations().count_unwritten_bytes());
   statistics.set_degraded_stripe_sets(service_.get_stripe_repairs().list_degraded_sets().size());
   statistics.set_degraded_groups(std::ranges::count_if(
       map.groups, [&map](const auto& entry) { return !map.is_fully_replicated(entry.second); }));
@@ -82,21 +84,25 @@ wire::ManagerStatistics Leader::get_statistics() const {
 
 // Pages are read by writing transactions, which keep the term during a long load.
 void Leader::load_page(std::string first_key) {
-  const RangeRead range{std::move(first_key), keys::make_prefix_end(keys::kState), kKeysPerPage};
+  const RangeRead range{std::move(first_key), keys::make_prefix_end(keys::kState), kKeysPerPage,
+                        /*checks_all_copies=*/true};
   committer_.commit(state_.head, {.reads = {range}},
                     [this](ReadResults results) { handle_page(results.front()); });
 }
 
-void Leader::handle_page(const std::vector<KeyValue>& records) {
-  for (const KeyValue& record : records) refuse_service(service_.load_record(record));
+void Leader::handle_page(std::vector<KeyValue>& records) {
+  for (KeyValue& record : records) {
+    if (state_.load_record(record)) refuse_service(service_.load_record(record));
+  }
   if (records.size() == kKeysPerPage) return load_page(keys::make_successor(records.back().key));
+  state_.finish_load();
   handle_tick();
 }
 
 void Leader::handle_tick() {
   tick_timer_.start(kTickInterval, [this] { handle_tick(); });
   is_tick_due_ = true;
-  schedule_step();
+  requeue_requests(conflicting_requests_);
 }
 
 void Leader::schedule_step() {
@@ -109,6 +115,10 @@ void Leader::schedule_step() {
 
 void Leader::run_step() {
   state_.advance_active_time();
+  if (const auto& corruption = state_.get_corruption(); corruption && !refusal_) {
+    refuse_service(std::unexpected(
+        RevisionCheck::make_refusal(corruption->message + " in every etcd member that runs")));
+  }
   // Without the lease a greeting could draw peers away from a newer leader.
   if (committer_.has_lease() && std::exchange(has_ungreeted_connections_, false)) {
     context_.connections.announce_leadership();
@@ -132,11 +142,14 @@ void Leader::run_step() {
   }
   if (state_.head.is_serving()) service_.complete_batch();
   if (is_tick_due) disks_.check_timeouts();
-  if (state_.head.is_serving()) backup_.advance_backup();
+  if (state_.head.is_serving()) {
+    scrubber_.advance_scrub();
+    backup_.advance_backup();
+  }
   if (recovery_.advance_recovery()) return committer_.resign("it has recovered the metadata");
 
   const Duration commit_age = context_.runtime.get_time() - committer_.get_last_commit_start();
-  state_.submit_batch(commit_age >= kCommitInterval, [this] { handle_batch_completion(); });
+  state_.submit_batch(commit_age >= kCommitInterval, [this] { requeue_requests(retries_); });
 }
 
 void Leader::update_service_state() {
@@ -178,6 +191,9 @@ void Leader::execute_request(Request request) {
   const Status status = dispatch_request(request);
   if (status) return;
   if (status.error().code == kCacheMiss) return retries_.push_back(std::move(request));
+  if (status.error().code == kLeaseConflict) {
+    return conflicting_requests_.push_back(std::move(request));
+  }
   state_.respond_with_error(request.get_caller(), status.error());
 }
 
@@ -193,7 +209,9 @@ Status Leader::dispatch_request(const Request& request) {
 void Leader::check_heartbeat(const wire::ServerHeartbeat& heartbeat) {
   // A newer leader also explains a higher revision. Then the next transaction ends this term.
   refuse_service(RevisionCheck::check_heartbeat(heartbeat, state_.head, state_.map));
-  if (state_.head.is_serving()) return;
+  if (state_.head.is_serving()) {
+    return backup_.record_seen_revision(heartbeat.server(), heartbeat.newest_seen_revision());
+  }
   for (const wire::TargetReport& report : heartbeat.targets()) {
     const TargetId target = make_target_id(heartbeat.server(), report.disk_index());
     if (report.state() == wire::TargetReport::RUNNING) {
@@ -220,23 +238,31 @@ void Leader::respond_with_status(Caller caller) {
       status.add_warnings(std::move(warning));
     }
   }
+  if (auto warning =
+          describe_expiring_certificates(context_.connections.list_certificates(),
+                                         context_.runtime.get_wall_time_ns() / std::nano::den)) {
+    status.add_warnings(*std::move(warning));
+  }
   if (refusal_) {
     status.add_problems(refusal_->message);
   } else if (state_.head.is_serving()) {
     service_.get_servers().fill_status(status);
     service_.get_losses().fill_status(status);
+    service_.get_reservations().fill_status(status);
+    backup_.fill_status(status);
     for (auto& set : service_.get_stripe_repairs().list_degraded_sets()) {
       *status.add_degraded_stripe_sets() = std::move(set);
     }
+    service_.get_servers().remove_premature_losses(status);
   } else {
     status.add_problems(find_reason_to_wait().value_or("the manager is starting"));
   }
   state_.respond(caller, std::move(response));
 }
 
-void Leader::handle_batch_completion() {
-  for (; !retries_.empty(); retries_.pop_back()) {
-    Request& request = retries_.back();
+void Leader::requeue_requests(std::vector<Request>& requests) {
+  for (; !requests.empty(); requests.pop_back()) {
+    Request& request = requests.back();
     RequestQueue& queue = request.message.has_namespace_request() ? client_queue_ : control_queue_;
     queue.push_front(std::move(request));
   }

@@ -2,11 +2,12 @@
 
 #include <optional>
 
-#include "manager/service/backup_service.h"
 #include "manager/service/control_service.h"
 #include "manager/service/election.h"
-#include "manager/service/recovery_service.h"
-#include "manager/service/revision_check.h"
+#include "manager/service/recovery/backup_service.h"
+#include "manager/service/recovery/recovery_service.h"
+#include "manager/service/storage/record_scrubber.h"
+#include "manager/service/storage/revision_check.h"
 
 namespace seamfs {
 
@@ -19,6 +20,9 @@ class Leader {
          Committer::LossHandler handle_loss);
 
   // Takes a request that the peer's role permits.
+  [[nodiscard]] bool is_revoked(uint64_t certificate_serial) const {
+    return state_.map.revoked_certificates.contains(certificate_serial);
+  }
   void enqueue_request(Request request);
   void handle_accept();
 
@@ -31,7 +35,7 @@ class Leader {
 
  private:
   void load_page(std::string first_key);
-  void handle_page(const std::vector<KeyValue>& records);
+  void handle_page(std::vector<KeyValue>& records);
   void handle_tick();
   void schedule_step();
   void run_step();
@@ -43,16 +47,17 @@ class Leader {
   void check_heartbeat(const wire::ServerHeartbeat& heartbeat);
   void refuse_service(const Status& status);
   void respond_with_status(Caller caller);
-  void handle_batch_completion();
+  void requeue_requests(std::vector<Request>& requests);
   void drop_abandoned_requests(RequestQueue& queue) const;
   [[nodiscard]] std::optional<std::string> find_reason_to_wait() const;
 
   const ManagerContext context_;
   Committer committer_;
   ControlState state_;
-  ControlService service_;
   DiskClient disks_{state_};
+  ControlService service_;
   BackupService backup_{state_, disks_};
+  RecordScrubber scrubber_{state_};
   RecoveryService recovery_{state_, disks_};
   RevisionCheck revision_check_;
   std::optional<Error> refusal_;
@@ -61,6 +66,7 @@ class Leader {
   RequestQueue client_queue_;     // Namespace calls and new sessions.
   RequestQueue held_queue_;       // Control requests that wait for the revision check.
   std::vector<Request> retries_;  // After a cache miss.
+  std::vector<Request> conflicting_requests_;  // They wait for inode leases.
 
   bool is_step_scheduled_ = false;
   bool is_tick_due_ = false;

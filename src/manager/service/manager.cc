@@ -69,10 +69,20 @@ class Manager::Implementation : private ConnectionHandler {
     }
     statistics_.set_requests_total(statistics_.requests_total() + 1);
     wire::ManagerRequest& request = *message.header.mutable_manager_request();
-    const Status permission = check_role(request, message.peer_role);
+    const PeerIdentity* peer = network_.find_peer(message.connection);
+    Status permission = check_role(request, message.peer_role);
+    if (permission && peer != nullptr) permission = check_certificate(request, peer->certificate);
+    if (peer != nullptr && leader_->is_revoked(peer->certificate.serial)) {
+      permission = make_error(request.has_renew_session() ? ESHUTDOWN : EACCES,
+                              "certificate {:?} is revoked", peer->certificate.name);
+    }
     if (permission) {
+      PeerIdentity identity = peer != nullptr ? *peer : PeerIdentity();
+      authenticate_actor(request, message.peer_role, identity);
       connections_.set_placement_hash(message.connection, request.placement_hash());
-      return leader_->enqueue_request({message.connection, sequence, std::move(request)});
+      connections_.set_certificate_expiry(message.connection, request.certificate_expiry_time());
+      return leader_->enqueue_request({message.connection, sequence, std::move(request),
+                                       message.features, std::move(identity)});
     }
     wire::ManagerResponse response;
     response.set_request_id(request.request_id());

@@ -2,15 +2,16 @@
 
 #include <memory>
 
-#include "manager/service/metadata_store.h"
 #include "manager/service/options.h"
+#include "manager/service/storage/metadata_store.h"
 #include "shared/common/runtime.h"
 #include "shared/protocol/network.h"
 
 namespace seamfs {
 
 // One of the three managers. The elected one owns the cluster map, the sessions and the
-// namespace; see docs/control-plane.md. start() and get_statistics() require the runtime lock.
+// namespace; see docs/internals/control-plane.md. start() and get_statistics() require the runtime
+// lock.
 class Manager {
  public:
   Manager(Runtime& runtime, Network& network, MetadataStore& store, ManagerOptions options);

@@ -1,6 +1,6 @@
 #include "manager/service/result_table.h"
 
-#include "manager/service/keys.h"
+#include "manager/service/storage/keys.h"
 
 namespace seamfs {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "manager/service/keys.h"
+#include "manager/service/storage/keys.h"
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/limits.h"
 
@@ -26,11 +26,22 @@ constexpr size_t kMaxListedFilesPerResponse = 131'072;
 
 Duration get_timeout(const metadata::SessionRecord& record) { return record.timeout_ms() * 1ms; }
 
-void add_list_entry(const metadata::SessionRecord& record, wire::SessionList& list) {
+wire::SessionList::Entry& add_list_entry(const metadata::SessionRecord& record,
+                                         wire::SessionList& list) {
   wire::SessionList::Entry& entry = *list.add_entries();
   *entry.mutable_session() = record.session();
   entry.set_node_name(record.node_name());
   entry.set_process_id(record.process_id());
+  entry.set_address(record.address());
+  entry.set_certificate_name(record.certificate_name());
+  entry.set_certificate_serial(record.certificate_serial());
+  return entry;
+}
+
+void set_peer(const PeerIdentity& peer, metadata::SessionRecord& record) {
+  record.set_address(peer.address);
+  record.set_certificate_name(peer.certificate.name);
+  record.set_certificate_serial(peer.certificate.serial);
 }
 
 }  // namespace
@@ -57,6 +68,15 @@ void SessionTable::resume_timers() {
   }
 }
 
+uint64_t SessionTable::allocate_id() {
+  const uint64_t id = state_.head.last_session() + 1;
+  state_.head.set_last_session(id);
+  if (id > kSessionHistoryLength) {
+    state_.delete_record(keys::make_key(keys::kSessionHistory, id - kSessionHistoryLength));
+  }
+  return id;
+}
+
 Status SessionTable::open_session(const Request& request) {
   const wire::OpenSession& open = request.message.open_session();
   const auto earlier = session_by_nonce_.find(open.nonce());
@@ -68,21 +88,20 @@ Status SessionTable::open_session(const Request& request) {
   if (sessions_.size() >= kMaxSessionCount) {
     return make_error(EUSERS, "the cluster has reached its limit of {} sessions", kMaxSessionCount);
   }
-  const SessionId id = state_.head.last_session() + 1;
-  state_.head.set_last_session(id);
+  const SessionId id = allocate_id();
   Session& session = sessions_[id];
   session.record.mutable_session()->set_id(id);
   session.record.mutable_session()->set_creation_revision(state_.get_next_revision());
   session.record.set_node_name(open.node_name().substr(0, kMaxNodeNameBytes));
   session.record.set_process_id(open.process_id());
   session.record.set_open_nonce(open.nonce());
+  session.record.mutable_session()->set_is_read_only(request.peer.certificate.is_read_only);
+  set_peer(request.peer, session.record);
+  session.record.set_supports_suspension(open.supports_suspension());
   session.record.set_timeout_ms(state_.context.options.session_timeout / 1ms);
   session.record.mutable_session()->set_timeout_ms(session.record.timeout_ms());
   session.are_open_files_known = true;
   if (open.nonce() != 0) session_by_nonce_[open.nonce()] = id;
-  if (id > kSessionHistoryLength) {
-    state_.delete_record(keys::make_key(keys::kSessionHistory, id - kSessionHistoryLength));
-  }
   save_session(session, wire::Session::ACTIVE);
   grant_session(session, request, /*is_urgent=*/true);
   return {};
@@ -93,6 +112,11 @@ Status SessionTable::renew_session(const Request& request) {
   const bool is_new_connection = session != sessions_.end() &&
                                  session->second.connection_sequence != request.connection_sequence;
   SEAMFS_RETURN_IF_ERROR(check_request(request));
+  if (is_new_connection) set_peer(request.peer, session->second.record);
+  session->second.activity = request.message.renew_session().activity();
+  if (request.message.renew_session().has_data_path()) {
+    handle_data_path_report(session->second, request.message.renew_session().data_path());
+  }
   grant_session(session->second, request, is_new_connection);
   return {};
 }
@@ -104,6 +128,7 @@ void SessionTable::close_session(SessionId id) {
   const auto nonce = session_by_nonce_.find(session->second.record.open_nonce());
   if (nonce != session_by_nonce_.end() && nonce->second == id) session_by_nonce_.erase(nonce);
   sessions_.erase(session);
+  reachability_.erase_session(id);
 }
 
 Status SessionTable::evict_session(SessionId id, std::string_view reason) {
@@ -113,6 +138,14 @@ Status SessionTable::evict_session(SessionId id, std::string_view reason) {
   return {};
 }
 
+void SessionTable::evict_certificate(uint64_t serial) {
+  for (auto& [id, session] : sessions_) {
+    if (session.record.certificate_serial() == serial && is_active(id)) {
+      start_expiry(session, "its certificate is revoked");
+    }
+  }
+}
+
 Result<wire::SessionList> SessionTable::list_sessions(const wire::ListSessions& request) {
   if (request.sessions_size() > kMaxListedSessions) {
     return make_error(E2BIG, "session_count={} exceeds {}", request.sessions_size(),
@@ -120,7 +153,9 @@ Result<wire::SessionList> SessionTable::list_sessions(const wire::ListSessions& 
   }
   wire::SessionList list;
   if (request.sessions().empty()) {
-    for (const auto& [id, session] : sessions_) add_list_entry(session.record, list);
+    for (const auto& [id, session] : sessions_) {
+      *add_list_entry(session.record, list).mutable_activity() = session.activity;
+    }
   }
   Status status;  // The loop continues after a cache miss, so that one read fetches all records.
   for (const SessionId id : request.sessions()) {
@@ -151,9 +186,17 @@ Status SessionTable::declare_files(const Request& request) {
   }
   if (files.is_first_page()) {
     session.open_files.clear();
+    session.unsaved_files.clear();
     session.are_open_files_known = false;
   }
-  for (const InodeId inode : files.closed_inodes()) session.open_files.erase(inode);
+  for (const InodeId inode : files.closed_inodes()) {
+    session.open_files.erase(inode);
+    session.unsaved_files.erase(inode);
+  }
+  for (const InodeId inode : files.unsaved_inodes()) {
+    if (session.open_files.contains(inode)) session.unsaved_files.insert(inode);
+  }
+  for (const InodeId inode : files.opened_inodes()) session.unsaved_files.erase(inode);
   const bool is_single_open = !files.is_last_page() && files.opened_inodes_size() == 1;
   if (is_single_open && state_.map.is_deleted(files.opened_inodes(0))) {
     return make_error(ESTALE, "inode={} was deleted", files.opened_inodes(0));
@@ -164,13 +207,26 @@ Status SessionTable::declare_files(const Request& request) {
   }
   session.open_files.insert(files.opened_inodes().begin(), files.opened_inodes().end());
   if (files.is_last_page()) session.are_open_files_known = true;
-  state_.respond(request.get_caller(), wire::ManagerResponse());
   return {};
 }
 
-bool SessionTable::may_be_open(InodeId inode) const {
-  return std::ranges::any_of(sessions_, [inode](const auto& entry) {
-    return !entry.second.are_open_files_known || entry.second.open_files.contains(inode);
+bool SessionTable::try_declare_file(SessionId id, InodeId inode) {
+  auto& open_files = sessions_.at(id).open_files;
+  if (open_files.size() >= kMaxOpenFileCount) return false;
+  open_files.insert(inode);
+  return true;
+}
+
+bool SessionTable::may_be_open(InodeId inode, SessionId ignored_session) const {
+  return std::ranges::any_of(sessions_, [=](const auto& entry) {
+    return entry.first != ignored_session && entry.second.may_have_open(inode);
+  });
+}
+
+bool SessionTable::may_have_handle(InodeId inode, SessionId ignored_session) const {
+  return std::ranges::any_of(sessions_, [=](const auto& entry) {
+    return entry.first != ignored_session && entry.second.may_have_open(inode) &&
+           !entry.second.unsaved_files.contains(inode);
   });
 }
 
@@ -188,16 +244,26 @@ void SessionTable::handle_report(const Request& request) {
     if (!is_active(id) || state_.is_batch_full()) continue;
     Session& session = sessions_.at(id);
     if (get_silence(session) <= get_timeout(session.record)) continue;
+    if (!servers_.is_in_contact_with_most_servers()) break;
     SEAMFS_COVER("manager.silent_session_needed");
     start_expiry(session, "it is silent and another client needs its bytes or locks");
   }
   for (const SessionId id : report.overdue_sessions()) {
-    if (!is_active(id) || state_.is_batch_full() || !servers_.hears_most_servers()) continue;
-    start_expiry(sessions_.at(id), "it does not answer a server, and another client waits for it");
+    if (!is_active(id) || state_.is_batch_full() || !servers_.is_in_contact_with_most_servers())
+      continue;
+    // If the manager does not hear the client either, the session timeout decides.
+    if (Session& session = sessions_.at(id); get_silence(session) < kMinSavedSilence) {
+      handle_overdue_session(session, get_server_id(servers_.find_sender(request).value()));
+    }
   }
+  for (const auto& file : report.possibly_locked_files())
+    revoke_locks(file.session(), file.inode());
   for (const wire::SessionReport::Fence& fence : report.fences()) {
     const auto session = sessions_.find(fence.session());
-    if (session == sessions_.end() || is_active(fence.session())) continue;
+    if (session == sessions_.end() ||
+        session->second.record.session().suspension_revision() != fence.suspension_revision()) {
+      continue;
+    }
     for (const uint64_t group : fence.groups()) {
       session->second.fenced_groups.insert({group, group + 1});
     }
@@ -258,7 +324,8 @@ Duration SessionTable::get_hard_timeout(const Session& session) const {
 }
 
 bool SessionTable::is_fenced(const Session& session) const {
-  return session.fenced_groups.contains({0, state_.map.groups.size()});
+  return session.record.session().is_suspended() ||
+         session.fenced_groups.contains({0, state_.map.groups.size()});
 }
 
 void SessionTable::check_timeouts() {
@@ -266,18 +333,25 @@ void SessionTable::check_timeouts() {
   const TimePoint now = state_.get_active_time();
   const bool was_waiting = now - std::exchange(last_check_time_, now) > kMaxCheckInterval;
   // Keepalives could not have been relayed (L11).
-  if (was_waiting || !servers_.hears_most_servers()) {
+  if (was_waiting || !servers_.is_in_contact_with_most_servers()) {
     for (auto& [id, session] : sessions_) session.contact_time = now;
   }
   for (auto next = sessions_.begin(); next != sessions_.end() && !state_.is_batch_full();) {
     auto& [id, session] = *next++;  // close_session() erases it.
     if (is_active(id)) {
-      check_silence(session);
+      const wire::Session& entry = session.record.session();
+      if (entry.suspension_revision() != 0 && !entry.is_suspended() &&
+          (is_fenced(session) || !SEAMFS_RULE("L12.fence"))) {
+        complete_suspension(session);
+      } else {
+        check_silence(session);
+      }
     } else if (is_fenced(session) || !SEAMFS_RULE("L5")) {
       SEAMFS_COVER("manager.session_expired");
       close_session(id);
     }
   }
+  update_unreachable_servers();
 }
 
 void SessionTable::check_silence(Session& session) {
@@ -291,6 +365,7 @@ void SessionTable::check_silence(Session& session) {
                  session.record.node_name(), session.record.process_id());
     session.record.mutable_session()->set_silent_revision(state_.get_next_revision());
     save_session(session, wire::Session::ACTIVE);
+    if (can_suspend(session)) start_suspension(session);
   }
 }
 
@@ -298,6 +373,7 @@ void SessionTable::record_contact(Session& session) {
   session.contact_time = state_.get_active_time();
   if (state_.is_batch_full()) return;  // The next contact saves it.
   save_silence(session);
+  end_suspension(session);
   if (session.record.session().silent_revision() == 0) return;
   SEAMFS_COVER("manager.silent_session_returned");
   spdlog::info("session {} is in contact again", session.record.session().id());
@@ -313,6 +389,11 @@ void SessionTable::grant_session(Session& session, const Request& request, bool 
   grant.set_session(session.record.session().id());
   grant.set_creation_revision(session.record.session().creation_revision());
   grant.set_timeout_ms(session.record.timeout_ms());
+  const auto [smaller_set, larger_set] =
+      std::ranges::minmax(session.open_files, state_.map.reserved_inodes, {}, std::ranges::size);
+  for (const InodeId inode : smaller_set) {
+    if (larger_set.contains(inode)) grant.add_reserved_inodes(inode);
+  }
   state_.respond_with_grant(request.get_caller(), std::move(response), is_urgent);
 }
 
@@ -320,6 +401,9 @@ void SessionTable::start_expiry(Session& session, std::string_view reason) {
   spdlog::warn("session {} is expiring because {}: node_name={} process_id={}",
                session.record.session().id(), reason, session.record.node_name(),
                session.record.process_id());
+  wire::Session& entry = *session.record.mutable_session();
+  entry.clear_suspension_revision();
+  session.fenced_groups = {};
   save_session(session, wire::Session::EXPIRING);
   wire::ManagerStatistics& statistics = state_.context.statistics;
   statistics.set_expired_sessions_total(statistics.expired_sessions_total() + 1);
@@ -346,6 +430,7 @@ void SessionTable::save_session(Session& session, wire::Session::State state) {
   entry.set_state(state);
   const std::string key = keys::make_key(keys::kSession, entry.id());
   if (state == wire::Session::ENDED) {
+    entry.clear_suspensions();
     state_.delete_record(key);
     state_.put_record(keys::make_key(keys::kSessionHistory, entry.id()), session.record);
   } else {

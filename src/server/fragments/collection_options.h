@@ -11,6 +11,8 @@ struct CollectionOptions {
   Duration grace_time = std::chrono::seconds(3);
   // Between two checks in a set in which no garbage is found.
   Duration check_interval = std::chrono::milliseconds(100);
+  // From the last write of a file until its inline bytes become stripes.
+  Duration conversion_delay = std::chrono::seconds(30);
 };
 
 }  // namespace seamfs

@@ -1,37 +1,43 @@
 #include "server/fragments/fragment_connections.h"
 
+#include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
 
 namespace seamfs::fragments {
 namespace {
 
-constexpr uint64_t kMaxPendingBytes = 256 * kMiB;
+constexpr Duration kKeepaliveInterval = std::chrono::seconds(1);
 constexpr uint64_t kMaxConnectionBytes = 32 * kMiB;  // Four times the window of a FragmentClient.
 constexpr uint64_t kRequestOverheadBytes = kKiB;
 constexpr uint64_t kFullFrameBytes = kMiB;
 
 }  // namespace
 
-FragmentConnections::FragmentConnections(Runtime& runtime, Network& network)
+FragmentConnections::FragmentConnections(Runtime& runtime, Network& network,
+                                         uint64_t max_pending_bytes)
     : network_(network),
+      max_pending_bytes_(max_pending_bytes),
       send_task_(
           runtime,
           [this] {
             for (const ConnectionId id : std::exchange(ready_connections_, {})) send_responses(id);
           },
-          &Runtime::defer_output) {}
+          &Runtime::defer_output),
+      keepalive_timer_(runtime) {}
 
 Requester FragmentConnections::admit_request(ConnectionId id, uint64_t request_id,
-                                             uint64_t byte_count) {
+                                             uint64_t byte_count, bool is_transfer) {
   Connection& connection = connections_.at(id);
   byte_count += kRequestOverheadBytes;
+  if (connection.pending_bytes == 0) connection.has_recent_message = true;
+  start_keepalive_timer();
   connection.pending_bytes += byte_count;
-  pending_bytes_ += byte_count;
-  if (pending_bytes_ > kMaxPendingBytes && !std::exchange(connection.is_paused, true)) {
+  if (is_transfer) pending_bytes_ += byte_count;
+  if (pending_bytes_ > max_pending_bytes_ && !std::exchange(connection.is_paused, true)) {
     network_.set_receive_paused(id, true);
     paused_connections_.push_back(id);
   }
-  return {id, request_id, byte_count};
+  return {id, request_id, byte_count, is_transfer};
 }
 
 bool FragmentConnections::is_overloaded(ConnectionId id) const {
@@ -40,13 +46,17 @@ bool FragmentConnections::is_overloaded(ConnectionId id) const {
 
 void FragmentConnections::respond(const Requester& requester, wire::FragmentResponse response,
                                   const ExtentList& extents) {
-  SEAMFS_CHECK(pending_bytes_ >= requester.pending_bytes, "request_id={}", requester.request_id);
-  pending_bytes_ -= requester.pending_bytes;
-  if (pending_bytes_ <= kMaxPendingBytes / 4 * 3) resume_connections();
+  if (requester.is_transfer) {
+    SEAMFS_CHECK(pending_bytes_ >= requester.pending_bytes, "request_id={}", requester.request_id);
+    pending_bytes_ -= requester.pending_bytes;
+  }
+  has_recent_response_ = true;
+  resume_connections();
   const auto entry = connections_.find(requester.connection);
   if (entry == connections_.end()) return;
   Connection& connection = entry->second;
   connection.pending_bytes -= requester.pending_bytes;
+  connection.has_recent_message = true;
   response.set_request_id(requester.request_id);
   encode_extents(extents, response.mutable_extents(), connection.payload);
   connection.payload_bytes += count_bytes(extents);
@@ -70,8 +80,34 @@ void FragmentConnections::send_responses(ConnectionId id) {
   network_.send(id, std::exchange(connection.responses, {}), std::exchange(connection.payload, {}));
 }
 
+void FragmentConnections::start_keepalive_timer() {
+  if (keepalive_timer_.is_pending()) return;
+  keepalive_timer_.start(kKeepaliveInterval, [this] { send_keepalives(); });
+}
+
+// A target that answers nobody stays silent, so that its senders time out.
+void FragmentConnections::send_keepalives() {
+  if (pending_bytes_ > 0) start_keepalive_timer();
+  const bool is_advancing =
+      std::exchange(has_recent_response_, false) && SEAMFS_RULE("S9.keepalive");
+  for (auto& [id, connection] : connections_) {
+    if (std::exchange(connection.has_recent_message, false) || !is_advancing ||
+        (connection.pending_bytes == 0 && !connection.is_paused)) {
+      continue;
+    }
+    wire::Envelope keepalive;
+    keepalive.mutable_fragment_responses();
+    network_.send(id, std::move(keepalive));
+  }
+}
+
+// Each resumed connection delivers a frame or more, so they take turns for the free memory.
 void FragmentConnections::resume_connections() {
-  for (const ConnectionId id : std::exchange(paused_connections_, {})) {
+  for (uint64_t expected_bytes = pending_bytes_;
+       !paused_connections_.empty() && (expected_bytes < max_pending_bytes_ || pending_bytes_ == 0);
+       expected_bytes += kFullFrameBytes) {
+    const ConnectionId id = paused_connections_.front();
+    paused_connections_.pop_front();
     const auto entry = connections_.find(id);
     if (entry == connections_.end()) continue;
     entry->second.is_paused = false;

@@ -18,6 +18,18 @@ const wire::StripeSet::Member* FragmentContext::find_membership(StripeSetId set,
   return nullptr;
 }
 
+Status FragmentContext::check_membership(StripeSetId set, uint64_t epoch) const {
+  if (find_membership(set, epoch) != nullptr) return {};
+  return make_error(EAGAIN, "target {} is no member of set {} at epoch {}", target, set, epoch);
+}
+
+SessionId FragmentContext::get_cleaner_session(StripeSetId set, uint64_t epoch) const {
+  const wire::StripeSet::Member* member = find_membership(set, epoch);
+  if (member == nullptr) return 0;
+  const wire::StripeSet& entry = map.stripe_sets.at(set);
+  return entry.coordinator() == target ? entry.cleaner_session() : member->cleaner_session();
+}
+
 bool FragmentContext::is_coordinator(const wire::StripeSet& set) const {
   return set.coordinator() == target && find_membership(set.id(), set.epoch()) != nullptr &&
          map.targets.at(target).is_up();

@@ -23,10 +23,16 @@ struct FragmentContext {
   std::function<Status(const wire::FragmentRequest&, ExtentList, Callback<ExtentList>)>
       start_reference_request;
   CollectionOptions collection;
+  // Until then, stripes in progress may be older than the collector's grace time.
+  TimePoint overload_end_time = TimePoint::min();
 
   // Returns this process's entry in the set, or null unless the set is at `epoch`.
   [[nodiscard]] const wire::StripeSet::Member* find_membership(StripeSetId set,
                                                                uint64_t epoch) const;
+  // Fails with EAGAIN if find_membership() returns null.
+  [[nodiscard]] Status check_membership(StripeSetId set, uint64_t epoch) const;
+  // Returns the session that only this process uses for its stripes at `epoch`, or 0 (S1).
+  [[nodiscard]] SessionId get_cleaner_session(StripeSetId set, uint64_t epoch) const;
   [[nodiscard]] bool is_coordinator(const wire::StripeSet& set) const;
 };
 

@@ -8,7 +8,8 @@ struct FragmentRebuild {
   stripe::StripeAddress address;
   uint64_t epoch = 0;
   stripe::FragmentShape shape;
-  std::vector<TargetId> sources;  // Not empty.
+  std::vector<TargetId> sources;         // Not empty.
+  std::vector<uint32_t> source_indexes;  // Of their fragments. If empty, the sources are asked.
 };
 
 // Copies or decodes a fragment, and returns its extents as its writer stored them. A data fragment

@@ -1,7 +1,9 @@
 #include "server/fragments/fragment_service.h"
 
+#include "shared/cluster/cleaner_sessions.h"
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
+#include "shared/protocol/error_codes.h"
 
 namespace seamfs::fragments {
 namespace {
@@ -20,9 +22,27 @@ Status validate_fragment(const ExtentList& extents) {
                     extents.size());
 }
 
+// Rewrites have reserved space, because they return more than they take.
+bool has_space_for(const FragmentContext& context, const Put& put) {
+  const TargetSpace space = context.store.get_space();
+  if (space.is_above(TargetSpace::Limit::kFragments)) return true;
+  if (!is_cleaner_session(context.map, put.address.stripe >> 32)) return false;
+  // A small remainder may use the store's own reserve, so that even a full disk can be cleaned.
+  const uint64_t min_stripe_bytes = context.map.stripe_sets.at(put.address.set).min_stripe_bytes();
+  return space.is_above(TargetSpace::Limit::kRewrites) ||
+         (put.shape.data_count == 1 && count_bytes(put.extents) <= min_stripe_bytes / 4);
+}
+
 }  // namespace
 
 void FragmentService::handle_message(ReceivedMessage message) {
+  for (const uint64_t id : message.header.fragment_requests().cancelled_request_ids()) {
+    puts_.cancel_puts(message.connection, id);
+  }
+  if (const auto& batch = message.header.fragment_requests();
+      batch.has_last_put_latency_us() && message.peer_role != Role::kServer) {
+    maintenance_.record_put_latency(batch.last_put_latency_us());
+  }
   PayloadReader payload(std::move(message.payload), std::move(message.verified_slices));
   for (const wire::FragmentRequest& request : message.header.fragment_requests().requests()) {
     if (connections_.is_overloaded(message.connection)) {
@@ -34,12 +54,13 @@ void FragmentService::handle_message(ReceivedMessage message) {
     const uint64_t byte_count = (extents ? count_bytes(*extents) : 0) +
                                 std::min(decode_range(request.get().range()).size(), kChunkBytes);
     const Requester requester =
-        connections_.admit_request(message.connection, request.request_id(), byte_count);
+        connections_.admit_request(message.connection, request.request_id(), byte_count,
+                                   request.has_put() || request.has_get());
     Status status;
     if (!extents) {
       status = std::unexpected(extents.error());
     } else if (request.has_put() || request.has_get()) {
-      status = start_request(requester, request, *std::move(extents));
+      status = start_request(requester, message.peer_role, request, *std::move(extents));
     } else if (message.peer_role == Role::kServer) {
       status = start_peer_request(requester, request, *std::move(extents));
     } else {
@@ -49,7 +70,7 @@ void FragmentService::handle_message(ReceivedMessage message) {
   }
 }
 
-Status FragmentService::start_request(const Requester& requester,
+Status FragmentService::start_request(const Requester& requester, Role peer_role,
                                       const wire::FragmentRequest& request, ExtentList extents) {
   const auto address = decode_address(request);
   SEAMFS_RETURN_IF_ERROR(address);
@@ -63,8 +84,10 @@ Status FragmentService::start_request(const Requester& requester,
   if (request.put().layout().inode() != address->inode) {
     return make_error(EINVAL, "the layout is not that of inode {}", address->inode);
   }
-  SEAMFS_RETURN_IF_ERROR(context_.verify_layout(request.put().layout()));
-  store_fragment({requester, *address, request.epoch(), *shape, std::move(extents)});
+  // A server derives the layout of a stripe that it makes from inline bytes.
+  if (peer_role != Role::kServer)
+    SEAMFS_RETURN_IF_ERROR(context_.verify_layout(request.put().layout()));
+  puts_.add_put({requester, *address, request.epoch(), *shape, std::move(extents)});
   return {};
 }
 
@@ -79,22 +102,11 @@ Status FragmentService::start_peer_request(const Requester& requester,
           connections_.respond(requester, {}, *references);
         });
   }
-  return repair_.start_request(request, [this, requester](Result<wire::FragmentResponse> response) {
-    if (!response) return connections_.fail_request(requester, response.error());
-    connections_.respond(requester, *std::move(response));
-  });
-}
-
-void FragmentService::handle_map_change() {
-  client_.handle_map_change();
-  repair_.handle_map_change();
-  auto old_collectors = std::exchange(collectors_, {});
-  for (const auto& [id, set] : context_.map.stripe_sets) {
-    if (!context_.is_coordinator(set)) continue;
-    auto old = old_collectors.extract(id);
-    if (old && old.mapped().get_epoch() == set.epoch()) collectors_.insert(std::move(old));
-    collectors_.try_emplace(id, context_, client_, references_, set);
-  }
+  return maintenance_.start_request(
+      request, [this, requester](Result<wire::FragmentResponse> response) {
+        if (!response) return connections_.fail_request(requester, response.error());
+        connections_.respond(requester, *std::move(response));
+      });
 }
 
 Status FragmentService::check_admission(const Put& put) const {
@@ -108,8 +120,13 @@ Status FragmentService::check_admission(const Put& put) const {
   }
   if (context_.map.is_deleted(inode)) return make_error(ESTALE, "file is deleted: inode={}", inode);
   const ChunkId chunk = get_fragment_chunk(put.address);
-  if (!context_.store.get_space().is_above(TargetSpace::Limit::kFragments)) {
+  if (!has_space_for(context_, put)) {
     return make_error(ENOSPC, "target {} has no space for new stripes", context_.target);
+  }
+  if (context_.map.is_reserved_for_other_files(inode, context_.target,
+                                               context_.store.get_space()) &&
+      !is_cleaner_session(context_.map, stripe >> 32)) {
+    return make_error(kSpaceReserved, "the free space of target {} is reserved", context_.target);
   }
   if (context_.store.get_chunk_version(chunk) != Version{}) {
     return make_error(EEXIST, "target {} has a fragment of stripe {}", context_.target, stripe);
@@ -117,18 +134,18 @@ Status FragmentService::check_admission(const Put& put) const {
   return {};
 }
 
-void FragmentService::store_fragment(Put put) {
+void FragmentService::store_fragment(Put put, Callback<void> callback) {
   Store& store = context_.store;
   const auto query_version = [&store, chunk = get_fragment_chunk(put.address)] {
     std::ignore = store.get_chunk_version(chunk);
   };
   if (!store.can_query(query_version)) {
-    return store.load_index(
-        query_version, [this, put = std::move(put)]() mutable { store_fragment(std::move(put)); });
+    return store.load_index(query_version,
+                            [this, put = std::move(put), callback = std::move(callback)]() mutable {
+                              store_fragment(std::move(put), std::move(callback));
+                            });
   }
-  if (const Status status = check_admission(put); !status) {
-    return connections_.fail_request(put.requester, status.error());
-  }
+  if (const Status status = check_admission(put); !status) return callback(status);
   wire::TargetStatistics& counters = context_.counters;
   counters.set_fragment_writes_total(counters.fragment_writes_total() + 1);
   counters.set_fragment_written_bytes_total(counters.fragment_written_bytes_total() +
@@ -137,11 +154,18 @@ void FragmentService::store_fragment(Put put) {
       make_fragment_mutation(put.address, put.epoch, put.shape, std::move(put.extents));
   mutation.is_cached = put.shape.index < put.shape.data_count;
   fragments_.append(std::move(mutation),
-                    [this, requester = put.requester] { connections_.respond(requester); });
+                    [callback = std::move(callback)]() mutable { callback({}); });
 }
 
 void FragmentService::read_fragment(const Requester& requester, const StripeAddress& address,
                                     uint64_t epoch, ByteRange range) {
+  Store& store = context_.store;
+  const auto query_version = [&store, chunk = get_fragment_chunk(address)] {
+    std::ignore = store.get_chunk_version(chunk);
+  };
+  // An index miss within Store::read() would delay the puts of the set.
+  const auto retry = [=, this] { read_fragment(requester, address, epoch, range); };
+  if (!store.query_or_load(query_version, retry)) return;
   // At another epoch, the fragment may have moved to a member that the sender does not know.
   const int missing_code =
       context_.find_membership(address.set, epoch) != nullptr ? ENOENT : EAGAIN;

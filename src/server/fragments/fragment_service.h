@@ -2,51 +2,45 @@
 
 #include "server/fragments/fragment_chunks.h"
 #include "server/fragments/fragment_connections.h"
-#include "server/fragments/repair_service.h"
-#include "server/fragments/set_collector.h"
+#include "server/fragments/maintenance_service.h"
+#include "server/fragments/put_queue.h"
 
 namespace seamfs::fragments {
 
 // Stores and returns the fragments of one target: the receiving side of stripe.proto.
 class FragmentService {
  public:
-  explicit FragmentService(FragmentContext context)
-      : context_(std::move(context)), connections_(context_.runtime, context_.network) {}
+  // `max_pending_bytes` limits the memory of unanswered requests.
+  FragmentService(FragmentContext context, uint64_t max_pending_bytes)
+      : context_(std::move(context)),
+        connections_(context_.runtime, context_.network, max_pending_bytes) {}
 
   [[nodiscard]] bool has_connection(ConnectionId id) const { return connections_.contains(id); }
   void add_connection(ConnectionId id) { connections_.add_connection(id); }
   void handle_message(ReceivedMessage message);
-  void handle_close(ConnectionId id) { connections_.remove_connection(id); }
-  void handle_map_change();
-  RepairService& get_repair() { return repair_; }
-  [[nodiscard]] const RepairService& get_repair() const { return repair_; }
+  void handle_close(ConnectionId id) {
+    connections_.remove_connection(id);
+    puts_.cancel_puts(id);
+  }
+  void handle_map_change() { maintenance_.handle_map_change(); }
+  MaintenanceService& get_maintenance() { return maintenance_; }
+  [[nodiscard]] const MaintenanceService& get_maintenance() const { return maintenance_; }
 
  private:
-  struct Put {
-    Requester requester;
-    stripe::StripeAddress address;
-    uint64_t epoch = 0;
-    stripe::FragmentShape shape;
-    ExtentList extents;
-  };
-
-  Status start_request(const Requester& requester, const wire::FragmentRequest& request,
-                       ExtentList extents);
+  Status start_request(const Requester& requester, Role peer_role,
+                       const wire::FragmentRequest& request, ExtentList extents);
   Status start_peer_request(const Requester& requester, const wire::FragmentRequest& request,
                             ExtentList extents);
   [[nodiscard]] Status check_admission(const Put& put) const;
-  void store_fragment(Put put);
+  void store_fragment(Put put, Callback<void> callback);
   void read_fragment(const Requester& requester, const stripe::StripeAddress& address,
                      uint64_t epoch, ByteRange range);
 
-  const FragmentContext context_;
+  FragmentContext context_;
   FragmentConnections connections_;
+  PutQueue puts_{context_, connections_, std::bind_front(&FragmentService::store_fragment, this)};
   FragmentStore fragments_{context_};
-  stripe::FragmentClient client_{context_.runtime, context_.network, context_.map};
-  ReferenceClient references_{context_.runtime, client_, context_.map};
-  RepairService repair_{
-      context_, fragments_, {context_.runtime, context_.map, client_, references_}};
-  std::map<StripeSetId, SetCollector> collectors_;
+  MaintenanceService maintenance_{context_, fragments_};
 };
 
 }  // namespace seamfs::fragments

@@ -1,17 +1,18 @@
 #include "server/fragments/fragment_store.h"
 
+#include <algorithm>
+
+#include "shared/common/test_hooks.h"
+#include "shared/placement/evidence.h"
+
 namespace seamfs::fragments {
-namespace {
-
-constexpr size_t kMaxPageFragmentCount = 1024;
-constexpr size_t kMaxPageFileCount = 16;
-constexpr size_t kMaxCheckedCount = 16;
-
-}  // namespace
 
 void FragmentStore::append(Mutation mutation, Task on_durable) {
   const GroupId group = mutation.group;
-  corrupt_chunks_.erase({group, mutation.inode, mutation.chunk_index});
+  if (!mutation.extents.empty() && context_.map.is_enabled(kFormat3Feature)) {
+    const Version version = get_group_version(group);
+    if (version.sequence % 2 == 0) set_group_version(group, {version.epoch, version.sequence + 1});
+  }
   waiters_[group].emplace_back().push_back(std::move(on_durable));
   context_.store.append(std::move(mutation), [this, group] {
     auto& queue = waiters_.at(group);
@@ -25,68 +26,40 @@ void FragmentStore::delete_fragment(const stripe::StripeAddress& address, Task o
   append(make_fragment_mutation(address, 0, {}, {}), std::move(on_durable));
 }
 
-void FragmentStore::list_fragments(const stripe::StripeAddress& first, size_t max_count,
-                                   ListCallback callback) {
-  max_count = std::clamp<size_t>(max_count, 1, kMaxPageFragmentCount);
-  wire::FragmentList page;
-  if (!context_.store.can_query([&] { page = query_page(first, max_count); })) {
-    return context_.store.load_index(
-        [this, first, max_count] { std::ignore = query_page(first, max_count); },
-        [this, first, max_count, callback = std::move(callback)]() mutable {
-          list_fragments(first, max_count, std::move(callback));
-        });
-  }
-  run_when_durable(get_fragment_chunk(first).group,
-                   [page = std::move(page), callback = std::move(callback)]() mutable {
-                     callback(std::move(page));
-                   });
-}
-
 void FragmentStore::run_when_durable(GroupId group, Task task) {
   auto& queue = waiters_[group];
-  if (queue.empty()) return task();
+  if (queue.empty() || !SEAMFS_RULE("S4.durable")) return task();
   queue.back().push_back(std::move(task));
 }
 
-void FragmentStore::forget_deleted_fragments() {
-  auto chunk = corrupt_chunks_.lower_bound(next_checked_chunk_);
-  for (size_t count = 0; count < kMaxCheckedCount && chunk != corrupt_chunks_.end(); ++count) {
-    const bool is_deleted =
-        context_.map.is_deleted(chunk->inode) ||
-        (context_.store.query_or_load(
-             [&store = context_.store, id = *chunk] { std::ignore = store.get_chunk_version(id); },
-             [] {}) &&
-         context_.store.get_chunk_version(*chunk) == Version{});
-    chunk = is_deleted ? corrupt_chunks_.erase(chunk) : std::next(chunk);
+Version FragmentStore::advance_watermark(StripeSetId set, uint64_t epoch) {
+  const GroupId group = kFirstFragmentGroup + set;
+  const Version version = get_group_version(group);
+  if (version.sequence % 2 == 0) return version;
+  const Version watermark{version.epoch, version.sequence - 1};
+  const wire::StripeSet::Member* member = context_.find_membership(set, epoch);
+  if (member == nullptr ||
+      (watermark < decode_version(member->watermark()) && SEAMFS_RULE("S4.frozen_watermark"))) {
+    return watermark;
   }
-  next_checked_chunk_ = chunk == corrupt_chunks_.end() ? ChunkId{} : *chunk;
+  set_group_version(group, {std::max(epoch, version.epoch), version.sequence + 1});
+  return get_group_version(group);
 }
 
-wire::FragmentList FragmentStore::query_page(const stripe::StripeAddress& first,
-                                             size_t max_count) const {
-  const GroupId group = get_fragment_chunk(first).group;
-  wire::FragmentList page;
-  const auto files = context_.store.list_files(group, first.inode, kMaxPageFileCount);
-  for (const FileState& file : files) {
-    if (context_.map.is_deleted(file.inode)) continue;
-    const ChunkId first_chunk{group, file.inode, file.inode == first.inode ? first.stripe : 0};
-    for (const ChunkInfo& chunk : context_.store.list_chunks(first_chunk, max_count)) {
-      const auto shape = get_fragment_shape(chunk.version);
-      if (!shape) continue;
-      wire::FragmentList::Entry& entry = *page.add_entries();
-      entry.set_inode(file.inode);
-      entry.set_stripe(chunk.index);
-      stripe::encode_shape(*shape, entry.mutable_shape());
-      entry.set_write_epoch(chunk.version.epoch);
-      entry.set_is_corrupt(corrupt_chunks_.contains({group, file.inode, chunk.index}));
-      if (--max_count > 0) continue;
-      page.set_next_inode(file.inode);
-      page.set_next_stripe(chunk.index + 1);
-      return page;
-    }
-  }
-  if (files.size() == kMaxPageFileCount) page.set_next_inode(files.back().inode + 1);
-  return page;
+Version FragmentStore::get_group_version(GroupId group) {
+  const auto [entry, is_new] = group_versions_.try_emplace(group);
+  if (is_new) entry->second = context_.store.get_group_version(group);
+  return entry->second;
+}
+
+void FragmentStore::set_group_version(GroupId group, Version version) {
+  group_versions_[group] = version;
+  // No stripe has the ID 0, so this deletes nothing.
+  append({.kind = Mutation::Kind::kReplaceChunk,
+          .group = group,
+          .version = version,
+          .inode = kRootInode},
+         [] {});
 }
 
 }  // namespace seamfs::fragments

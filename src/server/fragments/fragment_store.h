@@ -2,44 +2,34 @@
 
 #include <deque>
 #include <map>
-#include <set>
 
 #include "server/fragments/fragment_chunks.h"
 #include "server/fragments/fragment_context.h"
 
 namespace seamfs::fragments {
 
-// Changes and lists the fragments in a target's store, and tracks which of them are corrupt.
+// Changes the fragments in a target's store, and tracks which changes are durable.
 class FragmentStore {
  public:
-  using ListCallback = std::move_only_function<void(wire::FragmentList)>;
-
   explicit FragmentStore(const FragmentContext& context) : context_(context) {}
 
   // `mutation` is a result of make_fragment_mutation().
   void append(Mutation mutation, Task on_durable);
   void delete_fragment(const stripe::StripeAddress& address, Task on_durable);
-  // Lists one page of a set. `callback` runs once the listed fragments are durable, which may be
-  // within this call.
-  void list_fragments(const stripe::StripeAddress& first, size_t max_count, ListCallback callback);
   // Runs `task` once the group's earlier mutations are durable, which may be within this call.
   void run_when_durable(GroupId group, Task task);
-
-  // Returns false if the corruption was known.
-  bool mark_corrupt(ChunkId chunk) { return corrupt_chunks_.insert(chunk).second; }
-  // Forgets the corruption of fragments that no longer exist.
-  void forget_deleted_fragments();
-  [[nodiscard]] const std::set<ChunkId>& get_corrupt_chunks() const { return corrupt_chunks_; }
+  // Returns wire::FragmentList::watermark, which is durable after run_when_durable().
+  Version advance_watermark(StripeSetId set, uint64_t epoch);
 
  private:
-  [[nodiscard]] wire::FragmentList query_page(const stripe::StripeAddress& first,
-                                              size_t max_count) const;
+  Version get_group_version(GroupId group);
+  void set_group_version(GroupId group, Version version);
 
   const FragmentContext& context_;
-  std::set<ChunkId> corrupt_chunks_;
-  ChunkId next_checked_chunk_;
   // For each mutation that is not durable yet, oldest first, the tasks that wait for it.
   std::map<GroupId, std::deque<std::vector<Task>>> waiters_;
+  // The watermark, with its sequence increased by 1 if fragments were stored since it last rose.
+  std::map<GroupId, Version> group_versions_;
 };
 
 }  // namespace seamfs::fragments

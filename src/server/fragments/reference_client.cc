@@ -4,12 +4,11 @@
 
 #include "server/fragments/manifest_fetch.h"
 #include "shared/common/test_hooks.h"
+#include "shared/placement/evidence.h"
 #include "shared/protocol/conversions.h"
 
 namespace seamfs::fragments {
 namespace {
-
-constexpr size_t kMaxCollectedStripeCount = 8192;
 
 // True if the group may have committed a reference at `offset` that its present history lacks.
 bool may_have_lost_reference(const ClusterMap& map, const FileLayout& layout, uint64_t offset,
@@ -65,10 +64,11 @@ void ReferenceClient::close_stripe(const ListedStripe& stripe, Callback<LiveExte
     wire::FragmentRequest request = stripe::make_fragment_request(address, 0);
     request.mutable_close()->set_stripe_revision(fetched->manifest.revision());
     ExtentList extents = stripe::list_references(fetched->manifest, address.set, address.stripe);
-    LiveExtents live{.layout = layout, .total_bytes = count_bytes(extents)};
-    live.may_have_lost_references = std::ranges::any_of(extents, [&](const Extent& extent) {
-      return may_have_lost_reference(map_, layout, extent.offset, fetched->manifest.revision());
-    });
+    LiveExtents live{.layout = layout, .liveness = {.total_bytes = count_bytes(extents)}};
+    live.liveness.may_have_lost_references =
+        std::ranges::any_of(extents, [&](const Extent& extent) {
+          return may_have_lost_reference(map_, layout, extent.offset, fetched->manifest.revision());
+        });
     if (!SEAMFS_RULE("S5.all_groups")) {
       std::erase_if(extents,
                     [&, first = layout.get_group(extents.front().offset)](const Extent& extent) {
@@ -77,35 +77,26 @@ void ReferenceClient::close_stripe(const ListedStripe& stripe, Callback<LiveExte
     }
     send_to_primaries(
         std::move(request), layout, extents,
-        [live, callback = std::move(callback)](Result<ExtentList> references) mutable {
+        [this, live, callback = std::move(callback)](Result<ExtentList> references) mutable {
           if (!references) return callback(std::unexpected(references.error()));
           live.references = *std::move(references);
+          live.liveness.live_bytes = count_bytes(live.references);
+          live.liveness.may_supersede_absent_disk =
+              std::ranges::any_of(live.references, [&](const Extent& extent) {
+                return may_supersede_absent_disk(
+                    map_.groups.at(live.layout.get_group(extent.offset)));
+              });
           callback(std::move(live));
         });
   };
   fetch_manifest(client_, stripe.address, std::move(holders), std::move(close_in_groups));
 }
 
-void ReferenceClient::rewrite_stripe(const ListedStripe& stripe, Callback<void> callback) {
-  close_stripe(stripe, [this, address = stripe.address,
-                        epoch = map_.stripe_sets.at(stripe.address.set).epoch(),
-                        callback = std::move(callback)](Result<LiveExtents> live) mutable {
-    if (!live) return callback(std::unexpected(live.error()));
-    if (live->references.empty()) return callback({});
-    // The cleaner session of a later epoch may belong to another coordinator.
-    const auto set = map_.stripe_sets.find(address.set);
-    if (set == map_.stripe_sets.end() || set->second.epoch() != epoch) {
-      return callback(make_error(EAGAIN, "set {} has left epoch {}", address.set, epoch));
-    }
-    rewrite_extents(address, *std::move(live), /*allows_inline=*/true, std::move(callback));
-  });
-}
-
-void ReferenceClient::rewrite_extents(const stripe::StripeAddress& address, LiveExtents live,
-                                      bool allows_inline, Callback<void> callback) {
-  const wire::StripeSet& set = map_.stripe_sets.at(address.set);
-  Rewrite rewrite{.request = stripe::make_fragment_request(address, set.epoch()),
-                  .session = set.cleaner_session(),
+void ReferenceClient::rewrite_extents(const stripe::StripeAddress& address, uint64_t epoch,
+                                      SessionId session, LiveExtents live, bool allows_inline,
+                                      Callback<void> callback) {
+  Rewrite rewrite{.request = stripe::make_fragment_request(address, epoch),
+                  .session = session,
                   .layout = live.layout,
                   .allows_inline = allows_inline,
                   .callback = std::move(callback)};
@@ -118,20 +109,30 @@ void ReferenceClient::rewrite_extents(const stripe::StripeAddress& address, Live
       });
 }
 
-void ReferenceClient::delete_stripe(const ListedStripe& stripe, uint64_t epoch,
-                                    Callback<void> callback) {
-  if (collected_stripes_.insert(stripe.address).second) collection_order_.push_back(stripe.address);
-  if (collection_order_.size() > kMaxCollectedStripeCount) {
-    collected_stripes_.erase(collection_order_.front());
-    collection_order_.pop_front();
-  }
-  const auto handle_reply =
-      join_replies(stripe.fragments.size(), discard_extents(std::move(callback)));
-  wire::FragmentRequest request = stripe::make_fragment_request(stripe.address, epoch);
-  request.mutable_delete_fragment();
-  for (const ListedFragment& fragment : stripe.fragments) {
-    client_.submit(fragment.holder, request, handle_reply);
-  }
+void ReferenceClient::convert_inline_bytes(const wire::StripeSet& set, SessionId session,
+                                           ChunkId chunk, ChunkData bytes,
+                                           Callback<void> callback) {
+  // A manifest's layout has to locate only the extents of its stripe.
+  const FileLayout layout{.inode = chunk.inode, .group_count = 1, .first_group = chunk.group};
+  Rewrite rewrite{.request = stripe::make_fragment_request({set.id(), chunk.inode}, set.epoch()),
+                  .layout = layout,
+                  .callback = std::move(callback)};
+  const ExtentList extents = bytes.extents;
+  auto commit_references = [this, rewrite = std::move(rewrite), bytes = std::move(bytes)](
+                               const Result<stripe::WrittenStripe>& written) mutable {
+    if (!written) return rewrite.callback(std::unexpected(written.error()));
+    rewrite.request.set_stripe(written->references.front().reference.stripe);
+    auto& replace = *rewrite.request.mutable_replace();
+    replace.set_stripe_revision(written->revision);
+    encode_version(bytes.version, replace.mutable_chunk_version());
+    size_t index = 0;
+    for (const Extent& reference : written->references) {
+      while (!bytes.extents.at(index).get_range().contains(reference.get_range())) ++index;
+      replace.add_writers(bytes.writers[index]);
+    }
+    replace_references(std::move(rewrite), written->references);
+  };
+  writer_.write_stripe(session, layout, extents, std::move(commit_references));
 }
 
 void ReferenceClient::write_bytes(Rewrite rewrite, const ExtentList& bytes) {

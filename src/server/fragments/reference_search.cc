@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <memory>
 
+#include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
+#include "shared/protocol/error_codes.h"
 
 namespace seamfs::fragments {
 namespace {
@@ -27,13 +29,16 @@ void search_group(const std::shared_ptr<Search>& search, TargetId primary,
                           const Result<stripe::FragmentReply>& reply) mutable {
     if (reply) {
       ranges.pop_back();
-      if (search->result && !reply->extents.empty()) search->result->references = reply->extents;
-    } else if (reply.error().code == E2BIG && ranges.back().size() > kChunkBytes) {
+      if (search->result && !reply->extents.empty()) {
+        search->result->references = reply->extents;
+        search->result->liveness.live_bytes = count_bytes(reply->extents);
+      }
+    } else if (reply.error().code == kRangeHasSeveralChunks && ranges.back().size() > kChunkBytes) {
       const ByteRange range = ranges.back();
       const uint64_t middle = range.begin + range.size() / kChunkBytes / 2 * kChunkBytes;
       ranges.back().begin = middle;
       ranges.push_back({range.begin, middle});
-    } else if (reply.error().code != EINTR) {
+    } else if (reply.error().code != kIndexMiss) {
       search->result = std::unexpected(reply.error());
     }
     search_group(search, primary, std::move(request), std::move(ranges));
@@ -60,7 +65,8 @@ void search_references(stripe::FragmentClient& client, const ClusterMap& map,
   // The writer's revision is below the epoch that followed the stripe's.
   request.mutable_close()->set_stripe_revision(map.revision);
   for (const auto& [id, group] : map.groups) {
-    search->result->may_have_lost_references |= may_have_lost_references(map, group, stripe);
+    search->result->liveness.may_have_lost_references |=
+        may_have_lost_references(map, group, stripe) && SEAMFS_RULE("S5.search");
     request.mutable_close()->set_group(id);
     request.mutable_close()->set_group_epoch(group.epoch());
     search_group(search, group.primary(), request, {{0, kMaxFileBytes}});

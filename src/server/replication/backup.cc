@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "server/replication/chunk_digests.h"
+#include "server/replication/file_totals.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::replication {
@@ -21,7 +23,7 @@ void Backup::reply_to_attach(const wire::Attach& attach) {
 }
 
 Status Backup::handle_request(const wire::GroupMessage& request, MessagePayload payload) {
-  if (held_requests_->empty() && load_index(request))
+  if (held_requests_->empty() && load_index(request, payload))
     return apply_request(request, std::move(payload));
   SEAMFS_COVER("replication.resync_awaits_index");
   context_.accepted_connections.add_backlog(count_inline_bytes(payload.extents));
@@ -29,7 +31,7 @@ Status Backup::handle_request(const wire::GroupMessage& request, MessagePayload 
   return {};
 }
 
-bool Backup::load_index(const wire::GroupMessage& request) {
+bool Backup::load_index(const wire::GroupMessage& request, const MessagePayload& payload) {
   if (state_ != State::kResyncing) return true;
   const auto resume = [&connections = context_.accepted_connections, weak = weak_from_this(),
                        requests = held_requests_] {
@@ -46,6 +48,13 @@ bool Backup::load_index(const wire::GroupMessage& request) {
         },
         resume);
   }
+  if (request.has_totals()) {
+    return store.query_or_load(
+        [&store, group = route_.group, first_inode = request.totals().first_inode()] {
+          read_file_totals(store, group, first_inode);
+        },
+        resume);
+  }
   if (!request.has_entry() && !request.has_copy()) return true;
   const wire::LogEntry& entry = request.entry();
   ChunkId chunk{route_.group, entry.inode(), entry.chunk_index()};
@@ -53,17 +62,23 @@ bool Backup::load_index(const wire::GroupMessage& request) {
     chunk.index = get_chunk_index(entry.truncate_size());
   if (request.has_copy())
     chunk = {route_.group, request.copy().chunk().inode(), request.copy().chunk().index()};
+  std::vector<uint64_t> indexes{chunk.index};
+  for_each_chunk_run(payload.extents, [&](uint64_t index, size_t begin, size_t /*end*/) {
+    if (begin > 0) indexes.push_back(index);
+  });
   return store.query_or_load(
-      [&store, chunk] {
+      [&store, chunk, indexes = std::move(indexes)] {
         std::ignore = store.get_file_state(chunk.group, chunk.inode);
-        std::ignore = store.get_chunk_version(chunk);
+        for (const uint64_t index : indexes) {
+          std::ignore = store.get_chunk_version({chunk.group, chunk.inode, index});
+        }
       },
       resume);
 }
 
 void Backup::resume_held_requests() {
-  for (HeldRequests& held = *held_requests_; !held.empty() && load_index(held.front().first);
-       held.pop_front()) {
+  for (HeldRequests& held = *held_requests_;
+       !held.empty() && load_index(held.front().first, held.front().second); held.pop_front()) {
     auto& [request, payload] = held.front();
     context_.accepted_connections.remove_backlog(count_inline_bytes(payload.extents));
     if (state_ == State::kFailed) continue;
@@ -95,6 +110,18 @@ Status Backup::apply_request(const wire::GroupMessage& request, MessagePayload p
     case wire::GroupMessage::kPage:
       if (state_ != State::kResyncing) break;
       return compare_page(request.page());
+    case wire::GroupMessage::kTotals:
+      if (state_ != State::kResyncing) break;
+      *context_.channels.add_message(route_).mutable_difference() =
+          compare_file_totals(context_.store, context_.map, route_.group, request.totals());
+      return {};
+    case wire::GroupMessage::kDigestRequest:
+      if (state_ != State::kStreaming) break;
+      log_.set_scrub_state(request.digest_request().state());
+      if (const auto& scrub = log_.get_scrub_state(); scrub.has_cursor()) {
+        send_digests(request.digest_request().request_id(), decode_key(scrub.cursor()));
+      }
+      return {};
     case wire::GroupMessage::kCopy:
       if (state_ != State::kResyncing) break;
       check_space();
@@ -134,7 +161,16 @@ Status Backup::handle_entry(const wire::LogEntry& header, MessagePayload payload
   auto entry = decode_entry(route_.group, header, std::move(payload));
   SEAMFS_RETURN_IF_ERROR(entry);
   if (state_ == State::kResyncing && header.kind() != wire::LogEntry::MARKER) {
-    apply_during_resync(std::move(entry->mutation), entry->previous_chunk_version);
+    // All queries come first, because one that follows a queued append would block.
+    std::vector<LogEntry> parts = split_by_chunk(*entry);
+    std::vector<Version> local_versions(parts.size());
+    std::ranges::transform(parts, local_versions.begin(), [this](const LogEntry& part) {
+      return context_.store.get_chunk_version(get_affected_chunk(part.mutation));
+    });
+    for (size_t index = 0; index < parts.size(); ++index) {
+      const bool is_chunk_current = local_versions[index] == parts[index].previous_chunk_version;
+      apply_during_resync(std::move(parts[index].mutation), is_chunk_current);
+    }
     return {};
   }
   const Version version = entry->mutation.version;
@@ -150,9 +186,8 @@ Status Backup::handle_entry(const wire::LogEntry& header, MessagePayload payload
 
 // A chunk that differs from the primary's will be copied whole. Until then it must not get a
 // version that claims the primary's content (R5).
-void Backup::apply_during_resync(Mutation mutation, Version previous_chunk_version) {
-  if (context_.store.get_chunk_version(get_affected_chunk(mutation)) != previous_chunk_version &&
-      SEAMFS_RULE("R5")) {
+void Backup::apply_during_resync(Mutation mutation, bool is_chunk_current) {
+  if (!is_chunk_current && SEAMFS_RULE("R5")) {
     SEAMFS_COVER("replication.resync_version_mismatch");
     if (mutation.kind == Mutation::Kind::kWrite) return;
     mutation.version = kIncompleteVersion;
@@ -178,32 +213,58 @@ Status Backup::compare_page(const wire::ListingPage& header) {
   for (const auto& [key, value] : expected->items) {
     if (key >= end) break;
     if (value == local.items[key] || context_.map.is_deleted(key.inode)) continue;
-    const ChunkId chunk{route_.group, key.inode, key.position - 1};
-    if (key.position == 0) {
-      set_file_state(key.inode, value.size_floor, value.modification_time_ns);
-    } else if (value.chunk_version == Version{}) {
-      SEAMFS_COVER("replication.resync_surplus_chunk");
-      log_.apply_unordered(make_chunk_replacement(chunk, {}, {}), [] {});
-    } else {
+    // What the listing lacks is requested like any difference. Only a copy, for which the primary
+    // has looked up this very chunk and file, deletes anything (D2).
+    const ChunkId chunk{route_.group, key.inode, key.position == 0 ? 0 : key.position - 1};
+    const bool is_listed = value != ListingValue{};
+    if (!is_listed) SEAMFS_COVER("replication.resync_surplus_chunk");
+    if (key.position == 0 && is_listed) {
+      set_file_state(key.inode, value.size_floor, value.modification_time_ns, value.stored_layout);
+    } else if (is_listed || SEAMFS_RULE("D2")) {
       encode_chunk(chunk, difference.add_chunks());
+    } else {
+      log_.apply_unordered(make_chunk_replacement(chunk, {}, {}), [] {});
     }
   }
   *context_.channels.add_message(route_).mutable_difference() = std::move(difference);
   return {};
 }
 
+// Entries pass this request, so that a cold index delays no commit.
+void Backup::send_digests(uint64_t request_id, ListingKey begin) {
+  const auto page = std::make_shared<wire::DigestPage>();
+  context_.store.load_index(
+      [&context = context_, group = route_.group, begin, page] {
+        *page = read_digest_page(context.store, context.map, group, begin);
+      },
+      [this, weak = weak_from_this(), request_id, page] {
+        if (weak.expired()) return;
+        page->set_request_id(request_id);
+        page->set_map_revision(context_.map.revision);
+        encode_version(log_.get_version(), page->mutable_version());
+        *context_.channels.add_message(route_).mutable_digests() = std::move(*page);
+      });
+}
+
 Status Backup::apply_copy(const wire::ChunkCopy& copy, MessagePayload payload) {
   const auto chunk = decode_chunk(route_.group, copy.chunk());
   SEAMFS_RETURN_IF_ERROR(chunk);
   SEAMFS_RETURN_IF_ERROR(check_payload(*chunk, payload));
-  if (!copy.is_urgent() && refuses_moves()) {
+  if (payload.extents.empty() != (decode_version(copy.version()) == Version{})) {
+    return make_error(EINVAL,
+                      "the copy of inode={} chunk_index={} has a wrong version for extent_count={}",
+                      chunk->inode, chunk->index, payload.extents.size());
+  }
+  if (!payload.extents.empty() && !copy.is_urgent() && refuses_moves()) {
     *context_.channels.add_message(route_).mutable_refused_copy() = copy.chunk();
     return {};
   }
   const FileState file = context_.store.get_file_state(route_.group, chunk->inode);
   if (file.size_floor != copy.size_floor() ||
-      file.modification_time_ns != copy.modification_time_ns()) {
-    set_file_state(chunk->inode, copy.size_floor(), copy.modification_time_ns());
+      file.modification_time_ns != copy.modification_time_ns() ||
+      file.stored_layout != copy.stored_layout()) {
+    set_file_state(chunk->inode, copy.size_floor(), copy.modification_time_ns(),
+                   copy.stored_layout());
   }
   log_.apply_unordered(
       make_chunk_replacement(*chunk, decode_version(copy.version()), std::move(payload)),
@@ -213,12 +274,14 @@ Status Backup::apply_copy(const wire::ChunkCopy& copy, MessagePayload payload) {
   return {};
 }
 
-void Backup::set_file_state(InodeId inode, uint64_t size_floor, int64_t modification_time_ns) {
+void Backup::set_file_state(InodeId inode, uint64_t size_floor, int64_t modification_time_ns,
+                            uint64_t stored_layout) {
   log_.apply_unordered({.kind = Mutation::Kind::kSetFileState,
                         .group = route_.group,
                         .inode = inode,
                         .size_floor = size_floor,
-                        .modification_time_ns = modification_time_ns},
+                        .modification_time_ns = modification_time_ns,
+                        .stored_layout = SEAMFS_RULE("U2.resync") ? stored_layout : 0},
                        [] {});
 }
 

@@ -25,16 +25,18 @@ class Backup : public std::enable_shared_from_this<Backup> {
   using HeldRequests = std::deque<std::pair<wire::GroupMessage, MessagePayload>>;
 
   // Returns false if the request must wait for the store, which then resumes `held_requests_`.
-  bool load_index(const wire::GroupMessage& request);
+  bool load_index(const wire::GroupMessage& request, const MessagePayload& payload);
   void resume_held_requests();
   Status apply_request(const wire::GroupMessage& request, MessagePayload payload);
 
   Status start_stream(const wire::StartStream& start);
   Status handle_entry(const wire::LogEntry& header, MessagePayload payload);
-  void apply_during_resync(Mutation mutation, Version previous_chunk_version);
+  void apply_during_resync(Mutation mutation, bool is_chunk_current);
   Status compare_page(const wire::ListingPage& header);
+  void send_digests(uint64_t request_id, ListingKey begin);
   Status apply_copy(const wire::ChunkCopy& copy, MessagePayload payload);
-  void set_file_state(InodeId inode, uint64_t size_floor, int64_t modification_time_ns);
+  void set_file_state(InodeId inode, uint64_t size_floor, int64_t modification_time_ns,
+                      uint64_t stored_layout);
   // Returns the task that acknowledges `version`, and counts `byte_count` as backlog until then.
   Task make_acknowledger(Version version, uint64_t byte_count);
   void schedule_acknowledgement();

@@ -62,8 +62,11 @@ void ChunkRepairer::repair_chunk(ChunkId chunk, Callback<void> callback) {
 }
 
 void ChunkRepairer::record_entry(const LogEntry& entry) {
-  const auto repair = running_.find(get_affected_chunk(entry.mutation));
-  if (repair != running_.end()) repair->second.entries.push_back(entry);
+  if (running_.empty()) return;
+  for (LogEntry& part : split_by_chunk(entry)) {
+    const auto repair = running_.find(get_affected_chunk(part.mutation));
+    if (repair != running_.end()) repair->second.entries.push_back(std::move(part));
+  }
 }
 
 void ChunkRepairer::start_waiting_repairs() {

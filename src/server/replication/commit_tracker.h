@@ -37,6 +37,10 @@ class CommitTracker {
   [[nodiscard]] bool is_streaming(MemberId member) const {
     return durable_versions_.contains(member);
   }
+  // Requires the primary or a streaming `member`.
+  [[nodiscard]] Version get_durable_version(MemberId member) const {
+    return member == self_ ? local_durable_version_ : durable_versions_.at(member);
+  }
   [[nodiscard]] bool has_streams() const { return !durable_versions_.empty(); }
   // True if `member` has the marker and every committed mutation durably (R5).
   [[nodiscard]] bool is_complete(MemberId member) const;

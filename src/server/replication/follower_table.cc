@@ -6,6 +6,13 @@
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::replication {
+namespace {
+
+// With this many uncommitted entries, those without bytes wait for each other. A packet for each
+// would cost the primary more than the commit itself does.
+constexpr uint64_t kMinBacklogForLazyEntries = 8;
+
+}  // namespace
 
 void FollowerTable::update_followers() {
   for (auto next = followers_.begin(); next != followers_.end();) {
@@ -45,6 +52,9 @@ void FollowerTable::detach_follower(TargetId target) {
 void FollowerTable::synchronize_followers() {
   for (auto& [target, follower] : followers_) {
     if (follower.state == Follower::State::kAttached) synchronize_follower(follower);
+  }
+  // Only now is it known whether the group can serve without a resync.
+  for (auto& [target, follower] : followers_) {
     if (follower.resync) {
       follower.resync->set_conditions(!state_.tracker.has_streams(), follower.refuses_moves);
     }
@@ -65,6 +75,7 @@ void FollowerTable::synchronize_follower(Follower& follower) {
   spdlog::info("resync of group={} to target={} begins", state_.group.id(), follower.member.target);
   follower.state = Follower::State::kResyncing;
   follower.resync = std::make_shared<Resync>(context_, follower.route, [this, &follower] {
+    state_.log.add_findings(follower.resync->get_inconsistent_inodes());
     follower.resync.reset();
     start_stream(follower, state_.log.get_version());
   });
@@ -89,11 +100,15 @@ void FollowerTable::send_view() {
 
 void FollowerTable::send_entry_to_all(const LogEntry& entry) {
   announced_version_ = state_.tracker.get_committed_version();
+  const bool is_lazy =
+      entry.mutation.version.sequence > announced_version_.sequence + kMinBacklogForLazyEntries &&
+      count_inline_bytes(entry.mutation.extents) == 0 && SEAMFS_RULE("R1.batch");
   for (auto& [target, follower] : followers_) {
     if (follower.state == Follower::State::kResyncing) follower.resync->forward_entry(entry);
     if (follower.state != Follower::State::kStreaming) continue;
     wire::LogEntry& header = send_entry(context_.channels, follower.route, entry);
     encode_version(announced_version_, header.mutable_committed_version());
+    if (is_lazy) context_.channels.mark_as_lazy(follower.route);
   }
 }
 

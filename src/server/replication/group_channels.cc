@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "shared/protocol/conversions.h"
+#include "shared/protocol/packed_references.h"
 
 namespace seamfs::replication {
 namespace {
@@ -11,6 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kKeepaliveInterval = 1s;
 constexpr Duration kSilenceTimeout = 8s;
+constexpr Duration kMaxLazyDelay = 1ms;
 // A receiver handles a frame only once it has all of it, so large frames add latency.
 constexpr uint64_t kBatchPayloadBytes = kMiB;
 constexpr int kBatchMessageCount = 256;
@@ -74,9 +76,10 @@ Status GroupChannels::dispatch_batch(TargetId sender, ReceivedMessage message,
   const auto dispatch_message = [&](const wire::GroupMessage& item) -> Status {
     auto extents = reader.read_extents(item.extents());
     SEAMFS_RETURN_IF_ERROR(extents);
-    if (item.writers_size() != item.extents_size()) {
+    SEAMFS_RETURN_IF_ERROR(unpack_references(item.packed_references(), *extents));
+    if (item.writers_size() != std::ssize(*extents)) {
       return make_error(EINVAL, "writer_count={} differs from extent_count={}", item.writers_size(),
-                        item.extents_size());
+                        extents->size());
     }
     return handler(sender, {message.connection, item.group(), item.exchange_id()}, item,
                    {std::move(*extents), {item.writers().begin(), item.writers().end()}});
@@ -108,21 +111,34 @@ wire::GroupMessage& GroupChannels::add_message(const Route& route, const ExtentL
       *batch.header.mutable_peer_message()->mutable_batch()->add_messages();
   message.set_group(route.group);
   message.set_exchange_id(route.exchange_id);
-  encode_extents(extents, message.mutable_extents(), batch.payload);
+  if (has_several_chunks(extents)) {
+    message.set_packed_references(pack_references(extents));
+    batch.payload_bytes += message.packed_references().size();
+  } else {
+    encode_extents(extents, message.mutable_extents(), batch.payload);
+  }
   message.mutable_writers()->Add(writers.begin(), writers.end());
   batch.payload_bytes += count_inline_bytes(extents);
   return message;
 }
 
 GroupChannels::Batch& GroupChannels::get_batch(ConnectionId connection) {
-  if (batches_.empty()) {
-    runtime_.defer_output([this] {
-      for (auto& [destination, batch] : std::exchange(batches_, {})) {
-        send_batch(destination, std::move(batch));
-      }
-    });
-  }
+  send_task_.request();
   return batches_[connection];
+}
+
+void GroupChannels::send_batches(bool keeps_lazy_batches) {
+  for (auto next = batches_.begin(); next != batches_.end();) {
+    const auto entry = next++;
+    const Batch& batch = entry->second;
+    if (!keeps_lazy_batches || batch.lazy_message_count == 0 ||
+        batch.lazy_message_count < batch.header.peer_message().batch().messages_size()) {
+      auto node = batches_.extract(entry);
+      send_batch(node.key(), std::move(node.mapped()));
+    } else if (!lazy_timer_.is_pending()) {
+      lazy_timer_.start(kMaxLazyDelay, [this] { send_batches(/*keeps_lazy_batches=*/false); });
+    }
+  }
 }
 
 void GroupChannels::send_batch(ConnectionId connection, Batch batch) {

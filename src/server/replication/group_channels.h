@@ -5,6 +5,7 @@
 
 #include "server/replication/peer_dialer.h"
 #include "server/store/store.h"
+#include "shared/common/coalesced_task.h"
 #include "shared/common/runtime.h"
 
 namespace seamfs::replication {
@@ -50,6 +51,8 @@ class GroupChannels {
   // Queues a message and returns it. The caller sets its body before the next call.
   wire::GroupMessage& add_message(const Route& route, const ExtentList& extents = {},
                                   const std::vector<SessionId>& writers = {});
+  // Lets the message that add_message() has just returned wait 1 ms for others.
+  void mark_as_lazy(const Route& route) { ++batches_.at(route.connection).lazy_message_count; }
   [[nodiscard]] size_t get_queued_bytes(const Route& route) const {
     return network_.get_queued_bytes(route.connection);
   }
@@ -59,10 +62,12 @@ class GroupChannels {
     wire::Envelope header;
     BufferList payload;
     uint64_t payload_bytes = 0;
+    int lazy_message_count = 0;
   };
 
   Status dispatch_batch(TargetId sender, ReceivedMessage message, const MessageHandler& handler);
   Batch& get_batch(ConnectionId connection);
+  void send_batches(bool keeps_lazy_batches);
   void send_batch(ConnectionId connection, Batch batch);
 
   Runtime& runtime_;
@@ -72,6 +77,9 @@ class GroupChannels {
   PeerDialer dialer_;
   std::vector<TargetId> peers_;
   std::map<ConnectionId, Batch> batches_;
+  CoalescedTask send_task_{runtime_, [this] { send_batches(/*keeps_lazy_batches=*/true); },
+                           &Runtime::defer_output};
+  Timer lazy_timer_{runtime_};
   Duration time_since_keepalive_{};
   uint64_t last_exchange_id_ = 0;
 };

@@ -2,6 +2,7 @@
 
 #include "server/replication/resync_scheduler.h"
 #include "shared/common/test_hooks.h"
+#include "shared/protocol/packed_references.h"
 
 namespace seamfs::replication {
 namespace {
@@ -80,18 +81,35 @@ void GroupLeader::notify_if_serving() {
   });
 }
 
+void GroupLeader::add_scrub_report(wire::TargetReport& report) const {
+  if (scrubber_.is_scrubbing()) report.mutable_statistics()->set_scrubs_running(1);
+  for (const wire::ChunkAddress& finding : state_.log.get_scrub_state().findings()) {
+    report.add_inconsistent_inodes(finding.inode());
+  }
+  for (const auto& [target, follower] : followers_.get_followers()) {
+    if (!follower.resync) continue;
+    for (const InodeId inode : follower.resync->get_inconsistent_inodes()) {
+      report.add_inconsistent_inodes(inode);
+    }
+  }
+}
+
 bool GroupLeader::accepts_moves() const {
   return context_.store.get_space().is_above(TargetSpace::Limit::kMoves) &&
          !followers_.has_stream_with(&Follower::refuses_moves);
 }
 
-void GroupLeader::submit(Mutation mutation, Callback<void> callback) {
-  SEAMFS_CHECK(state_.is_recovered(), "group={}", state_.group.id());
+bool GroupLeader::lacks_space(const Mutation& mutation) const {
   const bool is_full = !context_.store.has_space(state_.group.id()) ||
                        followers_.has_stream_with(&Follower::is_full);
   // References use the reserve until the manager has moved the group. Their bytes are stored.
-  if (is_full && mutation.kind == Mutation::Kind::kWrite &&
-      count_inline_bytes(mutation.extents) > 0) {
+  return is_full && mutation.kind == Mutation::Kind::kWrite &&
+         count_inline_bytes(mutation.extents) > 0;
+}
+
+void GroupLeader::submit(Mutation mutation, Callback<void> callback) {
+  SEAMFS_CHECK(state_.is_recovered(), "group={}", state_.group.id());
+  if (lacks_space(mutation)) {
     SEAMFS_COVER("replication.no_space");
     context_.runtime.defer([callback = std::move(callback), group = state_.group.id()]() mutable {
       callback(make_error(ENOSPC, "a target of group={} has no space left", group));
@@ -100,16 +118,25 @@ void GroupLeader::submit(Mutation mutation, Callback<void> callback) {
   }
   mutation.version = {state_.group.lease_epoch(), state_.log.get_version().sequence + 1};
   mutation.sets_group_version = true;
-  if (mutation.kind == Mutation::Kind::kTruncate) truncate_version_ = mutation.version;
+  if (mutation.kind == Mutation::Kind::kTruncate) {
+    truncate_version_ = mutation.version;
+    scrubber_.record_truncate(mutation.version);
+  }
   commit_queue_.add_waiter(mutation.version, count_inline_bytes(mutation.extents),
                            std::move(callback));
   context_.resync_scheduler.record_client_write(count_inline_bytes(mutation.extents),
                                                 context_.uncommitted_bytes);
   const Version version = mutation.version;
   LogEntry entry{state_.log.get_version(), std::move(mutation)};
-  entry.previous_chunk_version =
-      context_.store.get_chunk_version(get_affected_chunk(entry.mutation));
+  const ChunkId first = get_affected_chunk(entry.mutation);
+  entry.previous_chunk_version = context_.store.get_chunk_version(first);
+  if (has_several_chunks(entry.mutation.extents)) {
+    const std::vector<uint64_t> indexes = list_chunk_indexes(entry.mutation.extents);
+    entry.later_chunk_versions =
+        context_.store.get_chunk_versions(first.group, first.inode, std::span(indexes).subspan(1));
+  }
   state_.tracker.record_append(version);
+  commit_timer_.update_sample(context_.runtime.get_time());
   followers_.send_entry_to_all(entry);
   state_.log.append_entry(std::move(entry), make_durability_recorder(version));
 }
@@ -136,6 +163,7 @@ Status GroupLeader::handle_reply(TargetId target, const Route& route,
   if (reply.has_acknowledgement()) {
     return handle_acknowledgement(follower, reply.acknowledgement());
   }
+  if (reply.has_digests()) return scrubber_.handle_digests(target, reply.digests());
   if (reply.has_is_detached()) {
     detach_backup(target);
   } else if (reply.has_entry() && follower.state == Follower::State::kAttaching) {
@@ -180,6 +208,7 @@ Status GroupLeader::handle_acknowledgement(Follower& follower,
 
 void GroupLeader::advance_commit() {
   const Version version = state_.tracker.advance_commit();
+  commit_timer_.update_sample(context_.runtime.get_time());
   commit_queue_.advance_commit(version);
   state_.log.record_commit(version);
   notify_if_serving();

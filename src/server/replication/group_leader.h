@@ -3,8 +3,10 @@
 #include <memory>
 
 #include "server/replication/commit_queue.h"
+#include "server/replication/commit_timer.h"
 #include "server/replication/damage_handler.h"
 #include "server/replication/group_recovery.h"
+#include "server/replication/group_scrubber.h"
 
 namespace seamfs::replication {
 
@@ -24,6 +26,12 @@ class GroupLeader : public std::enable_shared_from_this<GroupLeader> {
   // Acts on the current map, peers and leases, and repeats requests that may have been lost.
   void reconcile();
   void announce_commit() { followers_.announce_commit(); }
+  void add_pending_delay() const { commit_timer_.add_pending_delay(context_.runtime.get_time()); }
+  void start_scrub() { scrubber_.start_scrub(); }
+  void resume_scrub() {
+    if (is_serving()) scrubber_.resume_scrub();
+  }
+  void add_scrub_report(wire::TargetReport& report) const;
   void detach_backup(TargetId target) { followers_.detach_follower(target); }
   Status handle_reply(TargetId target, const Route& route, const wire::GroupMessage& reply,
                       MessagePayload payload);
@@ -37,7 +45,11 @@ class GroupLeader : public std::enable_shared_from_this<GroupLeader> {
 
   // See Replicator.
   [[nodiscard]] bool is_serving();
+  [[nodiscard]] Version get_committed_version() const {
+    return commit_queue_.get_committed_version();
+  }
   [[nodiscard]] bool accepts_moves() const;
+  [[nodiscard]] bool lacks_space(const Mutation& mutation) const;
   void submit(Mutation mutation, Callback<void> callback);
   void wait_for_commit(Callback<void> callback);
   void read(ChunkId chunk, ByteRange range, int repair_count, Callback<ChunkData> callback);
@@ -57,6 +69,8 @@ class GroupLeader : public std::enable_shared_from_this<GroupLeader> {
   DamageHandler damage_handler_{state_, followers_, in_sync_keeper_};
   GroupRecovery recovery_;
   CommitQueue commit_queue_;
+  CommitTimer commit_timer_{context_.self, state_.tracker, context_.monitor.get_delays()};
+  GroupScrubber scrubber_{state_, followers_, [this] { return is_serving(); }};
   TimePoint last_serving_time_ = TimePoint::min();
   Version truncate_version_;  // Of the last truncate.
   bool is_serving_notified_ = false;

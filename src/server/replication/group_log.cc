@@ -17,6 +17,8 @@ GroupLog::GroupLog(ReplicationContext& context, GroupId group) : context_(contex
   exact_disk_id_ = state_.version == Version{} ? get_disk_id() : metadata.disk_id();
   state_.is_partial = !matches_disk(exact_disk_id_, get_disk_id());
   is_exact_ = is_valid && !metadata.is_inexact() && !state_.is_partial;
+  scrub_state_ = metadata.scrub();
+  saved_scrub_state_ = scrub_state_.SerializeAsString();
 }
 
 DiskId GroupLog::get_disk_id() const { return context_.map.targets.at(context_.target).disk_id(); }
@@ -61,9 +63,20 @@ void GroupLog::record_commit(Version committed) {
 }
 
 void GroupLog::save_commit_point() {
-  if (saved_commit_point_ == state_.committed_version) return;
+  std::string scrub_state = scrub_state_.SerializeAsString();
+  if (saved_commit_point_ == state_.committed_version && saved_scrub_state_ == scrub_state) return;
+  saved_scrub_state_ = std::move(scrub_state);
   saved_commit_point_ = state_.committed_version;
   context_.store.append(make_metadata_mutation(state_.version, false), [] {});
+}
+
+void GroupLog::add_findings(const std::set<InodeId>& inodes) {
+  for (const InodeId inode : inodes) {
+    if (scrub_state_.findings_size() < kMaxFindingCount &&
+        std::ranges::count(scrub_state_.findings(), inode, &wire::ChunkAddress::inode) == 0) {
+      scrub_state_.add_findings()->set_inode(inode);
+    }
+  }
 }
 
 bool GroupLog::has_tail_from(Version version) const {
@@ -79,9 +92,12 @@ void GroupLog::send_tail(Version version, const Route& route) {
 
 std::vector<LogEntry> GroupLog::list_tail_entries(ChunkId chunk) const {
   std::vector<LogEntry> entries;
-  std::ranges::copy_if(tail_, std::back_inserter(entries), [chunk](const LogEntry& entry) {
-    return get_affected_chunk(entry.mutation) == chunk;
-  });
+  for (const LogEntry& entry : tail_) {
+    if (entry.mutation.inode != chunk.inode) continue;
+    for (LogEntry& part : split_by_chunk(entry)) {
+      if (get_affected_chunk(part.mutation) == chunk) entries.push_back(std::move(part));
+    }
+  }
   return entries;
 }
 
@@ -99,6 +115,7 @@ Mutation GroupLog::make_metadata_mutation(Version version, bool sets_group_versi
   metadata.set_disk_id(exact_disk_id_);
   encode_version(state_.data_version, metadata.mutable_data_version());
   encode_version(state_.committed_version, metadata.mutable_committed_version());
+  *metadata.mutable_scrub() = scrub_state_;
   return {.kind = Mutation::Kind::kSetGroupMetadata,
           .group = group_,
           .version = version,

@@ -2,12 +2,15 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "server/replication/context.h"
 #include "server/replication/log_entry.h"
 #include "shared/common/disk_id.h"
 
 namespace seamfs::replication {
+
+inline constexpr int kMaxFindingCount = 256;
 
 // This target's copy of a group, and the entries beyond the known commit point.
 //
@@ -33,6 +36,11 @@ class GroupLog {
   void record_commit(Version committed);
   // Stores the commit point if it has changed, so that the copy can prove it after a restart (R7).
   void save_commit_point();
+  [[nodiscard]] const wire::GroupScrubState& get_scrub_state() const { return scrub_state_; }
+  // The next save_commit_point() stores it.
+  void set_scrub_state(const wire::GroupScrubState& state) { scrub_state_ = state; }
+  // The files are reported until a scrub finds their replicas equal.
+  void add_findings(const std::set<InodeId>& inodes);
   void clear_tail() { tail_.clear(); }
   // True if the entries in memory lead from `version` to get_version().
   [[nodiscard]] bool has_tail_from(Version version) const;
@@ -51,6 +59,8 @@ class GroupLog {
   DiskId exact_disk_id_ = 0;  // The disk's ID when the copy was last exact.
   bool is_exact_ = false;
   std::deque<LogEntry> tail_;
+  wire::GroupScrubState scrub_state_;
+  std::string saved_scrub_state_;  // Serialized.
 };
 
 }  // namespace seamfs::replication

@@ -2,6 +2,7 @@
 
 #include "server/replication/commit_tracker.h"
 #include "server/replication/group_log.h"
+#include "shared/cluster/performance.h"
 
 namespace seamfs::replication {
 
@@ -24,16 +25,19 @@ struct LeaderState {
     return context.map.targets.at(target).is_up() && !context.monitor.is_suspected(target) &&
            !is_bypassed(target);
   }
-  // A slow member is treated as a failed one, and so leaves the in-sync set, once it has a
+  [[nodiscard]] bool is_severely_slow(TargetId target) const {
+    return get_demotion_level(context.map.targets.at(target)) == DemotionLevel::kSevere;
+  }
+  // A severely slow member is treated as a failed one, and so leaves the in-sync set, once it has a
   // replacement and the group can commit without it.
   [[nodiscard]] bool is_bypassed(TargetId target) const {
-    if (target == context.self.target || !context.map.targets.at(target).is_slow() ||
-        is_assigned(group, target) || !is_self_in_sync()) {
+    if (target == context.self.target || !is_severely_slow(target) || is_assigned(group, target) ||
+        !is_self_in_sync()) {
       return false;
     }
     MemberSet members{context.self};
     for (const MemberId member : tracker.get_in_sync()) {
-      if (!context.map.targets.at(member.target).is_slow() && is_reachable(member.target) &&
+      if (!is_severely_slow(member.target) && is_reachable(member.target) &&
           get_current_member(member.target) == member) {
         members.insert(member);
       }

@@ -23,7 +23,8 @@ ListingPage read_listing_page(Store& store, const ClusterMap& map, GroupId group
     const uint64_t position = file.inode == begin.inode ? begin.position : 0;
     if (position == 0) {
       page.items[{file.inode, 0}] = {.size_floor = file.size_floor,
-                                     .modification_time_ns = file.modification_time_ns};
+                                     .modification_time_ns = file.modification_time_ns,
+                                     .stored_layout = file.stored_layout};
     }
     const ChunkId first{group, file.inode, position == 0 ? 0 : position - 1};
     for (const ChunkInfo& chunk : store.list_chunks(first, remaining_count)) {
@@ -56,7 +57,7 @@ Result<ListingPage> decode_page(const wire::ListingPage& page) {
                         key.position);
     }
     result.items[key] = {decode_version(item.chunk_version()), item.size_floor(),
-                         item.modification_time_ns()};
+                         item.modification_time_ns(), item.stored_layout()};
   }
   return result;
 }
@@ -70,6 +71,7 @@ void encode_page(const ListingPage& page, wire::ListingPage* output) {
     encode_version(value.chunk_version, item.mutable_chunk_version());
     item.set_size_floor(value.size_floor);
     item.set_modification_time_ns(value.modification_time_ns);
+    item.set_stored_layout(value.stored_layout);
   }
 }
 

@@ -22,6 +22,7 @@ struct ListingValue {
   Version chunk_version;
   uint64_t size_floor = 0;
   int64_t modification_time_ns = 0;
+  uint64_t stored_layout = 0;
   bool operator==(const ListingValue&) const = default;
 };
 

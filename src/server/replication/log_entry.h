@@ -12,8 +12,13 @@ namespace seamfs::replication {
 struct LogEntry {
   Version previous_version;
   Mutation mutation;
-  Version previous_chunk_version;  // Of get_affected_chunk().
+  Version previous_chunk_version;             // Of get_affected_chunk().
+  std::vector<Version> later_chunk_versions;  // Likewise, of each further chunk of a kWrite.
 };
+
+// Returns one entry for each chunk of `entry`. They all have its version, so they serve only
+// where chunks are handled separately: in a resync or a repair.
+std::vector<LogEntry> split_by_chunk(const LogEntry& entry);
 
 // Queues `entry` on `route`, and returns its header.
 wire::LogEntry& send_entry(GroupChannels& channels, const Route& route, const LogEntry& entry);
@@ -22,7 +27,7 @@ Result<LogEntry> decode_entry(GroupId group, const wire::LogEntry& entry, Messag
 Result<ChunkId> decode_chunk(GroupId group, const wire::ChunkAddress& chunk);
 void encode_chunk(ChunkId chunk, wire::ChunkAddress* output);
 
-// Returns the chunk that a kWrite changes or that a kTruncate may crop.
+// Returns the first chunk that a kWrite changes, or the one that a kTruncate may crop.
 ChunkId get_affected_chunk(const Mutation& mutation);
 // Returns a kReplaceChunk that leaves the group's version alone.
 Mutation make_chunk_replacement(ChunkId chunk, Version version, MessagePayload payload);

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <vector>
+
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::replication {
@@ -12,6 +15,11 @@ using namespace std::chrono_literals;
 // The holder's share of a lease. The rest covers the difference between the clock rates.
 constexpr Duration kUsableLeaseDuration = kBackupLeaseDuration * 97 / 100;
 constexpr Duration kSilenceTimeout = 900ms;
+// While most peers answer late, the timeout is this multiple of their recent delays. Each long
+// delay has a limited weight in those, so that a single interruption changes little.
+constexpr int kTimeoutPerDelay = 5;
+constexpr int kDelayWeightDivisor = 4;
+constexpr Duration kDelayDecayTime = 20s;
 constexpr Duration kLoggedSilence = 300ms;
 constexpr Duration kFirstReplyTimeout = 4s;  // Includes the TLS handshake.
 // Not zero, so that targets that are stopped together do not drop each other from in-sync sets.
@@ -59,15 +67,34 @@ void PeerMonitor::advance_time(Duration elapsed, bool is_disk_stalled) {
   dialer_.advance_time(elapsed);
   for (auto& [target, peer] : peers_) {
     peer.silence += elapsed;
+    peer.recent_delay -= peer.recent_delay * elapsed.count() / kDelayDecayTime.count();
     check_silence(target, peer);
+    if (peer.has_replied && !peer.is_suspected && peer.silence > 2 * kHeartbeatInterval) {
+      delays_.add_heartbeat_delay(target, peer.silence - kHeartbeatInterval);
+    }
     send_heartbeat(target);
   }
+}
+
+// In an overloaded cluster, each suspicion would add resyncs to the load.
+Duration PeerMonitor::compute_silence_timeout(TargetId target) const {
+  std::vector<Duration> delays;
+  for (const auto& [id, peer] : peers_) {
+    if (get_server_id(id) != get_server_id(target) && peer.has_replied && !peer.is_suspected) {
+      delays.push_back(peer.recent_delay);
+    }
+  }
+  if (delays.empty() || !SEAMFS_RULE("R2.overload")) return kSilenceTimeout;
+  const auto median = delays.begin() + (std::ssize(delays) - 1) / 2;
+  std::ranges::nth_element(delays, median);
+  return std::max(kSilenceTimeout, kTimeoutPerDelay * *median);
 }
 
 void PeerMonitor::check_silence(TargetId target, Peer& peer) {
   const Duration timeout = peer.has_replied ? kSilenceTimeout : kFirstReplyTimeout;
   if (peer.silence < (peer.is_refusing ? kRefusalTimeout : timeout)) return;
   if (!peer.is_suspected) {
+    if (!peer.is_refusing && peer.silence < compute_silence_timeout(target)) return;
     SEAMFS_COVER("replication.peer_suspected");
     spdlog::warn("target={} suspects target={}: silence_ms={} is_connection_refused={}",
                  self_.target, target, peer.silence / 1ms, peer.is_refusing);
@@ -117,20 +144,28 @@ void PeerMonitor::handle_reply(TargetId target, const wire::PeerMessage& message
     spdlog::info("target={} reaches target={} after silence_ms={}", self_.target, target,
                  peer.silence / 1ms);
   }
+  const wire::PeerHeartbeatReply& reply = message.heartbeat_reply();
+  const TimePoint now = runtime_.get_time();
+  const TimePoint send_time = std::min(now, TimePoint(Duration(reply.send_time_ns())));
+  if (peer.has_replied && !peer.is_suspected) {
+    delays_.add_heartbeat_delay(target, now - std::max(send_time, now - kReconnectTimeout));
+  }
+  const Duration delay =
+      std::min(now - std::exchange(peer.reply_time, now) - kHeartbeatInterval, kSilenceTimeout);
+  if (peer.has_replied && delay > peer.recent_delay) {
+    peer.recent_delay += (delay - peer.recent_delay) / kDelayWeightDivisor;
+  }
   peer.silence = {};
   peer.has_replied = true;
   peer.is_refusing = false;
   peer.is_suspected = false;
 
-  const wire::PeerHeartbeatReply& reply = message.heartbeat_reply();
   if (reply.required_revision() > applied_revision_ && SEAMFS_RULE("R2")) {
     SEAMFS_COVER("replication.lease_withheld");
     return;
   }
-  const TimePoint now = runtime_.get_time();
   const bool had_lease = now < peer.lease_expiry;
-  peer.lease_expiry =
-      std::min(now, TimePoint(Duration(reply.send_time_ns()))) + kUsableLeaseDuration;
+  peer.lease_expiry = send_time + kUsableLeaseDuration;
   if (!had_lease) observer_.handle_lease_change();
 }
 

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 
+#include "server/replication/member_delays.h"
 #include "server/replication/peer_dialer.h"
 #include "shared/common/runtime.h"
 
@@ -38,6 +39,7 @@ class PeerMonitor {
   void send_heartbeat(TargetId target);
   void handle_heartbeat(ConnectionId connection, const wire::PeerMessage& message);
 
+  MemberDelays& get_delays() { return delays_; }
   [[nodiscard]] bool is_suspected(TargetId target) const;
   [[nodiscard]] bool holds_lease_from(MemberId backup, TimePoint now) const;
   // Renews no lease of `primary` until it has applied `revision`, at which it lost a group.
@@ -49,6 +51,8 @@ class PeerMonitor {
   struct Peer {
     uint64_t incarnation = 0;
     Duration silence{};
+    Duration recent_delay{};  // Follows the longest delays of its replies.
+    TimePoint reply_time;
     TimePoint lease_expiry = TimePoint::min();
     TimePoint next_report_time = TimePoint::min();
     bool has_replied = false;
@@ -65,6 +69,7 @@ class PeerMonitor {
   };
 
   void handle_reply(TargetId target, const wire::PeerMessage& message);
+  [[nodiscard]] Duration compute_silence_timeout(TargetId target) const;
   void check_silence(TargetId target, Peer& peer);
   void report_failure(MemberId suspect, bool is_connection_refused);
 
@@ -75,6 +80,7 @@ class PeerMonitor {
   PeerDialer dialer_;
   std::map<TargetId, Peer> peers_;
   std::map<TargetId, Grant> grants_;
+  MemberDelays delays_;
   Revision applied_revision_ = 0;
   bool is_disk_stalled_ = false;
 };

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "server/replication/disk_watchdog.h"
 #include "server/replication/group_reporter.h"
 #include "server/replication/replica.h"
 #include "server/replication/resync_scheduler.h"
@@ -10,7 +11,6 @@
 namespace seamfs::replication {
 namespace {
 
-constexpr Duration kDiskStallTimeout = std::chrono::seconds(5);
 // Time during which this target did not run does not count against its peers.
 constexpr Duration kMaxTickDuration = 2 * kHeartbeatInterval;
 
@@ -83,12 +83,22 @@ class ReplicaTable {
     }
   }
 
-  void collect_statistics(wire::TargetStatistics& statistics) {
+  void take_member_delays(wire::PerformanceReport& report) {
+    for (auto& [group, replica] : replicas_) {
+      if (const GroupLeader* leader = replica.get_leader_role()) leader->add_pending_delay();
+    }
+    monitor_.get_delays().take_delays(report);
+  }
+
+  void fill_report(wire::TargetReport& report) {
+    start_due_scrubs();
+    wire::TargetStatistics& statistics = *report.mutable_statistics();
     uint64_t serving_count = 0;
     uint64_t inactive_count = 0;
     for (auto& [group, replica] : replicas_) {
       if (GroupLeader* leader = replica.get_leader_role()) {
         ++(leader->has_served_recently() ? serving_count : inactive_count);
+        leader->add_scrub_report(report);
       }
     }
     statistics.set_serving_groups(serving_count);
@@ -168,6 +178,17 @@ class ReplicaTable {
     }
   }
 
+  void start_due_scrubs() {
+    const uint64_t count = context_.store.get_statistics().started_scrub_count;
+    // Version 0.2.0 may have left replicas that differ, so the end of the upgrade starts one too.
+    const bool has_format_3 = context_.map.is_enabled(kFormat3Feature);
+    const bool is_upgraded = !std::exchange(has_format_3_, has_format_3) && has_format_3;
+    if (std::exchange(started_scrub_count_, count) == count && !is_upgraded) return;
+    for (auto& [group, replica] : replicas_) {
+      if (GroupLeader* leader = replica.get_leader_role()) leader->start_scrub();
+    }
+  }
+
   void schedule_tick() {
     tick_timer_.start(kHeartbeatInterval, [this, start_time = context_.runtime.get_time()] {
       run_tick(std::min(context_.runtime.get_time() - start_time, kMaxTickDuration));
@@ -176,15 +197,17 @@ class ReplicaTable {
   }
 
   void run_tick(Duration elapsed) {
-    // An operation is also old after a pause of this process, so only running time counts.
-    const Duration pending_age = context_.store.get_statistics().oldest_pending_age;
-    disk_stall_duration_ = std::min(disk_stall_duration_ + elapsed, pending_age);
-    monitor_.advance_time(elapsed, disk_stall_duration_ > kDiskStallTimeout);
+    monitor_.advance_time(elapsed,
+                          disk_watchdog_.detect_stall(context_.store.get_statistics(), elapsed));
     channels_.advance_time(elapsed);
     repairer_.retry_fetches();
+    start_due_scrubs();
     reconcile_leaders();
     for (auto& [group, replica] : replicas_) {
-      if (GroupLeader* leader = replica.get_leader_role()) leader->announce_commit();
+      if (GroupLeader* leader = replica.get_leader_role()) {
+        leader->announce_commit();
+        leader->resume_scrub();
+      }
       if (Backup* backup = replica.get_backup_role()) backup->check_space();
       replica.save_commit_point();
     }
@@ -200,8 +223,10 @@ class ReplicaTable {
   GroupReporter reporter_{context_};
   const OutstandingLease earlier_process_lease_;
   std::map<GroupId, Replica> replicas_;
-  Duration disk_stall_duration_{};
+  DiskWatchdog disk_watchdog_;
   Timer tick_timer_;
+  uint64_t started_scrub_count_ = 0;
+  bool has_format_3_ = context_.map.is_enabled(kFormat3Feature);
 };
 
 class ReplicatorImplementation final : public Replicator {
@@ -243,7 +268,14 @@ class ReplicatorImplementation final : public Replicator {
     return leader != nullptr && leader->is_serving();
   }
 
+  Version get_committed_version(GroupId group) override {
+    return get_leader_role(group).get_committed_version();
+  }
+
   bool accepts_moves(GroupId group) override { return get_leader_role(group).accepts_moves(); }
+  bool lacks_space(const Mutation& mutation) override {
+    return get_leader_role(mutation.group).lacks_space(mutation);
+  }
 
   void submit(Mutation mutation, Callback<void> callback) override {
     GroupLeader& leader = get_leader_role(mutation.group);
@@ -258,8 +290,12 @@ class ReplicatorImplementation final : public Replicator {
     get_leader_role(chunk.group).read(chunk, range, 0, std::move(callback));
   }
 
-  void collect_statistics(wire::TargetStatistics& statistics) const override {
-    if (table_) table_->collect_statistics(statistics);
+  void take_member_delays(wire::PerformanceReport& report) override {
+    if (table_) table_->take_member_delays(report);
+  }
+
+  void fill_report(wire::TargetReport& report) const override {
+    if (table_) table_->fill_report(report);
   }
 
  private:

@@ -26,6 +26,8 @@ class Replicator {
     std::function<void(wire::ManagerRequest)> send_to_manager;
     // is_serving() has become true for the group.
     std::function<void(GroupId)> handle_group_serving;
+    // See StripeLocator.
+    std::function<void(InodeId, const StripeReference&, Callback<void>)> locate_stripe;
   };
 
   static std::unique_ptr<Replicator> create(Dependencies dependencies);
@@ -45,10 +47,13 @@ class Replicator {
   // store's metadata may be used. It includes uncommitted mutations: see wait_for_commit().
   [[nodiscard]] virtual bool is_serving(GroupId group) = 0;
 
-  // The next four require is_serving().
+  // The next six require is_serving().
 
+  [[nodiscard]] virtual Version get_committed_version(GroupId group) = 0;
   // False if a member of the group has only the space left that clients' writes need.
   [[nodiscard]] virtual bool accepts_moves(GroupId group) = 0;
+  // True if submit() would fail with ENOSPC.
+  [[nodiscard]] virtual bool lacks_space(const Mutation& mutation) = 0;
   // Orders a kWrite or kTruncate, assigns its version and applies it to the local store before
   // it returns. Succeeds once it is committed. ENOSPC: a member is full and nothing was changed.
   // Successful callbacks of a group run in order.
@@ -59,8 +64,10 @@ class Replicator {
   // corrupt bytes from a replica, and fails with EIO if none has them.
   virtual void read(ChunkId chunk, ByteRange range, Callback<ChunkData> callback) = 0;
 
-  // Sets the resync, repair and group fields.
-  virtual void collect_statistics(wire::TargetStatistics& statistics) const = 0;
+  // Adds the delays of heartbeats and commits since the previous call to `report`.
+  virtual void take_member_delays(wire::PerformanceReport& report) = 0;
+  // Sets the resync, repair, scrub and group fields.
+  virtual void fill_report(wire::TargetReport& report) const = 0;
 };
 
 }  // namespace seamfs

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
+#include <vector>
 
 #include "server/replication/context.h"
 #include "server/replication/listing.h"
@@ -11,7 +14,10 @@ namespace seamfs::replication {
 
 // Makes a backup's copy equal to the primary's while mutations continue (R5). It compares the
 // copies page by page and sends the chunks that differ. Pages, copies and mutations share one
-// ordered stream, so a chunk that was equal once stays equal. Must be owned by a shared_ptr.
+// ordered stream, so a chunk that was equal once stays equal. At the end it
+// compares each file's totals, and copies a file whole if they differ. If they still do, it looks
+// up every chunk of the file, after which the byte count is not needed as evidence (D3). Must be
+// owned by a shared_ptr.
 class Resync : public std::enable_shared_from_this<Resync> {
  public:
   // `on_finished` runs when the backup will equal the local copy after what has been sent.
@@ -33,19 +39,41 @@ class Resync : public std::enable_shared_from_this<Resync> {
   [[nodiscard]] const std::set<ChunkId>& get_unrepaired_chunks() const {
     return unrepaired_chunks_;
   }
+  // The files whose totals differed even after all their listed chunks were copied.
+  [[nodiscard]] const std::set<InodeId>& get_inconsistent_inodes() const {
+    return inconsistent_inodes_;
+  }
 
  private:
+  // Copies that were started together. The step runs until all of them are durable.
+  struct CopyStep {
+    std::optional<TimePoint> inline_send_time;  // Of the last copy with inline bytes.
+  };
+  using StepPointer = std::shared_ptr<CopyStep>;
   // A read of a chunk that will be copied. Writes to the chunk follow the copy.
   struct ChunkRead {
+    StepPointer step;
     std::vector<LogEntry> held_writes;
     bool is_truncated = false;
   };
+  enum class Phase { kListing, kTotals };
 
   // Runs `task` once `queries` need no disk, unless this resync has ended by then.
   void run_when_loaded(Task queries, Task task);
+  [[nodiscard]] bool must_skip_writes() const;
+  void forward_chunk_entry(const LogEntry& entry);
   void send_page();
-  void read_chunk(ChunkId chunk);
-  void send_copy(ChunkId chunk, const Result<ChunkData>& data);
+  void send_totals();
+  void finish_phase();
+  void plan_lookups(InodeId inode);
+  void queue_lookups();
+  void load_reference_page();
+  void send_reference_page();
+  StepPointer add_copy_step();
+  void read_inline_chunks();
+  void read_chunk(ChunkId chunk, StepPointer step);
+  void finish_read(ChunkId chunk, const Result<ChunkData>& data);
+  void send_copy(ChunkId chunk, const ChunkData& data, StepPointer step);
   void repair_chunk(ChunkId chunk);
   void add_pending_chunk(ChunkId chunk);
   void finish_step();
@@ -53,13 +81,25 @@ class Resync : public std::enable_shared_from_this<Resync> {
   ReplicationContext& context_;
   const Route route_;
   Task on_finished_;
+  Phase phase_ = Phase::kListing;
   ListingKey cursor_;  // The copies are equal below it, except for the chunks listed here.
   bool is_comparing_ = false;
+  bool is_loading_references_ = false;
+  Timer retry_timer_{context_.runtime};
+  std::set<InodeId> recopied_inodes_;   // In this pass.
+  std::set<InodeId> differing_inodes_;  // According to this pass's totals.
+  std::set<InodeId> inconsistent_inodes_;
+  wire::FileTotalsPage sent_totals_;
+  // The chunk indexes that remain to be looked up. Complete files stay, with an empty range.
+  std::map<InodeId, ByteRange> lookup_indexes_;
   std::set<ChunkId> pending_chunks_;
+  // No page of references could take these. The values estimate the bytes to send.
+  std::map<ChunkId, uint64_t> unread_chunks_;
   std::map<ChunkId, ChunkRead> reads_;
   std::set<ChunkId> chunks_in_repair_;
   std::set<ChunkId> unrepaired_chunks_;
-  std::deque<TimePoint> copy_send_times_;  // Of the copies that are not yet durable.
+  std::deque<StepPointer> sent_copies_;  // One for each copy that is not durable yet.
+  std::vector<std::weak_ptr<CopyStep>> copy_steps_;
   bool is_urgent_ = false;
   bool is_backup_full_ = false;
 };

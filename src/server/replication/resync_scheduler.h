@@ -29,10 +29,10 @@ class ResyncScheduler {
   void record_client_write(uint64_t byte_count, uint64_t uncommitted_bytes);
 
   [[nodiscard]] uint64_t get_pending_chunk_count() const;
+  [[nodiscard]] bool has_client_load() const;
 
  private:
   void start_steps();
-  [[nodiscard]] bool has_client_load() const;
 
   Runtime& runtime_;
   std::vector<std::weak_ptr<Resync>> resyncs_;

@@ -1,1 +1,1 @@
-seamfs_add_library(seamfs_server seamfs_cluster seamfs_fragments seamfs_replication)
+seamfs_add_library(seamfs_server RECURSIVE seamfs_cluster seamfs_fragments seamfs_replication)

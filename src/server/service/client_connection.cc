@@ -1,6 +1,7 @@
 #include "server/service/client_connection.h"
 
 #include "shared/common/test_hooks.h"
+#include "shared/protocol/packed_references.h"
 
 namespace seamfs::server {
 namespace {
@@ -26,6 +27,11 @@ void ClientConnection::set_hello(const wire::ClientHello& hello) {
   state_ = State::kAwaitingMap;
 }
 
+void ClientConnection::suspend() {
+  state_ = State::kSuspended;
+  discard_output();
+}
+
 void ClientConnection::refuse() {
   state_ = State::kRefused;
   discard_output();
@@ -47,11 +53,34 @@ void ClientConnection::send(wire::DataResponse response, BufferList payload) {
 
 void ClientConnection::send_lazily(wire::DataResponse response) {
   if (!is_active()) return;
-  if (delayed_send_ == 0) {
-    delayed_send_ =
-        runtime_.schedule(kMaxResponseDelay, [self = shared_from_this()] { self->send_batch(); });
-  }
+  delay_send();
   add_response(std::move(response), {});
+}
+
+void ClientConnection::send_reference(const wire::DataRequest& request, uint64_t request_id,
+                                      const Extent& reference, uint32_t lookup_lease_ms,
+                                      bool is_lazy) {
+  if (!is_active()) return;
+  auto& responses = *batch_.mutable_server_batch()->mutable_responses();
+  wire::DataResponse* last = responses.empty() ? nullptr : &*responses.rbegin();
+  if (last == nullptr || last->read().packed_replies().empty() ||
+      last->inode() != request.inode() || last->group() != request.group() ||
+      last->lease_epoch() != request.lease_epoch()) {
+    last = responses.Add();
+    last->set_group(request.group());
+    last->set_lease_epoch(request.lease_epoch());
+    last->set_inode(request.inode());
+  }
+  append_packed_reply(request_id, reference, lookup_lease_ms, *last->mutable_read());
+  is_lazy ? delay_send() : defer_send();
+  batch_bytes_ += kEstimatedEntryBytes;
+  if (batch_bytes_ >= kMaxBatchBytes) send_batch();
+}
+
+void ClientConnection::delay_send() {
+  if (delayed_send_ != 0) return;
+  delayed_send_ =
+      runtime_.schedule(kMaxResponseDelay, [self = shared_from_this()] { self->send_batch(); });
 }
 
 void ClientConnection::add_response(wire::DataResponse response, BufferList payload) {

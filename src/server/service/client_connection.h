@@ -23,7 +23,8 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
     kAwaitingHello,
     kAwaitingMap,  // The map has not reached the session's creation.
     kActive,
-    kRefused,  // Stays open until the refusal has had time to arrive.
+    kSuspended,  // Carries only probes and keepalives, until the session resumes (L12).
+    kRefused,    // Stays open until the refusal has had time to arrive.
     kClosed,
   };
 
@@ -32,12 +33,15 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   [[nodiscard]] ConnectionId get_id() const { return id_; }
   [[nodiscard]] const wire::ClientHello& get_hello() const { return hello_; }
   [[nodiscard]] SessionId get_session() const { return hello_.session(); }
+  [[nodiscard]] bool has_feature(FeatureSet feature) const { return (features_ & feature) != 0; }
   [[nodiscard]] State get_state() const { return state_; }
   [[nodiscard]] bool is_active() const { return state_ == State::kActive; }
 
   void set_hello(const wire::ClientHello& hello);
+  void set_features(FeatureSet features) { features_ = features; }
   void activate() { state_ = State::kActive; }
-  // Both discard the unsent responses.
+  // These discard the unsent responses.
+  void suspend();
   void refuse();
   void close();
 
@@ -45,6 +49,9 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   void send(wire::DataResponse response, BufferList payload = {});
   // As send(), but the response may wait for the next one, for at most kMaxResponseDelay.
   void send_lazily(wire::DataResponse response);
+  // Answers read `request_id` of `request` with one reference, in the packed form.
+  void send_reference(const wire::DataRequest& request, uint64_t request_id,
+                      const Extent& reference, uint32_t lookup_lease_ms, bool is_lazy);
   void answer_probe();
 
   [[nodiscard]] bool has_reported(GroupId group, uint64_t lease_epoch) const;
@@ -70,6 +77,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   void add_response(wire::DataResponse response, BufferList payload);
   void schedule_budget_poll();
   void discard_output();
+  void delay_send();
   void defer_send();
   void send_batch();
   void resume_reads();
@@ -84,6 +92,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   wire::Envelope batch_;
   BufferList batch_payload_;
   uint64_t batch_bytes_ = 0;
+  FeatureSet features_ = 0;
   bool is_send_deferred_ = false;
   TimerId delayed_send_ = 0;
 

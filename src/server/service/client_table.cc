@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "shared/common/test_hooks.h"
+#include "shared/protocol/packed_references.h"
 
 namespace seamfs::server {
 namespace {
@@ -78,13 +79,15 @@ void ClientTable::handle_message(ReceivedMessage message) {
   wire::ClientBatch& batch = *message.header.mutable_client_batch();
   if (batch.has_hello()) {
     connection->set_hello(batch.hello());
+    connection->set_features(message.features);
     activate_if_ready(*connection);
   }
-  if (connection->is_active()) {
-    contacts_.record_message(connection->get_session());
-    if (batch.has_keepalive()) handle_keepalive(*connection, batch.keepalive());
+  const bool is_suspended = connection->get_state() == State::kSuspended;
+  if (connection->is_active()) contacts_.record_message(connection->get_session());
+  if (batch.has_keepalive() && (connection->is_active() || is_suspended)) {
+    handle_keepalive(*connection, batch.keepalive());
   }
-  if (batch.is_probe() && !batch.has_keepalive() && is_usable(*connection))
+  if (batch.is_probe() && !batch.has_keepalive() && (is_usable(*connection) || is_suspended))
     connection->answer_probe();
   PayloadReader payload(std::move(message.payload), std::move(message.verified_slices));
   const SharedCounter flush_count = std::make_shared<uint64_t>();
@@ -125,6 +128,7 @@ void ClientTable::close(ConnectionId id) {
   const auto client = clients_.extract(id);
   if (client.empty()) return;
   client.mapped().connection->close();
+  suspended_connections_.erase(id);
   notify_disconnect(id);
 }
 
@@ -145,6 +149,11 @@ void ClientTable::refuse_expired_sessions(const MapChange& change) {
       if (connection != nullptr && SEAMFS_RULE("L4")) refuse(*connection);
     }
   }
+  for (const auto* sessions : {&change.suspending_sessions, &change.suspended_sessions}) {
+    for (const SessionId session : *sessions) {
+      if (ClientConnection* connection = find_connection(session)) suspend(*connection);
+    }
+  }
   for (const SessionId session : change.ended_sessions) {
     sessions_.erase(session);
     contacts_.erase_session(session);
@@ -156,6 +165,9 @@ void ClientTable::resume_after_map_change() {
     const auto client = clients_.find(id);
     if (client != clients_.end()) activate_if_ready(*std::shared_ptr(client->second.connection));
   }
+  for (const ConnectionId id : std::exchange(suspended_connections_, {})) {
+    if (!announce_resumption(*clients_.at(id).connection)) suspended_connections_.insert(id);
+  }
   for (Request& request : std::exchange(requests_awaiting_map_, {})) {
     if (!is_usable(*request.connection)) continue;
     --clients_.at(request.connection->get_id()).awaiting_map_count;
@@ -164,7 +176,7 @@ void ClientTable::resume_after_map_change() {
 }
 
 void ClientTable::check_timeouts() {
-  contacts_.count_interval(options_.heartbeat_interval);
+  contacts_.count_interval(options_.heartbeat_interval, is_manager_responsive_);
   std::vector<ConnectionId> timed_out;
   for (auto& [id, client] : clients_) {
     const uint64_t unsent_bytes = client.connection->get_unsent_bytes();
@@ -202,6 +214,12 @@ const ClientTable::Client* ClientTable::find_client(SessionId session) const {
 }
 
 void ClientTable::activate_if_ready(ClientConnection& connection) {
+  // With a writer's session it could release that writer's leases.
+  if (const PeerIdentity* peer = network_.find_peer(connection.get_id());
+      peer != nullptr && peer->certificate.is_read_only &&
+      map_.is_writable_session(connection.get_session())) {
+    return refuse(connection);
+  }
   const wire::ClientHello& hello = connection.get_hello();
   if (map_.revision == 0 || map_.revision < hello.session_revision()) {
     connections_awaiting_map_.push_back(connection.get_id());
@@ -212,6 +230,13 @@ void ClientTable::activate_if_ready(ClientConnection& connection) {
       session != map_.sessions.end() && session->second.state() == wire::Session::ACTIVE;
   if (!is_live && SEAMFS_RULE("L4")) {
     refuse(connection);
+    return;
+  }
+  if (is_live && (session->second.suspension_revision() != 0 ||
+                  (session->second.lease_generation() != hello.lease_generation() &&
+                   SEAMFS_RULE("L12.generation")))) {
+    suspend(connection);
+    if (announce_resumption(connection)) suspended_connections_.erase(connection.get_id());
     return;
   }
   SessionState& state = sessions_[hello.session()];
@@ -235,6 +260,32 @@ void ClientTable::refuse(ClientConnection& connection) {
   notify_disconnect(connection.get_id());
 }
 
+void ClientTable::suspend(ClientConnection& connection) {
+  SEAMFS_COVER("server.connection_suspended");
+  connection.suspend();
+  suspended_connections_.insert(connection.get_id());
+  notify_disconnect(connection.get_id());
+}
+
+bool ClientTable::announce_resumption(const ClientConnection& connection) {
+  const uint64_t client_generation = connection.get_hello().lease_generation();
+  const auto entry = map_.sessions.find(connection.get_session());
+  if (entry != map_.sessions.end() && entry->second.state() == wire::Session::ACTIVE) {
+    const wire::Session& session = entry->second;
+    if (session.suspension_revision() != 0 || session.lease_generation() < client_generation) {
+      return false;
+    }
+    if (session.lease_generation() > client_generation) {
+      wire::Envelope envelope;
+      *envelope.mutable_server_batch()->mutable_resumed_session() = session;
+      network_.send(connection.get_id(), std::move(envelope));
+      return true;
+    }
+  }
+  close(connection.get_id());  // The next connection is activated or refused.
+  return true;
+}
+
 void ClientTable::notify_disconnect(ConnectionId id) {
   runtime_.defer([this, id] { observer_.handle_disconnect(id); });
 }
@@ -243,7 +294,9 @@ void ClientTable::admit_request(Request request, PayloadReader& payload) {
   ClientConnection& connection = *request.connection;
   const wire::DataRequest& message = request.message;
   auto extents = payload.read_extents(message.flush().extents());
-  Status status = extents ? validate_request(message) : std::unexpected(extents.error());
+  Status status = extents ? unpack_references(message.flush().packed_references(), *extents)
+                          : std::unexpected(extents.error());
+  if (status) status = validate_request(message);
   // Flushes are exempt: refusing one loses data, and backpressure bounds them.
   if (status && has_response(message) && !message.has_flush() &&
       connection.get_request_count() >= kMaxRequestsPerConnection) {

@@ -15,7 +15,8 @@
 namespace seamfs::server {
 
 // The connections of all clients. It turns their batches into valid requests of live sessions,
-// fences old generations (L8), refuses expiring sessions (L5) and applies backpressure.
+// fences old generations (L8), refuses expiring and suspended sessions (L5, L12) and applies
+// backpressure.
 class ClientTable {
  public:
   class Observer {
@@ -76,6 +77,9 @@ class ClientTable {
   void activate_if_ready(ClientConnection& connection);
   void handle_keepalive(const ClientConnection& connection, const wire::Keepalive& keepalive);
   void refuse(ClientConnection& connection);
+  void suspend(ClientConnection& connection);
+  // Tells the client if its session may resume. Returns false while it may not.
+  bool announce_resumption(const ClientConnection& connection);
   void notify_disconnect(ConnectionId id);
   void admit_request(Request request, PayloadReader& payload);
   void dispatch(Request request);
@@ -95,6 +99,7 @@ class ClientTable {
   SessionContacts contacts_;
   std::set<SessionId> keepalive_sessions_;
   std::vector<ConnectionId> connections_awaiting_map_;
+  std::set<ConnectionId> suspended_connections_;
   std::deque<Request> requests_awaiting_map_;
   SharedCounter pending_bytes_ = std::make_shared<uint64_t>();
   std::vector<ConnectionId> paused_connections_;

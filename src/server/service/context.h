@@ -6,7 +6,7 @@
 
 #include "server/replication/replicator.h"
 #include "server/service/client_table.h"
-#include "server/service/layout_verifier.h"
+#include "server/service/files/layout_verifier.h"
 #include "server/service/manager_session.h"
 
 namespace seamfs::server {
@@ -22,6 +22,7 @@ struct ServerContext {
   ClientTable& clients;
   const ServerOptions& options;
   wire::TargetStatistics& counters;
+  std::function<void(const Mutation&)> observe_write;  // Before a client's write is submitted.
   std::set<GroupId> led_groups{};
   // Inodes share entries. A collision costs a client at most a repeated size query.
   std::array<Revision, 256> thaw_revisions{};
@@ -30,6 +31,13 @@ struct ServerContext {
   // Requires that one of the request's groups can serve.
   Status verify_layout(const wire::DataRequest& request) {
     return layout_verifier.verify_request(manager.get_layout_key(), request);
+  }
+
+  // Raising the size commutes with every write, so it freezes nothing.
+  [[nodiscard]] bool is_frozen(InodeId inode) const {
+    const auto entry = map.truncations.find(inode);
+    return entry != map.truncations.end() &&
+           (!entry->second.is_grow_only() || entry->second.phase() == wire::Truncation::FREEZING);
   }
 
   // At or above the revision at which the file's last truncation ended.
@@ -51,15 +59,26 @@ class GroupContext {
   [[nodiscard]] bool can_serve() const {
     return server.manager.is_registered() && server.replicator.is_serving(id);
   }
-  // True while a session that may hold leases or locks on the file from an earlier primary has not
-  // reported (L7).
+  // True while a session that may hold leases on the file from an earlier primary has not reported
+  // (L7).
   [[nodiscard]] virtual bool is_in_grace_period(InodeId inode) const = 0;
   // As is_in_grace_period(), but disregards the sessions that are out of contact.
   [[nodiscard]] virtual bool must_reads_await_report(InodeId inode) const = 0;
+  // As is_in_grace_period(), for locks.
+  [[nodiscard]] virtual bool must_locks_await_report(InodeId inode) const = 0;
   // True if the session is silent and can no longer use its cache for this group (L9).
   [[nodiscard]] virtual bool is_out_of_contact(SessionId session) const = 0;
-  [[nodiscard]] bool is_frozen(InodeId inode) const {
-    return server.map.truncations.contains(inode);
+  [[nodiscard]] bool is_frozen(InodeId inode) const { return server.is_frozen(inode); }
+  // Returns the bytes that no truncation has frozen.
+  [[nodiscard]] ByteRange get_unfrozen_range(InodeId inode) const {
+    if (!is_frozen(inode)) return kWholeFile;
+    const wire::Truncation& truncation = server.map.truncations.at(inode);
+    return {0, truncation.is_grow_only() ? 0 : truncation.size()};
+  }
+  // A request that needs no bytes waits for the whole file.
+  [[nodiscard]] bool can_grant(InodeId inode, ByteRange needed) const {
+    if (needed.empty()) return can_grant(inode);
+    return !is_in_grace_period(inode) && needed.end <= get_unfrozen_range(inode).end;
   }
   [[nodiscard]] bool can_grant(InodeId inode) const {
     return !is_in_grace_period(inode) && !is_frozen(inode);

@@ -24,6 +24,7 @@ void FlushRounds::start_round(Key key, Round round) {
   counters.set_callbacks_total(counters.callbacks_total() + 1);
   wire::Callback callback;
   callback.set_kind(wire::Callback::FLUSH);
+  callback.set_skips_refused_bytes(skips_refused_bytes_ && SEAMFS_RULE("L16.refused"));
   encode_range(round.range, callback.mutable_range());
   callbacks_.send(key.first, key.second, std::move(callback),
                   [this, key, waiters = std::move(round.waiters)]() mutable {

@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "server/service/callback_tracker.h"
+#include "server/service/leases/callback_tracker.h"
 
 namespace seamfs::server {
 
@@ -12,8 +12,9 @@ namespace seamfs::server {
 // callback that was sent before a read arrived can miss a write that preceded the read.
 class FlushRounds {
  public:
-  FlushRounds(GroupContext& group, CallbackTracker& callbacks)
-      : group_(group), callbacks_(callbacks) {}
+  // `skips_refused_bytes` is as in wire::Callback.
+  FlushRounds(GroupContext& group, CallbackTracker& callbacks, bool skips_refused_bytes = false)
+      : group_(group), callbacks_(callbacks), skips_refused_bytes_(skips_refused_bytes) {}
 
   // `on_flushed` runs once all that `holder` has written to `range` so far is committed, or the
   // holder has ended or is out of contact, or the file is deleted. It never runs from within this
@@ -32,6 +33,7 @@ class FlushRounds {
 
   GroupContext& group_;
   CallbackTracker& callbacks_;
+  const bool skips_refused_bytes_;
   std::map<Key, Round> next_rounds_;  // Has an entry for each round in progress.
 };
 

@@ -61,7 +61,7 @@ void ManagerConnection::handle_manager_response(wire::ManagerResponse response) 
 }
 
 void ManagerConnection::handle_heartbeat_error(const Error& error) {
-  if (error.code == EEXIST) {
+  if (error.code == EEXIST || error.code == EACCES) {
     observer_.handle_replacement(error);
   } else if (std::exchange(last_logged_error_, error.message) != error.message) {
     spdlog::warn("the manager refused a heartbeat: {}", error.message);

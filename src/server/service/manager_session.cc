@@ -1,5 +1,6 @@
 #include "server/service/manager_session.h"
 
+#include "server/service/leases/lease_reclaim.h"
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
 
@@ -8,13 +9,19 @@ namespace {
 
 constexpr int kResponsiveHeartbeatCount = 4;
 
-MapChange describe_update(const wire::MapUpdate& update) {
+MapChange describe_update(const ClusterMap& map, const wire::MapUpdate& update) {
   MapChange change{.is_snapshot = update.is_snapshot(),
                    .has_group_changes = update.is_snapshot() || !update.groups().empty()};
   for (const auto& session : update.sessions()) {
     if (session.state() == wire::Session::EXPIRING)
       change.expiring_sessions.push_back(session.id());
     if (session.state() == wire::Session::ENDED) change.ended_sessions.push_back(session.id());
+    if (session.suspension_revision() != 0) change.suspending_sessions.push_back(session.id());
+    const auto previous = map.sessions.find(session.id());
+    if (previous != map.sessions.end() &&
+        previous->second.lease_generation() != session.lease_generation()) {
+      change.suspended_sessions.push_back(session.id());
+    }
   }
   for (const auto& truncation : update.truncations()) {
     // The next truncation of a file may replace the previous one within one update.
@@ -82,13 +89,14 @@ void ManagerSession::handle_grant(const wire::ServerGrant& grant, TimePoint hear
 }
 
 void ManagerSession::apply_map_update(const wire::MapUpdate& update) {
-  MapChange change = describe_update(update);
+  MapChange change = describe_update(map_, update);
   std::map<SessionId, wire::Session> previous_sessions;
   if (update.is_snapshot()) previous_sessions = std::move(map_.sessions);
   map_.apply_update(update);
   for (const auto& [id, session] : previous_sessions) {
     if (!map_.sessions.contains(id)) change.ended_sessions.push_back(id);
   }
+  if (update.is_snapshot() || !update.sessions().empty()) write_stamp_ = compute_write_stamp(map_);
   store_.raise_seen_revision(map_.revision);
   save_map(update, change.deleted_inodes);
   observer_.handle_map_change(change);

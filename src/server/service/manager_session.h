@@ -18,7 +18,9 @@ struct MapChange {
   bool has_group_changes = false;
   std::vector<SessionId> expiring_sessions;
   std::vector<SessionId> ended_sessions;
-  std::vector<InodeId> thawed_inodes;  // Unknown for a snapshot.
+  std::vector<SessionId> suspending_sessions;  // Servers must refuse them (L12).
+  std::vector<SessionId> suspended_sessions;   // They have lost their leases, and may have resumed.
+  std::vector<InodeId> thawed_inodes;          // Unknown for a snapshot.
   RangeSet deleted_inodes;
 };
 
@@ -53,6 +55,8 @@ class ManagerSession {
   void handle_response(const wire::ManagerResponse& response, TimePoint heartbeat_time);
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+  // As compute_write_stamp().
+  [[nodiscard]] uint64_t get_write_stamp() const { return write_stamp_; }
   // True once a heartbeat has been answered, unless a recovery has stopped the service since.
   [[nodiscard]] bool is_registered() const { return is_registered_; }
   // True if a recent heartbeat was answered, so that clients can be expected to have the map.
@@ -76,6 +80,7 @@ class ManagerSession {
   ClusterMap map_;
   MetadataKeeper keeper_{runtime_, store_, map_,
                          [this](wire::ManagerRequest request) { send(std::move(request)); }};
+  uint64_t write_stamp_ = 0;
   bool is_registered_ = false;
   TimePoint responsive_until_ = TimePoint::min();
   std::optional<uint64_t> scrub_generation_;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <array>
+
 #include "shared/cluster/checksummed_frame.h"
 #include "shared/protocol/conversions.h"
 
@@ -22,6 +24,11 @@ constexpr size_t kChunksPerReply = 1024;
 
 uint64_t get_last_skipped_revision(const wire::ServerGrant& grant) {
   return grant.skipped_revisions().empty() ? 0 : grant.skipped_revisions().rbegin()->end();
+}
+
+std::string get_first_head(std::string_view backup_start) {
+  wire::BackupPage page;
+  return decode_checksummed_frame(backup_start, page) ? page.head() : std::string();
 }
 
 }  // namespace
@@ -82,11 +89,14 @@ void MetadataKeeper::write_state() {
 void MetadataKeeper::handle_command(const wire::DiskCommand& command) {
   switch (command.body_case()) {
     case wire::DiskCommand::kWriteBackup:
-      return write_backup(command.id(), command.write_backup());
+      store_.raise_seen_revision(command.write_backup().revision());
+      backup_writes_.push_back(command);
+      if (backup_writes_.size() == 1) start_backup_write();
+      return;
     case wire::DiskCommand::kReadBackupOffset:
       return read_backup(command.id(), command.read_backup_offset());
     case wire::DiskCommand::kDescribe:
-      return describe_disk(command.id());
+      return describe_disk(command.id(), {});
     case wire::DiskCommand::kStopServing:  // ManagerSession has executed it.
       return send_reply(command.id(), {});
     case wire::DiskCommand::kListFiles:
@@ -95,33 +105,44 @@ void MetadataKeeper::handle_command(const wire::DiskCommand& command) {
     case wire::DiskCommand::kListChunks:
       return query_and_reply(
           command.id(), [this, request = command.list_chunks()] { return list_chunks(request); });
+    case wire::DiskCommand::kMeasureFiles:
+      return query_and_reply(command.id(), [this, request = command.measure_files()] {
+        return measure_files(request);
+      });
     case wire::DiskCommand::BODY_NOT_SET:
       break;
   }
   send_reply(command.id(), make_error(ENOSYS, "command_id={} has an unknown type", command.id()));
 }
 
-void MetadataKeeper::write_backup(uint64_t id, const wire::DiskCommand::WriteBackup& write) {
-  const bool is_continuation = write.backup_id() == backup_id_ && write.offset() == backup_size_;
-  if (is_writing_backup_ || (write.offset() != 0 && !is_continuation)) {
-    return send_reply(
-        id, make_error(EBUSY, "the backup frame at offset={} is out of sequence", write.offset()));
+void MetadataKeeper::start_backup_write() {
+  wire::DiskCommand::WriteBackup& write = *backup_writes_.front().mutable_write_backup();
+  const BackupFile expected{write.backup_id(), write.offset()};
+  const bool is_unfinished = write.offset() == 0 || unfinished_backup_ == expected;
+  if (!is_unfinished && current_backup_ != expected) {
+    return finish_backup_write(
+        make_error(EBUSY, "the backup frame at offset={} is out of sequence", write.offset()));
   }
-  if (write.offset() == 0) is_backup_renamed_ = false;
-  MetadataFiles::Write file_write{is_backup_renamed_ ? kBackupName : kNewBackupName, write.offset(),
-                                  write.frame()};
-  if (write.is_consistent() && !std::exchange(is_backup_renamed_, true)) {
-    file_write.new_name = kBackupName;
-  }
-  backup_id_ = write.backup_id();
-  backup_size_ = write.offset() + write.frame().size();
-  is_writing_backup_ = true;
-  store_.get_metadata_files().write_file(std::move(file_write), [this, id](const Status& status) {
-    is_writing_backup_ = false;
-    if (status) return send_reply(id, {});
-    backup_size_ = 0;
-    send_reply(id, std::unexpected(status.error()));
-  });
+  const bool is_renamed = is_unfinished && write.is_consistent();
+  // The size of a file is unknown after a failure.
+  if (is_unfinished) unfinished_backup_ = {};
+  BackupFile& destination = is_unfinished && !is_renamed ? unfinished_backup_ : current_backup_;
+  destination = {};
+  const BackupFile result{write.backup_id(), write.offset() + write.frame().size()};
+  store_.get_metadata_files().write_file(
+      {is_unfinished ? kNewBackupName : kBackupName, write.offset(),
+       std::move(*write.mutable_frame()), is_renamed ? kBackupName : ""},
+      [this, &destination, result](const Status& status) {
+        if (status) destination = result;
+        finish_backup_write(status);
+      });
+}
+
+void MetadataKeeper::finish_backup_write(const Status& status) {
+  send_reply(backup_writes_.front().id(),
+             status ? Result<wire::DiskReply>() : std::unexpected(status.error()));
+  backup_writes_.pop_front();
+  if (!backup_writes_.empty()) start_backup_write();
 }
 
 void MetadataKeeper::read_backup(uint64_t id, uint64_t offset) {
@@ -136,22 +157,31 @@ void MetadataKeeper::read_backup(uint64_t id, uint64_t offset) {
 }
 
 // An unreadable file counts as absent, because other disks have copies.
-void MetadataKeeper::describe_disk(uint64_t id) {
-  MetadataFiles& files = store_.get_metadata_files();
-  files.read_file(kStateName, 0, kMaxHeaderBytes, [this, id, &files](const auto& state) {
-    auto handle_backup = [this, id, state = state.value_or("")](const Result<std::string>& backup) {
-      query_and_reply(id, [this, state, backup = backup.value_or("")] {
-        wire::DiskReply reply;
-        *reply.mutable_description() = make_description(state, backup);
-        return reply;
-      });
-    };
-    files.read_file(kBackupName, 0, kMaxFirstFrameBytes, std::move(handle_backup));
+void MetadataKeeper::describe_disk(uint64_t id, std::vector<std::string> contents) {
+  constexpr std::array<std::pair<const char*, uint64_t>, 3> kReads{
+      {{kStateName, kMaxHeaderBytes},
+       {kBackupName, kMaxFirstFrameBytes},
+       {kNewBackupName, kMaxFirstFrameBytes}}};
+  if (contents.size() < kReads.size()) {
+    const auto [name, max_size] = kReads.at(contents.size());
+    return store_.get_metadata_files().read_file(
+        name, 0, max_size,
+        [this, id, contents = std::move(contents)](Result<std::string> bytes) mutable {
+          contents.push_back(std::move(bytes).value_or(""));
+          describe_disk(id, std::move(contents));
+        });
+  }
+  query_and_reply(id, [this, contents = std::move(contents)] {
+    wire::DiskReply reply;
+    wire::DiskDescription& description = *reply.mutable_description() =
+        make_description(contents[0]);
+    description.set_backup_head(get_first_head(contents[1]));
+    description.set_unfinished_backup_head(get_first_head(contents[2]));
+    return reply;
   });
 }
 
-wire::DiskDescription MetadataKeeper::make_description(std::string_view state_file,
-                                                       std::string_view backup_start) const {
+wire::DiskDescription MetadataKeeper::make_description(std::string_view state_file) const {
   wire::DiskDescription description;
   if (map_.revision != 0) {
     *description.mutable_state() = make_state();
@@ -173,10 +203,6 @@ wire::DiskDescription MetadataKeeper::make_description(std::string_view state_fi
     }
   }
   for (const StripeSetId set : store_.list_stripe_sets()) description.add_stripe_sets(set);
-  wire::BackupPage first_page;
-  if (decode_checksummed_frame(backup_start, first_page)) {
-    description.set_backup_head(first_page.head());
-  }
   return description;
 }
 
@@ -188,6 +214,7 @@ wire::DiskReply MetadataKeeper::list_files(const wire::DiskCommand::ListFiles& r
     file.set_inode(state.inode);
     file.set_group(request.group());
     file.set_modification_time_ns(state.modification_time_ns);
+    file.set_stored_layout(state.stored_layout);
   }
   return reply;
 }
@@ -197,6 +224,22 @@ wire::DiskReply MetadataKeeper::list_chunks(const wire::DiskCommand::ListChunks&
   const ChunkId first{request.group(), request.inode(), request.first_chunk()};
   for (const ChunkInfo& chunk : store_.list_chunks(first, kChunksPerReply)) {
     reply.add_chunks(chunk.index);
+  }
+  return reply;
+}
+
+wire::DiskReply MetadataKeeper::measure_files(
+    const wire::DiskCommand::MeasureFiles& request) const {
+  wire::DiskReply reply;
+  for (const InodeId inode : request.inodes()) {
+    wire::StoredFile& file = *reply.add_files();
+    file.set_inode(inode);
+    for (const GroupId group : request.groups()) {
+      const FileState state = store_.get_file_state(group, inode);
+      file.set_size(std::max(file.size(), state.get_size()));
+      file.set_stored_bytes(std::min(file.stored_bytes() + state.stored_bytes, file.size()));
+      if (!state.has_exact_stored_bytes) file.set_has_inexact_stored_bytes(true);
+    }
   }
   return reply;
 }

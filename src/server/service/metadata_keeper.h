@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <vector>
 
@@ -23,15 +24,23 @@ class MetadataKeeper {
   void handle_command(const wire::DiskCommand& command);
 
  private:
+  struct BackupFile {
+    uint64_t backup_id = 0;
+    uint64_t size = 0;
+    bool operator==(const BackupFile&) const = default;
+  };
+
   [[nodiscard]] wire::SavedState make_state() const;
   void write_state();
-  void write_backup(uint64_t id, const wire::DiskCommand::WriteBackup& write);
+  void start_backup_write();
+  void finish_backup_write(const Status& status);
   void read_backup(uint64_t id, uint64_t offset);
-  void describe_disk(uint64_t id);
-  [[nodiscard]] wire::DiskDescription make_description(std::string_view state_file,
-                                                       std::string_view backup_start) const;
+  // `contents` has what was read of the files that a description needs.
+  void describe_disk(uint64_t id, std::vector<std::string> contents);
+  [[nodiscard]] wire::DiskDescription make_description(std::string_view state_file) const;
   [[nodiscard]] wire::DiskReply list_files(const wire::DiskCommand::ListFiles& request) const;
   [[nodiscard]] wire::DiskReply list_chunks(const wire::DiskCommand::ListChunks& request) const;
+  [[nodiscard]] wire::DiskReply measure_files(const wire::DiskCommand::MeasureFiles& request) const;
   void query_and_reply(uint64_t id, const std::function<wire::DiskReply()>& query);
   void send_reply(uint64_t id, Result<wire::DiskReply> reply);
 
@@ -46,11 +55,10 @@ class MetadataKeeper {
   std::vector<Task> save_waiters_;
   Timer save_timer_;
 
-  // The backup that is being written.
-  uint64_t backup_id_ = 0;
-  uint64_t backup_size_ = 0;
-  bool is_backup_renamed_ = false;
-  bool is_writing_backup_ = false;
+  // A manager can append only to the backups that it began during this process's lifetime.
+  BackupFile current_backup_;
+  BackupFile unfinished_backup_;
+  std::deque<wire::DiskCommand> backup_writes_;  // The first is in progress.
 };
 
 }  // namespace seamfs::server

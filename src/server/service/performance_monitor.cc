@@ -10,128 +10,138 @@ namespace {
 using namespace std::chrono_literals;
 
 // Not a divisor of the 100 ms period with which Linux enforces CPU quotas.
-constexpr Duration kTickInterval = 23ms;
-constexpr Duration kIdleTickInterval = 200ms;
-constexpr Duration kProbeInterval = 130ms;
-constexpr Duration kActivityTimeout = 30s;
-// For the header and the framing.
-constexpr uint64_t kMessageAllowanceBytes = 256;
+constexpr Duration kTickInterval = 53ms;
+constexpr Duration kSampleInterval = 150ms;
+constexpr size_t kMaxFragmentSampleCount = 256;
 
-uint64_t get_load_bytes(const TrafficCounters& start, const TrafficCounters& end) {
-  return end.payload_bytes - start.payload_bytes +
-         (end.message_count - start.message_count) * kMessageAllowanceBytes;
+void add_sample(std::vector<uint64_t>& samples, uint64_t sample) {
+  if (samples.size() < kMaxFragmentSampleCount) samples.push_back(sample);
 }
 
-void encode_link_delay(const LinkDelay& delay, wire::PerformanceReport& report) {
-  report.set_link_delay_us(delay.round_trip_time / 1us);
-  report.set_is_send_delayed(delay.send_excess > 2 * delay.receive_excess + kToleratedDelay);
-  report.set_is_receive_delayed(delay.receive_excess > 2 * delay.send_excess + kToleratedDelay);
+// Returns 0 without samples.
+uint64_t take_median(std::vector<uint64_t>& samples) {
+  if (samples.empty()) return 0;
+  const auto middle = samples.begin() + std::ssize(samples) / 2;
+  std::ranges::nth_element(samples, middle);
+  const uint64_t median = *middle;
+  samples.clear();
+  return median;
+}
+
+bool has_long_delay(const wire::PerformanceReport& report) {
+  uint64_t delay_us =
+      std::max({report.disk_delay_us(), report.put_delay_us(), report.get_delay_us()});
+  for (const auto& member : report.members()) {
+    if (!member.late_put_delays_us().empty()) return true;
+    delay_us = std::max({delay_us, member.heartbeat_delay_us(), member.commit_delay_us()});
+  }
+  return decode_delay(std::max(delay_us, report.pause_us())) > kToleratedDelay;
 }
 
 }  // namespace
 
-PerformanceMonitor::PerformanceMonitor(Runtime& runtime, MeteredNetwork& network, Store& store,
-                                       const ClusterMap& map, TargetId target,
+PerformanceMonitor::PerformanceMonitor(Runtime& runtime, Network& network, Store& store,
+                                       Replicator& replicator, const ClusterMap& map,
+                                       TargetId target,
                                        std::function<void(wire::ManagerRequest)> send_to_manager)
     : runtime_(runtime),
-      network_(network),
       store_(store),
+      replicator_(replicator),
       map_(map),
       target_(target),
       send_to_manager_(std::move(send_to_manager)),
-      prober_(runtime, network.get_unmetered_network(), map,
-              {target, map.targets.at(target).incarnation()}),
-      tester_(runtime, store.get_metadata_files(), prober_),
+      prober_(runtime, network, store.get_metadata_files(), map, target),
       tick_timer_(runtime) {
-  start_interval();
-  schedule_tick(kIdleTickInterval);
+  schedule_tick();
+}
+
+void PerformanceMonitor::record_fragment_latency(const wire::FragmentRequestBatch& batch) {
+  if (batch.has_last_put_latency_us()) add_sample(put_latencies_us_, batch.last_put_latency_us());
+  if (batch.has_last_get_latency_us()) add_sample(get_latencies_us_, batch.last_get_latency_us());
+  for (const auto& late : batch.late_targets()) {
+    if (!map_.targets.contains(late.target())) continue;
+    add_sample(late_put_latencies_us_[late.target()], late.latency_us());
+  }
 }
 
 void PerformanceMonitor::collect_statistics(wire::TargetStatistics& statistics) const {
   const wire::Target& entry = map_.targets.at(target_);
-  if (!entry.is_slow()) return;
+  if (!entry.has_slowness()) return;
   const wire::Slowness::Resource resource = entry.slowness().resource();
   statistics.set_demoted_for_disk(resource == wire::Slowness::DISK ? 1 : 0);
   statistics.set_demoted_for_link(resource == wire::Slowness::LINK ? 1 : 0);
   statistics.set_demoted_for_cpu(resource == wire::Slowness::CPU ? 1 : 0);
 }
 
-void PerformanceMonitor::schedule_tick(Duration delay) {
-  tick_timer_.start(delay, [this, delay, deadline = runtime_.get_time() + delay] {
-    run_tick(delay, runtime_.get_time() - deadline);
+void PerformanceMonitor::schedule_tick() {
+  tick_timer_.start(kTickInterval, [this, deadline = runtime_.get_time() + kTickInterval] {
+    run_tick(std::max<Duration>(runtime_.get_time() - deadline, 0s));
   });
 }
 
-void PerformanceMonitor::run_tick(Duration delay, Duration lateness) {
-  network_.count_sent_bytes();
-  const bool is_active = update_activity();
-  schedule_tick(is_active ? kTickInterval : kIdleTickInterval);
-  ++interval_.tick_count;
-  interval_.tick_lateness_sum += lateness;
-  tester_.advance_test(map_.targets.at(target_));
-  if (is_active) {
-    send_report_if_due();
-  } else {
-    start_interval();
+void PerformanceMonitor::run_tick(Duration lateness) {
+  schedule_tick();
+  const TimePoint now = runtime_.get_time();
+  if (2 * lateness >= longest_pause_ || now - longest_pause_time_ > kPerformanceReportInterval) {
+    longest_pause_ = lateness;
+    longest_pause_time_ = now;
   }
-  time_since_probe_ += delay;
-  if (time_since_probe_ < kProbeInterval) return;
-  prober_.update_peers(is_active);
-  prober_.send_probes(std::exchange(time_since_probe_, {}));
+  if (now - sample_start_time_ >= kSampleInterval) finish_sample();
 }
 
-// Returns true if the target has moved file bytes recently, or is slow.
-bool PerformanceMonitor::update_activity() {
-  const uint64_t payload_bytes =
-      network_.get_sent().payload_bytes + network_.get_received().payload_bytes;
-  if (std::exchange(seen_payload_bytes_, payload_bytes) != payload_bytes ||
-      map_.targets.at(target_).is_slow()) {
-    activity_end_ = runtime_.get_time() + kActivityTimeout;
+void PerformanceMonitor::add_disk_delay(const StoreStatistics& store,
+                                        wire::PerformanceReport& report) {
+  const DiskWriteStatistics& end = store.disk_writes;
+  const DiskWriteStatistics start = std::exchange(sample_start_writes_, end);
+  Duration delay = store.oldest_pending_age;
+  if (end.write_count > start.write_count) {
+    const Duration latency = (end.latency_sum - start.latency_sum) /
+                             static_cast<int64_t>(end.write_count - start.write_count);
+    const auto queue_time = (end.busy_time - start.busy_time) *
+                            (static_cast<double>(store.pending_bytes) /
+                             static_cast<double>(end.byte_count - start.byte_count));
+    // The rate of a disk that was mostly idle says little about how fast it empties a queue.
+    const bool is_busy = 2 * (end.busy_time - start.busy_time) > kSampleInterval;
+    delay = std::max(
+        {delay, latency, is_busy ? std::chrono::duration_cast<Duration>(queue_time) : Duration()});
   }
-  return runtime_.get_time() < activity_end_;
+  if (delay > 0s) report.set_disk_delay_us(delay / 1us);
 }
 
-void PerformanceMonitor::send_report_if_due() {
-  const Duration elapsed = runtime_.get_time() - interval_.start_time;
-  if (elapsed < kUrgentPerformanceReportInterval - kTickInterval) return;
+void PerformanceMonitor::add_fragment_delays(wire::PerformanceReport& report) {
+  for (const auto& [target, latencies] : std::exchange(late_put_latencies_us_, {})) {
+    wire::PerformanceReport::MemberDelay& member = *report.add_members();
+    member.set_target(target);
+    member.mutable_late_put_delays_us()->Assign(latencies.begin(), latencies.end());
+  }
+  report.set_put_sample_count(put_latencies_us_.size());
+  report.set_put_delay_us(take_median(put_latencies_us_));
+  report.set_get_delay_us(take_median(get_latencies_us_));
+}
 
+void PerformanceMonitor::finish_sample() {
+  const TimePoint now = runtime_.get_time();
   const StoreStatistics store = store_.get_statistics();
-  const auto write_count =
-      static_cast<int64_t>(store.disk_writes.write_count - interval_.disk_writes.write_count);
-  const Duration latency_sum = store.disk_writes.latency_sum - interval_.disk_writes.latency_sum;
-  const Duration disk_delay =
-      std::max(store.oldest_pending_age, latency_sum / std::max<int64_t>(write_count, 1));
-  const std::optional<LinkDelay> link_delay = prober_.get_delay();
-  const Duration cpu_delay = interval_.tick_lateness_sum / interval_.tick_count;
-  if (elapsed < kPerformanceReportInterval &&
-      std::max({disk_delay, link_delay.value_or(LinkDelay()).round_trip_time, cpu_delay}) <
-          kToleratedDelay) {
-    return;
-  }
-
+  if (!get_latencies_us_.empty()) prober_.record_load();
+  prober_.advance_time(store.disk_writes.byte_count - sample_start_writes_.byte_count,
+                       now - std::exchange(sample_start_time_, now));
   wire::ManagerRequest request;
   wire::PerformanceReport& report = *request.mutable_performance_report();
-  report.set_interval_us(elapsed / 1us);
-  report.set_disk_bytes(store.disk_writes.byte_count - interval_.disk_writes.byte_count);
-  report.set_sent_bytes(get_load_bytes(interval_.sent, network_.get_sent()));
-  report.set_received_bytes(get_load_bytes(interval_.received, network_.get_received()));
-  report.set_cpu_delay_us(cpu_delay / 1us);
-  // A load test is judged by its rate, because its bursts delay a healthy disk and link too.
-  if (!tester_.is_testing()) {
-    if (disk_delay > 0s) report.set_disk_delay_us(disk_delay / 1us);
-    if (link_delay) encode_link_delay(*link_delay, report);
+  report.set_pause_us(longest_pause_ / 1us);
+  add_disk_delay(store, report);
+  add_fragment_delays(report);
+  prober_.add_delay(report);
+  replicator_.take_member_delays(report);
+  const bool is_delayed = has_long_delay(report);
+  if (!std::exchange(was_delayed_, is_delayed) && !is_delayed &&
+      now - last_report_time_ < kPerformanceReportInterval) {
+    return;
   }
-  report.set_disk_busy_us((store.disk_writes.busy_time - interval_.disk_writes.busy_time) / 1us);
-  report.set_passed_test_count(tester_.get_passed_count());
+  const DiskWriteStatistics start = std::exchange(last_report_writes_, store.disk_writes);
+  report.set_interval_us((now - std::exchange(last_report_time_, now)) / 1us);
+  report.set_disk_bytes(store.disk_writes.byte_count - start.byte_count);
+  report.set_disk_busy_us((store.disk_writes.busy_time - start.busy_time) / 1us);
   send_to_manager_(std::move(request));
-  start_interval();
-}
-
-void PerformanceMonitor::start_interval() {
-  interval_ = {.start_time = runtime_.get_time(),
-               .disk_writes = store_.get_statistics().disk_writes,
-               .sent = network_.get_sent(),
-               .received = network_.get_received()};
 }
 
 }  // namespace seamfs::server

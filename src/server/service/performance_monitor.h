@@ -1,55 +1,56 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <vector>
 
-#include "server/service/load_tester.h"
-#include "server/service/metered_network.h"
+#include "server/replication/replicator.h"
+#include "server/service/idle_prober.h"
 #include "server/store/store.h"
 
 namespace seamfs::server {
 
-// Reports one target's load and the delays of its disk, link and CPU to the manager, which compares
-// them with those of its peers. A target without recent load sends no probe and no report.
+// Reports to the manager the delays that one target sees: those of its disk and its timers, those
+// of the members of its groups, and those that clients have measured of it.
 class PerformanceMonitor {
  public:
-  // `map` must have the target with this process's incarnation.
-  PerformanceMonitor(Runtime& runtime, MeteredNetwork& network, Store& store, const ClusterMap& map,
-                     TargetId target, std::function<void(wire::ManagerRequest)> send_to_manager);
+  // `map` must have the target.
+  PerformanceMonitor(Runtime& runtime, Network& network, Store& store, Replicator& replicator,
+                     const ClusterMap& map, TargetId target,
+                     std::function<void(wire::ManagerRequest)> send_to_manager);
 
+  void record_fragment_latency(const wire::FragmentRequestBatch& batch);
+  [[nodiscard]] bool is_idle() const { return prober_.is_idle(); }
   // Sets the fields that tell what is slow.
   void collect_statistics(wire::TargetStatistics& statistics) const;
 
  private:
-  // What the next report covers.
-  struct Interval {
-    TimePoint start_time;
-    // At the start.
-    DiskWriteStatistics disk_writes;
-    TrafficCounters sent;
-    TrafficCounters received;
-
-    int tick_count = 0;
-    Duration tick_lateness_sum{};
-  };
-
-  void schedule_tick(Duration delay);
-  void run_tick(Duration delay, Duration lateness);
-  bool update_activity();
-  void send_report_if_due();
-  void start_interval();
+  void schedule_tick();
+  void run_tick(Duration lateness);
+  void add_disk_delay(const StoreStatistics& store, wire::PerformanceReport& report);
+  void add_fragment_delays(wire::PerformanceReport& report);
+  void finish_sample();
 
   Runtime& runtime_;
-  MeteredNetwork& network_;
   Store& store_;
+  Replicator& replicator_;
   const ClusterMap& map_;
   const TargetId target_;
   const std::function<void(wire::ManagerRequest)> send_to_manager_;
-  LinkProber prober_;
-  LoadTester tester_;
-  Interval interval_;
-  uint64_t seen_payload_bytes_ = 0;
-  TimePoint activity_end_ = TimePoint::min();
-  Duration time_since_probe_{};
+
+  // Delays are sampled over short intervals. A sample is reported if a delay is or was long, and
+  // otherwise once per kPerformanceReportInterval.
+  TimePoint sample_start_time_ = runtime_.get_time();
+  DiskWriteStatistics sample_start_writes_ = store_.get_statistics().disk_writes;
+  std::vector<uint64_t> put_latencies_us_;
+  std::vector<uint64_t> get_latencies_us_;
+  std::map<TargetId, std::vector<uint64_t>> late_put_latencies_us_;  // Of other targets.
+  TimePoint last_report_time_ = sample_start_time_;
+  DiskWriteStatistics last_report_writes_ = sample_start_writes_;
+  bool was_delayed_ = false;
+  Duration longest_pause_{};
+  TimePoint longest_pause_time_ = sample_start_time_;
+  IdleProber prober_;
   Timer tick_timer_;
 };
 

@@ -20,7 +20,9 @@ void Primary::handle_request(Request request) {
     SEAMFS_COVER("server.outdated_lease_epoch");
     return;
   }
+  const bool is_report = request.message.has_report();
   group->second->handle_request(std::move(request));
+  if (is_report) sizes_.retry_waiting_requests();
 }
 
 Status Primary::start_reference_request(const wire::FragmentRequest& request, ExtentList extents,
@@ -42,7 +44,8 @@ void Primary::handle_map_change(const MapChange& change) {
   if (change.has_group_changes) update_groups();
   for (const auto& [id, group] : groups_) group->handle_map_change(change);
   sizes_.handle_map_change(change);
-  if ((change.has_group_changes || !change.expiring_sessions.empty()) &&
+  if ((change.has_group_changes || !change.expiring_sessions.empty() ||
+       !change.suspending_sessions.empty()) &&
       !report_timer_.is_pending()) {
     report_timer_.start(kSessionReportDelay, [this] { send_session_report({}); });
   }
@@ -62,6 +65,7 @@ void Primary::handle_registration() {
 
 void Primary::handle_open_files(const wire::OpenFileList& list) {
   for (const auto& [id, group] : groups_) group->handle_open_files(list);
+  sizes_.retry_waiting_requests();
 }
 
 void Primary::check_timeouts() {
@@ -78,12 +82,21 @@ void Primary::send_session_report(const BlockingSessions& blocking_sessions) {
     group->get_grace_period().collect_unlisted_sessions(unreported);
   }
   const std::set<SessionId> live = server_.clients.take_keepalives();
-  const auto& [silent, overdue] = blocking_sessions;
+  const auto& [lease_holders, lock_holders, overdue, possibly_locked_files] = blocking_sessions;
 
   wire::ManagerRequest request;
   wire::SessionReport& report = *request.mutable_session_report();
   report.mutable_live_sessions()->Add(live.begin(), live.end());
-  report.mutable_blocking_sessions()->Add(silent.begin(), silent.end());
+  report.mutable_blocking_sessions()->Add(lock_holders.begin(), lock_holders.end());
+  for (const SessionId id : lease_holders) {
+    // Only a session that cannot be suspended must end for its leases.
+    if (server_.map.sessions.at(id).suspension_revision() == 0) report.add_blocking_sessions(id);
+  }
+  for (const auto& [session, inode] : possibly_locked_files) {
+    wire::SessionReport::LockedFile& file = *report.add_possibly_locked_files();
+    file.set_session(session);
+    file.set_inode(inode);
+  }
   report.mutable_overdue_sessions()->Add(overdue.begin(), overdue.end());
   report.mutable_unreported_sessions()->Add(unreported.begin(), unreported.end());
   add_fences(report);
@@ -92,9 +105,11 @@ void Primary::send_session_report(const BlockingSessions& blocking_sessions) {
 
 void Primary::add_fences(wire::SessionReport& report) const {
   for (const auto& [session_id, session] : server_.map.sessions) {
-    if (session.state() != wire::Session::EXPIRING) continue;
+    const bool is_suspending = session.suspension_revision() != 0 && !session.is_suspended();
+    if (session.state() != wire::Session::EXPIRING && !is_suspending) continue;
     wire::SessionReport::Fence& fence = *report.add_fences();
     fence.set_session(session_id);
+    fence.set_suspension_revision(session.suspension_revision());
     for (const auto& [id, group] : groups_) {
       if (group->can_serve() &&
           (!group->may_have_renewal(session_id) || !SEAMFS_RULE("L5.renewal"))) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "server/service/size_service.h"
+#include "server/service/files/size_service.h"
 
 namespace seamfs::server {
 

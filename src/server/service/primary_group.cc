@@ -1,8 +1,21 @@
 #include "server/service/primary_group.h"
 
+#include "server/service/leases/lease_reclaim.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::server {
+namespace {
+
+// Returns the client's time of the write, unless its clock is evidently wrong.
+int64_t get_write_time_ns(const wire::FlushRequest& flush, const Runtime& runtime) {
+  constexpr int64_t kMaxAgeNs = Duration(std::chrono::minutes(5)).count();
+  constexpr int64_t kMaxLeadNs = Duration(std::chrono::seconds(1)).count();
+  const int64_t now_ns = runtime.get_wall_time_ns();
+  const int64_t time_ns = flush.write_time_ns();
+  return time_ns >= now_ns - kMaxAgeNs && time_ns <= now_ns + kMaxLeadNs ? time_ns : now_ns;
+}
+
+}  // namespace
 
 PrimaryGroup::PrimaryGroup(ServerContext& server_context, GroupId group, uint64_t epoch,
                            TruncationService::ProgressHandler handle_truncation_progress)
@@ -61,6 +74,8 @@ void PrimaryGroup::handle_map_change(const MapChange& change) {
     for (const SessionId session : change.expiring_sessions) end_session(session);
   }
   for (const SessionId session : change.ended_sessions) end_session(session);
+  for (const SessionId session : change.suspended_sessions) drop_leases(session);
+  if (!grace_period_.is_over()) locks_.get_queues().wake_all();
   if (change.is_snapshot || !change.thawed_inodes.empty()) wake_all_waiters();
   if (!server.map.truncations.empty()) schedule_advance();
 }
@@ -70,9 +85,10 @@ void PrimaryGroup::check_timeouts(BlockingSessions& blocking_sessions) {
     grace_period_.count_interval();
     std::set<InodeId> needed_inodes;
     for (const InodeId inode : leases_.get_queues().list_inodes()) needed_inodes.insert(inode);
-    for (const InodeId inode : locks_.get_queues().list_inodes()) needed_inodes.insert(inode);
     for (const auto& [inode, truncation] : server.map.truncations) needed_inodes.insert(inode);
-    grace_period_.collect_blocking_sessions(needed_inodes, blocking_sessions);
+    const auto locked_inodes = locks_.get_queues().list_inodes();
+    grace_period_.collect_blocking_sessions(
+        needed_inodes, {locked_inodes.begin(), locked_inodes.end()}, blocking_sessions);
     reads_.wake_blocked();
   }
   callbacks_.check_timeouts(blocking_sessions);
@@ -143,8 +159,11 @@ void PrimaryGroup::process_request(Request request) {
                     decode_range(message.release().range()));
     const Status status = leases_.check_window_limit(request.get_session());
     if (!status) server.clients.reject(request.connection->get_id(), status.error());
-  } else if (message.has_read() || message.has_list_extents()) {
+  } else if (message.has_read() || message.has_lookup() || message.has_list_extents()) {
     reads_.handle_request(std::move(request));
+  } else if (message.has_lookup_release()) {
+    leases_.get_lookup_leases().release(request.get_session(), message.inode(),
+                                        message.lookup_release());
   } else if (message.has_lease()) {
     leases_.handle_request(std::move(request));
   } else if (message.has_lock()) {
@@ -160,10 +179,19 @@ void PrimaryGroup::process_request(Request request) {
 bool PrimaryGroup::load_index(const Request& request) {
   if (!request.message.has_flush()) return true;
   if (is_loading_index_) return false;
-  const ChunkId chunk{id, request.get_inode(), get_chunk_index(request.extents.front().offset)};
-  const auto query = [&store = server.store, chunk] {
-    std::ignore = store.get_chunk_version(chunk);
+  std::vector<ByteRange> ranges(request.extents.size());
+  std::ranges::transform(request.extents, ranges.begin(), &Extent::get_range);
+  const auto query = [&store = server.store, group = id, inode = request.get_inode(),
+                      indexes = list_chunk_indexes(request.extents), ranges = std::move(ranges)] {
+    std::ignore = store.get_chunk_versions(group, inode, indexes);
+    // The crop reporter needs the overwritten references, which small extents have in further rows.
+    constexpr uint64_t kMaxSmallExtentBytes = 32 * kKiB;
+    for (const ByteRange range : ranges) {
+      if (range.size() > kMaxSmallExtentBytes) continue;
+      std::ignore = store.list_references({group, inode, get_chunk_index(range.begin)}, range);
+    }
   };
+  if (server.store.can_query(query)) return true;
   const auto resume = [this] {
     is_loading_index_ = false;
     advance();
@@ -214,6 +242,10 @@ void PrimaryGroup::submit_flush(Request request) {
   const SessionId session = request.get_session();
   const InodeId inode = request.get_inode();
   const uint64_t byte_count = count_bytes(request.extents);
+  const FileLayout layout = decode_layout(request.message.layout());
+  if (const Status status = check_routing(layout, id, request.extents); !status) {
+    return request.fail(status.error());
+  }
   for (const Extent& extent : request.extents) {
     if (!leases_.get_table().is_writable(session, inode, extent.get_range()) && SEAMFS_RULE("L4")) {
       SEAMFS_COVER("server.flush_without_lease");
@@ -229,19 +261,26 @@ void PrimaryGroup::submit_flush(Request request) {
       !status) {
     return request.fail(status.error());
   }
+  if (const Status status = references_.check_inline_space(inode, request.extents); !status) {
+    return request.fail(status.error());
+  }
   const Status recorded =
       server.manager.record_creation_revision(request.message.layout().creation_revision());
   if (!recorded) return request.fail(recorded.error());
 
   std::vector<Request> overwritten = leases_.take_overwritten_requests(request);
-  const ByteRange bounds{request.extents.front().offset, request.extents.back().get_range().end};
-  Mutation mutation{.group = id,
-                    .inode = inode,
-                    .chunk_index = get_chunk_index(bounds.begin),
-                    .extents = std::move(request.extents),
-                    .modification_time_ns = server.runtime.get_wall_time_ns(),
-                    .is_cached = true};
-  mutation.writers.assign(mutation.extents.size(), session);
+  // This only schedules the waiting reads, so they run after the mutation.
+  for (const Extent& extent : request.extents) reads_.handle_flush(inode, extent.get_range());
+  Mutation mutation{
+      .group = id,
+      .inode = inode,
+      .chunk_index = get_chunk_index(request.extents.front().offset),
+      .extents = std::move(request.extents),
+      .modification_time_ns = get_write_time_ns(request.message.flush(), server.runtime),
+      .is_cached = true,
+      .stored_layout = pack_layout(layout)};
+  mutation.writers.assign(mutation.extents.size(),
+                          stamp_writer(session, server.manager.get_write_stamp()));
   auto finish = [&server = server, request = std::move(request), byte_count,
                  overwritten = std::move(overwritten),
                  start_time = server.runtime.get_time()](const Status& status) mutable {
@@ -263,14 +302,21 @@ void PrimaryGroup::submit_flush(Request request) {
     counters.set_flush_microseconds_total(counters.flush_microseconds_total() + elapsed);
     request.acknowledge_flush();
   };
+  // A refused write frees no stripe, and its repetitions must not make its client wait for space.
+  if (!server.replicator.lacks_space(mutation) || !SEAMFS_RULE("C7.report"))
+    server.observe_write(mutation);
   server.replicator.submit(std::move(mutation), std::move(finish));
-  reads_.handle_flush(inode, bounds);
+}
+
+void PrimaryGroup::drop_leases(SessionId session) {
+  leases_.replace_session(session, {});
+  callbacks_.complete_session(session);
+  if (grace_period_.erase_leases(session)) wake_all_waiters();
 }
 
 void PrimaryGroup::end_session(SessionId session) {
-  leases_.replace_session(session, {});
+  drop_leases(session);
   locks_.replace_session(session, {});
-  callbacks_.complete_session(session);
   stop_awaiting_report(session);
 }
 

@@ -3,11 +3,11 @@
 #include <deque>
 #include <optional>
 
-#include "server/service/grace_period.h"
-#include "server/service/lock_service.h"
-#include "server/service/read_service.h"
-#include "server/service/reference_service.h"
-#include "server/service/truncation_service.h"
+#include "server/service/files/read_service.h"
+#include "server/service/files/reference_service.h"
+#include "server/service/files/truncation_service.h"
+#include "server/service/leases/grace_period.h"
+#include "server/service/leases/lock_service.h"
 
 namespace seamfs::server {
 
@@ -28,6 +28,8 @@ class PrimaryGroup final : public GroupContext {
   void handle_open_files(const wire::OpenFileList& list);
 
   ReferenceService& get_references() { return references_; }
+  [[nodiscard]] const LeaseTable& get_leases() const { return leases_.get_table(); }
+  FlushRounds& get_size_flush_rounds() { return size_flush_rounds_; }
   [[nodiscard]] const GracePeriod& get_grace_period() const { return grace_period_; }
   // True if a renewal by this primary or an earlier one may still be valid (L6).
   [[nodiscard]] bool may_have_renewal(SessionId session) const;
@@ -36,6 +38,9 @@ class PrimaryGroup final : public GroupContext {
   }
   [[nodiscard]] bool must_reads_await_report(InodeId inode) const override {
     return grace_period_.has_holder_in_contact(inode);
+  }
+  [[nodiscard]] bool must_locks_await_report(InodeId inode) const override {
+    return grace_period_.covers_locks(inode);
   }
   [[nodiscard]] bool is_out_of_contact(SessionId session) const override;
   void schedule_advance() override;
@@ -48,6 +53,7 @@ class PrimaryGroup final : public GroupContext {
   bool load_index(const Request& request);
   void renew_session(const Request& request);
   void submit_flush(Request request);
+  void drop_leases(SessionId session);
   void end_session(SessionId session);
   void stop_awaiting_report(SessionId session);
   void wake_all_waiters();
@@ -59,6 +65,7 @@ class PrimaryGroup final : public GroupContext {
   TruncationService truncations_;
   GracePeriod grace_period_;
   ReferenceService references_{*this};
+  FlushRounds size_flush_rounds_{*this, callbacks_, /*skips_refused_bytes=*/true};
   std::optional<TimePoint> service_start_time_;  // No earlier primary has served since (R3).
   std::deque<Request> queue_;  // Requests that arrived while can_serve() was false.
   bool is_advance_scheduled_ = false;

@@ -15,12 +15,10 @@ void ReplyTimeout::count_interval(const GroupContext& group, SessionId session) 
   }
 }
 
-void ReplyTimeout::collect_if_blocking(const ServerContext& server, SessionId session,
-                                       BlockingSessions& sessions) const {
+void ReplyTimeout::collect_if_overdue(const ServerContext& server, SessionId session,
+                                      BlockingSessions& sessions) const {
   if (waited_time_with_manager_ > server.options.callback_timeout) {
     sessions.overdue.insert(session);
-  } else if (server.clients.get_contacts().is_marked_silent(session)) {
-    sessions.silent.insert(session);
   }
 }
 

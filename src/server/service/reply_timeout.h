@@ -6,10 +6,12 @@
 
 namespace seamfs::server {
 
-// The sessions whose end another client waits for. See wire::SessionReport.
+// The sessions that another client waits for. See wire::SessionReport.
 struct BlockingSessions {
-  std::set<SessionId> silent;
+  std::set<SessionId> lease_holders;  // These two are silent.
+  std::set<SessionId> lock_holders;
   std::set<SessionId> overdue;
+  std::set<std::pair<SessionId, InodeId>> possibly_locked_files;
 };
 
 // Measures how long a session has owed a reply. It counts heartbeat intervals and not elapsed
@@ -18,9 +20,9 @@ class ReplyTimeout {
  public:
   // To be called once per heartbeat interval. Suspects the session after the timeout (L9).
   void count_interval(const GroupContext& group, SessionId session);
-  // Another client needs the reply. Adds the session to `sessions` if it must end for that (L10).
-  void collect_if_blocking(const ServerContext& server, SessionId session,
-                           BlockingSessions& sessions) const;
+  // Another client needs the reply. Adds the session to `sessions` after the timeout (L14).
+  void collect_if_overdue(const ServerContext& server, SessionId session,
+                          BlockingSessions& sessions) const;
   [[nodiscard]] Duration get_waited_time() const { return waited_time_; }
 
  private:

@@ -1,6 +1,7 @@
 #include "server/service/request.h"
 
 #include "shared/protocol/conversions.h"
+#include "shared/protocol/lookup.h"
 
 namespace seamfs::server {
 namespace {
@@ -8,6 +9,7 @@ namespace {
 // Of the kinds of request that have no repeated field. They may wait without counting towards
 // backpressure, so unknown fields must not make them large.
 constexpr size_t kMaxFixedRequestBytes = 512;
+constexpr size_t kMaxBytesPerLookupRange = 20;
 
 Status validate_chunk_range(ByteRange range) {
   if (range.empty() || range.end > kMaxFileBytes ||
@@ -22,7 +24,7 @@ Status validate_lease_request(const wire::LeaseRequest& request) {
   const auto pattern = decode_pattern(request.pattern());
   SEAMFS_RETURN_IF_ERROR(pattern);
   const ByteRange needed = decode_range(request.needed());
-  if (needed.empty()) return {};
+  if (needed.empty() && !request.has_reclaimed_generation()) return {};
   if (pattern->find_first(needed) != needed) {
     return make_error(EINVAL, "needed range is outside the pattern: begin={} end={}", needed.begin,
                       needed.end);
@@ -30,11 +32,27 @@ Status validate_lease_request(const wire::LeaseRequest& request) {
   return validate_chunk_range(needed);
 }
 
+Status validate_read_mode(wire::ReadRequest::Mode mode) {
+  if (wire::ReadRequest::Mode_IsValid(mode)) return {};
+  return make_error(EINVAL, "unknown read mode {}", static_cast<int>(mode));
+}
+
 Status validate_read(const wire::ReadRequest& request) {
-  if (!wire::ReadRequest::Mode_IsValid(request.mode())) {
-    return make_error(EINVAL, "unknown read mode {}", static_cast<int>(request.mode()));
-  }
+  SEAMFS_RETURN_IF_ERROR(validate_read_mode(request.mode()));
   return validate_chunk_range(decode_range(request.range()));
+}
+
+Status validate_lookup(const wire::LookupRequest& lookup) {
+  const int count = lookup.id_offsets_size();
+  if (count == 0 || count > kMaxLookupRangeCount || lookup.offsets_size() != count ||
+      lookup.lengths_size() != count) {
+    return make_error(EINVAL, "invalid lookup: id_count={} offset_count={} length_count={}", count,
+                      lookup.offsets_size(), lookup.lengths_size());
+  }
+  for (int index = 0; index < count; ++index) {
+    SEAMFS_RETURN_IF_ERROR(validate_chunk_range(get_lookup_range(lookup, index)));
+  }
+  return validate_read_mode(lookup.mode());
 }
 
 Status validate_lock(const wire::FileLock& lock) {
@@ -80,9 +98,11 @@ Status validate_header(const wire::DataRequest& message) {
                       message.request_id(), message.inode());
   }
   const bool has_fixed_size = !message.has_flush() && !message.has_report() && !message.has_size();
-  if (has_fixed_size && message.ByteSizeLong() > kMaxFixedRequestBytes) {
+  const size_t max_bytes =
+      kMaxFixedRequestBytes + kMaxBytesPerLookupRange * message.lookup().id_offsets_size();
+  if (has_fixed_size && message.ByteSizeLong() > max_bytes) {
     return make_error(EINVAL, "request has {} bytes, the limit is {}", message.ByteSizeLong(),
-                      kMaxFixedRequestBytes);
+                      max_bytes);
   }
   return {};
 }
@@ -107,6 +127,14 @@ void Request::respond(wire::DataResponse response, BufferList payload) const {
   connection->send(add_header(message, std::move(response)), std::move(payload));
 }
 
+void Request::respond_to_read(uint64_t request_id, wire::DataResponse response, BufferList payload,
+                              bool is_lazy) const {
+  response = add_header(message, std::move(response));
+  response.set_request_id(request_id);
+  if (is_lazy && payload.empty()) return connection->send_lazily(std::move(response));
+  connection->send(std::move(response), std::move(payload));
+}
+
 void Request::respond_lazily(wire::DataResponse response) const {
   connection->send_lazily(add_header(message, std::move(response)));
 }
@@ -119,12 +147,18 @@ void Request::acknowledge_flush() {
 void Request::fail(const Error& error) const {
   wire::DataResponse response;
   encode_error(error, response.mutable_error());
-  respond(std::move(response));
+  const auto& id_offsets = message.lookup().id_offsets();
+  if (id_offsets.empty() || id_offsets.size() > kMaxLookupRangeCount) {
+    return respond(std::move(response));
+  }
+  for (const uint32_t id_offset : id_offsets) {
+    respond_to_read(message.request_id() + id_offset, response);
+  }
 }
 
 bool has_response(const wire::DataRequest& message) {
   return !message.has_report() && !message.has_release() && !message.has_callback_reply() &&
-         !message.has_cancel();
+         !message.has_cancel() && !message.has_lookup_release();
 }
 
 Status validate_request(const wire::DataRequest& message) {
@@ -136,10 +170,14 @@ Status validate_request(const wire::DataRequest& message) {
     case wire::DataRequest::kLease:
       return validate_lease_request(message.lease());
     case wire::DataRequest::kFlush:
-      if (message.flush().extents().empty()) return make_error(EINVAL, "flush has no extents");
+      if (message.flush().extents().empty() && message.flush().packed_references().empty()) {
+        return make_error(EINVAL, "flush has no extents");
+      }
       return {};
     case wire::DataRequest::kRead:
       return validate_read(message.read());
+    case wire::DataRequest::kLookup:
+      return validate_lookup(message.lookup());
     case wire::DataRequest::kSize:
       return validate_size_request(message.size());
     case wire::DataRequest::kLock:
@@ -147,6 +185,7 @@ Status validate_request(const wire::DataRequest& message) {
     case wire::DataRequest::kListExtents:
       return validate_extent_list_request(message.list_extents());
     case wire::DataRequest::kRelease:
+    case wire::DataRequest::kLookupRelease:
     case wire::DataRequest::kCallbackReply:
     case wire::DataRequest::kCancel:
     case wire::DataRequest::kRenewal:

@@ -26,11 +26,15 @@ struct Request {
 
   // Fills in the header of `response` and sends it.
   void respond(wire::DataResponse response = {}, BufferList payload = {}) const;
+  // As respond(), for one of the reads that a lookup names.
+  void respond_to_read(uint64_t request_id, wire::DataResponse response, BufferList payload = {},
+                       bool is_lazy = false) const;
   // The response may wait for the next one, for at most kMaxResponseDelay.
   void respond_lazily(wire::DataResponse response) const;
   // Acknowledges a flush. The acknowledgement waits for those of its siblings, because an fsync
   // needs them all and each message wakes the client.
   void acknowledge_flush();
+  // Fails every read of a lookup.
   void fail(const Error& error) const;
   void release_byte_charges() {
     connection_bytes_charge = {};

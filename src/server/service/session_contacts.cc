@@ -1,10 +1,14 @@
 #include "server/service/session_contacts.h"
 
+#include "shared/common/test_hooks.h"
+
 namespace seamfs::server {
 namespace {
 
 // Clock rates differ by at most 1%.
 constexpr int kRenewalBoundPercent = 103;
+// A manager that hears most servers has replaced this primary by then.
+constexpr Duration kMinManagerAbsence = std::chrono::seconds(8);
 
 }  // namespace
 
@@ -20,6 +24,11 @@ Duration SessionContacts::renew_session(SessionId session) {
   record_message(session);
   contacts_[session].renewal_end = runtime_.get_time() + get_renewal_bound(session);
   return get_timeout(session);
+}
+
+void SessionContacts::count_interval(Duration interval, bool is_manager_responsive) {
+  counted_time_ += interval;
+  manager_absence_ = is_manager_responsive ? Duration() : manager_absence_ + interval;
 }
 
 Duration SessionContacts::get_renewal_bound(SessionId session) const {
@@ -43,7 +52,9 @@ bool SessionContacts::is_marked_silent(SessionId session) const {
 }
 
 bool SessionContacts::is_silent(SessionId session) const {
-  return get_contact(session).is_suspected || is_marked_silent(session);
+  const bool is_manager_absent =
+      manager_absence_ >= kMinManagerAbsence || !SEAMFS_RULE("L14.suspicion");
+  return (is_manager_absent && get_contact(session).is_suspected) || is_marked_silent(session);
 }
 
 SessionContacts::Contact SessionContacts::get_contact(SessionId session) const {

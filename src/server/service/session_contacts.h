@@ -15,11 +15,12 @@ class SessionContacts {
   void record_message(SessionId session);
   // Returns the duration to grant.
   Duration renew_session(SessionId session);
-  // The session owes a reply. It counts as silent until its next message.
+  // The session owes a reply. Until its next message, it counts as silent whenever the manager,
+  // which otherwise decides that, is absent (L14).
   void suspect_session(SessionId session) { contacts_[session].is_suspected = true; }
   void erase_session(SessionId session) { contacts_.erase(session); }
   // Advances the clock of get_idle_time(), which thus skips stalls of this target.
-  void count_interval(Duration interval) { counted_time_ += interval; }
+  void count_interval(Duration interval, bool is_manager_responsive);
 
   // Returns a duration on this clock that covers a renewal on the session's clock.
   [[nodiscard]] Duration get_renewal_bound(SessionId session) const;
@@ -45,6 +46,7 @@ class SessionContacts {
   const ClusterMap& map_;
   absl::flat_hash_map<SessionId, Contact> contacts_;
   Duration counted_time_{};
+  Duration manager_absence_{};
 };
 
 }  // namespace seamfs::server

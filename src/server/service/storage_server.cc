@@ -57,7 +57,7 @@ void StorageServer::handle_disk_failure(const std::string& directory, const Erro
 void StorageServer::handle_report() {
   if (!handle_fatal_error_) return;
   const bool is_opening = std::ranges::any_of(targets_, &TargetHandle::is_opening);
-  const auto owes_report = [](const TargetHandle& target) {
+  const auto is_report_pending = [](const TargetHandle& target) {
     return target.is_running() && !target.has_new_report();
   };
   if (!periodic_timer_.is_pending()) {
@@ -67,7 +67,7 @@ void StorageServer::handle_report() {
                !open_timer_.is_pending()) {
       open_timer_.start(kOpenTimeout, [this] { start_heartbeats(); });
     }
-  } else if (std::ranges::none_of(targets_, owes_report)) {
+  } else if (std::ranges::none_of(targets_, is_report_pending)) {
     send_heartbeat();
   } else if (!report_timer_.is_pending()) {
     report_timer_.start(kReportTimeout, [this] { send_heartbeat(); });

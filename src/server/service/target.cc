@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "server/service/peer_permissions.h"
 #include "shared/common/address.h"
 
 namespace seamfs::server {
@@ -30,7 +31,7 @@ void Target::start() {
           [this](ChunkId chunk) {
             if (has_failed_) return;
             if (is_fragment_group(chunk.group))
-              return fragments_.get_repair().handle_corruption(chunk);
+              return fragments_.get_maintenance().handle_corruption(chunk);
             if (replicator_) replicator_->repair_chunk(chunk);
           },
   };
@@ -55,9 +56,13 @@ Status Target::start_serving() {
       .send_to_manager =
           [this](wire::ManagerRequest request) { manager_.send(std::move(request)); },
       .handle_group_serving = [this](GroupId group) { primary_->handle_group_serving(group); },
+      .locate_stripe = std::bind_front(&fragments::StripeLocator::locate_stripe, &stripe_locator_),
   });
   primary_.emplace(ServerContext{id_, runtime_, store_, *replicator_, manager_, manager_.get_map(),
-                                 clients_, options_, counters_});
+                                 clients_, options_, counters_, [this](const Mutation& mutation) {
+                                   fragments_.get_maintenance().get_crop_reporter().record_write(
+                                       mutation);
+                                 }});
   manager_.send_heartbeat();
   return {};
 }
@@ -78,12 +83,12 @@ void Target::run_periodic_work() {
   clients_.set_manager_responsive(manager_.is_manager_responsive());
   clients_.check_timeouts();
   primary_->check_timeouts();
-  fragments_.get_repair().run_periodic_work();
+  fragments_.get_maintenance().run_periodic_work();
 }
 
 void Target::start_scrub() {
   store_.start_scrub();
-  fragments_.get_repair().start_scrub();
+  fragments_.get_maintenance().start_scrub();
 }
 
 void Target::send_to_manager(wire::ManagerRequest request) {
@@ -110,8 +115,8 @@ wire::TargetReport Target::make_report() const {
   statistics.set_disk_write_microseconds_total(writes.latency_sum / std::chrono::microseconds(1));
   statistics.set_disk_busy_microseconds_total(writes.busy_time / std::chrono::microseconds(1));
   statistics.set_client_connections(clients_.get_connection_count());
-  replicator_->collect_statistics(statistics);
-  fragments_.get_repair().collect_statistics(statistics);
+  replicator_->fill_report(report);
+  fragments_.get_maintenance().collect_statistics(statistics);
   if (performance_monitor_) performance_monitor_->collect_statistics(statistics);
   return report;
 }
@@ -143,13 +148,28 @@ void Target::handle_accept(ConnectionId connection, Role peer_role) {
 }
 
 void Target::handle_message(ReceivedMessage message) {
+  if (const PeerIdentity* peer = network_.find_peer(message.connection)) {
+    const Status status = check_permissions(manager_.get_map(), peer->certificate, message.header);
+    if (!status) {
+      spdlog::warn("closing the connection from {}: {}", peer->address, status.error().message);
+      network_.close(message.connection);
+      return handle_close(message.connection, status.error());
+    }
+  }
   if (message.peer_role == Role::kServer && message.header.peer_message().has_link_probe()) {
+    // An empty probe asks whether a full one would disturb clients.
+    if (message.payload.empty() && performance_monitor_ && !performance_monitor_->is_idle()) {
+      network_.close(message.connection);
+      return handle_close(message.connection, {EBUSY, "the target has client load"});
+    }
     message.header.mutable_peer_message()->mutable_link_probe()->set_return_time_ns(
         runtime_.get_time().time_since_epoch().count());
-    return resources_.network.send(message.connection, std::move(message.header),
-                                   {std::move(message.payload)});
+    return network_.send(message.connection, std::move(message.header),
+                         {std::move(message.payload)});
   }
-  network_.count_received_message(message);
+  if (performance_monitor_) {
+    performance_monitor_->record_fragment_latency(message.header.fragment_requests());
+  }
   if (message.peer_role == Role::kClient && !message.payload.empty()) {
     replicator_->record_client_load();
   }
@@ -187,10 +207,11 @@ void Target::handle_map_change(const MapChange& change) {
   replicator_->handle_map_change();
   primary_->handle_map_change(change);
   fragments_.handle_map_change();
+  stripe_locator_.handle_map_change();
   clients_.resume_after_map_change();
   if (!performance_monitor_) {
     performance_monitor_.emplace(
-        runtime_, network_, store_, manager_.get_map(), id_,
+        runtime_, network_, store_, *replicator_, manager_.get_map(), id_,
         [this](wire::ManagerRequest request) { manager_.send(std::move(request)); });
   }
 }

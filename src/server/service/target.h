@@ -6,6 +6,7 @@
 #include <set>
 
 #include "server/fragments/fragment_service.h"
+#include "server/fragments/stripe_locator.h"
 #include "server/service/disk.h"
 #include "server/service/performance_monitor.h"
 #include "server/service/primary.h"
@@ -66,7 +67,7 @@ class Target final : private ConnectionHandler,
   const TargetId id_;
   const TargetResources resources_;
   Runtime& runtime_ = resources_.runtime;
-  MeteredNetwork network_{resources_.network};
+  Network& network_ = resources_.network;
   Store& store_ = resources_.store;
   const ServerOptions& options_;
   const Observer observer_;
@@ -79,11 +80,13 @@ class Target final : private ConnectionHandler,
   std::optional<Primary> primary_;
   std::optional<PerformanceMonitor> performance_monitor_;  // From the first map on.
   LayoutVerifier layout_verifier_;
-  fragments::FragmentService fragments_{{id_, runtime_, network_, store_, manager_.get_map(),
-                                         counters_, std::bind_front(&Target::verify_layout, this),
-                                         std::bind_front(&Target::send_to_manager, this),
-                                         std::bind_front(&Target::start_reference_request, this),
-                                         options_.collection}};
+  fragments::FragmentService fragments_{
+      {id_, runtime_, network_, store_, manager_.get_map(), counters_,
+       std::bind_front(&Target::verify_layout, this),
+       std::bind_front(&Target::send_to_manager, this),
+       std::bind_front(&Target::start_reference_request, this), options_.collection},
+      options_.max_pending_bytes / 2};
+  fragments::StripeLocator stripe_locator_{runtime_, network_, manager_.get_map()};
   std::set<ConnectionId> peer_connections_;
   RangeSet recent_deletions_;
   Timer deletion_timer_;

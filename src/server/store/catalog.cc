@@ -8,10 +8,18 @@ namespace {
 // Above the file sets of format 1.
 constexpr FileSetId kFirstFileSet = uint64_t{1} << 32;
 
-FileState make_file_state(InodeId inode, const FileRow& file) {
+using ChunkKeys = absl::InlinedVector<RowKey, 64>;
+
+FileState make_file_state(InodeId inode, const FileRow& file, const RowEraser& eraser) {
   const uint64_t stored_bytes = std::min(file.extension.stored_bytes, file.data_end);
-  return {inode, file.data_end, file.size_floor, file.modification_time_ns,
-          stored_bytes == 0 && file.data_end > 0 ? kMaxFileBytes : stored_bytes};
+  const bool is_unknown = stored_bytes == 0 && file.data_end > 0;
+  return {inode,
+          file.data_end,
+          file.size_floor,
+          file.modification_time_ns,
+          is_unknown ? kMaxFileBytes : stored_bytes,
+          file.extension.stored_layout,
+          !is_unknown && !eraser.may_have_dropped_chunks(file)};
 }
 
 }  // namespace
@@ -25,11 +33,63 @@ Catalog::Catalog(StoreContext& context, SegmentTable& segments)
 
 void Catalog::load_state(FileId next_file_id) {
   next_file_id_ = next_file_id;
+  chunks_.track_new_files(next_file_id);
   for (auto& [key, group] : group_rows_.scan({}, kMaxRowKey, SIZE_MAX)) {
     if (group.file_set == 0) group.file_set = key.primary;
     groups_[key.primary] = std::move(group);
   }
   eraser_.load_state();
+}
+
+void Catalog::prefetch_records(std::span<const LogRecord> records) {
+  const LogRecord& first = records.front();
+  if (records.back().kind == RecordKind::kSetLayout) records = records.first(records.size() - 1);
+  prefetch_record(first);
+  const FileRow* file = records.size() > 1 ? find_file(first.group, first.inode) : nullptr;
+  if (file == nullptr) return;
+  ChunkKeys keys;
+  for (const LogRecord& record : records) {
+    if (record.chunk_index >= file->get_end_index()) break;
+    keys.push_back(file->get_chunk_key(record.chunk_index));
+  }
+  chunks_.prefetch_memory(keys);
+  for (size_t index = 1; index < keys.size(); ++index)
+    chunks_.prefetch_write(keys[index], records[index]);
+}
+
+std::vector<Version> Catalog::get_chunk_versions(GroupId group, InodeId inode,
+                                                 std::span<const uint64_t> indexes) {
+  std::vector<Version> versions(indexes.size());
+  const FileRow* file = find_file(group, inode);
+  if (file == nullptr) return versions;
+  ChunkKeys keys;
+  for (const uint64_t index : indexes) {
+    if (index >= file->get_end_index()) break;
+    keys.push_back(file->get_chunk_key(index));
+  }
+  chunks_.prefetch_memory(keys);
+  for (size_t index = 0; index < keys.size(); ++index) {
+    const ChunkRow* chunk = chunks_.find_chunk(keys[index]);
+    if (chunk == nullptr) continue;
+    versions[index] = chunk->version;
+    chunk->extents.prefetch_memory();
+  }
+  return versions;
+}
+
+void Catalog::prefetch_memory(GroupId group, InodeId inode, std::span<const ByteRange> ranges) {
+  const FileRow* file = find_file(group, inode);
+  if (file == nullptr) return;
+  ChunkKeys keys;
+  for (const ByteRange range : ranges) {
+    if (get_chunk_index(range.begin) >= file->get_end_index()) break;
+    keys.push_back(file->get_chunk_key(get_chunk_index(range.begin)));
+  }
+  chunks_.prefetch_memory(keys);
+  for (size_t index = 0; index < keys.size(); ++index) {
+    const ChunkRow* chunk = chunks_.find_chunk(keys[index]);
+    if (chunk != nullptr) chunk->extents.prefetch_offset(ranges[index].begin % kChunkBytes);
+  }
 }
 
 void Catalog::prefetch_record(const LogRecord& record) {
@@ -43,7 +103,7 @@ void Catalog::prefetch_record(const LogRecord& record) {
   const bool is_truncate = record.kind == RecordKind::kTruncate;
   const uint64_t index = is_truncate ? get_chunk_index(record.size_floor) : record.chunk_index;
   if (file == nullptr || record.kind == RecordKind::kSetFileState ||
-      index >= file->get_end_index()) {
+      record.kind == RecordKind::kSetLayout || index >= file->get_end_index()) {
     return;
   }
   const RowKey key = file->get_chunk_key(index);
@@ -68,11 +128,14 @@ void Catalog::apply_record(const LogRecord& record, LogAddress payload_address,
   const auto [entry, is_new] = groups_.try_emplace(record.group);
   GroupRow& group = entry->second;
   if (is_new) group.file_set = kFirstFileSet + next_file_id_++;
+  // The records of one mutation have one version.
+  const bool changes_group = is_new || record.kind == RecordKind::kSetGroupMetadata ||
+                             (record.sets_group_version && record.version != group.version);
   group.apply_record(record);
   if (record.kind != RecordKind::kSetGroupMetadata) {
     apply_file_record({group.file_set, record.inode}, record, payload_address);
   }
-  group_rows_.replace({record.group}) = group;
+  if (changes_group) group_rows_.replace({record.group}) = group;
 }
 
 void Catalog::apply_file_record(RowKey key, const LogRecord& record, LogAddress payload_address) {
@@ -83,6 +146,9 @@ void Catalog::apply_file_record(RowKey key, const LogRecord& record, LogAddress 
   if (record.kind == RecordKind::kSetFileState) {
     file.size_floor = record.size_floor;
     file.modification_time_ns = record.modification_time_ns;
+    file.extension.stored_layout = 0;
+  } else if (record.kind == RecordKind::kSetLayout) {
+    file.extension.stored_layout = record.size_floor;
   } else if (record.kind == RecordKind::kReplaceChunk) {
     replace_chunk(file, record, payload_address);
   } else {
@@ -182,7 +248,7 @@ const FileRow* Catalog::find_file(GroupId group, InodeId inode) {
 
 FileState Catalog::get_file_state(GroupId group, InodeId inode) {
   const FileRow* file = eraser_.is_dropped(inode) ? nullptr : find_file(group, inode);
-  return file != nullptr ? make_file_state(inode, *file) : FileState{inode};
+  return file != nullptr ? make_file_state(inode, *file, eraser_) : FileState{inode};
 }
 
 std::vector<FileState> Catalog::list_files(GroupId group, InodeId first_inode, size_t max_count) {
@@ -193,7 +259,7 @@ std::vector<FileState> Catalog::list_files(GroupId group, InodeId first_inode, s
   const auto is_visible = [this](RowKey key) { return !eraser_.is_dropped(key.secondary); };
   for (const auto& [key, file] :
        files_.scan({file_set, first_inode}, {file_set + 1}, max_count, is_visible)) {
-    files.push_back(make_file_state(key.secondary, file));
+    files.push_back(make_file_state(key.secondary, file, eraser_));
   }
   return files;
 }
@@ -222,7 +288,7 @@ std::vector<ChunkInfo> Catalog::list_chunks(ChunkId first, size_t max_count) {
 
 uint64_t Catalog::get_change_count() const {
   return group_rows_.get_change_count() + files_.get_change_count() + chunks_.get_change_count() +
-         eraser_.get_change_count();
+         eraser_.get_change_count() + scrub_rows_.get_change_count();
 }
 
 void Catalog::collect_changes(IndexBatch& batch) {
@@ -230,6 +296,7 @@ void Catalog::collect_changes(IndexBatch& batch) {
   eraser_.collect_changes(batch);
   files_.collect_changes(batch);
   group_rows_.collect_changes(batch);
+  scrub_rows_.collect_changes(batch);
 }
 
 void Catalog::finish_checkpoint() {
@@ -237,6 +304,7 @@ void Catalog::finish_checkpoint() {
   eraser_.finish_checkpoint();
   files_.finish_checkpoint();
   group_rows_.finish_checkpoint();
+  scrub_rows_.finish_checkpoint();
 }
 
 }  // namespace seamfs::store

@@ -16,9 +16,14 @@ class Catalog final : public CheckpointedTable {
   [[nodiscard]] FileId get_next_file_id() const { return next_file_id_; }
   [[nodiscard]] ChunkTable& get_chunks() { return chunks_; }
   [[nodiscard]] RowEraser& get_eraser() { return eraser_; }
+  [[nodiscard]] IndexTable<ScrubRow>& get_scrub_rows() { return scrub_rows_; }
 
   // Queries the rows that apply_record() needs.
   void prefetch_record(const LogRecord& record);
+  void prefetch_records(std::span<const LogRecord> records);  // Those of one mutation.
+  std::vector<Version> get_chunk_versions(GroupId group, InodeId inode,
+                                          std::span<const uint64_t> indexes);
+  void prefetch_memory(GroupId group, InodeId inode, std::span<const ByteRange> ranges);
   // Applies a record of frame `frame_sequence` whose payload begins at `payload_address`.
   void apply_record(const LogRecord& record, LogAddress payload_address, uint64_t frame_sequence);
 
@@ -59,6 +64,7 @@ class Catalog final : public CheckpointedTable {
   IndexTable<FileRow> files_;
   ChunkTable chunks_;
   RowEraser eraser_;
+  IndexTable<ScrubRow> scrub_rows_{context_, TableTag::kScrub, 0};
   FileId next_file_id_ = 1;
 };
 

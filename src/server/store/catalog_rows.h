@@ -46,10 +46,12 @@ struct FileExtension {
   uint64_t stored_bytes = 0;
   std::vector<ChunkRun> later_runs;  // Both fields ascend. Each large truncate begins one.
   bool has_fragments = false;        // Then `data_end` counts chunks and not bytes.
+  uint64_t stored_layout = 0;
 
   static auto tie_fields(auto& self) {
     return std::tie(self.stored_bytes, self.later_runs, self.has_fragments);
   }
+  static auto& get_extension(auto& self) { return self.stored_layout; }
   bool operator==(const FileExtension&) const = default;
 };
 
@@ -95,6 +97,18 @@ struct DroppedChunksRow {
 
   static auto tie_fields(auto& self) { return std::tie(self.is_dropped); }
   static auto& get_extension(auto& self) { return self.first_index; }
+};
+
+// The only row of its table.
+struct ScrubRow {
+  int64_t start_time_ns = 0;  // Wall time of the next scrub. 0 during a scrub.
+  RowKey next_chunk;          // Of the scrub in progress.
+  std::vector<SegmentId> damaged_segments;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.start_time_ns, self.next_chunk, self.damaged_segments);
+  }
+  bool operator==(const ScrubRow&) const = default;
 };
 
 }  // namespace seamfs::store

@@ -109,8 +109,9 @@ void start_chunk_read(StoreContext& context, SegmentTable& segments, ExtentReade
     return std::make_shared<FragmentedRead>(context, segments, reader, std::move(read))->run_step();
   }
   std::vector<ExtentLocation> requested = std::exchange(read.locations, {});
+  const ExtentReader::Mode mode = read.mode;
   reader.read_extents(
-      std::move(requested), ExtentReader::Mode::kCached,
+      std::move(requested), mode,
       [&context, read = std::move(read)](const auto& locations, const auto& payloads) mutable {
         ChunkData data{.version = read.version};
         data.extents.reserve(locations.size());

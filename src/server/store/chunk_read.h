@@ -9,6 +9,7 @@ struct ChunkRead {
   Version version;
   std::vector<ExtentLocation> locations;  // Must be live when the read starts.
   Callback<ChunkData> callback;
+  ExtentReader::Mode mode = ExtentReader::Mode::kCached;
 };
 
 // Fetches the extents and passes them to the callback, or reports the chunk as corrupt. Many

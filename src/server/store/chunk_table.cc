@@ -66,7 +66,10 @@ void ChunkTable::prefetch_write(RowKey key, const LogRecord& record) {
   for (const RecordExtent& extent : record.extents) {
     mask |= get_page_mask(extent.get_range());
   }
-  prefetch_pages(key, mask);
+  const ChunkRow* chunk = chunks_.find(key);
+  if (chunk == nullptr) return;
+  if (chunk->is_paged()) return prefetch_pages(key, mask);
+  chunk->extents.prefetch_memory();
 }
 
 void ChunkTable::prefetch_crop(RowKey key, uint64_t size) {

@@ -45,6 +45,9 @@ class ChunkTable final : public CheckpointedTable {
  public:
   ChunkTable(StoreContext& context, SegmentTable& segments);
 
+  // Declares that the index has no chunk of file `first_id` or a later one.
+  void track_new_files(uint64_t first_id) { chunks_.track_new_keys(first_id); }
+
   [[nodiscard]] const ChunkRow* find_chunk(RowKey key) { return chunks_.find(key); }
   [[nodiscard]] auto scan_chunks(RowKey begin, RowKey end, size_t max_count) {
     return chunks_.scan(begin, end, max_count);
@@ -57,6 +60,7 @@ class ChunkTable final : public CheckpointedTable {
                                                          size_t max_count = SIZE_MAX);
   // Query the rows that list_extents(), write_extents() and crop_chunk() need.
   void prefetch_range(RowKey key, ByteRange range);
+  void prefetch_memory(std::span<const RowKey> keys) const { chunks_.prefetch_memory(keys); }
   void prefetch_write(RowKey key, const LogRecord& record);
   void prefetch_crop(RowKey key, uint64_t size);
 

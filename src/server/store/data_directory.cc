@@ -16,15 +16,20 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kIdentityName = "identity.toml";
 
-// Writes `identity` in the current format, with a new disk ID.
-Status write_identity(const fs::path& path, toml::table identity, bool is_migrated) {
-  std::random_device random;
-  const DiskId id = make_disk_id(std::uniform_int_distribution<uint64_t>()(random), is_migrated);
+// Writes `identity` in the current format.
+Status save_identity(const fs::path& path, toml::table identity) {
   identity.insert_or_assign("format_version", kDiskFormatVersion);
-  identity.insert_or_assign("disk_id", fmt::format("{:016x}", id));
   std::ostringstream text;
   text << identity << '\n';
   return replace_file(path / kIdentityName, text.view(), 0600);
+}
+
+// Saves `identity` with a new disk ID.
+Status write_identity(const fs::path& path, toml::table identity, bool is_migrated) {
+  std::random_device random;
+  const DiskId id = make_disk_id(std::uniform_int_distribution<uint64_t>()(random), is_migrated);
+  identity.insert_or_assign("disk_id", fmt::format("{:016x}", id));
+  return save_identity(path, std::move(identity));
 }
 
 Result<toml::table> read_identity(const fs::path& path) {
@@ -92,6 +97,8 @@ Result<PosixFile> claim_data_directory(const fs::path& path, const std::string& 
   if ((*identity)["format_version"] == 1) {
     identity->insert("disk_index", disk_index);
     SEAMFS_RETURN_IF_ERROR(write_identity(path, *identity, /*is_migrated=*/true));
+  } else if ((*identity)["format_version"] == 2) {
+    SEAMFS_RETURN_IF_ERROR(save_identity(path, *identity));
   }
   SEAMFS_RETURN_IF_ERROR(read_disk_id(path));
   return directory;

@@ -9,10 +9,10 @@
 
 namespace seamfs::store {
 
-inline constexpr uint32_t kDiskFormatVersion = 2;
+inline constexpr uint32_t kDiskFormatVersion = 3;
 
 // Locks `path` and checks its identity file, or writes one if the directory is missing or empty.
-// Migrates an identity of format 1. The lock lasts as long as the result.
+// Migrates an identity of an older format. The lock lasts as long as the result.
 Result<PosixFile> claim_data_directory(const std::filesystem::path& path,
                                        const std::string& cluster_id, ServerId server_id,
                                        uint32_t disk_index);

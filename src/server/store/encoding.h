@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <concepts>
 #include <cstdint>
 #include <optional>
@@ -8,6 +9,7 @@
 #include <string_view>
 #include <tuple>
 #include <type_traits>
+#include <utility>
 
 // The encoding of log records and index rows. Integers, enumerations and booleans are LEB128
 // varints. A string or sequence is its length followed by its elements. A struct is the members
@@ -20,15 +22,42 @@ namespace seamfs::store {
 template <typename T>
 concept Scalar = std::integral<T> || std::is_enum_v<T>;
 
+// Collects encoded values. Its buffer spares each byte the string's capacity check.
+class Encoder {
+ public:
+  void append_varint(uint64_t bits) {
+    constexpr size_t kMaxVarintBytes = 10;
+    if (size_ + kMaxVarintBytes > buffer_.size()) flush_buffer();
+    size_t size = size_;
+    for (; bits >= 0x80; bits >>= 7) buffer_[size++] = static_cast<char>(bits | 0x80);
+    buffer_[size] = static_cast<char>(bits);
+    size_ = size + 1;
+  }
+  void append_bytes(std::string_view bytes) {
+    if (bytes.empty()) return;
+    flush_buffer();
+    output_ += bytes;
+  }
+  std::string take_output() {
+    flush_buffer();
+    return std::move(output_);
+  }
+
+ private:
+  void flush_buffer() { output_.append(buffer_.data(), std::exchange(size_, 0)); }
+
+  std::string output_;
+  size_t size_ = 0;
+  std::array<char, 4096> buffer_;
+};
+
 template <typename T>
-void encode_value(const T& value, std::string& output) {
+void encode_value(const T& value, Encoder& output) {
   if constexpr (Scalar<T>) {
-    auto bits = static_cast<uint64_t>(value);
-    for (; bits >= 0x80; bits >>= 7) output.push_back(static_cast<char>(bits | 0x80));
-    output.push_back(static_cast<char>(bits));
+    output.append_varint(static_cast<uint64_t>(value));
   } else if constexpr (std::same_as<T, std::string>) {
     encode_value(value.size(), output);
-    output += value;
+    output.append_bytes(value);
   } else if constexpr (std::ranges::range<T>) {
     encode_value(value.size(), output);
     for (const auto& element : value) encode_value(element, output);
@@ -47,9 +76,9 @@ void encode_value(const T& value, std::string& output) {
 
 template <typename T>
 std::string encode_to_string(const T& value) {
-  std::string output;
+  Encoder output;
   encode_value(value, output);
-  return output;
+  return output.take_output();
 }
 
 // Consumes one value from the front of `input`. Returns false if `input` is malformed.

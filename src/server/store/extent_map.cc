@@ -42,6 +42,21 @@ void ExtentMap::insert(std::span<const ExtentLocation> extents, ChangeHandler ha
   cover_ranges(extents, /*is_insertion=*/true, handle_change);
 }
 
+void ExtentMap::prefetch_memory() const {
+  constexpr size_t kMaxPrefetchedCount = 32;
+  for (size_t index = 0; index < std::min(extents_.size(), kMaxPrefetchedCount); ++index) {
+    __builtin_prefetch(&extents_[index]);
+  }
+}
+
+void ExtentMap::prefetch_offset(uint64_t offset) const {
+  const size_t estimate = estimate_index(offset);
+  for (size_t index = std::max<size_t>(estimate, 2) - 2;
+       index < std::min(estimate + 4, extents_.size()); ++index) {
+    __builtin_prefetch(&extents_[index]);
+  }
+}
+
 void ExtentMap::erase(ByteRange range, ChangeHandler handle_change) {
   const ExtentLocation hole{static_cast<uint32_t>(range.begin),
                             static_cast<uint32_t>(range.size())};
@@ -50,11 +65,18 @@ void ExtentMap::erase(ByteRange range, ChangeHandler handle_change) {
 
 std::span<const ExtentLocation> ExtentMap::find_overlapping(ByteRange range) const {
   if (range.empty()) return {};
-  const auto first = std::ranges::partition_point(extents_, [&](const ExtentLocation& extent) {
+  const auto is_below = [range](const ExtentLocation& extent) {
     return extent.get_range().end <= range.begin;
-  });
-  const auto last = std::partition_point(first, extents_.end(), [&](const ExtentLocation& extent) {
-    return extent.offset < range.end;
+  };
+  // Each step of a binary search is a cache miss, so the search begins near the estimate.
+  auto begin = extents_.begin();
+  auto end = extents_.end();
+  const auto estimate = begin + static_cast<ptrdiff_t>(estimate_index(range.begin));
+  if (estimate - begin >= 2 && is_below(estimate[-2])) begin = estimate - 1;
+  if (end - estimate > 2 && !is_below(estimate[2])) end = estimate + 2;
+  const auto first = std::partition_point(begin, end, is_below);
+  const auto last = std::find_if(first, extents_.end(), [range](const ExtentLocation& extent) {
+    return extent.offset >= range.end;
   });
   return {first, last};
 }
@@ -63,6 +85,12 @@ void ExtentMap::cover_ranges(std::span<const ExtentLocation> covers, bool is_ins
                              ChangeHandler handle_change) {
   const std::span<const ExtentLocation> overlapping =
       find_overlapping({covers.front().offset, covers.back().get_range().end});
+  if (overlapping.empty() && is_insertion) {
+    for (const ExtentLocation& cover : covers) handle_change(cover, /*is_added=*/true);
+    extents_.insert(extents_.begin() + (overlapping.data() - extents_.data()), covers.begin(),
+                    covers.end());
+    return;
+  }
   absl::InlinedVector<ExtentLocation, 8> inserted;
   absl::InlinedVector<bool, 32> is_unchanged(overlapping.size());
   size_t next_index = 0;

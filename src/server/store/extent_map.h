@@ -69,8 +69,17 @@ class ExtentMap {
   [[nodiscard]] uint64_t get_heap_bytes() const {
     return extents_.capacity() * sizeof(ExtentLocation);
   }
+  // Starts loading the extents into the processor's cache. Called for all chunks of a mutation
+  // before the first is searched, so that their misses overlap.
+  void prefetch_memory() const;
+  // As prefetch_memory(), for the extents that a search for `offset` probably visits.
+  void prefetch_offset(uint64_t offset) const;
 
  private:
+  // Returns the index of the extent at `offset` if extents of one size fill the chunk.
+  [[nodiscard]] size_t estimate_index(uint64_t offset) const {
+    return std::min(offset, kChunkBytes) * extents_.size() / kChunkBytes;
+  }
   void cover_ranges(std::span<const ExtentLocation> covers, bool is_insertion,
                     ChangeHandler handle_change);
 

@@ -7,10 +7,10 @@
 
 namespace seamfs::store {
 
-void ExtentScan::start_scan(std::optional<SegmentId> segment) {
+void ExtentScan::start_scan(std::optional<SegmentId> segment, RowKey first_chunk) {
   SEAMFS_CHECK(!handler_);
   segment_ = segment;
-  next_list_ = RowKey{segment.value_or(0)};
+  next_list_ = segment ? RowKey{*segment} : first_chunk;
   chunks_.clear();
 }
 

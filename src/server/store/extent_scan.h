@@ -28,8 +28,12 @@ class ExtentScan {
   ExtentScan(StoreContext& context, SegmentTable& segments, Catalog& catalog, ExtentReader& reader)
       : context_(context), segments_(segments), catalog_(catalog), reader_(reader) {}
 
-  // Neither may be called during a step.
-  void start_scan(std::optional<SegmentId> segment);
+  // None of these may be called during a step.
+  void start_scan(std::optional<SegmentId> segment, RowKey first_chunk = {});
+  // In a scan of the whole store, all chunks before this one have been visited.
+  [[nodiscard]] RowKey get_next_chunk() const {
+    return has_chunk() ? chunks_[position_.chunk] : next_list_.value_or(kMaxRowKey);
+  }
   // `handler` never runs from within the call.
   void run_step(StepHandler handler);
   [[nodiscard]] bool is_finished() const { return !has_chunk() && !next_list_; }

@@ -46,6 +46,10 @@ class Index {
  public:
   virtual ~Index() = default;
 
+  // Must succeed before any other call. Takes as long as a rebuild or a migration needs. Unlike the
+  // other callbacks, this one may run from within the call.
+  virtual void open(Callback<void> callback) = 0;
+
   // Returns nothing if the query needs the disk, or more work than its rows account for.
   virtual std::optional<IndexRows> read_cached(const IndexQuery& query) = 0;
   virtual void start_read(IndexQuery query, Callback<IndexRows> callback) = 0;

@@ -14,7 +14,6 @@ namespace fs = std::filesystem;
 constexpr std::string_view kSnapshotSuffix = ".snapshot";
 constexpr std::string_view kCommitSuffix = ".commit";
 constexpr std::string_view kPartialSuffix = ".partial";
-constexpr uint64_t kMinSnapshotIntervalBytes = 4 * kMiB;
 constexpr size_t kMaxCommitCount = 16'384;
 
 // Precedes each encoded batch of a file. One with size 0 ends the file.
@@ -171,12 +170,12 @@ bool IndexJournal::has_snapshot() const {
   return snapshot_commit_.has_value();
 }
 
-bool IndexJournal::is_snapshot_due() const {
+bool IndexJournal::is_snapshot_due(uint64_t min_interval_bytes) const {
   const std::lock_guard lock(mutex_);
   uint64_t commit_bytes = 0;
   for (const auto& [commit, size] : commit_sizes_) commit_bytes += round_up(size, 4 * kKiB);
   return commit_sizes_.size() > kMaxCommitCount ||
-         commit_bytes > std::max(snapshot_bytes_, kMinSnapshotIntervalBytes);
+         commit_bytes > std::max(snapshot_bytes_, min_interval_bytes);
 }
 
 }  // namespace seamfs::store

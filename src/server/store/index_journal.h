@@ -40,7 +40,7 @@ class IndexJournal {
   [[nodiscard]] uint64_t get_last_commit() const;
   [[nodiscard]] bool has_snapshot() const;
   // True if the commits take more space than the snapshot, or too many files.
-  [[nodiscard]] bool is_snapshot_due() const;
+  [[nodiscard]] bool is_snapshot_due(uint64_t min_interval_bytes) const;
 
  private:
   // Returns the file's size.

@@ -5,9 +5,11 @@
 #include <list>
 #include <map>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "server/store/encoding.h"
+#include "server/store/key_bounds.h"
 #include "server/store/store_context.h"
 
 namespace seamfs::store {
@@ -23,6 +25,7 @@ enum class TableTag : char {
   kSegmentChunks = 'R',
   kCheckpoint = 'S',
   kSegmentUsage = 'U',
+  kScrub = 'V',
 };
 
 struct RowKey {
@@ -65,12 +68,32 @@ class IndexTable final : public CheckpointedTable {
   IndexTable(StoreContext& context, TableTag tag, uint64_t cache_bytes)
       : context_(context), tag_(tag), cache_bytes_(cache_bytes) {}
 
+  // Declares that the index has no row whose primary key is `first_primary` or above, which spares
+  // most new rows their lookup.
+  void track_new_keys(uint64_t first_primary) { key_bounds_.start_tracking(first_primary); }
+
   // The result is valid until the current task ends.
   const Row* find(RowKey key) {
     const auto position = load_entry(key);
     if (position == entries_.end()) return nullptr;
     const std::optional<Row>& row = position->second.row;
     return row ? &*row : nullptr;
+  }
+
+  // Starts loading the cached rows of `keys` into the processor's cache, so that the misses
+  // overlap.
+  void prefetch_memory(std::span<const RowKey> keys) const {
+    constexpr size_t kCacheLineBytes = 64;
+    if (keys.size() < 2) return;
+    for (const RowKey key : keys) positions_.prefetch(key);
+    for (const RowKey key : keys) {
+      const auto slot = positions_.find(key);
+      if (slot == positions_.end()) continue;
+      const auto* bytes = reinterpret_cast<const char*>(&slot->second->second);
+      for (size_t offset = 0; offset < sizeof(Entry); offset += kCacheLineBytes)
+        __builtin_prefetch(bytes + offset);
+      __builtin_prefetch(bytes + sizeof(Entry) - 1);
+    }
   }
 
   // Creates the row if it is absent. The result is valid until the next checkpoint.
@@ -149,6 +172,7 @@ class IndexTable final : public CheckpointedTable {
     for (const Iterator& position : committing_) {
       Entry& entry = position->second;
       entry.is_changed = false;
+      key_bounds_.record_write(position->first.primary, position->first.secondary);
       batch.push_back({encode(position->first)});
       if (entry.row) batch.back().value = encode_to_string(*entry.row);
     }
@@ -197,7 +221,7 @@ class IndexTable final : public CheckpointedTable {
     entries_.erase(position);
   }
 
-  // Returns the end of `entries_` if the row is unavailable.
+  // Returns the end of `entries_` if the row is unavailable, or was never written.
   Iterator load_entry(RowKey key) {
     if (const auto slot = positions_.find(key); slot != positions_.end()) {
       const auto position = slot->second;
@@ -206,6 +230,7 @@ class IndexTable final : public CheckpointedTable {
         lru_keys_.splice(lru_keys_.end(), lru_keys_, entry.lru_position);
       return position;
     }
+    if (!key_bounds_.may_contain(key.primary, key.secondary)) return entries_.end();
     const IndexRows* stored = context_.index_reader.read_rows({.begin = encode(key)});
     if (stored == nullptr) return entries_.end();
     const auto position = insert_entry(key);
@@ -264,6 +289,7 @@ class IndexTable final : public CheckpointedTable {
   StoreContext& context_;
   TableTag tag_;
   uint64_t cache_bytes_;
+  KeyBounds key_bounds_{cache_bytes_ / 256};  // Takes up to a tenth of the size of the cache.
   std::map<RowKey, Entry> entries_;
   absl::flat_hash_map<RowKey, Iterator>
       positions_;  // Spares point lookups the tree's cache misses.

@@ -60,32 +60,55 @@ bool verify_payload(const std::vector<LogRecord>& records, std::span<const std::
   return true;
 }
 
-}  // namespace
-
-LogRecord LogRecord::from_mutation(const Mutation& mutation) {
+// Returns the record of mutation.extents[begin, end).
+LogRecord make_record(const Mutation& mutation, uint64_t chunk_index, size_t begin, size_t end) {
   const bool is_truncate = mutation.kind == Mutation::Kind::kTruncate;
   LogRecord record{.kind = get_record_kind(mutation.kind),
                    .group = mutation.group,
                    .version = mutation.version,
                    .sets_group_version = mutation.sets_group_version,
                    .inode = mutation.inode,
-                   .chunk_index = mutation.chunk_index,
+                   .chunk_index = chunk_index,
                    .size_floor = is_truncate ? mutation.truncate_size : mutation.size_floor,
                    .modification_time_ns = mutation.modification_time_ns,
                    .group_metadata = mutation.group_metadata};
   SEAMFS_CHECK(mutation.writers.size() == mutation.extents.size(), "writer_count={}",
                mutation.writers.size());
-  const ByteRange chunk_range =
-      ChunkId{mutation.group, mutation.inode, mutation.chunk_index}.get_range();
-  for (size_t index = 0; index < mutation.extents.size(); ++index) {
+  const ByteRange chunk_range = ChunkId{mutation.group, mutation.inode, chunk_index}.get_range();
+  for (size_t index = begin; index < end; ++index) {
     const Extent& extent = mutation.extents[index];
     SEAMFS_CHECK(chunk_range.contains(extent.get_range()), "offset={} chunk_index={}",
-                 extent.offset, mutation.chunk_index);
+                 extent.offset, chunk_index);
     record.extents.push_back({static_cast<uint32_t>(extent.offset % kChunkBytes),
                               static_cast<uint32_t>(extent.data.size()), extent.checksum,
                               mutation.writers[index], extent.reference});
   }
   return record;
+}
+
+}  // namespace
+
+MutationRecords make_records(const Mutation& mutation) {
+  MutationRecords records;
+  const ExtentList& extents = mutation.extents;
+  if (mutation.kind == Mutation::Kind::kWrite && extents.size() > 1 &&
+      count_inline_bytes(extents) == 0) {
+    records.reserve(std::min<size_t>(extents.size(), get_chunk_index(extents.back().offset) -
+                                                         mutation.chunk_index + 1) +
+                    1);
+    for_each_chunk_run(extents, [&](uint64_t chunk_index, size_t begin, size_t end) {
+      records.push_back(make_record(mutation, chunk_index, begin, end));
+    });
+  } else {
+    records.push_back(make_record(mutation, mutation.chunk_index, 0, extents.size()));
+  }
+  if (mutation.stored_layout != 0) {
+    records.push_back({.kind = RecordKind::kSetLayout,
+                       .group = mutation.group,
+                       .inode = mutation.inode,
+                       .size_floor = mutation.stored_layout});
+  }
+  return records;
 }
 
 bool LogRecord::is_valid() const {
@@ -97,7 +120,7 @@ bool LogRecord::is_valid() const {
   }
   const uint64_t end_index = is_fragment_group(group) ? UINT64_MAX : get_chunk_index(kMaxFileBytes);
   return end <= kChunkBytes && chunk_index < end_index && kind >= RecordKind::kWrite &&
-         kind <= RecordKind::kRelocation;
+         kind <= RecordKind::kSetLayout;
 }
 
 uint64_t LogRecord::get_payload_bytes() const {

@@ -12,7 +12,7 @@
 #include "server/store/store.h"
 #include "shared/common/arithmetic.h"
 
-// The format of the segment log. See docs/storage.md.
+// The format of the segment log. See docs/internals/storage.md.
 
 namespace seamfs::store {
 
@@ -45,6 +45,7 @@ enum class RecordKind : uint8_t {
   kDeleteGroup = 6,
   // Bytes that compaction copied. Only a checkpoint refers to them, so replay skips them.
   kRelocation = 7,
+  kSetLayout = 8,  // `size_floor` is the stored layout.
 };
 
 struct RecordExtent {
@@ -68,7 +69,7 @@ struct RecordExtent {
   }
 };
 
-// A Mutation without its payload.
+// One chunk's part of a Mutation, without its payload.
 struct LogRecord {
   RecordKind kind = RecordKind::kWrite;
   GroupId group = 0;
@@ -81,7 +82,6 @@ struct LogRecord {
   std::string group_metadata;
   absl::InlinedVector<RecordExtent, 2> extents;
 
-  static LogRecord from_mutation(const Mutation& mutation);
   static auto tie_fields(auto& self) {
     return std::tie(self.kind, self.group, self.version.epoch, self.version.sequence,
                     self.sets_group_version, self.inode, self.chunk_index, self.size_floor,
@@ -92,6 +92,11 @@ struct LogRecord {
   [[nodiscard]] bool is_valid() const;
   [[nodiscard]] uint64_t get_payload_bytes() const;
 };
+
+// The records of one mutation. They share a frame, which makes them atomic. Only the first one
+// may have a payload.
+using MutationRecords = absl::InlinedVector<LogRecord, 1>;
+MutationRecords make_records(const Mutation& mutation);
 
 // A frame is the unit of writing: this header, the records' payloads, the encoded records, and
 // padding to a whole block.

@@ -38,24 +38,20 @@ class LogStore final : public Store {
       open_callback_(std::unexpected(error));
     };
     context_.runtime.defer([this, observer = std::move(observer)] {
-      checkpointer_.recover_store([this, observer] {
-        context_.observer = observer;
-        schedule_maintenance();
-        groups_ = catalog_.get_groups();
-        schedule_audit();
-        scrubber_.schedule_first_scrub();
-        reclaimer_.resume_deletion();
-        std::exchange(open_callback_, nullptr)({});
+      index_->open([this, observer](const Status& status) {
+        if (!status) return context_.report_failure(status.error());
+        scrubber_.load_state();
+        checkpointer_.recover_store([this, observer] { finish_open(observer); });
       });
     });
   }
 
   void append(Mutation mutation, Task on_durable) override {
-    LogRecord record = LogRecord::from_mutation(mutation);
+    MutationRecords records = make_records(mutation);
     const bool is_cached =
         mutation.is_cached && mutation.extents.size() <= context_.options.max_row_extent_count;
     submit_append(
-        {std::move(record), std::move(mutation.extents), is_cached, std::move(on_durable)});
+        {std::move(records), std::move(mutation.extents), is_cached, std::move(on_durable)});
   }
 
   [[nodiscard]] bool has_space(GroupId /*group*/) const override {
@@ -76,11 +72,20 @@ class LogStore final : public Store {
   }
 
   void delete_group(GroupId group, Task on_durable) override {
-    submit_append({.record = {.kind = RecordKind::kDeleteGroup, .group = group},
+    submit_append({.records = {LogRecord{.kind = RecordKind::kDeleteGroup, .group = group}},
                    .on_durable = std::move(on_durable)});
   }
 
   void read(ChunkId chunk, ByteRange range, Callback<ChunkData> callback) override {
+    read_chunk(chunk, range, ExtentReader::Mode::kCached, std::move(callback));
+  }
+
+  void read_from_disk(ChunkId chunk, ByteRange range, Callback<ChunkData> callback) override {
+    read_chunk(chunk, range, ExtentReader::Mode::kUncached, std::move(callback));
+  }
+
+  void read_chunk(ChunkId chunk, ByteRange range, ExtentReader::Mode mode,
+                  Callback<ChunkData> callback) {
     if (catalog_.get_eraser().is_dropped(chunk.inode)) {
       return start_chunk_read(context_, segments_, reader_,
                               {.chunk = chunk, .callback = std::move(callback)});
@@ -91,8 +96,8 @@ class LogStore final : public Store {
         catalog_.get_chunks().prefetch_range(key, window);
       }
     };
-    auto start_read = [this, chunk, window, callback = std::move(callback)]() mutable {
-      ChunkRead read{.chunk = chunk, .callback = std::move(callback)};
+    auto start_read = [this, chunk, window, mode, callback = std::move(callback)]() mutable {
+      ChunkRead read{.chunk = chunk, .callback = std::move(callback), .mode = mode};
       if (const auto [key, row] = catalog_.find_chunk(chunk); row != nullptr) {
         read.version = row->version;
         read.locations = list_extents(key, window, SIZE_MAX);
@@ -132,6 +137,10 @@ class LogStore final : public Store {
     });
   }
 
+  void prefetch_memory(GroupId group, InodeId inode, std::span<const ByteRange> ranges) override {
+    catalog_.prefetch_memory(group, inode, ranges);
+  }
+
   std::vector<GroupId> list_groups() override {
     std::vector<GroupId> groups;
     for (const auto& [group, row] : groups_) {
@@ -158,6 +167,14 @@ class LogStore final : public Store {
   Version get_chunk_version(ChunkId chunk) override {
     const ChunkRow* row = find_chunk(chunk).second;
     return row != nullptr ? row->version : Version{};
+  }
+
+  std::vector<Version> get_chunk_versions(GroupId group, InodeId inode,
+                                          std::span<const uint64_t> indexes) override {
+    if (inode == 0 || catalog_.get_eraser().is_dropped(inode) || !queues_.drain_queue(group)) {
+      return std::vector<Version>(indexes.size());
+    }
+    return catalog_.get_chunk_versions(group, inode, indexes);
   }
 
   std::vector<FileState> list_files(GroupId group, InodeId first_inode, size_t max_count) override {
@@ -189,7 +206,10 @@ class LogStore final : public Store {
     ChunkData data{.version = row->version};
     const ByteRange window = get_chunk_window(chunk, range);
     catalog_.get_chunks().prefetch_range(key, window);
-    for (const ExtentLocation& location : catalog_.get_chunks().list_extents(key, window)) {
+    const std::vector<ExtentLocation> locations = catalog_.get_chunks().list_extents(key, window);
+    data.extents.reserve(locations.size());
+    data.writers.reserve(locations.size());
+    for (const ExtentLocation& location : locations) {
       if (!location.is_reference()) continue;
       data.extents.push_back(make_extent(location, {}, chunk.get_range().begin));
       data.writers.push_back(location.writer);
@@ -212,6 +232,7 @@ class LogStore final : public Store {
         .scrubbed_bytes = scrubber_.get_scrubbed_bytes(),
         .compacted_bytes = reclaimer_.get_compacted_bytes(),
         .is_scrubbing = scrubber_.is_scrubbing(),
+        .started_scrub_count = scrubber_.get_started_count(),
         .damaged_segment_count = segments_.get_damaged_count(),
         .disk_writes = writer_.get_statistics(),
         .oldest_pending_age = std::max({writer_.get_oldest_pending_age(), reader_.get_stall_time(),
@@ -220,11 +241,21 @@ class LogStore final : public Store {
 
  private:
   struct Append {
-    LogRecord record;
+    MutationRecords records;
     ExtentList extents;
     bool is_cached = false;
     Task on_durable;
   };
+
+  void finish_open(const Observer& observer) {
+    context_.observer = observer;
+    schedule_maintenance();
+    groups_ = catalog_.get_groups();
+    schedule_audit();
+    scrubber_.resume_scrub();
+    reclaimer_.resume_deletion();
+    std::exchange(open_callback_, nullptr)({});
+  }
 
   // Returns the part of the file range `range` that is in the chunk, relative to the chunk.
   static ByteRange get_chunk_window(ChunkId chunk, ByteRange range) {
@@ -259,8 +290,9 @@ class LogStore final : public Store {
 
   void submit_append(Append append) {
     if (context_.has_failed) return;
-    const LogRecord& record = append.record;
-    SEAMFS_CHECK(record.is_valid(), "group={} inode={} chunk_index={}", record.group, record.inode,
+    const LogRecord& record = append.records.front();
+    SEAMFS_CHECK(std::ranges::all_of(append.records, &LogRecord::is_valid),
+                 "group={} inode={} chunk_index={}", record.group, record.inode,
                  record.chunk_index);
     if (record.kind == RecordKind::kDeleteGroup) {
       groups_.erase(record.group);
@@ -268,19 +300,22 @@ class LogStore final : public Store {
       groups_[record.group].apply_record(record);
     }
     const uint64_t payload_bytes = record.get_payload_bytes();
-    if (queues_.can_run(record.group, payload_bytes, [&] { catalog_.prefetch_record(record); })) {
+    if (queues_.can_run(record.group, payload_bytes,
+                        [&] { catalog_.prefetch_records(append.records); })) {
       return run_append(append);
     }
     const auto queued = std::make_shared<Append>(std::move(append));
-    queues_.add_operation(queued->record.group,
-                          {[this, queued] { catalog_.prefetch_record(queued->record); },
+    queues_.add_operation(queued->records.front().group,
+                          {[this, queued] { catalog_.prefetch_records(queued->records); },
                            [this, queued] { run_append(*queued); }, payload_bytes});
   }
 
   void run_append(Append& append) {
-    LogAddress address = writer_.append_record(append.record, append.extents);
+    LogAddress address = writer_.append_records(append.records, append.extents);
     if (append.on_durable) writer_.wait_for_durability(std::move(append.on_durable));
-    catalog_.apply_record(append.record, address, writer_.get_last_sequence());
+    for (const LogRecord& record : append.records) {
+      catalog_.apply_record(record, address, writer_.get_last_sequence());
+    }
     checkpointer_.enforce_limits();
     reclaimer_.resume_deletion();
     if (!append.is_cached) return;
@@ -299,6 +334,7 @@ class LogStore final : public Store {
   void schedule_maintenance() {
     maintenance_timer_.start(context_.options.checkpoint_interval, context_.guard_callback([this] {
       schedule_maintenance();
+      scrubber_.save_state();
       checkpointer_.request_checkpoint();
       reclaimer_.resume_reclamation();
     }));

@@ -29,9 +29,12 @@ void LogWriter::start(LogPosition position, uint64_t nonce, Revision seen_revisi
   allocate_next_segment();
 }
 
-LogAddress LogWriter::append_record(const LogRecord& record, const ExtentList& extents) {
-  const std::string encoded = encode_to_string(record);
-  Frame& frame = extend_frame(encoded.size() + record.get_payload_bytes());
+LogAddress LogWriter::append_records(std::span<const LogRecord> records,
+                                     const ExtentList& extents) {
+  Encoder encoder;
+  for (const LogRecord& record : records) encode_value(record, encoder);
+  const std::string encoded = encoder.take_output();
+  Frame& frame = extend_frame(encoded.size() + records.front().get_payload_bytes());
   frame.records += encoded;
   const LogAddress payload_address = frame.payload_end;
   for (const Extent& extent : extents) {
@@ -209,7 +212,9 @@ int64_t LogWriter::get_spare_bytes() const {
 }
 
 Duration LogWriter::get_oldest_pending_age() const {
-  return frames_.empty() ? Duration{} : context_.runtime.get_time() - frames_.front().start_time;
+  if (frames_.empty()) return {};
+  // Each completed write advances `busy_start_time_`, so a long queue is no stall.
+  return context_.runtime.get_time() - std::max(frames_.front().start_time, busy_start_time_);
 }
 
 }  // namespace seamfs::store

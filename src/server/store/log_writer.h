@@ -20,7 +20,11 @@ class LogWriter {
   void start(LogPosition position, uint64_t nonce, Revision seen_revision);
 
   // Returns the address of the payload, which is the bytes of `extents` back to back.
-  LogAddress append_record(const LogRecord& record, const ExtentList& extents);
+  LogAddress append_record(const LogRecord& record, const ExtentList& extents) {
+    return append_records({&record, 1}, extents);
+  }
+  // Puts all records into one frame. Only the first one may have a payload.
+  LogAddress append_records(std::span<const LogRecord> records, const ExtentList& extents);
   // Runs `task` once all records appended so far are durable. Tasks run in order.
   void wait_for_durability(Task task);
   // Returns the position of the next record, which will begin a new frame.

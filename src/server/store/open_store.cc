@@ -11,6 +11,26 @@ namespace {
 // For each disk's staging buffers, and for a checkpoint on its way into RocksDB.
 constexpr uint64_t kFixedDiskBytes = 96 * kMiB;
 
+void apply_tiny_thresholds(store::IndexOptions& index, store::LogStoreOptions& log) {
+  using namespace std::chrono_literals;
+  index = {.block_cache_bytes = 64 * kKiB,
+           .block_bytes = 128,
+           .table_file_bytes = kKiB,
+           .min_snapshot_interval_bytes = 4 * kKiB};
+  log.segment_bytes = 2 * kMiB;
+  log.frame_bytes = 128 * kKiB;
+  log.checkpoint_bytes = 4 * kMiB;
+  log.checkpoint_change_count = 200;
+  log.checkpoint_interval = 200ms;
+  log.payload_cache_bytes = log.read_cache_bytes = 256 * kKiB;
+  log.row_cache_bytes = 4 * kKiB;
+  log.max_row_extent_count = 16;
+  log.step_chunk_count = 3;
+  log.step_extent_count = 64;
+  log.step_bytes = 128 * kKiB;
+  log.scrub_interval = 30s;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Store>> open_store(Runtime& runtime, const StoreOptions& options) {
@@ -20,16 +40,18 @@ Result<std::unique_ptr<Store>> open_store(Runtime& runtime, const StoreOptions& 
   auto lock =
       store::claim_data_directory(path, options.cluster_id, options.server_id, options.disk_index);
   SEAMFS_RETURN_IF_ERROR(lock);
-  auto index = store::open_rocksdb_index(runtime, path, cache_bytes / 16);
+  // A quarter is left for the allocator's rounding and free lists.
+  store::IndexOptions index_options{.block_cache_bytes = cache_bytes / 16};
+  store::LogStoreOptions log_options{.payload_cache_bytes = cache_bytes / 16 * 9,
+                                     .read_cache_bytes = cache_bytes / 16,
+                                     .row_cache_bytes = cache_bytes / 16,
+                                     .capacity_limit_bytes = options.capacity_limit_bytes};
+  if (options.has_tiny_thresholds) apply_tiny_thresholds(index_options, log_options);
+  auto index = store::create_rocksdb_index(runtime, path, index_options);
   SEAMFS_RETURN_IF_ERROR(index);
   auto device = store::open_file_device(runtime, path / "segments", std::move(*lock));
   SEAMFS_RETURN_IF_ERROR(device);
-  // A quarter is left for the allocator's rounding and free lists.
-  return store::create_log_store(runtime, std::move(*device), std::move(*index),
-                                 {.payload_cache_bytes = cache_bytes / 16 * 9,
-                                  .read_cache_bytes = cache_bytes / 16,
-                                  .row_cache_bytes = cache_bytes / 16,
-                                  .capacity_limit_bytes = options.capacity_limit_bytes});
+  return store::create_log_store(runtime, std::move(*device), std::move(*index), log_options);
 }
 
 }  // namespace seamfs

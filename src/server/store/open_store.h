@@ -19,11 +19,13 @@ struct StoreOptions {
   uint64_t memory_budget_bytes = kGiB;
   // For the segments. Without it, the file system's free space is the limit.
   std::optional<uint64_t> capacity_limit_bytes;
+  // For tests: little data then causes many table files, checkpoints, evictions and compactions.
+  bool has_tiny_thresholds = false;
 };
 
 // Locks the data directory, formats it if it is missing or empty, and starts its I/O threads.
-// Blocks, so call it without the runtime lock; Store::open() then replays the log.
-// Fails for a directory of another cluster or server, a newer format, and a directory that a
+// Blocks, so call it without the runtime lock; Store::open() then opens the index and replays the
+// log. Fails for a directory of another cluster or server, a newer format, and a directory that a
 // running server has locked. Destroy the store after `runtime` has stopped and before `runtime`
 // is destroyed.
 Result<std::unique_ptr<Store>> open_store(Runtime& runtime, const StoreOptions& options);

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <numeric>
 #include <shared_mutex>
 
 #include "server/store/index_database.h"
@@ -25,34 +26,32 @@ constexpr size_t kReadThreadCount = 8;
 // interval, and of this multiple of its duration.
 constexpr Duration kMinVerificationInterval = 10s;
 constexpr int kVerificationPauseFactor = 1000;
+// Only the copy of a group commits this many bytes in a second. It may have to share one core with
+// compactions and snapshots, which would take half of it.
+constexpr uint64_t kMinBulkLoadBytes = 4 * kMiB;
+constexpr uint64_t kBulkSnapshotIntervalBytes = 256 * kMiB;
 
 Status ignore_batch(const IndexBatch& /*batch*/) { return {}; }
 
 class RocksdbIndex final : public Index {
  public:
-  RocksdbIndex(Runtime& runtime, PosixFile root, PosixFile journal_directory,
-               uint64_t block_cache_bytes)
+  RocksdbIndex(Runtime& runtime, PosixFile root, const IndexOptions& options)
       : runtime_(runtime),
         root_(std::move(root)),
         database_path_(root_.get_path() / "index"),
-        block_cache_bytes_(block_cache_bytes),
-        journal_(std::move(journal_directory)) {}
+        options_(options) {}
   ~RocksdbIndex() override { is_stopping_ = true; }
 
-  Status open() {
-    SEAMFS_RETURN_IF_ERROR(journal_.load_files());
-    last_commit_ = journal_.get_last_commit();
-    adjust_reserve_file();
-    if (const Status status = open_database(); !status) {
-      SEAMFS_RETURN_IF_ERROR(rebuild_database(status.error()));
-    }
-    if (!journal_.has_snapshot()) write_snapshot();
-    SEAMFS_RETURN_IF_ERROR(failure_);
-    maintainer_ = std::jthread([this](const std::stop_token& stop) { run_maintenance(stop); });
-    return {};
+  void open(Callback<void> callback) override {
+    maintainer_ =
+        std::jthread([this, callback = std::move(callback)](const std::stop_token& stop) mutable {
+          Status status = open_files();
+          if (!status && is_abandoned_) status = open_files();
+          runtime_.run_exclusive(
+              [status, callback = std::move(callback)]() mutable { callback(status); });
+          if (status) run_maintenance(stop);
+        });
   }
-
-  [[nodiscard]] bool is_abandoned() const { return is_abandoned_; }
 
   std::optional<IndexRows> read_cached(const IndexQuery& query) override {
     const std::shared_lock lock(database_mutex_, std::try_to_lock);
@@ -82,14 +81,28 @@ class RocksdbIndex final : public Index {
   }
 
  private:
+  Status open_files() {
+    Result<PosixFile> journal_directory = create_directory_durably(root_.get_path() / "segments");
+    SEAMFS_RETURN_IF_ERROR(journal_directory);
+    journal_ = std::make_unique<IndexJournal>(std::move(*journal_directory));
+    SEAMFS_RETURN_IF_ERROR(journal_->load_files());
+    last_commit_ = journal_->get_last_commit();
+    adjust_reserve_file();
+    if (const Status status = open_database(); !status) {
+      SEAMFS_RETURN_IF_ERROR(rebuild_database(status.error()));
+    }
+    if (!journal_->has_snapshot()) write_snapshot();
+    return failure_;
+  }
+
   // The journal is written first, so that after a crash the database may lack its last commit.
   Status open_database() {
     database_ = std::make_unique<IndexDatabase>(database_path_);
-    SEAMFS_RETURN_IF_ERROR(database_->open(block_cache_bytes_));
+    SEAMFS_RETURN_IF_ERROR(database_->open(options_));
     const Result<uint64_t> commit = database_->get_last_commit();
     SEAMFS_RETURN_IF_ERROR(commit);
     const bool is_empty = database_->get_stored_bytes() == 0;
-    if (*commit >= last_commit_ && !(is_empty && journal_.has_snapshot())) {
+    if (*commit >= last_commit_ && !(is_empty && journal_->has_snapshot())) {
       last_commit_ = *commit;
       return {};
     }
@@ -97,7 +110,7 @@ class RocksdbIndex final : public Index {
       return make_error(EBADMSG, "index {} has only {} of {} checkpoints", database_path_.string(),
                         *commit, last_commit_.load());
     }
-    return journal_.read_commit(last_commit_, [this](const IndexBatch& batch) {
+    return journal_->read_commit(last_commit_, [this](const IndexBatch& batch) {
       return database_->write_commit(last_commit_, batch);
     });
   }
@@ -125,7 +138,7 @@ class RocksdbIndex final : public Index {
     ++rebuild_count_;
     if (cause.code == ENOSPC) return std::unexpected(cause);
     database_.reset();
-    if (const Status history = journal_.read_history(last_commit_, ignore_batch); !history) {
+    if (const Status history = replay_journal(ignore_batch); !history) {
       const Error error{cause.code, fmt::format("{}, and it cannot be rebuilt: {}", cause.message,
                                                 history.error().message)};
       if (cause.code == EBADMSG && history.error().code == EBADMSG) {
@@ -139,15 +152,22 @@ class RocksdbIndex final : public Index {
     SEAMFS_RETURN_IF_ERROR(remove_directory(new_path));
     {
       IndexDatabase database(new_path);
-      SEAMFS_RETURN_IF_ERROR(database.open(block_cache_bytes_));
-      SEAMFS_RETURN_IF_ERROR(journal_.read_history(
-          last_commit_, [&](const IndexBatch& batch) { return database.write_rows(batch); }));
+      SEAMFS_RETURN_IF_ERROR(database.open(options_));
+      SEAMFS_RETURN_IF_ERROR(
+          replay_journal([&](const IndexBatch& batch) { return database.write_rows(batch); }));
       SEAMFS_RETURN_IF_ERROR(database.write_commit(last_commit_, {}));
     }
     SEAMFS_RETURN_IF_ERROR(rename_file(new_path, database_path_));
     SEAMFS_RETURN_IF_ERROR(root_.sync());
     spdlog::info("rebuilt index {}; no data was lost", database_path_.string());
     return open_database();
+  }
+
+  Status replay_journal(IndexJournal::BatchHandler handle_batch) {
+    return journal_->read_history(last_commit_, [&](const IndexBatch& batch) -> Status {
+      if (is_stopping_) return make_error(ECANCELED, "the store is closing");
+      return handle_batch(batch);
+    });
   }
 
   Status abandon_files(const Error& cause) {
@@ -157,7 +177,7 @@ class RocksdbIndex final : public Index {
     const Status moved = rename_file(database_path_, target->get_path() / "index");
     if (!moved && moved.error().code != ENOENT) return std::unexpected(moved.error());
     SEAMFS_RETURN_IF_ERROR(root_.sync());
-    SEAMFS_RETURN_IF_ERROR(journal_.move_files(*target));
+    SEAMFS_RETURN_IF_ERROR(journal_->move_files(*target));
     is_abandoned_ = true;
     return {};
   }
@@ -166,11 +186,14 @@ class RocksdbIndex final : public Index {
     // The memtable inserts ascending keys fastest.
     std::ranges::sort(batch, {}, &IndexChange::key);
     const uint64_t commit = last_commit_ + 1;
+    recent_commit_bytes_ +=
+        std::transform_reduce(batch.begin(), batch.end(), uint64_t{}, std::plus(),
+                              [](const IndexChange& change) { return change.value.size(); });
     while (true) {
       Status journal_status;
       const Status database_status = run_with_repair([&]() -> Status {
         adjust_reserve_file();
-        if (last_commit_ < commit) journal_status = journal_.append_commit(commit, batch);
+        if (last_commit_ < commit) journal_status = journal_->append_commit(commit, batch);
         if (!journal_status) return {};
         last_commit_ = commit;
         return database_->write_commit(commit, batch);
@@ -195,22 +218,34 @@ class RocksdbIndex final : public Index {
   void run_maintenance(const std::stop_token& stop) {
     using Clock = std::chrono::steady_clock;
     Clock::time_point verification_time;
+    bool was_bulk_load = false;
     do {
+      const bool is_bulk_load = recent_commit_bytes_.exchange(0) >= kMinBulkLoadBytes;
+      if (std::exchange(was_bulk_load, is_bulk_load) != is_bulk_load) set_bulk_load(is_bulk_load);
       const Clock::time_point start_time = Clock::now();
       if (start_time >= verification_time) {
         verify_copies();
         const Duration pause = (Clock::now() - start_time) * kVerificationPauseFactor;
         verification_time = Clock::now() + std::max(pause, kMinVerificationInterval);
       }
-      if (journal_.is_snapshot_due()) write_snapshot();
+      if (journal_->is_snapshot_due(is_bulk_load ? kBulkSnapshotIntervalBytes
+                                                 : options_.min_snapshot_interval_bytes)) {
+        write_snapshot();
+      }
     } while (sleep_unless_stopped(stop, 1s));
+  }
+
+  // RocksDB applies the setting even if a full disk cannot store it.
+  void set_bulk_load(bool is_enabled) {
+    const std::shared_lock lock(database_mutex_);
+    if (failure_) std::ignore = database_->set_bulk_load(is_enabled);
   }
 
   void verify_copies() {
     const auto check_batch = [this](const IndexBatch& /*batch*/) { return check_cancellation(); };
     Status journal_status;
     const Status status = run_with_repair([&] {
-      journal_status = journal_.read_history(last_commit_, check_batch);
+      journal_status = journal_->read_history(last_commit_, check_batch);
       return database_->export_rows([&](uint64_t /*commit*/, IndexJournal::BatchSource list_rows) {
         return list_rows(check_batch);
       });
@@ -229,7 +264,7 @@ class RocksdbIndex final : public Index {
         return database_status;
       }
       const auto write_rows = [&](uint64_t commit, IndexJournal::BatchSource list_rows) {
-        return journal_.write_snapshot(commit, [&](IndexJournal::BatchHandler write_batch) {
+        return journal_->write_snapshot(commit, [&](IndexJournal::BatchHandler write_batch) {
           Status write_status;
           Status status = list_rows([&](const IndexBatch& batch) {
             write_status = check_cancellation();
@@ -254,9 +289,10 @@ class RocksdbIndex final : public Index {
   Runtime& runtime_;
   const PosixFile root_;
   const fs::path database_path_;
-  const uint64_t block_cache_bytes_;
-  IndexJournal journal_;
+  const IndexOptions options_;
+  std::unique_ptr<IndexJournal> journal_;
   std::atomic<uint64_t> last_commit_ = 0;
+  std::atomic<uint64_t> recent_commit_bytes_ = 0;  // Since the last round of maintenance.
 
   std::shared_mutex database_mutex_;  // Exclusive during a rebuild, which changes the next four.
   std::unique_ptr<IndexDatabase> database_;
@@ -273,19 +309,12 @@ class RocksdbIndex final : public Index {
 
 }  // namespace
 
-Result<std::unique_ptr<Index>> open_rocksdb_index(Runtime& runtime, const fs::path& data_directory,
-                                                  uint64_t block_cache_bytes) {
-  for (bool is_first_attempt = true;; is_first_attempt = false) {
-    Result<PosixFile> root = create_directory_durably(data_directory);
-    SEAMFS_RETURN_IF_ERROR(root);
-    Result<PosixFile> journal_directory = create_directory_durably(data_directory / "segments");
-    SEAMFS_RETURN_IF_ERROR(journal_directory);
-    auto index = std::make_unique<RocksdbIndex>(runtime, std::move(*root),
-                                                std::move(*journal_directory), block_cache_bytes);
-    const Status status = index->open();
-    if (status) return index;
-    if (!index->is_abandoned() || !is_first_attempt) return std::unexpected(status.error());
-  }
+Result<std::unique_ptr<Index>> create_rocksdb_index(Runtime& runtime,
+                                                    const fs::path& data_directory,
+                                                    const IndexOptions& options) {
+  Result<PosixFile> root = create_directory_durably(data_directory);
+  SEAMFS_RETURN_IF_ERROR(root);
+  return std::make_unique<RocksdbIndex>(runtime, std::move(*root), options);
 }
 
 }  // namespace seamfs::store

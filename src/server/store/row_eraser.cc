@@ -36,7 +36,7 @@ void RowEraser::drop_chunks(FileRow& file, uint64_t first_index) {
   if (first_index > 0) return;
   file.id = 0;
   file.data_end = 0;
-  file.extension = {};
+  file.extension = {.stored_layout = file.extension.stored_layout};
 }
 
 void RowEraser::drop_run(FileId id, uint64_t first_index) {
@@ -146,6 +146,8 @@ void RowEraser::erase_chunks() {
           chunk.is_paged() ? round_up(chunk.get_end(), kErasedPageBytes) - kErasedPageBytes : 0;
       if (chunk.is_paged()) chunks_.prefetch_crop(key, size);
       if (!is_probing) {
+        SEAMFS_CHECK(!owner || files_.find(*owner)->get_chunk_key(key.secondary) != key,
+                     "inode={} chunk_index={} is in use", chunk.inode, key.secondary);
         const uint64_t byte_balance = chunks_.get_byte_balance();
         chunks_.set_frame_sequence(cursor.frame_sequence);
         size > 0 ? chunks_.crop_chunk(key, size, chunk.version) : chunks_.erase_chunk(key, chunk);

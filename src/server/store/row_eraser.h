@@ -34,6 +34,11 @@ class RowEraser final : public CheckpointedTable {
     return swept_inodes_.contains_value(inode) || queued_inodes_.contains_value(inode);
   }
 
+  // True if the file's `stored_bytes` may still include truncated chunks.
+  [[nodiscard]] bool may_have_dropped_chunks(const FileRow& file) const {
+    return !file.extension.later_runs.empty() && runs_.lower_bound(file.id) != runs_.end();
+  }
+
   [[nodiscard]] bool has_work() const;
   // In a probe, only queries the rows that the step needs.
   void run_step();

@@ -118,8 +118,11 @@ std::vector<SegmentId> SegmentTable::take_dead_segments(SegmentId end, uint64_t 
     return segment < end && segments_.at(segment).removal_sequence <= durable_sequence;
   });
   for (const SegmentId segment : dead_segments) {
-    const uint32_t last_part = segments_.extract(segment).mapped().counts.last_part;
-    for (uint32_t part = 0; part <= last_part; ++part) chunks_.erase({segment, part});
+    const SegmentUsage usage = segments_.extract(segment).mapped();
+    SEAMFS_CHECK(usage.live_bytes == 0 && usage.counts.extent_count == 0,
+                 "segment={} live_bytes={} extent_count={}", segment, usage.live_bytes,
+                 usage.counts.extent_count);
+    for (uint32_t part = 0; part <= usage.counts.last_part; ++part) chunks_.erase({segment, part});
     usage_rows_.erase({segment});
     dead_.erase(segment);
     changed_.erase(segment);
@@ -161,6 +164,7 @@ void SegmentTable::unpin_segment(SegmentId segment) {
 }
 
 void SegmentTable::remove_segment(SegmentId segment) {
+  SEAMFS_CHECK(!segments_.contains(segment), "segment={} is in use", segment);
   --taken_count_;
   context_.device.remove(segment);
 }

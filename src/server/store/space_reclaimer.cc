@@ -121,8 +121,11 @@ void SpaceReclaimer::start_compaction() {
   // A deletion in progress may empty the source, but waiting writes cannot depend on that.
   const bool awaits_deletion = catalog_.get_eraser().has_work() && !wait_start_time_;
   if (is_compacting_ || awaits_deletion || !has_spare_segment()) return;
-  // A segment is worth copying if it is half empty, or emptier than the disk.
-  const DiskSpace space = get_space();
+  // A segment is worth copying if it is half empty, or emptier than the space that this store can
+  // use. That excludes the files of other programs.
+  DiskSpace space = get_space();
+  space.capacity_bytes =
+      space.free_bytes + segments_.get_segment_count() * context_.options.segment_bytes;
   const double free_fraction = is_space_low()
                                    ? 0
                                    : std::min(0.5, static_cast<double>(space.free_bytes) /

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <functional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -41,6 +42,8 @@ struct FileState {
   int64_t modification_time_ns = 0;
   // The written bytes. kMaxFileBytes for a file of format 1. Too high soon after a large truncate.
   uint64_t stored_bytes = 0;
+  uint64_t stored_layout = 0;
+  bool has_exact_stored_bytes = true;
 
   [[nodiscard]] uint64_t get_size() const { return std::max(data_end, size_floor); }
 };
@@ -59,7 +62,8 @@ struct WrittenRange {
 struct Mutation {
   enum class Kind {
     // Overwrites `extents`, which lie in chunk `chunk_index`, and sets the chunk's version.
-    // Raises the file's modification time.
+    // If all are references, they may continue in later chunks. Raises the file's modification
+    // time.
     kWrite,
     // Drops the bytes from `truncate_size` on and makes that the file's size floor. A chunk that
     // is cropped gets `version`, and one without bytes ceases to exist. Raises the file's
@@ -67,7 +71,7 @@ struct Mutation {
     kTruncate,
     // Replaces the chunk by `extents` and sets its version. Without extents, deletes it.
     kReplaceChunk,
-    // Sets the file's size floor and modification time.
+    // Sets the file's size floor, modification time and stored layout.
     kSetFileState,
     // Replaces the group's metadata.
     kSetGroupMetadata,
@@ -85,8 +89,26 @@ struct Mutation {
   uint64_t size_floor = 0;
   int64_t modification_time_ns = 0;
   std::string group_metadata;
-  bool is_cached = false;  // Keep the bytes in the payload cache, because reads will follow.
+  bool is_cached = false;      // Keep the bytes in the payload cache, because reads will follow.
+  uint64_t stored_layout = 0;  // Unless 0, it is kept with the file. See pack_layout().
 };
+
+// Calls `visit(chunk_index, begin, end)` for each run extents[begin, end) in one chunk of a file.
+template <typename Visitor>
+void for_each_chunk_run(const ExtentList& extents, Visitor visit) {
+  for (size_t begin = 0, end = 0; begin < extents.size(); begin = end) {
+    const uint64_t index = get_chunk_index(extents[begin].offset);
+    while (end < extents.size() && get_chunk_index(extents[end].offset) == index) ++end;
+    visit(index, begin, end);
+  }
+}
+
+inline std::vector<uint64_t> list_chunk_indexes(const ExtentList& extents) {
+  std::vector<uint64_t> indexes;
+  indexes.reserve(extents.size());
+  for_each_chunk_run(extents, [&](uint64_t index, size_t, size_t) { indexes.push_back(index); });
+  return indexes;
+}
 
 struct ChunkData {
   Version version;
@@ -111,6 +133,7 @@ struct StoreStatistics {
   uint64_t scrubbed_bytes = 0;
   uint64_t compacted_bytes = 0;
   bool is_scrubbing = false;
+  uint64_t started_scrub_count = 0;  // Since the store was opened. Excludes a resumed one.
   // Segments whose files are missing or short, or that have corrupt bytes which await repair.
   uint64_t damaged_segment_count = 0;
   DiskWriteStatistics disk_writes;
@@ -152,6 +175,8 @@ class Store {
 
   // Reads the bytes of `range` as they are at the time of this call. EBADMSG: they are corrupt.
   virtual void read(ChunkId chunk, ByteRange range, Callback<ChunkData> callback) = 0;
+  // As read(), but takes no durable bytes from a cache.
+  virtual void read_from_disk(ChunkId chunk, ByteRange range, Callback<ChunkData> callback) = 0;
 
   [[nodiscard]] virtual std::vector<GroupId> list_groups() = 0;  // Except those of fragments.
   // Returns the sets of which the store may have fragments. Never blocks.
@@ -176,10 +201,18 @@ class Store {
   // A query for what read() and list_written_ranges() need. With it, can_query() also limits the
   // share of the server's time that fragmented chunks get.
   virtual void prefetch_chunk(ChunkId chunk, ByteRange range) = 0;
+  // A query that starts loading the index entries of `ranges`, each in one chunk, into the
+  // processor's cache, so that the misses of the following queries overlap.
+  virtual void prefetch_memory(GroupId /*group*/, InodeId /*inode*/,
+                               std::span<const ByteRange> /*ranges*/) {}
 
   [[nodiscard]] virtual FileState get_file_state(GroupId group, InodeId inode) = 0;
   [[nodiscard]] virtual Version get_chunk_version(ChunkId chunk) = 0;
-  // The lists are ascending and begin at the given inode or chunk. Chunks are of one file.
+  // As get_chunk_version() for each of the ascending `indexes`, and faster.
+  [[nodiscard]] virtual std::vector<Version> get_chunk_versions(
+      GroupId group, InodeId inode, std::span<const uint64_t> indexes) = 0;
+  // The lists are ascending and begin at the given inode or chunk. Chunks are of one file. A list
+  // that is shorter than `max_count` is complete (D1).
   [[nodiscard]] virtual std::vector<FileState> list_files(GroupId group, InodeId first_inode,
                                                           size_t max_count) = 0;
   [[nodiscard]] virtual std::vector<ChunkInfo> list_chunks(ChunkId first, size_t max_count) = 0;

@@ -11,6 +11,9 @@ void ClusterMap::apply_update(const wire::MapUpdate& update) {
   if (update.is_snapshot()) *this = {};
   revision = update.revision();
   thaw_revision = std::max(thaw_revision, update.thaw_revision());
+  enabled_features |= update.enabled_features();
+  revoked_certificates.insert(update.revoked_certificates().begin(),
+                              update.revoked_certificates().end());
   for (const auto& target : update.targets()) targets[target.id()] = target;
   for (const auto& group : update.groups()) groups[group.id()] = group;
   for (const auto& set : update.stripe_sets()) stripe_sets[set.id()] = set;
@@ -29,6 +32,27 @@ void ClusterMap::apply_update(const wire::MapUpdate& update) {
     }
   }
   for (const auto& limit : update.loss_limits()) loss_limits[limit.inode()] = limit;
+  for (const auto& seal : update.seals()) {
+    if (seal.revision() == 0) {
+      seals.erase(seal.inode());
+    } else {
+      seals[seal.inode()] = seal;
+    }
+  }
+  for (const auto& file : update.reserved_files()) {
+    if (file.is_released()) {
+      reserved_inodes.erase(file.inode());
+    } else {
+      reserved_inodes.insert(file.inode());
+    }
+  }
+  for (const auto& space : update.reserved_space()) {
+    if (space.byte_count() == 0) {
+      reserved_bytes.erase(space.target());
+    } else {
+      reserved_bytes[space.target()] = space.byte_count();
+    }
+  }
   for (const auto& inodes : update.deleted_inodes()) deleted_inodes.insert(decode_range(inodes));
 }
 
@@ -36,6 +60,7 @@ wire::MapUpdate ClusterMap::make_client_snapshot() const {
   wire::MapUpdate snapshot;
   snapshot.set_revision(revision);
   snapshot.set_is_snapshot(true);
+  snapshot.set_enabled_features(enabled_features);
   for (const auto& [id, target] : targets) *snapshot.add_targets() = target;
   for (const auto& [id, group] : groups) *snapshot.add_groups() = group;
   for (const auto& [id, set] : stripe_sets) *snapshot.add_stripe_sets() = set;
@@ -45,9 +70,18 @@ wire::MapUpdate ClusterMap::make_client_snapshot() const {
 wire::MapUpdate ClusterMap::make_snapshot() const {
   wire::MapUpdate snapshot = make_client_snapshot();
   snapshot.set_thaw_revision(thaw_revision);
+  snapshot.mutable_revoked_certificates()->Assign(revoked_certificates.begin(),
+                                                  revoked_certificates.end());
   for (const auto& [id, session] : sessions) *snapshot.add_sessions() = session;
   for (const auto& [inode, truncation] : truncations) *snapshot.add_truncations() = truncation;
   for (const auto& [inode, limit] : loss_limits) *snapshot.add_loss_limits() = limit;
+  for (const auto& [inode, seal] : seals) *snapshot.add_seals() = seal;
+  for (const InodeId inode : reserved_inodes) snapshot.add_reserved_files()->set_inode(inode);
+  for (const auto& [target, byte_count] : reserved_bytes) {
+    wire::ReservedSpace& space = *snapshot.add_reserved_space();
+    space.set_target(target);
+    space.set_byte_count(byte_count);
+  }
   for (const ByteRange inodes : deleted_inodes.list_ranges()) {
     encode_range(inodes, snapshot.add_deleted_inodes());
   }
@@ -58,7 +92,18 @@ uint64_t ClusterMap::hash_placement() const {
   wire::MapUpdate placement = make_client_snapshot();
   placement.clear_revision();
   for (wire::Group& group : *placement.mutable_groups()) group.clear_committed_version();
+  for (wire::StripeSet& set : *placement.mutable_stripe_sets()) {
+    for (wire::StripeSet::Member& member : *set.mutable_members()) member.clear_watermark();
+  }
   return std::hash<std::string>()(placement.SerializeAsString());
+}
+
+bool ClusterMap::is_reserved_for_other_files(InodeId inode, TargetId target,
+                                             const TargetSpace& space) const {
+  const auto reserved = reserved_bytes.find(target);
+  return reserved != reserved_bytes.end() && !reserved_inodes.contains(inode) &&
+         space.get_bytes_above(TargetSpace::Limit::kWeight) <= reserved->second &&
+         SEAMFS_RULE("M10");
 }
 
 uint64_t ClusterMap::get_lost_end(GroupId group, InodeId inode) const {
@@ -67,6 +112,15 @@ uint64_t ClusterMap::get_lost_end(GroupId group, InodeId inode) const {
   const auto limit = loss_limits.find(inode);
   const bool is_limited = limit != loss_limits.end() && limit->second.revision() > loss.revision();
   return is_limited ? limit->second.end() : kMaxFileBytes;
+}
+
+const wire::AcceptedLoss& ClusterMap::get_unsalvaged_loss(GroupId group, InodeId inode) const {
+  const wire::AcceptedLoss& loss = groups.at(group).loss();
+  const auto limit = loss_limits.find(inode);
+  const bool is_salvaged =
+      limit != loss_limits.end() && limit->second.salvage_revision() > loss.revision();
+  const bool applies = inode <= loss.last_inode() && !is_salvaged && SEAMFS_RULE("R8.salvage");
+  return applies ? loss : wire::AcceptedLoss::default_instance();
 }
 
 bool ClusterMap::is_running(const wire::Member& member) const {

@@ -1,10 +1,13 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "shared/common/range_set.h"
 #include "shared/common/stripe_reference.h"
+#include "shared/common/target_space.h"
 #include "shared/common/types.h"
+#include "shared/protocol/features.h"
 #include "shared/protocol/map.pb.h"
 
 namespace seamfs {
@@ -13,6 +16,7 @@ namespace seamfs {
 struct ClusterMap {
   Revision revision = 0;
   Revision thaw_revision = 0;
+  FeatureSet enabled_features = 0;
   std::map<TargetId, wire::Target> targets;
   std::map<GroupId, wire::Group> groups;  // IDs are 0 to size() - 1.
   std::map<StripeSetId, wire::StripeSet> stripe_sets;
@@ -20,6 +24,10 @@ struct ClusterMap {
   std::map<InodeId, wire::Truncation> truncations;
   RangeSet deleted_inodes;
   std::map<InodeId, wire::LossLimit> loss_limits;
+  std::set<uint64_t> revoked_certificates;  // Serial numbers.
+  std::map<InodeId, wire::Seal> seals;
+  std::set<InodeId> reserved_inodes;
+  std::map<TargetId, uint64_t> reserved_bytes;  // Lacks the targets that have none.
 
   void apply_update(const wire::MapUpdate& update);
   // Returns the targets, groups and stripe sets.
@@ -28,11 +36,25 @@ struct ClusterMap {
   // Hashes the targets, groups and stripe sets, except the commit points, which change unpublished.
   [[nodiscard]] uint64_t hash_placement() const;
 
+  // True if every manager and server supports `feature`, now and from now on.
+  [[nodiscard]] bool is_enabled(FeatureSet feature) const {
+    return (enabled_features & feature) == feature;
+  }
+  [[nodiscard]] bool is_writable_session(SessionId id) const {
+    const auto session = sessions.find(id);
+    return session != sessions.end() && !session->second.is_read_only();
+  }
   [[nodiscard]] bool is_deleted(InodeId inode) const {
     return deleted_inodes.contains_value(inode);
   }
+  // True if the file has no reservation, and the target has only reserved space left (M10).
+  [[nodiscard]] bool is_reserved_for_other_files(InodeId inode, TargetId target,
+                                                 const TargetSpace& space) const;
   // Returns the offset below which the file's holes in `group` may be lost bytes (R8).
   [[nodiscard]] uint64_t get_lost_end(GroupId group, InodeId inode) const;
+  // Returns the loss in `group`, or an empty one if it does not cover the file or an operator has
+  // salvaged the file since (R8).
+  [[nodiscard]] const wire::AcceptedLoss& get_unsalvaged_loss(GroupId group, InodeId inode) const;
   // True if the member's target is up and has not restarted since.
   [[nodiscard]] bool is_running(const wire::Member& member) const;
   // True if the group has a primary and running in-sync members on kReplicaCount servers.

@@ -35,6 +35,7 @@ void ManagerLink::send(wire::ManagerRequest request) {
   if (leader_ == 0) return;
   if (request.request_id() != 0 && !unanswered_since_) unanswered_since_ = runtime_.get_time();
   if (offered_placement_) request.set_placement_hash(offered_hash_);
+  request.set_certificate_expiry_time(network_.get_own_certificate().expiry_time);
   wire::Envelope envelope;
   *envelope.mutable_manager_request() = std::move(request);
   network_.send(leader_, std::move(envelope));
@@ -52,6 +53,7 @@ Error ManagerLink::get_connect_error() const {
     if (error.code != EACCES) error.code = manager.last_error.code;
     error.message += fmt::format("; {}: {}", manager.address, manager.last_error.message);
   }
+  if (error.code == ECONNREFUSED && !is_rejected_by_all()) error.code = ETIMEDOUT;
   return error;
 }
 

@@ -3,22 +3,43 @@
 #include <set>
 #include <string_view>
 
+#include "shared/common/buffer.h"
+
 namespace seamfs {
+namespace {
+
+size_t count_missing_domains(const ClusterMap& map, const wire::StripeSet& set,
+                             bool includes_down) {
+  std::set<std::string_view> hosts;
+  for (const auto& member : set.members()) {
+    const auto entry = map.targets.find(member.target());
+    if (entry == map.targets.end()) continue;
+    const wire::Target& target = entry->second;
+    // A target that flaps may be out while it is up. It is then listed like any other.
+    if (is_disk_replaced(member, target) || member.is_outdated() ||
+        (!target.is_up() && (includes_down || target.is_out()))) {
+      hosts.insert(target.host());
+    }
+  }
+  return hosts.size();
+}
+
+}  // namespace
 
 bool is_disk_replaced(const wire::StripeSet::Member& member, const wire::Target& target) {
   return member.disk_id() != 0 && member.disk_id() != target.disk_id();
 }
 
 bool has_more_losses_than_parity(const ClusterMap& map, const wire::StripeSet& set) {
-  std::set<std::string_view> lost_hosts;
-  for (const auto& member : set.members()) {
-    const auto target = map.targets.find(member.target());
-    if (target != map.targets.end() &&
-        (is_disk_replaced(member, target->second) || target->second.is_out())) {
-      lost_hosts.insert(target->second.host());
-    }
-  }
-  return lost_hosts.size() > set.min_parity_count();
+  return count_missing_domains(map, set, /*includes_down=*/false) > set.min_parity_count();
+}
+
+bool may_hide_stripes(const ClusterMap& map, const wire::StripeSet& set) {
+  return count_missing_domains(map, set, /*includes_down=*/true) > set.min_parity_count();
+}
+
+uint32_t compute_host_checksum(const wire::Target& target) {
+  return compute_crc32c(std::as_bytes(std::span(target.host())));
 }
 
 }  // namespace seamfs

@@ -7,8 +7,14 @@ namespace seamfs {
 // True if `target` has another disk than at the last repair of `member`'s set.
 bool is_disk_replaced(const wire::StripeSet::Member& member, const wire::Target& target);
 
-// True if more failure domains have had a disk replaced or become out since the last repair of
-// `set` than some of its stripes have parity fragments.
+// True if more failure domains have a disk that was replaced or rolled back since the last repair
+// of `set`, or is down and out, than some of its stripes have parity fragments.
 bool has_more_losses_than_parity(const ClusterMap& map, const wire::StripeSet& set);
+
+// The same, but domains with a member that is down count too. A stripe may then have no fragment on
+// any running member, so that no listing shows it.
+bool may_hide_stripes(const ClusterMap& map, const wire::StripeSet& set);
+
+uint32_t compute_host_checksum(const wire::Target& target);
 
 }  // namespace seamfs

@@ -3,10 +3,36 @@
 #include <pthread.h>
 #include <sys/mman.h>
 
+#include <algorithm>
+#include <array>
+
 #include "shared/common/arithmetic.h"
 #include "shared/common/huge_pages.h"
 
 namespace seamfs {
+namespace {
+
+using Pools = std::array<BlockPool*, 8>;
+
+thread_local size_t pool_index = 0;
+
+const Pools& get_pools() {
+  // Never destroyed: other threads may release buffers while the process exits.
+  static const Pools kPools = [] {
+    // The child of a fork() may create its own client, so it must not inherit a locked pool.
+    const auto unlock_pools = [] { std::ranges::for_each(get_pools(), &BlockPool::unlock); };
+    pthread_atfork([] { std::ranges::for_each(get_pools(), &BlockPool::lock); }, unlock_pools,
+                   unlock_pools);
+    Pools pools{};
+    for (size_t index = 0; index < pools.size(); ++index) {
+      pools[index] = new BlockPool(/*max_empty_bytes=*/(index == 0 ? 256 : 32) * kMiB);
+    }
+    return pools;
+  }();
+  return kPools;
+}
+
+}  // namespace
 
 BlockPool::~BlockPool() {
   for (const auto& [region, size] : regions_) munmap(region, size);
@@ -84,16 +110,8 @@ bool BlockPool::is_whole_region(std::byte* begin, size_t size) const {
   return region != regions_.end() && region->second == size;
 }
 
-BlockPool& get_block_pool() {
-  constexpr size_t kMaxEmptyBytes = 256 * kMiB;
-  // Never destroyed: other threads may release buffers while the process exits.
-  static auto* const pool = [] {
-    // The child of a fork() may create its own client, so it must not inherit a locked pool.
-    const auto unlock_pool = [] { get_block_pool().unlock(); };
-    pthread_atfork([] { get_block_pool().lock(); }, unlock_pool, unlock_pool);
-    return new BlockPool(kMaxEmptyBytes);
-  }();
-  return *pool;
-}
+BlockPool& get_block_pool() { return *get_pools()[pool_index]; }
+
+void select_block_pool(size_t index) { pool_index = index % get_pools().size(); }
 
 }  // namespace seamfs

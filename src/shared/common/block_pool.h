@@ -53,7 +53,9 @@ class BlockPool {
   size_t empty_bytes_ = 0;
 };
 
-// Returns the pool of this process's buffers.
+// Returns the pool of the calling thread's buffers.
 BlockPool& get_block_pool();
+// Makes that one of a few pools, by default number 0, so that the disks of a server share no lock.
+void select_block_pool(size_t index);
 
 }  // namespace seamfs

@@ -27,8 +27,9 @@ Buffer Buffer::allocate(size_t size) {
 }
 
 Buffer Buffer::allocate_aligned(size_t size) {
-  const auto release = [size](std::byte* block) { get_block_pool().release_block(block, size); };
-  return {std::shared_ptr<std::byte>(get_block_pool().allocate_block(size), release), size,
+  BlockPool& pool = get_block_pool();
+  const auto release = [&pool, size](std::byte* block) { pool.release_block(block, size); };
+  return {std::shared_ptr<std::byte>(pool.allocate_block(size), release), size,
           BlockPool::get_block_size(size)};
 }
 

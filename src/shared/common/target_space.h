@@ -6,10 +6,12 @@
 
 namespace seamfs {
 
-// The space of one disk, and the limits at which each kind of write stops. See docs/capacity.md.
+// The space of one disk, and the limits at which each kind of write stops. See
+// docs/internals/space.md.
 struct TargetSpace {
   // In percent of the margin, ascending. Below the first, only clients' replicated writes continue.
   enum class Limit {
+    kRewrites = 25,       // The target refuses the fragments of rewritten stripes.
     kMoves = 100,         // The target refuses resyncs and repairs.
     kReplicas = 125,      // The manager moves groups to other targets.
     kFragments = 150,     // The target refuses the fragments of new stripes.

@@ -16,6 +16,7 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
     client.manager_addresses = settings.get_addresses("managers");
     client.node_name = settings.get_string("node_name", system.nodename);
     client.process_id = getpid();
+    client.uid = geteuid();
     client.cache_bytes = settings.get_integer("cache_mib", {kMinCacheBytes / kMiB, 1 << 20},
                                               client.cache_bytes / kMiB) *
                          kMiB;

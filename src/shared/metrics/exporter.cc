@@ -5,8 +5,39 @@
 #include <prometheus/exposer.h>
 #include <prometheus/metric_family.h>
 
+#include "shared/metrics/help_text.h"
+
 namespace seamfs {
 namespace {
+
+// A connection occupies a thread until it has sent its request, or for the timeout.
+std::vector<std::string> list_server_options(const std::string& address) {
+  return {"listening_ports", address, "num_threads", "4", "request_timeout_ms", "2000"};
+}
+
+// The exported buckets double from 2^17 ns (131 us) to 2^35 ns (34 s).
+prometheus::ClientMetric::Histogram convert_histogram(const LatencyHistogram& histogram) {
+  prometheus::ClientMetric::Histogram output{
+      .sample_count = histogram.get_count(),
+      .sample_sum = std::chrono::duration<double>(histogram.get_sum()).count()};
+  const auto buckets = histogram.list_buckets();
+  auto bucket = buckets.begin();
+  uint64_t count = 0;
+  for (int exponent = 17; exponent <= 35; ++exponent) {
+    const uint64_t bound_ns = uint64_t{1} << exponent;
+    for (; bucket != buckets.end() && bucket->upper_bound_ns < bound_ns; ++bucket)
+      count += bucket->count;
+    output.bucket.push_back({count, bound_ns / 1e9});
+  }
+  output.bucket.push_back({histogram.get_count(), std::numeric_limits<double>::infinity()});
+  return output;
+}
+
+prometheus::MetricType get_type(const Metric& metric) {
+  using enum prometheus::MetricType;
+  if (metric.histogram) return Histogram;
+  return metric.name.ends_with("_total") ? Counter : Gauge;
+}
 
 class CollectorAdapter : public prometheus::Collectable {
  public:
@@ -18,14 +49,12 @@ class CollectorAdapter : public prometheus::Collectable {
     for (const Metric& metric : collect_()) {
       prometheus::ClientMetric sample;
       sample.counter.value = sample.gauge.value = static_cast<double>(metric.value);
+      if (metric.histogram) sample.histogram = convert_histogram(*metric.histogram);
       for (const auto& [name, value] : metric.labels) sample.label.push_back({name, value});
       const auto [entry, is_new] = family_indexes.try_emplace(metric.name, families.size());
-      if (is_new) {
-        families.push_back({.name = metric.name,
-                            .type = metric.name.ends_with("_total")
-                                        ? prometheus::MetricType::Counter
-                                        : prometheus::MetricType::Gauge});
-      }
+      if (is_new)
+        families.push_back(
+            {.name = metric.name, .help = get_help_text(metric.name), .type = get_type(metric)});
       families[entry->second].metric.push_back(sample);
     }
     return families;
@@ -62,7 +91,7 @@ Result<std::unique_ptr<MetricsExporter>> MetricsExporter::start(const std::strin
 
 MetricsExporter::MetricsExporter(const std::string& address, Collector collect)
     : collectable_(std::make_shared<CollectorAdapter>(std::move(collect))),
-      exposer_(std::make_unique<prometheus::Exposer>(address, 1)) {
+      exposer_(std::make_unique<prometheus::Exposer>(list_server_options(address))) {
   exposer_->RegisterCollectable(collectable_);
 }
 

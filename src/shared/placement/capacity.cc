@@ -1,6 +1,7 @@
 #include "shared/placement/capacity.h"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 #include <numeric>
 #include <vector>
@@ -17,11 +18,14 @@ bool differs_by_fraction(uint64_t first, uint64_t second, uint64_t divisor) {
   return high - low > high / divisor;
 }
 
-uint32_t compute_weight(const SpaceTable& table, const wire::StripeSet::Member& member) {
+uint32_t compute_weight(const SpaceTable& table, const wire::StripeSet& set,
+                        const wire::StripeSet::Member& member) {
   const auto entry = table.find(member.target());
   if (entry == table.end()) return member.weight();
   const TargetSpace& space = entry->second;
-  if (!space.is_above(member.weight() == 0 ? Limit::kWeightReturn : Limit::kWeight)) return 0;
+  // Writers that wait for collection need all the space that statfs has promised.
+  const bool has_hysteresis = member.weight() == 0 && !set.is_reclaiming();
+  if (!space.is_above(has_hysteresis ? Limit::kWeightReturn : Limit::kWeight)) return 0;
   return std::clamp<uint64_t>(space.get_bytes_above(Limit::kFragments) / kMiB, 1, UINT32_MAX);
 }
 
@@ -67,6 +71,10 @@ uint64_t compute_file_bytes(const ClusterMap& map, const HostBytes& hosts) {
   return file_bytes;
 }
 
+double compute_ratio(uint64_t dividend, uint64_t divisor) {
+  return static_cast<double>(dividend) / static_cast<double>(std::max<uint64_t>(divisor, 1));
+}
+
 }  // namespace
 
 bool needs_new_plan(const SpaceTable& planned, const SpaceTable& current) {
@@ -79,11 +87,11 @@ bool needs_new_plan(const SpaceTable& planned, const SpaceTable& current) {
 }
 
 void update_member_weights(const SpaceTable& space, wire::StripeSet& set) {
-  const bool is_outdated = std::ranges::any_of(set.members(), [&space](const auto& member) {
-    return differs_by_fraction(member.weight(), compute_weight(space, member), 4);
+  const bool is_outdated = std::ranges::any_of(set.members(), [&](const auto& member) {
+    return differs_by_fraction(member.weight(), compute_weight(space, set, member), 4);
   });
   if (!is_outdated) return;
-  for (auto& member : *set.mutable_members()) member.set_weight(compute_weight(space, member));
+  for (auto& member : *set.mutable_members()) member.set_weight(compute_weight(space, set, member));
 }
 
 FileCapacity compute_file_capacity(const ClusterMap& map, const SpaceTable& space) {
@@ -92,6 +100,34 @@ FileCapacity compute_file_capacity(const ClusterMap& map, const SpaceTable& spac
   };
   return {compute_file_bytes(map, sum_by_host(map, space, &TargetSpace::capacity_bytes)),
           compute_file_bytes(map, sum_by_host(map, space, get_free_bytes))};
+}
+
+bool has_all_reports(const ClusterMap& map, const SpaceTable& space) {
+  return std::ranges::all_of(map.targets, [&space](const auto& entry) {
+    return space.contains(entry.first) || entry.second.is_out() || !entry.second.is_up();
+  });
+}
+
+double compute_replication_cost(const ClusterMap& map, const SpaceTable& space) {
+  const HostBytes hosts = sum_by_host(map, space, &TargetSpace::capacity_bytes);
+  return std::max(1.0, compute_ratio(compute_file_bytes(map, hosts),
+                                     compute_fragment_bytes(hosts, kReplicaCount)));
+}
+
+std::map<TargetId, uint64_t> distribute_file_bytes(const ClusterMap& map, const SpaceTable& space,
+                                                   uint64_t file_bytes) {
+  const FileCapacity capacity = compute_file_capacity(map, space);
+  const uint64_t fitting_bytes = std::min(file_bytes, capacity.free_bytes);
+  const double free_share = compute_ratio(fitting_bytes, capacity.free_bytes);
+  const double capacity_share =
+      std::min(1.0, compute_ratio(file_bytes - fitting_bytes, capacity.total_bytes));
+  std::map<TargetId, uint64_t> bytes_by_target;
+  for (const auto& [id, target] : space) {
+    bytes_by_target[id] = static_cast<uint64_t>(
+        std::ceil(free_share * static_cast<double>(target.get_bytes_above(Limit::kWeight)) +
+                  capacity_share * static_cast<double>(target.capacity_bytes)));
+  }
+  return bytes_by_target;
 }
 
 std::optional<RebuildShortfall> find_rebuild_shortfall(const ClusterMap& map,

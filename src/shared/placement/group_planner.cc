@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "shared/cluster/performance.h"
 #include "shared/placement/evidence.h"
 #include "shared/placement/target_planner.h"
 
@@ -23,6 +24,14 @@ void set_primary(const ClusterMap& map, TargetId target, Revision revision, wire
   group.set_lease_epoch(revision);
 }
 
+constexpr std::pair kNoPenalty{false, DemotionLevel::kNone};
+
+// A target with a penalty leads a group only for lack of a member with a lower one.
+std::pair<bool, DemotionLevel> get_primary_penalty(const ClusterMap& map, TargetId id) {
+  const wire::Target& target = map.targets.at(id);
+  return {target.is_unreachable(), get_demotion_level(target)};
+}
+
 // Prefers a member that has not restarted, because it can recover alone (R4).
 std::optional<TargetId> elect_primary(const ClusterMap& map, const wire::Group& group,
                                       PrimaryCounts& primary_counts) {
@@ -38,7 +47,7 @@ std::optional<TargetId> elect_primary(const ClusterMap& map, const wire::Group& 
   }
   if (candidates.empty()) return std::nullopt;
   return std::ranges::min(candidates, {}, [&](TargetId target) {
-    return std::tuple(map.targets.at(target).is_slow(), target != group.targets(0),
+    return std::tuple(get_primary_penalty(map, target), target != group.targets(0),
                       !is_assigned(group, target), primary_counts[target]);
   });
 }
@@ -50,12 +59,13 @@ bool are_targets_in_sync(const ClusterMap& map, const wire::Group& group) {
 }
 
 bool needs_handover(const ClusterMap& map, const wire::Group& group) {
-  if (map.targets.at(group.primary()).is_slow()) {
-    return std::ranges::any_of(group.in_sync(), [&map](const wire::Member& member) {
-      return map.is_running(member) && !map.targets.at(member.target()).is_slow();
+  if (const auto penalty = get_primary_penalty(map, group.primary()); penalty != kNoPenalty) {
+    return std::ranges::any_of(group.in_sync(), [&](const wire::Member& member) {
+      return map.is_running(member) && get_primary_penalty(map, member.target()) < penalty;
     });
   }
-  return group.primary() != group.targets(0) && !map.targets.at(group.targets(0)).is_slow() &&
+  return group.primary() != group.targets(0) &&
+         get_primary_penalty(map, group.targets(0)) == kNoPenalty &&
          are_targets_in_sync(map, group);
 }
 

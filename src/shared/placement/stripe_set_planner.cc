@@ -8,6 +8,7 @@ namespace {
 using Sets = std::map<StripeSetId, wire::StripeSet>;
 
 constexpr size_t kMinHostCount = 4;  // For 2 + 2 fragments.
+constexpr size_t kMinDataCount = 2;
 // With more failure domains, two parity fragments have more fatal triples than three replicas. See
 // journal/parity-count.md.
 constexpr size_t kMaxHostCountForTwoParities = 6;
@@ -172,7 +173,10 @@ class SetPlanner {
   void set_parameters(wire::StripeSet& set) const {
     const size_t host_count = count_distinct(list_hosts(map_, set));
     set.set_parity_count(parity_count_);
-    set.set_max_data_count(options_.max_data_count);
+    const size_t reserved_count = parity_count_ + options_.spare_domain_count;
+    set.set_max_data_count(
+        std::min<uint32_t>(options_.max_data_count,
+                           std::max(host_count, reserved_count + kMinDataCount) - reserved_count));
     set.set_min_stripe_bytes(options_.min_stripe_bytes);
     set.set_min_fragment_bytes(options_.min_fragment_bytes);
     const auto width = std::min<uint32_t>(set.max_data_count() + set.parity_count(), host_count);

@@ -11,10 +11,17 @@ struct StripeOptions {
   bool is_enabled = true;     // Otherwise all sets are retired, and new writes are replicated.
   uint32_t parity_count = 0;  // 0: chosen from the number of failure domains.
   uint32_t max_data_count = 12;
+  // Stripes leave this many failure domains unused, so that a lost one is rebuilt by decoding only
+  // its fragments. Without a spare, every stripe is rewritten.
+  uint32_t spare_domain_count = 1;
   uint32_t min_stripe_bytes = 128 * kKiB;
   uint32_t min_fragment_bytes = 40 * kKiB;
   uint32_t min_set_size = 20;  // A set is divided at twice this many targets.
   uint32_t max_file_group_count = 8;
+  uint32_t index_group_count = 0;  // Of a new file. 0: chosen from the number of targets.
+  uint64_t span_bytes = 2 * kGiB;  // Rounded down to a power of two. See FileLayout.
+  uint32_t spans_per_size = 4;
+  bool mixes_layouts = false;  // For the simulator: odd inodes get no spans, as before an upgrade.
 };
 
 // Returns the stripe sets that must be created or changed at `revision`, given the map's targets.

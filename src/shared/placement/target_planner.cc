@@ -1,19 +1,27 @@
 #include "shared/placement/target_planner.h"
 
 #include <algorithm>
+#include <array>
+#include <functional>
 #include <optional>
 #include <set>
 #include <tuple>
 
+#include "shared/cluster/performance.h"
 #include "shared/placement/evidence.h"
 #include "shared/placement/primary_balancer.h"
 
 namespace seamfs {
 namespace {
 
-// New groups take their backups within this distance of the primary on a ring of the targets,
-// which limits a target to four times as many peers.
+// New groups take their backups within this distance of the primary on a ring of the targets.
 constexpr size_t kRingRadius = 4;
+// On a ring of this size, they are within that distance of each other too. A target then exchanges
+// heartbeats with 8 peers instead of 14.
+constexpr size_t kMinSparseRingSize = 16;
+// Indexes into the offsets +1, -1, +2, -2, +3, -3, +4, -4.
+constexpr std::array<std::array<size_t, 2>, 8> kNearbyOffsetIndexes{
+    {{0, 3}, {1, 4}, {5, 3}, {6, 4}, {3, 2}, {1, 0}, {4, 2}, {7, 1}}};
 // A nearly full target gives up this fraction of its replicas at a time.
 constexpr size_t kEvacuationDivisor = 4;
 // A move must leave the destination below the source by half a replica, so that slightly different
@@ -22,11 +30,16 @@ constexpr double kMoveThreshold = 0.75;
 
 using Limit = TargetSpace::Limit;
 
+bool is_demoted(const wire::Target& target) {
+  return get_demotion_level(target) != DemotionLevel::kNone;
+}
+
 // Otherwise slow targets keep their replicas, because redundancy matters more than speed.
 bool can_avoid_slow_targets(const ClusterMap& map) {
   std::set<std::string_view> hosts;
   for (const auto& [id, target] : map.targets) {
-    if (!target.is_out() && !target.is_draining() && !target.is_slow()) hosts.insert(target.host());
+    if (!target.is_out() && !target.is_draining() && !is_demoted(target))
+      hosts.insert(target.host());
   }
   return hosts.size() >= kReplicaCount;
 }
@@ -40,7 +53,7 @@ class TargetPlanner {
     const bool avoids_slow_targets = can_avoid_slow_targets(map);
     for (const auto& [id, target] : map.targets) {
       const bool is_eligible =
-          !target.is_out() && !target.is_draining() && !(target.is_slow() && avoids_slow_targets);
+          !target.is_out() && !target.is_draining() && !(is_demoted(target) && avoids_slow_targets);
       node_indexes[id] = nodes_.size();
       nodes_.push_back(
           {.id = id,
@@ -70,11 +83,12 @@ class TargetPlanner {
     // Mounting an awaited disk would hide the new replicas in the directory at its path.
     if (!is_disk_awaited_) create_groups(group_count);
     replace_replicas();
+    for (const auto& [id, group] : map_.groups) add_partner_if_stalled(group);
     for (size_t node = 0; node < nodes_.size() && !is_disk_awaited_; ++node) evacuate_if_full(node);
     // A target that is down returns or is replaced soon, and moves made now would be undone.
     if (!is_disk_awaited_ &&
         std::ranges::all_of(nodes_, [](auto& n) { return n.is_available == n.is_eligible; })) {
-      while (move_one_replica()) {
+      while (cancel_one_copy() || move_one_replica()) {
       }
       balance_primaries(nodes_, groups_);
     }
@@ -230,7 +244,10 @@ class TargetPlanner {
       add_replica(group, ring[group % ring.size()]);
       const size_t round = group / ring.size();
       const size_t step = 1 + (2 + round / offsets.size()) % (offsets.size() - 1);
-      for (const size_t first_index : {round, round + step}) {
+      const auto first_indexes = ring.size() >= kMinSparseRingSize
+                                     ? kNearbyOffsetIndexes[round % kNearbyOffsetIndexes.size()]
+                                     : std::array{round, round + step};
+      for (const size_t first_index : first_indexes) {
         std::optional<size_t> holder;
         for (size_t attempt = 0; attempt < offsets.size() && !holder; ++attempt) {
           const size_t offset = offsets[(first_index + attempt) % offsets.size()];
@@ -253,6 +270,24 @@ class TargetPlanner {
         if (!holder && get_target(node).is_out()) holder = choose_draining_holder(group);
         if (holder) move_replica(group, node, *holder);
       }
+    }
+  }
+
+  // A primary whose other holders are all down cannot commit, so one of them is replaced without
+  // the replacement timeout. It stays in the in-sync set, and may return, until the copy is
+  // complete.
+  void add_partner_if_stalled(const wire::Group& group) {
+    const auto is_up = [this](TargetId target) { return map_.targets.at(target).is_up(); };
+    std::set<TargetId> holders = list_holders(group);
+    for (const size_t node : groups_[group.id()]) holders.insert(nodes_[node].id);
+    std::erase_if(holders, std::not_fn(is_up));
+    const bool has_source = std::ranges::any_of(
+        group.in_sync(), [&](const wire::Member& member) { return map_.is_running(member); });
+    if (!has_source || count_servers(holders) >= kMinInSyncCount) return;
+    for (const size_t node : groups_[group.id()]) {
+      if (get_target(node).is_up()) continue;
+      const auto holder = choose_holder(group.id(), node);
+      if (holder) return move_replica(group.id(), node, *holder);
     }
   }
 
@@ -281,6 +316,24 @@ class TargetPlanner {
     }
     std::ranges::sort(loads);
     return loads;
+  }
+
+  // Gives a replica that is still being copied back to a node that has it, unless that makes the
+  // loads less even.
+  bool cancel_one_copy() {
+    for (size_t node = 0; node < nodes_.size(); ++node) {
+      for (const GroupId group : in_sync_groups_[node]) {
+        for (const size_t receiver : groups_[group]) {
+          if (needs_copy(group, receiver) && can_hold(group, node, receiver) &&
+              has_space_for_replica(node, node) &&
+              get_load(node, 0.5) <= get_load(receiver, -0.5)) {
+            move_replica(group, receiver, node);
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   // Moves a replica to the least loaded node that can take one from a more loaded node.

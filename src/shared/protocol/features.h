@@ -5,10 +5,13 @@
 namespace seamfs {
 
 // Each bit is an addition to protocol version 2 that a node may use only if its peer has it too.
-// A bit keeps its meaning forever. docs/transport.md says how to add one.
+// A bit keeps its meaning forever. docs/internals/transport.md says how to add one.
 using FeatureSet = uint64_t;
 
-inline constexpr FeatureSet kSupportedFeatures = 0;
+// The messages and stored formats that 0.3.0 adds.
+inline constexpr FeatureSet kFormat3Feature = 1;
+
+inline constexpr FeatureSet kSupportedFeatures = kFormat3Feature;
 inline constexpr FeatureSet kRequiredFeatures = 0;
 
 // What a node states in its greeting.

@@ -5,6 +5,7 @@
 
 #include "shared/common/buffer.h"
 #include "shared/common/result.h"
+#include "shared/protocol/certificate_info.h"
 #include "shared/protocol/envelope.pb.h"
 #include "shared/protocol/features.h"
 
@@ -72,6 +73,14 @@ class Network {
   [[nodiscard]] virtual size_t get_queued_bytes(ConnectionId connection) const = 0;
   // Backpressure. Messages that were already read may still be delivered.
   virtual void set_receive_paused(ConnectionId connection, bool is_paused) = 0;
+
+  // Returns null for a connection that is closed or was not accepted, and on a network without
+  // certificates. The result is valid until the next call that opens or closes a connection.
+  [[nodiscard]] virtual const PeerIdentity* find_peer(ConnectionId /*connection*/) const {
+    return nullptr;
+  }
+  // Returns the certificate that this node's next connection will use.
+  [[nodiscard]] virtual CertificateInfo get_own_certificate() const { return {}; }
 };
 
 }  // namespace seamfs

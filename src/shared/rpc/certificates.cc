@@ -143,11 +143,21 @@ Status issue_certificate(const AuthorityFiles& authority, const CertificateReque
                            {NID_authority_key_identifier, "keyid"}};
   if (!request.hosts.empty()) extensions.emplace_back(NID_subject_alt_name, *alternative_names);
 
-  const auto identity = create_identity(request.name, rpc::get_role_name(request.role),
-                                        request.validity_days, extensions, &*issuer);
+  const auto identity = create_identity(
+      request.name,
+      request.is_read_only ? rpc::kReadOnlyRoleName : rpc::get_role_name(request.role),
+      request.validity_days, extensions, &*issuer);
   SEAMFS_RETURN_IF_ERROR(identity);
   SEAMFS_RETURN_IF_ERROR(write_certificate(*issuer->certificate, output.authority));
   return write_identity(*identity, output.certificate, output.key);
+}
+
+Result<CertificateDescription> read_certificate_file(const std::filesystem::path& path) {
+  const auto certificate = rpc::read_certificate(path);
+  SEAMFS_RETURN_IF_ERROR(certificate);
+  const auto role = rpc::get_certificate_role(**certificate);
+  SEAMFS_RETURN_IF_ERROR(role);
+  return CertificateDescription{*role, rpc::get_certificate_info(**certificate)};
 }
 
 }  // namespace seamfs

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cstring>
+#include <ctime>
 
 namespace seamfs::rpc {
 namespace {
@@ -30,6 +31,13 @@ Result<OpensslPointer<T>> read_pem_file(const std::filesystem::path& path, std::
   return object;
 }
 
+std::string get_subject_field(const X509& certificate, int field) {
+  std::array<char, 256> text{};
+  const int length = X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), field,
+                                               text.data(), text.size());
+  return {text.data(), static_cast<size_t>(std::max(length, 0))};
+}
+
 }  // namespace
 
 std::string take_openssl_error() {
@@ -52,14 +60,29 @@ const char* get_role_name(Role role) {
 }
 
 Result<Role> get_certificate_role(const X509& certificate) {
-  std::array<char, 64> unit{};
-  const int length = X509_NAME_get_text_by_NID(
-      X509_get_subject_name(&certificate), NID_organizationalUnitName, unit.data(), unit.size());
-  const std::string_view name(unit.data(), std::max(length, 0));
+  const std::string name = get_subject_field(certificate, NID_organizationalUnitName);
+  if (name == kReadOnlyRoleName) return Role::kClient;
   for (const Role role : {Role::kClient, Role::kServer, Role::kManager, Role::kAdmin}) {
     if (name == get_role_name(role)) return role;
   }
   return make_error(EACCES, "the certificate has no valid role: OU=\"{}\"", name);
+}
+
+CertificateInfo get_certificate_info(const X509& certificate) {
+  const ForkGuard fork_guard;
+  CertificateInfo info{.name = get_subject_field(certificate, NID_commonName),
+                       .is_read_only = get_subject_field(certificate, NID_organizationalUnitName) ==
+                                       kReadOnlyRoleName};
+  // Of a longer serial number, which another tool has chosen, the last 64 bits count.
+  const ASN1_INTEGER* serial = X509_get0_serialNumber(&certificate);
+  for (int index = 0; index < ASN1_STRING_length(serial); ++index) {
+    info.serial = info.serial << 8 | ASN1_STRING_get0_data(serial)[index];
+  }
+  std::tm expiry{};
+  if (ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &expiry) == 1) {
+    info.expiry_time = timegm(&expiry);
+  }
+  return info;
 }
 
 }  // namespace seamfs::rpc

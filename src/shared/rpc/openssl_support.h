@@ -40,7 +40,9 @@ Result<OpensslPointer<X509>> read_certificate(const std::filesystem::path& path)
 Result<OpensslPointer<EVP_PKEY>> read_private_key(const std::filesystem::path& path);
 
 // A certificate's role is the organizational unit of its subject.
+inline constexpr const char* kReadOnlyRoleName = "reader";  // A kind of Role::kClient.
 const char* get_role_name(Role role);
 Result<Role> get_certificate_role(const X509& certificate);
+CertificateInfo get_certificate_info(const X509& certificate);
 
 }  // namespace seamfs::rpc

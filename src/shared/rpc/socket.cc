@@ -90,4 +90,10 @@ Status get_connect_status(int socket) {
   return {};
 }
 
+std::string get_peer_address(int socket) {
+  Endpoint peer;
+  auto size = static_cast<socklen_t>(peer.capacity());
+  return getpeername(socket, peer.data(), &size) == 0 ? format_endpoint(peer) : "";
+}
+
 }  // namespace seamfs::rpc

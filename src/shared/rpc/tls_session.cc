@@ -157,6 +157,7 @@ SessionParameters TlsSession::get_parameters() const {
   }
   parameters.features = greeting_.features.supported & peer_greeting_.features.supported;
   parameters.endpoint_index = peer_greeting_.endpoint_index;
+  parameters.peer_certificate = get_certificate_info(*SSL_get0_peer_certificate(session_.get()));
   return parameters;
 }
 

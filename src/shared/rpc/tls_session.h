@@ -32,6 +32,7 @@ struct SessionParameters {
   std::optional<SessionSecrets> secrets;  // Absent if frames travel without TLS.
   uint8_t endpoint_index = 0;             // Only on the accepting side.
   FeatureSet features = 0;
+  CertificateInfo peer_certificate;
 };
 
 // Runs the TLS handshake and the exchange of greetings on a non-blocking socket, and reads no

@@ -5,6 +5,7 @@
 #include "shared/common/address.h"
 #include "shared/rpc/connection.h"
 #include "shared/rpc/listener_table.h"
+#include "shared/rpc/node_certificate.h"
 #include "shared/rpc/threaded_runtime.h"
 #include "shared/rpc/transport_loops.h"
 
@@ -22,25 +23,26 @@ class TcpTransport final : public Transport, private FrameInbox::Receiver {
  public:
   // Without `parent_listeners`, the transport has listening sockets of its own.
   static Result<std::unique_ptr<Transport>> start(const TransportOptions& options,
-                                                  std::shared_ptr<SSL_CTX> tls_context,
+                                                  std::shared_ptr<NodeCertificate> certificate,
                                                   ListenerTable* parent_listeners) {
     try {
-      return std::make_unique<TcpTransport>(options, std::move(tls_context), parent_listeners);
+      return std::make_unique<TcpTransport>(options, std::move(certificate), parent_listeners);
     } catch (const std::system_error& error) {
       return make_error(error.code().value(), "cannot start the network threads: {}", error.what());
     }
   }
 
-  TcpTransport(const TransportOptions& options, std::shared_ptr<SSL_CTX> tls_context,
+  TcpTransport(const TransportOptions& options, std::shared_ptr<NodeCertificate> certificate,
                ListenerTable* parent_listeners)
       : encrypt_payload_(options.encrypt_payload),
         features_(options.features),
-        tls_context_(std::move(tls_context)),
+        certificate_(std::move(certificate)),
         loops_(options.data_thread_count),
         listeners_(parent_listeners != nullptr ? *parent_listeners : own_listeners_) {
     FrameInbox::Receiver& receiver = *this;
     for (EventLoop* loop : loops_.list_connection_loops())
       inboxes_.try_emplace(loop, *loop, runtime_, receiver);
+    if (parent_listeners == nullptr) runtime_.run_exclusive([this] { schedule_reload(); });
   }
   ~TcpTransport() override { TcpTransport::stop(); }
 
@@ -48,7 +50,7 @@ class TcpTransport final : public Transport, private FrameInbox::Receiver {
     return start({.encrypt_payload = encrypt_payload_,
                   .data_thread_count = data_thread_count,
                   .features = features_},
-                 tls_context_, &listeners_);
+                 certificate_, &listeners_);
   }
 
   [[nodiscard]] TimePoint get_time() const override { return runtime_.get_time(); }
@@ -68,6 +70,14 @@ class TcpTransport final : public Transport, private FrameInbox::Receiver {
   void send_directly() override { runtime_.set_output_mode(Output::kDirect); }
   void submit_exclusive(Task task) override { runtime_.submit_exclusive(std::move(task)); }
   void post(Task task) override { runtime_.post(std::move(task)); }
+
+  [[nodiscard]] const PeerIdentity* find_peer(ConnectionId id) const override {
+    const Entry* entry = find_entry(id);
+    return entry != nullptr && entry->peer ? &*entry->peer : nullptr;
+  }
+  [[nodiscard]] CertificateInfo get_own_certificate() const override {
+    return certificate_->get_info();
+  }
 
   void halt() override {
     remove_endpoints();
@@ -107,7 +117,7 @@ class TcpTransport final : public Transport, private FrameInbox::Receiver {
     auto connection = create_connection(id, loop);
     const EndpointAddress endpoint = split_endpoint_address(address);
     auto handshake = std::make_shared<Handshake>(
-        loops_.get_handshake_loop(), *tls_context_,
+        loops_.get_handshake_loop(), certificate_->get_context(),
         Greeting{traffic_class, encrypt_payload_, endpoint.endpoint_index, features_},
         [&loop, connection](Result<AuthenticatedSocket> socket) {
           loop.post_task([connection, socket = std::move(socket)]() mutable {
@@ -159,6 +169,7 @@ class TcpTransport final : public Transport, private FrameInbox::Receiver {
     std::shared_ptr<Connection> connection;
     ConnectionHandler* handler = nullptr;
     std::weak_ptr<Handshake> handshake;
+    std::optional<PeerIdentity> peer;  // Of an accepted connection.
   };
 
   void remove_endpoints() {
@@ -193,13 +204,22 @@ class TcpTransport final : public Transport, private FrameInbox::Receiver {
   void adopt_socket(EventLoop& loop, AuthenticatedSocket socket, ConnectionHandler& handler) {
     const ConnectionId id = allocate_connection_id();
     const auto connection = create_connection(id, loop);
+    PeerIdentity peer{socket.parameters.peer_certificate, get_peer_address(socket.socket.get())};
     bool is_adopted = false;  // Stays false after halt().
     run_exclusive([&] {
       is_adopted = true;
-      connections_.emplace(id, Entry{connection, &handler});
+      connections_.emplace(
+          id, Entry{.connection = connection, .handler = &handler, .peer = std::move(peer)});
       handler.handle_accept(id, socket.parameters.peer_role);
     });
     if (is_adopted) connection->start(std::move(socket));
+  }
+
+  void schedule_reload() {
+    runtime_.schedule(std::chrono::seconds(1), [this] {
+      post_to_handshake_loop([certificate = certificate_] { certificate->reload_files(); });
+      schedule_reload();
+    });
   }
 
   void wake_after_unlock(std::shared_ptr<Connection> connection) {
@@ -214,12 +234,12 @@ class TcpTransport final : public Transport, private FrameInbox::Receiver {
 
   const bool encrypt_payload_;
   const FeatureOffer features_;
-  std::shared_ptr<SSL_CTX> tls_context_;
+  std::shared_ptr<NodeCertificate> certificate_;
   std::map<const EventLoop*, FrameInbox> inboxes_;
   TransportLoops loops_;
   ThreadedRuntime runtime_{loops_.get_control_loop(), loops_.get_task_loop()};
   ListenerTable own_listeners_{loops_.get_handshake_loop(),
-                               *tls_context_,
+                               certificate_->get_context(),
                                {.encrypt_payload = encrypt_payload_, .features = features_}};
   ListenerTable& listeners_;
 
@@ -234,9 +254,9 @@ class TcpTransport final : public Transport, private FrameInbox::Receiver {
 namespace seamfs {
 
 Result<std::unique_ptr<Transport>> Transport::create(const TransportOptions& options) {
-  auto tls_context = rpc::create_tls_context(options.tls);
-  SEAMFS_RETURN_IF_ERROR(tls_context);
-  return rpc::TcpTransport::start(options, std::move(*tls_context), nullptr);
+  auto certificate = rpc::NodeCertificate::load_files(options.tls);
+  SEAMFS_RETURN_IF_ERROR(certificate);
+  return rpc::TcpTransport::start(options, std::move(*certificate), nullptr);
 }
 
 }  // namespace seamfs

@@ -1,5 +1,9 @@
 #include "shared/rpc/transport_loops.h"
 
+#include <atomic>
+
+#include "shared/common/block_pool.h"
+
 namespace seamfs::rpc {
 namespace {
 
@@ -13,9 +17,12 @@ TransportLoops::TransportLoops(unsigned data_thread_count) {
     task_loop_ = std::make_unique<EventLoop>("seamfs-tasks");
     task_loop_->disable_wakeup_preemption();
   }
+  static std::atomic<size_t> next_pool_index = 0;
+  const size_t pool_index = data_thread_count > 0 ? next_pool_index++ : 0;
   for (unsigned index = 0; index < data_thread_count; ++index) {
     data_loops_.push_back(std::make_unique<EventLoop>(fmt::format("seamfs-data-{}", index)));
     data_loops_.back()->disable_wakeup_preemption();
+    data_loops_.back()->post_task([pool_index] { select_block_pool(pool_index); });
   }
 }
 

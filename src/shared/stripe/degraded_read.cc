@@ -22,9 +22,12 @@ class Reconstruction : public std::enable_shared_from_this<Reconstruction> {
         timer_(runtime) {}
 
   void locate_fragments(const wire::StripeSet& set) {
+    for (const auto& [target, shape] : read_.known_sources) sources_.push_back({target, shape});
+    if (!sources_.empty()) return end_phase();
     SEAMFS_CHECK(!set.members().empty(), "set={}", set.id());
     for (const auto& member : set.members()) {
       send_get(member.target(), {}, [this, target = member.target()](Result<FragmentReply> reply) {
+        std::erase(read_.silent_targets, target);
         if (!reply) return;
         const auto shape = decode_shape(reply->response->shape());
         if (shape && read_.fragment_index < shape->get_width() &&
@@ -77,7 +80,7 @@ class Reconstruction : public std::enable_shared_from_this<Reconstruction> {
 
   void advance_read() {
     if (phase_ != Phase::kLocating) request_sources();
-    if (unanswered_count_ > 0) return;
+    if (unanswered_count_ > (phase_ == Phase::kLocating ? read_.silent_targets.size() : 0)) return;
     if (phase_ != Phase::kReadingAll) return end_phase();
     finish_read(make_error(has_absent_member_ ? EHOSTUNREACH : ENOENT,
                            "too few intact fragments: inode={} set={} stripe={} located_count={}",
@@ -92,8 +95,9 @@ class Reconstruction : public std::enable_shared_from_this<Reconstruction> {
     std::vector<size_t> order(sources_.size());
     std::iota(order.begin(), order.end(), 0);
     std::ranges::stable_sort(order, {}, [this](size_t index) {
-      return std::pair(sources_[index].state == Source::State::kLocated,
-                       sources_[index].shape.index >= get_data_count());
+      return std::pair(
+          sources_[index].state == Source::State::kLocated,
+          read_.known_sources.empty() && sources_[index].shape.index >= get_data_count());
     });
     for (const size_t index : order) {
       const Source& source = sources_[index];
@@ -165,7 +169,7 @@ class Reconstruction : public std::enable_shared_from_this<Reconstruction> {
   bool accept_if_valid(Buffer bytes) {
     for (const auto& [range, checksum] : read_.checksums) {
       const auto part = bytes.get_bytes().subspan(range.begin - read_.range.begin, range.size());
-      if (compute_crc32c(part) != checksum) return false;
+      if (compute_crc32c(part) != checksum && SEAMFS_RULE("S3.decoded")) return false;
     }
     finish_read(std::move(bytes));
     return true;
@@ -178,7 +182,7 @@ class Reconstruction : public std::enable_shared_from_this<Reconstruction> {
 
   FragmentClient& client_;
   const uint64_t epoch_;
-  const DegradedRead read_;
+  DegradedRead read_;
   Callback<Buffer> callback_;  // Null once the read has finished.
   Phase phase_ = Phase::kLocating;
   std::vector<Source> sources_;  // In the order of their answers, so the fastest come first.

@@ -14,8 +14,11 @@ struct DegradedRead {
   std::vector<std::pair<ByteRange, uint32_t>> checksums;  // Of parts of `range`. Parity has none.
   // Has failed or is late, so its bytes are requested only if the others do not suffice.
   std::optional<TargetId> avoided_target;
-  Duration late_time{};       // After this, a member that has not answered is bypassed.
-  GetCache* cache = nullptr;  // With a cache, ENOENT may be out of date.
+  Duration late_time{};                  // After this, a member that has not answered is bypassed.
+  GetCache* cache = nullptr;             // With a cache, ENOENT may be out of date.
+  std::vector<TargetId> silent_targets;  // Asked for their fragments, but not awaited at first.
+  // Unless it is empty, only these holders are read, the first ones by preference.
+  std::vector<std::pair<TargetId, FragmentShape>> known_sources;
 };
 
 // Asks every member of the set which fragment it has, and then reads the range from a copy of the

@@ -12,8 +12,19 @@ constexpr uint64_t kRequestOverheadBytes = kKiB;
 constexpr Duration kCheckInterval = std::chrono::seconds(1);
 constexpr Duration kSilenceTimeout = std::chrono::seconds(4);
 constexpr Duration kRequestTimeout = std::chrono::seconds(30);
+// Replaces that for puts and gets, which may wait in the queue of an overloaded target.
+constexpr Duration kTransferTimeout = std::chrono::minutes(5);
 constexpr Duration kIdleTimeout = std::chrono::seconds(60);
-constexpr size_t kMaxPreconnectedTargetCount = 32;
+constexpr Duration kFeedbackScanInterval = std::chrono::milliseconds(100);
+constexpr size_t kMaxPreconnectedTargetCount = 128;
+constexpr size_t kPreconnectStepCount = 32;
+constexpr Duration kPreconnectInterval = std::chrono::milliseconds(250);
+
+Duration get_timeout(wire::FragmentRequest::BodyCase kind) {
+  const bool is_transfer =
+      kind == wire::FragmentRequest::kPut || kind == wire::FragmentRequest::kGet;
+  return is_transfer ? kTransferTimeout : kRequestTimeout;
+}
 
 }  // namespace
 
@@ -47,17 +58,43 @@ void FragmentClient::submit(TargetId target, wire::FragmentRequest request,
   request.set_request_id(++last_request_id_);
   const uint64_t window_bytes =
       kRequestOverheadBytes + count_bytes(payload) + decode_range(request.get().range()).size();
-  link.pending.emplace_hint(link.pending.end(), last_request_id_,
-                            PendingRequest{std::move(callback), now, window_bytes});
+  link.pending.emplace_hint(
+      link.pending.end(), last_request_id_,
+      PendingRequest{std::move(callback), now, window_bytes, request.body_case()});
   link.unsent.emplace_back(std::move(request), std::move(payload));
   request_send(target, link);
+}
+
+TimePoint FragmentClient::get_oldest_request_time(TargetId target) const {
+  const auto link = links_.find(target);
+  if (link == links_.end() || link->second.pending.empty()) return TimePoint::max();
+  return link->second.pending.begin()->second.start_time;
+}
+
+void FragmentClient::cancel_put(TargetId target, uint64_t request_id) {
+  const auto entry = links_.find(target);
+  if (entry == links_.end() || !entry->second.pending.contains(request_id)) return;
+  Link& link = entry->second;
+  if (std::erase_if(link.unsent, [&](const auto& unsent) {
+        return unsent.first.request_id() == request_id;
+      }) > 0) {
+    link.pending.erase(request_id);
+  } else {
+    link.unsent_cancellations.push_back(request_id);
+    request_send(target, link);
+  }
 }
 
 void FragmentClient::preconnect_targets() {
   if (is_stopped_ || map_.stripe_sets.empty() || map_.targets.size() > kMaxPreconnectedTargetCount)
     return;
+  if (preconnect_timer_.is_pending()) return;
+  size_t connect_count = 0;
   for (const auto& [target, description] : map_.targets) {
     if (!description.is_up() || links_.contains(target)) continue;
+    if (++connect_count > kPreconnectStepCount) {
+      return preconnect_timer_.start(kPreconnectInterval, [this] { preconnect_targets(); });
+    }
     Link& link = links_[target];
     link.last_progress_time = runtime_.get_time();
     request_send(target, link);
@@ -95,11 +132,31 @@ void FragmentClient::send_requests(TargetId target) {
     requests.Add(std::move(request));
     std::ranges::move(payload, std::back_inserter(frame_payload));
   }
-  if (!requests.empty())
-    network_.send(link.connection, std::move(header), std::move(frame_payload));
+  if (requests.empty() && link.unsent_cancellations.empty()) return;
+  for (const uint64_t id : std::exchange(link.unsent_cancellations, {})) {
+    header.mutable_fragment_requests()->add_cancelled_request_ids(id);
+  }
+  attach_feedback(target, *header.mutable_fragment_requests());
+  network_.send(link.connection, std::move(header), std::move(frame_payload));
+}
+
+void FragmentClient::attach_feedback(TargetId receiver, wire::FragmentRequestBatch& batch) {
+  const TimePoint now = runtime_.get_time();
+  if (now >= next_feedback_scan_time_) {
+    next_feedback_scan_time_ = now + kFeedbackScanInterval;
+    for (const auto& [target, link] : links_) {
+      if (link.pending.empty() || link.pending.begin()->second.kind != wire::FragmentRequest::kPut)
+        continue;
+      feedback_.record_pending_put(target, now - link.pending.begin()->second.start_time, now);
+    }
+  }
+  feedback_.attach_latencies(receiver, now, batch);
 }
 
 void FragmentClient::handle_message(ReceivedMessage message) {
+  if (const auto target = targets_.find(message.connection); target != targets_.end()) {
+    links_.at(target->second).last_progress_time = runtime_.get_time();
+  }
   PayloadReader payload_reader(std::move(message.payload), std::move(message.verified_slices));
   for (const wire::FragmentResponse& response : message.header.fragment_responses().responses()) {
     // A callback may have closed the connection.
@@ -112,8 +169,13 @@ void FragmentClient::handle_message(ReceivedMessage message) {
       return close_link(target->second, "it answered a request that was not sent");
     }
     PendingRequest request = std::move(link.pending.extract(id).mapped());
-    link.last_progress_time = runtime_.get_time();
     link.window_bytes -= request.window_bytes;
+    const TimePoint now = runtime_.get_time();
+    if (request.kind == wire::FragmentRequest::kPut) {
+      feedback_.record_put(target->second, now - request.start_time, now);
+    } else if (request.kind == wire::FragmentRequest::kGet) {
+      feedback_.record_get(target->second, now - request.start_time, now);
+    }
     if (!link.unsent.empty()) request_send(target->second, link);
     auto extents = payload_reader.read_extents(response.extents());
     if (response.has_error()) {
@@ -167,7 +229,8 @@ void FragmentClient::check_timeouts() {
   for (const auto& [target, link] : links_) {
     const bool is_idle = link.pending.empty();
     if (now - link.last_progress_time > (is_idle ? kIdleTimeout : kSilenceTimeout) ||
-        (!is_idle && now - link.pending.begin()->second.start_time > kRequestTimeout)) {
+        (!is_idle && now - link.pending.begin()->second.start_time >
+                         get_timeout(link.pending.begin()->second.kind))) {
       expired_targets.push_back(target);
     }
   }

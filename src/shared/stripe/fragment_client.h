@@ -6,6 +6,7 @@
 #include "shared/cluster/cluster_map.h"
 #include "shared/common/coalesced_task.h"
 #include "shared/protocol/network.h"
+#include "shared/stripe/latency_feedback.h"
 #include "shared/stripe/stripe_format.h"
 
 namespace seamfs::stripe {
@@ -27,7 +28,13 @@ class FragmentClient final : private ConnectionHandler {
   // EHOSTUNREACH: the target is down, restarted, disconnected or silent; the outcome is unknown.
   void submit(TargetId target, wire::FragmentRequest request, Callback<FragmentReply> callback,
               BufferList payload = {});
-  // In a small cluster, connects to every target, so that no request waits for a TLS handshake.
+  [[nodiscard]] uint64_t get_last_request_id() const { return last_request_id_; }
+  // Returns when the oldest unanswered request to `target` was submitted, or TimePoint::max().
+  [[nodiscard]] TimePoint get_oldest_request_time(TargetId target) const;
+  // Spares the target a put that is no longer needed, if possible. Its callback may still run.
+  void cancel_put(TargetId target, uint64_t request_id);
+  // Connects to every target, a few at a time, so that no request waits for a TLS handshake. Does
+  // nothing in a very large cluster.
   void preconnect_targets();
   void handle_map_change();
   // Closes all connections. No callback runs afterwards.
@@ -39,6 +46,7 @@ class FragmentClient final : private ConnectionHandler {
     Callback<FragmentReply> callback;
     TimePoint start_time;
     uint64_t window_bytes = 0;
+    wire::FragmentRequest::BodyCase kind{};
   };
   struct Link {
     ConnectionId connection = 0;
@@ -48,12 +56,14 @@ class FragmentClient final : private ConnectionHandler {
     bool is_ready = false;      // Listed in `ready_targets_`.
     std::deque<std::pair<wire::FragmentRequest, BufferList>> unsent;
     std::map<uint64_t, PendingRequest> pending;
+    std::vector<uint64_t> unsent_cancellations;
   };
 
   void handle_message(ReceivedMessage message) override;
   void handle_close(ConnectionId connection, const Error& reason) override;
   void request_send(TargetId target, Link& link);
   void send_requests(TargetId target);
+  void attach_feedback(TargetId receiver, wire::FragmentRequestBatch& batch);
   void close_link(TargetId target, std::string_view reason);
   void check_timeouts();
 
@@ -65,8 +75,11 @@ class FragmentClient final : private ConnectionHandler {
   std::map<TargetId, Link> links_;
   std::map<ConnectionId, TargetId> targets_;
   std::vector<TargetId> ready_targets_;
+  LatencyFeedback feedback_;
+  TimePoint next_feedback_scan_time_ = TimePoint::min();
   CoalescedTask send_task_;
   Timer timeout_timer_;
+  Timer preconnect_timer_{runtime_};
 };
 
 }  // namespace seamfs::stripe

@@ -20,6 +20,7 @@ class GetCache {
   void submit_get(TargetId target, wire::FragmentRequest request, Callback<FragmentReply> callback);
   // Gets bypass the cache, except for one to two seconds after this call.
   void enable_caching();
+  [[nodiscard]] bool is_caching() const { return expiry_timer_.is_pending(); }
   void clear_replies();
 
  private:

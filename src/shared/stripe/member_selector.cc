@@ -25,26 +25,27 @@ double divide_durations(Duration dividend, Duration divisor) {
 
 }  // namespace
 
-std::optional<Placement> MemberSelector::select_placement() {
+std::optional<Placement> MemberSelector::select_placement(const DomainFactors& factors) {
   std::vector<std::pair<double, StripeSetId>> sets;
   for (const auto& [id, set] : map_.stripe_sets) {
     // If the missing disks return together, they hide more fragments than parity replaces (P9).
     if (set.is_retired() || has_more_losses_than_parity(map_, set)) continue;
     double weight = 0;
-    for (const auto& member : set.members()) weight += get_weight(member);
+    for (const auto& member : set.members()) weight += get_weight(member, factors);
     if (weight > 0) sets.emplace_back(draw_sort_key(weight), id);
   }
   std::ranges::sort(sets);
   for (const auto& [key, id] : sets) {
-    if (auto placement = select_members(map_.stripe_sets.at(id))) return placement;
+    if (auto placement = select_members(map_.stripe_sets.at(id), factors)) return placement;
   }
   return std::nullopt;
 }
 
-std::optional<Placement> MemberSelector::select_members(const wire::StripeSet& set) {
+std::optional<Placement> MemberSelector::select_members(const wire::StripeSet& set,
+                                                        const DomainFactors& factors) {
   std::vector<std::tuple<bool, double, TargetId>> candidates;
   for (const auto& member : set.members()) {
-    const double weight = get_weight(member);
+    const double weight = get_weight(member, factors);
     if (weight == 0) continue;
     const bool is_excluded = map_.targets.at(member.target()).is_slow() ||
                              get_lateness(member.target()) >= kExcludedLateness;
@@ -93,14 +94,18 @@ double MemberSelector::get_lateness(TargetId target) const {
   return std::lerp(1.0, ratio, std::exp(-divide_durations(runtime_.get_time() - time, decay_time)));
 }
 
-double MemberSelector::get_weight(const wire::StripeSet::Member& member) const {
+double MemberSelector::get_weight(const wire::StripeSet::Member& member,
+                                  const DomainFactors& factors) const {
   const auto target = map_.targets.find(member.target());
   if (member.is_leaving() || target == map_.targets.end() || !target->second.is_up() ||
       target->second.incarnation() != member.incarnation()) {
     return 0;
   }
   const double lateness = get_lateness(member.target());
-  return member.weight() / (lateness * lateness);
+  const double min_weight = space_policy_ == SpacePolicy::kUseReserve ? 1 : 0;
+  const auto factor = factors.find(target->second.host());
+  return std::max<double>(member.weight(), min_weight) / (lateness * lateness) *
+         (factor != factors.end() ? factor->second : 1);
 }
 
 double MemberSelector::draw_sort_key(double weight) {

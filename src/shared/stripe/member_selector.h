@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <optional>
 #include <vector>
@@ -21,14 +23,25 @@ struct Placement {
   std::vector<TargetId> targets;
 };
 
+enum class SpacePolicy {
+  kKeepReserve,
+  kUseReserve,  // Members of weight 0 are used too. For rewrites that free space.
+};
+
+// Factors for the weights of failure domains, 1 if absent. The names belong to the cluster map, and
+// are valid until it changes.
+using DomainFactors = absl::flat_hash_map<std::string_view, double>;
+
 // Draws the members for one writer's stripes, in proportion to their weights in the map and against
 // the lateness of their recent fragments (S7).
 class MemberSelector {
  public:
-  MemberSelector(Runtime& runtime, const ClusterMap& map) : runtime_(runtime), map_(map) {}
+  MemberSelector(Runtime& runtime, const ClusterMap& map,
+                 SpacePolicy space_policy = SpacePolicy::kKeepReserve)
+      : runtime_(runtime), map_(map), space_policy_(space_policy) {}
 
   // Returns nothing if no set has enough usable failure domains.
-  std::optional<Placement> select_placement();
+  std::optional<Placement> select_placement(const DomainFactors& factors = {});
 
   // A fragment took `latency`, in a stripe whose median fragment took `median_latency`.
   void record_latency(TargetId target, Duration latency, Duration median_latency);
@@ -44,14 +57,16 @@ class MemberSelector {
   };
 
   [[nodiscard]] double get_lateness(TargetId target) const;
-  [[nodiscard]] double get_weight(const wire::StripeSet::Member& member) const;
-  std::optional<Placement> select_members(const wire::StripeSet& set);
+  [[nodiscard]] double get_weight(const wire::StripeSet::Member& member,
+                                  const DomainFactors& factors) const;
+  std::optional<Placement> select_members(const wire::StripeSet& set, const DomainFactors& factors);
   void set_lateness(TargetId target, double ratio, Duration median_latency);
   // Sorting by these keys samples without replacement, in proportion to the weights.
   double draw_sort_key(double weight);
 
   Runtime& runtime_;
   const ClusterMap& map_;
+  SpacePolicy space_policy_;
   std::map<TargetId, Lateness> lateness_;
 };
 

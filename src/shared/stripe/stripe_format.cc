@@ -113,6 +113,11 @@ EncodedStripe encode_stripe(const ExtentList& extents, uint32_t max_data_count,
   return {std::move(manifest), std::move(fragments)};
 }
 
+uint32_t compute_min_data_count(uint64_t byte_count, uint32_t max_data_count) {
+  const uint64_t even_capacity = divide_rounding_up(byte_count, uint64_t{max_data_count});
+  return divide_rounding_up(byte_count, even_capacity * (100 + kMaxImbalancePercent) / 100);
+}
+
 ExtentList split_into_extents(const Buffer& fragment) {
   ExtentList extents;
   for (uint64_t position = 0; position < fragment.size(); position += kMaxExtentBytes) {

@@ -2,7 +2,7 @@
 
 #include "shared/stripe/erasure_code.h"
 
-// How file extents are laid out in the fragments of a stripe. See docs/stripes.md.
+// How file extents are laid out in the fragments of a stripe. See docs/internals/stripes.md.
 
 namespace seamfs::stripe {
 
@@ -35,6 +35,9 @@ struct EncodedStripe {
 // `manifest` has the layout and the revision.
 EncodedStripe encode_stripe(const ExtentList& extents, uint32_t max_data_count,
                             uint32_t parity_count, wire::StripeManifest manifest);
+
+// Returns the fewest data fragments that encode_stripe() may make of `byte_count` bytes.
+uint32_t compute_min_data_count(uint64_t byte_count, uint32_t max_data_count);
 
 // Cuts the bytes of a parity fragment into extents.
 ExtentList split_into_extents(const Buffer& fragment);

@@ -17,9 +17,16 @@ constexpr uint64_t kBypassCost = 16;
 constexpr uint64_t kMaxBypassDebt = 64 * kBypassCost;
 
 // Returns the visible part of `reference` with its bytes, given the holder's reply.
-std::optional<Extent> extract_bytes(const Extent& reference, const ExtentList& parts) {
+std::optional<Extent> extract_bytes(const Extent& reference, const ExtentList& reply) {
   const StripeReference& location = reference.reference;
-  if (!is_range_covered(location.get_visible_range(), parts)) return std::nullopt;
+  const ByteRange range = location.get_visible_range();
+  ExtentList parts;
+  for (auto part = std::ranges::partition_point(
+           reply, [range](const Extent& extent) { return extent.get_range().end <= range.begin; });
+       part != reply.end() && part->offset < range.end; ++part) {
+    parts.push_back(part->crop(range));
+  }
+  if (!is_range_covered(range, parts)) return std::nullopt;
   Buffer bytes = concatenate_extents(parts);
   const uint32_t checksum =
       parts.size() == 1 ? parts.front().checksum : compute_crc32c(bytes.get_bytes());
@@ -29,6 +36,10 @@ std::optional<Extent> extract_bytes(const Extent& reference, const ExtentList& p
     return std::nullopt;
   }
   return Extent{reference.offset, std::move(bytes), checksum};
+}
+
+auto get_fragment_key(const StripeReference& reference) {
+  return std::tuple(reference.stripe, reference.fragment_index, reference.holder);
 }
 
 }  // namespace
@@ -47,34 +58,82 @@ void StripeReader::resolve_references(InodeId inode, ExtentList extents,
   for (Extent& extent : resolution->extents) {
     if (!extent.is_reference()) continue;
     ++resolution->unfinished_count;
-    read_from_holder(reads_.emplace_hint(reads_.end(), ++last_read_id_,
-                                         Read{resolution, &extent, runtime_.get_time()}));
+    reads_.emplace_hint(reads_.end(), ++last_read_id_,
+                        Read{resolution, &extent, runtime_.get_time()});
+    unsent_ids_.push_back(last_read_id_);
   }
+  get_task_.request();
   SEAMFS_CHECK(resolution->unfinished_count > 0, "inode={}", inode);
   if (!late_timer_.is_pending())
     late_timer_.start(get_late_time(), [this] { bypass_late_holders(); });
 }
 
-void StripeReader::read_from_holder(ReadMap::iterator entry) {
-  const StripeReference& reference = entry->second.extent->reference;
+void StripeReader::send_gets() {
+  std::vector<std::pair<StripeReference, uint64_t>> unsent;
+  for (const uint64_t id : std::exchange(unsent_ids_, {})) {
+    const auto entry = reads_.find(id);
+    if (entry != reads_.end()) unsent.emplace_back(entry->second.extent->reference, id);
+  }
+  std::ranges::stable_sort(unsent, {}, [](const auto& entry) {
+    return std::pair(get_fragment_key(entry.first), entry.first.get_visible_range());
+  });
+  // The cache shares only identical gets, so they are not merged while it is in use.
+  const auto can_merge = [this](const StripeReference& left, const StripeReference& right) {
+    return get_fragment_key(left) == get_fragment_key(right) &&
+           left.get_visible_range().end == right.get_visible_range().begin && !cache_.is_caching();
+  };
+  std::vector<std::vector<uint64_t>> gets;
+  for (size_t index = 0; index < unsent.size(); ++index) {
+    if (index == 0 || !can_merge(unsent[index - 1].first, unsent[index].first)) gets.emplace_back();
+    gets.back().push_back(unsent[index].second);
+  }
+  std::ranges::sort(gets);  // In the order of the reads.
+  for (std::vector<uint64_t>& ids : gets) read_from_holder(std::move(ids));
+  for (const auto& [reference, id] : unsent) {
+    if (!is_silent(reference.holder)) continue;
+    if (const auto entry = reads_.find(id); entry != reads_.end()) read_from_set(entry);
+  }
+}
+
+void StripeReader::read_from_holder(std::vector<uint64_t> ids) {
+  const Read& first = reads_.at(ids.front());
+  const StripeReference& reference = first.extent->reference;
   wire::FragmentRequest request =
-      make_fragment_request({reference.set, entry->second.resolution->inode, reference.stripe}, 0);
-  encode_range(reference.get_visible_range(), request.mutable_get()->mutable_range());
-  cache_.submit_get(
-      reference.holder, std::move(request),
-      [this, id = entry->first](const Result<FragmentReply>& reply) {
-        const auto current = reads_.find(id);
-        if (current == reads_.end()) return;
-        const Read& read = current->second;
-        // Repair may have given the holder another fragment of the stripe.
-        const bool has_fragment =
-            reply && reply->response->shape().index() == read.extent->reference.fragment_index;
-        auto bytes = has_fragment ? extract_bytes(*read.extent, reply->extents) : std::nullopt;
-        if (!bytes) return read_from_set(current);
-        mean_latency_ += (runtime_.get_time() - read.start_time - mean_latency_) / kMeanSampleCount;
-        if (bypass_debt_ > 0) --bypass_debt_;
-        finish_read(id, *std::move(bytes));
-      });
+      make_fragment_request({reference.set, first.resolution->inode, reference.stripe}, 0);
+  encode_range({reference.get_visible_range().begin,
+                reads_.at(ids.back()).extent->reference.get_visible_range().end},
+               request.mutable_get()->mutable_range());
+  const auto holder = holders_.try_emplace(reference.holder, Holder{0, runtime_.get_time()}).first;
+  ++holder->second.get_count;
+  cache_.submit_get(reference.holder, std::move(request),
+                    [this, holder, ids = std::move(ids)](const Result<FragmentReply>& reply) {
+                      holder->second.last_progress_time = runtime_.get_time();
+                      if (--holder->second.get_count == 0) holders_.erase(holder);
+                      // One corrupt extent fails a merged get.
+                      const bool is_split =
+                          ids.size() > 1 && !reply && reply.error().code == EBADMSG;
+                      for (const uint64_t id : ids) {
+                        if (client_.is_stopped() || !reads_.contains(id)) continue;
+                        if (is_split) {
+                          read_from_holder({id});
+                        } else {
+                          handle_holder_reply(id, reply);
+                        }
+                      }
+                    });
+}
+
+void StripeReader::handle_holder_reply(uint64_t id, const Result<FragmentReply>& reply) {
+  const auto entry = reads_.find(id);
+  const Read& read = entry->second;
+  // Repair may have given the holder another fragment of the stripe.
+  const bool has_fragment =
+      reply && reply->response->shape().index() == read.extent->reference.fragment_index;
+  auto bytes = has_fragment ? extract_bytes(*read.extent, reply->extents) : std::nullopt;
+  if (!bytes) return read_from_set(entry);
+  mean_latency_ += (runtime_.get_time() - read.start_time - mean_latency_) / kMeanSampleCount;
+  if (bypass_debt_ > 0) --bypass_debt_;
+  finish_read(id, *std::move(bytes));
 }
 
 void StripeReader::read_from_set(ReadMap::iterator entry) {
@@ -89,13 +148,16 @@ void StripeReader::read_from_set(ReadMap::iterator entry) {
   }
   ++degraded_read_count_;
   cache_.enable_caching();
-  const DegradedRead request{.address = {reference.set, read.resolution->inode, reference.stripe},
-                             .fragment_index = reference.fragment_index,
-                             .range = reference.get_stored_range(),
-                             .checksums = {{reference.get_stored_range(), extent.checksum}},
-                             .avoided_target = reference.holder,
-                             .late_time = get_late_time(),
-                             .cache = read.uses_cache ? &cache_ : nullptr};
+  DegradedRead request{.address = {reference.set, read.resolution->inode, reference.stripe},
+                       .fragment_index = reference.fragment_index,
+                       .range = reference.get_stored_range(),
+                       .checksums = {{reference.get_stored_range(), extent.checksum}},
+                       .avoided_target = reference.holder,
+                       .late_time = get_late_time(),
+                       .cache = read.uses_cache ? &cache_ : nullptr};
+  for (const auto& member : set->second.members()) {
+    if (is_silent(member.target())) request.silent_targets.push_back(member.target());
+  }
   start_degraded_read(runtime_, client_, set->second, request,
                       [this, id, extent](Result<Buffer> bytes) {
                         if (!bytes) return handle_degraded_failure(id, bytes.error());
@@ -135,16 +197,25 @@ Duration StripeReader::get_late_time() const {
   return std::max(kLateLatencyCount * mean_latency_, kMinLateTime);
 }
 
+bool StripeReader::is_silent(TargetId target) const {
+  const auto holder = holders_.find(target);
+  return holder != holders_.end() &&
+         runtime_.get_time() >= holder->second.last_progress_time + 2 * get_late_time();
+}
+
 void StripeReader::bypass_late_holders() {
   if (reads_.empty()) return;
   late_timer_.start(get_late_time() / 2, [this] { bypass_late_holders(); });
   const TimePoint latest_start = runtime_.get_time() - get_late_time();
-  for (auto next = reads_.begin(); next != reads_.end() && bypass_debt_ < kMaxBypassDebt;) {
+  for (auto next = reads_.begin(); next != reads_.end();) {
     const auto entry = next++;
     if (entry->second.start_time > latest_start) return;
     if (entry->second.is_degraded) continue;
+    if (!is_silent(entry->second.extent->reference.holder)) {
+      if (bypass_debt_ >= kMaxBypassDebt) continue;
+      bypass_debt_ += kBypassCost;
+    }
     SEAMFS_COVER("stripe.late_holder_bypassed");
-    bypass_debt_ += kBypassCost;
     read_from_set(entry);
   }
 }

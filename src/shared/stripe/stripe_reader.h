@@ -11,7 +11,11 @@ namespace seamfs::stripe {
 class StripeReader {
  public:
   StripeReader(Runtime& runtime, FragmentClient& client, const ClusterMap& map)
-      : runtime_(runtime), client_(client), map_(map), late_timer_(runtime) {}
+      : runtime_(runtime),
+        client_(client),
+        map_(map),
+        late_timer_(runtime),
+        get_task_(runtime, [this] { send_gets(); }) {}
 
   // Returns `extents` with bytes in place of the references, of which there is at least one. Fails
   // as start_degraded_read() does. `callback` runs after this call has returned.
@@ -36,13 +40,22 @@ class StripeReader {
     bool is_degraded = false;
     bool uses_cache = true;
   };
+  // A target with unanswered gets.
+  struct Holder {
+    size_t get_count = 0;
+    TimePoint last_progress_time;
+  };
   using ReadMap = std::map<uint64_t, Read>;
 
-  void read_from_holder(ReadMap::iterator entry);
+  void send_gets();
+  // Sends one get for the reads `ids`, which are adjacent in one fragment.
+  void read_from_holder(std::vector<uint64_t> ids);
+  void handle_holder_reply(uint64_t id, const Result<FragmentReply>& reply);
   void read_from_set(ReadMap::iterator entry);
   void handle_degraded_failure(uint64_t id, const Error& error);
   void finish_read(uint64_t id, Result<Extent> bytes);
   [[nodiscard]] Duration get_late_time() const;
+  [[nodiscard]] bool is_silent(TargetId target) const;
   void bypass_late_holders();
 
   Runtime& runtime_;
@@ -50,11 +63,14 @@ class StripeReader {
   const ClusterMap& map_;
   GetCache cache_{runtime_, client_};
   ReadMap reads_;  // Oldest first.
+  std::map<TargetId, Holder> holders_;
   uint64_t last_read_id_ = 0;
   Duration mean_latency_{};
   uint64_t bypass_debt_ = 0;  // In reads.
   uint64_t degraded_read_count_ = 0;
   Timer late_timer_;
+  std::vector<uint64_t> unsent_ids_;
+  CoalescedTask get_task_;
 };
 
 }  // namespace seamfs::stripe

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "shared/cluster/file_layout.h"
@@ -21,11 +22,13 @@ struct WriterStatistics {
 };
 
 // Erasure-codes extents and stores the fragments on the members of a stripe set (S1, S2, S7).
+// It has fewer stripes in flight the longer they take, so that overload queues here (S9).
 // Destroying it drops the callbacks, and requires that the FragmentClient runs no more of its own.
 class StripeWriter {
  public:
-  StripeWriter(Runtime& runtime, FragmentClient& client, const ClusterMap& map)
-      : runtime_(runtime), client_(client), map_(map), selector_(runtime, map) {}
+  StripeWriter(Runtime& runtime, FragmentClient& client, const ClusterMap& map,
+               SpacePolicy space_policy = SpacePolicy::kKeepReserve)
+      : runtime_(runtime), client_(client), map_(map), selector_(runtime, map, space_policy) {}
 
   // False if write_stripe() is known to fail, or has failed within the last second.
   [[nodiscard]] bool is_available() const;
@@ -37,9 +40,15 @@ class StripeWriter {
   [[nodiscard]] const WriterStatistics& get_statistics() const { return statistics_; }
 
  private:
+  struct PendingPut {
+    TargetId target = 0;
+    uint64_t request_id = 0;
+    TimePoint send_time;
+    bool is_resent = false;
+  };
   struct Fragment {
     std::optional<TargetId> holder;  // The first target that acknowledged it.
-    std::vector<TargetId> pending_targets;
+    std::vector<PendingPut> pending_puts;
   };
   // One stripe ID, at one epoch of one set.
   struct Attempt {
@@ -65,11 +74,18 @@ class StripeWriter {
     Timer timer;
   };
 
+  void start_waiting_writes();
+  std::optional<Placement> select_placement(const Write& write);
   void start_attempt(Write& write, std::optional<Placement> placement);
+  void end_attempt(Write& write);
   void restart_write(Write& write, const Error& cause);
   void send_fragment(Write& write, uint32_t index);
   void handle_failure(Write& write, uint32_t index, TargetId target, const Error& error);
   void handle_durable_fragment(Write& write, uint32_t index, TargetId target, Duration latency);
+  [[nodiscard]] Duration get_late_time(const Attempt& attempt) const;
+  [[nodiscard]] Duration get_hedge_time(const Attempt& attempt) const;
+  void resend_fragment(Write& write, uint32_t index);
+  void record_stripe_latency(Duration latency);
   void resend_late_fragments(Write& write);
   void finish_write(Write& write, Result<WrittenStripe> result);
 
@@ -80,9 +96,14 @@ class StripeWriter {
   std::map<uint64_t, Write> writes_;
   uint64_t last_write_id_ = 0;
   uint64_t last_sequence_ = 0;
-  uint64_t resend_debt_bytes_ = 0;
+  std::deque<uint64_t> waiting_writes_;  // Those of `writes_` that have not started.
+  double window_ = 4;                    // The number of writes that may be in flight.
+  int64_t retry_budget_bytes_ = 0;
+  std::optional<TimePoint> first_failure_time_;             // Since the last complete stripe.
   Duration mean_latency_ = std::chrono::milliseconds(100);  // Of whole stripes.
+  TimePoint last_completion_time_;
   TimePoint unavailable_until_;
+  TimePoint suspended_until_;  // No attempt starts before then.
   WriterStatistics statistics_;
 };
 

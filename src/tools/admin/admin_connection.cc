@@ -18,6 +18,9 @@ AdminConnection::AdminConnection(std::unique_ptr<Transport> transport, const Cli
       manager_addresses_(options.manager_addresses),
       link_(*transport_, *transport_, options.manager_addresses, *this),
       default_timeout_(options.connect_timeout) {
+  actor_.set_node_name(options.node_name);
+  actor_.set_process_id(options.process_id);
+  actor_.set_uid(options.uid);
   transport_->run_exclusive([this] { link_.start(); });
 }
 
@@ -26,6 +29,7 @@ AdminConnection::~AdminConnection() { transport_->stop(); }
 Result<wire::ManagerResponse> AdminConnection::call(wire::ManagerRequest request,
                                                     std::optional<Duration> timeout) {
   std::future<wire::ManagerResponse> future;
+  *request.mutable_actor() = actor_;
   transport_->run_exclusive([&] {
     request.set_request_id(++last_request_id_);
     request_ = request;

@@ -40,6 +40,7 @@ class AdminConnection : private ManagerLink::Listener {
   std::vector<std::string> manager_addresses_;
   ManagerLink link_;
   Duration default_timeout_;
+  wire::Actor actor_;
   uint64_t last_request_id_ = 0;
   std::optional<wire::ManagerRequest> request_;
   std::promise<wire::ManagerResponse> response_;

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <deque>
+#include <ranges>
 #include <set>
 
 #include "client/api/directory_reader.h"
@@ -15,7 +16,7 @@ constexpr size_t kMaxPathCount = 1000;
 constexpr Duration kSearchTimeout = std::chrono::seconds(2);
 
 Status search_files(const std::filesystem::path& cluster_file,
-                    const std::function<bool(InodeId)>& is_affected,
+                    const std::function<bool(BlockingClient&, InodeId)>& is_affected,
                     std::vector<std::string>& paths) {
   const auto config = load_client_config(cluster_file);
   SEAMFS_RETURN_IF_ERROR(config);
@@ -35,7 +36,7 @@ Status search_files(const std::filesystem::path& cluster_file,
       std::string path = directories.front().second + "/" + (*entry)->name();
       if (S_ISDIR((*entry)->mode())) {
         directories.emplace_back((*entry)->inode(), std::move(path));
-      } else if (S_ISREG((*entry)->mode()) && is_affected((*entry)->inode())) {
+      } else if (S_ISREG((*entry)->mode()) && is_affected(**client, (*entry)->inode())) {
         paths.push_back(std::move(path));
       }
     }
@@ -47,29 +48,35 @@ Status search_files(const std::filesystem::path& cluster_file,
 
 AffectedFiles find_affected_files(const std::filesystem::path& cluster_file,
                                   const wire::ClusterStatus& status) {
-  bool is_waiting = !status.waiting_groups().empty();
-  std::set<InodeId> inodes_with_lost_stripes;
+  std::set<GroupId> waiting_groups;
+  for (const auto& waiting : status.waiting_groups()) waiting_groups.insert(waiting.group());
+  bool has_unlisted_loss = false;
+  std::set<InodeId> damaged_inodes(status.inconsistent_inodes().begin(),
+                                   status.inconsistent_inodes().end());
   for (const wire::DegradedStripeSet& set : status.degraded_stripe_sets()) {
-    is_waiting |= set.may_have_unlisted_loss();
-    for (const auto& file : set.progress().lost().files())
-      inodes_with_lost_stripes.insert(file.inode());
+    has_unlisted_loss |= set.may_have_unlisted_loss();
+    for (const auto& file : set.progress().lost().files()) damaged_inodes.insert(file.inode());
   }
   for (const wire::StripeSet& set : status.map().stripe_sets()) {
-    for (const auto& file : set.accepted_loss().files())
-      inodes_with_lost_stripes.insert(file.inode());
+    for (const auto& file : set.accepted_loss().files()) damaged_inodes.insert(file.inode());
   }
-  if (!is_waiting && inodes_with_lost_stripes.empty() &&
+  if (!has_unlisted_loss && waiting_groups.empty() && damaged_inodes.empty() &&
       std::ranges::none_of(status.map().groups(), &wire::Group::has_loss)) {
     return {};
   }
   ClusterMap map;
   map.apply_update(status.map());
-  // Only a group itself knows which files it holds bytes of, so a waiting one affects all of them.
-  const auto is_affected = [&](InodeId inode) {
-    return is_waiting || inodes_with_lost_stripes.contains(inode) ||
-           std::ranges::any_of(map.groups, [&](const auto& entry) {
-             return map.get_lost_end(entry.first, inode) > 0;
-           });
+  // Only a group itself knows which files it holds bytes of, so it affects each file whose layout
+  // includes it.
+  const auto is_affected = [&](BlockingClient& client, InodeId inode) {
+    if (has_unlisted_loss || damaged_inodes.contains(inode)) return true;
+    const auto lacks_bytes = [&](GroupId group) {
+      return waiting_groups.contains(group) ||
+             (map.groups.contains(group) && map.get_lost_end(group, inode) > 0);
+    };
+    if (std::ranges::none_of(std::views::keys(map.groups), lacks_bytes)) return false;
+    const auto file = client.call(&Client::get_inode, inode);
+    return !file || std::ranges::any_of(get_file_layout(*file).list_all_groups(), lacks_bytes);
   };
   AffectedFiles files;
   files.is_complete = search_files(cluster_file, is_affected, files.paths).has_value();

@@ -91,11 +91,12 @@ Status upload_backup(AdminConnection& admin, const std::string& path) {
 void print_report(const wire::RecoveryReport& report) {
   fmt::print("Recovered the metadata from {}.\n", report.source());
   if (report.is_exact()) {
-    fmt::print("It had every change that the servers have seen. Client sessions continue.\n");
+    fmt::print("It had every acknowledged change. Client sessions continue.\n");
   } else {
     fmt::print(
-        "It lacked the latest changes, so all client sessions have ended. {} files and "
-        "directories were deleted since and stay deleted.\n",
+        "The latest changes may be missing, so all client sessions have ended. Check recent "
+        "renames before any program truncates or replaces a file by name.\n"
+        "{} files and directories were deleted after the backup and stay deleted.\n",
         report.deleted_file_count());
   }
   if (report.found_file_count() != 0) {

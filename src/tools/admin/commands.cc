@@ -1,5 +1,6 @@
 #include "tools/admin/commands.h"
 
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <thread>
@@ -8,6 +9,9 @@
 #include "tools/admin/affected_files.h"
 #include "tools/admin/health.h"
 #include "tools/admin/loss_report.h"
+#include "tools/admin/maintenance.h"
+#include "tools/admin/revocation.h"
+#include "tools/admin/salvage.h"
 #include "tools/admin/status_report.h"
 
 namespace seamfs {
@@ -19,20 +23,41 @@ struct Arguments {
   bool prints_json = false;
   bool cancels = false;
   bool waits = false;
+  bool is_dry_run = false;
+  std::vector<std::string> paths;
   uint32_t server = 0;
+  std::optional<uint32_t> disk_index;
+  bool includes_domain = false;
+  uint32_t minutes = 30;
+  uint32_t timeout_s = 0;
   uint64_t session = 0;
   double interval_s = 2;
+  std::string certificate;
   uint64_t screen_count = UINT64_MAX;
 };
 
+// Returns the first status that needs no attention, or the first result after `timeout`.
+auto poll_status(AdminConnection& admin, std::chrono::seconds timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (true) {
+    auto status = admin.get_status();
+    if (status) {
+      for (const std::string& warning : admin.list_manager_warnings())
+        status->add_warnings(warning);
+      if (!assess_health(*status).needs_attention()) return status;
+    }
+    if (std::chrono::steady_clock::now() >= deadline) return status;
+    std::this_thread::sleep_for(std::chrono::milliseconds(500));
+  }
+}
+
 Result<int> print_status(AdminConnection& admin, const Arguments& arguments) {
-  auto status = admin.get_status();
+  auto status = poll_status(admin, std::chrono::seconds(arguments.timeout_s));
   if (!status && status.error().code == ETIMEDOUT) {
     status.error().message +=
         ". If two of etcd's three data directories are lost, run `seamfs recover ADMIN_FILE`";
   }
   SEAMFS_RETURN_IF_ERROR(status);
-  for (const std::string& warning : admin.list_manager_warnings()) status->add_warnings(warning);
   const AffectedFiles files = find_affected_files(arguments.cluster_file, *status);
   status->mutable_affected_files()->Assign(files.paths.begin(), files.paths.end());
   status->set_has_more_affected_files(!files.is_complete);
@@ -76,24 +101,77 @@ Result<int> send_request(AdminConnection& admin, const wire::ManagerRequest& req
   return 0;
 }
 
+Result<int> run_revocation(AdminConnection& admin, const Arguments& arguments) {
+  return revoke_certificate(admin, arguments.certificate);
+}
+
 Result<int> evict_client(AdminConnection& admin, const Arguments& arguments) {
   wire::ManagerRequest request;
   request.mutable_evict_session()->set_session(arguments.session);
   return send_request(admin, request);
 }
 
+Result<Health> get_health(AdminConnection& admin) {
+  const auto status = admin.get_status();
+  SEAMFS_RETURN_IF_ERROR(status);
+  return assess_health(*status);
+}
+
+// Returns the disks that `arguments` names.
+Result<std::set<TargetId>> find_targets(const Health& health, const Arguments& arguments) {
+  const auto server = health.servers.find(arguments.server);
+  if (server == health.servers.end())
+    return make_error(ENOENT, "server={} is not registered", arguments.server);
+  std::set<TargetId> targets;
+  for (const DiskHealth& disk : server->second.disks) {
+    const TargetId id = disk.target.id();
+    if (!arguments.disk_index || arguments.disk_index == get_disk_index(id)) targets.insert(id);
+  }
+  if (targets.empty())
+    return make_error(ENOENT, "server={} has no disk={}", arguments.server, *arguments.disk_index);
+  return targets;
+}
+
 Result<int> drain_server(AdminConnection& admin, const Arguments& arguments) {
+  auto health = get_health(admin);
+  SEAMFS_RETURN_IF_ERROR(health);
+  const auto targets = find_targets(*health, arguments);
+  SEAMFS_RETURN_IF_ERROR(targets);
+  if (!arguments.cancels) SEAMFS_RETURN_IF_ERROR(check_drain(*health, *targets));
   wire::ManagerRequest request;
   request.mutable_set_draining()->set_server(arguments.server);
   request.mutable_set_draining()->set_is_draining(!arguments.cancels);
+  if (arguments.disk_index) request.mutable_set_draining()->set_disk_index(*arguments.disk_index);
   SEAMFS_RETURN_IF_ERROR(admin.call(request));
   while (arguments.waits) {
-    const auto status = admin.get_status();
-    SEAMFS_RETURN_IF_ERROR(status);
-    const ServerHealth server = assess_health(*status).servers[arguments.server];
-    if (server.group_count + server.stripe_set_count == 0) break;
+    health = get_health(admin);
+    SEAMFS_RETURN_IF_ERROR(health);
+    const Result<bool> is_complete = is_drain_complete(*health, *targets);
+    SEAMFS_RETURN_IF_ERROR(is_complete);
+    if (*is_complete) break;
     std::this_thread::sleep_for(std::chrono::milliseconds(500));
   }
+  return 0;
+}
+
+Result<int> set_maintenance(AdminConnection& admin, const Arguments& arguments) {
+  const auto health = get_health(admin);
+  SEAMFS_RETURN_IF_ERROR(health);
+  SEAMFS_RETURN_IF_ERROR(find_targets(*health, arguments));
+  const std::string& domain = health->servers.at(arguments.server).get_entry().host();
+  if (!arguments.cancels) SEAMFS_RETURN_IF_ERROR(check_safe_to_stop(*health, domain));
+  wire::ManagerRequest request;
+  wire::SetMaintenance& maintenance = *request.mutable_set_maintenance();
+  maintenance.set_duration_s(arguments.cancels ? 0 : 60 * arguments.minutes);
+  for (const auto& [id, server] : health->servers) {
+    if (id == arguments.server ||
+        (arguments.includes_domain && server.get_entry().host() == domain)) {
+      maintenance.add_servers(id);
+    }
+  }
+  if (!arguments.is_dry_run) SEAMFS_RETURN_IF_ERROR(admin.call(request));
+  if (!arguments.cancels)
+    fmt::print("It is safe to stop server-{}.\n", fmt::join(maintenance.servers(), ", server-"));
   return 0;
 }
 
@@ -128,9 +206,12 @@ void add_admin_commands(CLI::App& app) {
     return command;
   };
 
-  add_command("status", "CLUSTER_FILE",
-              "Show health; exit status 0 only if nothing needs attention", print_status)
-      ->add_flag("--json", arguments->prints_json);
+  CLI::App* status =
+      add_command("status", "CLUSTER_FILE",
+                  "Show health; exit status 0 only if nothing needs attention", print_status);
+  status->add_flag("--json", arguments->prints_json);
+  status->add_option("--wait", arguments->timeout_s, "First wait until nothing needs attention")
+      ->type_name("SECONDS");
 
   CLI::App* top = add_command("top", "CLUSTER_FILE", "Show live rates and latency", print_rates);
   top->add_option("--interval", arguments->interval_s, "Seconds between screens")
@@ -139,6 +220,11 @@ void add_admin_commands(CLI::App& app) {
 
   add_command("clients", "CLUSTER_FILE", "List client sessions", print_clients)
       ->add_flag("--json", arguments->prints_json);
+  add_command("revoke", "ADMIN_FILE", "Refuse a certificate for good, and end its sessions",
+              run_revocation)
+      ->add_option("CERTIFICATE", arguments->certificate,
+                   "A PEM file, or a serial number from `seamfs clients`")
+      ->required();
   add_command("evict", "ADMIN_FILE", "End a session; its unsaved writes are lost", evict_client)
       ->add_option("SESSION", arguments->session)
       ->required();
@@ -146,14 +232,40 @@ void add_admin_commands(CLI::App& app) {
   CLI::App* drain = add_command("drain", "ADMIN_FILE", "Move all data off a server", drain_server);
   drain->add_option("SERVER_ID", arguments->server)->required();
   auto* cancel = drain->add_flag("--cancel", arguments->cancels, "Let the server hold data again");
-  drain->add_flag("--wait", arguments->waits, "Return when it holds no group")->excludes(cancel);
+  drain->add_flag("--wait", arguments->waits, "Return when it holds no data")->excludes(cancel);
+  drain->add_option("--disk", arguments->disk_index, "Only the disk with this index");
+
+  CLI::App* maintenance = add_command(
+      "maintenance", "ADMIN_FILE", "Check that a server is safe to stop, and defer its replacement",
+      set_maintenance);
+  maintenance->add_option("SERVER_ID", arguments->server)->required();
+  maintenance->add_flag("--domain", arguments->includes_domain,
+                        "Include all servers of its failure domain");
+  maintenance->add_option("--minutes", arguments->minutes, "The duration (30)")
+      ->check(CLI::Range(1, 1440));
+  maintenance->add_flag("--check", arguments->is_dry_run, "Change nothing")
+      ->excludes(maintenance->add_flag("--cancel", arguments->cancels, "End the maintenance"));
 
   add_command("remove-server", "ADMIN_FILE", "Rebuild a stopped server's data now", remove_server)
       ->add_option("SERVER_ID", arguments->server)
       ->required();
   add_command("accept-loss", "ADMIN_FILE",
               "Give up the disks that `seamfs status` names as missing",
-              [](AdminConnection& admin, const Arguments&) { return run_accept_loss(admin); });
+              [](AdminConnection& admin, const Arguments& given) {
+                return given.is_dry_run ? preview_accept_loss(admin, given.cluster_file)
+                                        : run_accept_loss(admin);
+              })
+      ->add_flag("--dry-run", arguments->is_dry_run, "Show the effect and change nothing");
+  CLI::App* salvaged_files =
+      add_command("salvage", "ADMIN_FILE",
+                  "Serve what remains of files after accept-loss; it may be outdated or short",
+                  [](AdminConnection& admin, const Arguments& given) {
+                    return salvage_files(admin, given.cluster_file, given.paths);
+                  })
+          ->add_option_group("files")
+          ->require_option(1);
+  salvaged_files->add_option("PATH", arguments->paths);
+  salvaged_files->add_flag("--all")->description("Every affected file");
   add_command("scrub", "ADMIN_FILE", "Start to verify and repair all stored data", start_scrub);
 }
 

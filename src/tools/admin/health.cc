@@ -5,6 +5,7 @@
 #include "shared/cluster/cluster_map.h"
 #include "shared/cluster/statistics.h"
 #include "tools/admin/loss_report.h"
+#include "tools/admin/maintenance.h"
 #include "tools/admin/stripe_report.h"
 
 namespace seamfs {
@@ -23,6 +24,18 @@ std::string describe_rebuild(ServerId server, bool is_awaited) {
       "Otherwise its data is rebuilt elsewhere after the replacement timeout, or at once with "
       "`seamfs remove-server ADMIN_FILE {}`.",
       server);
+}
+
+const char* describe_inactive_groups(const ClusterMap& map) {
+  const bool lacks_members = std::ranges::any_of(map.groups, [&map](const auto& entry) {
+    return std::ranges::count_if(entry.second.in_sync(), [&map](const wire::Member& member) {
+             return map.targets.at(member.target()).is_up();
+           }) < 2;
+  });
+  return lacks_members ? "They recover once two of their servers run with their disks, or a "
+                         "second copy is complete: start the servers that are down."
+                       : "Their servers are up, and a change of the primary takes about a second. "
+                         "If this lasts, check the network between the servers.";
 }
 
 void assess_failed_disk(const DiskHealth& disk, const std::string& name, Health& health) {
@@ -44,7 +57,7 @@ void assess_slowness(const wire::Slowness& slowness, const std::string& name, He
   if (slowness.resource() == wire::Slowness::CPU) resource = "CPU";
   const std::string problem = fmt::format(
       "{} is demoted because its {} is slow: its delay was {:.1f} ms, against {:.1f} ms on other "
-      "servers. Check its {}. It returns by itself once it passes a load test.",
+      "servers. Check its {}. It returns by itself once it is fast again.",
       name, resource, static_cast<double>(slowness.delay_us()) / 1e3,
       static_cast<double>(slowness.peer_delay_us()) / 1e3, resource);
   if (std::ranges::count(health.problems, problem) == 0) health.problems.push_back(problem);
@@ -81,10 +94,12 @@ void assess_server(ServerHealth& server, Health& health) {
   const std::string name = fmt::format("server-{} ({})", entry.server(), entry.address());
   bool is_up = false;
   bool is_out = true;
+  bool is_draining = true;
   bool is_slow = false;
   for (const DiskHealth& disk : server.disks) {
     is_up |= disk.target.is_up();
     is_out &= disk.target.is_out();
+    is_draining &= disk.target.is_draining();
     server.group_count += disk.group_count;
     server.stripe_set_count += disk.stripe_set_count;
     server.primary_count += disk.primary_count;
@@ -92,15 +107,15 @@ void assess_server(ServerHealth& server, Health& health) {
     const std::string disk_name =
         server.disks.size() == 1 ? name : fmt::format("{} disk {:?}", name, disk.directory);
     assess_disk(disk, disk_name, health);
-    if (!disk.target.is_slow() || !disk.target.is_up() || disk.target.is_draining()) continue;
+    if (!disk.target.has_slowness() || !disk.target.is_up() || disk.target.is_draining()) continue;
     is_slow = true;
     const wire::Slowness& slowness = disk.target.slowness();
     assess_slowness(slowness, slowness.resource() == wire::Slowness::DISK ? disk_name : name,
                     health);
   }
-  server.state = get_state(is_up, is_out, entry.is_draining(), is_slow,
-                           server.group_count + server.stripe_set_count);
-  if (server.state == "down" && !entry.is_draining()) {
+  server.state =
+      get_state(is_up, is_out, is_draining, is_slow, server.group_count + server.stripe_set_count);
+  if (server.state == "down" && !is_draining) {
     const bool is_awaited = std::ranges::any_of(server.disks, &DiskHealth::is_awaited);
     health.problems.push_back(fmt::format("{} is down. Read its log and restart it. {}", name,
                                           describe_rebuild(entry.server(), is_awaited)));
@@ -115,6 +130,7 @@ Health assess_health(const wire::ClusterStatus& status) {
   Health health{.group_count = map.groups.size()};
   health.problems.assign(status.problems().begin(), status.problems().end());
   health.warnings.assign(status.warnings().begin(), status.warnings().end());
+  health.notes.assign(status.notes().begin(), status.notes().end());
 
   uint64_t serving_count = 0;
   uint64_t pending_chunk_count = 0;
@@ -154,8 +170,8 @@ Health assess_health(const wire::ClusterStatus& status) {
   }
   for (auto& [id, disk] : disks) {
     const wire::Target& target = disk.target;
-    disk.state = get_state(target.is_up(), target.is_out(), target.is_draining(), target.is_slow(),
-                           disk.group_count + disk.stripe_set_count);
+    disk.state = get_state(target.is_up(), target.is_out(), target.is_draining(),
+                           target.has_slowness(), disk.group_count + disk.stripe_set_count);
     health.servers[get_server_id(id)].disks.push_back(std::move(disk));
   }
   for (auto& [id, server] : health.servers) assess_server(server, health);
@@ -167,11 +183,10 @@ Health assess_health(const wire::ClusterStatus& status) {
       !map.groups.empty() && health.degraded_group_count == 0 && damage_count == 0;
   assess_losses(status, health);
   assess_stripes(status, health);
+  assess_maintenance(health);
   if (inactive_count > 0 && status.waiting_groups().empty()) {
-    health.problems.push_back(fmt::format(
-        "{} groups do not serve, so reads and writes wait. They recover once two of their "
-        "servers run with their disks: start the servers that are down.",
-        inactive_count));
+    health.problems.push_back(fmt::format("{} groups do not serve, so reads and writes wait. {}",
+                                          inactive_count, describe_inactive_groups(map)));
   }
   if (health.degraded_group_count > 0) {
     health.problems.push_back(fmt::format(

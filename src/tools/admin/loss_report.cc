@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "shared/common/range_set.h"
+#include "tools/admin/affected_files.h"
 #include "tools/admin/stripe_report.h"
 
 namespace seamfs {
@@ -15,9 +16,10 @@ using Disk = wire::WaitingGroup::Disk;
 
 constexpr Duration kReportTimeout = 20s;
 constexpr const char* kLossEffect =
-    "In the affected files, reads of holes in these groups and reads past the end fail with EIO, "
-    "and overwritten bytes may have their earlier content. Write the missing bytes again and "
-    "truncate each file to its correct size, or delete it.";
+    "In the affected files, stat fails with EIO, and so do reads of bytes that may be missing or "
+    "outdated. `seamfs salvage ADMIN_FILE PATH...` serves what remains of a file; its holes and "
+    "reads past its end still fail. Write the missing bytes again and truncate the file to its "
+    "correct size, or delete it.";
 
 // Returns a text such as "0-3, 7".
 std::string format_groups(const std::vector<GroupId>& groups) {
@@ -87,8 +89,9 @@ std::string describe_outcomes(const Outcomes& outcomes) {
   }
   if (!outcomes.incomplete.empty()) {
     sentences.push_back(fmt::format(
-        "Groups {} LOSE SAVED DATA: they continue from the copy with the newest write, and their "
-        "other copies are overwritten, also on disks that return later. {}",
+        "Groups {} LOSE SAVED DATA: they continue from the copy with the newest write, and the "
+        "other copies that are present are overwritten. A disk that returns later with newer data "
+        "is kept, and its groups wait for this command again. {}",
         format_groups(outcomes.incomplete), kLossEffect));
   }
   if (!outcomes.without_target.empty()) {
@@ -97,6 +100,19 @@ std::string describe_outcomes(const Outcomes& outcomes) {
                     format_groups(outcomes.without_target)));
   }
   return fmt::format("{}", fmt::join(sentences, " "));
+}
+
+// Returns the exit status.
+int print_effect(const wire::AcceptLossReply& effect) {
+  const auto& groups = effect.groups();
+  const Outcomes outcomes = classify_groups(groups);
+  fmt::print("{}\n", groups.empty() ? "No group waits for a disk." : describe_outcomes(outcomes));
+  bool is_complete = outcomes.without_target.empty();
+  for (const wire::DegradedStripeSet& set : effect.stripe_sets()) {
+    fmt::print("{}\n", describe_accepted_loss(set));
+    is_complete &= set.progress().is_complete();
+  }
+  return is_complete ? 0 : 1;
 }
 
 }  // namespace
@@ -131,6 +147,25 @@ void assess_losses(const wire::ClusterStatus& status, Health& health) {
                                      format_groups(lossy_groups), kLossEffect));
 }
 
+Result<int> preview_accept_loss(AdminConnection& admin, const std::filesystem::path& cluster_file) {
+  const auto status = admin.get_status();
+  SEAMFS_RETURN_IF_ERROR(status);
+  wire::AcceptLossReply effect;
+  *effect.mutable_groups() = status->waiting_groups();
+  for (const wire::DegradedStripeSet& set : status->degraded_stripe_sets()) {
+    if (set.has_loss()) *effect.add_stripe_sets() = set;
+  }
+  fmt::print("Dry run: nothing is changed. The command would have this effect.\n");
+  Health health;
+  report_disks(*status, health);
+  for (const std::string& disk : health.problems) fmt::print("{}\n", disk);
+  const int exit_status = print_effect(effect);
+  const AffectedFiles files = find_affected_files(cluster_file, *status);
+  for (const std::string& path : files.paths) fmt::print("Affected: {:?}\n", path);
+  if (!files.is_complete) fmt::print("Further files may be affected.\n");
+  return exit_status;
+}
+
 Result<int> run_accept_loss(AdminConnection& admin) {
   wire::ManagerRequest request;
   request.mutable_accept_loss();
@@ -142,15 +177,7 @@ Result<int> run_accept_loss(AdminConnection& admin) {
     response = admin.call(request);
   }
   SEAMFS_RETURN_IF_ERROR(response);
-  const auto& groups = response->accepted_loss().groups();
-  const Outcomes outcomes = classify_groups(groups);
-  fmt::print("{}\n", groups.empty() ? "No group waits for a disk." : describe_outcomes(outcomes));
-  bool is_complete = outcomes.without_target.empty();
-  for (const wire::DegradedStripeSet& set : response->accepted_loss().stripe_sets()) {
-    fmt::print("{}\n", describe_accepted_loss(set));
-    is_complete &= set.progress().is_complete();
-  }
-  return is_complete ? 0 : 1;
+  return print_effect(response->accepted_loss());
 }
 
 }  // namespace seamfs

@@ -13,5 +13,7 @@ void assess_losses(const wire::ClusterStatus& status, Health& health);
 
 // Runs `seamfs accept-loss` and returns its exit status.
 Result<int> run_accept_loss(AdminConnection& admin);
+// Prints what run_accept_loss() would do now. It sends the manager no change.
+Result<int> preview_accept_loss(AdminConnection& admin, const std::filesystem::path& cluster_file);
 
 }  // namespace seamfs

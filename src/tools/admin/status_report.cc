@@ -72,7 +72,8 @@ struct Increase {
     flush_microseconds += subtract(&Statistics::flush_microseconds_total);
     lease_requests += subtract(&Statistics::lease_requests_total);
     revokes += subtract(&Statistics::revokes_total);
-    resync_bytes += subtract(&Statistics::resync_bytes_total);
+    resync_bytes += subtract(&Statistics::resync_bytes_total) +
+                    subtract(&Statistics::rebuilt_fragment_bytes_total);
     resync_pending_chunks += current.resync_pending_chunks();
   }
 
@@ -151,9 +152,19 @@ std::string format_status_json(const wire::ClusterStatus& status) {
                        {"statistics", convert_statistics(server.statistics)},
                        {"disks", convert_disks(server)}});
   }
+  Json group_servers = Json::array();
+  for (const wire::Group& group : status.map().groups()) {
+    std::vector<ServerId> members;
+    for (const wire::Member& member : group.in_sync()) {
+      members.insert(member.target() == group.primary() ? members.begin() : members.end(),
+                     get_server_id(member.target()));
+    }
+    group_servers.push_back(members);
+  }
   return dump_json({{"serving", health.is_serving},
                     {"fully_replicated", health.is_fully_replicated},
                     {"groups", health.group_count},
+                    {"group_servers", group_servers},
                     {"degraded_groups", health.degraded_group_count},
                     {"moving_groups", health.moving_group_count},
                     {"problems", health.problems},
@@ -195,10 +206,20 @@ std::string format_rates(const wire::ClusterStatus& previous, const wire::Cluste
 }
 
 std::string format_sessions_text(const wire::SessionList& sessions) {
-  std::string text = fmt::format("{:<10}{:<10}{:<10}{}\n", "SESSION", "STATE", "PID", "NODE");
+  std::string text = fmt::format(
+      "{:<10}{:<10}{:<10}{:>10}{:>11}{:>10}{:>10}{:>11}{:>11}  {:<22} {:<16} {:<14} {}\n",
+      "SESSION", "STATE", "PID", "SAVED MB/s", "READ MB/s", "DIRTY MB", "FSYNC ms", "STRIPE ms",
+      "COMMIT ms", "ADDRESS", "SERIAL", "CERTIFICATE", "NODE");
   for (const auto& entry : sessions.entries()) {
-    text += fmt::format("{:<10}{:<10}{:<10}{:?}\n", entry.session().id(),
-                        get_session_state(entry.session()), entry.process_id(), entry.node_name());
+    const wire::ClientActivity& activity = entry.activity();
+    text += fmt::format(
+        "{:<10}{:<10}{:<10}{:>10.1f}{:>11.1f}{:>10.1f}{:>10.1f}{:>11.1f}{:>11.1f}  {:<22} "
+        "{:016x} {:<14?} {:?}\n",
+        entry.session().id(), get_session_state(entry.session()), entry.process_id(),
+        activity.saved_bytes_per_second() / 1e6, activity.read_bytes_per_second() / 1e6,
+        activity.dirty_bytes() / 1e6, activity.fsync_us() / 1e3, activity.stripe_write_us() / 1e3,
+        activity.commit_us() / 1e3, entry.address(), entry.certificate_serial(),
+        entry.certificate_name(), entry.node_name());
   }
   return text;
 }
@@ -209,7 +230,12 @@ std::string format_sessions_json(const wire::SessionList& sessions) {
     entries.push_back({{"session", entry.session().id()},
                        {"state", get_session_state(entry.session())},
                        {"process_id", entry.process_id()},
-                       {"node", entry.node_name()}});
+                       {"node", entry.node_name()},
+                       {"address", entry.address()},
+                       {"certificate", entry.certificate_name()},
+                       {"certificate_serial", fmt::format("{:016x}", entry.certificate_serial())},
+                       {"is_read_only", entry.session().is_read_only()},
+                       {"activity", convert_statistics(entry.activity())}});
   }
   return dump_json(entries);
 }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "tools/admin/loss_report.h"
 
 namespace seamfs {
@@ -9,6 +11,35 @@ namespace {
 
 constexpr const char* kLossEffect =
     "Reads of the lost bytes fail with EIO. Write them again, or delete the affected files.";
+
+struct RepairEstimate {
+  // The remaining stripes are assumed to be as large as the repaired ones.
+  void add_set(const wire::RepairProgress& progress) {
+    if (progress.repaired_count() == 0 || progress.bytes_per_second() == 0) return;
+    const auto rate = static_cast<double>(progress.bytes_per_second());
+    const auto byte_count = static_cast<double>(progress.repaired_bytes());
+    const double remaining = byte_count * static_cast<double>(progress.incomplete_count()) /
+                             static_cast<double>(progress.repaired_count());
+    written_bytes += byte_count;
+    remaining_bytes += remaining;
+    bytes_per_second += rate;
+    remaining_seconds = std::max(remaining_seconds, remaining / rate);
+  }
+
+  [[nodiscard]] std::string format_sentence() const {
+    if (bytes_per_second == 0) return {};
+    const bool uses_minutes = remaining_seconds >= 120;
+    return fmt::format(
+        " Repair has written {:.0f} of about {:.0f} MB, at {:.1f} MB/s; about {:.0f} {} remain.",
+        written_bytes / 1e6, (written_bytes + remaining_bytes) / 1e6, bytes_per_second / 1e6,
+        uses_minutes ? remaining_seconds / 60 : remaining_seconds, uses_minutes ? "min" : "s");
+  }
+
+  double written_bytes = 0;
+  double remaining_bytes = 0;
+  double bytes_per_second = 0;
+  double remaining_seconds = 0;  // Of the slowest set.
+};
 
 void report_loss(const wire::ClusterStatus& status, const wire::DegradedStripeSet& set,
                  Health& health) {
@@ -29,6 +60,7 @@ void report_loss(const wire::ClusterStatus& status, const wire::DegradedStripeSe
 void assess_stripes(const wire::ClusterStatus& status, Health& health) {
   size_t unfinished_set_count = 0;
   uint64_t repaired_count = 0;
+  RepairEstimate estimate;
   std::string cause;
   for (const wire::DegradedStripeSet& set : status.degraded_stripe_sets()) {
     const wire::RepairProgress& progress = set.progress();
@@ -41,6 +73,14 @@ void assess_stripes(const wire::ClusterStatus& status, Health& health) {
     }
     ++unfinished_set_count;
     repaired_count += progress.repaired_count();
+    estimate.add_set(progress);
+    if (progress.awaits_absent_disk()) {
+      health.problems.push_back(fmt::format(
+          "Stripe set {} has too few failure domains, and its stripes cannot be rewritten while a "
+          "missing disk may have newer data. Return that disk or add a server. If it is lost for "
+          "good, run `seamfs accept-loss ADMIN_FILE`.",
+          progress.set()));
+    }
     if (!progress.last_error().empty()) {
       cause = fmt::format(" The last repair error was {:?}.", progress.last_error());
     }
@@ -48,9 +88,9 @@ void assess_stripes(const wire::ClusterStatus& status, Health& health) {
   if (unfinished_set_count > 0) {
     health.problems.push_back(fmt::format(
         "{} of {} stripe sets may lack fragments; {} stripes are known to await repair, and {} "
-        "have been repaired. Do not stop another server.{}",
+        "have been repaired.{} Do not stop another server.{}",
         unfinished_set_count, status.map().stripe_sets_size(), health.incomplete_stripe_count,
-        repaired_count, cause));
+        repaired_count, estimate.format_sentence(), cause));
   }
   uint64_t accepted_count = 0;
   for (const wire::StripeSet& set : status.map().stripe_sets()) {

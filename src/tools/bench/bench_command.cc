@@ -1,6 +1,7 @@
 #include "tools/bench/bench_command.h"
 
 #include <fstream>
+#include <map>
 
 #include "tools/bench/survey.h"
 #include "tools/command/command.h"
@@ -112,6 +113,18 @@ void add_reader_options(CLI::App& command, SurveyOptions& options) {
                                   "Only verify an existing file, with batched gather reads");
   command.add_flag("--sequential", options.reads_sequentially, "Verify with sequential reads")
       ->needs(verify);
+  static const std::map<std::string, SerialOrder> kSerialOrders{
+      {"writers", SerialOrder::kWriters},
+      {"adjacent", SerialOrder::kAdjacentWriters},
+      {"file", SerialOrder::kFile}};
+  command
+      .add_option_function<std::string>(
+          "--serial",
+          [&options](const std::string& name) { options.serial_order = kSerialOrders.at(name); },
+          "A reader has one thread and one call per record, and follows equally spaced writers, "
+          "adjacent writers, or whole rows in file order")
+      ->check(CLI::IsMember(kSerialOrders))
+      ->excludes("--sequential", "--shots");
   command.add_option("--threads", options.verify_thread_count, "Threads of a reader with --verify")
       ->check(CLI::Range(1, 1024));
 }

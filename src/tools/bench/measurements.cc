@@ -1,7 +1,6 @@
 #include "tools/bench/measurements.h"
 
 #include <algorithm>
-#include <bit>
 #include <chrono>
 #include <cmath>
 #include <thread>
@@ -29,9 +28,8 @@ void Counter::lower_to(uint64_t value) {
     continue;
 }
 
-void Histogram::record_duration(uint64_t duration_ns) {
-  const size_t shift = std::bit_width(duration_ns >> (kSubBucketBits + 1));
-  buckets[(shift << kSubBucketBits) + (duration_ns >> shift)].add(1);
+void Histogram::record_duration(uint64_t duration_ns, uint64_t count) {
+  buckets[LatencyHistogram::get_bucket_index(duration_ns)].add(count);
   max_ns.raise_to(duration_ns);
 }
 
@@ -51,9 +49,7 @@ uint64_t Histogram::get_quantile_ns(double fraction) const {
   for (size_t index = 0; index < buckets.size(); ++index) {
     count += buckets[index].get();
     if (count < rank) continue;
-    const size_t shift = std::max<size_t>(index >> kSubBucketBits, 1) - 1;
-    const uint64_t upper_bound = ((index - (shift << kSubBucketBits) + 1) << shift) - 1;
-    return std::min(upper_bound, max_ns.get());
+    return std::min(LatencyHistogram::get_upper_bound_ns(index), max_ns.get());
   }
   return max_ns.get();
 }

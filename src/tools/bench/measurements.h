@@ -4,6 +4,8 @@
 #include <atomic>
 #include <cstdint>
 
+#include "client/data/routing/phase_latencies.h"
+
 namespace seamfs::bench {
 
 // Returns nanoseconds since 1970, the only clock that machines share.
@@ -23,19 +25,16 @@ class Counter {
   std::atomic<uint64_t> value_ = 0;
 };
 
-// Counts durations in buckets that are at most 3.2% wide.
+// A LatencyHistogram in memory that processes share.
 struct Histogram {
-  static constexpr size_t kSubBucketBits = 5;
-  static constexpr size_t kBucketCount = (65 - kSubBucketBits) << kSubBucketBits;
-
-  void record_duration(uint64_t duration_ns);
+  void record_duration(uint64_t duration_ns, uint64_t count = 1);
   // Records 0 if the clocks disagree so that `end_ns` comes first.
   void record_interval(uint64_t start_ns, uint64_t end_ns);
   [[nodiscard]] uint64_t get_count() const;
   // Returns the upper bound of the bucket that holds the quantile, or 0 if there is none.
   [[nodiscard]] uint64_t get_quantile_ns(double fraction) const;
 
-  std::array<Counter, kBucketCount> buckets;
+  std::array<Counter, LatencyHistogram::kMaxBucketCount> buckets;
   Counter max_ns;
 };
 
@@ -79,6 +78,7 @@ struct Measurements {
   Histogram steady_write_latency;  // Of the steady_records.
   Histogram fsync_latency;
   Histogram write_to_read_latency;
+  std::array<Histogram, kPhaseNames.size()> phase_latencies;  // Not available through mounts.
   Timeline saved_timeline;
   Timeline verified_timeline;
 };

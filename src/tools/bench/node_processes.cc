@@ -107,6 +107,11 @@ class NodeProcesses {
     Status status = node->run_workload();
     (id.is_writer ? measurements_.writer_cpu_ns : measurements_.reader_cpu_ns)
         .add(get_process_cpu_ns() - start_cpu_ns);
+    for (const seamfs_latency_bucket& bucket : (*storage)->get_latencies()) {
+      const auto phase = std::ranges::find(kPhaseNames, std::string_view(bucket.phase));
+      measurements_.phase_latencies.at(phase - kPhaseNames.begin())
+          .record_duration(bucket.upper_bound_ns, bucket.count);
+    }
     if (const auto statistics = (*storage)->get_statistics()) {
       measurements_.statistics_node_count.add(1);
       measurements_.lease_round_trips.add(statistics->lease_round_trips);

@@ -73,8 +73,8 @@ void RecordChecker::count_record(ByteRange range, const Verification& verificati
 std::span<std::byte> RecordChecker::reserve_buffer(size_t size) {
   if (buffer_.size() < size) {
     const SurveyLayout& layout = context_.layout;
-    buffer_ = Buffer::allocate(
-        std::max(size, layout.get_batch_records() * layout.get_max_record_bytes()));
+    const uint64_t record_count = context_.options.serial_order ? 1 : layout.get_batch_records();
+    buffer_ = Buffer::allocate(std::max(size, record_count * layout.get_max_record_bytes()));
     poison_bytes(buffer_.get_mutable_bytes());
   }
   return buffer_.get_mutable_bytes().first(size);

@@ -69,18 +69,23 @@ Json encode_measurements(const Measurements& run) {
   Json raw;
   for (const auto& field : kCounters) raw[field.name] = (run.*field.member).get();
   for (const auto& field : kHistograms) raw[field.name] = encode_histogram(run.*field.member);
+  for (size_t phase = 0; phase < kPhaseNames.size(); ++phase) {
+    raw["phases"][kPhaseNames[phase]] = encode_histogram(run.phase_latencies[phase]);
+  }
   for (const auto& field : kTimelines) raw[field.name] = encode_timeline(run.*field.member);
   return raw;
 }
 
+void merge_histogram(const Json& raw, Histogram& total) {
+  total.max_ns.raise_to(raw.at("max_ns"));
+  for (const Json& bucket : raw.at("buckets")) total.buckets.at(bucket.at(0)).add(bucket.at(1));
+}
+
 // Requires the final total.start_time.
 void merge_distributions(const Json& raw, Measurements& total) {
-  for (const auto& field : kHistograms) {
-    Histogram& histogram = total.*field.member;
-    histogram.max_ns.raise_to(raw.at(field.name).at("max_ns"));
-    for (const Json& bucket : raw.at(field.name).at("buckets")) {
-      histogram.buckets.at(bucket.at(0)).add(bucket.at(1));
-    }
+  for (const auto& field : kHistograms) merge_histogram(raw.at(field.name), total.*field.member);
+  for (size_t phase = 0; phase < kPhaseNames.size() && raw.contains("phases"); ++phase) {
+    merge_histogram(raw.at("phases").at(kPhaseNames[phase]), total.phase_latencies[phase]);
   }
   for (const auto& field : kTimelines) {
     uint64_t time_ns = raw.at("start_time_ns").get<uint64_t>() + std::nano::den / 2;
@@ -93,6 +98,13 @@ void merge_distributions(const Json& raw, Measurements& total) {
 
 Json divide_or_null(double dividend, double divisor) {
   return divisor > 0 ? Json(dividend / divisor) : Json();
+}
+
+Json summarize_histogram(const Histogram& histogram) {
+  const double ns_per_ms = histogram.get_count() > 0 ? 1e6 : 0;
+  return {{"p50", divide_or_null(histogram.get_quantile_ns(0.5), ns_per_ms)},
+          {"p99", divide_or_null(histogram.get_quantile_ns(0.99), ns_per_ms)},
+          {"max", divide_or_null(histogram.max_ns.get(), ns_per_ms)}};
 }
 
 uint64_t get_elapsed_ns(const Measurements& run, const Counter& end_time) {
@@ -146,12 +158,13 @@ Json create_report(const Measurements& run) {
   report["verified_bytes"] = run.verified_bytes.get();
   report["verified_gb_per_second"] = divide_or_null(run.verified_bytes.get(), read_ns);
   for (const auto& field : kHistograms) {
-    const Histogram& histogram = run.*field.member;
-    const double ns_per_ms = histogram.get_count() > 0 ? 1e6 : 0;
-    report[fmt::format("{}_ms", field.name)] = {
-        {"p50", divide_or_null(histogram.get_quantile_ns(0.5), ns_per_ms)},
-        {"p99", divide_or_null(histogram.get_quantile_ns(0.99), ns_per_ms)},
-        {"max", divide_or_null(histogram.max_ns.get(), ns_per_ms)}};
+    report[fmt::format("{}_ms", field.name)] = summarize_histogram(run.*field.member);
+  }
+  // fsync_latency_ms has the first phase, also through mounts.
+  for (size_t phase = 1; phase < kPhaseNames.size(); ++phase) {
+    Json& summary = report[fmt::format("{}_ms", kPhaseNames[phase])];
+    summary = summarize_histogram(run.phase_latencies[phase]);
+    summary["count"] = run.phase_latencies[phase].get_count();
   }
   add_lease_rates(run, report);
   report["startup_seconds"] = (run.connect_ns.get() + run.first_write_ns.get()) / kGiga;

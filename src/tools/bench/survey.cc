@@ -32,6 +32,9 @@ Status validate_options(const SurveyOptions& options) {
       {exceeds(options.reader_slice, options.reader_count), "--reader-slice exceeds --readers"},
       {options.is_verify_only && options.reader_count == 0, "--verify requires a reader"},
       {options.is_verify_only && options.writer_slice, "--verify excludes --writer-slice"},
+      {options.serial_order == SerialOrder::kFile && options.reader_count > 1 &&
+           options.duration_seconds > 0,
+       "--serial file with several readers requires --bytes instead of --duration"},
       {options.reads_sequentially &&
            (options.duration_seconds > 0 || options.speed_ratio != 1 || !options.saved_log.empty()),
        "--sequential requires a file without holes: no --duration, --uneven or --saved-log"}};
@@ -71,6 +74,7 @@ Status check_preconditions(const SurveyContext& context) {
   for (uint32_t index = 0; index < context.options.file_count; ++index) {
     const std::string name = context.layout.get_file_name(index);
     const auto file = (*storage)->open_file(name, O_RDONLY);
+    if (file && (*file)->get_size() == 0) continue;  // As `seamfs reserve` creates it.
     if (file) return make_error(EEXIST, "{} exists; remove it or choose another --file", name);
     if (file.error().code != ENOENT) return std::unexpected(file.error());
   }

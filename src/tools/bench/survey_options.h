@@ -16,6 +16,9 @@ struct IndexRange {
   uint32_t end = 0;
 };
 
+// The records that a reader with one thread takes from each row of the file.
+enum class SerialOrder { kWriters, kAdjacentWriters, kFile };
+
 // The settings of `seamfs bench survey`. bench_command.cc describes each.
 struct SurveyOptions {
   std::string cluster_file;
@@ -48,6 +51,7 @@ struct SurveyOptions {
   std::string saved_log;
 
   uint32_t reader_count = 2;
+  std::optional<SerialOrder> serial_order;
   bool is_polling = false;
   double poll_interval_ms = 5;
   double timeout_seconds = 60;

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 
+#include <list>
 #include <map>
 #include <thread>
 
@@ -38,6 +39,7 @@ class SurveyReader final : public SurveyNode {
         reader_(reader) {}
 
   Status open_files() override {
+    if (options_.serial_order) return plan_serial_reads(*options_.serial_order);
     return options_.reads_sequentially ? plan_sequential_reads() : plan_followers();
   }
 
@@ -81,6 +83,33 @@ class SurveyReader final : public SurveyNode {
             return WriterFollower(std::move(follower)).verify_records();
           });
     }
+    return {};
+  }
+
+  Status plan_serial_reads(SerialOrder order) {
+    const bool reads_rows = order == SerialOrder::kFile;
+    std::list<WriterFollower> followers;
+    for (uint32_t writer = 0; writer < options_.writer_count; ++writer) {
+      const uint64_t reader =
+          order == SerialOrder::kWriters
+              ? writer % options_.reader_count
+              : uint64_t{writer} * options_.reader_count / options_.writer_count;
+      if (!reads_rows && reader != reader_) continue;
+      const uint32_t file_index = layout_.get_file_index(writer);
+      const auto file = get_file(file_index);
+      SEAMFS_RETURN_IF_ERROR(file);
+      followers.emplace_back(context_, **file, file_index, writer, reads_rows ? reader_ : 0,
+                             reads_rows ? options_.reader_count : 1);
+    }
+    jobs_.emplace_back([followers = std::move(followers)]() mutable -> Status {
+      while (!followers.empty()) {
+        followers.remove_if(std::mem_fn(&WriterFollower::is_finished));
+        for (WriterFollower& follower : followers) {
+          SEAMFS_RETURN_IF_ERROR(follower.verify_next_records());
+        }
+      }
+      return {};
+    });
     return {};
   }
 

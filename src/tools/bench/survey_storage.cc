@@ -36,7 +36,11 @@ class ApiFile final : public SurveyFile {
   }
   void read_batch(std::span<seamfs_read_request> requests,
                   std::optional<uint32_t> wait_timeout_ms) override {
-    if (wait_timeout_ms) {
+    if (wait_timeout_ms && requests.size() == 1) {
+      seamfs_read_request& request = requests[0];
+      request.result = seamfs_pread_wait(file_, request.buffer, request.length, request.offset,
+                                         *wait_timeout_ms);
+    } else if (wait_timeout_ms) {
       seamfs_pread_wait_batch(file_, requests.data(), requests.size(), *wait_timeout_ms);
     } else if (requests.size() == 1) {
       seamfs_read_request& request = requests[0];
@@ -61,11 +65,18 @@ class ApiStorage final : public SurveyStorage {
         check_result(seamfs_open(client_, name.c_str(), flags, kFileMode, &file), "open " + name));
     return std::make_unique<ApiFile>(file);
   }
-  int remove_file(const std::string& name) override { return seamfs_unlink(client_, name.c_str()); }
+  int remove_file(const std::string& name) override {
+    return seamfs_unlink_permanently(client_, name.c_str());
+  }
   std::optional<seamfs_statistics> get_statistics() override {
     seamfs_statistics statistics{};
     if (seamfs_get_statistics(client_, &statistics) != 0) return std::nullopt;
     return statistics;
+  }
+  std::vector<seamfs_latency_bucket> get_latencies() override {
+    std::vector<seamfs_latency_bucket> buckets(seamfs_get_latencies(client_, nullptr, 0));
+    seamfs_get_latencies(client_, buckets.data(), buckets.size());
+    return buckets;
   }
 
  private:
@@ -109,7 +120,9 @@ class MountStorage final : public SurveyStorage {
     return std::make_unique<MountFile>(descriptor);
   }
   int remove_file(const std::string& name) override {
-    return convert_errno(unlink(get_path(name).c_str()));
+    // An empty file does not stay in the trash.
+    const std::string path = get_path(name);
+    return convert_errno(truncate(path.c_str(), 0) == 0 ? unlink(path.c_str()) : -1);
   }
   std::optional<seamfs_statistics> get_statistics() override { return std::nullopt; }
 

@@ -36,6 +36,7 @@ class SurveyStorage {
   virtual int remove_file(const std::string& name) = 0;
   // Only the C API has statistics.
   virtual std::optional<seamfs_statistics> get_statistics() = 0;
+  virtual std::vector<seamfs_latency_bucket> get_latencies() { return {}; }
 };
 
 // Uses mount point `node_index`, modulo their number, or the C API if there is none.

@@ -10,7 +10,7 @@ constexpr double kBatchHorizonNs = 30e6;
 }  // namespace
 
 WriterFollower::WriterFollower(const SurveyContext& context, SurveyFile& file, uint32_t file_index,
-                               uint32_t writer)
+                               uint32_t writer, uint64_t first_index, uint64_t index_step)
     : context_(context),
       options_(context.options),
       writer_(writer),
@@ -18,35 +18,45 @@ WriterFollower::WriterFollower(const SurveyContext& context, SurveyFile& file, u
                   (options_.is_polling || !options_.mount_points.empty())),
       checker_(context, file, file_index),
       record_count_(context.saved_counts.empty() ? context.layout.get_record_count(writer)
-                                                 : context.saved_counts[writer]) {
+                                                 : context.saved_counts[writer]),
+      next_index_(first_index),
+      index_step_(index_step) {
   // Live followers all run at once, so they take their page faults before the start.
   if (!options_.is_verify_only) checker_.reserve_buffer(options_.record_bytes);
 }
 
 Status WriterFollower::verify_records() {
-  uint64_t progress_time = get_wall_time_ns();
-  while (next_index_ < record_count_) {
+  while (!is_finished()) SEAMFS_RETURN_IF_ERROR(verify_next_records());
+  return {};
+}
+
+Status WriterFollower::verify_next_records() {
+  const uint64_t start_time = get_wall_time_ns();
+  const uint64_t previous_index = next_index_;
+  while (true) {
     if (context_.shared.is_aborted) return {};
-    const uint64_t previous_index = next_index_;
     SEAMFS_RETURN_IF_ERROR(verify_next_batch());
+    if (next_index_ != previous_index) break;
     const uint64_t now = get_wall_time_ns();
-    if (next_index_ != previous_index) {
-      progress_time = now;
-    } else if (now > progress_time + static_cast<uint64_t>(options_.timeout_seconds * 1e9)) {
+    if (now > start_time + static_cast<uint64_t>(options_.timeout_seconds * 1e9)) {
       return make_error(ETIMEDOUT, "record {} of writer {} at offset={} is incomplete after {} s",
                         next_index_, writer_,
                         context_.layout.get_record_range(writer_, next_index_).begin,
                         options_.timeout_seconds);
-    } else if (is_polling_) {
+    }
+    if (is_polling_) {
       sleep_until(now + static_cast<uint64_t>(options_.poll_interval_ms * 1e6));
     }
   }
-  // The first writer of a file writes its header before any record.
-  const bool has_header = writer_ == context_.layout.get_file_index(writer_) && record_count_ > 0;
+  // The first writer of a file writes its header before any record. The reader of its last record
+  // verifies it.
+  const bool has_header = writer_ == context_.layout.get_file_index(writer_) &&
+                          next_index_ == record_count_ - 1 + index_step_;
   return has_header ? checker_.verify_file_header() : Status();
 }
 
 uint64_t WriterFollower::choose_batch_size() const {
+  if (options_.serial_order) return 1;
   const uint64_t batch_records = context_.layout.get_batch_records();
   const uint64_t limit =
       std::min(batch_records - next_index_ % batch_records, record_count_ - next_index_);
@@ -80,7 +90,7 @@ Status WriterFollower::verify_next_batch() {
 
 void WriterFollower::accept_record(ByteRange range, const Verification& verification) {
   checker_.count_record(range, verification);
-  ++next_index_;
+  next_index_ += index_step_;
   if (!verification.stamp) return;
   if (verification.stamp->is_last && record_count_ == UINT64_MAX) record_count_ = next_index_;
   if (options_.is_verify_only) return;

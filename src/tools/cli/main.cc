@@ -11,6 +11,7 @@
 #include "tools/daemon/commands.h"
 #include "tools/deployment/commands.h"
 #include "tools/inspect/commands.h"
+#include "tools/protection/commands.h"
 
 int main(int argument_count, char** arguments) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("seamfs"));
@@ -22,11 +23,17 @@ int main(int argument_count, char** arguments) {
   CLI::App app("SeamFS: many machines write one file through byte-exact caches", "seamfs");
   app.set_version_flag("--version", "seamfs " SEAMFS_VERSION);
   app.require_subcommand(1);
+#ifdef SEAMFS_BUILD_SERVER
   seamfs::add_deployment_commands(app);
   seamfs::add_daemon_commands(app);
+#endif
   seamfs::add_mount_command(app);
   seamfs::add_holes_command(app);
   seamfs::add_extents_command(app);
+  seamfs::add_layout_command(app);
+  seamfs::add_protection_commands(app);
+  seamfs::add_reservation_commands(app);
+  seamfs::add_event_commands(app);
   seamfs::add_admin_commands(app);
   seamfs::add_backup_commands(app);
   seamfs::add_bench_command(app);

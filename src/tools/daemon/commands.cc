@@ -68,7 +68,9 @@ Status run_server(const ServerConfig& config, Transport& transport,
   const auto exporter = MetricsExporter::start(config.metrics_address, [&] {
     std::vector<wire::TargetReport> reports;
     transport.run_exclusive([&] { reports = server.list_reports(); });
-    return list_server_metrics(reports);
+    std::vector<Metric> metrics = list_server_metrics(reports);
+    metrics.push_back(make_certificate_metric(transport.get_own_certificate().expiry_time));
+    return metrics;
   });
   SEAMFS_RETURN_IF_ERROR(exporter);
   transport.run_exclusive([&] { server.start(); });
@@ -103,6 +105,7 @@ Status run_manager(const ManagerConfig& config, Transport& transport,
     metrics.push_back({"seamfs_manager_etcd_database_bytes", report.database_bytes});
     metrics.push_back({"seamfs_manager_etcd_used_bytes", report.used_bytes});
     metrics.push_back({"seamfs_manager_etcd_quota_bytes", report.quota_bytes});
+    metrics.push_back(make_certificate_metric(transport.get_own_certificate().expiry_time));
     return metrics;
   });
   SEAMFS_RETURN_IF_ERROR(exporter);

@@ -1,5 +1,6 @@
 #include "tools/daemon/disk_set.h"
 
+#include <cstdlib>
 #include <future>
 #include <map>
 #include <thread>
@@ -13,6 +14,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::seconds kIdentityTimeout{20};
+// Detects a hung disk. Work that grows with the stored data belongs to Store::open(), which has no
+// timeout.
 constexpr std::chrono::seconds kOpenTimeout{60};
 
 // The thread is detached, because a system call on a hung disk may never return.
@@ -96,6 +99,7 @@ Result<std::unique_ptr<DiskSet>> DiskSet::open(const ServerConfig& config, Trans
     StoreOptions options = config.store;
     options.data_directory = directories[position];
     options.disk_index = index.value_or(0);
+    options.has_tiny_thresholds = std::getenv("SEAMFS_TEST_TINY_THRESHOLDS") != nullptr;
     const auto& executor = set->executors_.emplace_back(std::move(*child));
     openings.push_back(start_thread([executor, index, options]() -> Result<std::unique_ptr<Store>> {
       SEAMFS_RETURN_IF_ERROR(index);

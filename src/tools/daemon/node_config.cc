@@ -42,8 +42,11 @@ void read_server_config(SettingsReader& settings, ServerConfig& config) {
   server.max_pending_bytes = memory_bytes / 8 / disk_count;
 
   const auto max_thread_count = std::max<unsigned>(8, 4 * disk_count);
+  // For the task thread, the disk threads and the kernel (journal/fleet-spans.md).
+  constexpr int kReservedCoreCount = 3;
+  const int core_count = static_cast<int>(std::thread::hardware_concurrency());
   config.transport = read_transport_options(
-      settings, std::clamp(std::thread::hardware_concurrency(), 1U, max_thread_count));
+      settings, std::clamp<int>(core_count - kReservedCoreCount, 1, max_thread_count));
   // The server's own transport has only the connection to the manager.
   config.network_thread_count = std::exchange(config.transport.data_thread_count, 0);
   config.metrics_address = settings.get_address("metrics_address");
@@ -81,9 +84,26 @@ void read_manager_config(SettingsReader& settings, ManagerConfig& config) {
                            manager.session_hard_timeout / std::chrono::seconds(1)));
   manager.replacement_timeout = std::chrono::seconds(
       settings.get_integer("replacement_timeout_s", setting_bounds::kReplacementTimeoutSeconds));
+  manager.trash_retention = std::chrono::seconds(
+      settings.get_integer("trash_retention_s", setting_bounds::kTrashRetentionSeconds,
+                           setting_bounds::kDefaultTrashRetentionSeconds));
   manager.stripes.is_enabled = settings.get_boolean("stripes", manager.stripes.is_enabled);
   manager.stripes.parity_count =
       settings.get_integer("parity_count", setting_bounds::kParityCount, 0);
+  manager.stripes.spare_domain_count = settings.get_integer(
+      "spare_domain_count", setting_bounds::kSpareDomainCount, manager.stripes.spare_domain_count);
+  manager.stripes.min_stripe_bytes =
+      settings.get_integer("min_stripe_kib", setting_bounds::kMinStripeKiB,
+                           static_cast<int64_t>(manager.stripes.min_stripe_bytes / kKiB)) *
+      kKiB;
+  manager.stripes.min_fragment_bytes =
+      std::min(manager.stripes.min_fragment_bytes, manager.stripes.min_stripe_bytes / 3);
+  manager.stripes.span_bytes =
+      settings.get_integer("span_mib", setting_bounds::kSpanMiB,
+                           static_cast<int64_t>(manager.stripes.span_bytes / kMiB)) *
+      kMiB;
+  manager.stripes.index_group_count =
+      settings.get_integer("index_group_count", setting_bounds::kGroupCount, 0);
 
   read_etcd_options(settings, config.etcd);
   config.etcd.member_index = manager.index;

@@ -1,5 +1,7 @@
 #include "tools/deployment/cluster_files.h"
 
+#include <algorithm>
+#include <map>
 #include <random>
 #include <regex>
 #include <sstream>
@@ -23,19 +25,12 @@ class ClusterFileWriter {
       : spec_(spec), directory_(std::move(directory)), options_(options) {}
 
   Status write_all() {
+    const auto clients = list_clients();
+    SEAMFS_RETURN_IF_ERROR(clients);
     SEAMFS_RETURN_IF_ERROR(load_or_create_identity());
-    SEAMFS_RETURN_IF_ERROR(write_client("admin", Role::kAdmin));
-    SEAMFS_RETURN_IF_ERROR(write_client("client", Role::kClient));
-    for (const auto& name : options_.extra_clients) {
-      static const std::regex kValidName(
-          "(?!(admin|authority|cluster)$|(server|manager|etcd)-\\d+$)\\w[\\w.-]{0,59}");
-      if (!std::regex_match(name, kValidName)) {
-        return make_error(EINVAL,
-                          "client name {:?} is reserved, or is not 1 to 60 letters, digits, "
-                          "dots, dashes and underscores",
-                          name);
-      }
-      SEAMFS_RETURN_IF_ERROR(write_client(name, Role::kClient));
+    SEAMFS_RETURN_IF_ERROR(write_client({"admin", Role::kAdmin}));
+    for (const auto& [name, is_read_only] : *clients) {
+      SEAMFS_RETURN_IF_ERROR(write_client({.name = name, .is_read_only = is_read_only}));
     }
     for (const auto& server : spec_.servers) SEAMFS_RETURN_IF_ERROR(write_server(server));
     for (size_t index = 0; index < spec_.managers.size(); ++index) {
@@ -45,6 +40,49 @@ class ClusterFileWriter {
   }
 
  private:
+  // Returns the certificates of clients and admins that an earlier run has issued.
+  [[nodiscard]] std::vector<fs::path> list_certificates() const {
+    std::vector<fs::path> paths;
+    if (!fs::exists(directory_)) return paths;
+    for (const auto& entry : fs::directory_iterator(directory_)) {
+      // Other directories may be mount points of the stopped cluster.
+      const fs::path path = directory_ / entry.path().stem() / "seamfs.pem";
+      if (entry.path().extension() == ".toml" && fs::exists(path)) paths.push_back(path);
+    }
+    return paths;
+  }
+
+  // Returns for each client that is to be written whether it is read-only.
+  [[nodiscard]] Result<std::map<std::string, bool>> list_clients() const {
+    static const std::regex kValidName(
+        "(?!(admin|authority|cluster)$|(server|manager|etcd)-\\d+$)\\w[\\w.-]{0,59}");
+    std::map<std::string, bool> clients{{"client", false}};
+    std::map<std::string, bool> known_clients = clients;
+    for (const fs::path& path : list_certificates()) {
+      const std::string name = path.parent_path().filename();
+      if (!std::regex_match(name, kValidName) || known_clients.contains(name)) continue;
+      const auto certificate = read_certificate_file(path);
+      SEAMFS_RETURN_IF_ERROR(certificate);
+      if (certificate->role == Role::kClient) known_clients[name] = certificate->info.is_read_only;
+    }
+    for (const bool is_read_only : {false, true}) {
+      for (const auto& name : is_read_only ? options_.extra_readers : options_.extra_clients) {
+        if (!std::regex_match(name, kValidName)) {
+          return make_error(EINVAL,
+                            "client name {:?} is reserved, or is not 1 to 60 letters, digits, "
+                            "dots, dashes and underscores",
+                            name);
+        }
+        if (known_clients.try_emplace(name, is_read_only).first->second != is_read_only) {
+          return make_error(EEXIST, "client {:?} exists and {} read-only: choose another name",
+                            name, is_read_only ? "is not" : "is");
+        }
+        clients[name] = is_read_only;
+      }
+    }
+    return options_.renews_certificates ? known_clients : clients;
+  }
+
   // etcd has its own authority, so that only managers can connect to it.
   [[nodiscard]] AuthorityFiles get_authority(const std::string& name) const {
     return {directory_ / "authority" / (name + ".pem"), directory_ / "authority" / (name + ".key")};
@@ -56,6 +94,16 @@ class ClusterFileWriter {
       return SettingsReader::read_file(path, [this](SettingsReader& settings) {
         cluster_id_ = settings.get_string("cluster_id");
       });
+    }
+    const auto has_files = [this](const NodeSpec& node) {
+      return fs::exists(directory_ / node.name / "node.toml");
+    };
+    if (!list_certificates().empty() || std::ranges::any_of(spec_.servers, has_files) ||
+        std::ranges::any_of(spec_.managers, has_files)) {
+      return make_error(ENOENT,
+                        "{} has the files of a cluster, but {} is missing: put authority/ back, or "
+                        "use another directory for a new cluster",
+                        directory_.string(), path.string());
     }
     std::random_device random;
     cluster_id_ = fmt::format("{:08x}{:08x}", random(), random());
@@ -94,11 +142,11 @@ class ClusterFileWriter {
     return addresses;
   }
 
-  Status write_client(const std::string& name, Role role) {
+  Status write_client(const CertificateRequest& request) {
     toml::table table{{"managers", list_managers(&ManagerSpec::port)},
                       {"encrypt_payload", spec_.encrypt_payload}};
-    SEAMFS_RETURN_IF_ERROR(add_certificate("seamfs", {name, role}, directory_, "tls", table));
-    return write_toml_file(directory_ / (name + ".toml"), table);
+    SEAMFS_RETURN_IF_ERROR(add_certificate("seamfs", request, directory_, "tls", table));
+    return write_toml_file(directory_ / (request.name + ".toml"), table);
   }
 
   Status write_node(const NodeSpec& node, Role role, toml::table table) {
@@ -132,12 +180,17 @@ class ClusterFileWriter {
                       {"group_count", spec_.group_count},
                       {"session_timeout_s", spec_.session_timeout_s},
                       {"session_hard_timeout_s", spec_.session_hard_timeout_s},
+                      {"trash_retention_s", spec_.trash_retention_s},
                       {"replacement_timeout_s", spec_.replacement_timeout_s},
                       {"stripes", spec_.has_stripes},
                       {"etcd_directory", manager.etcd_directory},
                       {"etcd_client_addresses", list_managers(&ManagerSpec::etcd_client_port)},
                       {"etcd_peer_addresses", list_managers(&ManagerSpec::etcd_peer_port)}};
     if (spec_.parity_count != 0) table.insert("parity_count", spec_.parity_count);
+    if (spec_.spare_domain_count >= 0) table.insert("spare_domain_count", spec_.spare_domain_count);
+    if (spec_.min_stripe_kib != 0) table.insert("min_stripe_kib", spec_.min_stripe_kib);
+    if (spec_.span_mib != 0) table.insert("span_mib", spec_.span_mib);
+    if (spec_.index_group_count != 0) table.insert("index_group_count", spec_.index_group_count);
     // etcd's JSON gateway connects to its own member through the loopback address.
     SEAMFS_RETURN_IF_ERROR(
         add_certificate("etcd", {manager.name, Role::kManager, {manager.host, "127.0.0.1"}},

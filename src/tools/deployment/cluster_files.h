@@ -12,6 +12,7 @@ namespace seamfs {
 
 struct ClusterFileOptions {
   std::vector<std::string> extra_clients;  // Each gets NAME.toml and a certificate in NAME/.
+  std::vector<std::string> extra_readers;  // The same, with read-only certificates.
   bool renews_certificates = false;
 };
 

@@ -27,11 +27,20 @@ class SpecParser {
     spec_.session_hard_timeout_s =
         settings.get_integer("session_hard_timeout_s", setting_bounds::kSessionHardTimeoutSeconds,
                              defaults.session_hard_timeout / kSecond);
+    spec_.trash_retention_s =
+        settings.get_integer("trash_retention_s", setting_bounds::kTrashRetentionSeconds,
+                             setting_bounds::kDefaultTrashRetentionSeconds);
     spec_.replacement_timeout_s =
         settings.get_integer("replacement_timeout_s", setting_bounds::kReplacementTimeoutSeconds,
                              defaults.replacement_timeout / kSecond);
     spec_.has_stripes = settings.get_boolean("stripes", defaults.stripes.is_enabled);
     spec_.parity_count = settings.get_integer("parity_count", setting_bounds::kParityCount, 0);
+    spec_.spare_domain_count =
+        settings.get_integer("spare_domain_count", setting_bounds::kSpareDomainCount, -1);
+    spec_.min_stripe_kib = settings.get_integer("min_stripe_kib", setting_bounds::kMinStripeKiB, 0);
+    spec_.span_mib = settings.get_integer("span_mib", setting_bounds::kSpanMiB, 0);
+    spec_.index_group_count =
+        settings.get_integer("index_group_count", setting_bounds::kGroupCount, 0);
     spec_.certificate_days = settings.get_integer("certificate_days", {1, 3650}, 3650);
     listen_host_ = settings.get_string("listen_host", "0.0.0.0");
     settings.read_tables("manager", [this](SettingsReader& table) { read_manager(table); });

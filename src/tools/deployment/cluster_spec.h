@@ -40,7 +40,12 @@ struct ClusterSpec {
   int64_t session_timeout_s = 0;
   int64_t session_hard_timeout_s = 0;
   int64_t replacement_timeout_s = 0;
-  int64_t parity_count = 0;  // 0: the manager chooses it.
+  int64_t parity_count = 0;         // 0: the manager chooses it.
+  int64_t spare_domain_count = -1;  // -1: the manager's default.
+  int64_t min_stripe_kib = 0;       // 0: the manager chooses it.
+  int64_t span_mib = 0;             // 0: the manager chooses it.
+  int64_t index_group_count = 0;    // 0: the manager chooses it.
+  int64_t trash_retention_s = 0;
   bool has_stripes = false;
   int64_t certificate_days = 0;
   std::vector<ManagerSpec> managers;

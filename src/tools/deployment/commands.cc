@@ -23,6 +23,10 @@ void add_init_command(CLI::App& app) {
                   "Also write NAME.toml, with its own client certificate")
       ->type_name("NAME")
       ->allow_extra_args(false);
+  init.add_option("--reader", arguments->options.extra_readers,
+                  "As --client, with a read-only certificate")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
   init.add_flag("--renew", arguments->options.renews_certificates, "Reissue existing certificates");
   set_action(init, [arguments]() -> Result<int> {
     const auto spec = load_cluster_spec(arguments->spec_path);

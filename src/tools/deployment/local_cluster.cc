@@ -82,8 +82,9 @@ Status write_spec_file(const fs::path& path, const LocalClusterOptions& options)
     return make_error(EINVAL, "--servers is {}, but the cluster in {} has {} servers", server_count,
                       path.parent_path().string(), servers.size());
   }
-  const int network_threads =
-      std::clamp<int>(static_cast<int>(std::thread::hardware_concurrency()) / server_count, 1, 8);
+  const int cores_per_server = static_cast<int>(std::thread::hardware_concurrency()) / server_count;
+  // With few cores, a second thread only makes the batches smaller.
+  const int network_threads = cores_per_server < 4 ? 1 : std::min(cores_per_server, 8);
   toml::array data_directories{"data"};
   for (uint32_t index = 1; index < options.disk_count; ++index) {
     data_directories.push_back(fmt::format("data-{}", index));

@@ -8,6 +8,11 @@
 namespace seamfs {
 namespace {
 
+std::string escape_text(const std::string& text) {
+  const std::string quoted = fmt::format("{:?}", text);
+  return quoted.substr(1, quoted.size() - 2);
+}
+
 using Json = nlohmann::ordered_json;
 
 constexpr size_t kMaxSessionsPerCall = 2000;
@@ -67,7 +72,7 @@ class ExtentPrinter {
     fmt::print(kWriterFormat, "BYTES", "EXTENTS", "SESSION", "PID", "NODE");
     for (const auto& [session, writer] : writers_) {
       fmt::print(kWriterFormat, writer.byte_count, writer.extent_count, session, writer.process_id,
-                 writer.node_name);
+                 escape_text(writer.node_name));
     }
   }
 
@@ -99,7 +104,7 @@ class ExtentPrinter {
     if (is_summary_) return;
     if (!is_json_) {
       return fmt::print(kExtentFormat, pending_range_.begin, pending_range_.size(),
-                        pending_session_, writer.node_name);
+                        pending_session_, escape_text(writer.node_name));
     }
     fmt::print("{}\n{}", std::exchange(separator_, ","),
                format_json({{"offset", pending_range_.begin},

@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "client/api/lost_stripes.h"
 #include "shared/protocol/conversions.h"
 #include "tools/inspect/commands.h"
 #include "tools/inspect/inspected_file.h"
@@ -74,6 +75,22 @@ void print_text(const SurveyLayout& layout, const SurveyReport& report) {
   }
 }
 
+Status add_readable_records(const InspectedFile& file, const SurveyLayout& layout, ByteRange extent,
+                            SurveyAudit& audit) {
+  while (!extent.empty()) {
+    const uint64_t next_index =
+        extent.begin < layout.header_bytes
+            ? 0
+            : (extent.begin - layout.header_bytes) / layout.record_bytes + 1;
+    const ByteRange piece = extent.intersect({0, layout.get_record_offset(next_index)});
+    const auto is_readable = is_range_readable(*file.client, file.handle, piece);
+    SEAMFS_RETURN_IF_ERROR(is_readable);
+    if (*is_readable) audit.add_extent(piece);
+    extent.begin = piece.end;
+  }
+  return {};
+}
+
 Result<int> run_holes(const HolesArguments& arguments) {
   SurveyLayout layout = arguments.layout;
   if (layout.record_count > (kMaxFileBytes - layout.header_bytes) / layout.record_bytes) {
@@ -86,10 +103,20 @@ Result<int> run_holes(const HolesArguments& arguments) {
   }
   SurveyAudit audit(layout, arguments.max_list_length);
   const ByteRange range{0, std::min(file->size, layout.get_record_offset(layout.record_count))};
-  SEAMFS_RETURN_IF_ERROR(file->visit_extents(range, [&](const auto& page) {
-    for (const auto& entry : page) audit.add_extent(decode_range(entry.range()));
-    return Status{};
-  }));
+  const auto may_lack_stripes = check_lost_stripes(*file->client, file->layout.inode);
+  SEAMFS_RETURN_IF_ERROR(may_lack_stripes);
+  const auto add_page = [&](const InspectedFile::ExtentPage& page) -> Status {
+    for (const auto& entry : page) {
+      const ByteRange extent = decode_range(entry.range());
+      if (*may_lack_stripes) {
+        SEAMFS_RETURN_IF_ERROR(add_readable_records(*file, layout, extent, audit));
+      } else {
+        audit.add_extent(extent);
+      }
+    }
+    return {};
+  };
+  SEAMFS_RETURN_IF_ERROR(file->visit_extents(range, add_page));
   SurveyReport report = audit.finish();
   // After a loss, the size does not tell how many records the file had.
   if (file->has_accepted_loss && arguments.layout.record_count == 0) report.is_complete = false;

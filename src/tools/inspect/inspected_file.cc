@@ -21,8 +21,8 @@ Result<InspectedFile> InspectedFile::open(const InspectionArguments& arguments) 
   SEAMFS_RETURN_IF_ERROR(handle);
   const auto attributes = (*client)->call(&Client::get_file_attributes, *handle);
   SEAMFS_RETURN_IF_ERROR(attributes);
-  return InspectedFile{std::move(*client), *handle, attributes->size,
-                       attributes->has_accepted_loss};
+  return InspectedFile{std::move(*client), *handle, attributes->size, attributes->has_accepted_loss,
+                       get_file_layout(attributes->inode)};
 }
 
 Status InspectedFile::visit_extents(ByteRange range,

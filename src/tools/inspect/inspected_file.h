@@ -32,6 +32,7 @@ struct InspectedFile {
   HandleId handle = 0;
   uint64_t size = 0;  // When it was opened.
   bool has_accepted_loss = false;
+  FileLayout layout;
 };
 
 }  // namespace seamfs

@@ -33,5 +33,25 @@ TEST_F(AttributeTest, LateFlushKeepsTheModificationTimeThatAnotherNodeSet) {
   EXPECT_GT(get_attributes(1).inode.modification_time_ns(), 12345);
 }
 
+TEST_F(AttributeTest, FlushDoesNotMoveTheModificationTime) {
+  const HoldId hold = hold_requests(0, &wire::DataRequest::has_flush);
+  const int64_t creation_time = get_attributes(0).inode.modification_time_ns();
+  ASSERT_TRUE(files[0].write(0, "abc"));
+  const int64_t write_time = get_attributes(0).inode.modification_time_ns();
+  EXPECT_GT(write_time, creation_time);
+  cluster.run_for(300ms);
+  cluster.get_fabric().release_messages(hold);
+  ASSERT_TRUE(files[0].sync());
+  EXPECT_EQ(get_attributes(0).inode.modification_time_ns(), write_time);
+  EXPECT_EQ(get_attributes(1).inode.modification_time_ns(), write_time);
+}
+
+TEST_F(AttributeTest, SizeIncludesTheUnsavedWriteOfAnotherNode) {
+  for (uint64_t offset = 0; offset < 10 * kChunkBytes; offset += kChunkBytes / 3) {
+    ASSERT_TRUE(files[0].write(offset, "abc"));
+    ASSERT_EQ(files[1].get_size(), offset + 3);
+  }
+}
+
 }  // namespace
 }  // namespace seamfs::simulation

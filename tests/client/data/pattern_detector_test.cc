@@ -22,7 +22,7 @@ PatternDetector record_writes(std::initializer_list<ByteRange> writes) {
   return detector;
 }
 
-WritePattern get_pattern_from(uint64_t index) {
+SlotPattern get_pattern_from(uint64_t index) {
   return {get_slot(index).begin, kRecordBytes, kStride};
 }
 
@@ -63,7 +63,7 @@ TEST(PatternDetectorTest, FileHeaderBeforeFirstRecordIsNotSequential) {
 
 TEST(PatternDetectorTest, FindsSequentialWrites) {
   EXPECT_EQ(record_writes({{0, 100}, {100, 200}, {200, 300}}).find_sequential_pattern(),
-            (WritePattern{200, 100, 100}));
+            (SlotPattern{200, 100, 100}));
 }
 
 TEST(PatternDetectorTest, FindsNothingInRandomWrites) {

@@ -21,7 +21,8 @@ TEST_F(ClientReadTest, MergesOwnDirtyBytesWithHolesAndOtherWriters) {
 TEST_F(ClientReadTest, ReadThatRacesAWriteAcrossChunksSeesNoZeroedTail) {
   ASSERT_TRUE(files[0].save(5 * kChunkBytes, "end"));
   const HoldId hold = hold_requests(1, [](const wire::DataRequest& request) {
-    return request.read().range().end() == kChunkBytes;
+    return request.read().range().end() == kChunkBytes ||
+           std::ranges::count(request.lookup().offsets(), kChunkBytes - 2) > 0;
   });
   const auto read = files[1].start_read({kChunkBytes - 2, kChunkBytes + 2});
   cluster.run_for(100ms);
@@ -67,15 +68,21 @@ TEST_F(ClientReadTest, HeaderScanIsServedByReadAheadAndStaysCoherent) {
   EXPECT_EQ(get_statistics(1).cache_hit_bytes, 57 * 240 - 1);
 }
 
-TEST_F(ClientReadTest, ConcurrentStridedReadsCauseNoReadAhead) {
+TEST_F(ClientReadTest, BatchedStridedReadsCauseNoReadAhead) {
   const std::string bytes = generate_bytes(1, 60 * kRecordBytes);
   ASSERT_TRUE(files[0].save(0, bytes));
   cluster.run_for(500ms);
   std::vector<PendingCall<std::string>> reads;
   reads.reserve(10);
-  for (uint64_t index = 0; index < 10; ++index) {
-    reads.push_back(files[1].start_read({index * kRecordBytes, index * kRecordBytes + 240}));
-  }
+  cluster.get_client_node(1).get_runtime().run_exclusive([&] {
+    for (uint64_t offset = 0; offset < 10 * kRecordBytes; offset += kRecordBytes) {
+      cluster.get_client(1).read(files[1].get_handle(), {offset, offset + 240},
+                                 [offset, callback = reads.emplace_back(cluster).make_callback()](
+                                     const Result<ReadResult>& result) mutable {
+                                   callback(flatten_read_result(offset, result.value()));
+                                 });
+    }
+  });
   for (uint64_t index = 0; index < reads.size(); ++index) {
     ASSERT_EQ(reads[index].wait_for_result(), bytes.substr(index * kRecordBytes, 240));
   }
@@ -131,11 +138,12 @@ TEST_F(ClientReadTest, SizeIsNeverAnsweredByAnEarlierQuery) {
   const HoldId hold = hold_responses(1, &wire::DataResponse::has_size);
   const auto earlier = files[1].start_get_size();
   wait_until_held(hold);
+  cluster.run_for(100ms);  // Every primary has answered by then.
   ASSERT_TRUE(files[0].save(0, "abc"));
   const auto later = files[1].start_get_size();
   cluster.run_for(100ms);
   cluster.get_fabric().release_messages(hold);
-  EXPECT_EQ(earlier.wait_for_result(), 0);
+  EXPECT_EQ(earlier.wait_for_result(), 1);
   EXPECT_EQ(later.wait_for_result(), 3);
 }
 

@@ -111,6 +111,28 @@ TEST_P(ChannelTest, NextFileCostsOneRoundTrip) {
 
 INSTANTIATE_TEST_SUITE_P(ChannelCounts, ChannelTest, testing::Values(1, 2, 6, 16, 64));
 
+TEST_F(WritePatternTest, NextSequentialFileCostsOneRoundTrip) {
+  const std::string block(10'240, 'x');
+  for (const std::string name : {"first", "second", "third"}) {
+    ScriptedFile file(cluster, 0, name);
+    for (uint64_t index = 0; index < 8; ++index)
+      ASSERT_TRUE(file.write(index * block.size(), block));
+    ASSERT_TRUE(file.close());
+    EXPECT_EQ(take_round_trip_count() == 1, name != "first");
+  }
+}
+
+TEST_F(WritePatternTest, PresizingByAnotherNodeCostsNoRoundTrip) {
+  const std::vector<uint64_t> slots = draw_slots(1);
+  for (uint64_t row = 0; row < 8; ++row) write_row(files[0], row, slots);
+  ASSERT_TRUE(files[1].truncate(4 * files[0].get_size().value()));
+  take_round_trip_count();
+  for (uint64_t row = 8; row < 16; ++row) write_row(files[0], row, slots);
+  EXPECT_EQ(take_round_trip_count(), 0);
+  for (uint64_t row = 16; row < 64; ++row) write_row(files[0], row, slots);
+  EXPECT_EQ(take_round_trip_count(), 1);
+}
+
 class RecordShapeTest : public WritePatternTest, public testing::WithParamInterface<size_t> {
  protected:
   RecordShapeTest() { shape = list_record_shapes()[GetParam()]; }

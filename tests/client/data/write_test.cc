@@ -212,6 +212,7 @@ TEST_F(WriteTest, LostWriteFailsEveryOpenHandleButNotALaterOne) {
   set_capacity(0);
   cluster.get_fabric().release_messages(hold);
   EXPECT_EQ(get_error_code(files[0].sync()), ENOSPC);
+  ASSERT_TRUE(files[1].truncate(0));
   set_capacity(kGiB);
   EXPECT_FALSE(files[0].sync());
   EXPECT_FALSE(second_handle.close());

@@ -9,7 +9,7 @@
 #include <random>
 #include <thread>
 
-#include "manager/service/keys.h"
+#include "manager/service/storage/keys.h"
 #include "shared/common/temporary_directory.h"
 #include "shared/rpc/certificates.h"
 

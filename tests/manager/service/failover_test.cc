@@ -1,5 +1,5 @@
-#include "manager/service/keys.h"
 #include "manager/service/manager_fixture.h"
+#include "manager/service/storage/keys.h"
 #include "shared/cluster/file_layout.h"
 
 namespace seamfs::simulation {

@@ -1,8 +1,8 @@
-#include "manager/service/image_recovery.h"
+#include "manager/service/recovery/image_recovery.h"
 
 #include <gtest/gtest.h>
 
-#include "manager/service/revision_check.h"
+#include "manager/service/storage/revision_check.h"
 #include "shared/protocol/conversions.h"
 #include "simulation/runtime/simulation.h"
 
@@ -21,9 +21,8 @@ class ImageRecoveryTest : public testing::Test {
     inventory.disks[0].description.set_seen_revision(1005);
     inventory.disks[1].description.set_seen_revision(120);
     simulation::Simulation simulation(1);
-    ASSERT_TRUE(recover_image(inventory, {}, {},
-                              simulation.add_node("manager", Role::kManager).get_runtime(),
-                              store_head, image));
+    recover_image(inventory, {}, simulation.add_node("manager", Role::kManager).get_runtime(),
+                  store_head, image);
     EXPECT_TRUE(RevisionCheck::has_revision(image.head, 120));
     EXPECT_TRUE(RevisionCheck::has_revision(image.head, 1005));
     EXPECT_FALSE(RevisionCheck::has_revision(image.head, 121));

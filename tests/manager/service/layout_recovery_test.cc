@@ -1,4 +1,4 @@
-#include "manager/service/layout_recovery.h"
+#include "manager/service/recovery/layout_recovery.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "manager/service/keys.h"
 #include "manager/service/manager_fixture.h"
+#include "manager/service/storage/keys.h"
 
 namespace seamfs::simulation {
 namespace {

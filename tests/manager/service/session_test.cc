@@ -42,8 +42,14 @@ TEST_F(SessionTest, OverdueSessionAwaitsItsFencesAcrossFailover) {
   servers[4]->reports_fences = false;
   wire::ManagerRequest report;
   report.mutable_session_report()->add_overdue_sessions(client->session);
-  servers[1]->send_notification(report);
-  ASSERT_TRUE(wait_for_state(wire::Session::EXPIRING));
+  for (const size_t reporter : {1, 2}) {
+    EXPECT_EQ(get_session_state(), wire::Session::ACTIVE) << "one server's report ends no session";
+    for (int report_count = 0; report_count < 30; ++report_count) {
+      servers[reporter]->send_notification(report);
+      simulation.run_for(500ms);
+    }
+  }
+  ASSERT_EQ(get_session_state(), wire::Session::EXPIRING);
   restart_leader();
   simulation.run_for(20s);
   EXPECT_EQ(get_session_state(), wire::Session::EXPIRING);

@@ -46,6 +46,11 @@ void TestPeer::handle_manager_response(wire::ManagerResponse response) {
     if (keeps_map) map.apply_update(response.map_update());
     return report_truncations();
   }
+  if (response.disk_command().has_write_backup()) {
+    wire::ManagerRequest reply;
+    reply.mutable_disk_reply()->set_id(response.disk_command().id());
+    return link_.send(std::move(reply));
+  }
   if (auto send_time = lease_send_times_.extract(response.request_id())) {
     return handle_lease_response(response, send_time.mapped());
   }

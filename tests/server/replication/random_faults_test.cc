@@ -1,10 +1,12 @@
 // Checks that slots behave as registers, and that replicas converge, under random faults.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cstdlib>
 
 #include "server/replication/replicated_cluster.h"
+#include "shared/common/test_hooks.h"
 #include "shared/placement/membership.h"
 
 namespace seamfs {
@@ -116,6 +118,16 @@ class RandomFaultRun {
     }
   }
 
+  // Gives the write one reference in each of several chunks.
+  void replace_by_references(Mutation& write) {
+    const StripeReference reference{.stripe = last_value_, .stored_bytes = 40, .length = 40};
+    uint64_t offset = std::exchange(write.extents, {}).front().offset;
+    for (uint64_t count = random_.draw_integer(2, 4); count > 0; --count, offset += kChunkBytes) {
+      write.extents.push_back({offset, {}, 0, reference});
+    }
+    write.writers.assign(write.extents.size(), 1);
+  }
+
   void change_other_file(GroupId group) {
     const ChunkId chunk{group, other_inode_ + random_.draw_index(2), random_.draw_index(4)};
     Mutation mutation =
@@ -126,7 +138,10 @@ class RandomFaultRun {
                   .inode = chunk.inode,
                   .truncate_size = mutation.extents[0].offset,
                   .modification_time_ns = mutation.modification_time_ns};
+    } else if (random_.draw_boolean(0.4)) {
+      replace_by_references(mutation);
     }
+    mutation.stored_layout = chunk.inode;
     submit_mutation(mutation, [](const Status&) {});
   }
 
@@ -248,6 +263,23 @@ TEST(RandomFaultsTest, CommittedWritesSurviveAndReplicasConverge) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     RandomFaultRun(seed).run();
   }
+}
+
+bool does_any_seed_fail_without(const std::string& rule) {
+  testing::TestPartResultArray failures;
+  const testing::ScopedFakeTestPartResultReporter reporter(&failures);
+  test_hooks::disabled_rule = rule;
+  for (uint64_t seed = 1; seed <= 2000 && failures.size() == 0; ++seed) RandomFaultRun(seed).run();
+  test_hooks::disabled_rule.clear();
+  return failures.size() > 0;
+}
+
+TEST(RandomFaultsTest, ReplicasDivergeIfOnlyTheFirstChunkOfAnEntryIsResynced) {
+  EXPECT_TRUE(does_any_seed_fail_without("R9.split"));
+}
+
+TEST(RandomFaultsTest, ReplicasDivergeIfAResyncOmitsTheLayout) {
+  EXPECT_TRUE(does_any_seed_fail_without("U2.resync"));
 }
 
 }  // namespace

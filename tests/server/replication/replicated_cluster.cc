@@ -41,6 +41,7 @@ void ReplicatedCluster::Process::handle_close(ConnectionId connection, const Err
 ReplicatedCluster::ReplicatedCluster(const Options& options)
     : simulation(options.seed, options.network), options_(options) {
   spdlog::set_level(simulation.is_tracing() ? spdlog::level::info : spdlog::level::off);
+  map_.enabled_features = kFormat3Feature;
   for (ServerId server = 0; server < options.server_count; ++server) {
     servers_.emplace_back(simulation.get_random().generate());
     start_server(server);
@@ -70,13 +71,18 @@ void ReplicatedCluster::create_replicator(ServerId server, Process& process) {
     simulation.schedule(simulation.get_random().draw_duration(1ms, options_.max_map_delay),
                         [this, server, request] { handle_manager_request(server, request); });
   };
-  process.replicator = Replicator::create({.runtime = process.node.get_runtime(),
-                                           .network = process.node.get_network(),
-                                           .store = *process.store,
-                                           .map = process.map,
-                                           .target = server,
-                                           .send_to_manager = send_to_manager,
-                                           .handle_group_serving = [](GroupId) {}});
+  process.replicator = Replicator::create(
+      {.runtime = process.node.get_runtime(),
+       .network = process.node.get_network(),
+       .store = *process.store,
+       .map = process.map,
+       .target = server,
+       .send_to_manager = send_to_manager,
+       .handle_group_serving = [](GroupId) {},
+       .locate_stripe =
+           [&process](InodeId, const StripeReference&, Callback<void> callback) {
+             process.node.get_runtime().defer(std::bind_front(std::move(callback), Status()));
+           }});
   SEAMFS_CHECK(process.node.get_network().listen(get_name(server), process));
 }
 
@@ -114,7 +120,7 @@ bool ReplicatedCluster::accept_complete_copy(GroupId group) {
   const auto waiting = assess_group(map_, map_.groups.at(group), copies);
   if (!waiting || !waiting->is_best_complete()) return false;
   change_map([&](ClusterMap& map) {
-    map.groups[group] = accept_group_loss(map, *waiting, copies, 0, map.revision);
+    map.groups[group] = accept_group_loss(map, *waiting, copies, 0, 0, map.revision);
   });
   return true;
 }
@@ -235,8 +241,8 @@ std::string ReplicatedCluster::dump_group(ServerId server, GroupId group) {
   std::vector<ChunkId> chunks;
   run_on_server(server, [&](Process& process) {
     for (const FileState& file : process.store->list_files(group, 0, 100'000)) {
-      text += fmt::format("inode={} size={} time={}\n", file.inode, file.get_size(),
-                          file.modification_time_ns);
+      text += fmt::format("inode={} size={} time={} layout={}\n", file.inode, file.get_size(),
+                          file.modification_time_ns, file.stored_layout);
       for (const ChunkInfo& chunk : process.store->list_chunks({group, file.inode, 0}, 100'000)) {
         chunks.push_back({group, file.inode, chunk.index});
       }

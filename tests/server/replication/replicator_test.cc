@@ -316,12 +316,11 @@ TEST_F(ReplicatorTest, RepairsCorruptionOnPrimaryAndBackup) {
   cluster.simulation.run_for(5s);
   EXPECT_EQ(test_hooks::path_counts["replication.chunk_repaired"], 2);
   for (const ServerId server : {0, 1, 2}) {
-    wire::TargetStatistics statistics;
-    cluster.run_on_server(
-        server, [&](auto& process) { process.replicator->collect_statistics(statistics); });
+    wire::TargetReport report;
+    cluster.run_on_server(server, [&](auto& process) { process.replicator->fill_report(report); });
     const uint64_t expected_count = server == 2 ? 0 : 1;
-    EXPECT_EQ(statistics.corrupt_chunks_total(), expected_count) << "server=" << server;
-    EXPECT_EQ(statistics.repaired_chunks_total(), expected_count) << "server=" << server;
+    EXPECT_EQ(report.statistics().corrupt_chunks_total(), expected_count) << "server=" << server;
+    EXPECT_EQ(report.statistics().repaired_chunks_total(), expected_count) << "server=" << server;
   }
   expect_equal_replicas();
 }
@@ -349,6 +348,74 @@ TEST_F(ReplicatorTest, RepairMergesUncommittedWriteThatOnlyThePrimaryHas) {
   EXPECT_EQ(wait_for_error_code(write), 0);
   EXPECT_EQ(read_value(0), 7);
   expect_equal_replicas();
+}
+
+TEST_F(ReplicatorTest, RepairMergesNoWriteIntoAnOutdatedChunk) {
+  commit_write(0, 7);
+  cluster.stop_server(1);
+  ASSERT_EQ(wait_for_error_code(start_mutation(make_write({0, kInode, 0}, 128, 16, 8))), 0);
+  cluster.simulation.run_for(1s);
+  ASSERT_TRUE(cluster.get_server(0).disk.corrupt_payload());
+  const auto hold = hold_batches(0, 2);
+  const PendingStatus write = start_mutation(make_write({0, kInode, 0}, 256, 16, 9));
+  cluster.start_server(1);
+  cluster.simulation.run_for(2s);
+  fabric.release_messages(hold);
+  EXPECT_EQ(wait_for_error_code(write), 0);
+  expect_equal_replicas();
+}
+
+TEST_F(ReplicatorTest, ResyncSendsNoChunkThatWasTruncatedDuringItsRead) {
+  for (uint64_t index = 0; index < 50; ++index) commit_write(index, 1);
+  cluster.stop_server(2);
+  cluster.get_server(2).disk.restore_image({});
+  commit_write(0, 2);
+  cluster.start_server(2);
+  ASSERT_TRUE(cluster.simulation.run_until(
+      [] { return test_hooks::path_counts["replication.resync_copy"] > 0; }));
+  EXPECT_EQ(
+      wait_for_error_code(start_mutation({.kind = Mutation::Kind::kTruncate, .inode = kInode})), 0);
+  expect_equal_replicas();
+  EXPECT_EQ(test_hooks::path_counts["replication.resync_totals_differ"], 0);
+}
+
+TEST_F(ReplicatorTest, ResyncAppliesEntriesOfSeveralFragmentedChunksWithoutBlocking) {
+  const auto write_references = [this](uint64_t round) {
+    Mutation write{.inode = kInode, .chunk_index = round % 50 * 4, .writers = {1, 1, 1, 1}};
+    for (uint64_t index = 0; index < write.writers.size(); ++index) {
+      const uint64_t offset = (write.chunk_index + index) * kChunkBytes + round / 50 * 100;
+      write.extents.push_back({offset, {}, 0, {.stripe = 1, .stored_bytes = 40, .length = 40}});
+    }
+    return start_mutation(write);
+  };
+  for (uint64_t round = 0; round < 500; ++round)
+    ASSERT_EQ(wait_for_error_code(write_references(round)), 0);
+  for (int restart = 0; restart < 10; ++restart) {
+    cluster.stop_server(2);
+    commit_write(1000, 1);
+    cluster.start_server(2);
+    for (uint64_t round = 0; !cluster.is_converged(); ++round) {
+      ASSERT_LT(round, 10'000);
+      ASSERT_EQ(wait_for_error_code(write_references(round)), 0);
+    }
+  }
+  EXPECT_EQ(cluster.get_server(2).disk.get_blocking_read_count(), 0);
+}
+
+TEST(SurplusCopyTest, IsDeletedOnlyWhileThreeMembersRun) {
+  ReplicatedCluster cluster({.server_count = 4});
+  ASSERT_TRUE(cluster.simulation.run_until([&] { return cluster.is_converged(); }));
+  const auto members = cluster.get_map().groups.at(0).targets();
+  cluster.stop_server(members[2]);
+  cluster.change_map([&](ClusterMap& map) { map.targets[members[2]].set_is_draining(true); });
+  cluster.simulation.run_for(10s);
+  cluster.stop_server(members[1]);
+  cluster.simulation.run_for(5s);
+  for (const size_t index : {2, 1}) {
+    cluster.start_server(members[static_cast<int>(index)]);
+    cluster.simulation.run_for(5s);
+    EXPECT_EQ(cluster.get_server(members[2]).process->store->list_groups().empty(), index == 1);
+  }
 }
 
 TEST_F(ReplicatorTest, ColdStartAbandonsNewestCopyIfItIsCorrupt) {
@@ -398,10 +465,9 @@ TEST_F(ReplicatorTest, HungDiskTakesServerOutUntilItRecovers) {
 
 TEST_F(ReplicatorTest, StatisticsIgnoreOnlyShortInterruptions) {
   const auto count_serving_groups = [&] {
-    wire::TargetStatistics statistics;
-    cluster.run_on_server(
-        0, [&](auto& process) { process.replicator->collect_statistics(statistics); });
-    return statistics.serving_groups();
+    wire::TargetReport report;
+    cluster.run_on_server(0, [&](auto& process) { process.replicator->fill_report(report); });
+    return report.statistics().serving_groups();
   };
   cluster.set_paused(1, true);
   cluster.set_paused(2, true);

@@ -11,7 +11,7 @@ class InvalidInputTest : public ThreeSessionFixture {
     first.flush(0, "abcd");
   }
   void TearDown() override {
-    EXPECT_EQ(third.get_response(third.query_size()).size().size(), 4);
+    EXPECT_EQ(first.get_response(first.query_size()).size().size(), 4);
     EXPECT_EQ(third.get_bytes(third.send(make_read_request({0, 4}, wire::ReadRequest::WAIT))),
               "abcd");
     EXPECT_TRUE(first.callbacks.empty());

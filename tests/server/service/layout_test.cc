@@ -1,4 +1,5 @@
 #include "server/service/server_fixture.h"
+#include "shared/protocol/packed_references.h"
 
 namespace seamfs::server {
 namespace {
@@ -60,6 +61,30 @@ TEST_F(LayoutTest, RefusesChunkOfAnotherGroup) {
             0);
   EXPECT_EQ(tail.get_error(tail.flush(0, "abcd")), EINVAL);
   EXPECT_EQ(tail.get_error(tail.flush(kChunkBytes, "abcd")), 0);
+}
+
+TEST_F(LayoutTest, ChecksEveryChunkOfAFlush) {
+  const auto flush_references = [this](const std::vector<uint64_t>& offsets) {
+    ExtentList references;
+    references.reserve(offsets.size());
+    for (const uint64_t offset : offsets) {
+      references.push_back({offset, {}, 0, {.stripe = 1, .stored_bytes = 4, .length = 4}});
+    }
+    wire::DataRequest request;
+    request.mutable_flush()->set_packed_references(pack_references(references));
+    return head.get_error(head.send(request));
+  };
+  ASSERT_EQ(head.get_error(
+                head.send(make_lease_request(StridedRange::from_range({0, 3 * kChunkBytes}), {}))),
+            0);
+  // Only the last check, for the unknown stripe set, refuses this one.
+  EXPECT_EQ(flush_references({0, 2 * kChunkBytes}), ETIME);
+  EXPECT_EQ(flush_references({0, 4 * kChunkBytes}), ENOLCK);
+  EXPECT_EQ(flush_references({0, kChunkBytes}), EINVAL);  // Of the other group.
+  EXPECT_EQ(flush_references({2 * kChunkBytes, 0}), EINVAL);
+  EXPECT_EQ(flush_references({0, 2}), EINVAL);
+  EXPECT_EQ(flush_references({0, kChunkBytes - 2}), EINVAL);
+  EXPECT_EQ(flush_references({0, UINT64_MAX - 1}), EINVAL);
 }
 
 }  // namespace

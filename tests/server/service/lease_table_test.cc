@@ -1,4 +1,4 @@
-#include "server/service/lease_table.h"
+#include "server/service/leases/lease_table.h"
 
 #include <gtest/gtest.h>
 

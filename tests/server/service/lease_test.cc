@@ -99,6 +99,7 @@ TEST_F(LeaseTest, AcknowledgesFlushOnlyAfterCommit) {
   set_backup_disk_hung(true);
   const uint64_t flush = first.flush(0, "abcd");
   const uint64_t size = second.query_size();
+  first.reply_to_callback(0);
   EXPECT_EQ(first.get_error(flush), kPending);
   EXPECT_EQ(second.get_error(size), kPending);
   set_backup_disk_hung(false);

@@ -1,4 +1,4 @@
-#include "server/service/lock_table.h"
+#include "server/service/leases/lock_table.h"
 
 #include <gtest/gtest.h>
 

@@ -119,6 +119,78 @@ TEST_F(ReadTest, CancelsWaitRead) {
   EXPECT_EQ(second.get_error(read), ECANCELED);
 }
 
+wire::DataRequest make_lookup(const Windows& ranges) {
+  wire::DataRequest request;
+  wire::LookupRequest& lookup = *request.mutable_lookup();
+  lookup.set_mode(wire::ReadRequest::WAIT);
+  for (const ByteRange range : ranges) {
+    lookup.add_id_offsets(100 * lookup.id_offsets_size());
+    lookup.add_offsets(range.begin);
+    lookup.add_lengths(range.size());
+  }
+  return request;
+}
+
+TEST_F(ReadTest, CancelsOneRangeOfALookup) {
+  const uint64_t lookup = second.send(make_lookup({{0, 3}, {3, 6}}));
+  second.cancel(lookup);
+  first.save(0, "abcdef");
+  EXPECT_EQ(second.get_error(lookup), ECANCELED);
+  EXPECT_EQ(second.get_bytes(lookup + 100), "def");
+}
+
+TEST_F(ReadTest, InvalidLookupFailsEachOfItsRanges) {
+  wire::DataRequest truncated = make_lookup({{0, 3}, {3, 6}});
+  truncated.mutable_lookup()->mutable_lengths()->RemoveLast();
+  for (const auto& request : {truncated, make_lookup({{0, 3}, {3, kChunkBytes + 1}})}) {
+    const uint64_t lookup = second.send(request);
+    EXPECT_EQ(second.get_error(lookup), EINVAL);
+    EXPECT_EQ(second.get_error(lookup + 100), EINVAL);
+  }
+  EXPECT_EQ(second.get_error(second.send(make_lookup({}))), EINVAL);
+  EXPECT_EQ(second.get_error(second.send(make_lookup(Windows(1025, {0, 3})))), EINVAL);
+}
+
+TEST_F(ReadTest, PrefetchWaitsForTheWriterAndReturnsAPrefix) {
+  const uint64_t read = second.send(make_read_request({0, 100}, wire::ReadRequest::PREFETCH));
+  const uint64_t lease = first.acquire({0, 6});
+  first.flush(0, "abcdef");
+  EXPECT_TRUE(second.get_response(read).is_deferred());
+  first.release(lease, {0, 4});
+  EXPECT_EQ(second.get_bytes(read), "abcd");
+  EXPECT_NEAR(second.get_response(read).read().lookup_lease_ms(), 3 * 50 + 500, 2);
+  EXPECT_TRUE(first.callbacks.empty());
+}
+
+TEST_F(ReadTest, QueuedWriteWaitsForNoNewLookupLease) {
+  first.save(0, "abc");
+  second.send(make_read_request({0, 3}, wire::ReadRequest::PREFETCH));
+  const uint64_t lease = first.acquire({0, 1});
+  EXPECT_EQ(third.get_bytes(third.send(make_read_request({0, 3}, wire::ReadRequest::PREFETCH))),
+            "");
+  simulation.run_for(340ms);
+  EXPECT_EQ(first.get_error(lease), kPending);
+  simulation.run_for(20ms);
+  EXPECT_EQ(first.get_error(lease), 0);
+}
+
+TEST_F(ReadTest, ReleaseEndsOnlyTheRevokedBytesOfEarlierLookupLeases) {
+  first.save(0, "abc");
+  second.send(make_read_request({0, 3}, wire::ReadRequest::PREFETCH));
+  const uint64_t lease = first.acquire({1, 2});
+  wire::DataRequest release;
+  *release.mutable_lookup_release() = second.get_response(0).lookup_revoke();
+  wire::DataRequest outdated_release = release;
+  outdated_release.mutable_lookup_release()->set_serial_number(0);
+  second.send(outdated_release);
+  third.send(release);
+  EXPECT_EQ(first.get_error(lease), kPending);
+  second.send(release);
+  EXPECT_EQ(first.get_error(lease), 0);
+  EXPECT_EQ(first.get_error(first.acquire({0, 1})), kPending);
+  EXPECT_EQ(first.get_error(first.acquire({2, 3})), kPending);
+}
+
 TEST_F(ReadTest, ListsExtentsByWriterInPages) {
   first.save(kChunkBytes - 2, "ab");
   first.save(kChunkBytes, "cd");

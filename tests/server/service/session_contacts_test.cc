@@ -19,9 +19,9 @@ TEST(SessionContactsTest, LateMessageRefutesSilenceOnlyForTheTimeout) {
   EXPECT_TRUE(contacts.is_marked_silent(kSession));
 
   contacts.record_message(kSession);
-  contacts.count_interval(9s);
+  contacts.count_interval(9s, true);
   EXPECT_FALSE(contacts.is_marked_silent(kSession));
-  contacts.count_interval(2s);
+  contacts.count_interval(2s, true);
   EXPECT_TRUE(contacts.is_marked_silent(kSession));
 
   map.sessions[kSession].clear_silent_revision();

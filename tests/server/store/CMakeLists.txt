@@ -1,5 +1,6 @@
 seamfs_add_library(seamfs_store_testing seamfs_simulation_disk seamfs_simulation_runtime)
-seamfs_add_test(store_test seamfs_store_testing)
+pkg_check_modules(ROCKSDB REQUIRED IMPORTED_TARGET rocksdb)
+seamfs_add_test(store_test seamfs_store_testing PkgConfig::ROCKSDB)
 target_compile_definitions(store_test PRIVATE
                            SEAMFS_STORE_TEST_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}")
 seamfs_add_fuzzer(segment_parser seamfs_store)

@@ -110,6 +110,17 @@ TEST_F(DamagedFilesTest, RebuildsIndexAfterEachKindOfDamage) {
   }
 }
 
+TEST_F(DamagedFilesTest, RebuildsIndexThatLacksSeveralCheckpoints) {
+  subject_.reset();
+  fs::copy(root_ / "index", root_ / "old-index");
+  restart();
+  write_history();
+  fs::remove_all(root_ / "index");
+  fs::rename(root_ / "old-index", root_ / "index");
+  restart();
+  verify_history();
+}
+
 TEST_F(DamagedFilesTest, RebuildsIndexThatIsDeletedWhileRunning) {
   write_history();
   restart();

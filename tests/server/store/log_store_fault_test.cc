@@ -88,6 +88,31 @@ TEST_F(LogStoreFaultTest, ReportsLossOfMissingTailSegment) {
   restart_with_loss();
 }
 
+TEST_F(LogStoreFaultTest, ReportsLossOfAllSegmentsIfReplayBeginsAtASegmentBoundary) {
+  write_records(3);
+  ASSERT_TRUE(restart());
+  write_records(4);
+  while (!disk.get_image().segments.empty()) remove_first_segment();
+  restart_with_loss();
+}
+
+TEST_F(LogStoreFaultTest, ReadThatPrecedesADeletionReturnsTheBytes) {
+  write_records(1);
+  write_records(1, kInode + 1);
+  disk.set_hung(true);
+  // A deletion is in progress, and index misses keep the group's operations queued.
+  store->delete_files(RangeSet({kInode + 1, kInode + 2}));
+  for (InodeId inode = 100; inode < 1000; ++inode)
+    store->read({0, inode, 0}, kWholeFile, [](auto) {});
+  std::optional<Result<ChunkData>> data;
+  store->read({0, kInode, 0}, kWholeFile,
+              [&](Result<ChunkData> result) { data = std::move(result); });
+  store->delete_files(RangeSet({kInode, kInode + 1}));
+  disk.set_hung(false);
+  ASSERT_TRUE(simulation.run_until([&] { return data.has_value(); }));
+  EXPECT_TRUE(concatenate_extents(data->value()) == generate_bytes(0, kRecordBytes));
+}
+
 TEST_F(LogStoreFaultTest, ReportsChunksOfMissingSegmentUntilTheyAreRepaired) {
   write_records(40);
   simulation.run_for(3s);
@@ -208,6 +233,17 @@ TEST_F(LogStoreFaultTest, CompactionBoundsSpaceOfOverwrittenData) {
   for (uint64_t index = 0; index < 40; ++index) EXPECT_TRUE(has_record(index)) << index;
 }
 
+TEST_F(LogStoreFaultTest, FilesOfOtherProgramsCauseNoCompaction) {
+  SimulatedStore subject(1, {.capacity_bytes = 100 * kMiB, .foreign_bytes = kGiB});
+  ASSERT_TRUE(subject.restart());
+  for (uint64_t index = 0; index < 100; ++index) {
+    ASSERT_TRUE(subject.append_durably(make_record(index, index % 3 == 0 ? kInode : kInode + 1)));
+  }
+  subject.store->delete_files(RangeSet({kInode, kInode + 1}));
+  subject.simulation.run_for(10s);
+  EXPECT_EQ(subject.store->get_statistics().compacted_bytes, 0);
+}
+
 TEST_F(LogStoreFaultTest, FailedWriteIsFinal) {
   write_records(1);
   disk.set_failed(true);
@@ -256,6 +292,29 @@ TEST_F(LogStoreFaultTest, DeletionUnblocksLogOnFileSystemFilledByAnotherUser) {
   EXPECT_TRUE(append_durably(make_record(61, kInode + 1)));
   ASSERT_TRUE(restart());
   for (uint64_t index = 0; index < 62; ++index) EXPECT_TRUE(has_record(index, kInode + 1)) << index;
+}
+
+TEST_F(LogStoreFaultTest, FullDiskKeepsDeadSegmentsThatReplayNeeds) {
+  SimulatedDiskOptions options;
+  options.store.checkpoint_bytes = kGiB;
+  options.store.checkpoint_change_count = 100'000;
+  options.store.checkpoint_interval = 1h;
+  SimulatedStore subject(1, options);
+  ASSERT_TRUE(subject.restart());
+  ASSERT_TRUE(subject.append_durably(
+      {.kind = Mutation::Kind::kSetGroupMetadata, .group_metadata = "state"}));
+  for (uint64_t index = 0; index < 50; ++index)
+    ASSERT_TRUE(subject.append_durably(make_record(index)));
+  subject.disk.set_capacity(subject.disk.get_used_bytes());
+  for (uint64_t index = 0; index < 60; ++index)
+    subject.store->append(make_record(index, kInode + 1), {});
+  subject.simulation.run_for(1s);
+  subject.store->delete_files(RangeSet({kInode, kInode + 1}));
+  const size_t segment_count = subject.disk.get_image().segments.size();
+  EXPECT_FALSE(subject.simulation.run_until(
+      [&] { return subject.disk.get_image().segments.size() < segment_count; }, 5s));
+  ASSERT_TRUE(subject.restart());
+  EXPECT_EQ(subject.store->get_group_metadata(0), "state");
 }
 
 TEST_F(LogStoreFaultTest, TruncatesAndDeletesManyChunksAcrossCrash) {

@@ -4,8 +4,12 @@
 #include <cstdlib>
 #include <deque>
 
+#include "server/store/data_directory.h"
 #include "server/store/group_model.h"
+#include "server/store/loop_runtime.h"
+#include "server/store/open_store.h"
 #include "server/store/simulated_store.h"
+#include "shared/common/temporary_directory.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs {
@@ -15,16 +19,62 @@ using namespace std::chrono_literals;
 
 constexpr GroupId kGroupCount = 2;
 constexpr uint64_t kFarChunk = get_chunk_index(3 * 1024 * kGiB);
-constexpr std::array<uint64_t, 6> kChunkIndexes{0, 1, 2, 5, kFarChunk, kFarChunk + 1};
 
 auto tie_state(const FileState& file) {
   return std::tie(file.inode, file.data_end, file.size_floor, file.modification_time_ns);
 }
 
+// The production store with tiny thresholds, and with the interface of SimulatedStore.
+struct FileStore {
+  explicit FileStore(uint64_t seed) : simulation(seed) {}
+  ~FileStore() {
+    store.reset();
+    std::filesystem::remove_all(directory);
+  }
+
+  void start_opening() {
+    store.reset();
+    simulation.discard_tasks();
+    // The journal must be able to replace the database at any time.
+    if (simulation.generate_random() % 6 == 0) std::filesystem::remove_all(directory / "index");
+    store =
+        open_store(simulation,
+                   {.data_directory = directory, .cluster_id = "test", .has_tiny_thresholds = true})
+            .value();
+    open_status.reset();
+    store->open({[this](const Error& error) { failures.push_back(error); },
+                 [this](ChunkId chunk) { corrupt_chunks.push_back(chunk); }},
+                [this](Status status) { open_status = std::move(status); });
+  }
+
+  Status restart() {
+    start_opening();
+    SEAMFS_CHECK(simulation.run_until([this] { return open_status.has_value(); }));
+    return *open_status;
+  }
+
+  void run_scrub() {
+    store->start_scrub();
+    SEAMFS_CHECK(simulation.run_until([this] { return !store->get_statistics().is_scrubbing; }));
+  }
+
+  std::filesystem::path directory =
+      create_temporary_directory(std::filesystem::temp_directory_path());
+  LoopRuntime simulation;
+  std::unique_ptr<Store> store;
+  std::optional<Status> open_status;
+  std::vector<Error> failures;
+  std::vector<ChunkId> corrupt_chunks;
+};
+
 // Runs random operations and crashes on a LogStore and compares it with a GroupModel.
+template <typename Subject>
 class PropertyRun {
  public:
-  explicit PropertyRun(uint64_t seed) : subject_(seed), random_(seed) {}
+  PropertyRun(uint64_t seed, std::vector<uint64_t> chunk_indexes, size_t file_count)
+      : subject_(seed), random_(seed), chunk_indexes_(std::move(chunk_indexes)) {
+    while (inodes_.size() < file_count) inodes_.push_back(next_inode_++);
+  }
 
   void run_steps(int step_count) {
     ASSERT_TRUE(subject_.restart());
@@ -32,7 +82,8 @@ class PropertyRun {
       if (step == step_count / 2) delete_files_on_full_disk();
       run_step();
     }
-    subject_.disk.set_capacity(kGiB);
+    if (testing::Test::HasFailure()) return;
+    set_capacity(kGiB);
     verify_store();
     subject_.run_scrub();
     verify_stored_bytes();
@@ -42,6 +93,8 @@ class PropertyRun {
   }
 
  private:
+  static constexpr bool kIsSimulated = std::same_as<Subject, SimulatedStore>;
+
   struct Group {
     GroupModel visible;
     GroupModel durable;
@@ -57,9 +110,26 @@ class PropertyRun {
     }
   }
 
-  Store& get_store() const { return *subject_.store; }
+  void set_capacity([[maybe_unused]] uint64_t capacity_bytes) {
+    if constexpr (kIsSimulated) subject_.disk.set_capacity(capacity_bytes);
+  }
+
+  uint64_t get_blocking_read_count() {
+    if constexpr (kIsSimulated) return subject_.disk.get_blocking_read_count();
+    return 0;
+  }
+
+  DiskId get_disk_id() {
+    if constexpr (kIsSimulated) {
+      return subject_.disk.get_disk_id();
+    } else {
+      return store::read_disk_id(subject_.directory).value();
+    }
+  }
+
+  [[nodiscard]] Store& get_store() const { return *subject_.store; }
   InodeId draw_inode() { return inodes_[random_.draw_index(inodes_.size())]; }
-  uint64_t draw_chunk_index() { return kChunkIndexes[random_.draw_index(kChunkIndexes.size())]; }
+  uint64_t draw_chunk_index() { return chunk_indexes_[random_.draw_index(chunk_indexes_.size())]; }
   ByteRange draw_range(ByteRange window) {
     const uint64_t begin = random_.draw_integer(window.begin, window.end - 1);
     const uint64_t max_size = random_.choose_value<uint64_t>({4, 500, 9000, kMaxExtentBytes});
@@ -69,7 +139,7 @@ class PropertyRun {
   void run_step() {
     const auto group = static_cast<GroupId>(random_.draw_index(kGroupCount));
     const uint64_t choice = random_.draw_index(1000);
-    const uint64_t blocking_read_count = subject_.disk.get_blocking_read_count();
+    const uint64_t blocking_read_count = get_blocking_read_count();
     if (choice < 600) {
       append_change(group, draw_mutation(group));
     } else if (choice < 750) {
@@ -77,11 +147,13 @@ class PropertyRun {
       start_read({group, draw_inode(), chunk_index},
                  draw_range(GroupModel::get_window(chunk_index)));
     } else if (choice < 960) {
-      subject_.simulation.run_for(random_.choose_value<Duration>({100us, 1ms, 5ms, 40ms}));
+      if (choice < 800) start_listing(group);
+      const auto duration = random_.choose_value<Duration>({100us, 1ms, 5ms, 40ms});
+      subject_.simulation.run_for(kIsSimulated ? duration : duration / 8);
     } else if (choice < 970) {
       return verify_metadata(group);
     } else if (choice < 980) {
-      subject_.disk.set_capacity(random_.choose_value<uint64_t>({0, 4 * kMiB, kGiB}));
+      set_capacity(random_.choose_value<uint64_t>({0, 4 * kMiB, kGiB}));
     } else if (choice < 986) {
       delete_file();
     } else if (choice < 988) {
@@ -89,7 +161,7 @@ class PropertyRun {
     } else {
       return crash_and_recover();
     }
-    EXPECT_EQ(subject_.disk.get_blocking_read_count(), blocking_read_count) << "choice=" << choice;
+    EXPECT_EQ(get_blocking_read_count(), blocking_read_count) << "choice=" << choice;
   }
 
   Mutation draw_mutation(GroupId group) {
@@ -157,7 +229,7 @@ class PropertyRun {
 
   // Random steps rarely end the last use of a segment while an allocation fails.
   void delete_files_on_full_disk() {
-    subject_.disk.set_capacity(0);
+    set_capacity(0);
     for (int round = 0; round < 6; ++round) {
       for (GroupId group = 0; group < kGroupCount; ++group)
         append_change(group, draw_mutation(group));
@@ -172,7 +244,7 @@ class PropertyRun {
   }
 
   void crash_and_recover() {
-    const DiskId disk_id = subject_.disk.get_disk_id();
+    const DiskId disk_id = get_disk_id();
     while (random_.draw_boolean(0.3)) {
       subject_.start_opening();
       subject_.simulation.run_for(random_.draw_duration({}, 8ms));
@@ -180,7 +252,7 @@ class PropertyRun {
     const Status status = subject_.restart();
     ASSERT_TRUE(status) << status.error().message;
     read_count_ = 0;
-    EXPECT_EQ(subject_.disk.get_disk_id(), disk_id);
+    EXPECT_EQ(get_disk_id(), disk_id);
     EXPECT_GE(get_store().get_seen_revision(), durable_revision_);
     for (GroupId group_id = 0; group_id < kGroupCount; ++group_id) {
       Group& group = groups_[group_id];
@@ -218,6 +290,31 @@ class PropertyRun {
         });
   }
 
+  // Lists the group as a resync does.
+  void start_listing(GroupId group) {
+    using Listing = std::vector<std::tuple<InodeId, uint64_t, uint64_t>>;
+    const auto actual = std::make_shared<Listing>();
+    const auto list_chunks = [this, group, actual] {
+      actual->clear();
+      for (const FileState& file : get_store().list_files(group, 0, inodes_.size())) {
+        for (const ChunkInfo& chunk :
+             get_store().list_chunks({group, file.inode, 0}, chunk_indexes_.size())) {
+          actual->emplace_back(file.inode, chunk.index, chunk.version.sequence);
+        }
+      }
+    };
+    ++read_count_;
+    get_store().load_index(list_chunks, [this, group, actual] {
+      --read_count_;
+      Listing expected;
+      for (const auto& [inode, file] : groups_[group].visible.files) {
+        for (const auto& [index, chunk] : file.chunks)
+          expected.emplace_back(inode, index, chunk.version.sequence);
+      }
+      EXPECT_EQ(*actual, expected);
+    });
+  }
+
   void verify_metadata(GroupId group) {
     const GroupModel& model = groups_[group].visible;
     EXPECT_EQ(get_store().get_group_version(group), model.version);
@@ -239,7 +336,7 @@ class PropertyRun {
   void verify_chunk_list(GroupId group, InodeId inode) {
     const auto& expected_chunks = groups_[group].visible.files.at(inode).chunks;
     const uint64_t first_index = draw_chunk_index() * random_.draw_index(2);
-    const size_t max_count = random_.draw_integer(1, kChunkIndexes.size());
+    const size_t max_count = random_.draw_integer(1, chunk_indexes_.size());
     auto expected = expected_chunks.lower_bound(first_index);
     const auto listed = get_store().list_chunks({group, inode, first_index}, max_count);
     ASSERT_EQ(listed.size(),
@@ -264,7 +361,7 @@ class PropertyRun {
     for (GroupId group = 0; group < kGroupCount; ++group) {
       verify_metadata(group);
       for (const InodeId inode : inodes_) {
-        for (const uint64_t index : kChunkIndexes) {
+        for (const uint64_t index : chunk_indexes_) {
           start_read({group, inode, index}, GroupModel::get_window(index));
         }
       }
@@ -273,34 +370,46 @@ class PropertyRun {
   }
 
   void verify_stored_bytes() {
-    subject_.simulation.run_for(10s);
     for (GroupId group = 0; group < kGroupCount; ++group) {
       for (const auto& [inode, file] : groups_[group].visible.files) {
         uint64_t expected_bytes = 0;
         for (const auto& [index, chunk] : file.chunks) {
           expected_bytes += chunk.cells.size() - std::ranges::count(chunk.cells, 0);
         }
-        EXPECT_EQ(get_store().get_file_state(group, inode).stored_bytes, expected_bytes);
+        const auto get_file = [this, group, id = inode] {
+          return get_store().get_file_state(group, id);
+        };
+        EXPECT_TRUE(
+            subject_.simulation.run_until([&] { return get_file().has_exact_stored_bytes; }));
+        EXPECT_EQ(get_file().stored_bytes, expected_bytes);
       }
     }
   }
 
   void verify_space_is_reclaimed() {
     get_store().delete_files(RangeSet({0, next_inode_}));
-    subject_.simulation.run_for(10s);
-    const store::LogStoreOptions options = get_simulated_store_options();
-    EXPECT_EQ(get_store().get_statistics().stored_bytes, 0);
-    EXPECT_EQ(get_store().get_statistics().pending_bytes, 0);
-    EXPECT_EQ(subject_.disk.get_image().segments.size(), 1 + options.spare_segment_count);
-    // The checkpoint, the groups, and the two rows of the tail segment.
-    EXPECT_LE(subject_.disk.get_image().index_rows.size(), 1 + kGroupCount + 2);
+    const auto is_empty = [this] {
+      const StoreStatistics statistics = get_store().get_statistics();
+      return statistics.stored_bytes == 0 && statistics.pending_bytes == 0;
+    };
+    if constexpr (kIsSimulated) {
+      subject_.simulation.run_for(10s);
+      EXPECT_EQ(subject_.disk.get_image().segments.size(),
+                1 + get_simulated_store_options().spare_segment_count);
+      // The checkpoint, the scrub, the groups, and the two rows of the tail segment.
+      EXPECT_LE(subject_.disk.get_image().index_rows.size(), 2 + kGroupCount + 2);
+    } else {
+      subject_.simulation.run_until(is_empty);
+    }
+    EXPECT_TRUE(is_empty());
   }
 
-  SimulatedStore subject_;
+  Subject subject_;
   simulation::Random random_;
   std::array<Group, kGroupCount> groups_;
-  std::array<InodeId, 3> inodes_{2, 3, 4};
-  InodeId next_inode_ = 5;
+  const std::vector<uint64_t> chunk_indexes_;
+  std::vector<InodeId> inodes_;
+  InodeId next_inode_ = 2;
   RangeSet deleted_inodes_;
   uint64_t sequence_ = 0;
   Revision durable_revision_ = 0;
@@ -311,7 +420,7 @@ TEST(LogStorePropertyTest, MatchesByteArrayModelAcrossCrashes) {
   const char* seed_count = std::getenv("SEAMFS_STORE_SEED_COUNT");
   for (uint64_t seed = 1; seed <= std::stoull(seed_count ? seed_count : "30"); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
-    PropertyRun(seed).run_steps(800);
+    PropertyRun<SimulatedStore>(seed, {0, 1, 2, 5, kFarChunk, kFarChunk + 1}, 3).run_steps(800);
     if (HasFailure()) return;
   }
   for (const char* path :
@@ -321,6 +430,21 @@ TEST(LogStorePropertyTest, MatchesByteArrayModelAcrossCrashes) {
         "store.write_waits_for_space"}) {
     EXPECT_GT(test_hooks::path_counts[path], 0) << path;
   }
+}
+
+TEST(LogStorePropertyTest, MatchesByteArrayModelOnRocksdbAndFiles) {
+  std::vector<uint64_t> chunk_indexes{255, 256, 257, kFarChunk, kFarChunk + 1};
+  for (uint64_t index = 0; index < 19; ++index) chunk_indexes.push_back(index);
+  test_hooks::path_counts.clear();
+  for (uint64_t seed = 1; seed <= 2 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    PropertyRun<FileStore>(seed, chunk_indexes, 8).run_steps(2500);
+  }
+  for (const char* path :
+       {"store.checkpoint", "store.compaction", "store.new_chunk_run", "store.index_miss"}) {
+    EXPECT_GT(test_hooks::path_counts[path], 0) << path;
+  }
+  EXPECT_EQ(test_hooks::path_counts["store.wrong_scan"], 0);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// Measures the production store without network or replication. See docs/storage.md.
+// Measures the production store without network or replication. See docs/internals/storage.md.
 
 #include <sys/resource.h>
 
@@ -38,6 +38,7 @@ class Workload {
  private:
   void start_operation(Store& store) {
     if (started_count_ == options_.record_count) return;
+    if (options_.mode == "references") return append_references(store);
     uint64_t record = started_count_++;
     if (options_.mode == "read") record = random_() % options_.record_count;
     const uint64_t chunk_index = record / kSlotsPerChunk;
@@ -61,9 +62,37 @@ class Workload {
     }
   }
 
-  void finish_operation(Store& store) {
+  // Appends the references of one fsync of a survey.
+  void append_references(Store& store) {
+    constexpr uint64_t kWriterCount = 400;
+    constexpr uint64_t kRecordsPerSync = 32;
+    const uint64_t batch = started_count_ / kRecordsPerSync;
+    const uint64_t count = std::min(kRecordsPerSync, options_.record_count - started_count_);
+    started_count_ += count;
+    const uint64_t writer = batch * 151 % kWriterCount;  // Neighbors do not follow each other.
+    Mutation mutation{.version = {1, batch + 1}, .inode = kInode, .stored_layout = 1};
+    mutation.extents.reserve(count);
+    for (uint64_t index = 0; index < count; ++index) {
+      const uint64_t slot =
+          (batch / kWriterCount * kRecordsPerSync + index) * kWriterCount + writer;
+      mutation.extents.push_back(
+          {slot / kSlotsPerChunk * kChunkBytes + slot % kSlotsPerChunk * kSlotBytes,
+           {},
+           static_cast<uint32_t>(random_()),
+           {.stripe = (writer + 1) << 32 | batch,
+            .stored_bytes = kSlotBytes,
+            .length = kSlotBytes}});
+    }
+    mutation.chunk_index = get_chunk_index(mutation.extents.front().offset);
+    mutation.modification_time_ns = int64_t{1} << 60;
+    mutation.writers.assign(count, writer + 1);
+    store.append(std::move(mutation), [this, &store, count] { finish_operation(store, count); });
+  }
+
+  void finish_operation(Store& store, uint64_t record_count = 1) {
     start_operation(store);
-    if (++finished_count_ == options_.record_count) completion_.count_down();
+    finished_count_ += record_count;
+    if (finished_count_ == options_.record_count) completion_.count_down();
   }
 
   const BenchmarkOptions& options_;
@@ -96,7 +125,7 @@ void run_workload(const BenchmarkOptions& options, std::deque<RealStore>& stores
     completion.wait();
   });
   const auto record_count = static_cast<double>(options.record_count * stores.size());
-  fmt::print("{}: {:.0f} MB/s, {:.1f} us per record\n", options.mode,
+  fmt::print("{}: {:.0f} MB/s, {:.2f} us per record\n", options.mode,
              record_count * options.record_bytes / seconds / 1e6, seconds / record_count * 1e6);
 }
 
@@ -144,7 +173,7 @@ int main(int argument_count, char** arguments) {
   CLI::App app("Measures the storage engine");
   app.add_option("mode", options.mode, "rewrite: write, delete, and write into recycled segments")
       ->required()
-      ->check(CLI::IsMember({"write", "rewrite", "read", "delete"}));
+      ->check(CLI::IsMember({"write", "rewrite", "read", "delete", "references"}));
   app.add_option("directory", options.directory)->required();
   app.add_option("--stores", options.store_count)->check(CLI::PositiveNumber);
   app.add_option("--records", options.record_count, "For each store")->check(CLI::PositiveNumber);

@@ -3,6 +3,9 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <thread>
+
+#include "shared/common/buffer.h"
 
 namespace seamfs {
 namespace {
@@ -22,6 +25,20 @@ TEST(BlockPoolTest, UnmapsARegionAboveTheLimit) {
   BlockPool pool(BlockPool::kRegionBytes);
   pool.release_block(pool.allocate_block(BlockPool::kRegionBytes + 1), BlockPool::kRegionBytes + 1);
   EXPECT_EQ(pool.get_mapped_bytes(), 0);
+}
+
+TEST(BlockPoolTest, BufferReturnsToThePoolOfTheAllocatingThread) {
+  const auto allocate_from_second_pool = [] {
+    Buffer buffer;
+    std::jthread([&buffer] {
+      select_block_pool(1);
+      buffer = Buffer::allocate_aligned(kMiB);
+    }).join();
+    return buffer;
+  };
+  const auto address = reinterpret_cast<uintptr_t>(allocate_from_second_pool().data());
+  EXPECT_NE(reinterpret_cast<uintptr_t>(Buffer::allocate_aligned(kMiB).data()), address);
+  EXPECT_EQ(reinterpret_cast<uintptr_t>(allocate_from_second_pool().data()), address);
 }
 
 TEST(BlockPoolTest, HandsOutDisjointAlignedBlocksWithLittleFragmentation) {

@@ -71,22 +71,27 @@ TEST(CapacityTest, FileCapacityFollowsCodingAndFailureDomains) {
     return compute_file_capacity(cluster.map, cluster.space).total_bytes;
   };
   EXPECT_EQ(get_total(PlannedSets(3)), kDiskBytes);
-  EXPECT_EQ(get_total(PlannedSets(6)), 4 * kDiskBytes);
-  EXPECT_EQ(get_total(PlannedSets(12)), 9 * kDiskBytes);
+  EXPECT_NEAR(get_total(PlannedSets(6)), 6.0 * kDiskBytes * 3 / 5, kKiB);
+  EXPECT_NEAR(get_total(PlannedSets(12)), 12.0 * kDiskBytes * 8 / 11, kKiB);
   PlannedSets cluster(5);
   cluster.add_server(100 * kDiskBytes);
-  EXPECT_EQ(get_total(cluster), 4 * kDiskBytes);
+  cluster.apply_plans();
+  EXPECT_NEAR(get_total(cluster), 5.0 * kDiskBytes * 3 / 4, kKiB);
   cluster.fill_disks(42);
-  EXPECT_NEAR(compute_file_capacity(cluster.map, cluster.space).free_bytes, 2 * kDiskBytes, kMiB);
+  EXPECT_NEAR(compute_file_capacity(cluster.map, cluster.space).free_bytes,
+              2.5 * kDiskBytes * 3 / 4, kMiB);
 }
 
 TEST(CapacityTest, RebuildShortfallCountsNarrowerStripes) {
   // Five servers store 3 + 2 fragments in 96% of their space.
-  PlannedSets cluster(6);
-  cluster.fill_disks(71);
-  EXPECT_FALSE(find_rebuild_shortfall(cluster.map, cluster.space));
-  cluster.fill_disks(73);
-  EXPECT_TRUE(find_rebuild_shortfall(cluster.map, cluster.space));
+  for (const auto& [data_count, percent] : {std::pair(3, 80), {4, 72}}) {
+    PlannedSets cluster(6);
+    cluster.map.stripe_sets.begin()->second.set_max_data_count(data_count);
+    cluster.fill_disks(percent - 1);
+    EXPECT_FALSE(find_rebuild_shortfall(cluster.map, cluster.space));
+    cluster.fill_disks(percent + 1);
+    EXPECT_TRUE(find_rebuild_shortfall(cluster.map, cluster.space));
+  }
 }
 
 }  // namespace

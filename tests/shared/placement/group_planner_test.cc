@@ -144,6 +144,19 @@ TEST_P(PlacementTest, StaysBalancedWithFewMovesThroughAddDrainReplaceAndReturn) 
   }
 }
 
+TEST_P(PlacementTest, GivesATargetOfANewClusterAtMostEightPeers) {
+  const auto [server_count, group_count] = GetParam();
+  PlannedCluster cluster(server_count, server_count, group_count);
+  cluster.converge();
+  std::map<ServerId, std::set<ServerId>> peers;
+  for (const auto& [id, group] : cluster.map.groups) {
+    for (const ServerId server : group.targets()) {
+      peers[server].insert(group.targets().begin(), group.targets().end());
+    }
+  }
+  for (const auto& [server, members] : peers) EXPECT_LE(members.size() - 1, 8) << server;
+}
+
 INSTANTIATE_TEST_SUITE_P(Sizes, PlacementTest,
                          ::testing::Values(std::tuple(3, 24), std::tuple(4, 48), std::tuple(6, 48),
                                            std::tuple(6, 96), std::tuple(7, 100),
@@ -256,6 +269,30 @@ TEST(InSyncRequestTest, RefusesRequestsThatBreakARule) {
   EXPECT_TRUE(is_accepted(0, request));
   request.set_epoch(request.epoch() - 1);
   EXPECT_FALSE(is_accepted(0, request));
+}
+
+TEST(GroupPlannerTest, ReplacesOneMemberOfStalledGroupAndCancelsCopyWhenItReturns) {
+  PlannedCluster cluster(8, 8, 24);
+  cluster.converge();
+  const auto old_groups = cluster.map.groups;
+  const std::set<ServerId> failed{old_groups.at(0).targets(0), old_groups.at(0).targets(1)};
+  const auto count_new_targets = [&](GroupId id) {
+    return std::ranges::count_if(cluster.map.groups.at(id).targets(), [&](ServerId server) {
+      return std::ranges::count(old_groups.at(id).targets(), server) == 0;
+    });
+  };
+  for (const ServerId server : failed) cluster.map.targets.at(server).set_is_up(false);
+  cluster.apply_plan();
+  EXPECT_THAT(cluster.apply_plan(), IsEmpty());
+  for (const auto& [id, group] : old_groups) {
+    const auto failed_count = std::ranges::count_if(
+        group.targets(), [&](ServerId server) { return failed.contains(server); });
+    EXPECT_EQ(count_new_targets(id), failed_count == 2 ? 1 : 0) << "group=" << id;
+  }
+
+  for (const ServerId server : failed) cluster.map.targets.at(server).set_is_up(true);
+  cluster.apply_plan();
+  for (const auto& [id, group] : old_groups) EXPECT_EQ(count_new_targets(id), 0) << "group=" << id;
 }
 
 }  // namespace

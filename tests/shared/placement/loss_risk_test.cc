@@ -16,6 +16,8 @@ constexpr double kSecondsPerYear = 365.0 * 86400;
 constexpr double kFailuresPerSecond = 0.04 / kSecondsPerYear;  // Of one server.
 constexpr double kFileBytesPerServer = 2e12;
 constexpr double kRebuildBytesPerSecond = 250e6;  // Of one server, in each direction.
+// The same for stripes: the lowest rate that was measured under a survey on separate machines.
+constexpr double kStripeRebuildBytesPerSecond = 38e6;
 constexpr double kReplacementSeconds = 60;
 // The share of a striped cluster's file bytes that groups hold: references and small batches.
 constexpr double kIndexShare = 0.02;
@@ -36,7 +38,8 @@ struct Risk {
   }
 };
 
-Risk assess_groups(PlannedSets cluster, double stored_share) {
+Risk assess_groups(PlannedSets cluster, double stored_share,
+                   double bytes_per_second = kRebuildBytesPerSecond) {
   std::set<std::set<TargetId>> triples;
   for (const auto& [id, group] : cluster.map.groups) {
     triples.emplace(group.targets().begin(), group.targets().end());
@@ -56,10 +59,11 @@ Risk assess_groups(PlannedSets cluster, double stored_share) {
   const double group_bytes = stored_share * kFileBytesPerServer *
                              static_cast<double>(cluster.map.targets.size()) / cluster.group_count;
   return {static_cast<double>(triples.size()),
-          kReplacementSeconds + max_count * group_bytes / kRebuildBytesPerSecond};
+          kReplacementSeconds + max_count * group_bytes / bytes_per_second};
 }
 
-Risk assess_stripes(const PlannedSets& cluster, uint32_t parity_count) {
+Risk assess_stripes(const PlannedSets& cluster, uint32_t parity_count,
+                    double bytes_per_second = kStripeRebuildBytesPerSecond) {
   Risk risk{.failure_count = parity_count + 1};
   for (const auto& [id, set] : cluster.map.stripe_sets) {
     const double size = set.members_size();
@@ -73,9 +77,8 @@ Risk assess_stripes(const PlannedSets& cluster, uint32_t parity_count) {
     const double width = std::min<double>(size, set.max_data_count() + parity_count);
     const double rewrite_factor = width == size ? (width - 1) / (width - 1 - parity_count) : 0;
     const double total_bytes = kFileBytesPerServer * width * (1 + rewrite_factor);
-    risk.rebuild_seconds =
-        std::max(risk.rebuild_seconds,
-                 kReplacementSeconds + total_bytes / (size - 1) / kRebuildBytesPerSecond);
+    risk.rebuild_seconds = std::max(
+        risk.rebuild_seconds, kReplacementSeconds + total_bytes / (size - 1) / bytes_per_second);
   }
   return risk;
 }
@@ -97,6 +100,26 @@ TEST(LossRiskTest, DefaultAboveSixServersIsSmallestParityThatIsSaferThanReplicas
     EXPECT_FALSE(is_safer(2)) << "server_count=" << server_count;
     EXPECT_TRUE(is_safer(3)) << "server_count=" << server_count;
     EXPECT_EQ(cluster.get_newest_set().parity_count(), server_count > 6 ? 3 : 2);
+  }
+}
+
+TEST(LossRiskTest, DefaultAtTheMeasuredRatesIsSaferThanReplicasAboveFourServers) {
+  // Of one server of 40, under a survey.
+  constexpr double kStripeRate = 70e6;
+  constexpr double kGroupRate = 36e6;
+  fmt::print("| Servers | Losses per year | Over replicas | The same, pessimistic |\n");
+  for (const uint32_t server_count : {4, 5, 6, 7, 12, 24, 80, 320}) {
+    const PlannedSets cluster(server_count);
+    const uint32_t parity_count = cluster.get_newest_set().parity_count();
+    const double losses = assess_groups(cluster, kIndexShare, kGroupRate).get_losses_per_year() +
+                          assess_stripes(cluster, parity_count, kStripeRate).get_losses_per_year();
+    const double ratio = losses / assess_groups(cluster, 1, kGroupRate).get_losses_per_year();
+    const double pessimistic_ratio = (assess_groups(cluster, kIndexShare).get_losses_per_year() +
+                                      assess_stripes(cluster, parity_count).get_losses_per_year()) /
+                                     assess_groups(cluster, 1).get_losses_per_year();
+    fmt::print("| {} | {:.1e} | {:.2g} | {:.2g} |\n", server_count, losses, ratio,
+               pessimistic_ratio);
+    EXPECT_EQ(ratio < 1, server_count > 4) << "server_count=" << server_count;
   }
 }
 

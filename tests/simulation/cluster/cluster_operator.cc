@@ -37,6 +37,15 @@ bool ClusterOperator::accept_loss() {
   return false;
 }
 
+void ClusterOperator::salvage_files(const std::vector<InodeId>& inodes) {
+  wire::ManagerRequest request;
+  request.mutable_salvage_files()->mutable_inodes()->Assign(inodes.begin(), inodes.end());
+  request.mutable_salvage_files()->set_includes_all_files(inodes.empty());
+  get_status();  // Finds the leader.
+  cluster_.send_admin_request(std::move(request));
+  cluster_.run_for(2s);
+}
+
 wire::ManagerResponse ClusterOperator::call_manager(wire::ManagerRequest request) {
   response_->reset();
   cluster_.send_admin_request(std::move(request));

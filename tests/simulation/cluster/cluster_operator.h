@@ -14,6 +14,8 @@ class ClusterOperator {
   std::vector<wire::WaitingGroup> list_waiting_groups();
   // Repeats the request until a manager has executed it. Returns false after 30 attempts.
   bool accept_loss();
+  // Runs `seamfs salvage`, on all files by default, and waits until the servers know of it.
+  void salvage_files(const std::vector<InodeId>& inodes = {});
 
  private:
   wire::ManagerResponse call_manager(wire::ManagerRequest request);

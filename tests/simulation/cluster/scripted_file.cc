@@ -16,6 +16,18 @@ Callback<ReadResult> make_read_callback(uint64_t offset, Callback<std::string> c
   };
 }
 
+wire::Inode create_file(SimulatedCluster& cluster, size_t client_index, const std::string& name) {
+  const auto start = [name](Client& client, Callback<CreateResult> callback) {
+    wire::NamespaceRequest::Create request;
+    request.set_mode(S_IFREG | 0644);
+    client.create(kRootInode, name, request, std::move(callback));
+  };
+  const auto created =
+      start_client_call<CreateResult>(cluster, client_index, start).wait_for_result();
+  SEAMFS_CHECK(created.has_value(), "cannot create name={}: {}", name, created.error().message);
+  return created->inode;
+}
+
 }  // namespace
 
 std::string flatten_read_result(uint64_t offset, const ReadResult& result) {
@@ -40,23 +52,16 @@ PendingCall<T> ScriptedFile::start_call(Start start) {
 }
 
 ScriptedFile::ScriptedFile(SimulatedCluster& cluster, size_t client_index, const std::string& name)
-    : cluster_(&cluster), client_index_(client_index) {
-  const auto create_file = [name](Client& client, Callback<CreateResult> callback) {
-    wire::NamespaceRequest::Create request;
-    request.set_mode(S_IFREG | 0644);
-    client.create(kRootInode, name, request, std::move(callback));
-  };
-  const auto created =
-      start_client_call<CreateResult>(cluster, client_index, create_file).wait_for_result();
-  SEAMFS_CHECK(created.has_value(), "cannot create name={}: {}", name, created.error().message);
-  inode_ = created->inode;
+    : ScriptedFile(cluster, client_index, create_file(cluster, client_index, name)) {}
 
+ScriptedFile::ScriptedFile(SimulatedCluster& cluster, size_t client_index, wire::Inode file)
+    : cluster_(&cluster), client_index_(client_index), inode_(std::move(file)) {
   const auto open_file = [inode = inode_.id()](Client& client, Callback<HandleId> callback) {
     client.open(inode, std::move(callback));
   };
   const auto handle =
       start_client_call<HandleId>(cluster, client_index, open_file).wait_for_result();
-  SEAMFS_CHECK(handle.has_value(), "cannot open name={}: {}", name, handle.error().message);
+  SEAMFS_CHECK(handle.has_value(), "cannot open inode={}: {}", inode_.id(), handle.error().message);
   handle_ = *handle;
 }
 
@@ -100,7 +105,8 @@ PendingCall<uint64_t> ScriptedFile::start_get_size() {
     client.get_file_attributes(
         handle, [callback = std::move(callback)](Result<FileAttributes> attributes) mutable {
           if (!attributes) return callback(std::unexpected(attributes.error()));
-          callback(attributes->size);
+          const Status status = attributes->check_size();
+          callback(status ? Result<uint64_t>(attributes->size) : std::unexpected(status.error()));
         });
   });
 }

@@ -64,6 +64,7 @@ class ScriptedFile {
  public:
   // Opens `name` in the root directory, and creates it if necessary. Aborts on failure.
   ScriptedFile(SimulatedCluster& cluster, size_t client_index, const std::string& name);
+  ScriptedFile(SimulatedCluster& cluster, size_t client_index, wire::Inode file);
 
   PendingCall<void> start_write(uint64_t offset, std::string bytes);
   PendingCall<uint64_t> start_append(std::string bytes);

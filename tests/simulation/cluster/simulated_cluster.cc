@@ -58,6 +58,12 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
   options_.manager.cluster_id = "simulation";
   options_.manager.initial_server_count = options_.server_count;
   get_fabric().set_observer([this](const MessageView& message) { observe_message(message); });
+  for (size_t index = 0;
+       index < std::max({kManagerCount, options_.server_count, options_.client_count}); ++index) {
+    for (const auto get_name : {get_manager_name, get_server_name, get_client_name}) {
+      get_fabric().set_features(get_name(index), options_.initial_features);
+    }
+  }
   for (size_t index = 0; index < kManagerCount; ++index) start_manager(index);
   for (size_t index = 0; index < options_.server_count; ++index) start_server(index);
 }
@@ -86,6 +92,7 @@ void SimulatedCluster::start_manager(size_t index) {
   ManagerOptions options = options_.manager;
   options.index = index;
   options.listen_address = get_manager_name(index);
+  options.supported_features = get_fabric().get_features(options.listen_address);
   process.node = &add_process_node(options.listen_address, Role::kManager);
   Runtime& runtime = process.node->get_runtime();
   process.store = metadata_.create_store(runtime, index);
@@ -209,12 +216,24 @@ void SimulatedCluster::observe_message(const MessageView& message) {
       message.destination.starts_with("server")) {
     wire::MapUpdate update = response.map_update();
     if (response.has_encoded_map_update()) update.ParseFromString(response.encoded_map_update());
+    // The receiver's placement is older than `map_` if it has missed an update.
     if (update.keeps_placement()) {
-      wire::MapUpdate placement = map_.make_client_snapshot();
+      const auto known = placements_.find(offered_hashes_.at(std::string(message.destination)));
+      wire::MapUpdate placement =
+          known != placements_.end() ? known->second : map_.make_client_snapshot();
       placement.clear_revision();
       update.MergeFrom(placement);
     }
-    if (update.revision() > map_.revision) map_.apply_update(update);
+    if (update.revision() > map_.revision) {
+      map_.apply_update(update);
+      if (!update.targets().empty() || !update.groups().empty() || !update.stripe_sets().empty() ||
+          update.enabled_features() != 0) {
+        placements_[map_.hash_placement()] = map_.make_client_snapshot();
+      }
+    }
+  }
+  if (const uint64_t hash = message.header.manager_request().placement_hash()) {
+    offered_hashes_[std::string(message.source)] = hash;
   }
   if (message.header.manager_request().has_heartbeat()) {
     const wire::ServerHeartbeat& heartbeat = message.header.manager_request().heartbeat();

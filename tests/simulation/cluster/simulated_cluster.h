@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -30,6 +31,8 @@ struct ClusterOptions {
   ServerOptions server;
   ClientOptions client;
   SimulatedDiskOptions disk;
+  // Of the initial managers, servers and clients. Fabric::set_features() upgrades one.
+  FeatureSet initial_features = kSupportedFeatures;
 };
 
 // Node names, which are also their addresses.
@@ -140,6 +143,8 @@ class SimulatedCluster : public Simulation {
 
   ClusterOptions options_;
   ClusterMap map_;
+  std::map<uint64_t, wire::MapUpdate> placements_;  // All that `map_` has had, by their hash.
+  std::map<std::string, uint64_t> offered_hashes_;  // Of the placement that each node has.
   std::vector<std::function<void(const MessageView&)>> observers_;
   SimulatedMetadata metadata_;
   std::deque<ManagerProcess> managers_;

@@ -125,7 +125,8 @@ class SimulatedDisk::Device final : public store::SegmentDevice, private Metadat
 
   [[nodiscard]] store::DiskSpace get_space() const override {
     const uint64_t capacity_bytes = disk_.options_.capacity_bytes;
-    return {capacity_bytes, capacity_bytes - std::min(capacity_bytes, disk_.get_used_bytes())};
+    return {capacity_bytes + disk_.options_.foreign_bytes,
+            capacity_bytes - std::min(capacity_bytes, disk_.get_used_bytes())};
   }
 
   bool draw_cache_miss() { return disk_.random_() % 100 < disk_.options_.index_miss_percent; }
@@ -172,6 +173,8 @@ class SimulatedDisk::Device final : public store::SegmentDevice, private Metadat
 class SimulatedDisk::MemoryIndex final : public store::Index {
  public:
   MemoryIndex(Device& device, DiskImage& image) : device_(device), rows_(image.index_rows) {}
+
+  void open(Callback<void> callback) override { callback({}); }
 
   std::optional<store::IndexRows> read_cached(const store::IndexQuery& query) override {
     if (device_.draw_cache_miss()) return std::nullopt;
@@ -281,6 +284,19 @@ void SimulatedDisk::schedule_completion(Runtime& runtime, uint64_t operation_id,
     operation.callback(is_failed_ ? make_error(EIO, "the simulated disk has failed")
                                   : operation.apply(false));
   });
+}
+
+bool SimulatedDisk::corrupt_extent(const Buffer& bytes) {
+  bool is_found = false;
+  for (auto& [id, segment] : image_.segments) {
+    const auto pieces = segment.get_pieces();
+    for (const auto& [offset, piece] : pieces) {
+      if (!std::ranges::equal(piece.bytes.get_bytes(), bytes.get_bytes())) continue;
+      segment.invert_byte(offset);
+      is_found = true;
+    }
+  }
+  return is_found;
 }
 
 bool SimulatedDisk::corrupt_random_byte(bool is_payload) {

@@ -20,6 +20,7 @@ struct SimulatedDiskOptions {
   Duration min_latency = std::chrono::microseconds(100);
   Duration max_latency = std::chrono::milliseconds(2);
   uint64_t capacity_bytes = 1024 * kGiB;
+  uint64_t foreign_bytes = 0;           // Of other programs, in addition to `capacity_bytes`.
   uint64_t write_bytes_per_second = 0;  // Writes queue for this rate. 0 is unlimited.
   uint64_t index_miss_percent = 10;     // Of the index queries, those that need the disk.
   store::LogStoreOptions store = get_simulated_store_options();
@@ -54,6 +55,8 @@ class SimulatedDisk {
   bool corrupt_payload() { return corrupt_random_byte(true); }
   // As corrupt_payload(), for a frame header or record. The next open() may renew the disk ID.
   bool corrupt_metadata() { return corrupt_random_byte(false); }
+  // Inverts the first byte of each stored extent that equals `bytes`. False if there is none.
+  bool corrupt_extent(const Buffer& bytes);
   // While failed, operations complete with EIO.
   void set_failed(bool is_failed) { is_failed_ = is_failed; }
   // While hung, no operation completes.

@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "manager/service/metadata_store.h"
+#include "manager/service/storage/metadata_store.h"
 #include "shared/common/runtime.h"
 
 namespace seamfs {

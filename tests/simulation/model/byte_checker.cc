@@ -1,5 +1,8 @@
 // Each byte names its write, so linearizability reduces to a test of pairs (Gibbons and Korach):
 // it holds unless two writes, each taken with the reads that returned it, must precede each other.
+#include <optional>
+#include <ranges>
+
 #include "shared/common/range_set.h"
 #include "simulation/model/checker.h"
 
@@ -64,7 +67,8 @@ class SegmentChecker {
   SegmentChecker(const FileHistory& file, const Segment& segment) : file_(file), segment_(segment) {
     values_.reserve(segment.updates.size());
     for (const Update* update : segment.updates) {
-      values_.push_back({update, {}, update->finish, update->saved, update->loss});
+      values_.push_back(
+          {update, {}, update->finish, update->saved, update->get_loss(segment.range)});
     }
   }
 
@@ -116,11 +120,26 @@ class SegmentChecker {
       const bool can_leave_hole = update.is_hole() || update.range.begin >= segment_.range.end ||
                                   update.loss < read.finish || update.may_be_hidden_from(read);
       if (can_leave_hole && update.get_size() > segment_.range.begin &&
-          file_.get_surviving_size(update, read.start) > segment_.range.begin) {
+          get_truncation_tick(update) >= read.start) {
         return update.start;
       }
     }
     return kNever;
+  }
+
+  // Returns the tick by which a truncate that followed `update` has certainly cut this segment off.
+  [[nodiscard]] Tick get_truncation_tick(const Update& update) const {
+    const size_t index = &update - file_.updates.data();
+    if (index >= truncation_ticks_.size()) truncation_ticks_.resize(index + 1);
+    std::optional<Tick>& tick = truncation_ticks_[index];
+    if (tick) return *tick;
+    tick = kNever;
+    for (const Update& truncate : file_.truncates) {
+      if (update.finish < truncate.start && truncate.get_size() <= segment_.range.begin) {
+        tick = std::min(*tick, truncate.saved);
+      }
+    }
+    return *tick;
   }
 
   // True if the read returned another part of the value's write.
@@ -166,10 +185,11 @@ class SegmentChecker {
       }
     }
     const Value* missed_write = nullptr;
-    for (const Value& hole : values_) {
+    for (const Value& hole : std::views::reverse(values_)) {
       if (!hole.update->is_hole() || hole.update->start > read.finish) continue;
-      missed_write = find_later_write(hole, read, earliest_observation);
-      if (missed_write == nullptr) return {};
+      const Value* later_write = find_later_write(hole, read, earliest_observation);
+      if (later_write == nullptr) return {};
+      if (missed_write == nullptr) missed_write = later_write;
     }
     return report(observation.is_beyond_end ? "missing bytes" : "zeroed bytes",
                   describe_read() + missed_write->describe());
@@ -178,6 +198,7 @@ class SegmentChecker {
   const FileHistory& file_;
   const Segment& segment_;
   std::vector<Value> values_;
+  mutable std::vector<std::optional<Tick>> truncation_ticks_;  // A cache, by update index.
 };
 
 std::vector<Observation> list_observations(const FileHistory& file) {

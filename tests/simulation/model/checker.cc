@@ -18,8 +18,19 @@ Tick get_certain_end(const History& history, const Operation& lock) {
                   history.get_session_loss(lock));
 }
 
+// A lock whose grant was lost stays with its client until that reports its locks again (L8).
+bool may_have_lost_grant(const History& history, const Operation& lock, Duration time) {
+  const auto losses = history.contact_losses.find(lock.client);
+  return losses != history.contact_losses.end() &&
+         std::ranges::any_of(losses->second, [&](const TimeInterval& loss) {
+           return loss.begin <= lock.finish_time && time <= loss.end;
+         });
+}
+
 // True if a server may regard the requested `lock` as held when `call` starts.
 bool may_be_held(const History& history, const Operation& lock, const Operation& call) {
+  if (lock.has_failed_with(EINTR) && may_have_lost_grant(history, lock, call.start_time))
+    return true;
   if (lock.has_failed_with(EAGAIN) || lock.has_failed_with(EINTR)) return call.start < lock.finish;
   if (lock.unlock != nullptr && lock.unlock->has_succeeded())
     return call.start < lock.unlock->finish;
@@ -68,14 +79,59 @@ bool may_name_be_missing(const History& history, const Operation& unlink) {
   });
 }
 
+// True if a suspension may have cost the operation's session bytes of its file (L13).
+bool may_report_superseded_write(const History& history, const FileHistory& file,
+                                 const Operation& operation) {
+  const bool can_report_loss = operation.kind == kWrite || operation.kind == kAppend ||
+                               operation.kind == kSync || operation.kind == kClose;
+  return can_report_loss && operation.has_failed_with(EIO) &&
+         std::ranges::any_of(file.updates, [&](const Update& write) {
+           return !write.contested_ranges.empty() && write.saved == kNever &&
+                  write.operation->session == operation.session &&
+                  history.get_next_suspension(*write.operation) < operation.finish;
+         });
+}
+
+// True if the session lost bytes of the file between the handle's open and the start of `sync`
+// (P7).
+bool must_report_superseded_write(const History& history, const Operation& sync) {
+  const auto ticks = history.superseded_writes.find({sync.session, sync.inode});
+  return ticks != history.superseded_writes.end() &&
+         std::ranges::any_of(ticks->second, [&sync](Tick tick) {
+           return sync.open->finish < tick && tick < sync.start;
+         });
+}
+
+// The refused bytes of one file may fill the cache, which all files of a client share.
+bool may_need_memory_of_refused_bytes(const History& history, const Operation& write) {
+  if (write.kind != kWrite && write.kind != kAppend) return false;
+  const auto is_current = [&](const std::pair<Tick, Duration>& refusal) {
+    return refusal.first < write.finish &&
+           write.finish_time <= history.get_settle_time(refusal.second);
+  };
+  return std::ranges::any_of(history.space_refusals, [&](const auto& entry) {
+    return entry.first.first == write.client && std::ranges::any_of(entry.second, is_current);
+  });
+}
+
+// A disconnect closes the handles of calls in progress, which then keep no unlinked file.
+bool was_interrupted_by_disconnect(const History& history, const Operation& call) {
+  const auto disconnect = history.disconnects.find(call.session);
+  return call.open != nullptr && disconnect != history.disconnects.end() &&
+         call.start < disconnect->second && disconnect->second < call.finish;
+}
+
 bool is_error_permitted(const History& history, const Operation& operation) {
   const bool is_read = operation.kind == kRead || operation.kind == kReadWhenSaved ||
                        operation.kind == kGetSize || operation.kind == kListExtents;
   switch (operation.status.error().code) {
     case ESTALE:
-      return operation.kind == kOpen && may_be_unlinked(history, operation, operation.finish);
+      if (operation.kind == kOpen) return may_be_unlinked(history, operation, operation.finish);
+      return was_interrupted_by_disconnect(history, operation) &&
+             may_be_unlinked(history, *operation.open, operation.finish);
     case ENOSPC:
-      return !is_read && history.get_space_refusal(operation) < operation.finish;
+      return (!is_read && history.get_space_refusal(operation) < operation.finish) ||
+             may_need_memory_of_refused_bytes(history, operation);
     case ENOENT:
       return operation.kind == kUnlink && may_name_be_missing(history, operation);
     case ETIMEDOUT:  // The client's clock may be 1% fast.
@@ -106,6 +162,13 @@ Status check_open_pair(const History& history, const Operation& first, const Ope
   }
   if (first.inode == second.inode ? !is_certainly_unlinked : is_possibly_unlinked) return {};
   return make_violation("wrong inode for a name\n  {}\n  {}", first.describe(), second.describe());
+}
+
+bool may_lack_fragments(const History& history, const Operation& operation) {
+  const auto& interval = history.missing_fragments;
+  return interval && operation.has_failed_with(EIO) &&
+         operation.status.error().message.starts_with("too few intact fragments") &&
+         operation.finish_time >= interval->begin && operation.start_time <= interval->end;
 }
 
 }  // namespace
@@ -143,14 +206,22 @@ Status check_timeouts(const History& history, const FileHistory& file) {
 
 Status check_errors(const History& history) {
   std::map<const Operation*, const Operation*> failed_sync_by_open;
+  auto files =
+      history.suspensions.empty() ? std::map<InodeId, FileHistory>() : split_history(history);
   for (const Operation& operation : history.operations) {
     if (operation.finish == kNever) continue;
-    if (!operation.has_succeeded() && !is_error_permitted(history, operation)) {
+    if (!operation.has_succeeded() && !is_error_permitted(history, operation) &&
+        !may_lack_fragments(history, operation) &&
+        !may_report_superseded_write(history, files[operation.inode], operation)) {
       return make_violation("error without a cause\n  {}", operation.describe());
     }
     if (operation.kind != kSync && operation.kind != kClose) continue;
     if (!operation.has_succeeded()) {
-      failed_sync_by_open.emplace(operation.open, &operation);
+      // Bytes that wait for space are not lost, and a later success must have saved them.
+      if (!operation.has_failed_with(ENOSPC))
+        failed_sync_by_open.emplace(operation.open, &operation);
+    } else if (must_report_superseded_write(history, operation)) {
+      return make_violation("success after a superseded write\n  {}", operation.describe());
     } else if (const auto failed = failed_sync_by_open.find(operation.open);
                failed != failed_sync_by_open.end() && failed->second->finish < operation.start) {
       return make_violation("success after a reported loss\n  {}\n  {}", failed->second->describe(),

@@ -10,7 +10,8 @@ namespace seamfs::simulation {
 Status check_history(const History& history);
 
 // P1 to P3 and P5 to P8: every byte is a linearizable register, except that an unsaved write may
-// vanish once its session is lost, and that read_when_saved need not see unsaved writes.
+// vanish once its session is lost, or where another update supersedes it in a suspension, and that
+// read_when_saved need not see unsaved writes.
 Status check_bytes(const FileHistory& file);
 // P4, for size queries, the lengths of reads and the offsets of appends.
 Status check_sizes(const History& history, const FileHistory& file);

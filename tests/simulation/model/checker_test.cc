@@ -142,7 +142,75 @@ TEST_F(CheckerTest, RejectsBytesThatATruncateRemoved) {
   EXPECT_THAT(get_violation(), HasSubstr("resurrected"));
 }
 
-TEST_F(CheckerTest, SizeCoversSavedWritesOnly) {
+TEST_F(CheckerTest, SuspensionExcusesOnlyContestedBytes) {
+  write_range(kWriter, 1);
+  history.suspensions[kWriter][1] = {++history.last_tick, {1s, 2s}};
+  write_range(kOtherWriter, 2, {0, 10});
+  time = 3s;
+  run_operation(kWriter, {.kind = kSync}, make_error(EIO, "lost"));
+  EXPECT_EQ(get_violation(), "");
+  run_operation(kReader,
+                {.kind = kRead, .range = kRecord, .size = 10, .returned_runs = {{{0, 10}, 2}}});
+  EXPECT_THAT(get_violation(), HasSubstr("missing bytes: bytes [10, 100)"));
+}
+
+TEST_F(CheckerTest, SyncMustFailAfterASupersededWrite) {
+  write_range(kWriter, 1);
+  history.record_superseded_write(kWriter, 2);
+  run_operation(kOtherWriter, {.kind = kSync});
+  EXPECT_EQ(get_violation(), "");
+  run_operation(kWriter, {.kind = kSync});
+  EXPECT_THAT(get_violation(), HasSubstr("success after a superseded write"));
+}
+
+TEST_F(CheckerTest, DisconnectExcusesEstaleOnlyForCallsInProgress) {
+  run_operation(kReader, {.kind = kUnlink, .file_name = "file"});
+  Operation& sync = start_operation(kWriter, {.kind = kSync});
+  history.record_disconnect(kWriter);
+  history.finish_operation(sync, make_error(ESTALE, "deleted"), time);
+  EXPECT_EQ(get_violation(), "");
+  run_operation(kWriter, {.kind = kSync}, make_error(ESTALE, "deleted"));
+  EXPECT_THAT(get_violation(), HasSubstr("error without a cause"));
+}
+
+TEST_F(CheckerTest, CancelledLockConflictsOnlyWhileItsClientIsOutOfContact) {
+  const Operation lock{.kind = kLock, .range = kRecord, .is_exclusive = true};
+  history.record_contact_loss("", {0s, 1s});
+  run_operation(kWriter, lock, make_error(EINTR, "interrupted")).is_cancelled = true;
+  run_operation(kReader, lock, make_error(EAGAIN, "conflict"));
+  EXPECT_EQ(get_violation(), "");
+  time = 4s;
+  run_operation(kReader, lock, make_error(EAGAIN, "conflict"));
+  EXPECT_THAT(get_violation(), HasSubstr("lock refused without a conflict"));
+}
+
+TEST_F(CheckerTest, SuspensionWithoutContestedBytesExcusesNoError) {
+  write_range(kWriter, 1);
+  history.suspensions[kWriter][1] = {++history.last_tick, {1s, 2s}};
+  write_range(kOtherWriter, 2, {100, 200});
+  run_operation(kWriter, {.kind = kSync}, make_error(EIO, "lost"));
+  EXPECT_THAT(get_violation(), HasSubstr("error without a cause"));
+}
+
+TEST_F(CheckerTest, SizeCoversAcceptedWritesOfFewWriters) {
+  write_range(kWriter, 1);
+  run_operation(kReader, {.kind = kGetSize, .size = 0});
+  EXPECT_THAT(get_violation(), HasSubstr("too small"));
+}
+
+TEST_F(CheckerTest, SizeOmitsAcceptedWritesOnlyWhileTheyAreRefused) {
+  write_range(kWriter, 1);
+  history.record_space_refusal("", 2, time);
+  time += std::chrono::seconds(2);
+  run_operation(kReader, {.kind = kGetSize, .size = 0});
+  EXPECT_EQ(get_violation(), "");
+  time += kSettleTime;
+  run_operation(kReader, {.kind = kGetSize, .size = 0});
+  EXPECT_THAT(get_violation(), HasSubstr("too small"));
+}
+
+TEST_F(CheckerTest, SizeCoversOnlySavedWritesOfManyWriters) {
+  for (const SessionId session : {4, 5, 6}) write_range(session, 2, {0, 10});
   write_range(kWriter, 1);
   run_operation(kReader, {.kind = kGetSize, .size = 0});
   run_operation(kWriter, {.kind = kSync});
@@ -286,26 +354,27 @@ TEST_F(CheckerTest, ContactLossExcusesOnlyATimelyExpiryOfItsClient) {
   history.min_silence = 9s;
   history.record_contact_loss("client-0", {0s, 6s});
   history.record_contact_loss("client-0", {100s, 110s});
-  EXPECT_TRUE(history.may_expire("client-0", 110s));
-  EXPECT_FALSE(history.may_expire("client-1", 110s));
+  EXPECT_TRUE(history.was_silent("client-0", history.min_silence, 110s));
+  EXPECT_FALSE(history.was_silent("client-1", history.min_silence, 110s));
   for (const Duration expiry_time : {10s, 107s, 118s}) {
-    EXPECT_FALSE(history.may_expire("client-0", expiry_time)) << expiry_time.count();
+    EXPECT_FALSE(history.was_silent("client-0", history.min_silence, expiry_time))
+        << expiry_time.count();
   }
 }
 
 TEST_F(CheckerTest, BriefContactLossExcusesNoExpiry) {
   history.min_silence = 2s;
   history.record_contact_loss("client-0", {0s, 100ms});
-  EXPECT_FALSE(history.may_expire("client-0", 3s));
+  EXPECT_FALSE(history.was_silent("client-0", history.min_silence, 3s));
 }
 
 TEST_F(CheckerTest, ExpiryMayBeOneRenewalEarlierOnlyAfterAnotherFault) {
   history.min_silence = 9s;
   history.record_contact_loss("client-0", {100s, 110s});
   history.faults = {{100s, 110s}};
-  EXPECT_FALSE(history.may_expire("client-0", 108500ms));
+  EXPECT_FALSE(history.was_silent("client-0", history.min_silence, 108500ms));
   history.faults = {{99s, 110s}, {100s, 110s}};
-  EXPECT_TRUE(history.may_expire("client-0", 108500ms));
+  EXPECT_TRUE(history.was_silent("client-0", history.min_silence, 108500ms));
 }
 
 TEST_F(CheckerTest, FailedAppendExcusesOnlyItsLengthAtTheEndOfTheFile) {

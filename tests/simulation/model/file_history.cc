@@ -28,7 +28,7 @@ Update make_write_update(const History& history, const FileHistory& file, const 
   const Tick loss = history.get_loss(write);
   update.saved = write.kind == kAppend ? write.finish : find_saved_tick(file, write, loss);
   update.loss = update.saved == kNever ? loss : kNever;
-  update.hidden_interval = history.get_hidden_interval(write);
+  update.hidden_intervals = history.list_hidden_intervals(write);
   return update;
 }
 
@@ -62,6 +62,42 @@ ByteRange bound_failed_append(const FileHistory& file, const Update& append) {
     }
   }
   return {sizes.begin, sizes.end + failed_append_bytes};
+}
+
+// True if `other` may reach the servers after `tick`.
+bool may_be_applied_after(const History& history, const Update& other, Tick tick) {
+  if (other.finish > tick) return true;
+  return !other.is_hole() && other.saved > tick &&
+         history.get_next_suspension(*other.operation) < other.saved;
+}
+
+// Returns the first tick by which the writer has reported that it has nothing left to reclaim.
+Tick find_reclaim_end(const History& history, const Update& write) {
+  const Duration end_time =
+      history.suspensions.at(write.operation->session).rbegin()->second.interval.end;
+  const auto next =
+      std::ranges::upper_bound(history.operations, end_time, {}, &Operation::start_time);
+  return next == history.operations.end() ? kNever : next->start;
+}
+
+void mark_contested_ranges(const History& history, const FileHistory& file, Update& write) {
+  const Tick suspension = history.get_next_suspension(*write.operation);
+  if (suspension >= write.saved) return;
+  const Tick reclaim_end = find_reclaim_end(history, write);
+  for (const Update& other : file.updates) {
+    if (other.operation != nullptr && other.start < reclaim_end &&
+        (other.is_hole() || other.operation->session != write.operation->session) &&
+        may_be_applied_after(history, other, suspension)) {
+      write.contested_ranges.insert(other.range.intersect(write.range));
+    }
+  }
+  if (write.contested_ranges.empty()) return;
+  write.uncontested_loss = write.loss;
+  if (write.operation->kind == kWrite && write.operation->has_succeeded()) {
+    const Tick loss = std::min(history.get_loss(*write.operation), suspension);
+    write.saved = find_saved_tick(file, *write.operation, loss);
+    if (write.saved == kNever) write.loss = loss;
+  }
 }
 
 }  // namespace
@@ -109,6 +145,9 @@ std::map<InodeId, FileHistory> split_history(const History& history) {
         [](const Update& update) { return update.is_hole() && !update.range.empty(); });
     for (Update& update : file.updates) {
       if (is_failed_append(update)) update.range = bound_failed_append(file, update);
+    }
+    for (Update& update : file.updates) {
+      if (!update.is_hole()) mark_contested_ranges(history, file, update);
     }
   }
   return files;

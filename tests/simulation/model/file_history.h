@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "shared/common/range_set.h"
 #include "simulation/model/history.h"
 
 namespace seamfs::simulation {
@@ -19,12 +20,22 @@ struct Update {
   Tick saved = 0;  // From then on the application knows that it is saved.
   // Reads that finish before this tick must take it into account. 0 if it failed.
   Tick loss = kNever;
-  TimeInterval hidden_interval{};  // See History::get_hidden_interval().
+  // A suspension may cost a write only the bytes that another update may supersede (L13). For its
+  // other bytes, `uncontested_loss` replaces `loss`.
+  RangeSet contested_ranges{};
+  Tick uncontested_loss = kNever;
+  std::vector<TimeInterval> hidden_intervals{};  // See History::list_hidden_intervals().
 
   [[nodiscard]] bool is_hole() const { return tag == kHoleTag; }
   [[nodiscard]] bool may_be_hidden_from(const Operation& read) const {
-    return hidden_interval.begin <= read.finish_time && read.start_time <= hidden_interval.end &&
-           read.start < saved && read.session != operation->session;
+    const auto overlaps_read = [&read](const TimeInterval& interval) {
+      return interval.begin <= read.finish_time && read.start_time <= interval.end;
+    };
+    return std::ranges::any_of(hidden_intervals, overlaps_read) && read.start < saved &&
+           read.session != operation->session;
+  }
+  [[nodiscard]] Tick get_loss(ByteRange part) const {
+    return contested_ranges.empty() || contested_ranges.overlaps(part) ? loss : uncontested_loss;
   }
   // Returns the file size that it guarantees.
   [[nodiscard]] uint64_t get_size() const { return is_hole() ? range.begin : range.end; }

@@ -70,15 +70,44 @@ void History::end_contact_losses(Duration time) {
   }
 }
 
-TimeInterval History::get_hidden_interval(const Operation& write) const {
-  const auto losses = contact_losses.find(write.client);
-  if (losses == contact_losses.end()) return {};
-  for (const TimeInterval& loss : losses->second) {
-    if (write.finish_time <= loss.end && loss.begin + min_silence <= loss.end) {
-      return {loss.begin + min_silence, loss.end};
+std::vector<TimeInterval> History::list_hidden_intervals(const Operation& write) const {
+  std::vector<TimeInterval> intervals;
+  if (const auto session = suspensions.find(write.session); session != suspensions.end()) {
+    for (const auto& [generation, suspension] : session->second) {
+      if (write.start < suspension.start) intervals.push_back(suspension.interval);
     }
   }
-  return {};
+  const auto losses = contact_losses.find(write.client);
+  if (losses == contact_losses.end()) return intervals;
+  std::optional<Duration> previous_end;
+  for (const TimeInterval& loss : losses->second) {
+    // The write is flushed after the first loss of contact, unless the faults continue.
+    if (previous_end && loss.begin > get_settle_time(*previous_end)) break;
+    if (write.finish_time <= loss.end && loss.begin + min_silence <= loss.end) {
+      intervals.push_back({loss.begin + min_silence, loss.end});
+      previous_end = loss.end;
+    }
+  }
+  return intervals;
+}
+
+Tick History::get_next_suspension(const Operation& operation) const {
+  if (const auto session = suspensions.find(operation.session); session != suspensions.end()) {
+    for (const auto& [generation, suspension] : session->second) {
+      if (operation.start < suspension.start) return suspension.start;
+    }
+  }
+  return kNever;
+}
+
+bool History::may_hold_lock(SessionId session, InodeId inode) const {
+  return std::ranges::any_of(operations, [&](const Operation& call) {
+    if (call.session != session || (inode != 0 && call.inode != inode)) return false;
+    // An append returns before its unlock is answered.
+    return call.kind == Operation::Kind::kAppend ||
+           (call.kind == Operation::Kind::kLock && !call.has_failed_with(EAGAIN) &&
+            (call.unlock == nullptr || !call.unlock->has_succeeded()));
+  });
 }
 
 Duration History::get_settle_time(Duration time) const {
@@ -98,16 +127,15 @@ Tick History::get_effect_deadline(const Operation& operation) const {
   return next == operations.end() ? kNever : next->start - 1;
 }
 
-bool History::may_expire(const std::string& client, Duration time) const {
+bool History::was_silent(const std::string& client, Duration silence, Duration time) const {
   const auto losses = contact_losses.find(client);
   return losses != contact_losses.end() &&
          std::ranges::any_of(losses->second, [&](const TimeInterval& loss) {
            const bool may_lack_manager = std::ranges::any_of(faults, [&](const auto& fault) {
              return fault.begin < loss.begin && loss.begin <= fault.end + kSettleTime;
            });
-           return loss.begin + min_silence <=
-                      time + (may_lack_manager ? kRelayDelay : Duration()) &&
-                  loss.begin + min_silence <= loss.end && time <= get_settle_time(loss.end);
+           return loss.begin + silence <= time + (may_lack_manager ? kRelayDelay : Duration()) &&
+                  loss.begin + silence <= loss.end && time <= get_settle_time(loss.end);
          });
 }
 
@@ -125,8 +153,6 @@ Tick History::get_space_refusal(const Operation& operation) const {
   return kNever;
 }
 
-Tick History::get_loss(const Operation& operation) const {
-  return std::min(get_session_loss(operation), get_space_refusal(operation));
-}
+Tick History::get_loss(const Operation& operation) const { return get_session_loss(operation); }
 
 }  // namespace seamfs::simulation

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "shared/common/range_set.h"
 #include "simulation/model/checker.h"
 
@@ -6,14 +8,44 @@ namespace {
 
 using enum Operation::Kind;
 
+// True if at most three sessions can have held write leases during `observer` (L16).
+bool has_few_writers(const FileHistory& file, const Operation& observer) {
+  std::set<SessionId> sessions;
+  for (const Operation* operation : file.operations) {
+    if (operation->start > observer.finish) break;
+    if (operation->kind == kWrite || operation->kind == kAppend)
+      sessions.insert(operation->session);
+  }
+  return sessions.size() <= 3;
+}
+
+// True if the writer's file can have been out of space during `observer` (C7): a server refused it
+// 2 s before the end of `observer`, less the clock drift, and shortly before its start.
+bool may_be_out_of_space(const History& history, const Operation& write,
+                         const Operation& observer) {
+  constexpr Duration kMinRefusalDuration = std::chrono::milliseconds(1950);
+  const auto entry = history.space_refusals.find({write.client, write.inode});
+  return entry != history.space_refusals.end() &&
+         entry->second.front().second + kMinRefusalDuration <= observer.finish_time &&
+         std::ranges::any_of(entry->second, [&](const auto& refusal) {
+           return refusal.first < observer.finish &&
+                  history.get_settle_time(refusal.second) >= observer.start_time;
+         });
+}
+
 // Fails if the file was certainly larger than `size` throughout `observer`.
-Status check_lower_bound(const FileHistory& file, const Operation& observer, uint64_t size) {
+Status check_lower_bound(const History& history, const FileHistory& file, const Operation& observer,
+                         uint64_t size) {
+  const bool is_coherent = observer.kind == kGetSize && has_few_writers(file, observer);
   for (const Update& update : file.updates) {
     if (update.start > observer.start) break;
     if (update.get_size() <= size) continue;
-    const bool is_own_write = update.operation->session == observer.session &&
-                              update.finish < observer.start && observer.finish < update.loss;
-    if ((update.saved < observer.start || is_own_write) &&
+    const bool is_accepted = update.finish < observer.start && observer.finish < update.loss &&
+                             !update.may_be_hidden_from(observer);
+    const bool is_own_write = update.operation->session == observer.session;
+    const bool is_flushed =
+        is_coherent && !may_be_out_of_space(history, *update.operation, observer);
+    if ((update.saved < observer.start || (is_accepted && (is_own_write || is_flushed))) &&
         file.get_least_truncate_size(update.start, observer.finish) > size) {
       return make_violation("size is too small: size={}\n  seen by {}\n  after {}", size,
                             observer.describe(), update.describe());
@@ -54,15 +86,15 @@ Status check_monotonicity(const History& history, const FileHistory& file,
 
 Status check_exact_size(const History& history, const FileHistory& file, const Operation& observer,
                         uint64_t size) {
-  SEAMFS_RETURN_IF_ERROR(check_lower_bound(file, observer, size));
+  SEAMFS_RETURN_IF_ERROR(check_lower_bound(history, file, observer, size));
   SEAMFS_RETURN_IF_ERROR(check_upper_bound(file, observer, size, true));
   return check_monotonicity(history, file, observer, size);
 }
 
-Status check_read_length(const FileHistory& file, const Operation& read) {
+Status check_read_length(const History& history, const FileHistory& file, const Operation& read) {
   const uint64_t end = read.range.begin + read.size;
   if (end > read.range.end) return make_violation("read is too long\n  {}", read.describe());
-  if (end < read.range.end) SEAMFS_RETURN_IF_ERROR(check_lower_bound(file, read, end));
+  if (end < read.range.end) SEAMFS_RETURN_IF_ERROR(check_lower_bound(history, file, read, end));
   return read.size == 0 ? Status() : check_upper_bound(file, read, end, false);
 }
 
@@ -126,7 +158,7 @@ Status check_sizes(const History& history, const FileHistory& file) {
     if (operation->kind == kGetSize) {
       SEAMFS_RETURN_IF_ERROR(check_exact_size(history, file, *operation, operation->size));
     } else if (operation->kind == kRead) {
-      SEAMFS_RETURN_IF_ERROR(check_read_length(file, *operation));
+      SEAMFS_RETURN_IF_ERROR(check_read_length(history, file, *operation));
     } else if (operation->kind == kListExtents) {
       SEAMFS_RETURN_IF_ERROR(check_listed_extents(file, *operation));
     } else if (operation->kind == kAppend) {

@@ -11,20 +11,16 @@ add_test(NAME simulator.seeds_that_failed
          COMMAND seamfs_simulator --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/failed_seeds.txt --jobs 2)
 add_test(NAME simulator.absent_managers
          COMMAND seamfs_simulator --seeds 1..40 --faults manager_absence --jobs 2)
+add_test(NAME simulator.broken_links COMMAND seamfs_simulator --seeds 1..40 --faults links_ --jobs 2)
 add_test(NAME simulator.determinism
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_determinism.sh $<TARGET_FILE:seamfs_simulator>)
 
 # Each RULE:FAULTS entry searches for a seed that fails without the rule and passes with it. FAULTS
 # selects the kinds of faults that expose the rule soonest.
-if(NOT SEAMFS_SANITIZERS)
-  foreach(entry C2:none C3:none C4:none C6:none L2:none L3:none L3.order:none L3.version:none
-                L4:client_ L5:eviction L6:client_isolation L7:server_crash L8:stall M3: P7:full_disk
-                R2:stale_primary R3:stale_primary L6.server:stale_primary M1:stale_manager
-                M1.guard:manager_pause
-                P8:bit_rot R1:crash R4:disk R5:triggered T1:none
-                L7.declare: L10.relay:manager_absence L11:manager_absence
-                S2: S4.keep:crash)
-    string(REGEX MATCH "^(.*):(.*)$" entry ${entry})
+function(add_rule_searches)
+  cmake_parse_arguments(search "" "" "OPTIONS;CONFIGURATIONS" ${ARGN})
+  foreach(entry ${search_UNPARSED_ARGUMENTS})
+    string(REGEX MATCH "^(.*):(.*)" entry ${entry})
     if(CMAKE_MATCH_2)
       set(fault_arguments --faults ${CMAKE_MATCH_2})
     else()
@@ -32,16 +28,36 @@ if(NOT SEAMFS_SANITIZERS)
     endif()
     add_test(NAME simulator.fails_without_${CMAKE_MATCH_1}
              COMMAND seamfs_simulator --disable-rule ${CMAKE_MATCH_1} --expect-failure
-                     --seeds 1..30000 --jobs 2 ${fault_arguments})
+                     --seeds 1..30000 --jobs 2 ${fault_arguments} ${search_OPTIONS}
+             CONFIGURATIONS ${search_CONFIGURATIONS})
   endforeach()
-  foreach(rule R6.identity R6.version R7 R8)
-    add_test(NAME simulator.fails_without_${rule}
-             COMMAND seamfs_simulator --mode beyond --disable-rule ${rule} --expect-failure
-                     --seeds 1..30000 --jobs 2 --faults none)
-  endforeach()
+endfunction()
+
+if(NOT SEAMFS_SANITIZERS)
+  add_rule_searches(
+    C2:none C3:none C4:none C6:none L2:none L3:none L3.order:none
+    L4:client_ L5:eviction L7:server_crash M3: C7:full_disk
+    L6.server:stale_primary M1.guard:manager_pause
+    P7:long_client P8:bit_rot R1:split R4:disk R5:triggered T1:none
+    L7.declare: L10.relay:manager_absence L11:manager_absence
+    L11.minority:links_to_managers L12:long_client L13.stamp:long_client
+    L13.truncate:long_client L16:none
+    L15.wait:none L15.drop:none L15.unheld:none L15.crop:none L15.references:none
+    L15.drop_written:none L15.unsaved:none L15.expiry: C4.thaw:none
+    C8:none C8.crop:none C8.flush:none C8.growth:none
+    S2: S4.keep:crash)
+  add_rule_searches(R6.identity:none R6.version:none R8:none OPTIONS --mode beyond)
+  # These need hundreds of seeds, and run only with `ctest -C long`. Scenarios script each of them.
+  add_rule_searches(L3.version:none L6:client_isolation L8:stall R2:stale_primary R3:stale_primary
+                    M1:stale_manager CONFIGURATIONS long)
+  add_rule_searches(R7:none OPTIONS --mode beyond CONFIGURATIONS long)
 endif()
 
 # Two recoveries that disagree on a file's layout; the last, a repair while most members are down.
 foreach(seed 7003528 7057156 7072952 7060007)
   add_test(NAME simulator.beyond_seed_${seed} COMMAND seamfs_simulator --mode beyond --seed ${seed})
 endforeach()
+
+# A client is partitioned from the managers together with all servers that it knows.
+add_test(NAME simulator.client_without_relay
+         COMMAND seamfs_simulator --seed 462 --faults stale_primary)

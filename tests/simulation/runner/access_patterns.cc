@@ -119,6 +119,28 @@ AccessPattern create_sequential_writer(Random& random, FileShape shape) {
   };
 }
 
+// As stdio, reads the block around each position before it writes there. It may leave holes.
+AccessPattern create_seeking_writer(Random& random, FileShape shape) {
+  const double sync_probability = draw_sync_probability(random);
+  const double skip_probability = random.choose_value({0.0, 0.3});
+  const bool is_presized = random.draw_boolean(0.4);
+  return [=, offset = shape.base](Random& random) mutable {
+    StepList steps;
+    if (offset == shape.base && is_presized) {
+      steps.push_back({kExtend, {shape.get_record(shape.record_count - 1).end, 0}});
+    }
+    if (random.draw_boolean(skip_probability)) offset += random.draw_integer(1, shape.record_bytes);
+    const ByteRange range{offset, offset + random.draw_integer(1, shape.record_bytes)};
+    const ByteRange block{offset - random.draw_integer(0, std::min(offset, shape.record_bytes)),
+                          range.end + random.draw_integer(0, shape.record_bytes)};
+    offset = range.end;
+    steps.insert(steps.end(), {{kRead, block}, {kWrite, range}});
+    if (random.draw_boolean(sync_probability)) steps.push_back({kSync});
+    steps.push_back({kRead, block});
+    return steps;
+  };
+}
+
 AccessPattern create_random_accessor(Random& random, FileShape shape) {
   const double write_probability = random.choose_value({0.0, 0.2, 0.5, 1.0});
   const double sync_probability = draw_sync_probability(random);
@@ -158,6 +180,25 @@ AccessPattern create_sequential_reader(Random& random, FileShape shape) {
   return [=, index = 0UL](Random& /*random*/) mutable {
     const uint64_t offset = shape.base + index++ % block_count * block_bytes;
     return StepList{{kRead, {offset, offset + block_bytes}}};
+  };
+}
+
+// Scans the same records of each row again and again, so that the client reads ahead. It may update
+// the records that it reads, or those that it will read next.
+AccessPattern create_periodic_reader(Random& random, FileShape shape) {
+  const auto kind = random.choose_value({kRead, kRead, kReadWhenSaved});
+  const uint64_t row_record_count = random.draw_integer(1, 4);
+  const uint64_t column_mask = random.draw_integer(1, (1 << row_record_count) - 1);
+  const double write_probability = random.choose_value({0.0, 0.0, 0.2});
+  return [=, index = 0UL](Random& random) mutable {
+    StepList steps;
+    for (uint64_t column = 0; column < row_record_count; ++column, ++index) {
+      if ((column_mask >> column & 1) != 0) steps.push_back({kind, shape.get_record(index)});
+    }
+    if (random.draw_boolean(write_probability)) {
+      steps.push_back({kWrite, shape.get_record(index - 1 + random.draw_index(8))});
+    }
+    return steps;
   };
 }
 
@@ -207,7 +248,7 @@ AccessPattern create_locker(FileShape shape) {
 AccessPattern create_reader(Random& random, FileShape shape) {
   const auto create = random.choose_value({create_repeating_reader, create_record_follower,
                                            create_sequential_reader, create_random_accessor,
-                                           create_progress_monitor});
+                                           create_periodic_reader, create_progress_monitor});
   return create(random, shape);
 }
 
@@ -228,14 +269,16 @@ void add_file_actors(Random& random, size_t client_count, const std::string& fil
 
   const auto create_survey_writer =
       random.choose_value({create_strided_writer, create_channel_writer});
+  const auto create_only_writer =
+      random.choose_value({create_sequential_writer, create_seeking_writer});
   const size_t first_client = random.draw_index(client_count);
   for (uint64_t slot = 0; slot < writer_count; ++slot) {
-    add_actor(first_client + slot,
-              use == Use::kSurvey       ? create_survey_writer(random, shape, slot, writer_count)
-              : use == Use::kSequential ? create_sequential_writer(random, shape)
-              : use == Use::kAppending  ? create_appender(shape, slot == 0)
-              : use == Use::kLocking    ? create_locker(shape)
-                                        : create_random_accessor(random, shape));
+    add_actor(first_client + slot, use == Use::kSurvey
+                                       ? create_survey_writer(random, shape, slot, writer_count)
+                                   : use == Use::kSequential ? create_only_writer(random, shape)
+                                   : use == Use::kAppending  ? create_appender(shape, slot == 0)
+                                   : use == Use::kLocking    ? create_locker(shape)
+                                                          : create_random_accessor(random, shape));
   }
   for (uint64_t count = random.draw_integer(1, 3); count > 0; --count) {
     AccessPattern reader = create_reader(random, shape);

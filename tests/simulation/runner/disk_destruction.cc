@@ -13,7 +13,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr const char* kFileName = "destruction";
-// After these times, a commit point is on the members' disks and in the metadata store.
+// After these times, a commit point is on the members' disks, and it and a watermark are in the
+// metadata store.
 constexpr Duration kDiskRecordDelay = 700ms;
 constexpr Duration kManagerRecordDelay = 7s;
 
@@ -28,12 +29,17 @@ class DiskDestruction {
     for (int round = 0; round < 3; ++round) SEAMFS_RETURN_IF_ERROR(save_records(file));
     cluster_.run_for(kDiskRecordDelay);
     choose_destroyed_disks(file);
+    const FileLayout layout = decode_layout(file.get_inode().layout());
     SEAMFS_RETURN_IF_ERROR(file.close());
+    find_lost_stripes(layout);
     restart_with_destroyed_disks();
     for (int attempt = 0; !cluster_.wait_for_full_replication(5s); ++attempt) {
       if (attempt == 10) return make_violation("no full replication after accept-loss");
+      record_reported_losses();
       operator_.accept_loss();
     }
+    // With a remaining copy of every record, all of them must be readable without this command.
+    if (!std::ranges::all_of(records_, &Record::has_remaining_copy)) operator_.salvage_files();
     SEAMFS_RETURN_IF_ERROR(check_records());
     SEAMFS_RETURN_IF_ERROR(check_new_file());
     return check_replicas(cluster_, lost_stripes_);
@@ -44,6 +50,9 @@ class DiskDestruction {
     uint64_t offset = 0;
     std::string bytes;
     bool has_remaining_copy = false;
+    // All holders of its stripe have old or blank disks, no more than parity replaces are blank,
+    // and the others have received their fragments too recently for the watermarks.
+    bool has_undetectable_loss = false;
 
     [[nodiscard]] ByteRange get_range() const { return {offset, offset + bytes.size()}; }
   };
@@ -51,10 +60,6 @@ class DiskDestruction {
   Status save_records(ScriptedFile& file) {
     for (const TargetId target : list_targets(cluster_)) {
       if (random_.draw_boolean(0.6)) old_images_[target] = cluster_.get_disk(target).get_image();
-    }
-    // An old image may refer to a stripe of which no fragment remains, because it was collected.
-    for (const auto& [address, fragments] : read_stored_stripes(cluster_)) {
-      lost_stripes_.insert(address);
     }
     if (random_.draw_boolean(0.15) && !std::exchange(has_stopped_server_, true)) {
       cluster_.stop_server(random_.draw_index(cluster_.get_server_count()));
@@ -77,40 +82,85 @@ class DiskDestruction {
           random_.draw_boolean(blank_probability) ? DiskImage() : old_images_[target];
     }
     // Without a remaining copy, only the manager can tell that a record is missing.
-    if (!find_remaining_copies(file)) cluster_.run_for(kManagerRecordDelay);
+    if (!find_remaining_copies(file) || random_.draw_boolean(0.5)) {
+      for (const auto& [address, fragments] : read_stored_stripes(cluster_)) {
+        for (const auto& fragment : fragments)
+          recorded_fragments_.emplace(address, fragment.holder);
+      }
+      cluster_.run_for(kManagerRecordDelay);
+    }
     find_remaining_copies(file);
-    find_lost_stripes(file);
   }
 
-  void find_lost_stripes(const ScriptedFile& file) {
-    for (const auto& [address, fragments] : read_stored_stripes(cluster_)) {
-      std::set<uint32_t> indexes;
-      for (const StoredFragment& fragment : fragments) {
-        if (!replacements_.contains(fragment.holder)) indexes.insert(fragment.shape.index);
+  void find_lost_stripes(const FileLayout& layout) {
+    std::map<stripe::StripeAddress, std::set<uint32_t>> remaining_indexes;
+    std::map<stripe::StripeAddress, stripe::FragmentShape> shapes;
+    for (const auto& [target, image] : replacements_) {
+      const StoredDisk disk = read_disk_image(image, cluster_.get_options());
+      for (const auto& [address, shape] : disk.fragments) {
+        shapes[address] = shape;
+        remaining_indexes[address].insert(shape.index);
       }
+      // An old image may refer to a stripe of which no fragment remains, because it was collected.
+      for (const StripeAddresses& addresses : disk.referenced_stripes) {
+        lost_stripes_.insert(addresses.begin(), addresses.end());
+      }
+    }
+    // No simulated time passes from here to the power loss, so no stripe is written meanwhile.
+    std::map<stripe::StripeAddress, size_t> detectable_counts;
+    for (const TargetId target : list_targets(cluster_)) {
+      const StoredDisk disk =
+          read_disk_image(cluster_.get_disk(target).get_image(), cluster_.get_options());
+      // The disk of a stopped server is an old image too.
+      if (cluster_.get_server_node(get_server_id(target)).is_crashed()) {
+        for (const StripeAddresses& addresses : disk.referenced_stripes) {
+          lost_stripes_.insert(addresses.begin(), addresses.end());
+        }
+      }
+      for (const auto& [address, shape] : disk.fragments) {
+        shapes[address] = shape;
+        if (!replacements_.contains(target)) {
+          remaining_indexes[address].insert(shape.index);
+        } else if (replacements_.at(target).disk_id == 0 ||
+                   recorded_fragments_.contains({address, target})) {
+          ++detectable_counts[address];
+        }
+      }
+    }
+    for (const auto& [address, shape] : shapes) {
       lost_stripes_.erase(address);
-      if (indexes.size() < fragments.front().shape.data_count) lost_stripes_.insert(address);
+      if (remaining_indexes[address].size() < shape.data_count) lost_stripes_.insert(address);
     }
     for (Record& record : records_) {
-      for (const Extent& extent : read_stored_extents(file, record.get_range())) {
-        record.has_remaining_copy &= !lost_stripes_.contains(
-            {extent.reference.set, file.get_inode().id(), extent.reference.stripe});
+      for (const Extent& extent : list_stored_references(layout, record.get_range())) {
+        const stripe::StripeAddress address{extent.reference.set, layout.inode,
+                                            extent.reference.stripe};
+        record.has_remaining_copy &= !lost_stripes_.contains(address);
+        record.has_undetectable_loss |= remaining_indexes[address].empty() &&
+                                        detectable_counts[address] <= shapes[address].parity_count;
       }
     }
   }
 
-  ExtentList read_stored_extents(const ScriptedFile& file, ByteRange range) {
-    const wire::Group& group = file.get_group(range.begin);
-    const TargetId target = std::ranges::find_if(group.in_sync(), [this](const auto& member) {
-                              return cluster_.is_target_ready(member.target());
-                            })->target();
-    const PendingCall<ChunkData> call(cluster_);
-    cluster_.get_target(target).node.get_runtime().run_exclusive([&] {
-      cluster_.get_store(target).read(
-          {group.id(), file.get_inode().id(), get_chunk_index(range.begin)}, range,
-          call.make_callback());
-    });
-    return call.wait_for_result().value().extents;
+  void record_reported_losses() {
+    const wire::ClusterStatus status = operator_.get_status();
+    is_loss_reported_ |=
+        !status.waiting_groups().empty() ||
+        std::ranges::any_of(status.degraded_stripe_sets(), &wire::DegradedStripeSet::has_loss);
+  }
+
+  // The members may differ by a replacement that is not committed.
+  ExtentList list_stored_references(const FileLayout& layout, ByteRange range) {
+    const ChunkId chunk{layout.get_group(range.begin), layout.inode, get_chunk_index(range.begin)};
+    ExtentList references;
+    for (const wire::Member& member : cluster_.get_map().groups.at(chunk.group).in_sync()) {
+      if (!cluster_.is_target_ready(member.target())) continue;
+      cluster_.get_target(member.target()).node.get_runtime().run_exclusive([&] {
+        const ChunkData data = cluster_.get_store(member.target()).list_references(chunk, range);
+        references.insert(references.end(), data.extents.begin(), data.extents.end());
+      });
+    }
+    return references;
   }
 
   // Returns true if every record has one.
@@ -150,6 +200,9 @@ class DiskDestruction {
       Result<std::string> bytes = file.read(record.get_range());
       if (get_error_code(bytes) == EIO && !record.has_remaining_copy) {
         SEAMFS_COVER("fault.beyond_record_lost");
+        if (!is_loss_reported_ && !record.has_undetectable_loss) {
+          return make_violation("the status did not report a loss\n  offset={}", record.offset);
+        }
         SEAMFS_RETURN_IF_ERROR(file.save(record.offset, record.bytes));
         bytes = file.read(record.get_range());
       }
@@ -178,7 +231,9 @@ class DiskDestruction {
   std::map<TargetId, DiskImage> old_images_;
   std::map<TargetId, DiskImage> replacements_;
   StripeAddresses lost_stripes_;
+  std::set<std::pair<stripe::StripeAddress, TargetId>> recorded_fragments_;
   bool has_stopped_server_ = false;
+  bool is_loss_reported_ = false;
 };
 
 }  // namespace

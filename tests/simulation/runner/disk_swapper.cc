@@ -1,5 +1,6 @@
 #include "simulation/runner/disk_swapper.h"
 
+#include "manager/service/recovery/metadata_image.h"
 #include "shared/common/test_hooks.h"
 #include "shared/placement/evidence.h"
 #include "simulation/cluster/scripted_file.h"
@@ -10,8 +11,12 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int kMaxOperatorStepCount = 60;
+// A drained disk with fragments joins its set within this time after its server has started.
+constexpr Duration kRejoinTimeout = 2s;
 
-std::vector<Version> read_group_versions(const DiskImage& image, const ClusterOptions& options) {
+}  // namespace
+
+StoredDisk read_disk_image(const DiskImage& image, const ClusterOptions& options) {
   SimulatedDisk disk(0, options.disk);
   Simulation simulation(0, {});
   disk.restore_image(image);
@@ -21,18 +26,21 @@ std::vector<Version> read_group_versions(const DiskImage& image, const ClusterOp
   node.get_runtime().run_exclusive(
       [&] { store->open({[](const Error&) {}, [](ChunkId) {}}, opening.make_callback()); });
   SEAMFS_CHECK(opening.wait_for_result().has_value());
-  std::vector<Version> versions;
+  StoredDisk result{image};
   node.get_runtime().run_exclusive([&] {
     for (GroupId group = 0; group < options.manager.group_count; ++group) {
-      versions.push_back(store->get_group_version(group));
+      result.versions.push_back(store->get_group_version(group));
+      result.referenced_stripes.push_back(list_referenced_stripes(*store, group));
+    }
+    result.fragments = list_stored_fragments(*store);
+    for (const StripeSetId set : store->list_stripe_sets()) {
+      result.watermarks[set] = store->get_group_version(kFirstFragmentGroup + set);
     }
   });
   node.crash();
   disk.crash();
-  return versions;
+  return result;
 }
-
-}  // namespace
 
 std::vector<TargetId> list_targets(const SimulatedCluster& cluster, std::optional<size_t> server) {
   std::vector<TargetId> targets;
@@ -90,12 +98,12 @@ void DiskSwapper::swap_disks() {
 }
 
 void DiskSwapper::swap_disk(TargetId target) {
-  const StripeOptions& stripes = cluster_.get_options().manager.stripes;
-  if (stripes.is_enabled && swapped_servers_.size() == stripes.parity_count &&
-      !swapped_servers_.contains(get_server_id(target))) {
-    return;
-  }
   swapped_servers_.insert(get_server_id(target));
+  // FaultInjector may have damaged one more server.
+  if (swapped_servers_.size() >= cluster_.get_options().manager.stripes.parity_count &&
+      !parity_excess_time_) {
+    parity_excess_time_ = cluster_.get_time();
+  }
   store_disk(target);
   const std::vector<StoredDisk>& disks = stored_disks_.at(target);
   if (disks.size() == 1 || random_.draw_boolean(0.35)) {
@@ -117,12 +125,15 @@ void DiskSwapper::swap_disk(TargetId target) {
 
 void DiskSwapper::store_disk(TargetId target) {
   const DiskImage& image = cluster_.get_disk(target).get_image();
-  stored_disks_[target].push_back({image, read_group_versions(image, cluster_.get_options())});
+  stored_disks_[target].push_back(read_disk_image(image, cluster_.get_options()));
 }
 
 DiskSwapper::Age DiskSwapper::get_age(TargetId target, const StoredDisk& disk) const {
   Age age = Age::kCurrent;
-  for (const auto& [id, group] : cluster_.get_map().groups) {
+  // The map may have newer commit points, which the leader has not saved and its successor lacks.
+  const MetadataImage metadata{.records = cluster_.get_metadata().get_contents()};
+  for (const wire::Group& group : metadata.parse_records<wire::Group>(keys::kGroup)) {
+    const GroupId id = group.id();
     for (const StoredDisk& other : stored_disks_.at(target)) {
       if (other.image.disk_id != disk.image.disk_id || other.versions[id] <= disk.versions[id])
         continue;
@@ -136,40 +147,136 @@ DiskSwapper::Age DiskSwapper::get_age(TargetId target, const StoredDisk& disk) c
 
 void DiskSwapper::return_missing_disks() {
   GroupId last_group = 0;
+  rejoin_deadline_ = cluster_.get_time() + kRejoinTimeout;  // FaultInjector starts servers too.
   for (int step = 0; step < kMaxOperatorStepCount; ++step) {
-    if (cluster_.wait_for_full_replication(4s)) return;
-    std::vector<wire::WaitingGroup> groups = operator_.list_waiting_groups();
-    if (groups.empty()) continue;
-    // Two groups may need different disks in one server, so one recovers before the next.
-    const auto found = std::ranges::find(groups, last_group, &wire::WaitingGroup::group);
-    const wire::WaitingGroup& group = found == groups.end() ? groups.front() : *found;
-    last_group = group.group();
-    for (const auto& disk : group.disks()) {
-      if (return_disk(group.group(), disk)) break;
+    if (cluster_.wait_for_full_replication(4s)) {
+      return_disks_of_stripe(/*corrupt_count=*/0);
+      if (cluster_.get_time() >= rejoin_deadline_) return;
+      cluster_.run_for(rejoin_deadline_ - cluster_.get_time());
+      continue;
     }
+    std::vector<wire::WaitingGroup> groups = operator_.list_waiting_groups();
+    if (groups.empty()) {
+      if (!return_disks_of_stripe(/*corrupt_count=*/0)) return_disk_of_set();
+      continue;
+    }
+    // Two groups may need different disks in one server, so one recovers before the next.
+    std::ranges::rotate(groups, std::ranges::find(groups, last_group, &wire::WaitingGroup::group));
+    std::optional<GroupId> group = return_disk_of_group(groups, Age::kDetectablyOld);
+    if (!group) group = return_disk_of_group(groups, Age::kUndetectablyOld);
+    last_group = group.value_or(last_group);
   }
 }
 
-// Returns false if the target is down, so that its disk is unknown.
-bool DiskSwapper::return_disk(GroupId group, const wire::WaitingGroup::Disk& missing) {
+// An old copy that has run since is the newest one for some groups, and still old for others.
+std::optional<GroupId> DiskSwapper::return_disk_of_group(
+    const std::vector<wire::WaitingGroup>& groups, Age max_age) {
+  for (const wire::WaitingGroup& group : groups) {
+    for (const auto& disk : group.disks()) {
+      if (return_disk(group.group(), disk, max_age)) return group.group();
+    }
+  }
+  return std::nullopt;
+}
+
+// Returns false if the target is down, so that its disk is unknown, or if the disk exceeds
+// `max_age`.
+bool DiskSwapper::return_disk(GroupId group, const wire::WaitingGroup::Disk& missing, Age max_age) {
   if (missing.condition() == wire::WaitingGroup::Disk::DOWN) return false;
   const TargetId target = missing.target();
-  cluster_.stop_server(get_server_id(target));
   store_disk(target);
   const std::vector<StoredDisk>& disks = stored_disks_.at(target);
   const auto newest =
       std::ranges::max_element(disks.rbegin(), disks.rend(), {}, [&](const auto& disk) {
         return std::pair(disk.image.disk_id == missing.disk_id(), disk.versions[group]);
       });
+  if (get_age(target, *newest) > max_age) return false;
   SEAMFS_COVER("fault.beyond_disk_returned");
   cluster_.print_trace("OPERATOR returns a disk: target={} group={}", target, group);
-  cluster_.get_disk(target).restore_image(newest->image);
-  start_server(get_server_id(target));
+  replace_disk(target, newest->image);
   return true;
+}
+
+// Returns false if no disk helps a referenced stripe that has fewer than `corrupt_count` spare
+// fragments.
+bool DiskSwapper::return_disks_of_stripe(uint32_t corrupt_count) {
+  std::map<TargetId, StoredDisk> mounted_disks;
+  for (const TargetId target : list_targets(cluster_)) {
+    mounted_disks[target] =
+        read_disk_image(cluster_.get_disk(target).get_image(), cluster_.get_options());
+  }
+  for (const auto& [id, group] : cluster_.get_map().groups) {
+    for (const auto& address : mounted_disks.at(group.primary()).referenced_stripes.at(id)) {
+      if (complete_stripe(address, mounted_disks, corrupt_count)) return true;
+    }
+  }
+  return false;
+}
+
+bool DiskSwapper::complete_stripe(const stripe::StripeAddress& address,
+                                  const std::map<TargetId, StoredDisk>& mounted_disks,
+                                  uint32_t corrupt_count) {
+  std::map<uint32_t, size_t> copy_counts;  // By fragment index.
+  for (const auto& [target, disk] : mounted_disks) {
+    if (disk.fragments.contains(address)) ++copy_counts[disk.fragments.at(address).index];
+  }
+  const size_t old_count = copy_counts.size();
+  const auto is_needed = [&](const StoredDisk& disk) {
+    const auto fragment = disk.fragments.find(address);
+    return fragment != disk.fragments.end() && !copy_counts.contains(fragment->second.index) &&
+           copy_counts.size() < fragment->second.data_count + corrupt_count;
+  };
+  for (const auto& [target, disks] : stored_disks_) {
+    const auto disk = std::ranges::find_if(disks.rbegin(), disks.rend(), is_needed);
+    if (disk == disks.rend()) continue;
+    const auto& mounted_fragments = mounted_disks.at(target).fragments;
+    if (const auto mounted = mounted_fragments.find(address); mounted != mounted_fragments.end()) {
+      size_t& copy_count = copy_counts.at(mounted->second.index);
+      if (copy_count == 1) continue;
+      --copy_count;
+    }
+    ++copy_counts[disk->fragments.at(address).index];
+    mount_disk(target, disk->image);
+  }
+  return copy_counts.size() > old_count;
+}
+
+void DiskSwapper::return_disk_of_set() {
+  const wire::ClusterStatus status = operator_.get_status();
+  for (const wire::DegradedStripeSet& set : status.degraded_stripe_sets()) {
+    if (!set.has_loss()) continue;
+    if (set.progress().lost().stripe_count() > 0 && return_disks_of_stripe(/*corrupt_count=*/1))
+      return;
+    for (const wire::WaitingGroup::Disk& missing : set.disks()) {
+      if (missing.condition() == wire::WaitingGroup::Disk::DOWN) continue;
+      std::vector<StoredDisk>& disks = stored_disks_[missing.target()];
+      const auto disk =
+          std::ranges::max_element(disks.rbegin(), disks.rend(), {}, [&](StoredDisk& other) {
+            return std::pair(other.image.disk_id == missing.disk_id(),
+                             other.watermarks[set.progress().set()]);
+          });
+      if (disk == disks.rend() || disk->image.disk_id != missing.disk_id()) continue;
+      return mount_disk(missing.target(), disk->image);
+    }
+  }
+}
+
+void DiskSwapper::mount_disk(TargetId target, DiskImage image) {
+  SEAMFS_COVER("fault.beyond_stripe_disk_returned");
+  cluster_.print_trace("OPERATOR returns a disk for a stripe set: target={}", target);
+  replace_disk(target, std::move(image));
+}
+
+void DiskSwapper::replace_disk(TargetId target, DiskImage image) {
+  cluster_.stop_server(get_server_id(target));
+  store_disk(target);
+  cluster_.get_disk(target).restore_image(std::move(image));
+  start_server(get_server_id(target));
 }
 
 void DiskSwapper::start_server(size_t index) {
   if (cluster_.get_server_node(index).is_crashed()) cluster_.start_server(index);
+  rejoin_deadline_ = cluster_.get_time() + kRejoinTimeout;
 }
 
 }  // namespace seamfs::simulation

@@ -18,6 +18,9 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::list_fault_kinds() {
       {"fault.cluster_power_loss", &FaultInjector::inject_cluster_power_loss},
       {"fault.partition", &FaultInjector::inject_partition},
       {"fault.split", &FaultInjector::inject_split},
+      {"fault.partial_partition", &FaultInjector::inject_partial_partition},
+      {"fault.links_to_one_server", &FaultInjector::inject_unreachable_server},
+      {"fault.links_to_managers", &FaultInjector::inject_manager_minority},
       {"fault.stale_primary", &FaultInjector::inject_stale_primary},
       {"fault.stale_manager", &FaultInjector::inject_stale_manager},
       {"fault.connection_stall", &FaultInjector::inject_connection_stall},
@@ -61,10 +64,13 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload)
   cluster.add_message_observer([this](const MessageView& message) { check_trigger(message); });
   // Silence counts from the last renewal before a fault.
   workload.get_history().min_silence = cluster.get_options().manager.session_timeout - 1s;
+  // The manager's clock may be 1% fast, and it adds a margin for that only to the session timeout.
+  workload.get_history().min_hard_silence =
+      cluster.get_options().manager.session_hard_timeout * 99 / 100 - 1s;
   restart_exited_servers();
 }
 
-void FaultInjector::start_faults(std::string_view name_filter) {
+void FaultInjector::start_faults(std::string_view name_filter, int rate_factor) {
   std::vector<FaultKind> candidates;
   std::ranges::copy_if(list_fault_kinds(), std::back_inserter(candidates),
                        [&](const FaultKind& kind) { return kind.name.contains(name_filter); });
@@ -78,7 +84,11 @@ void FaultInjector::start_faults(std::string_view name_filter) {
   if (name_filter.empty() && random_.draw_boolean(0.3)) {
     enabled_kinds_.push_back(*std::ranges::find(candidates, "fault.triggered", &FaultKind::name));
   }
-  mean_gap_ = workload_.get_options().duration / random_.choose_value({2, 4, 8, 16});
+  is_single_fault_ =
+      !has_data_path_faults_ && std::ranges::all_of(enabled_kinds_, [](const FaultKind& kind) {
+        return kind.name.starts_with("fault.links_");
+      });
+  mean_gap_ = workload_.get_options().duration / random_.choose_value({2, 4, 8, 16}) / rate_factor;
   schedule_next_fault();
 }
 

@@ -15,7 +15,7 @@ class FaultInjector {
   FaultInjector(SimulatedCluster& cluster, Workload& workload);
 
   // Draws the kinds of faults for this run from those whose names contain `name_filter`.
-  void start_faults(std::string_view name_filter);
+  void start_faults(std::string_view name_filter, int rate_factor);
   // Injects no further faults. Those in progress continue.
   void stop_injection() { has_ended_ = true; }
   [[nodiscard]] bool has_active_faults() const { return !recoveries_.empty(); }
@@ -23,9 +23,12 @@ class FaultInjector {
   void end_faults();
   // Disables one server, one manager or both until end_faults(). Requires full replication.
   void inject_lasting_faults();
-  // Acts as the operator in the one case that needs one (docs/replication.md, Limits): the in-sync
-  // set has two servers, both have restarted, and one is the damaged one. No loss is recorded.
+  // Acts as the operator in the one case that needs one (docs/internals/replication.md, Limits):
+  // the in-sync set has two servers, both have restarted, and one is the damaged one. No loss is
+  // recorded.
   void give_up_damaged_copies();
+  // Cancels every drain, also those that end_faults() leaves in effect.
+  void cancel_drains();
   // After a power loss, up to `count` servers stay down or have blank disks, and each group keeps
   // a replica. The operator restarts the groups that have only one. Fails if that would lose data.
   Status destroy_servers(size_t count);
@@ -43,6 +46,7 @@ class FaultInjector {
   [[nodiscard]] const Status& get_status() const { return status_; }
 
  private:
+  using NodeNames = std::set<std::string>;
   struct FaultKind {
     std::string_view name;
     void (FaultInjector::*inject)();
@@ -68,6 +72,8 @@ class FaultInjector {
   [[nodiscard]] bool may_have_disk_error(size_t server) const;
   // Records it for each client that thereby loses a server. An empty name stands for all nodes.
   void record_contact_loss(const std::string& first, const std::string& second, Duration duration);
+  void record_manager_partition(size_t server, const std::string& client_name, Duration duration);
+  void record_relay_losses();
   void check_open_files_progress();
   // Returns a server whose data may be damaged now.
   size_t choose_damaged_server();
@@ -76,6 +82,8 @@ class FaultInjector {
   void pause_node(SimulatedNode& node);
   void block_traffic(const std::string& first, const std::string& second);
   void partition_nodes(const std::string& first, const std::string& second, Duration duration);
+  // Blocks all that `first_side` sends to `second_side`, and perhaps the other direction.
+  void block_links(const NodeNames& first_side, const NodeNames& second_side, Duration duration);
   void disrupt_node(const std::string& name, const std::string& peer_name);
   void crash_server(size_t index);
   void crash_manager(size_t index);
@@ -97,6 +105,9 @@ class FaultInjector {
   void inject_cluster_power_loss();
   void inject_partition();
   void inject_split();
+  void inject_partial_partition();
+  void inject_unreachable_server();
+  void inject_manager_minority();
   void inject_stale_primary();
   void inject_stale_manager();
   void inject_connection_stall();
@@ -141,6 +152,7 @@ class FaultInjector {
   uint64_t next_recovery_id_ = 0;
   MessageFilter trigger_;  // The next message that it matches causes a fault.
   bool has_ended_ = false;
+  bool is_single_fault_ = false;  // The run has one partition, which permits stricter checks.
   bool has_data_path_faults_ = false;
   bool may_damage_data_ = true;
   bool are_faults_lasting_ = false;
@@ -150,6 +162,10 @@ class FaultInjector {
   Duration stall_end_time_{};                     // end_faults() does not end a stall.
   std::set<TargetId> failed_disks_;
   std::set<size_t> draining_servers_;
+  std::map<size_t, Duration> server_addition_times_;
+  // The partitions from all managers that inject_stale_primary() has caused.
+  std::map<size_t, Duration> server_partition_end_times_;
+  std::map<std::string, TimeInterval> client_partitions_;
   Status status_;
 };
 

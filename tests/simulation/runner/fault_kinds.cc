@@ -1,4 +1,5 @@
 // The faults of FaultInjector. Each schedules its own recovery.
+#include "shared/common/test_hooks.h"
 #include "simulation/runner/fault_injector.h"
 
 namespace seamfs::simulation {
@@ -298,6 +299,7 @@ void FaultInjector::inject_client_server_partition() {
 
 void FaultInjector::inject_server_addition() {
   if (cluster_.get_server_count() < kMaxServerCount) {
+    server_addition_times_[cluster_.get_server_count()] = cluster_.get_time();
     cluster_.start_server(cluster_.get_server_count());
   }
 }
@@ -307,6 +309,11 @@ void FaultInjector::set_draining(size_t server, bool is_draining) {
   request.mutable_set_draining()->set_server(server);
   request.mutable_set_draining()->set_is_draining(is_draining);
   cluster_.send_admin_request(std::move(request));
+}
+
+void FaultInjector::cancel_drains() {
+  SEAMFS_COVER("fault.operator_cancelled_drains");
+  for (const size_t server : draining_servers_) set_draining(server, false);
 }
 
 void FaultInjector::inject_server_drain() { drain_server(draw_server()); }

@@ -1,7 +1,8 @@
 #include "simulation/runner/leadership_checker.h"
 
-#include "manager/service/keys.h"
+#include "manager/service/storage/keys.h"
 #include "shared/protocol/metadata.pb.h"
+#include "shared/protocol/packed_references.h"
 #include "simulation/model/checker.h"
 
 namespace seamfs::simulation {
@@ -19,16 +20,19 @@ void LeadershipChecker::observe_data_message(const MessageView& message) {
     const RequestKey key{message.source, message.destination, request.request_id()};
     served_epochs_at_request_.try_emplace({request.group(), key}, served_epochs_[request.group()]);
   }
-  for (const wire::DataResponse& response : message.header.server_batch().responses()) {
-    if (!response.has_read() && !response.has_size() && !response.has_renewal()) continue;
+  const auto check_response = [&](const wire::DataResponse& response) {
+    if (!response.has_read() && !response.has_size() && !response.has_renewal()) return;
     uint64_t& served_epoch = served_epochs_[response.group()];
     served_epoch = std::max(served_epoch, response.lease_epoch());
     const RequestKey key{message.destination, message.source, response.request_id()};
-    if (response.lease_epoch() >= served_epochs_at_request_[{response.group(), key}]) continue;
+    if (response.lease_epoch() >= served_epochs_at_request_[{response.group(), key}]) return;
     status_ =
         make_violation("a replaced primary answered\n  {} to {} at {}: group={} lease_epoch={}",
                        message.source, message.destination, format_time(cluster_.get_time()),
                        response.group(), response.lease_epoch());
+  };
+  for (const wire::DataResponse& response : message.header.server_batch().responses()) {
+    visit_unpacked_responses(response, check_response);
   }
 }
 

@@ -89,6 +89,12 @@ int main(int argc, char** argv) {
   app.add_option("--max-failures", arguments.pool.max_failure_count, "Stop after this many");
   app.add_option("--faults", arguments.pool.run.fault_filter,
                  "Inject only faults whose names contain this, such as disk or none");
+  app.add_option("--fault-rate", arguments.pool.run.fault_rate_factor,
+                 "Inject this many times as many faults")
+      ->check(CLI::Range(1, 100));
+  app.add_option("--call-rate", arguments.pool.run.call_rate_factor,
+                 "Make this many times as many calls")
+      ->check(CLI::Range(1, 100));
   app.add_option_function<std::string>(
          "--mode",
          [&](const std::string& mode) {

@@ -27,6 +27,12 @@ class MetadataLoss {
       SEAMFS_RETURN_IF_ERROR(change_files_and_servers());
       replace_store();
       SEAMFS_RETURN_IF_ERROR(recover_cluster());
+      if (const std::set<GroupId> lost_groups = list_groups_without_disk(); !lost_groups.empty()) {
+        SEAMFS_COVER("fault.beyond_filled_disks_removed");
+        operator_.accept_loss();
+        SEAMFS_RETURN_IF_ERROR(files_.connect_client());
+        return files_.check_files(lost_groups);
+      }
       // A group of two waits if one of them was a blank disk that has been removed again.
       if (has_used_blank_disks_ && !cluster_.wait_for_full_replication(10s))
         operator_.accept_loss();
@@ -62,7 +68,9 @@ class MetadataLoss {
     stores_.push_back(cluster_.get_metadata().get_contents());
     const auto& files = cluster_.get_disk(0).get_image().metadata_files;
     const auto backup = files.find("backup");
-    if (backup != files.end() && backup->second.size() < 100 * kKiB) {
+    // Until the disks are back, blank ones may hold the backup of a new file system.
+    if (cluster_.get_time() > fault_end_ && backup != files.end() &&
+        backup->second.size() < 100 * kKiB) {
       backup_files_.push_back(backup->second);
     }
   }
@@ -88,8 +96,8 @@ class MetadataLoss {
     for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
       if (random_.draw_boolean(restart_probability)) cluster_.stop_server(index);
       if (!cluster_.get_server_node(index).is_crashed()) continue;
-      start_server_late(index, random_.draw_duration(0s, max_delay),
-                        random_.draw_boolean(blank_probability));
+      const bool is_blank_first = random_.draw_boolean(blank_probability);
+      start_server_late(index, random_.draw_duration(0s, max_delay), is_blank_first);
     }
     fault_end_ = cluster_.get_time() + max_delay;
     if (random_.draw_boolean(0.2)) schedule_store_return(stores_.back());
@@ -109,9 +117,24 @@ class MetadataLoss {
     }
     cluster_.schedule(delay, [this, index, images = std::move(images)] {
       cluster_.stop_server(index);
-      for (const auto& [target, image] : images) cluster_.get_disk(target).restore_image(image);
+      for (const auto& [target, image] : images) {
+        removed_disks_.insert(cluster_.get_disk(target).get_image().disk_id);
+        cluster_.get_disk(target).restore_image(image);
+      }
       cluster_.start_server(index);
     });
+  }
+
+  // A group can move to three blank disks, which are then all removed. That destroys its data.
+  [[nodiscard]] std::set<GroupId> list_groups_without_disk() const {
+    const auto is_removed = [this](const wire::Member& member) {
+      return member.disk_id() != 0 && removed_disks_.contains(member.disk_id());
+    };
+    std::set<GroupId> groups;
+    for (const auto& [id, group] : cluster_.get_map().groups) {
+      if (std::ranges::all_of(group.in_sync(), is_removed)) groups.insert(id);
+    }
+    return groups;
   }
 
   void schedule_store_return(SimulatedMetadata::Contents contents) {
@@ -166,6 +189,7 @@ class MetadataLoss {
   RecoveryCommand command_{cluster_};
   ClusterOperator operator_{cluster_};
   bool has_used_blank_disks_ = false;
+  std::set<uint64_t> removed_disks_;
   std::vector<SimulatedMetadata::Contents> stores_;
   std::vector<std::string> backup_files_;
   Duration fault_end_{};

@@ -86,15 +86,15 @@ void RecordingClient::open_file(const std::string& file_name, Handle& handle,
   };
   wire::NamespaceRequest::Create request;
   request.set_mode(S_IFREG | 0644);
-  client_.create(kRootInode, file_name, request,
-                 [this, &open, completion, record_handle](Result<CreateResult> created) {
-                   if (!created) {
-                     return finish_operation(open, std::unexpected(created.error()), completion);
-                   }
-                   open.inode = created->inode.id();
-                   client_.open(open.inode,
-                                make_callback<HandleId>(open, completion, record_handle));
-                 });
+  client_.create_for_open(
+      kRootInode, file_name, request,
+      [this, &open, completion, record_handle](Result<CreateResult> created) {
+        if (!created) {
+          return finish_operation(open, std::unexpected(created.error()), completion);
+        }
+        open.inode = created->inode.id();
+        client_.open(open.inode, make_callback<HandleId>(open, completion, record_handle));
+      });
 }
 
 Tag RecordingClient::allocate_tag(InodeId inode, ByteRange range) {

@@ -9,7 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kMaxListCount = 100'000;
-constexpr int kMaxAttemptCount = 30;
+constexpr Duration kRepairTimeout = 15s;
 
 // Describes the contiguous runs of bytes, independently of how they are cut into extents.
 std::string describe_extents(const ExtentList& extents) {
@@ -46,8 +46,8 @@ Result<std::vector<std::string>> describe_replica(SimulatedCluster& cluster, Tar
     for (const FileState& file : store.list_files(group, 0, kMaxListCount)) {
       if (cluster.get_map().is_deleted(file.inode)) deleted_inode = file.inode;
       if (file.get_size() == 0) continue;
-      lines.push_back(fmt::format("inode={} data_end={} size_floor={}", file.inode, file.data_end,
-                                  file.size_floor));
+      lines.push_back(fmt::format("inode={} data_end={} size_floor={} layout={:x}", file.inode,
+                                  file.data_end, file.size_floor, file.stored_layout));
       for (const ChunkInfo& chunk : store.list_chunks({group, file.inode, 0}, kMaxListCount)) {
         const auto& [id, call] =
             reads.emplace_back(ChunkId{group, file.inode, chunk.index}, cluster);
@@ -111,7 +111,16 @@ Status compare_all_groups(SimulatedCluster& cluster, const StripeAddresses& lost
 
 Status check_replicas(SimulatedCluster& cluster, const StripeAddresses& lost_stripes) {
   Status status = compare_all_groups(cluster, lost_stripes);
-  for (int attempt = 1; !status && attempt < kMaxAttemptCount; ++attempt) {
+  if (status) return {};
+  // Only the sweep finds a dead stripe that no primary has reported. It checks one in each
+  // interval, and may need a second pass because its sample rotates.
+  const Duration timeout =
+      kRepairTimeout + 2 * std::ssize(read_stored_stripes(cluster)) *
+                           cluster.get_options().server.collection.check_interval;
+  for (Duration elapsed_time = 500ms; !status && elapsed_time < timeout; elapsed_time += 500ms) {
+    if (elapsed_time >= kRepairTimeout &&
+        !status.error().message.starts_with(kUnreferencedStripeMessage))
+      break;
     cluster.run_for(500ms);
     status = compare_all_groups(cluster, lost_stripes);
   }

@@ -1,5 +1,6 @@
 #include "simulation/runner/saved_files.h"
 
+#include "shared/cluster/file_layout.h"
 #include "simulation/model/checker.h"
 
 namespace seamfs::simulation {
@@ -60,8 +61,8 @@ Status SavedFiles::truncate_file(ScriptedFile& handle, File& file) {
   return handle.truncate(file.size);
 }
 
-Status SavedFiles::check_files() {
-  for (File& file : files_) SEAMFS_RETURN_IF_ERROR(check_file(file));
+Status SavedFiles::check_files(const std::set<GroupId>& lost_groups) {
+  for (File& file : files_) SEAMFS_RETURN_IF_ERROR(check_file(file, lost_groups));
   return {};
 }
 
@@ -86,7 +87,7 @@ void SavedFiles::restore_name(const File& file) {
   }
 }
 
-Status SavedFiles::check_file(File& file) {
+Status SavedFiles::check_file(File& file, const std::set<GroupId>& lost_groups) {
   if (!look_up(kRootInode, file.name)) restore_name(file);
   const auto inode = look_up(kRootInode, file.name);
   if (get_error_code(inode) == ENOENT && file.is_unlinked) return {};
@@ -95,7 +96,11 @@ Status SavedFiles::check_file(File& file) {
   }
   file.is_unlinked = false;
   ScriptedFile handle(cluster_, 0, file.name);
-  if (const auto size = handle.get_size(); size != file.size) {
+  const FileLayout layout = decode_layout(handle.get_inode().layout());
+  const bool is_size_lost = std::ranges::any_of(
+      layout.list_all_groups(), [&](GroupId group) { return lost_groups.contains(group); });
+  if (const auto size = handle.get_size();
+      size != file.size && !(is_size_lost && get_error_code(size) == EIO)) {
     return make_violation("wrong size after a metadata loss\n  {} inode={} expected={}: {}",
                           file.name, file.inode, file.size,
                           size ? std::to_string(*size) : size.error().message);
@@ -103,6 +108,10 @@ Status SavedFiles::check_file(File& file) {
   for (const auto& [offset, expected] : file.records) {
     const auto bytes = handle.read({offset, offset + expected.size()});
     if (bytes == (offset < file.size ? expected : "")) continue;
+    const bool needs_size = expected.front() == '\0';
+    const bool is_lost =
+        lost_groups.contains(layout.get_group(offset)) || (needs_size && is_size_lost);
+    if (is_lost && get_error_code(bytes) == EIO) continue;
     return make_violation("wrong bytes after a metadata loss\n  {} inode={} offset={}: {:?}",
                           file.name, file.inode, offset, bytes ? *bytes : bytes.error().message);
   }

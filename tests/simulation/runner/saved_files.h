@@ -16,7 +16,9 @@ class SavedFiles {
   // Creates, writes, truncates or unlinks a random file.
   Status change_file();
   // Each file must be whole. Only an unlinked one may be absent. Moves files out of lost+found.
-  Status check_files();
+  // EIO is accepted for a record in one of `lost_groups`, and for the size and the truncated
+  // records of a file that has such a group.
+  Status check_files(const std::set<GroupId>& lost_groups = {});
 
  private:
   struct File {
@@ -31,7 +33,7 @@ class SavedFiles {
   Status truncate_file(ScriptedFile& handle, File& file);
   Result<wire::Inode> look_up(InodeId parent, const std::string& name);
   void restore_name(const File& file);
-  Status check_file(File& file);
+  Status check_file(File& file, const std::set<GroupId>& lost_groups);
 
   SimulatedCluster& cluster_;
   Random& random_ = cluster_.get_random();

@@ -1,6 +1,7 @@
 #include "simulation/runner/seed_pool.h"
 
 #include <sys/mman.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -15,7 +16,8 @@ namespace seamfs::simulation {
 namespace {
 
 constexpr size_t kMaxBatchSize = 50;
-constexpr unsigned kSeedTimeoutSeconds = 300;
+// CPU time, so that a loaded machine fails no seed.
+constexpr itimerval kSeedTimeout{.it_value = {.tv_sec = 300}};
 
 using Batch = std::span<const uint64_t>;
 
@@ -29,7 +31,7 @@ struct Child {
 [[noreturn]] void run_child(const Child& child, const RunOptions& options) {
   FILE* report = fdopen(child.report_descriptor, "w");
   for (const uint64_t seed : child.batch) {
-    alarm(kSeedTimeoutSeconds);
+    setitimer(ITIMER_PROF, &kSeedTimeout, nullptr);
     const RunResult result = run_seed(seed, options);
     if (!result.status) fmt::print("FAILED seed {}: {}\n", seed, result.status.error().message);
     fmt::print(report, "seed {:d} {} {} {}\n", result.status.has_value(), result.digest,

@@ -85,19 +85,22 @@ void draw_stripe_options(Random& random, ClusterOptions& options) {
   stripes.is_enabled = true;
   stripes.parity_count = random.choose_value({2, 2, 3});
   stripes.max_data_count = random.choose_value({2, 3, 12});
+  stripes.spare_domain_count = random.choose_value({0, 1});
   stripes.min_stripe_bytes = random.choose_value({1, 1024, 8192});
   stripes.min_fragment_bytes = random.choose_value({1, 512, 4096});
   stripes.min_set_size = random.choose_value({5, 20});
   stripes.max_file_group_count = random.choose_value({1, 2, 8});
   options.server.collection.grace_time = random.choose_value<Duration>({0ms, 30ms, 500ms});
+  options.server.collection.conversion_delay = random.choose_value<Duration>({0s, 1s, 30s});
   options.server.collection.check_interval = random.choose_value<Duration>({10ms, 40ms});
 }
 
-WorkloadOptions draw_workload_options(Random& random, const ClusterOptions& cluster) {
+WorkloadOptions draw_workload_options(Random& random, const ClusterOptions& cluster,
+                                      int call_rate_factor) {
   return {.duration = random.draw_duration(1s, cluster.manager.session_timeout + 5s),
-          .burst_period = random.choose_value<Duration>({130ms, 400ms, 900ms}),
+          .burst_period = random.choose_value<Duration>({130ms, 400ms, 900ms}) / call_rate_factor,
           .max_think_time = random.choose_value<Duration>({300us, 3ms, 20ms}),
-          .call_count = random.choose_value<uint64_t>({100, 300, 600}),
+          .call_count = random.choose_value<uint64_t>({100, 300, 600}) * call_rate_factor,
           .reopen_probability = random.choose_value({0.0, 0.02, 0.1})};
 }
 
@@ -117,16 +120,17 @@ std::string describe_map(const ClusterMap& map) {
 class Scenario {
  public:
   Scenario(SimulatedCluster& cluster, const WorkloadOptions& workload_options,
-           bool is_beyond_fault_model)
+           const RunOptions& options)
       : cluster_(cluster),
+        options_(options),
         random_(cluster.get_random()),
         workload_(cluster, workload_options),
         faults_(cluster, workload_) {
-    if (is_beyond_fault_model) disk_swapper_.emplace(cluster);
+    if (options.is_beyond_fault_model) disk_swapper_.emplace(cluster);
   }
 
-  Status run_and_check(std::string_view fault_filter) {
-    const Status progress = run_phases(fault_filter);
+  Status run_and_check() {
+    const Status progress = run_phases();
     // A wrong result or an exit explains more than the lack of progress that may follow it.
     SEAMFS_RETURN_IF_ERROR(workload_.check_results());
     SEAMFS_RETURN_IF_ERROR(faults_.get_status());
@@ -136,14 +140,14 @@ class Scenario {
   size_t get_call_count() { return workload_.get_history().operations.size(); }
 
  private:
-  Status run_phases(std::string_view fault_filter) {
+  Status run_phases() {
     SEAMFS_RETURN_IF_ERROR(cluster_.connect_clients());
     SimulatedMetadata::Contents old_metadata = cluster_.get_metadata().get_contents();
     workload_.start_actors();
-    run_with_faults(fault_filter);
+    run_with_faults();
     SEAMFS_RETURN_IF_ERROR(wait_for_full_replication());
 
-    const bool has_final_faults = fault_filter.empty();
+    const bool has_final_faults = options_.fault_filter.empty();
     if (has_final_faults && random_.draw_boolean(0.15)) {
       cluster_.run_for(workload_.get_time_to_next_burst() + random_.draw_duration(0s, 15ms));
       faults_.inject_lasting_faults();
@@ -158,6 +162,12 @@ class Scenario {
     SEAMFS_RETURN_IF_ERROR(wait_for_full_replication());
     SEAMFS_RETURN_IF_ERROR(check_no_blocking_read());
     SEAMFS_RETURN_IF_ERROR(check_replicas(cluster_));
+    // No fault within the model makes replicas differ or deletes a referenced stripe.
+    for (const char* path : {"scrub.inconsistent_chunk", "replication.resync_totals_differ"}) {
+      if (!disk_swapper_ && test_hooks::path_counts.erase(path) > 0) {
+        return make_violation("an integrity check failed: {}", path);
+      }
+    }
 
     if (disk_swapper_ && random_.draw_boolean(0.4)) {
       return check_disk_destruction(cluster_, cluster_.get_options().client_count + 1);
@@ -170,15 +180,15 @@ class Scenario {
                                       : read_after_power_loss();
   }
 
-  void run_with_faults(std::string_view fault_filter) {
+  void run_with_faults() {
     if (disk_swapper_) faults_.allow_disk_swaps();
-    faults_.start_faults(fault_filter);
+    faults_.start_faults(options_.fault_filter, options_.fault_rate_factor);
     std::vector<TimeInterval>& fault_intervals = workload_.get_history().faults;
     const size_t swap_index = fault_intervals.size();
     if (disk_swapper_) {
       fault_intervals.push_back({cluster_.get_time(), cluster_.get_time() + 1h});
       disk_swapper_->start_swaps(workload_.get_options().duration /
-                                 random_.choose_value({2, 4, 8}));
+                                 random_.choose_value({2, 4, 8}) / options_.fault_rate_factor);
     }
     cluster_.run_for(workload_.get_options().duration);
     if (disk_swapper_) disk_swapper_->stop_swaps();
@@ -191,6 +201,9 @@ class Scenario {
     if (!disk_swapper_) return;
     disk_swapper_->return_missing_disks();
     fault_intervals[swap_index].end = cluster_.get_time();
+    if (const auto begin = disk_swapper_->get_parity_excess_time()) {
+      workload_.get_history().missing_fragments = {*begin, cluster_.get_time()};
+    }
   }
 
   Status check_no_blocking_read() {
@@ -208,9 +221,33 @@ class Scenario {
   Status wait_for_full_replication() {
     if (cluster_.wait_for_full_replication(kRecoveryTimeout)) return {};
     faults_.give_up_damaged_copies();
+    unblock_stripe_rewrites();
     if (cluster_.wait_for_full_replication(kRecoveryTimeout)) return {};
     return make_violation("no full replication after the faults{}",
                           describe_map(cluster_.get_map()));
+  }
+
+  // A stripe that has no free server for a fragment is not rewritten while a replaced disk may
+  // refer to it (S6). Within the fault model, that needs a drain or duplicates, and never
+  // accept-loss.
+  void unblock_stripe_rewrites() {
+    ClusterOperator administrator(cluster_);
+    const wire::ClusterStatus status = administrator.get_status();
+    const auto& sets = status.degraded_stripe_sets();
+    if (!status.waiting_groups().empty() ||
+        std::ranges::any_of(sets, &wire::DegradedStripeSet::has_loss) ||
+        std::ranges::none_of(sets,
+                             [](const auto& set) { return set.progress().awaits_absent_disk(); })) {
+      return;
+    }
+    if (disk_swapper_) {
+      SEAMFS_COVER("fault.operator_gave_up_disk");
+      administrator.accept_loss();
+      return;
+    }
+    faults_.cancel_drains();
+    if (has_stripe_without_free_server(cluster_))
+      cluster_.start_server(cluster_.get_server_count());
   }
 
   // The managers may refuse to serve (M3). If they serve wrongly, the history shows it.
@@ -235,6 +272,7 @@ class Scenario {
   }
 
   SimulatedCluster& cluster_;
+  const RunOptions& options_;
   Random& random_;
   LeadershipChecker leadership_{cluster_};
   Workload workload_;
@@ -249,6 +287,10 @@ RunResult run_seed(uint64_t seed, const RunOptions& options) {
   ClusterOptions cluster_options = draw_cluster_options(random);
   cluster_options.manager.stripes.is_enabled = false;
   if (seed % 3 != 0) draw_stripe_options(random, cluster_options);
+  Random span_random(~seed);
+  cluster_options.manager.stripes.span_bytes = span_random.choose_value({1, 2, 4, 256}) * kMiB;
+  cluster_options.manager.stripes.spans_per_size = span_random.choose_value({0, 0, 1, 4});
+  cluster_options.manager.stripes.mixes_layouts = span_random.draw_boolean(0.3);
   SimulatedCluster cluster(cluster_options);
   cluster.set_tracing(options.is_tracing);
   const LogRedirection log_redirection(cluster);
@@ -261,9 +303,9 @@ RunResult run_seed(uint64_t seed, const RunOptions& options) {
       (options.is_beyond_fault_model && options.fault_filter.empty() && seed % 4 == 0)) {
     result.status = check_metadata_loss(cluster);
   } else {
-    Scenario scenario(cluster, draw_workload_options(random, chosen),
-                      options.is_beyond_fault_model);
-    result.status = scenario.run_and_check(options.fault_filter);
+    Scenario scenario(cluster, draw_workload_options(random, chosen, options.call_rate_factor),
+                      options);
+    result.status = scenario.run_and_check();
     result.call_count = scenario.get_call_count();
   }
   result.digest = cluster.get_random().generate() ^ cluster.get_event_count();

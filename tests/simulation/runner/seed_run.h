@@ -8,6 +8,8 @@
 namespace seamfs::simulation {
 
 struct RunOptions {
+  int fault_rate_factor = 1;  // Multiplies the number of faults and disk swaps in a run.
+  int call_rate_factor = 1;   // Multiplies the number of calls.
   bool is_tracing = false;
   std::string fault_filter;  // Only faults whose names contain it are injected.
   // Any number of disks may be blank, old or late at once (P9).

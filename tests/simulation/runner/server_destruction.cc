@@ -35,7 +35,38 @@ Status FaultInjector::destroy_servers(size_t count) {
     if (random_.draw_boolean(0.5)) cluster_.stop_server(server, StopMode::kPowerLoss);
   }
   cluster_.run_for(30s);
+  // The manager cannot tell the loss of most servers from a partition (L11).
+  std::erase_if(destroyed,
+                [this](size_t server) { return !cluster_.get_server_node(server).is_crashed(); });
+  // With exactly half lost, only a peer's report marks one down. A server in no group has no peer.
+  const bool is_half_unreported =
+      2 * destroyed.size() == cluster_.get_server_count() &&
+      std::ranges::all_of(destroyed, [this](size_t server) {
+        const auto is_on_server = [server](TargetId id) { return get_server_id(id) == server; };
+        return cluster_.get_map().targets.at(server).is_up() &&
+               std::ranges::none_of(cluster_.get_map().groups, [&](const auto& entry) {
+                 return std::ranges::any_of(entry.second.targets(), is_on_server);
+               });
+      });
   ClusterOperator administrator(cluster_);
+  const auto advises_removal = [&administrator] {
+    return std::ranges::any_of(
+        administrator.get_status().problems(),
+        [](const std::string& problem) { return problem.contains("remove-server"); });
+  };
+  if ((2 * destroyed.size() > cluster_.get_server_count() || is_half_unreported) &&
+      advises_removal()) {
+    for (const size_t server : destroyed) {
+      wire::ManagerRequest request;
+      request.mutable_remove_server()->set_server(server);
+      for (int attempt = 0; attempt < 30 && cluster_.get_map().targets.at(server).is_up();
+           ++attempt) {
+        cluster_.send_admin_request(request);
+        cluster_.run_for(1s);
+      }
+    }
+    cluster_.run_for(30s);
+  }
   if (!std::ranges::all_of(administrator.list_waiting_groups(),
                            &wire::WaitingGroup::is_best_complete)) {
     return make_violation("a group with an intact replica reports a loss");

@@ -60,25 +60,43 @@ bool is_retained(const ClusterMap& map, const std::vector<StoredFragment>& fragm
 
 }  // namespace
 
+std::map<stripe::StripeAddress, stripe::FragmentShape> list_stored_fragments(Store& store) {
+  std::map<stripe::StripeAddress, stripe::FragmentShape> shapes;
+  for (const StripeSetId set : store.list_stripe_sets()) {
+    const GroupId group = kFirstFragmentGroup + set;
+    for (const FileState& file : store.list_files(group, 0, kMaxListCount)) {
+      for (const ChunkInfo& chunk : store.list_chunks({group, file.inode, 0}, kMaxListCount)) {
+        shapes[{set, file.inode, chunk.index}] =
+            fragments::get_fragment_shape(chunk.version).value_or(stripe::FragmentShape());
+      }
+    }
+  }
+  return shapes;
+}
+
+StripeAddresses list_referenced_stripes(Store& store, GroupId group) {
+  StripeAddresses addresses;
+  for (const FileState& file : store.list_files(group, 0, kMaxListCount)) {
+    for (const ChunkInfo& info : store.list_chunks({group, file.inode, 0}, kMaxListCount)) {
+      const ChunkId chunk{group, file.inode, info.index};
+      for (const Extent& extent : store.list_references(chunk, chunk.get_range()).extents) {
+        addresses.insert({extent.reference.set, file.inode, extent.reference.stripe});
+      }
+    }
+  }
+  return addresses;
+}
+
 StoredStripes read_stored_stripes(SimulatedCluster& cluster) {
   std::vector<std::tuple<stripe::StripeAddress, StoredFragment, PendingCall<ChunkData>>> reads;
   for (const TargetId target : list_targets(cluster)) {
     if (!cluster.is_target_ready(target)) continue;
     Store& store = cluster.get_store(target);
     cluster.get_target(target).node.get_runtime().run_exclusive([&] {
-      for (const StripeSetId set : store.list_stripe_sets()) {
-        const GroupId group = kFirstFragmentGroup + set;
-        for (const FileState& file : store.list_files(group, 0, kMaxListCount)) {
-          for (const ChunkInfo& chunk : store.list_chunks({group, file.inode, 0}, kMaxListCount)) {
-            const auto& [address, fragment, call] = reads.emplace_back(
-                stripe::StripeAddress{set, file.inode, chunk.index},
-                StoredFragment{
-                    target,
-                    fragments::get_fragment_shape(chunk.version).value_or(stripe::FragmentShape())},
-                cluster);
-            store.read({group, file.inode, chunk.index}, {0, kChunkBytes}, call.make_callback());
-          }
-        }
+      for (const auto& [address, shape] : list_stored_fragments(store)) {
+        const auto& call =
+            std::get<2>(reads.emplace_back(address, StoredFragment{target, shape}, cluster));
+        store.read(fragments::get_fragment_chunk(address), {0, kChunkBytes}, call.make_callback());
       }
     });
   }
@@ -88,6 +106,31 @@ StoredStripes read_stored_stripes(SimulatedCluster& cluster) {
     stripes[address].push_back(std::move(fragment));
   }
   return stripes;
+}
+
+bool has_stripe_without_free_server(SimulatedCluster& cluster) {
+  struct Holders {
+    std::set<ServerId> servers;
+    std::set<uint32_t> indexes;
+    uint32_t width = 0;
+  };
+  std::map<stripe::StripeAddress, Holders> stripes;
+  for (const TargetId target : list_targets(cluster)) {
+    // A listing of the running store would count as a blocking read.
+    const StoredDisk disk =
+        read_disk_image(cluster.get_disk(target).get_image(), cluster.get_options());
+    for (const auto& [address, shape] : disk.fragments) {
+      Holders& holders = stripes[address];
+      holders.servers.insert(get_server_id(target));
+      holders.indexes.insert(shape.index);
+      holders.width = shape.get_width();
+    }
+  }
+  return std::ranges::any_of(stripes, [&cluster](const auto& entry) {
+    const Holders& holders = entry.second;
+    return holders.servers.size() == cluster.get_server_count() &&
+           holders.indexes.size() < holders.width;
+  });
 }
 
 Status check_stripes(SimulatedCluster& cluster, const StripeAddresses& addresses,
@@ -112,9 +155,8 @@ Status check_stripes(SimulatedCluster& cluster, const StripeAddresses& addresses
         is_retained(cluster.get_map(), fragments)) {
       continue;
     }
-    return make_violation(
-        "an unreferenced stripe is still stored\n  set={} inode={} stripe={} target={}",
-        address.set, address.inode, address.stripe, fragments.front().holder);
+    return make_violation("{}\n  set={} inode={} stripe={} target={}", kUnreferencedStripeMessage,
+                          address.set, address.inode, address.stripe, fragments.front().holder);
   }
   return {};
 }

@@ -8,6 +8,9 @@
 
 namespace seamfs::simulation {
 
+inline constexpr std::string_view kUnreferencedStripeMessage =
+    "an unreferenced stripe is still stored";
+
 struct StoredFragment {
   TargetId holder = 0;
   stripe::FragmentShape shape;
@@ -18,6 +21,15 @@ using StoredStripes = std::map<stripe::StripeAddress, std::vector<StoredFragment
 
 // Reads all fragments from the stores of the running targets.
 StoredStripes read_stored_stripes(SimulatedCluster& cluster);
+
+// Returns the fragments in `store`, whose runtime lock the caller holds.
+std::map<stripe::StripeAddress, stripe::FragmentShape> list_stored_fragments(Store& store);
+
+// The same for the stripes to which its copy of `group` refers.
+StripeAddresses list_referenced_stripes(Store& store, GroupId group);
+
+// True if a stripe lacks a fragment, and duplicates leave no server without one of its others.
+bool has_stripe_without_free_server(SimulatedCluster& cluster);
 
 // Checks that each stripe has all its fragments, with correct parity, on members of its set in
 // distinct failure domains, unless it is in `lost_stripes`, and that all other stripes are

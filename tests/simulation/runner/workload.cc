@@ -57,10 +57,15 @@ void Workload::observe_message(const MessageView& message) {
     const auto entry = request_sessions_.extract({message.destination, response.request_id()});
     if (entry && response.error().code() == ESHUTDOWN) record_session_loss(entry.mapped());
   }
-  if (response.has_map_update() && message.destination.starts_with("server")) {
-    observe_map_update(response.map_update());
-  }
+  if (observed_revision_ != cluster_.get_map().revision) observe_map(cluster_.get_map());
   for (const wire::DataResponse& reply : message.header.server_batch().responses()) {
+    if (!reply.superseded_ranges().empty()) {
+      const SessionId session = recording_.newest_sessions[message.destination];
+      // Otherwise the reply is addressed to an earlier session of that client.
+      if (recording_.history.suspensions.contains(session)) {
+        recording_.history.record_superseded_write(session, reply.inode());
+      }
+    }
     if (reply.error().code() != ENOSPC) continue;
     recording_.history.record_space_refusal(message.destination, reply.inode(),
                                             cluster_.get_time());
@@ -71,20 +76,16 @@ void Workload::observe_message(const MessageView& message) {
   }
 }
 
-void Workload::observe_map_update(const wire::MapUpdate& update) {
-  auto& end_times = recording_.history.session_end_times;
-  for (const wire::Session& session : update.sessions()) {
-    if (session.state() != wire::Session::ACTIVE) record_session_loss(session.id());
-    if (session.state() == wire::Session::ENDED)
-      end_times.emplace(session.id(), cluster_.get_time());
+void Workload::observe_map(const ClusterMap& map) {
+  observed_revision_ = map.revision;
+  for (const auto& [id, session] : map.sessions) {
+    if (session.state() != wire::Session::ACTIVE) record_session_loss(id);
+    observe_suspensions(session);
   }
-  if (!update.is_snapshot()) return;
   for (const auto& [id, session] : sessions_) {
-    if (session.creation_revision <= update.revision() &&
-        std::ranges::count(update.sessions(), id, &wire::Session::id) == 0) {
-      record_session_loss(id);
-      end_times.emplace(id, cluster_.get_time());
-    }
+    if (session.creation_revision > map.revision || map.sessions.contains(id)) continue;
+    record_session_loss(id);
+    recording_.history.session_end_times.emplace(id, cluster_.get_time());
   }
 }
 
@@ -92,12 +93,43 @@ void Workload::record_session_loss(SessionId session) {
   History& history = recording_.history;
   if (history.session_losses.contains(session)) return;
   history.record_session_loss(session);
+  const bool may_hold_lock = history.may_hold_lock(session, 0);
+  check_silence(session, may_hold_lock ? history.min_silence : history.min_hard_silence, "expired");
+}
+
+void Workload::observe_suspensions(const wire::Session& session) {
+  History& history = recording_.history;
+  if (session.suspension_revision() == observed_revision_ &&
+      !history.session_losses.contains(session.id())) {
+    check_silence(session.id(), history.min_silence, "was suspended");
+  }
+  if (session.lease_generation() == 0) return;
+  auto& suspensions = history.suspensions[session.id()];
+  if (!suspensions.contains(session.lease_generation())) {
+    suspensions[session.lease_generation()] = {++history.last_tick,
+                                               {cluster_.get_time(), Duration::max()}};
+  }
+  for (auto& [generation, suspension] : suspensions) {
+    Duration& end_time = suspension.interval.end;
+    if (session.suspensions().empty()) end_time = std::min(end_time, cluster_.get_time());
+  }
+  for (const wire::Suspension& suspension : session.suspensions()) {
+    for (const InodeId inode : suspension.unlocked_inodes()) {
+      if (session.is_suspended() && history.may_hold_lock(session.id(), inode)) {
+        history.record_session_loss(session.id());
+      }
+    }
+  }
+}
+
+void Workload::check_silence(SessionId session, Duration silence, std::string_view consequence) {
+  const History& history = recording_.history;
   const auto owner = sessions_.find(session);
   // The process of a session without calls may have ended before it received the grant.
   if (owner != sessions_.end() && !evicted_sessions_.contains(session) &&
-      !history.may_expire(owner->second.client_name, cluster_.get_time()) &&
+      !history.was_silent(owner->second.client_name, silence, cluster_.get_time()) &&
       std::ranges::count(history.operations, session, &Operation::session) > 0 && status_) {
-    status_ = make_violation("a healthy client expired\n  {} session={} at {}",
+    status_ = make_violation("a healthy client {}\n  {} session={} at {}", consequence,
                              owner->second.client_name, session, format_time(cluster_.get_time()));
   }
 }
@@ -133,7 +165,7 @@ void Workload::disconnect_client(size_t index) {
     return;
   SimulatedNode& node = cluster_.get_client_node(index);
   node.get_runtime().run_exclusive([this, index, &node] {
-    recording_.history.record_session_loss(recording_.newest_sessions[node.get_name()]);
+    recording_.history.record_disconnect(recording_.newest_sessions[node.get_name()]);
     cluster_.get_client(index).disconnect([this, index, &node](const Status& /*status*/) {
       cluster_.schedule(0s, [this, index, &node] {
         if (node.is_crashed()) return;

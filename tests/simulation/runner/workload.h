@@ -74,8 +74,10 @@ class Workload {
   void handle_step_result(Actor& actor, const Operation& operation);
   Status read_file(size_t client_index, const ActorPlan& plan);
   void observe_message(const MessageView& message);
-  void observe_map_update(const wire::MapUpdate& update);
+  void observe_map(const ClusterMap& map);
+  void observe_suspensions(const wire::Session& session);
   void record_session_loss(SessionId session);
+  void check_silence(SessionId session, Duration silence, std::string_view consequence);
   [[nodiscard]] bool may_refuse_space() const;
 
   SimulatedCluster& cluster_;
@@ -88,6 +90,7 @@ class Workload {
   std::map<std::pair<std::string, uint64_t>, SessionId> request_sessions_;
   std::set<SessionId> evicted_sessions_;
   std::optional<Duration> full_disk_end_time_;
+  Revision observed_revision_ = 0;
   bool is_stopping_ = false;
   Status status_;
 };

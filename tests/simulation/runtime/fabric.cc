@@ -53,6 +53,12 @@ void Fabric::stall_connections(const std::string& source, const std::string& des
   loop_.schedule(duration, [this] { retry_stalled_deliveries(); });
 }
 
+bool Fabric::is_receive_paused(const std::string& source, const std::string& destination) {
+  return std::ranges::any_of(list_endpoints(source), [&](const EndpointHandle& local) {
+    return local.get_peer()->is_receive_paused && get_node_name(local.get_peer()) == destination;
+  });
+}
+
 void Fabric::set_link_rates(const std::string& name, uint64_t send_rate, uint64_t receive_rate) {
   loop_.print_trace("FAULT link of '{}': send_rate={} receive_rate={}", name, send_rate,
                     receive_rate);
@@ -243,6 +249,7 @@ void Fabric::dispatch_packet(const EndpointHandle& receiver, Packet packet) {
   }
   ReceivedMessage message{receiver->id, sender->network->role_, std::move(packet.header),
                           std::move(packet.payload)};
+  message.features = network.features_ & sender->network->features_;
   network.runtime_.run_exclusive([&] { handler->handle_message(std::move(message)); });
 }
 

@@ -70,6 +70,9 @@ class Fabric {
   void stall_connections(const std::string& source, const std::string& destination,
                          Duration duration);
 
+  // True if `destination` has stopped reading a connection from `source`.
+  bool is_receive_paused(const std::string& source, const std::string& destination);
+
   // Limits what a node sends and receives, in bytes per second. 0 is unlimited. Connections share a
   // limit in FIFO order, except that a small message waits only for its own connection.
   void set_link_rates(const std::string& name, uint64_t send_rate, uint64_t receive_rate);
@@ -79,6 +82,13 @@ class Fabric {
   [[nodiscard]] size_t get_held_count(HoldId hold) const;
   // Removes the filter and lets the held messages proceed.
   void release_messages(HoldId hold);
+
+  // Nodes of this name that start later state `features` in their greetings.
+  void set_features(const std::string& name, FeatureSet features) { features_[name] = features; }
+  [[nodiscard]] FeatureSet get_features(const std::string& name) const {
+    const auto entry = features_.find(name);
+    return entry == features_.end() ? kSupportedFeatures : entry->second;
+  }
 
   // `observer` sees each message when it is sent.
   void set_observer(std::function<void(const MessageView&)> observer) {
@@ -153,6 +163,7 @@ class Fabric {
   EventLoop& loop_;
   NetworkOptions options_;
   absl::flat_hash_map<std::string, Listener> listeners_;  // By address.
+  std::map<std::string, FeatureSet> features_;
   // By node name: those of its newest process.
   absl::flat_hash_map<std::string, std::vector<SimulatedNetwork*>> newest_networks_;
   absl::btree_set<std::pair<std::string, std::string>> blocked_directions_;

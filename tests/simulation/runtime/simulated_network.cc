@@ -99,4 +99,11 @@ void SimulatedNetwork::set_receive_paused(ConnectionId connection, bool is_pause
   if (std::exchange(found->second->is_receive_paused, is_paused) && !is_paused) resume_deliveries();
 }
 
+const PeerIdentity* SimulatedNetwork::find_peer(ConnectionId connection) const {
+  const auto found = endpoints_.find(connection);
+  if (found == endpoints_.end()) return nullptr;
+  const SimulatedNetwork* peer = found->second.get_peer()->network;
+  return peer != nullptr && peer->identity_ ? &*peer->identity_ : nullptr;
+}
+
 }  // namespace seamfs::simulation

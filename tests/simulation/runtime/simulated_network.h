@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "simulation/runtime/fabric.h"
 
 namespace seamfs::simulation {
@@ -16,6 +18,10 @@ class SimulatedNetwork : public Network {
   void close(ConnectionId connection) override;
   [[nodiscard]] size_t get_queued_bytes(ConnectionId connection) const override;
   void set_receive_paused(ConnectionId connection, bool is_paused) override;
+  [[nodiscard]] const PeerIdentity* find_peer(ConnectionId connection) const override;
+
+  // What the peers' find_peer() returns for this process, also on open connections.
+  void set_identity(PeerIdentity identity) { identity_ = std::move(identity); }
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] size_t get_connection_count() const { return endpoints_.size(); }
@@ -32,6 +38,8 @@ class SimulatedNetwork : public Network {
   SimulatedRuntime& runtime_;
   std::string name_;
   Role role_;
+  std::optional<PeerIdentity> identity_;
+  FeatureSet features_ = fabric_.get_features(name_);
   bool is_powered_off_ = false;
   ConnectionId next_connection_ = 1;
   absl::btree_map<ConnectionId, Fabric::EndpointHandle> endpoints_;  // The open ones.

@@ -75,6 +75,15 @@ TEST_F(SurveyTest, VerifiesEveryByteAndRemovesTheFile) {
   EXPECT_TRUE(std::filesystem::is_empty(directory));
 }
 
+TEST_F(SurveyTest, SerialReadersVerifyEveryByteOnce) {
+  options.keeps_files = false;
+  for (const SerialOrder order :
+       {SerialOrder::kWriters, SerialOrder::kAdjacentWriters, SerialOrder::kFile}) {
+    options.serial_order = order;
+    EXPECT_EQ(run_without_faults(options)["verified_bytes"], kTotalBytes + 3600);
+  }
+}
+
 TEST_F(SurveyTest, CoversFilesWithRandomSizesWithoutGaps) {
   options.has_random_sizes = options.splits_writes = options.rewrites_header = true;
   options.file_count = 2;

@@ -2,6 +2,8 @@
 
 #include "shared/common/arithmetic.h"
 #include "shared/common/test_hooks.h"
+#include "shared/protocol/error_codes.h"
+#include "shared/protocol/packed_references.h"
 
 namespace seamfs::client {
 namespace {
@@ -10,6 +12,8 @@ namespace {
 constexpr int kMaxStripeCount = 3;
 // Every fragment lists every extent, which costs more than coding saves for very small ones.
 constexpr uint64_t kMaxExtentsPerMinStripe = 256;
+// Below this, the bytes cost a group little more than their reference does.
+constexpr uint64_t kMinHotStripeBytes = 16 * kKiB;
 
 // Copies adjacent extents into one.
 ExtentList merge_extents(ExtentList extents) {
@@ -29,10 +33,27 @@ ExtentList merge_extents(ExtentList extents) {
   return merged;
 }
 
+// Returns those of a stripe's ascending `references` that refer to the bytes of `flushes`.
+ExtentList select_references(const ExtentList& references, const std::vector<ChunkFlush>& flushes) {
+  ExtentList selected;
+  selected.reserve(references.size());
+  for (const ChunkFlush& flush : flushes) {
+    for (const Extent& extent : flush.extents) {
+      for (auto part = std::ranges::lower_bound(references, extent.offset, {}, &Extent::offset);
+           part != references.end() && part->offset < extent.get_range().end; ++part) {
+        selected.push_back(*part);
+      }
+    }
+  }
+  std::ranges::sort(selected, {}, &Extent::offset);
+  return selected;
+}
+
 }  // namespace
 
 BatchSender::BatchSender(Runtime& runtime, Router& router, SessionView& session)
-    : router_(router),
+    : runtime_(runtime),
+      router_(router),
       session_(session),
       writer_(runtime, router.get_fragment_client(), session.get_map()),
       send_task_(runtime, [this] {
@@ -84,57 +105,91 @@ void BatchSender::send_stripe(const FileLayout& layout, Flushes flushes) {
   const uint64_t byte_count = count_bytes(extents);
   const auto min_bytes = get_min_stripe_bytes();
   const bool has_inline_space = std::ranges::none_of(flushes, &ChunkFlush::is_group_full);
-  if (!min_bytes ||
-      (has_inline_space &&
-       byte_count < *min_bytes * divide_rounding_up(extents.size(), kMaxExtentsPerMinStripe)) ||
-      extents.size() > stripe::kMaxStripeExtentCount) {
+  if (!min_bytes || extents.size() > stripe::kMaxStripeExtentCount) {
+    return send_inline(layout, std::move(flushes));
+  }
+  const uint64_t unit_count = divide_rounding_up(extents.size(), kMaxExtentsPerMinStripe);
+  const bool is_small = byte_count < *min_bytes * unit_count;
+  const bool may_bypass_group = byte_count >= kMinHotStripeBytes * unit_count &&
+                                layout.get_span(extents.front().offset).size() > kChunkBytes &&
+                                SEAMFS_RULE("S10");
+  if (is_small && has_inline_space &&
+      !(may_bypass_group && hot_groups_.choose_stripe(runtime_.get_time()))) {
     return send_inline(layout, std::move(flushes));
   }
   std::ranges::sort(extents, {}, &Extent::offset);
-  writer_.write_stripe(session_.get_id(), layout, std::move(extents),
-                       [this, layout, flushes = std::move(flushes)](
-                           const Result<stripe::WrittenStripe>& written) mutable {
-                         if (written) return send_references(layout, std::move(flushes), *written);
-                         SEAMFS_COVER("client.stripe_failed");
-                         send_inline(layout, std::move(flushes));
-                       });
+  writer_.write_stripe(
+      session_.get_id(), layout, std::move(extents),
+      [this, layout, is_small, flushes = std::move(flushes),
+       start_time = runtime_.get_time()](const Result<stripe::WrittenStripe>& written) mutable {
+        session_.record_latency(Phase::kStripeWrite, start_time);
+        if (is_small) hot_groups_.record_small_stripe_latency(runtime_.get_time() - start_time);
+        if (written) return send_references(layout, std::move(flushes), *written);
+        SEAMFS_COVER("client.stripe_failed");
+        send_inline(layout, std::move(flushes));
+      });
 }
 
+// Sends one request to each group.
 void BatchSender::send_references(const FileLayout& layout, Flushes flushes,
                                   const stripe::WrittenStripe& written) {
-  const ExtentList& references = written.references;
+  const size_t max_count =
+      session_.get_map().is_enabled(kFormat3Feature) ? kMaxChunksPerMutation : 1;
+  std::map<GroupId, Flushes> flushes_by_group;
   for (ChunkFlush& flush : flushes) {
-    wire::DataRequest request =
-        make_request(layout.get_group(flush.extents.front().offset), layout);
-    request.mutable_flush()->set_stripe_revision(written.revision);
-    for (const Extent& extent : flush.extents) {
-      for (auto part = std::ranges::lower_bound(references, extent.offset, {}, &Extent::offset);
-           part != references.end() && part->offset < extent.get_range().end; ++part) {
-        encode_extent(*part, request.mutable_flush()->add_extents());
+    Flushes& part = flushes_by_group[layout.get_group(flush.extents.front().offset)];
+    if (part.size() == max_count) commit_references(layout, std::exchange(part, {}), written);
+    part.push_back(std::move(flush));
+  }
+  for (auto& [group, part] : flushes_by_group) commit_references(layout, std::move(part), written);
+}
+
+void BatchSender::commit_references(const FileLayout& layout, Flushes flushes,
+                                    const stripe::WrittenStripe& written) {
+  const ExtentList references = select_references(written.references, flushes);
+  wire::DataRequest request = make_request(layout.get_group(references.front().offset), layout);
+  request.mutable_flush()->set_stripe_revision(written.revision);
+  request.mutable_flush()->set_write_time_ns(
+      std::ranges::max_element(flushes, {}, &ChunkFlush::write_time_ns)->write_time_ns);
+  if (has_several_chunks(references)) {
+    SEAMFS_COVER("client.flush_of_several_chunks");
+    request.mutable_flush()->set_packed_references(pack_references(references));
+  } else {
+    for (const Extent& extent : references)
+      encode_extent(extent, request.mutable_flush()->add_extents());
+  }
+  auto handle_reply = [this, layout, flushes = std::move(flushes),
+                       start_time = runtime_.get_time()](const Result<Reply>& reply) mutable {
+    hot_groups_.record_commit_latency(runtime_.get_time() - start_time);
+    const Status status = reply ? Status() : std::unexpected(reply.error());
+    Flushes inline_flushes;
+    for (ChunkFlush& flush : flushes) {
+      if (status || status.error().code != kStripeClosed) {
+        flush.callback(status);
+        continue;
+      }
+      SEAMFS_COVER("client.stripe_closed");
+      if (++flush.stripe_count < kMaxStripeCount) {
+        send_flush(layout, std::move(flush));
+      } else {
+        inline_flushes.push_back(std::move(flush));
       }
     }
-    auto handle_reply = [this, layout,
-                         flush = std::move(flush)](const Result<Reply>& reply) mutable {
-      if (reply) return flush.callback({});
-      if (reply.error().code != ETIME) return flush.callback(std::unexpected(reply.error()));
-      SEAMFS_COVER("client.stripe_closed");
-      if (++flush.stripe_count < kMaxStripeCount) return send_flush(layout, std::move(flush));
-      Flushes single;
-      single.push_back(std::move(flush));
-      send_inline(layout, std::move(single));
-    };
-    router_.submit(scope_, std::move(request), std::move(handle_reply));
-  }
+    send_inline(layout, std::move(inline_flushes));
+  };
+  router_.submit(scope_, std::move(request), std::move(handle_reply));
 }
 
 void BatchSender::send_inline(const FileLayout& layout, Flushes flushes) {
   for (ChunkFlush& flush : flushes) {
     wire::DataRequest request =
         make_request(layout.get_group(flush.extents.front().offset), layout);
+    request.mutable_flush()->set_write_time_ns(flush.write_time_ns);
     BufferList payload;
     encode_extents(flush.extents, request.mutable_flush()->mutable_extents(), payload);
-    auto handle_reply = [this, layout,
-                         flush = std::move(flush)](const Result<Reply>& reply) mutable {
+    auto handle_reply = [this, layout, flush = std::move(flush),
+                         start_time = runtime_.get_time()](const Result<Reply>& reply) mutable {
+      hot_groups_.record_commit_latency(runtime_.get_time() - start_time);
       if (reply) return flush.callback({});
       if (reply.error().code != ENOSPC || std::exchange(flush.is_group_full, true) ||
           !get_min_stripe_bytes()) {

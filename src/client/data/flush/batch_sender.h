@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "client/data/flush/hot_group_detector.h"
 #include "client/data/routing/router.h"
 #include "shared/cluster/file_layout.h"
 #include "shared/stripe/stripe_writer.h"
@@ -11,7 +12,8 @@ namespace seamfs::client {
 // The dirty bytes of one chunk, which one flush request commits atomically.
 struct ChunkFlush {
   ExtentList extents;
-  Callback<void> callback;     // An error means that the bytes are lost.
+  Callback<void> callback;  // An error means that the bytes are lost.
+  int64_t write_time_ns = 0;
   int stripe_count = 0;        // Stripes that were written for these bytes.
   bool is_group_full = false;  // They were refused inline, so a stripe of any size is tried.
 };
@@ -40,11 +42,15 @@ class BatchSender {
   void send_stripe(const FileLayout& layout, Flushes flushes);
   void send_references(const FileLayout& layout, Flushes flushes,
                        const stripe::WrittenStripe& written);
+  void commit_references(const FileLayout& layout, Flushes flushes,
+                         const stripe::WrittenStripe& written);
   void send_inline(const FileLayout& layout, Flushes flushes);
 
+  Runtime& runtime_;
   Router& router_;
   SessionView& session_;
   stripe::StripeWriter writer_;
+  HotGroupDetector hot_groups_;
   RequestScope scope_;
   std::map<InodeId, Batch> batches_;
   CoalescedTask send_task_;

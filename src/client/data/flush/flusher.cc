@@ -1,11 +1,15 @@
 #include "client/data/flush/flusher.h"
 
+#include <set>
+
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::client {
 namespace {
 
 constexpr uint64_t kMaxInFlightBytesPerServer = 4 * kMiB;
+// Replaces that while stripes can be written, because the server then gets only references.
+constexpr uint64_t kMaxReferencedBytesPerServer = 24 * kMiB;
 // After this many written bytes one chunk, or all of them, are sent without waiting for the timer.
 constexpr uint64_t kChunkBatchBytes = 512 * kKiB;
 constexpr uint64_t kTotalBatchBytes = 4 * kMiB;
@@ -18,7 +22,11 @@ constexpr Duration kIdleDelay = std::chrono::milliseconds(1);
 constexpr Duration kPeriod = std::chrono::milliseconds(20);
 constexpr int kMaxIdlePeriodCount = 50;
 // A batch that keeps growing towards a stripe waits for up to this many periods.
-constexpr int kMaxStripePeriodCount = 4;
+constexpr int kMaxStripePeriodCount = 8;
+// Readers wait for a batch only after this many consecutive periods with writes.
+constexpr int kSteadyPeriodCount = 2;
+constexpr Duration kMinReaderBackoff = std::chrono::milliseconds(50);
+constexpr Duration kMaxReaderBackoff = std::chrono::seconds(10);
 
 std::vector<ByteRange> list_runs(const ExtentList& extents) {
   std::vector<ByteRange> runs;
@@ -45,7 +53,10 @@ void Flusher::add_write(FlushSource& source, ByteRange range) {
     has_full_chunk |= chunk.written_bytes >= kChunkBatchBytes;
   });
   // A flush takes all that the cache has of a chunk, so every piece must be recorded first.
-  if (unqueued_bytes_ == 0) batch_period_count_ = 0;
+  if (unqueued_bytes_ == 0) {
+    batch_period_count_ = 0;
+    if (std::exchange(is_reader_waiting_, false)) reader_backoff_ /= 2;
+  }
   unqueued_bytes_ += range.size();
   const bool has_stripes = sender_.get_min_stripe_bytes().has_value();
   if (unqueued_bytes_ >= (has_stripes ? kStripeBatchBytes : kTotalBatchBytes)) {
@@ -61,6 +72,26 @@ void Flusher::add_write(FlushSource& source, ByteRange range) {
 }
 
 void Flusher::flush_range(InodeId inode, ByteRange range, std::optional<GroupId> group, Task task) {
+  if (group) return flush_leased_range(inode, range, group, std::move(task));
+  if (const auto held = held_files_.find(inode); held != held_files_.end()) {
+    held->second.emplace_back([this, inode, range, task = std::move(task)]() mutable {
+      flush_range(inode, range, std::nullopt, std::move(task));
+    });
+    return;
+  }
+  flush_leased_range(inode, range, group, [this, inode, range, task = std::move(task)]() mutable {
+    if (!held_files_.contains(inode) || !SEAMFS_RULE("L13.sync")) return task();
+    flush_range(inode, range, std::nullopt, std::move(task));
+  });
+}
+
+void Flusher::release_file(InodeId inode) {
+  auto held = held_files_.extract(inode);
+  for (Task& task : held.mapped()) task();
+}
+
+void Flusher::flush_leased_range(InodeId inode, ByteRange range, std::optional<GroupId> group,
+                                 Task task, bool is_lazy) {
   const auto barrier = std::make_shared<Barrier>(Barrier{0, std::move(task)});
   const auto attach_barrier = [&](Batch& batch) {
     if (!batch.bounds.overlaps(range)) return false;
@@ -75,6 +106,10 @@ void Flusher::flush_range(InodeId inode, ByteRange range, std::optional<GroupId>
     if (group && chunk.group != *group) continue;
     for (Batch& batch : chunk.in_flight) attach_barrier(batch);
     if (!chunk.dirty || !attach_barrier(*chunk.dirty)) continue;
+    if (is_lazy && !chunk.is_queued) {
+      is_reader_waiting_ = true;
+      continue;
+    }
     // Another node waits for a callback, so its chunks overtake this client's own backlog.
     if (group) get_queue(chunk.group).chunks.push_front(key);
     flush_chunk(key, chunk);
@@ -85,6 +120,18 @@ void Flusher::flush_range(InodeId inode, ByteRange range, std::optional<GroupId>
   if (barrier->remaining_count == 0) barrier->task();
 }
 
+void Flusher::flush_for_reader(InodeId inode, ByteRange range, GroupId group, Task task) {
+  const bool is_lazy = active_period_count_ >= kSteadyPeriodCount && is_batch_growing() &&
+                       runtime_.get_time() >= reader_backoff_end_ && SEAMFS_RULE("C5.reader");
+  flush_leased_range(inode, range, group, std::move(task), is_lazy);
+}
+
+void Flusher::sync_range(InodeId inode, ByteRange range, Callback<void> callback) {
+  space_.wait_while_space_remains(
+      inode, [&](Task task) { flush_range(inode, range, std::nullopt, std::move(task)); },
+      std::move(callback));
+}
+
 void Flusher::flush_file(InodeId inode) {
   for (auto entry = chunks_.lower_bound({inode, 0});
        entry != chunks_.end() && entry->first.first == inode; ++entry) {
@@ -93,13 +140,15 @@ void Flusher::flush_file(InodeId inode) {
 }
 
 void Flusher::flush_all_files(Task task) {
-  const auto barrier = std::make_shared<Barrier>(Barrier{0, std::move(task)});
-  for (auto& [key, chunk] : chunks_) {
-    for (Batch& batch : chunk.in_flight) batch.attach_barrier(barrier);
-    if (chunk.dirty) chunk.dirty->attach_barrier(barrier);
-  }
-  if (barrier->remaining_count == 0) return barrier->task();
-  flush_all();
+  std::set<InodeId> inodes;
+  for (const auto& [key, chunk] : chunks_) inodes.insert(key.first);
+  for (const auto& [inode, tasks] : held_files_) inodes.insert(inode);
+  const auto barrier = std::make_shared<Barrier>(Barrier{inodes.size() + 1, std::move(task)});
+  const auto count_file = [barrier](const Status& /*status*/) {
+    if (--barrier->remaining_count == 0) barrier->task();
+  };
+  for (const InodeId inode : inodes) sync_range(inode, kWholeFile, count_file);
+  count_file({});
 }
 
 void Flusher::flush_all() {
@@ -116,25 +165,40 @@ void Flusher::handle_route_change() {
 
 bool Flusher::has_unsaved_bytes(InodeId inode) const {
   const auto entry = chunks_.lower_bound({inode, 0});
-  return entry != chunks_.end() && entry->first.first == inode;
+  return (entry != chunks_.end() && entry->first.first == inode) || held_files_.contains(inode);
 }
 
 void Flusher::start_timer(Duration delay) {
-  timer_.start(delay, [this] {
-    // While the application waits for a slow fsync, the timer pauses until finish_batch().
-    const bool is_waiting = unqueued_bytes_ == 0 && !chunks_.empty();
-    if (!is_batch_growing()) flush_all();
-    if (++idle_period_count_ <= kMaxIdlePeriodCount && !is_waiting) start_timer(kPeriod);
-  });
+  timer_.start(delay, [this] { handle_timer(); });
 }
 
-// Counts one period of the batch's age.
-bool Flusher::is_batch_growing() {
-  if (unqueued_bytes_ == 0 || idle_period_count_ > 0) return false;
-  ++batch_period_count_;
-  const uint64_t expected_bytes = unqueued_bytes_ * kMaxStripePeriodCount / batch_period_count_;
-  return batch_period_count_ < kMaxStripePeriodCount &&
-         expected_bytes / 2 >= sender_.get_min_stripe_bytes().value_or(UINT64_MAX);
+void Flusher::handle_timer() {
+  // While the application waits for a slow fsync, the timer pauses until finish_batch().
+  const bool is_waiting = unqueued_bytes_ == 0 && !chunks_.empty();
+  if (idle_period_count_ == 0) {
+    active_period_count_ = std::min(active_period_count_ + 1, kSteadyPeriodCount);
+  } else if (!is_waiting) {
+    active_period_count_ = 0;
+    if (std::exchange(is_reader_waiting_, false) && unqueued_bytes_ > 0) {
+      reader_backoff_ = std::clamp(4 * reader_backoff_, kMinReaderBackoff, kMaxReaderBackoff);
+      reader_backoff_end_ = runtime_.get_time() + reader_backoff_;
+    }
+  }
+  if (idle_period_count_ == 0 && is_batch_growing() &&
+      batch_period_count_ + 1 < kMaxStripePeriodCount) {
+    ++batch_period_count_;
+  } else {
+    flush_all();
+  }
+  if (++idle_period_count_ <= kMaxIdlePeriodCount && !is_waiting) start_timer(kPeriod);
+}
+
+// True if the batch grows at a rate that fills two minimal stripes before it is due.
+bool Flusher::is_batch_growing() const {
+  const uint64_t expected_bytes =
+      unqueued_bytes_ * kMaxStripePeriodCount / (batch_period_count_ + 1);
+  return expected_bytes / 2 >= sender_.get_min_stripe_bytes().value_or(UINT64_MAX) &&
+         unqueued_bytes_ > 0;
 }
 
 Flusher::ServerQueue& Flusher::get_queue(GroupId group) {
@@ -151,7 +215,11 @@ void Flusher::flush_chunk(ChunkKey key, Chunk& chunk) {
 
 void Flusher::drain_queue(ServerQueue& queue) {
   while (!queue.chunks.empty()) {
-    if (queue.in_flight_bytes >= kMaxInFlightBytesPerServer) return;
+    if (queue.in_flight_bytes >= kMaxInFlightBytesPerServer &&
+        (queue.in_flight_bytes >= kMaxReferencedBytesPerServer ||
+         !sender_.get_min_stripe_bytes())) {
+      return;
+    }
     const auto entry = chunks_.find(queue.chunks.front());
     queue.chunks.pop_front();
     if (entry == chunks_.end()) continue;
@@ -178,12 +246,20 @@ void Flusher::send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue) {
   queue.in_flight_bytes += byte_count;
   ++request_count_;
   auto handle_reply = [this, key, batch, byte_count, &queue, &source,
-                       runs = list_runs(extents)](const Status& status) {
+                       extents](const Status& status) mutable {
     queue.in_flight_bytes -= byte_count;
-    source.finish_flush(runs, status);
-    finish_batch(key, batch, queue);
+    auto finish_flush = [this, key, batch, &queue, &source,
+                         runs = list_runs(extents)](const Status& result) {
+      source.finish_flush(runs, result);
+      finish_batch(key, batch, queue);
+    };
+    if (status || status.error().code != ENOSPC || !SEAMFS_RULE("C7")) return finish_flush(status);
+    space_.add_flush(source.get_layout(),
+                     {std::move(extents), std::move(finish_flush), source.get_write_time_ns()});
+    drain_queue(queue);
   };
-  sender_.send_flush(source.get_layout(), {std::move(extents), std::move(handle_reply)});
+  sender_.send_flush(source.get_layout(),
+                     {std::move(extents), std::move(handle_reply), source.get_write_time_ns()});
 }
 
 void Flusher::finish_batch(ChunkKey key, std::list<Batch>::iterator batch, ServerQueue& queue) {

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "client/data/flush/batch_sender.h"
+#include "client/data/flush/space_waiter.h"
 
 namespace seamfs::client {
 
@@ -16,6 +17,8 @@ class FlushSource {
   virtual ~FlushSource() = default;
 
   [[nodiscard]] virtual const FileLayout& get_layout() const = 0;
+  // Returns the wall time of the last write, which becomes the file's modification time.
+  [[nodiscard]] virtual int64_t get_write_time_ns() const = 0;
   // Moves all dirty bytes of the chunk in flight and returns them, ascending. Returns nothing
   // while one of them overlaps a byte in flight.
   virtual ExtentList begin_flush(uint64_t chunk_index) = 0;
@@ -28,18 +31,31 @@ class FlushSource {
 class Flusher {
  public:
   Flusher(Runtime& runtime, Router& router, SessionView& session)
-      : router_(router), sender_(runtime, router, session), timer_(runtime) {}
+      : router_(router),
+        sender_(runtime, router, session),
+        space_(runtime, sender_, session.get_map()),
+        runtime_(runtime),
+        timer_(runtime) {}
 
   // Records that the bytes of `range` have become dirty.
   void add_write(FlushSource& source, ByteRange range);
   // Flushes the bytes of `range` (in `group`, if given) that are unsaved now, and runs `task` when
   // each has been acknowledged or lost, which may be at once.
   void flush_range(InodeId inode, ByteRange range, std::optional<GroupId> group, Task task);
-  // As flush_range(), for all files.
+  // As flush_range(), for another node's read, which may wait for a growing batch to be complete.
+  void flush_for_reader(InodeId inode, ByteRange range, GroupId group, Task task);
+  // As flush_range(), but fails with ENOSPC, and keeps the bytes, once the file is out of space.
+  void sync_range(InodeId inode, ByteRange range, Callback<void> callback);
+  // As sync_range(), for all files.
   void flush_all_files(Task task);
   void flush_all();
   void handle_route_change();
+  // A held file has unsaved bytes that cannot be flushed yet (L13). flush_all_files(), and
+  // flush_range() without a group, wait for its release and then flush again.
+  void hold_file(InodeId inode) { held_files_.try_emplace(inode); }
+  void release_file(InodeId inode);
 
+  SpaceWaiter& get_space_waiter() { return space_; }
   [[nodiscard]] bool has_unsaved_bytes(InodeId inode) const;
   [[nodiscard]] uint64_t get_request_count() const { return request_count_; }
 
@@ -73,8 +89,12 @@ class Flusher {
     uint64_t in_flight_bytes = 0;
   };
 
+  // `is_lazy`: leaves it to the timer to send the dirty bytes.
+  void flush_leased_range(InodeId inode, ByteRange range, std::optional<GroupId> group, Task task,
+                          bool is_lazy = false);
   void start_timer(Duration delay);
-  bool is_batch_growing();
+  void handle_timer();
+  [[nodiscard]] bool is_batch_growing() const;
   void flush_file(InodeId inode);
   ServerQueue& get_queue(GroupId group);
   void flush_chunk(ChunkKey key, Chunk& chunk);
@@ -84,13 +104,21 @@ class Flusher {
 
   Router& router_;
   BatchSender sender_;
+  SpaceWaiter space_;
+  Runtime& runtime_;
   std::pmr::unsynchronized_pool_resource node_pool_;
   std::pmr::map<ChunkKey, Chunk> chunks_{&node_pool_};  // Those with unsaved bytes.
   std::map<std::optional<TargetId>, ServerQueue> queues_;
-  uint64_t unqueued_bytes_ = 0;  // The sum of Chunk::written_bytes.
+  std::map<InodeId, std::vector<Task>> held_files_;  // With the tasks that await their release.
+  uint64_t unqueued_bytes_ = 0;                      // The sum of Chunk::written_bytes.
   Timer timer_;
   int idle_period_count_ = 0;
-  int batch_period_count_ = 0;  // Since unqueued_bytes_ was last 0.
+  int batch_period_count_ = 0;      // Since unqueued_bytes_ was last 0.
+  int active_period_count_ = 0;     // Consecutive periods with a write.
+  bool is_reader_waiting_ = false;  // For the growing batch.
+  // Readers do not wait until this time, because the writer may be waiting for them.
+  TimePoint reader_backoff_end_;
+  Duration reader_backoff_{};
   uint64_t request_count_ = 0;
 };
 

@@ -6,8 +6,8 @@
 namespace seamfs::client {
 namespace {
 
-constexpr int kServerCountWithRelay = 2;
-constexpr int kServerCountWithoutRelay = 4;
+// Also beside a relay, which notices the loss of its manager only after seconds.
+constexpr size_t kFurtherServerCount = 4;
 
 }  // namespace
 
@@ -21,20 +21,21 @@ std::set<TargetId> KeepaliveTargets::select_targets(Runtime& runtime, const Clus
   std::set<TargetId> targets;
   if (relay) targets.insert(*relay);
   if (last_heard_target_) targets.insert(*last_heard_target_);
-  for (int count = relay ? kServerCountWithRelay : kServerCountWithoutRelay;
-       count > 0 && !map.targets.empty();) {
+  std::set<ServerId> drawn_servers;
+  while (drawn_servers.size() < kFurtherServerCount) {
     std::vector<TargetId> candidates;
     for (const auto& [id, target] : map.targets) {
       if (!tried_servers_.contains(get_server_id(id))) candidates.push_back(id);
     }
     if (candidates.empty()) {
-      tried_servers_.clear();
+      if (tried_servers_ == drawn_servers) break;
+      tried_servers_ = drawn_servers;
       continue;
     }
     const TargetId target = candidates[runtime.generate_random() % candidates.size()];
     tried_servers_.insert(get_server_id(target));
+    drawn_servers.insert(get_server_id(target));
     targets.insert(target);
-    --count;
   }
   return targets;
 }

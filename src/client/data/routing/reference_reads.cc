@@ -17,6 +17,8 @@ void Router::fetch_references(const wire::DataResponse& response, ExtentList ext
   if (entry == pending_.end()) return;
   const auto fetched = std::make_shared<const wire::DataResponse>(response);
   entry->second.fetched_response = fetched;
+  session_.record_latency(Phase::kLookup,
+                          std::exchange(entry->second.phase_start_time, runtime_.get_time()));
   auto finish_fetch = [this, weak_response = std::weak_ptr(fetched)](Result<ExtentList> resolved) {
     const auto response = weak_response.lock();
     if (!response) return;

@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include "shared/common/test_hooks.h"
+#include "shared/protocol/packed_references.h"
 
 namespace seamfs::client {
 namespace {
@@ -22,6 +23,13 @@ constexpr int kMaxIdleProbesPerInterval = 5;
 const wire::Lease* find_granted_lease(const wire::DataResponse& response) {
   if (response.has_lease()) return &response.lease();
   return response.read().has_lease() ? &response.read().lease() : nullptr;
+}
+
+std::optional<Phase> get_phase(const wire::DataRequest& request, bool has_payload) {
+  if (request.has_flush()) return has_payload ? Phase::kInlineCommit : Phase::kReferenceCommit;
+  if (request.has_read()) return Phase::kLookup;
+  if (request.has_lease()) return Phase::kLeaseRequest;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -86,6 +94,10 @@ void Router::update_links(const std::vector<GroupId>& changed_groups) {
     }
   }
   primary_count_ = primaries.size();
+  // Such a target leads groups again once no client reports it (L14).
+  for (const auto& [id, target] : session_.get_map().targets) {
+    if (target.is_unreachable() && target.is_up()) primaries.insert(id);
+  }
   ServerLink::Listener& link_listener = *this;
   for (const TargetId server : primaries) {
     links_.try_emplace(server, runtime_, network_, session_, link_listener, server);
@@ -141,7 +153,7 @@ RequestId Router::add_request(const RequestScope& scope, wire::DataRequest reque
       pending_
           .emplace_hint(pending_.end(), id,
                         PendingRequest{std::move(request), std::move(payload), scope.get_token(),
-                                       std::move(callback)})
+                                       std::move(callback), runtime_.get_time()})
           ->second;
   if (pending.request.has_read()) {
     pending.is_throttled = active_read_count_ >= kMaxActiveReadCount;
@@ -151,6 +163,7 @@ RequestId Router::add_request(const RequestScope& scope, wire::DataRequest reque
       ++active_read_count_;
     }
   }
+  if (is_suspended_) flush_refusal_task_.request();
   transmit_request(pending);
   start_liveness_timer();
   return id;
@@ -234,34 +247,49 @@ void Router::handle_batch(TargetId server, const wire::ServerBatch& batch, Buffe
   ++frame_sequence_;
   keepalive_targets_.record_batch(server, batch.is_keepalive_relayed());
   PayloadReader payload_reader(std::move(payload));
-  for (const wire::DataResponse& response : batch.responses()) {
+  const auto dispatch_response = [&](const wire::DataResponse& response) {
     auto extents = payload_reader.read_extents(response.read().extents());
     const Route route = get_route(response.group());
     if (route.primary != server || route.lease_epoch != response.lease_epoch()) {
       SEAMFS_COVER("client.outdated_response");
-      if (SEAMFS_RULE("L8")) continue;
+      if (SEAMFS_RULE("L8")) return;
     }
     if (response.has_callback()) {
       listener_.handle_callback(response);
+    } else if (response.has_lookup_revoke()) {
+      listener_.handle_lookup_revoke(response.inode(),
+                                     decode_range(response.lookup_revoke().range()));
+      wire::DataRequest release = make_request(response.group(), response.inode());
+      *release.mutable_lookup_release() = response.lookup_revoke();
+      notify(std::move(release));
     } else if (response.has_error()) {
       handle_response(response, std::unexpected(decode_error(response.error())));
     } else if (!extents) {
       handle_response(response, std::unexpected(extents.error()));
-    } else if (std::ranges::any_of(*extents, &Extent::is_reference)) {
+    } else if (response.read().lookup_lease_ms() == 0 &&
+               std::ranges::any_of(*extents, &Extent::is_reference)) {
       fetch_references(response, *std::move(extents));
     } else {
       handle_response(response,
                       Reply{&response, *std::move(extents), frame_sequence_, frame_bytes});
     }
+  };
+  for (const wire::DataResponse& response : batch.responses()) {
+    visit_unpacked_responses(response, dispatch_response);
   }
   if (batch.has_map()) session_.handle_forwarded_map(batch.map());
   if (batch.is_session_refused()) refusal_task_.request();
+  if (batch.has_resumed_session()) handle_resumed_session(batch.resumed_session());
 }
 
 void Router::handle_response(const wire::DataResponse& response, Result<Reply> result) {
   const auto entry = pending_.find(response.request_id());
   if (entry == pending_.end()) return;
   const bool is_orphaned = entry->second.scope.expired();
+  if (response.is_deferred()) {
+    if (!is_orphaned) entry->second.callback(std::move(result));
+    return;
+  }
   const wire::Lease* lease = find_granted_lease(response);
   if (lease != nullptr && (is_orphaned || !result)) {
     SEAMFS_COVER("client.unused_grant");
@@ -273,6 +301,10 @@ void Router::handle_response(const wire::DataResponse& response, Result<Reply> r
     return;
   }
   PendingRequest pending = remove_request(entry);
+  const auto phase = pending.fetched_response
+                         ? Phase::kFragmentRead
+                         : get_phase(pending.request, !pending.payload.empty());
+  if (phase) session_.record_latency(*phase, pending.phase_start_time);
   if (!is_orphaned) pending.callback(std::move(result));
 }
 
@@ -338,7 +370,10 @@ void Router::start_lazy_timer() {
 }
 
 void Router::start_liveness_timer() {
-  if (liveness_timer_.is_pending() || (pending_.empty() && !is_idle_probing_)) return;
+  if (liveness_timer_.is_pending() ||
+      (pending_.empty() && !is_idle_probing_ && !reachability_.has_failing_link())) {
+    return;
+  }
   liveness_timer_.start(ServerLink::kLivenessInterval, [this] {
     absl::btree_set<TargetId> busy_servers;
     for (const auto& [id, pending] : pending_) {
@@ -347,9 +382,11 @@ void Router::start_liveness_timer() {
     const int idle_delay =
         std::max<int>(kMinIdleProbeDelay, primary_count_ / kMaxIdleProbesPerInterval);
     for (auto& [server, link] : links_) {
-      const bool is_busy = busy_servers.contains(server);
+      const bool is_busy = busy_servers.contains(server) || reachability_.has_failing_link();
       if (is_busy || is_idle_probing_) link.check_liveness(is_busy ? kBusyProbeDelay : idle_delay);
     }
+    reachability_.check_links(links_);
+    if (reachability_.needs_more_links()) send_keepalive();
     start_liveness_timer();
   });
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "client/data/routing/keepalive_targets.h"
+#include "client/data/routing/reachability_monitor.h"
 #include "client/data/routing/requests.h"
 #include "client/data/routing/server_link.h"
 #include "shared/protocol/conversions.h"
@@ -55,8 +56,12 @@ class Router : private ServerLink::Listener {
   class Listener {
    public:
     virtual ~Listener() = default;
+    // Drops the bytes that were prefetched under lookup leases.
+    virtual void handle_lookup_revoke(InodeId inode, ByteRange range) = 0;
     virtual void fill_report(GroupId group, wire::LeaseReport& report) = 0;
     virtual void handle_callback(const wire::DataResponse& response) = 0;
+    // The session has lost its leases, and may resume as `session` describes it (L12).
+    virtual void handle_suspension(const wire::Session& session) = 0;
   };
 
   Router(Runtime& runtime, Network& network, SessionView& session, Listener& listener);
@@ -69,13 +74,24 @@ class Router : private ServerLink::Listener {
   void stop();
   [[nodiscard]] Route get_route(GroupId group) const;
   [[nodiscard]] size_t get_primary_count() const { return primary_count_; }
+  [[nodiscard]] const ClusterMap& get_map() const { return session_.get_map(); }
+  stripe::StripeReader& get_stripe_reader() { return stripe_reader_; }
   stripe::FragmentClient& get_fragment_client() { return fragment_client_; }
   // Idle connections are probed only while the client may hold leases or locks.
   void set_idle_probing(bool is_enabled);
   // As DataClient::send_keepalive().
   void send_keepalive();
+  [[nodiscard]] const ReachabilityMonitor& get_reachability() const { return reachability_; }
 
-  // Sets the request's ID and lease epoch. Never runs `callback` before it returns.
+  // Makes every current and later flush fail with ENOLCK until resume_session(), which requires
+  // that the client has no lease and no flush left.
+  void suspend_flushes();
+  void resume_session(uint64_t lease_generation);
+  [[nodiscard]] bool is_suspended() const { return is_suspended_; }
+  [[nodiscard]] uint64_t get_lease_generation() const override { return lease_generation_; }
+
+  // Sets the request's ID and lease epoch. Never runs `callback` before it returns. For a PREFETCH
+  // read, it also gets each is_deferred response, and references in place of their bytes.
   RequestId submit(const RequestScope& scope, wire::DataRequest request, Callback<Reply> callback,
                    BufferList payload = {});
   [[nodiscard]] bool is_pending(RequestId id) const { return pending_.contains(id); }
@@ -97,6 +113,7 @@ class Router : private ServerLink::Listener {
     BufferList payload;
     std::weak_ptr<void> scope;
     Callback<Reply> callback;
+    TimePoint phase_start_time;
     int retry_count = 0;
     bool is_throttled = false;
     bool is_cancelled = false;
@@ -122,6 +139,8 @@ class Router : private ServerLink::Listener {
   void send_cancel(const PendingRequest& pending);
   PendingRequest remove_request(PendingMap::iterator entry);
   void fail_cancelled_request(RequestId id);
+  void handle_resumed_session(const wire::Session& session);
+  void refuse_flushes();
   void start_lazy_timer();
   void start_liveness_timer();
 
@@ -138,6 +157,8 @@ class Router : private ServerLink::Listener {
   absl::btree_set<GroupId> unreported_groups_;
   RequestScope report_scope_;
   bool is_stopped_ = false;
+  bool is_suspended_ = false;
+  uint64_t lease_generation_ = 0;
 
   stripe::FragmentClient fragment_client_{runtime_, network_, session_.get_map()};
   stripe::StripeReader stripe_reader_{runtime_, fragment_client_, session_.get_map()};
@@ -150,10 +171,12 @@ class Router : private ServerLink::Listener {
 
   bool is_idle_probing_ = false;
   KeepaliveTargets keepalive_targets_;
+  ReachabilityMonitor reachability_;
   Timer lazy_timer_;
   Timer liveness_timer_;
   CoalescedTask link_task_;
   CoalescedTask refusal_task_;
+  CoalescedTask flush_refusal_task_{runtime_, [this] { refuse_flushes(); }};
 };
 
 }  // namespace seamfs::client

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/data/routing/lookups.h"
 #include "shared/cluster/target_address.h"
 #include "shared/common/test_hooks.h"
 
@@ -15,6 +16,20 @@ constexpr Duration kMaxReconnectDelay = std::chrono::seconds(1);
 // In units of kLivenessInterval.
 constexpr int kMinProbeTimeout = 3;
 constexpr int kMaxProbeTimeout = 12;
+
+// Merges `request` into the batch's last request if they release adjacent ranges of one lease, as
+// those for the chunks of one acknowledgement do.
+bool try_extend_release(const wire::DataRequest& request, wire::ClientBatch& batch) {
+  if (!request.has_release() || batch.requests().empty()) return false;
+  wire::DataRequest& last = *batch.mutable_requests()->rbegin();
+  if (!last.has_release() || last.release().lease_id() != request.release().lease_id() ||
+      last.lease_epoch() != request.lease_epoch() ||
+      last.release().range().end() != request.release().range().begin()) {
+    return false;
+  }
+  last.mutable_release()->mutable_range()->set_end(request.release().range().end());
+  return true;
+}
 
 }  // namespace
 
@@ -33,6 +48,7 @@ void ServerLink::connect() {
   disconnect();
   const auto server = session_.get_map().targets.find(server_);
   if (server == session_.get_map().targets.end()) return;
+  if (has_server_restarted()) unanswered_interval_count_ = 0;
   incarnation_ = server->second.incarnation();
   connection_ = network_.connect(get_target_address(server->second), Role::kServer,
                                  TrafficClass::kData, *this);
@@ -40,6 +56,12 @@ void ServerLink::connect() {
   hello->set_session(session_.get_id());
   hello->set_session_revision(session_.get_creation_revision());
   hello->set_generation(++generation_);
+  hello->set_lease_generation(listener_.get_lease_generation());
+  if (unanswered_interval_count_ > 0) {
+    // The answer must not wait behind the resent requests.
+    batch_.mutable_client_batch()->set_is_probe(true);
+    send_batch();
+  }
   send_task_.request();
   listener_.handle_connect(server_);
 }
@@ -71,7 +93,7 @@ void ServerLink::send(wire::DataRequest request, const BufferList& payload) {
 
 void ServerLink::send_lazily(wire::DataRequest request) {
   if (!lazy_since_) lazy_since_ = runtime_.get_time();
-  add_request(std::move(request));
+  if (!try_extend_release(request, *batch_.mutable_client_batch())) add_request(std::move(request));
 }
 
 bool ServerLink::send_overdue_batch(TimePoint deadline) {
@@ -86,6 +108,8 @@ void ServerLink::send_keepalive() {
 }
 
 void ServerLink::check_liveness(int probe_delay) {
+  const bool is_unanswered = is_in_use() && (probe_age_ || failure_count_ > 0);
+  unanswered_interval_count_ = is_unanswered ? unanswered_interval_count_ + 1 : 0;
   if (!is_connected()) return;
   if (probe_age_) {
     // The timeout grows, so that an overloaded server is not also sent handshakes and resends.
@@ -107,6 +131,7 @@ void ServerLink::handle_message(ReceivedMessage message) {
     return;
   }
   failure_count_ = 0;
+  unanswered_interval_count_ = 0;
   silent_interval_count_ = 0;
   probe_age_.reset();
   listener_.handle_batch(server_, message.header.server_batch(), std::move(message.payload));
@@ -126,7 +151,9 @@ void ServerLink::handle_close(ConnectionId /*connection*/, const Error& reason) 
 
 void ServerLink::add_request(wire::DataRequest request) {
   wire::ClientBatch* batch = batch_.mutable_client_batch();
-  *batch->add_requests() = std::move(request);
+  if (!session_.get_map().is_enabled(kFormat3Feature) || !try_add_to_lookup(request, *batch)) {
+    *batch->add_requests() = std::move(request);
+  }
   if (payload_bytes_ >= kMaxBatchPayloadBytes || batch->requests_size() >= kMaxBatchRequestCount) {
     send_batch();
   }

@@ -18,6 +18,7 @@ class ServerLink : private ConnectionHandler {
     // A new connection generation has begun. Requests of older ones may or may not have arrived.
     virtual void handle_connect(TargetId server) = 0;
     virtual void handle_batch(TargetId server, const wire::ServerBatch& batch, Buffer payload) = 0;
+    [[nodiscard]] virtual uint64_t get_lease_generation() const = 0;
   };
 
   ServerLink(Runtime& runtime, Network& network, SessionView& session, Listener& listener,
@@ -29,6 +30,9 @@ class ServerLink : private ConnectionHandler {
   void connect();
   void disconnect();
   [[nodiscard]] bool is_connected() const { return connection_ != 0; }
+  [[nodiscard]] bool is_in_use() const { return is_connected() || reconnect_timer_.is_pending(); }
+  // Counts the calls of check_liveness() since a probe or a connection failed, across reconnects.
+  [[nodiscard]] int get_unanswered_interval_count() const { return unanswered_interval_count_; }
   // True if the map shows another process than the one that connect() addressed.
   [[nodiscard]] bool has_server_restarted() const;
 
@@ -70,6 +74,7 @@ class ServerLink : private ConnectionHandler {
   Timer reconnect_timer_;
   int failure_count_ = 0;  // Connections lost or replaced since the last message.
   int silent_interval_count_ = 0;
+  int unanswered_interval_count_ = 0;
   std::optional<int> probe_age_;  // In intervals, while a probe is unanswered.
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/data/routing/phase_latencies.h"
 #include "shared/cluster/cluster_map.h"
 
 namespace seamfs {
@@ -17,6 +18,8 @@ class SessionView {
   virtual void handle_forwarded_map(const wire::MapUpdate& snapshot) = 0;
   // A server has refused the session. Leads to DataClient::handle_session_end().
   virtual void handle_refusal() = 0;
+  // Records a phase that began at `start_time` and ends now.
+  virtual void record_latency(Phase phase, TimePoint start_time) = 0;
 };
 
 }  // namespace seamfs

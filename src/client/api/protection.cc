@@ -1,0 +1,131 @@
+#include "client/api/protection.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "client/api/lost_stripes.h"
+#include "client/api/open_path.h"
+#include "client/api/path_resolver.h"
+#include "client/api/permissions.h"
+#include "client/api/posix_types.h"
+#include "client/api/seek.h"
+
+namespace seamfs {
+namespace {
+
+Status send_request(BlockingClient& client, wire::NamespaceRequest request) {
+  SEAMFS_RETURN_IF_ERROR(client.call(&Client::execute_call, std::move(request)));
+  return {};
+}
+
+Status check_stripes(BlockingClient& client, HandleId handle, ByteRange range) {
+  const auto attributes = client.call(&Client::get_file_attributes, handle);
+  SEAMFS_RETURN_IF_ERROR(attributes);
+  const auto may_lack_stripes = check_lost_stripes(client, attributes->inode.id());
+  SEAMFS_RETURN_IF_ERROR(may_lack_stripes);
+  if (!*may_lack_stripes) return {};
+  const auto is_readable = is_range_readable(client, handle, range);
+  SEAMFS_RETURN_IF_ERROR(is_readable);
+  if (*is_readable) return {};
+  return make_error(EIO, "the file has lost stripes; `seamfs holes` lists their records");
+}
+
+Status send_for_owned_path(BlockingClient& client, std::string_view path,
+                           wire::NamespaceRequest request) {
+  const auto file = resolve_existing_path(client, path, FinalSymlink::kFollow);
+  SEAMFS_RETURN_IF_ERROR(file);
+  // The manager requires the admin certificate for the opposite.
+  if (request.set_protection().is_protected() || request.set_protection().is_sealed()) {
+    SEAMFS_RETURN_IF_ERROR(check_ownership(*file->inode));
+  }
+  request.set_inode(file->inode->id());
+  return send_request(client, std::move(request));
+}
+
+Status create_parent_directories(BlockingClient& client, const std::string& path) {
+  for (size_t end = path.find('/', 1); end != std::string::npos; end = path.find('/', end + 1)) {
+    const auto directory = resolve_path(client, path.substr(0, end), FinalSymlink::kFollow);
+    SEAMFS_RETURN_IF_ERROR(directory);
+    if (directory->inode) continue;
+    SEAMFS_RETURN_IF_ERROR(check_access(directory->parent, W_OK));
+    auto request = make_create_request(S_IFDIR | S_IRWXU, geteuid(), getegid());
+    request.set_is_exclusive(false);
+    SEAMFS_RETURN_IF_ERROR(
+        client.call(&Client::create, directory->parent.id(), directory->name, std::move(request)));
+  }
+  return {};
+}
+
+}  // namespace
+
+Status set_protected(BlockingClient& client, std::string_view path, bool is_protected) {
+  wire::NamespaceRequest request;
+  request.mutable_set_protection()->set_is_protected(is_protected);
+  return send_for_owned_path(client, path, std::move(request));
+}
+
+Status set_sealed(BlockingClient& client, std::string_view path, bool is_sealed) {
+  wire::NamespaceRequest request;
+  request.mutable_set_protection()->set_is_sealed(is_sealed);
+  return send_for_owned_path(client, path, std::move(request));
+}
+
+Status check_complete(BlockingClient& client, std::string_view path, ByteRange range) {
+  if (range.empty()) return {};
+  const auto handle = open_path(client, path, O_RDONLY, 0);
+  SEAMFS_RETURN_IF_ERROR(handle);
+  auto hole_offset = find_hole(client, *handle, range.begin);
+  const Status stripe_status =
+      hole_offset && *hole_offset >= range.end ? check_stripes(client, *handle, range) : Status();
+  std::ignore = client.call(&Client::close, *handle);
+  SEAMFS_RETURN_IF_ERROR(stripe_status);
+  if (!hole_offset && hole_offset.error().code == ENXIO) hole_offset = range.begin;
+  SEAMFS_RETURN_IF_ERROR(hole_offset);
+  if (*hole_offset >= range.end) return {};
+  return make_error(ENODATA, "{} is incomplete: offset={} has not been written", path,
+                    *hole_offset);
+}
+
+Result<std::vector<wire::AuditEvent>> list_events(BlockingClient& client, EventSource source,
+                                                  uint64_t previous_id) {
+  std::vector<wire::AuditEvent> events;
+  while (events.empty()) {
+    wire::NamespaceRequest request;
+    request.mutable_list_events()->set_previous_id(previous_id);
+    request.mutable_list_events()->set_is_trash(source == EventSource::kTrash);
+    const auto reply = client.call(&Client::execute_call, std::move(request));
+    SEAMFS_RETURN_IF_ERROR(reply);
+    if (reply->events().empty()) break;
+    for (const wire::AuditEvent& event : reply->events()) {
+      previous_id = event.id();
+      if (reply->is_admin() || is_root_user() || event.actor().uid() == geteuid()) {
+        events.push_back(event);
+      }
+    }
+  }
+  return events;
+}
+
+Status restore_file(BlockingClient& client, uint64_t id, const std::string& path) {
+  auto destination = resolve_path(client, path, FinalSymlink::kKeep);
+  if (!destination && destination.error().code == ENOENT) {
+    SEAMFS_RETURN_IF_ERROR(create_parent_directories(client, path));
+    destination = resolve_path(client, path, FinalSymlink::kKeep);
+  }
+  SEAMFS_RETURN_IF_ERROR(destination);
+  if (destination->inode) return make_error(EEXIST, "{} exists", path);
+  SEAMFS_RETURN_IF_ERROR(check_access(destination->parent, W_OK));
+  wire::NamespaceRequest request;
+  request.set_inode(destination->parent.id());
+  request.set_name(destination->name);
+  request.set_restored_id(id);
+  return send_request(client, std::move(request));
+}
+
+Status purge_file(BlockingClient& client, uint64_t id) {
+  wire::NamespaceRequest request;
+  request.set_purged_id(id);
+  return send_request(client, std::move(request));
+}
+
+}  // namespace seamfs

@@ -1,0 +1,41 @@
+#include "client/data/flush/hot_group_detector.h"
+
+#include <algorithm>
+
+namespace seamfs::client {
+namespace {
+
+constexpr int kMeanSampleCount = 4;
+// A commit takes two round trips and a stripe one, so at equal load their ratio is below 2.
+constexpr int kHotLatencyFactor = 2;
+// A group becomes hot only if its commits take this much longer still. Without the hysteresis,
+// inline bytes would refill the queue that the stripes have just shortened.
+constexpr Duration kHysteresis = std::chrono::milliseconds(8);
+constexpr Duration kMinProbeInterval = std::chrono::milliseconds(100);
+constexpr Duration kMaxProbeInterval = std::chrono::seconds(2);
+
+}  // namespace
+
+void HotGroupDetector::record_commit_latency(Duration latency) {
+  commit_latency_ += (latency - commit_latency_) / kMeanSampleCount;
+}
+
+void HotGroupDetector::record_small_stripe_latency(Duration latency) {
+  // A probe replaces the mean, whose samples are old.
+  stripe_latency_ += (latency - stripe_latency_) / (is_hot_ ? kMeanSampleCount : 1);
+}
+
+bool HotGroupDetector::choose_stripe(TimePoint now) {
+  is_hot_ =
+      commit_latency_ > kHotLatencyFactor * stripe_latency_ + (is_hot_ ? Duration{} : kHysteresis);
+  if (is_hot_) {
+    probe_interval_ = {};
+    return true;
+  }
+  if (commit_latency_ <= kHysteresis || now < next_probe_time_) return false;
+  probe_interval_ = std::clamp(2 * probe_interval_, kMinProbeInterval, kMaxProbeInterval);
+  next_probe_time_ = now + probe_interval_;
+  return true;
+}
+
+}  // namespace seamfs::client

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "shared/common/types.h"
+
+namespace seamfs::client {
+
+// Tells whether a client's groups are much busier than the other targets. Small batches then travel
+// as stripes too, which spares the groups their bytes (S10).
+class HotGroupDetector {
+ public:
+  // Of an inline flush, or of the references of a stripe. Both wait in the same queues.
+  void record_commit_latency(Duration latency);
+  void record_small_stripe_latency(Duration latency);
+  // While commits are slow, some batches are stripes in any case, so that both paths are measured.
+  [[nodiscard]] bool choose_stripe(TimePoint now);
+
+ private:
+  Duration commit_latency_{};
+  Duration stripe_latency_ = std::chrono::hours(1);  // Until the first stripe.
+  bool is_hot_ = false;
+  Duration probe_interval_{};
+  TimePoint next_probe_time_ = TimePoint::min();
+};
+
+}  // namespace seamfs::client

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "client/data/flush/batch_sender.h"
+#include "client/data/memory_budget.h"
+
+namespace seamfs::client {
+
+// Keeps the flushes that were refused with ENOSPC and repeats them until they are accepted (C7).
+// A file whose flushes have been refused for 2 s is out of space until all of them are saved.
+class SpaceWaiter {
+ public:
+  SpaceWaiter(Runtime& runtime, BatchSender& sender, const ClusterMap& map)
+      : runtime_(runtime), sender_(sender), map_(map), timer_(runtime) {}
+
+  // The callback gets the first result other than ENOSPC, unless drop_flushes() fails it.
+  void add_flush(const FileLayout& layout, ChunkFlush flush);
+
+  // Fails with ENOSPC if the file is out of space.
+  [[nodiscard]] Status check_space(InodeId inode) const;
+  // Passes `start` a task that completes `callback`. Fails `callback` instead as soon as
+  // check_space() fails, which may be at once and without a call of `start`.
+  void wait_while_space_remains(InodeId inode, absl::FunctionRef<void(Task)> start,
+                                Callback<void> callback);
+  // As MemoryBudget::wait_for_space(), for a write to the file. Refused bytes may occupy the whole
+  // cache, so it fails with ENOSPC once any file is out of space. A file with a reservation instead
+  // ignores the files without one, and may use twice the limit while they have refused bytes (M10).
+  void wait_for_memory(InodeId inode, MemoryBudget& budget, uint64_t byte_count,
+                       Callback<void> callback);
+
+  // Fails the file's queued flushes to `group` that begin at or above `offset`, so that the
+  // truncation that removes those bytes, and may be what frees the space, does not wait for them.
+  void drop_flushes(InodeId inode, uint64_t offset, GroupId group);
+
+ private:
+  struct Flush {
+    FileLayout layout;
+    ExtentList extents;
+    Callback<void> callback;
+    int64_t write_time_ns = 0;
+  };
+  struct GroupQueue {
+    std::deque<Flush> flushes;
+    uint64_t in_flight_bytes = 0;
+  };
+  struct File {
+    size_t flush_count = 0;  // Queued or in flight.
+    TimePoint refusal_time;
+    bool is_out_of_space = false;
+  };
+  struct Waiter {
+    InodeId inode = 0;
+    Callback<void> callback;
+    const MemoryBudget* budget = nullptr;  // Set by wait_for_memory().
+  };
+
+  void handle_timer();
+  void resend_first_flush(GroupQueue& queue);
+  void finish_flush(Flush flush, const Status& status);
+  void add_waiter(Waiter waiter, absl::FunctionRef<void(Task)> start);
+  // Returns nothing if the waiter must continue to wait for its task.
+  [[nodiscard]] std::optional<Status> find_early_result(const Waiter& waiter) const;
+  void complete_waiters();
+
+  Runtime& runtime_;
+  BatchSender& sender_;
+  const ClusterMap& map_;
+  std::map<std::pair<InodeId, GroupId>, GroupQueue> queues_;
+  std::map<InodeId, File> files_;
+  std::map<uint64_t, Waiter> waiters_;
+  uint64_t last_waiter_id_ = 0;
+  Timer timer_;
+};
+
+}  // namespace seamfs::client

@@ -1,0 +1,54 @@
+#include "client/data/routing/reachability_monitor.h"
+
+#include <set>
+
+namespace seamfs::client {
+namespace {
+
+// In units of ServerLink::kLivenessInterval. The second includes two on a new connection, which
+// even an overloaded server answers.
+constexpr int kFailingIntervalCount = 2;
+constexpr int kUnreachableIntervalCount = 5;
+constexpr size_t kMinComparedServerCount = 3;
+
+}  // namespace
+
+void ReachabilityMonitor::check_links(std::map<TargetId, ServerLink>& links) {
+  const bool was_isolated = is_isolated();
+  std::set<ServerId> servers;
+  std::set<ServerId> failing_servers;
+  for (const auto& [target, link] : links) {
+    if (!link.is_in_use()) continue;
+    servers.insert(get_server_id(target));
+    if (link.get_unanswered_interval_count() >= kFailingIntervalCount) {
+      failing_servers.insert(get_server_id(target));
+    }
+  }
+  failing_server_count_ = failing_servers.size();
+  working_server_count_ = servers.size() - failing_servers.size();
+  recovery_interval_count_ =
+      is_isolated() ? kUnreachableIntervalCount : std::max(recovery_interval_count_ - 1, 0);
+
+  unreachable_targets_.clear();
+  for (auto& [target, link] : links) {
+    if (!link.is_in_use() || link.get_unanswered_interval_count() < kUnreachableIntervalCount) {
+      continue;
+    }
+    unreachable_targets_.push_back(target);
+    // The back-off has grown during the isolation.
+    if (was_isolated && !is_isolated()) link.connect();
+  }
+}
+
+bool ReachabilityMonitor::needs_more_links() const {
+  return is_isolated() && failing_server_count_ + working_server_count_ < kMinComparedServerCount;
+}
+
+void ReachabilityMonitor::fill_report(wire::DataPathReport& report) const {
+  report.set_is_isolated(is_isolated() && !unreachable_targets_.empty());
+  if (recovery_interval_count_ > 0) return;
+  report.mutable_unreachable_targets()->Add(unreachable_targets_.begin(),
+                                            unreachable_targets_.end());
+}
+
+}  // namespace seamfs::client

@@ -1,0 +1,378 @@
+#include "manager/service/files/directory_tree.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include "manager/service/storage/keys.h"
+#include "shared/common/test_hooks.h"
+#include "shared/protocol/limits.h"
+
+namespace seamfs {
+namespace {
+
+constexpr uint32_t kMaxListedEntries = 1000;
+
+Status validate_name(const std::string& name) {
+  if (name.size() > kMaxNameBytes) {
+    return make_error(ENAMETOOLONG, "name_length={} exceeds {}", name.size(), kMaxNameBytes);
+  }
+  if (name.empty() || name == "." || name == ".." || name.contains('/') || name.contains('\0')) {
+    return make_error(EINVAL, "a name must not be empty, '.' or '..', or contain '/' or NUL");
+  }
+  return {};
+}
+
+Status validate_create(const wire::NamespaceRequest::Create& create) {
+  const uint32_t mode = create.mode();
+  if (!S_ISREG(mode) && !S_ISDIR(mode) && !S_ISLNK(mode)) {
+    return make_error(EPERM, "mode={:o} has an unsupported file type", mode);
+  }
+  if (!S_ISLNK(mode)) return {};
+  const std::string& target = create.symlink_target();
+  if (target.empty()) return make_error(ENOENT, "symlink_target is empty");
+  if (target.contains('\0')) return make_error(EINVAL, "symlink_target contains NUL");
+  if (target.size() > kMaxSymlinkBytes) {
+    return make_error(ENAMETOOLONG, "target_length={} exceeds {}", target.size(), kMaxSymlinkBytes);
+  }
+  return {};
+}
+
+Status check_removable(const metadata::InodeRecord& record, bool is_directory_expected) {
+  const wire::Inode& inode = record.inode();
+  if (S_ISDIR(inode.mode()) && !is_directory_expected) {
+    return make_error(EISDIR, "inode={} is a directory", inode.id());
+  }
+  if (!S_ISDIR(inode.mode()) && is_directory_expected) {
+    return make_error(ENOTDIR, "inode={} is not a directory", inode.id());
+  }
+  if (record.entry_count() != 0) {
+    return make_error(ENOTEMPTY, "inode={} has entry_count={}", inode.id(), record.entry_count());
+  }
+  return check_unprotected(record);
+}
+
+std::unexpected<Error> make_missing_entry_error(const wire::NamespaceRequest& request) {
+  return make_error(ENOENT, "{:?}: no such file in directory={}", request.name(), request.inode());
+}
+
+wire::NamespaceReply make_reply(const metadata::InodeRecord& record) {
+  wire::NamespaceReply reply;
+  *reply.mutable_inode() = record.inode();
+  return reply;
+}
+
+}  // namespace
+
+Result<std::vector<InodeId>> DirectoryTree::list_changed_inodes(
+    const wire::NamespaceRequest& request) {
+  if (request.has_set_attributes() || request.has_truncate() || request.has_set_protection() ||
+      request.has_create() || request.has_restored_id()) {
+    return std::vector<InodeId>{request.inode()};
+  }
+  std::vector<InodeId> inodes;
+  const auto add_entry = [&](InodeId directory, const std::string& name) -> Status {
+    const auto entry = find_entry(directory, name);
+    SEAMFS_RETURN_IF_ERROR(entry);
+    inodes.push_back(directory);
+    if (entry->target && SEAMFS_RULE("M11.target")) inodes.push_back(entry->target->inode().id());
+    return {};
+  };
+  if (request.has_remove() || request.has_rename()) {
+    SEAMFS_RETURN_IF_ERROR(add_entry(request.inode(), request.name()));
+  }
+  if (request.has_rename()) {
+    SEAMFS_RETURN_IF_ERROR(add_entry(request.rename().new_parent(), request.rename().new_name()));
+  }
+  return inodes;
+}
+
+Result<wire::NamespaceReply> DirectoryTree::look_up(const wire::NamespaceRequest& request) {
+  if (request.name() == "." || request.name() == "..") {
+    auto directory = find_directory(request.inode());
+    if (directory && request.name() == "..")
+      directory = find_directory(directory->inode().parent());
+    SEAMFS_RETURN_IF_ERROR(directory);
+    return make_reply(*directory);
+  }
+  auto entry = find_entry(request.inode(), request.name());
+  SEAMFS_RETURN_IF_ERROR(entry);
+  if (!entry->target) return make_missing_entry_error(request);
+  if (entry->target->name().empty() && state_.map.is_enabled(kFormat3Feature)) {
+    entry->target->set_directory(request.inode());
+    entry->target->set_name(request.name());
+    inodes_.save_inode(*entry->target);
+  }
+  return make_reply(*entry->target);
+}
+
+Result<wire::NamespaceReply> DirectoryTree::create(const wire::NamespaceRequest& request) {
+  const wire::NamespaceRequest::Create& create = request.create();
+  SEAMFS_RETURN_IF_ERROR(validate_create(create));
+  auto entry = find_entry(request.inode(), request.name());
+  SEAMFS_RETURN_IF_ERROR(entry);
+  if (entry->target) {
+    if (!create.is_exclusive()) return make_reply(*entry->target);
+    return make_error(EEXIST, "directory={} already has the entry", request.inode());
+  }
+  if (const auto& is_full = state_.context.options.is_store_full; is_full && is_full()) {
+    return make_error(ENOSPC, "etcd has no space for the metadata of further files");
+  }
+
+  InodeRecord record = inodes_.allocate_inode(create.mode() & (S_IFMT | ALLPERMS));
+  wire::Inode& inode = *record.mutable_inode();
+  const wire::Inode& parent = entry->directory.inode();
+  const uint32_t inherited_bit = parent.mode() & S_ISGID;
+  inode.set_uid(create.uid());
+  inode.set_gid(inherited_bit != 0 ? parent.gid() : create.gid());
+  if (S_ISDIR(inode.mode())) {
+    inode.set_mode(inode.mode() | inherited_bit);
+    inode.set_parent(parent.id());
+  }
+  if (S_ISLNK(inode.mode())) inode.set_symlink_target(create.symlink_target());
+  inode.set_is_protected(parent.is_protected() && !S_ISLNK(inode.mode()));
+  link_entry(entry->directory, request.name(), record);
+
+  wire::NamespaceReply reply = make_reply(record);
+  reply.set_is_created(true);
+  return reply;
+}
+
+Result<wire::NamespaceReply> DirectoryTree::remove(const wire::NamespaceRequest& request) {
+  auto entry = find_entry(request.inode(), request.name());
+  SEAMFS_RETURN_IF_ERROR(entry);
+  if (!entry->target) return make_missing_entry_error(request);
+  SEAMFS_RETURN_IF_ERROR(check_removable(*entry->target, request.remove().is_directory()));
+  const auto path = inodes_.find_path(entry->directory, "/" + request.name());
+  SEAMFS_RETURN_IF_ERROR(path);
+
+  unlink_entry(entry->directory, entry->key, entry->target->inode());
+  const bool skips_trash = request.remove().skips_trash();
+  const AuditedAction action{"delete", &request.actor(), entry->target->inode().id(), *path,
+                             skips_trash ? "permanently" : ""};
+  return drop_inode(std::move(*entry->target), action, skips_trash);
+}
+
+Result<wire::NamespaceReply> DirectoryTree::restore(const wire::NamespaceRequest& request) {
+  auto entry = find_entry(request.inode(), request.name());
+  auto deleted = trash_.find_entry(request.restored_id());
+  SEAMFS_RETURN_IF_ERROR(entry);
+  SEAMFS_RETURN_IF_ERROR(deleted);
+  const auto path = inodes_.find_path(entry->directory, "/" + request.name());
+  SEAMFS_RETURN_IF_ERROR(path);
+  if (entry->target) return make_error(EEXIST, "{} exists", *path);
+  const InodeId id = deleted->event.inode();
+  if (!deleted->file.has_inode()) return make_error(ENOENT, "inode={} is not in the trash", id);
+  // A new name could expose a file that a private directory has hidden.
+  const wire::Actor& actor = request.actor();
+  if (!actor.is_admin() && actor.uid() != 0 && actor.uid() != deleted->event.actor().uid()) {
+    return make_error(EPERM, "id={} was deleted by uid={}", request.restored_id(),
+                      deleted->event.actor().uid());
+  }
+
+  trash_.remove_entry(*deleted);
+  deleted->file.mutable_inode()->set_link_count(1);
+  deleted->file.mutable_inode()->set_change_time_ns(state_.context.runtime.get_wall_time_ns());
+  link_entry(entry->directory, request.name(), deleted->file);
+  append_audit_event(state_, {"restore", &actor, id, *path});
+  return make_reply(deleted->file);
+}
+
+Result<wire::NamespaceReply> DirectoryTree::rename(const wire::NamespaceRequest& request) {
+  const wire::NamespaceRequest::Rename& rename = request.rename();
+  auto source = find_entry(request.inode(), request.name());
+  auto destination = find_entry(rename.new_parent(), rename.new_name());
+  SEAMFS_RETURN_IF_ERROR(source);
+  SEAMFS_RETURN_IF_ERROR(destination);
+  if (!source->target) return make_missing_entry_error(request);
+  wire::Inode& inode = *source->target->mutable_inode();
+  const bool is_directory = S_ISDIR(inode.mode());
+  const bool is_same_parent = request.inode() == rename.new_parent();
+
+  if (destination->target && rename.is_no_replace()) {
+    return make_error(EEXIST, "directory={} already has the entry", rename.new_parent());
+  }
+  if (source->key == destination->key) return make_reply(*source->target);
+  if (is_directory && !is_same_parent) {
+    SEAMFS_RETURN_IF_ERROR(check_outside_subtree(destination->directory, inode.id()));
+  }
+  if (destination->target) {
+    SEAMFS_RETURN_IF_ERROR(check_removable(*destination->target, is_directory));
+  }
+  SEAMFS_RETURN_IF_ERROR(check_unsealed(*source->target));
+  const auto old_path = inodes_.find_path(source->directory, "/" + request.name());
+  const auto new_path = inodes_.find_path(destination->directory, "/" + rename.new_name());
+  SEAMFS_RETURN_IF_ERROR(old_path);
+  SEAMFS_RETURN_IF_ERROR(new_path);
+
+  InodeRecord& new_parent = is_same_parent ? source->directory : destination->directory;
+  if (destination->target) {
+    unlink_entry(new_parent, destination->key, destination->target->inode());
+    const InodeId replaced_id = destination->target->inode().id();
+    drop_inode(std::move(*destination->target),
+               {"replace", &request.actor(), replaced_id, *new_path}, /*skips_trash=*/false);
+  }
+  unlink_entry(source->directory, source->key, inode);
+  if (is_directory) inode.set_parent(rename.new_parent());
+  inode.set_change_time_ns(state_.context.runtime.get_wall_time_ns());
+  link_entry(new_parent, rename.new_name(), *source->target);
+  append_audit_event(state_, {"rename", &request.actor(), inode.id(), *old_path, *new_path});
+  return make_reply(*source->target);
+}
+
+Status DirectoryTree::read_directory(const wire::NamespaceRequest& request,
+                                     Callback<wire::NamespaceReply> callback) {
+  const auto directory = find_directory(request.inode());
+  SEAMFS_RETURN_IF_ERROR(directory);
+  if (request.name().size() > kMaxNameBytes) return validate_name(request.name());
+  const uint32_t requested_count = request.read_directory().max_count();
+  const uint32_t max_count =
+      requested_count == 0 ? kMaxListedEntries : std::min(requested_count, kMaxListedEntries);
+  // One record more than is listed usually tells that a page is the last.
+  state_.read_range(
+      {.begin = keys::make_successor(keys::make_entry_key(request.inode(), request.name())),
+       .end = keys::make_prefix_end(keys::make_entry_key(request.inode(), "")),
+       .max_count = max_count + 1},
+      [this, reply = make_reply(*directory), max_count,
+       callback = std::move(callback)](const RangePage& page) mutable {
+        if (const auto& error = state_.get_corruption()) return callback(std::unexpected(*error));
+        callback(add_listed_entries(std::move(reply), page, max_count));
+      });
+  return {};
+}
+
+Result<wire::NamespaceReply> DirectoryTree::add_listed_entries(wire::NamespaceReply reply,
+                                                               const RangePage& page,
+                                                               uint32_t max_count) {
+  const size_t prefix_length = keys::make_entry_key(reply.inode().id(), "").size();
+  const std::vector<KeyValue>& records = page.records;
+  reply.set_has_more_entries(page.next_key.has_value());
+  for (size_t index = 0; index < std::min<size_t>(records.size(), max_count); ++index) {
+    const auto& [key, value] = records[index];
+    const auto record = parse_record<metadata::EntryRecord>(key, value);
+    SEAMFS_RETURN_IF_ERROR(record);
+    // The other cases of is_obsolete_entry() would cost a read of every inode.
+    if (state_.map.is_deleted(record->inode())) {
+      delete_obsolete_entry(key);
+      continue;
+    }
+    wire::NamespaceReply::Entry& entry = *reply.add_entries();
+    entry.set_name(key.substr(prefix_length));
+    entry.set_inode(record->inode());
+    entry.set_mode(record->type());
+  }
+  return reply;
+}
+
+Result<metadata::InodeRecord> DirectoryTree::find_directory(InodeId id) {
+  auto record = inodes_.find_inode(id);
+  if (!record && record.error().code == ESTALE) record.error().code = ENOENT;
+  if (record && !S_ISDIR(record->inode().mode())) {
+    return make_error(ENOTDIR, "inode={} is not a directory", id);
+  }
+  return record;
+}
+
+Result<DirectoryTree::Entry> DirectoryTree::find_entry(InodeId directory, const std::string& name) {
+  auto directory_record = find_directory(directory);
+  SEAMFS_RETURN_IF_ERROR(directory_record);
+  SEAMFS_RETURN_IF_ERROR(validate_name(name));
+  Entry entry{std::move(*directory_record), keys::make_entry_key(directory, name)};
+  const auto record = state_.find_record<metadata::EntryRecord>(entry.key);
+  SEAMFS_RETURN_IF_ERROR(record);
+  if (!*record) return entry;
+  const auto is_obsolete = is_obsolete_entry(entry.key, (*record)->inode());
+  SEAMFS_RETURN_IF_ERROR(is_obsolete);
+  if (*is_obsolete) {
+    delete_obsolete_entry(entry.key);
+    return entry;
+  }
+  auto target = inodes_.find_inode((*record)->inode());
+  SEAMFS_RETURN_IF_ERROR(target);
+  // A removal through a second name would delete a file that is in use.
+  if (!target->name().empty() && (target->directory() != directory || target->name() != name)) {
+    return make_error(EIO, "the entry {:?} is damaged: inode={} is {:?} in directory={}", name,
+                      target->inode().id(), target->name(), target->directory());
+  }
+  entry.target = std::move(*target);
+  return entry;
+}
+
+Result<bool> DirectoryTree::is_obsolete_entry(const std::string& key, InodeId inode) {
+  if (!SEAMFS_RULE("M6.entry")) return false;
+  if (state_.map.is_deleted(inode)) return true;
+  const auto target = inodes_.find_inode(inode);
+  SEAMFS_RETURN_IF_ERROR(target);
+  if (target->inode().link_count() == 0) return true;
+  const std::string current_key = keys::make_entry_key(target->directory(), target->name());
+  if (target->name().empty() || current_key == key) return false;
+  // Without the entry that the inode names, `key` would be the file's last name.
+  const auto current_entry = state_.find_record<metadata::EntryRecord>(current_key);
+  SEAMFS_RETURN_IF_ERROR(current_entry);
+  return *current_entry && (*current_entry)->inode() == inode;
+}
+
+// The directory's counts exclude the entry already.
+void DirectoryTree::delete_obsolete_entry(const std::string& key) {
+  spdlog::warn("deleting the directory entry {:?} again, which damage in etcd has revived", key);
+  state_.delete_record(key);
+}
+
+Status DirectoryTree::check_outside_subtree(InodeRecord directory, InodeId ancestor) {
+  while (directory.inode().id() != ancestor) {
+    if (directory.inode().id() == kRootInode) return {};
+    auto parent = find_directory(directory.inode().parent());
+    SEAMFS_RETURN_IF_ERROR(parent);
+    directory = std::move(*parent);
+  }
+  return make_error(EINVAL, "directory={} cannot be moved into its own subtree", ancestor);
+}
+
+void DirectoryTree::link_entry(InodeRecord& directory, const std::string& name,
+                               InodeRecord& child) {
+  // A manager of format 2 would not update these.
+  if (state_.map.is_enabled(kFormat3Feature)) {
+    child.set_directory(directory.inode().id());
+    child.set_name(name);
+  }
+  inodes_.save_inode(child);
+  const wire::Inode& inode = child.inode();
+  metadata::EntryRecord record;
+  record.set_inode(inode.id());
+  record.set_type(inode.mode() & S_IFMT);
+  state_.put_record(keys::make_entry_key(directory.inode().id(), name), record);
+  save_directory(directory, 1, inode);
+}
+
+void DirectoryTree::unlink_entry(InodeRecord& directory, const std::string& key,
+                                 const wire::Inode& inode) {
+  state_.delete_record(key);
+  save_directory(directory, -1, inode);
+}
+
+void DirectoryTree::save_directory(InodeRecord& directory, int entry_delta,
+                                   const wire::Inode& child) {
+  wire::Inode& inode = *directory.mutable_inode();
+  directory.set_entry_count(directory.entry_count() + entry_delta);
+  if (S_ISDIR(child.mode())) inode.set_link_count(inode.link_count() + entry_delta);
+  inode.set_modification_time_ns(state_.context.runtime.get_wall_time_ns());
+  inode.set_change_time_ns(inode.modification_time_ns());
+  inodes_.save_inode(directory);
+}
+
+wire::NamespaceReply DirectoryTree::drop_inode(InodeRecord record, const AuditedAction& action,
+                                               bool skips_trash) {
+  wire::Inode& inode = *record.mutable_inode();
+  inode.set_link_count(0);
+  inode.set_change_time_ns(state_.context.runtime.get_wall_time_ns());
+  record.clear_name();
+  const wire::AuditEvent event = append_audit_event(state_, action);
+  if (S_ISREG(inode.mode())) {
+    inodes_.save_inode(record);
+    trash_.add_file(event, skips_trash);
+  } else {
+    inodes_.delete_inode(inode.id());
+  }
+  return make_reply(record);
+}
+
+}  // namespace seamfs

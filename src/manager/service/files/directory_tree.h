@@ -1,0 +1,61 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "manager/service/files/trash_table.h"
+
+namespace seamfs {
+
+// The namespace calls that involve names. Each reads all its records before it changes one, so
+// a call that fails, with kCacheMiss or otherwise, has no effect.
+class DirectoryTree {
+ public:
+  DirectoryTree(ControlState& state, InodeTable& inodes, TrashTable& trash)
+      : state_(state), inodes_(inodes), trash_(trash) {}
+
+  // Returns the inodes whose attributes or names `request` may change.
+  Result<std::vector<InodeId>> list_changed_inodes(const wire::NamespaceRequest& request);
+  Result<wire::NamespaceReply> look_up(const wire::NamespaceRequest& request);
+  Result<wire::NamespaceReply> create(const wire::NamespaceRequest& request);
+  Result<wire::NamespaceReply> remove(const wire::NamespaceRequest& request);
+  Result<wire::NamespaceReply> rename(const wire::NamespaceRequest& request);
+  Result<wire::NamespaceReply> restore(const wire::NamespaceRequest& request);
+  // Calls `callback` later, unless it fails.
+  Status read_directory(const wire::NamespaceRequest& request,
+                        Callback<wire::NamespaceReply> callback);
+
+ private:
+  using InodeRecord = metadata::InodeRecord;
+
+  // A name in a directory, and what it refers to.
+  struct Entry {
+    InodeRecord directory;
+    std::string key;
+    std::optional<InodeRecord> target;
+  };
+
+  Result<wire::NamespaceReply> add_listed_entries(wire::NamespaceReply reply, const RangePage& page,
+                                                  uint32_t max_count);
+  Result<InodeRecord> find_directory(InodeId id);
+  Result<Entry> find_entry(InodeId directory, const std::string& name);
+  // True if the entry `key` of `inode` was deleted before. Damage to a deletion marker of etcd
+  // revives it in one member, whose copy is valid and so replaces the others (M6).
+  Result<bool> is_obsolete_entry(const std::string& key, InodeId inode);
+  void delete_obsolete_entry(const std::string& key);
+  // Fails with EINVAL if `directory` is `ancestor` or lies below it.
+  Status check_outside_subtree(InodeRecord directory, InodeId ancestor);
+  // Saves both records.
+  void link_entry(InodeRecord& directory, const std::string& name, InodeRecord& child);
+  void unlink_entry(InodeRecord& directory, const std::string& key, const wire::Inode& inode);
+  void save_directory(InodeRecord& directory, int entry_delta, const wire::Inode& child);
+  // Takes an inode that has lost its name by `action`, and returns its last attributes.
+  wire::NamespaceReply drop_inode(InodeRecord record, const AuditedAction& action,
+                                  bool skips_trash);
+
+  ControlState& state_;
+  InodeTable& inodes_;
+  TrashTable& trash_;
+};
+
+}  // namespace seamfs

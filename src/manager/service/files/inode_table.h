@@ -1,0 +1,64 @@
+#pragma once
+
+#include <deque>
+
+#include "manager/service/control_state.h"
+#include "manager/service/feature_table.h"
+#include "manager/service/session_table.h"
+#include "shared/cluster/file_layout.h"
+
+namespace seamfs {
+
+// Returns the layout in a regular file's record of any format. Its signature may be outdated.
+FileLayout get_stored_layout(const wire::Inode& inode);
+inline constexpr uint64_t kInodesPerTombstoneRecord = 1024;  // Part of the format.
+
+// Returns a new inode without a layout.
+metadata::InodeRecord make_inode(InodeId id, uint32_t mode, int64_t now_ns);
+// Returns the record of the block that starts at inode `first`.
+metadata::TombstoneRecord make_tombstone_record(const RangeSet& deleted_inodes, InodeId first);
+
+// Both fail with EPERM (M8). The second includes the first.
+Status check_unsealed(const metadata::InodeRecord& record);
+Status check_unprotected(const metadata::InodeRecord& record);
+
+// The life of inodes: allocation, storage, orphans and tombstones (M4).
+class InodeTable {
+ public:
+  InodeTable(ControlState& state, const SessionTable& sessions, const FeatureTable& features)
+      : state_(state), sessions_(sessions), features_(features) {}
+
+  void load_orphan(const metadata::OrphanRecord& record);
+  void load_tombstones(const metadata::TombstoneRecord& record);
+  void create_root_if_absent();
+
+  // Fails with kCacheMiss, or with ESTALE if the inode does not exist.
+  Result<metadata::InodeRecord> find_inode(InodeId id);
+  // Fails with kCacheMiss. A path begins with "<inode N>" where the earlier names are unknown,
+  // or would make it too long.
+  Result<std::string> find_path(metadata::InodeRecord record, std::string suffix = {});
+  // Returns an unsaved inode with a number that has never been used.
+  metadata::InodeRecord allocate_inode(uint32_t mode);
+  void save_inode(const metadata::InodeRecord& record);
+  void delete_inode(InodeId id);
+
+  // Keeps a file without a name until no session has it open.
+  void add_orphan(InodeId id);
+  // Deletes the orphans that are no longer open. Called periodically.
+  void collect_garbage();
+
+ private:
+  struct Orphan {
+    InodeId inode = 0;
+    TimePoint check_time;
+  };
+
+  void issue_layout(const FileLayout& layout, wire::Inode& inode) const;
+
+  ControlState& state_;
+  const SessionTable& sessions_;
+  const FeatureTable& features_;
+  std::deque<Orphan> orphans_;  // By check_time.
+};
+
+}  // namespace seamfs

@@ -1,0 +1,200 @@
+#include "manager/service/files/loss_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include "manager/service/storage/keys.h"
+#include "shared/common/test_hooks.h"
+#include "shared/placement/loss_planner.h"
+
+namespace seamfs {
+namespace {
+
+constexpr Duration kSaveInterval = std::chrono::seconds(5);
+constexpr size_t kMaxDeletionsPerSave = 500;
+constexpr int kMaxSalvagedFilesPerRequest = 2000;
+
+wire::LossLimit get_limit(const ControlState& state, InodeId inode) {
+  const auto entry = state.map.loss_limits.find(inode);
+  wire::LossLimit limit = entry == state.map.loss_limits.end() ? wire::LossLimit() : entry->second;
+  limit.set_inode(inode);
+  return limit;
+}
+
+void save_limit(ControlState& state, const wire::LossLimit& limit) {
+  state.put_record(keys::make_key(keys::kLossLimit, limit.inode()), limit);
+  wire::MapUpdate change;
+  *change.add_loss_limits() = limit;
+  state.change_map(std::move(change));
+}
+
+}  // namespace
+
+void LossTable::handle_report(TargetId sender, const wire::GroupReport& report) {
+  auto& groups = state_.map.groups;
+  // Only a new primary needs the commit point, so it is published with the group's next change.
+  for (const wire::GroupReport::Commit& commit : report.commits()) {
+    const auto group = groups.find(commit.group());
+    if (group == groups.end() || group->second.primary() != sender ||
+        report.revision() < group->second.lease_epoch()) {
+      continue;
+    }
+    const bool blocked_rewrites = may_supersede_absent_disk(group->second);
+    if (!raise_committed_version(group->second, decode_version(commit.version()))) continue;
+    unsaved_groups_.insert(commit.group());
+    // The repair of stripes may be waiting for this write (S6).
+    if (blocked_rewrites && !may_supersede_absent_disk(group->second) &&
+        SEAMFS_RULE("S6.first_write")) {
+      save_group(group->second);
+    }
+  }
+  Report& entry = reports_[sender] = {report.incarnation(), report.revision()};
+  for (const wire::GroupReport::Copy& copy : report.copies()) {
+    const auto found = groups.find(copy.group());
+    if (found == groups.end()) continue;
+    const CopyState& copy_state = entry.copies[copy.group()] = decode_copy_state(copy.state());
+    if (found->second.has_conflict() || !has_lost_history(found->second, copy_state)) continue;
+    SEAMFS_COVER("manager.history_conflict");
+    spdlog::error("group={} stops: target={} has saved data that it lacks; see `seamfs status`",
+                  copy.group(), sender);
+    wire::Group group = found->second;
+    group.set_has_conflict(true);
+    group.set_lease_epoch(0);
+    group.set_epoch(state_.get_next_revision());
+    save_group(group);
+  }
+  record_present_disk(sender, report);
+}
+
+void LossTable::record_present_disk(TargetId sender, const wire::GroupReport& report) {
+  const auto target = state_.map.targets.find(sender);
+  if (target == state_.map.targets.end() || target->second.incarnation() != report.incarnation()) {
+    return;
+  }
+  const uint64_t disk_id = target->second.disk_id();
+  const auto names_disk = [disk_id](const wire::HistoryGap& gap) {
+    return std::ranges::count(gap.absent_disks(), disk_id) > 0;
+  };
+  std::vector<wire::Group> changes;
+  for (const auto& [id, group] : state_.map.groups) {
+    // A sender that knows a gap reports any commit that it has inside it.
+    if (!group.has_conflict() && report.revision() >= group.epoch() &&
+        std::ranges::any_of(group.gaps(), names_disk)) {
+      remove_absent_disks(changes.emplace_back(group), disk_id);
+    }
+  }
+  for (const wire::Group& group : changes) save_group(group);
+}
+
+Result<wire::AcceptLossReply> LossTable::accept_loss() {
+  const ClusterMap& map = state_.map;
+  wire::AcceptLossReply reply;
+  std::vector<wire::Group> changes;
+  for (const auto& [id, group] : map.groups) {
+    if (map.is_fully_replicated(group)) continue;
+    const auto copies = collect_copies(group);
+    if (!copies) return make_error(EAGAIN, "not all servers have described group={} yet", id);
+    const auto waiting = assess_group(map, group, *copies);
+    if (!waiting) continue;
+    *reply.add_groups() = *waiting;
+    if (!waiting->has_best_target()) continue;
+    changes.push_back(accept_group_loss(map, *waiting, *copies, state_.head.last_inode(),
+                                        state_.head.last_session(), state_.get_next_revision()));
+  }
+  // The command also lets collection continue, but not in the call that restarts groups.
+  for (GroupId id = 0; reply.groups().empty() && id < map.groups.size(); ++id) {
+    wire::Group group = map.groups.at(id);
+    if (remove_absent_disks(group, std::nullopt)) save_group(group);
+  }
+  for (const wire::Group& group : changes) {
+    SEAMFS_COVER("manager.loss_accepted");
+    spdlog::warn("an operator restarts group={} from target={}: is_loss_recorded={}", group.id(),
+                 group.primary(), group.loss().revision() == group.epoch());
+    save_group(group);
+  }
+  return reply;
+}
+
+Status LossTable::salvage_files(const wire::SalvageFiles& request) {
+  if (request.inodes_size() > kMaxSalvagedFilesPerRequest) {
+    return make_error(E2BIG, "file_count={} exceeds {}", request.inodes_size(),
+                      kMaxSalvagedFilesPerRequest);
+  }
+  for (const InodeId inode : request.inodes()) {
+    wire::LossLimit limit = get_limit(state_, inode);
+    limit.set_salvage_revision(state_.get_next_revision());
+    save_limit(state_, limit);
+  }
+  for (GroupId id = 0; request.includes_all_files() && id < state_.map.groups.size(); ++id) {
+    wire::Group group = state_.map.groups.at(id);
+    if (!group.has_loss()) continue;
+    group.mutable_loss()->clear_hides_sizes();
+    group.mutable_loss()->clear_last_stale_session();
+    save_group(group);
+  }
+  return {};
+}
+
+void LossTable::save_changes() {
+  if (state_.get_active_time() < next_save_time_) return;
+  next_save_time_ = state_.get_active_time() + kSaveInterval;
+  for (const GroupId id : std::exchange(unsaved_groups_, {})) {
+    state_.put_record(keys::make_key(keys::kGroup, id), state_.map.groups.at(id));
+  }
+  size_t deletion_count = 0;
+  std::erase_if(state_.map.loss_limits, [&](const auto& entry) {
+    if (!state_.map.is_deleted(entry.first) || ++deletion_count > kMaxDeletionsPerSave)
+      return false;
+    state_.delete_record(keys::make_key(keys::kLossLimit, entry.first));
+    return true;
+  });
+}
+
+void LossTable::fill_status(wire::ClusterStatus& status) const {
+  for (const auto& [id, group] : state_.map.groups) {
+    if (state_.map.is_fully_replicated(group)) continue;
+    const auto copies = collect_copies(group);
+    const auto waiting = copies ? assess_group(state_.map, group, *copies) : std::nullopt;
+    if (waiting) *status.add_waiting_groups() = *waiting;
+  }
+  for (const auto& [inode, limit] : state_.map.loss_limits) {
+    *status.mutable_map()->add_loss_limits() = limit;
+  }
+}
+
+std::optional<CopyTable> LossTable::collect_copies(const wire::Group& group) const {
+  CopyTable copies;
+  for (const auto& [id, target] : state_.map.targets) {
+    if (!target.is_up()) continue;
+    const auto found = reports_.find(id);
+    if (found == reports_.end()) return std::nullopt;
+    const Report& report = found->second;
+    const auto copy = report.copies.find(group.id());
+    if (report.incarnation != target.incarnation() || report.revision < group.epoch() ||
+        (copy == report.copies.end() && is_holder(group, id))) {
+      return std::nullopt;
+    }
+    if (copy != report.copies.end()) copies[id] = copy->second;
+  }
+  return copies;
+}
+
+void LossTable::save_group(const wire::Group& group) {
+  state_.put_record(keys::make_key(keys::kGroup, group.id()), group);
+  wire::MapUpdate change;
+  *change.add_groups() = group;
+  state_.change_map(std::move(change));
+}
+
+void limit_file_loss(ControlState& state, InodeId inode, uint64_t size) {
+  uint64_t lost_end = 0;
+  for (const auto& [id, group] : state.map.groups) {
+    lost_end = std::max(lost_end, state.map.get_lost_end(id, inode));
+  }
+  if (size >= lost_end) return;
+  wire::LossLimit limit = get_limit(state, inode);
+  limit.set_end(size);
+  limit.set_revision(state.get_next_revision());
+  save_limit(state, limit);
+}
+
+}  // namespace seamfs

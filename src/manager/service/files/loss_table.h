@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "manager/service/control_state.h"
+#include "shared/placement/evidence.h"
+
+namespace seamfs {
+
+// What the manager knows about the groups' histories: commit points (R6), conflicting copies (R7)
+// and accepted losses (R8).
+class LossTable {
+ public:
+  explicit LossTable(ControlState& state) : state_(state) {}
+
+  void load_limit(const wire::LossLimit& limit) { state_.map.loss_limits[limit.inode()] = limit; }
+
+  void handle_report(TargetId sender, const wire::GroupReport& report);
+  // EAGAIN: a target has not described its copies yet, and nothing was changed.
+  Result<wire::AcceptLossReply> accept_loss();
+  Status salvage_files(const wire::SalvageFiles& request);
+  // Stores the commit points, and deletes the limits of deleted files. Called periodically.
+  void save_changes();
+  void fill_status(wire::ClusterStatus& status) const;
+
+ private:
+  struct Report {
+    uint64_t incarnation = 0;
+    Revision revision = 0;
+    std::map<GroupId, CopyState> copies;
+  };
+
+  // Returns nothing until every target that is up has reported since the group's last change.
+  [[nodiscard]] std::optional<CopyTable> collect_copies(const wire::Group& group) const;
+  void record_present_disk(TargetId sender, const wire::GroupReport& report);
+  void save_group(const wire::Group& group);
+
+  ControlState& state_;
+  std::map<TargetId, Report> reports_;
+  std::set<GroupId> unsaved_groups_;  // Their commit point in the map is ahead of the stored one.
+  TimePoint next_save_time_;
+};
+
+// Records that the file has no bytes from `size` on, so that no earlier loss covers them.
+void limit_file_loss(ControlState& state, InodeId inode, uint64_t size);
+
+}  // namespace seamfs

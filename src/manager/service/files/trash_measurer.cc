@@ -1,0 +1,87 @@
+#include "manager/service/files/trash_measurer.h"
+
+#include "manager/service/files/file_measurement.h"
+#include "manager/service/storage/keys.h"
+#include "shared/common/test_hooks.h"
+
+namespace seamfs {
+namespace {
+
+constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
+// A client withdraws a closed file within a second.
+constexpr Duration kCloseDelay = std::chrono::milliseconds(1500);
+
+}  // namespace
+
+void TrashMeasurer::advance_measurement() {
+  if (is_waiting_) return;
+  if (!files_.empty()) return save_sizes();
+  const metadata::Head& head = state_.head;
+  if (head.last_measured_event() >= head.last_trashed_event() ||
+      state_.get_active_time() < next_start_time_) {
+    return;
+  }
+  next_start_time_ = state_.get_active_time() + kRetryDelay;
+  is_waiting_ = true;
+  read_events(
+      state_, keys::kTrash, head.last_measured_event(),
+      [this, last_id = head.last_trashed_event()](const Result<wire::NamespaceReply>& page) {
+        is_waiting_ = false;
+        if (page && state_.head.is_serving()) handle_page(*page, last_id);
+      });
+}
+
+void TrashMeasurer::handle_page(const wire::NamespaceReply& page, uint64_t last_id) {
+  if (page.events().empty()) {
+    state_.head.set_last_measured_event(last_id);
+    return state_.mark_changed();
+  }
+  for (const wire::AuditEvent& event : page.events()) {
+    const bool is_open = sessions_.may_be_open(event.inode());
+    const std::chrono::nanoseconds age(state_.context.runtime.get_wall_time_ns() - event.time_ns());
+    if (is_open && std::chrono::abs(age) < kCloseDelay) break;
+    files_.push_back({event.id(), event.inode(), is_open && SEAMFS_RULE("M9.open")});
+  }
+  if (!files_.empty()) ask_primaries();
+}
+
+void TrashMeasurer::ask_primaries() {
+  std::vector<InodeId> inodes;
+  inodes.reserve(files_.size());
+  for (const File& file : files_) inodes.push_back(file.inode);
+  is_waiting_ = true;
+  measure_files(state_.map, disks_, inodes, [this](const auto& measured_files) {
+    is_waiting_ = false;
+    if (!measured_files) return files_.clear();
+    for (size_t index = 0; index < files_.size(); ++index) {
+      files_[index].size = (*measured_files)[index].size();
+      files_[index].stored_bytes = (*measured_files)[index].stored_bytes();
+    }
+  });
+}
+
+void TrashMeasurer::save_sizes() {
+  std::vector<Result<TrashTable::Entry>> entries;
+  entries.reserve(files_.size());
+  for (const File& file : files_) entries.push_back(trash_.find_entry(file.entry_id));
+  const auto is_missed = [](const auto& entry) {
+    return !entry && entry.error().code == kCacheMiss;
+  };
+  if (std::ranges::any_of(entries, is_missed)) return;
+
+  for (size_t index = 0; index < files_.size(); ++index) {
+    const File& file = files_[index];
+    if (!entries[index]) continue;  // It was restored or purged meanwhile.
+    if (file.size == 0 && !file.may_grow) {
+      trash_.purge_file(*entries[index], nullptr, "empty");
+    } else {
+      trash_.set_size(std::move(*entries[index]), file.size, file.stored_bytes);
+    }
+  }
+  state_.head.set_last_measured_event(files_.back().entry_id);
+  state_.mark_changed();
+  files_.clear();
+  next_start_time_ = state_.get_active_time();
+}
+
+}  // namespace seamfs

@@ -1,0 +1,103 @@
+#include "manager/service/files/trash_purger.h"
+
+#include "manager/service/storage/keys.h"
+#include "shared/common/test_hooks.h"
+#include "shared/placement/capacity.h"
+
+namespace seamfs {
+namespace {
+
+// The servers have reported the space of a purged file after this long.
+constexpr Duration kDeletionDelay = std::chrono::seconds(10);
+// Files give way below a tenth of the capacity. A small cluster needs more for its writers to
+// continue during the deletion.
+constexpr uint64_t kReserveDivisor = 10;
+constexpr uint64_t kMinReserveBytes = 8 * kGiB;
+constexpr size_t kMaxSkippedCount = 2000;  // Of open files. Newer files wait behind more.
+
+// Excludes what other users of the servers' file systems have stored.
+uint64_t compute_own_capacity(const ClusterMap& map, SpaceTable space) {
+  for (auto& [id, target] : space) {
+    target.capacity_bytes = target.stored_bytes + target.available_bytes;
+  }
+  return compute_file_capacity(map, space).total_bytes;
+}
+
+}  // namespace
+
+void TrashPurger::purge_due_files() {
+  if (oldest_entries_.empty()) return read_next_page();
+  const ManagerOptions& options = state_.context.options;
+  const bool is_store_full = options.is_store_full && options.is_store_full();
+  const uint64_t shortage_bytes = compute_shortage_bytes();
+  uint64_t purged_bytes = 0;
+  auto next = oldest_entries_.begin();
+  while (next != oldest_entries_.end()) {
+    const auto [id, time_ns] = *next;
+    const std::chrono::nanoseconds age(state_.context.runtime.get_wall_time_ns() - time_ns);
+    const bool has_expired = age >= options.trash_retention;
+    // Without its size, a file would not end the shortage, and all later ones would follow it.
+    const bool frees_space =
+        purged_bytes < shortage_bytes &&
+        (id <= state_.head.last_measured_event() || id == state_.head.last_trashed_event());
+    if (!has_expired && !frees_space && !is_store_full) break;
+    const auto entry = trash_.find_entry(id);
+    if (!entry && entry.error().code == kCacheMiss) {
+      for (const auto& later : oldest_entries_) std::ignore = trash_.find_entry(later.first);
+      break;
+    }
+    // Purging an open file, such as a running survey, would free no space.
+    if (entry && !has_expired && sessions_.may_have_handle(entry->event.inode()) &&
+        SEAMFS_RULE("M9.handle")) {
+      ++next;
+      continue;
+    }
+    next = oldest_entries_.erase(next);
+    if (!entry) continue;
+    trash_.purge_file(*entry, nullptr, has_expired ? "expired" : "space is short");
+    purged_bytes += entry->event.stored_bytes();
+  }
+  if (next == oldest_entries_.end() && oldest_entries_.size() < kMaxSkippedCount) read_next_page();
+  if (purged_bytes != 0) recent_purges_.emplace_back(state_.get_active_time(), purged_bytes);
+}
+
+void TrashPurger::read_next_page() {
+  const uint64_t last_id = state_.head.last_trashed_event();
+  if (last_read_id_ >= last_id || std::exchange(is_page_pending_, true)) return;
+  read_events(state_, keys::kTrash, last_read_id_,
+              [this, last_id](const Result<wire::NamespaceReply>& page) {
+                is_page_pending_ = false;
+                if (!page) return;
+                last_read_id_ = page->events().empty() ? last_id : page->events().rbegin()->id();
+                for (const wire::AuditEvent& event : page->events()) {
+                  oldest_entries_.emplace_back(event.id(), event.time_ns());
+                }
+              });
+}
+
+uint64_t TrashPurger::compute_shortage_bytes() {
+  while (!recent_purges_.empty() &&
+         state_.get_active_time() - recent_purges_.front().first > kDeletionDelay) {
+    recent_purges_.pop_front();
+  }
+  const SpaceTable space = servers_.make_space_table();
+  if (!has_all_reports(state_.map, space)) return 0;
+  const bool has_all_disks = std::ranges::all_of(state_.map.targets, [&space](const auto& entry) {
+    return space.contains(entry.first) || entry.second.is_out();
+  });
+  const FileCapacity capacity = compute_file_capacity(state_.map, space);
+  const uint64_t reserve_bytes = reservations_.compute_withheld_bytes(space) +
+                                 std::max(compute_own_capacity(state_.map, space) / kReserveDivisor,
+                                          std::min(capacity.total_bytes / 2, kMinReserveBytes));
+  uint64_t shortage_bytes = reserve_bytes - std::min(reserve_bytes, capacity.free_bytes);
+  if (const auto shortfall = find_rebuild_shortfall(state_.map, space);
+      shortfall && has_all_disks) {
+    shortage_bytes = std::max(shortage_bytes, shortfall->file_bytes);
+  }
+  for (const auto& [time, byte_count] : recent_purges_) {
+    shortage_bytes -= std::min(shortage_bytes, byte_count);
+  }
+  return shortage_bytes;
+}
+
+}  // namespace seamfs

@@ -1,0 +1,48 @@
+#include "manager/service/files/trash_table.h"
+
+#include "manager/service/storage/keys.h"
+
+namespace seamfs {
+
+void TrashTable::add_file(const wire::AuditEvent& deletion, bool skips_trash) {
+  if (skips_trash || deletion.id() == 0 ||
+      state_.context.options.trash_retention == Duration::zero()) {
+    return inodes_.add_orphan(deletion.inode());
+  }
+  state_.put_record(keys::make_key(keys::kTrash, deletion.id()), deletion);
+  state_.head.set_last_trashed_event(deletion.id());
+}
+
+Result<TrashTable::Entry> TrashTable::find_entry(uint64_t id) {
+  auto event = state_.find_record<wire::AuditEvent>(keys::make_key(keys::kTrash, id));
+  SEAMFS_RETURN_IF_ERROR(event);
+  if (!*event) return make_error(ENOENT, "the trash has no file with id={}", id);
+  auto file = inodes_.find_inode((*event)->inode());
+  if (!file && file.error().code != ESTALE) return std::unexpected(file.error());
+  Entry entry{std::move(**event)};
+  if (file && file->inode().link_count() == 0) entry.file = std::move(*file);
+  return entry;
+}
+
+void TrashTable::set_size(Entry entry, uint64_t size, uint64_t stored_bytes) {
+  state_.head.set_trash_bytes(state_.head.trash_bytes() - entry.event.stored_bytes() +
+                              stored_bytes);
+  entry.event.set_size(size);
+  entry.event.set_stored_bytes(stored_bytes);
+  state_.put_record(keys::make_key(keys::kTrash, entry.event.id()), entry.event);
+}
+
+void TrashTable::remove_entry(const Entry& entry) {
+  state_.head.set_trash_bytes(state_.head.trash_bytes() - entry.event.stored_bytes());
+  state_.delete_record(keys::make_key(keys::kTrash, entry.event.id()));
+}
+
+void TrashTable::purge_file(const Entry& entry, const wire::Actor* actor, std::string reason) {
+  remove_entry(entry);
+  if (!entry.file.has_inode()) return;
+  inodes_.add_orphan(entry.event.inode());
+  append_audit_event(state_,
+                     {"purge", actor, entry.event.inode(), entry.event.path(), std::move(reason)});
+}
+
+}  // namespace seamfs

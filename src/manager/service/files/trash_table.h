@@ -1,0 +1,33 @@
+#pragma once
+
+#include "manager/service/files/audit_log.h"
+#include "manager/service/files/inode_table.h"
+
+namespace seamfs {
+
+// The deleted and replaced files that can be restored (M9). Each entry is the audit event of its
+// deletion. A file that is purged becomes an orphan.
+class TrashTable {
+ public:
+  struct Entry {
+    wire::AuditEvent event;
+    metadata::InodeRecord file;  // Empty if the inode is deleted or has a name.
+  };
+
+  TrashTable(ControlState& state, InodeTable& inodes) : state_(state), inodes_(inodes) {}
+
+  // Takes a regular file that has lost its name.
+  void add_file(const wire::AuditEvent& deletion, bool skips_trash);
+  // Fails with kCacheMiss or ENOENT.
+  Result<Entry> find_entry(uint64_t id);
+  void set_size(Entry entry, uint64_t size, uint64_t stored_bytes);
+  // The caller gives the file a name.
+  void remove_entry(const Entry& entry);
+  void purge_file(const Entry& entry, const wire::Actor* actor, std::string reason);
+
+ private:
+  ControlState& state_;
+  InodeTable& inodes_;
+};
+
+}  // namespace seamfs

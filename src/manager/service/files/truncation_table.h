@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "manager/service/files/inode_table.h"
+#include "manager/service/files/reservation_table.h"
+#include "manager/service/result_table.h"
+#include "manager/service/session_table.h"
+
+namespace seamfs {
+
+// Drives truncations through their phases, one at a time per file. Only the running ones are
+// persistent: clients resend the queued ones to a new leader. A change of a seal is a truncation
+// that ends after its first phase (M8).
+class TruncationTable {
+ public:
+  TruncationTable(ControlState& state, InodeTable& inodes, ResultTable& results,
+                  SessionTable& sessions, ReservationTable& reservations)
+      : state_(state),
+        inodes_(inodes),
+        results_(results),
+        sessions_(sessions),
+        reservations_(reservations) {}
+
+  void load_truncation(const metadata::TruncationRecord& record);
+  void load_seal(const wire::Seal& seal) { state_.map.seals[seal.inode()] = seal; }
+
+  // Responds when the truncation is done, unless it fails.
+  Status enqueue_truncation(const Request& request);
+  void handle_progress(TargetId sender, const wire::TruncationProgress& progress);
+  // Starts queued truncations and moves running ones to their next phase.
+  void advance_truncations();
+  [[nodiscard]] bool is_pending(InodeId inode) const { return files_.contains(inode); }
+
+ private:
+  using CallId = std::pair<SessionId, uint64_t>;  // With the request ID.
+
+  struct QueuedCall {
+    CallId id;
+    uint64_t size = 0;
+    bool is_grow_only = false;
+    std::optional<bool> is_sealed;  // As in TruncationRecord.
+    wire::Actor actor;
+  };
+  struct File {
+    std::optional<metadata::TruncationRecord> running;
+    // The lease epoch of the primary that completed the current phase. A later one repeats it.
+    std::map<GroupId, Revision> completed_groups;
+    std::deque<QueuedCall> queue;
+  };
+
+  void start_truncation(InodeId inode, File& file);
+  // Audits the first call of a truncation, and sets the seal or the times.
+  void record_start(const QueuedCall& call, const std::string& path, metadata::InodeRecord& record);
+  void set_seal(InodeId inode, bool is_sealed);
+  void finish_truncation(File& file, const Result<wire::NamespaceReply>& reply);
+  void set_phase(File& file, wire::Truncation::Phase phase);
+  [[nodiscard]] bool is_phase_complete(const File& file) const;
+  void complete_call(CallId id, const Result<wire::NamespaceReply>& reply);
+
+  ControlState& state_;
+  InodeTable& inodes_;
+  ResultTable& results_;
+  SessionTable& sessions_;
+  ReservationTable& reservations_;
+  std::map<InodeId, File> files_;
+  std::map<CallId, ConnectionId> connection_by_call_;  // Of queued and running calls.
+};
+
+}  // namespace seamfs

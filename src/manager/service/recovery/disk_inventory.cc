@@ -1,0 +1,98 @@
+#include "manager/service/recovery/disk_inventory.h"
+
+#include "manager/service/storage/map_records.h"
+#include "shared/placement/membership.h"
+#include "shared/protocol/conversions.h"
+
+namespace seamfs {
+
+std::vector<TargetId> DiskInventory::compare_histories(const metadata::Head& store_head) {
+  std::set<ByteRange> skipped_ranges;
+  if (store_head.revision_key() == find_revision_key() || find_revision_key() == 0) {
+    for (const auto& range : store_head.skipped_revisions()) {
+      skipped_ranges.insert(decode_range(range));
+    }
+  }
+  uint64_t newest_epoch = 0;
+  for (const auto& [id, entry] : disks) {
+    for (const auto& range : entry.description.state().skipped_revisions()) {
+      skipped_ranges.insert(decode_range(range));
+    }
+    for (const auto& copy : entry.description.copies()) {
+      newest_epoch = std::max(newest_epoch, copy.epoch());
+    }
+  }
+  std::set<TargetId> diverged_disks;
+  for (const auto& [id, entry] : disks) {
+    const Revision seen = entry.description.seen_revision();
+    for (const ByteRange range : skipped_ranges) {
+      if (!range.contains({seen, seen + 1})) continue;
+      if (newest_epoch >= range.end) {
+        diverged_disks.insert(id);
+      } else {
+        revision_limit = std::min(revision_limit, range.end);
+      }
+    }
+  }
+  return {diverged_disks.begin(), diverged_disks.end()};
+}
+
+uint64_t DiskInventory::find_revision_key() const {
+  std::map<uint64_t, size_t> disk_counts{{0, 0}};
+  for (const auto& [id, entry] : disks) {
+    const uint64_t key = entry.description.state().revision_key();
+    if (key != 0 && !entry.description.state().map().groups().empty()) ++disk_counts[key];
+  }
+  return std::ranges::max_element(disk_counts, {}, [](const auto& entry) { return entry.second; })
+      ->first;
+}
+
+Revision DiskInventory::get_seen_revision() const {
+  Revision revision = 0;
+  for (const auto& [id, entry] : disks) {
+    revision = std::max(revision, entry.description.seen_revision());
+  }
+  return revision;
+}
+
+ClusterMap DiskInventory::find_newest_map(const MetadataImage& image) const {
+  ClusterMap map = read_map_records(image);
+  for (const auto& [id, entry] : disks) {
+    const wire::SavedState& state = entry.description.state();
+    if (state.revision_key() == image.head.revision_key() &&
+        state.map().revision() > map.revision && state.map().revision() < revision_limit) {
+      map.apply_update(state.map());
+    }
+  }
+  return map;
+}
+
+bool DiskInventory::is_map_current(const ClusterMap& map) const {
+  return std::ranges::all_of(disks, [&map](const auto& entry) {
+    const wire::DiskDescription& description = entry.second.description;
+    return map.revision >= (description.is_state_live() ? description.state().map().revision()
+                                                        : description.seen_revision());
+  });
+}
+
+bool DiskInventory::has_disk(const wire::Member& member) const {
+  const auto entry = disks.find(member.target());
+  return entry != disks.end() &&
+         matches_disk(member.disk_id(), entry->second.disk.target.disk_id());
+}
+
+std::map<TargetId, DiskId> DiskInventory::list_missing_disks(const ClusterMap& map) const {
+  std::map<TargetId, DiskId> missing_disks;
+  for (const auto& [id, group] : map.groups) {
+    for (const wire::Member& member : group.in_sync()) {
+      if (!has_disk(member)) missing_disks[member.target()] = member.disk_id();
+    }
+  }
+  return missing_disks;
+}
+
+bool may_hide_changes(const std::map<TargetId, DiskId>& missing_disks) {
+  return count_servers(std::views::keys(missing_disks)) >= kMinInSyncCount;
+}
+
+}  // namespace seamfs

@@ -1,0 +1,174 @@
+#include "manager/service/recovery/image_recovery.h"
+
+#include "manager/service/recovery/map_recovery.h"
+#include "manager/service/recovery/stripe_set_recovery.h"
+#include "manager/service/storage/map_records.h"
+#include "manager/service/storage/revision_check.h"
+#include "shared/common/test_hooks.h"
+#include "shared/protocol/conversions.h"
+
+namespace seamfs {
+namespace {
+
+// The lost history may have used identifiers that no disk knows. Each skip is from one to two
+// times its constant, at random, because that history may contain a recovery too.
+constexpr uint64_t kSkippedInodes = uint64_t{1} << 24;
+constexpr uint64_t kSkippedSessions = uint64_t{1} << 22;
+constexpr int kMaxReportedTargets = 16;
+constexpr int kMaxUnlistedDisks = 256;
+
+uint64_t draw_skip(Runtime& runtime, uint64_t count) {
+  return count + runtime.generate_random() % count;
+}
+
+void skip_identifiers(const DiskInventory& inventory, Runtime& runtime, metadata::Head& head) {
+  InodeId last_inode = head.last_inode();
+  SessionId last_session = head.last_session();
+  if (!inventory.files.empty()) last_inode = std::max(last_inode, inventory.files.rbegin()->first);
+  for (const auto& [id, entry] : inventory.disks) {
+    last_inode = std::max(last_inode, entry.description.state().last_inode());
+    last_session = std::max(last_session, entry.description.state().last_session());
+  }
+  head.set_last_inode(last_inode + draw_skip(runtime, kSkippedInodes));
+  head.set_last_session(last_session + draw_skip(runtime, kSkippedSessions));
+  head.set_last_truncation(head.revision());
+}
+
+// An old store may have served after the image was taken. A disk that has followed it has seen none
+// of the revisions that it skipped.
+void add_later_skipped_revisions(const DiskInventory& inventory, const metadata::Head& store_head,
+                                 metadata::Head& head) {
+  const ByteRange later_revisions{head.revision() + 1, inventory.get_seen_revision()};
+  std::set<ByteRange> ranges;
+  const auto add_ranges = [&](const auto& source) {
+    if (source.revision_key() != head.revision_key()) return;
+    for (const wire::Range& range : source.skipped_revisions()) {
+      ranges.insert(decode_range(range).intersect(later_revisions));
+    }
+  };
+  add_ranges(store_head);
+  for (const auto& [id, entry] : inventory.disks) add_ranges(entry.description.state());
+  for (const ByteRange range : ranges) {
+    if (!range.empty()) append_revision_range(range, *head.mutable_skipped_revisions());
+  }
+}
+
+// Every revision that a present disk has seen becomes valid. A missing disk that has seen a later
+// one ends the service when it returns (M3), so that a second recovery adds what it knows.
+void skip_revisions(const DiskInventory& inventory, Runtime& runtime,
+                    const metadata::Head& store_head, metadata::Head& head) {
+  add_later_skipped_revisions(inventory, store_head, head);
+  auto& skipped = *head.mutable_skipped_revisions();
+  for (const auto& [id, entry] : inventory.disks) {
+    const Revision seen = entry.description.seen_revision();
+    for (wire::Range& range : skipped) {
+      if (decode_range(range).contains({seen, seen + 1})) range.set_begin(seen + 1);
+    }
+  }
+  const Revision last_valid = std::max(head.revision(), inventory.get_seen_revision());
+  const Revision revision =
+      std::max(last_valid, store_head.revision()) + draw_skip(runtime, kRecoverySkippedRevisions);
+  append_revision_range({last_valid + 1, revision}, skipped);
+  append_revision_range({head.revision() + 1, revision}, *head.mutable_replaced_revisions());
+  head.set_revision(revision);
+}
+
+void report_missing_disks(const std::map<TargetId, DiskId>& disks, const metadata::Head& head,
+                          wire::RecoveryReport& report) {
+  for (const auto& [target, disk_id] : disks) {
+    if (report.missing_targets_size() < kMaxReportedTargets) report.add_missing_targets(target);
+    if (may_hide_changes(disks) && disk_id != 0 &&
+        report.unlisted_disk_ids_size() < kMaxUnlistedDisks) {
+      report.add_unlisted_disk_ids(disk_id);
+    }
+  }
+  if (report.is_exact()) {
+    *report.mutable_unlisted_disk_ids() = head.last_recovery().unlisted_disk_ids();
+  }
+}
+
+// A silent client may have returned and opened other files in the lost history.
+void forget_open_files(MetadataImage& image) {
+  for (auto& record : image.parse_records<metadata::SessionRecord>(keys::kSession)) {
+    record.clear_open_files();
+    image.put_record(keys::make_key(keys::kSession, record.session().id()), record);
+  }
+}
+
+void keep_running_processes(const DiskInventory& inventory, MetadataImage& image) {
+  std::map<ServerId, uint64_t> nonces;
+  for (const auto& [id, entry] : inventory.disks) {
+    if (entry.description.is_state_live()) nonces[get_server_id(id)] = entry.disk.process_nonce;
+  }
+  for (auto& record : image.parse_records<metadata::TargetRecord>(keys::kServer)) {
+    const auto nonce = nonces.find(get_server_id(record.target().id()));
+    if (nonce == nonces.end()) continue;
+    record.set_process_nonce(nonce->second);
+    image.put_record(keys::make_key(keys::kServer, record.target().id()), record);
+  }
+}
+
+// Two servers have seen each acknowledged revision (M7). One that has restarted may have forgotten
+// those that came with an unfinished backup.
+bool may_lack_witness(const DiskInventory& inventory, const MetadataImage& image) {
+  std::map<TargetId, DiskId> unreliable_disks;
+  for (const auto& [id, target] : inventory.find_newest_map(image).targets) {
+    const auto entry = inventory.disks.find(id);
+    if (entry == inventory.disks.end() ||
+        !matches_disk(target.disk_id(), entry->second.disk.target.disk_id())) {
+      if (target.is_up()) unreliable_disks[id] = target.disk_id();
+      continue;
+    }
+    const wire::DiskDescription& description = entry->second.description;
+    metadata::Head head;
+    if (!description.is_state_live() &&
+        head.ParseFromString(description.unfinished_backup_head()) &&
+        head.term() >= image.head.term()) {
+      unreliable_disks[id] = target.disk_id();
+    }
+  }
+  return may_hide_changes(unreliable_disks) && SEAMFS_RULE("M7.witness");
+}
+
+}  // namespace
+
+bool is_image_exact(const DiskInventory& inventory, const MetadataImage& image) {
+  if (may_lack_witness(inventory, image)) return false;
+  return std::ranges::all_of(inventory.disks, [&image](const auto& entry) {
+    const wire::DiskDescription& description = entry.second.description;
+    return RevisionCheck::has_revision(image.head, description.seen_revision()) &&
+           std::ranges::count(image.head.last_recovery().unlisted_disk_ids(),
+                              entry.second.disk.target.disk_id()) == 0 &&
+           (!description.is_state_live() ||
+            description.state().revision_key() == image.head.revision_key());
+  });
+}
+
+ClusterMap recover_image(const DiskInventory& inventory, const wire::RecoverRequest& request,
+                         Runtime& runtime, const metadata::Head& store_head, MetadataImage& image) {
+  ClusterMap map = inventory.find_newest_map(image);
+  wire::RecoveryReport report;
+  report.set_nonce(request.nonce());
+  report.set_is_exact(is_image_exact(inventory, image));
+  report_missing_disks(inventory.list_missing_disks(map), image.head, report);
+  skip_revisions(inventory, runtime, store_head, image.head);
+  skip_identifiers(inventory, runtime, image.head);
+  report.set_revision(image.head.revision());
+
+  if (report.is_exact()) {
+    SEAMFS_COVER("recovery.exact");
+    forget_open_files(image);
+  } else {
+    SEAMFS_COVER("recovery.inexact");
+    recover_map(inventory, image, image.head.revision(), map);
+    recover_stripe_sets(inventory, image.head, map);
+    write_map_records(map, image);
+    keep_running_processes(inventory, image);
+    image.erase_records(keys::kSession);
+    image.erase_records(keys::kResult);
+  }
+  *image.head.mutable_last_recovery() = std::move(report);
+  return map;
+}
+
+}  // namespace seamfs

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "manager/service/recovery/disk_inventory.h"
+
+namespace seamfs {
+
+// Turns `map`, the newest one known, into one that is safe whatever changed after it. Its groups
+// get the epoch `revision`. `image` has the inodes.
+void recover_map(const DiskInventory& inventory, const MetadataImage& image, Revision revision,
+                 ClusterMap& map);
+
+}  // namespace seamfs

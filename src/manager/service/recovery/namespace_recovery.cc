@@ -1,0 +1,204 @@
+#include "manager/service/recovery/namespace_recovery.h"
+
+#include <sys/stat.h>
+
+#include "manager/service/files/inode_table.h"
+#include "manager/service/recovery/layout_recovery.h"
+#include "shared/common/test_hooks.h"
+#include "shared/placement/layout_planner.h"
+
+namespace seamfs {
+namespace {
+
+using metadata::EntryRecord;
+using metadata::InodeRecord;
+
+constexpr size_t kMaxNameBytes = 255;
+constexpr size_t kMaxRecordsPerStep = 10'000;
+
+class NamespaceEditor final : public NamespaceRecovery {
+ public:
+  NamespaceEditor(const DiskInventory& inventory, ClusterMap map, const StripeOptions& options,
+                  const wire::RecoverRequest& request, int64_t time_ns, MetadataImage& image)
+      : inventory_(inventory),
+        map_(std::move(map)),
+        options_(options),
+        request_(request),
+        time_ns_(time_ns),
+        image_(image),
+        report_(*image.head.mutable_last_recovery()) {}
+
+  Result<bool> advance() override {
+    for (size_t count = 0; count < kMaxRecordsPerStep; ++count) {
+      if (next_key_) {
+        check_next_record();
+        continue;
+      }
+      const auto file = inventory_.files.lower_bound(next_inode_);
+      if (file == inventory_.files.end()) return true;
+      next_inode_ = file->first + 1;
+      SEAMFS_RETURN_IF_ERROR(correct_layout(file->first, file->second));
+      SEAMFS_RETURN_IF_ERROR(link_if_nameless(file->first, file->second));
+    }
+    return false;
+  }
+
+ private:
+  // The entries precede the inodes, which precede the trash.
+  void check_next_record() {
+    const auto record = image_.records.lower_bound(*std::exchange(next_key_, std::nullopt));
+    if (record == image_.records.end()) return;
+    const std::string key = record->first;
+    next_key_ = keys::make_successor(key);
+    if (key.starts_with(keys::kEntry)) {
+      remove_entry_if_deleted(key);
+    } else if (key.starts_with(keys::kTrash)) {
+      take_from_trash(key);
+    } else if (key.starts_with(keys::kInode) &&
+               map_.is_deleted(keys::parse_id(keys::kInode, key))) {
+      image_.records.erase(record);
+      report_.set_deleted_file_count(report_.deleted_file_count() + 1);
+    }
+  }
+
+  // The lost history may have restored the file, so it must not expire.
+  void take_from_trash(const std::string& key) {
+    const auto event = image_.get_record<wire::AuditEvent>(key);
+    image_.records.erase(key);
+    image_.head.clear_trash_bytes();
+    InodeRecord record = get_inode(event.inode());
+    if (!record.has_inode() || record.inode().link_count() != 0) return;
+    record.mutable_inode()->set_link_count(1);
+    link_found_inode(std::move(record), "-" + event.path().substr(event.path().rfind('/') + 1));
+  }
+
+  void remove_entry_if_deleted(const std::string& key) {
+    const auto entry = image_.get_record<EntryRecord>(key);
+    const InodeId directory = keys::parse_id(keys::kEntry, key);
+    if (!map_.is_deleted(entry.inode()) && !map_.is_deleted(directory)) return;
+    image_.records.erase(key);
+    count_entry(directory, entry.type(), -1);
+    if (map_.is_deleted(entry.inode())) return;
+    // It was moved out of the directory before the deletion.
+    const std::string name = key.substr(keys::make_entry_key(0, "").size());
+    link_found_inode(get_inode(entry.inode()), "-" + name);
+  }
+
+  // Replaces a recorded layout that does not find all stored chunks.
+  Status correct_layout(InodeId id, const std::vector<wire::StoredFile>& parts) {
+    InodeRecord record = get_inode(id);
+    if (!S_ISREG(record.inode().mode())) return {};
+    const FileLayout recorded = get_stored_layout(record.inode());
+    const auto layout = find_layout(recorded, parts);
+    SEAMFS_RETURN_IF_ERROR(layout);
+    if (*layout == recorded) return {};
+    encode_layout(*layout, record.mutable_inode()->mutable_layout());
+    image_.put_record(keys::make_key(keys::kInode, id), record);
+    return {};
+  }
+
+  Status link_if_nameless(InodeId id, const std::vector<wire::StoredFile>& parts) {
+    InodeRecord record = get_inode(id);
+    if (map_.is_deleted(id) || record.inode().link_count() != 0) return {};
+    if (!record.has_inode()) {
+      const auto found = derive_inode(id, parts);
+      SEAMFS_RETURN_IF_ERROR(found);
+      record = *found;
+    }
+    image_.records.erase(keys::make_key(keys::kOrphan, id));
+    record.mutable_inode()->set_link_count(1);
+    link_found_inode(std::move(record), "");
+    return {};
+  }
+
+  [[nodiscard]] Result<FileLayout> find_layout(const FileLayout& preferred,
+                                               const std::vector<wire::StoredFile>& parts) const {
+    if (const auto layout = derive_layout(preferred, map_.groups.size(), parts)) return *layout;
+    return make_error(ENOTRECOVERABLE, "the chunks of inode={} fit no layout of up to {} groups",
+                      preferred.inode, map_.groups.size());
+  }
+
+  Result<InodeRecord> derive_inode(InodeId id, const std::vector<wire::StoredFile>& parts) const {
+    const auto layout =
+        find_layout(plan_file_layout(map_, options_, id, image_.head.revision()), parts);
+    SEAMFS_RETURN_IF_ERROR(layout);
+    InodeRecord record = make_owned_inode(id, S_IFREG | 0600);
+    encode_layout(*layout, record.mutable_inode()->mutable_layout());
+    record.mutable_inode()->set_modification_time_ns(
+        std::ranges::max(parts, {}, &wire::StoredFile::modification_time_ns)
+            .modification_time_ns());
+    return record;
+  }
+
+  [[nodiscard]] InodeRecord make_owned_inode(InodeId id, uint32_t mode) const {
+    InodeRecord record = make_inode(id, mode, time_ns_);
+    record.mutable_inode()->set_uid(request_.uid());
+    record.mutable_inode()->set_gid(request_.gid());
+    return record;
+  }
+
+  void link_found_inode(InodeRecord record, const std::string& suffix) {
+    SEAMFS_COVER("recovery.file_found");
+    if (lost_and_found_ == 0) open_lost_and_found();
+    const std::string name = std::to_string(record.inode().id()) + suffix;
+    link_inode(lost_and_found_, name.substr(0, kMaxNameBytes), std::move(record));
+    report_.set_found_file_count(report_.found_file_count() + 1);
+  }
+
+  // Any user can create /lost+found, so only a new directory keeps the files private.
+  void open_lost_and_found() {
+    std::string name = "lost+found";
+    for (int index = 2; image_.records.contains(keys::make_entry_key(kRootInode, name)); ++index) {
+      name = fmt::format("lost+found.{}", index);
+    }
+    lost_and_found_ = image_.head.last_inode() + 1;
+    image_.head.set_last_inode(lost_and_found_);
+    link_inode(kRootInode, name, make_owned_inode(lost_and_found_, S_IFDIR | 0700));
+    report_.set_lost_and_found_name(name);
+  }
+
+  void link_inode(InodeId directory, const std::string& name, InodeRecord record) {
+    wire::Inode& inode = *record.mutable_inode();
+    if (S_ISDIR(inode.mode())) inode.set_parent(directory);
+    record.clear_name();  // The next lookup sets it.
+    image_.put_record(keys::make_key(keys::kInode, inode.id()), record);
+    EntryRecord entry;
+    entry.set_inode(inode.id());
+    entry.set_type(inode.mode() & S_IFMT);
+    image_.put_record(keys::make_entry_key(directory, name), entry);
+    count_entry(directory, entry.type(), 1);
+  }
+
+  void count_entry(InodeId directory, uint32_t type, int delta) {
+    InodeRecord record = get_inode(directory);
+    record.set_entry_count(record.entry_count() + delta);
+    if (S_ISDIR(type)) record.mutable_inode()->set_link_count(record.inode().link_count() + delta);
+    image_.put_record(keys::make_key(keys::kInode, directory), record);
+  }
+
+  [[nodiscard]] InodeRecord get_inode(InodeId id) const {
+    return image_.get_record<InodeRecord>(keys::make_key(keys::kInode, id));
+  }
+
+  const DiskInventory& inventory_;
+  const ClusterMap map_;
+  const StripeOptions& options_;
+  const wire::RecoverRequest& request_;
+  int64_t time_ns_;
+  MetadataImage& image_;
+  wire::RecoveryReport& report_;
+  InodeId lost_and_found_ = 0;
+  std::optional<std::string> next_key_{keys::kEntry};
+  InodeId next_inode_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<NamespaceRecovery> NamespaceRecovery::create(
+    const DiskInventory& inventory, ClusterMap map, const StripeOptions& options,
+    const wire::RecoverRequest& request, int64_t time_ns, MetadataImage& image) {
+  return std::make_unique<NamespaceEditor>(inventory, std::move(map), options, request, time_ns,
+                                           image);
+}
+
+}  // namespace seamfs

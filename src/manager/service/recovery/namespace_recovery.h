@@ -1,0 +1,23 @@
+#pragma once
+
+#include "manager/service/recovery/disk_inventory.h"
+#include "shared/placement/stripe_set_planner.h"
+
+namespace seamfs {
+
+// Removes the inodes that a map shows as deleted from an image. Links into lost+found the files
+// that are on the disks without a name, and the contents of deleted directories.
+class NamespaceRecovery {
+ public:
+  // `image.head` is the recovered one. Its report gets the counts and the directory's name.
+  static std::unique_ptr<NamespaceRecovery> create(const DiskInventory& inventory, ClusterMap map,
+                                                   const StripeOptions& options,
+                                                   const wire::RecoverRequest& request,
+                                                   int64_t time_ns, MetadataImage& image);
+  virtual ~NamespaceRecovery() = default;
+
+  // Does a bounded part of the work. Returns true once all of it is done.
+  virtual Result<bool> advance() = 0;
+};
+
+}  // namespace seamfs

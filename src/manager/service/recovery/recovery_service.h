@@ -1,0 +1,29 @@
+#pragma once
+
+#include "manager/service/recovery/recovery.h"
+
+namespace seamfs {
+
+// Executes the requests of `seamfs recover`. Methods other than the const ones require that no
+// transaction is in flight.
+class RecoveryService {
+ public:
+  RecoveryService(ControlState& state, DiskClient& disks) : state_(state), disks_(disks) {}
+
+  // Responds unless it fails. `is_refusing`: the leader has found its store unusable.
+  Status execute_request(const Request& request, bool is_refusing);
+  // Called in each step of the leader. Returns true once the store is rewritten.
+  [[nodiscard]] bool advance_recovery();
+
+ private:
+  Status append_upload(const wire::BackupPiece& piece);
+  Status start_recovery(const wire::RecoverRequest& request);
+
+  ControlState& state_;
+  DiskClient& disks_;
+  BackupDecoder upload_;
+  bool is_upload_complete_ = false;
+  std::optional<Recovery> recovery_;
+};
+
+}  // namespace seamfs

@@ -1,0 +1,41 @@
+#include "manager/service/recovery/stripe_set_recovery.h"
+
+#include <algorithm>
+
+#include "manager/service/servers/stripe_set_table.h"
+
+namespace seamfs {
+namespace {
+
+// Retires a set that gains a member, because a target is in only one set that takes new stripes.
+void add_member(const wire::Target& target, wire::StripeSet& set) {
+  if (std::ranges::count(set.members(), target.id(), &wire::StripeSet::Member::target) > 0) return;
+  wire::StripeSet::Member& member = *set.add_members();
+  member.set_target(target.id());
+  member.set_incarnation(target.incarnation());
+  set.set_is_retired(true);
+}
+
+}  // namespace
+
+void recover_stripe_sets(const DiskInventory& inventory, metadata::Head& head, ClusterMap& map) {
+  for (const auto& [target, entry] : inventory.disks) {
+    for (const StripeSetId id : entry.description.stripe_sets()) {
+      add_member(map.targets.at(target), map.stripe_sets[id]);
+    }
+  }
+  const bool is_map_current = inventory.is_map_current(map);
+  for (auto& [id, set] : map.stripe_sets) {
+    for (const auto& [target_id, target] : map.targets) {
+      if (!is_map_current && !inventory.disks.contains(target_id)) add_member(target, set);
+    }
+    // The lost history may have written wider stripes.
+    const auto width = std::min<uint32_t>(set.members_size(), kMaxDataCount + kMaxParityCount);
+    set.set_max_width(std::max(set.max_width(), width));
+    set.set_id(id);
+    set.set_epoch(head.revision());
+    assign_cleaner_sessions(map, head, set);
+  }
+}
+
+}  // namespace seamfs

@@ -1,0 +1,93 @@
+#include "manager/service/servers/reachability_table.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "shared/common/test_hooks.h"
+
+namespace seamfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Longer than a new primary needs to find a session overdue.
+constexpr Duration kReportLifetime = 20s;
+constexpr Duration kMaxReportInterval = 1500ms;
+// A client that was cut off from everything may reach the manager before it reaches the servers.
+constexpr Duration kMinOverdueDuration = 3s;
+constexpr Duration kHandoverTimeout = 3s;
+
+}  // namespace
+
+bool ReachabilityTable::Link::is_overdue() const { return overdue_duration >= kMinOverdueDuration; }
+
+void ReachabilityTable::add_client_report(SessionId session, bool is_isolated,
+                                          const std::set<ServerId>& unreachable_servers,
+                                          TimePoint now) {
+  if (!is_isolated && unreachable_servers.empty() && !clients_.contains(session)) return;
+  Client& client = clients_[session];
+  client.is_isolated = is_isolated;
+  for (const ServerId server : unreachable_servers) {
+    Link& link = client.links[server];
+    link.report_time = now;
+    link.is_reported_by_client = true;
+  }
+}
+
+void ReachabilityTable::add_overdue_report(SessionId session, ServerId server, TimePoint now) {
+  Link& link = clients_[session].links[server];
+  if (now - link.overdue_time <= kMaxReportInterval)
+    link.overdue_duration += now - link.overdue_time;
+  link.report_time = link.overdue_time = now;
+}
+
+void ReachabilityTable::erase_old_reports(TimePoint now,
+                                          const std::function<bool(ServerId)>& is_down) {
+  for (auto& [session, client] : clients_) {
+    std::erase_if(client.links, [&](const auto& entry) {
+      return now - entry.second.report_time > kReportLifetime || is_down(entry.first);
+    });
+  }
+  std::erase_if(clients_, [](const auto& entry) {
+    return entry.second.links.empty() && !entry.second.is_isolated;
+  });
+}
+
+bool ReachabilityTable::is_unresponsive(SessionId session, TimePoint now) const {
+  const auto client = clients_.find(session);
+  if (client == clients_.end()) return false;
+  const auto links = std::views::values(client->second.links);
+  int overdue_count = 0;
+  TimePoint start_time = now;
+  for (const Link& link : links | std::views::filter(&Link::is_overdue)) {
+    ++overdue_count;
+    start_time = std::min(start_time, link.overdue_time - link.overdue_duration);
+  }
+  const bool has_handover_failed = now - start_time >= kMinOverdueDuration + kHandoverTimeout;
+  return std::ranges::any_of(links, [&](const Link& link) {
+    if (!link.is_overdue() || now - link.overdue_time > kMaxReportInterval) return false;
+    return client->second.is_isolated || !SEAMFS_RULE("L14.witness") ||
+           (has_handover_failed && (link.is_reported_by_client || overdue_count >= 2));
+  });
+}
+
+ReachabilityTable::SessionsByServer ReachabilityTable::list_unreachable_servers(
+    size_t max_count, TimePoint now) const {
+  SessionsByServer servers;
+  std::map<ServerId, int> current_report_counts;
+  for (const auto& [session, client] : clients_) {
+    if (client.is_isolated) continue;
+    for (const auto& [server, link] : client.links) {
+      if (!link.is_reported_by_client && !link.is_overdue()) continue;
+      servers[server].insert(session);
+      if (now - link.report_time <= 2 * kMaxReportInterval) ++current_report_counts[server];
+    }
+  }
+  while (servers.size() > max_count) {
+    servers.erase(std::ranges::min_element(
+        servers, {}, [&](const auto& entry) { return current_report_counts[entry.first]; }));
+  }
+  return servers;
+}
+
+}  // namespace seamfs

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "shared/common/types.h"
+
+namespace seamfs {
+
+// Weighs the reports of broken links between clients and servers that both reach the manager (L14).
+// The server gives up its groups first. The client loses its leases only if that does not help.
+class ReachabilityTable {
+ public:
+  using SessionsByServer = std::map<ServerId, std::set<SessionId>>;
+
+  void add_client_report(SessionId session, bool is_isolated,
+                         const std::set<ServerId>& unreachable_servers, TimePoint now);
+  // The session has owed `server` a reply for its timeout, and another client waits for that.
+  void add_overdue_report(SessionId session, ServerId server, TimePoint now);
+  void erase_session(SessionId session) { clients_.erase(session); }
+  // Also erases the reports on servers that are down.
+  void erase_old_reports(TimePoint now, const std::function<bool(ServerId)>& is_down);
+
+  // True if other clients keep waiting for the session, and more than one node attests the fault.
+  [[nodiscard]] bool is_unresponsive(SessionId session, TimePoint now) const;
+  // Returns the `max_count` servers that most sessions cannot reach, or recently could not.
+  [[nodiscard]] SessionsByServer list_unreachable_servers(size_t max_count, TimePoint now) const;
+
+ private:
+  struct Link {
+    TimePoint report_time;  // Of the last report from either end.
+    bool is_reported_by_client = false;
+    TimePoint overdue_time;  // Of the server's last report.
+    Duration overdue_duration{};
+
+    [[nodiscard]] bool is_overdue() const;
+  };
+  struct Client {
+    std::map<ServerId, Link> links;
+    bool is_isolated = false;
+  };
+
+  std::map<SessionId, Client> clients_;
+};
+
+}  // namespace seamfs

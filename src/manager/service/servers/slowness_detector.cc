@@ -1,0 +1,173 @@
+#include "manager/service/servers/slowness_detector.h"
+
+#include <algorithm>
+#include <functional>
+#include <vector>
+
+#include "shared/cluster/performance.h"
+
+namespace seamfs {
+namespace {
+
+using namespace std::chrono_literals;
+using wire::Slowness;
+
+// journal/harmless-demotion.md has the reasons for these values.
+constexpr int kOutlierDelayRatio = 2;
+// Replaces that while most servers lack CPU time, which spreads their delays widely.
+constexpr int kStarvedDelayRatio = 4;
+constexpr double kHealthyDiskSpeedRatio = 2.5;
+// A target whose rate is below this share of its peak has lost throughput. Only then is it demoted
+// severely, or for less than kNoiseDelay.
+constexpr double kThrottledRateShare = 0.67;
+constexpr Duration kNoiseDelay = 100ms;  // Busy virtual machines reach this.
+// Their links and CPUs reach this multiple of the median delay.
+constexpr int kNoiseDelayRatio = 3;
+constexpr Duration kPeakRateDecayTime = 20s;
+// A target is slow once it has been late for this long. Other time counts against that with a
+// third of its weight, so a target that is late for more than a quarter of the time becomes slow.
+constexpr Duration kDetectionTime = 2500ms;
+constexpr int kRecoveryDivisor = 3;
+// A target is severely slow if groups have waited this long for it, again and again for
+// kSevereDetectionTime. The failure detector finds a dead server sooner.
+constexpr Duration kSevereDelay = 250ms;
+constexpr Duration kSevereDetectionTime = 1100ms;
+constexpr Duration kDelayAveragingTime = 3s;
+constexpr Duration kMinLaggingDelay = 10ms;
+constexpr size_t kMinServerCount = 3;
+
+// Returns the upper one for an even count, so that half of the servers are never outliers.
+template <typename Value>
+Value get_median(std::vector<Value>& values) {
+  if (values.empty()) return {};
+  const auto middle = values.begin() + std::ssize(values) / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
+// Each server counts once, however many disks it has. Zero stands for an unknown value.
+template <typename Entry, typename Value>
+Value get_server_median(const std::map<TargetId, Entry>& targets, Value Entry::* field) {
+  std::map<ServerId, std::vector<Value>> values;
+  for (const auto& [id, target] : targets) {
+    if (target.*field != Value()) values[get_server_id(id)].push_back(target.*field);
+  }
+  std::vector<Value> medians;
+  medians.reserve(values.size());
+  for (auto& [server, server_values] : values) medians.push_back(get_median(server_values));
+  return medians.size() < kMinServerCount ? Value() : get_median(medians);
+}
+
+Slowness make_slowness(Duration delay, Duration peer_delay) {
+  Slowness slowness;
+  slowness.set_delay_us(delay / 1us);
+  slowness.set_peer_delay_us(peer_delay / 1us);
+  return slowness;
+}
+
+}  // namespace
+
+std::map<TargetId, Slowness> SlownessDetector::find_slow_targets(
+    const std::map<TargetId, TargetPerformance>& targets, TimePoint now) {
+  const Duration elapsed =
+      std::min(now - std::exchange(last_time_, now).value_or(now), kSevereDelay);
+  median_ = {.delay = get_server_median(targets, &TargetPerformance::delay),
+             .disk_delay = get_server_median(targets, &TargetPerformance::disk_delay),
+             .peak_disk_delay = get_server_median(targets, &TargetPerformance::peak_disk_delay),
+             .pause = get_server_median(targets, &TargetPerformance::pause),
+             .disk_speed = get_server_median(targets, &TargetPerformance::disk_speed)};
+  std::map<TargetId, Slowness> slow_targets;
+  for (const auto& [id, performance] : targets) {
+    if (auto slowness = assess_target(targets_[id], performance, elapsed)) {
+      slow_targets[id] = *std::move(slowness);
+    }
+  }
+  median_average_delay_ = get_server_median(targets_, &Target::average_delay);
+  return slow_targets;
+}
+
+std::optional<Slowness> SlownessDetector::assess_target(Target& target,
+                                                        const TargetPerformance& own,
+                                                        Duration elapsed) {
+  // A request waits for half of a pause on average.
+  const Duration delay = std::min(std::max(own.delay, own.pause / 2), kSevereDelay);
+  target.average_delay +=
+      (delay - target.average_delay) * elapsed.count() / kDelayAveragingTime.count();
+  const bool is_outlier = own.delay > std::max(kToleratedDelay, kOutlierDelayRatio * median_.delay);
+  if (!is_outlier)
+    target.peak_write_rate = std::max(target.peak_write_rate, own.average_write_rate);
+  // Writers keep the queue of a slow target short.
+  const bool is_throttled =
+      (find_cause(own) == Slowness::DISK || own.delay > kNoiseDelayRatio * median_.delay) &&
+      own.write_rate < kThrottledRateShare * target.peak_write_rate;
+  const bool is_noise = (std::max(own.delay, own.group_delay) < kNoiseDelay && !is_throttled) ||
+                        (median_.pause > kToleratedDelay &&
+                         own.delay < kStarvedDelayRatio * std::max(median_.delay, median_.pause));
+  const bool is_late = is_outlier && !is_noise && !is_saturated(target, own, 1);
+  if (!is_late || own.group_delay < kToleratedDelay) target.stall_start.reset();
+  if (!is_late) {
+    target.score = std::max<Duration>(target.score - elapsed / kRecoveryDivisor, 0s);
+    if (target.score > 0s) return std::nullopt;
+    target.delay_sums = {};
+    // In proportion to the load, so that an idle or demoted target keeps its peak.
+    target.peak_write_rate -= own.average_write_rate * elapsed / kPeakRateDecayTime;
+    return std::nullopt;
+  }
+  target.score = std::min(target.score + elapsed, kDetectionTime);
+  target.delay_sums.at(find_cause(own)) += std::min(own.delay, kSevereDelay);
+  bool is_severe = false;
+  if (own.group_delay >= kSevereDelay + kOutlierDelayRatio * median_.delay) {
+    const TimePoint stall_start =
+        target.stall_start.value_or(own.group_delay_time - own.group_delay);
+    target.stall_start = stall_start;
+    is_severe = own.group_delay_time - stall_start >= kSevereDetectionTime &&
+                !is_saturated(target, own, kThrottledRateShare);
+  }
+  if (is_severe) target.score = kDetectionTime;
+  if (target.score < kDetectionTime) return std::nullopt;
+  Slowness slowness = make_slowness(own.delay, median_.delay);
+  slowness.set_resource(static_cast<Resource>(std::ranges::max_element(target.delay_sums) -
+                                              target.delay_sums.begin()));
+  slowness.set_is_severe(is_severe);
+  return slowness;
+}
+
+// A pause also delays the completions of the disk. What neither explains is left to the link.
+SlownessDetector::Resource SlownessDetector::find_cause(const TargetPerformance& own) const {
+  const Duration significant_delay = (own.delay - median_.delay) / 3;
+  if (own.pause - median_.pause >= std::min(significant_delay, kToleratedDelay))
+    return Slowness::CPU;
+  // A slow disk that writers avoid is idle between their late puts.
+  const bool is_disk_slow = 2 * own.disk_speed < median_.disk_speed ||
+                            own.peak_disk_delay - median_.peak_disk_delay > kSevereDelay;
+  const Duration disk_delay = is_disk_slow ? own.peak_disk_delay : own.disk_delay;
+  return disk_delay - median_.disk_delay >= significant_delay ? Slowness::DISK : Slowness::LINK;
+}
+
+bool SlownessDetector::is_saturated(const Target& target, const TargetPerformance& own,
+                                    double rate_share) const {
+  // The speed of a disk that has become idle says nothing about its earlier delay.
+  if (find_cause(own) == Slowness::DISK && 2 * own.disk_delay >= own.peak_disk_delay) {
+    return kHealthyDiskSpeedRatio * own.disk_speed >= median_.disk_speed;
+  }
+  // The capacity of a link or CPU is known only from what it has carried.
+  return own.write_rate >= rate_share * target.peak_write_rate &&
+         std::max(own.pause, own.heartbeat_delay) < kSevereDelay;
+}
+
+bool SlownessDetector::is_suspected(TargetId id) const {
+  const auto entry = targets_.find(id);
+  return entry != targets_.end() && entry->second.score > kDetectionTime / 2;
+}
+
+std::map<TargetId, Slowness> SlownessDetector::list_lagging_targets() const {
+  std::map<TargetId, Slowness> lagging_targets;
+  for (const auto& [id, target] : targets_) {
+    if (target.average_delay > std::max(kMinLaggingDelay, median_average_delay_ * 3 / 2)) {
+      lagging_targets[id] = make_slowness(target.average_delay, median_average_delay_);
+    }
+  }
+  return lagging_targets;
+}
+
+}  // namespace seamfs

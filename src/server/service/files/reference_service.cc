@@ -1,0 +1,227 @@
+#include "server/service/files/reference_service.h"
+
+#include <algorithm>
+
+#include "shared/cluster/cleaner_sessions.h"
+#include "shared/common/test_hooks.h"
+#include "shared/placement/evidence.h"
+#include "shared/protocol/conversions.h"
+#include "shared/protocol/error_codes.h"
+
+namespace seamfs::server {
+namespace {
+
+SessionId get_writer(StripeId stripe) { return stripe >> 32; }
+
+// False only if the session has ended, or if a later epoch has replaced it as a cleaner's.
+bool may_commit_references(const ClusterMap& map, SessionId writer) {
+  SessionId last_session = map.sessions.empty() ? 0 : map.sessions.rbegin()->first;
+  for (const auto& [id, set] : map.stripe_sets) {
+    last_session = std::max(last_session, get_cleaner_sessions(set).end - 1);
+  }
+  return writer > last_session || map.sessions.contains(writer) || is_cleaner_session(map, writer);
+}
+
+Callback<void> make_responder(ExtentList extents, Callback<ExtentList> callback) {
+  return
+      [extents = std::move(extents), callback = std::move(callback)](const Status& status) mutable {
+        if (!status) return callback(std::unexpected(status.error()));
+        callback(std::move(extents));
+      };
+}
+
+}  // namespace
+
+Status ReferenceService::check_references(const ExtentList& extents,
+                                          Revision stripe_revision) const {
+  const StripeReference* checked = nullptr;
+  for (const Extent& extent : extents) {
+    if (!extent.is_reference()) continue;
+    const StripeReference& reference = extent.reference;
+    if (checked != nullptr && checked->stripe == reference.stripe && checked->set == reference.set)
+      continue;
+    checked = &reference;
+    const auto closed = closed_stripes_.find(get_writer(reference.stripe));
+    // An earlier primary may have told a collector that nothing refers to the stripe.
+    if ((stripe_revision < group_.lease_epoch && SEAMFS_RULE("S5.failover")) ||
+        (closed != closed_stripes_.end() && reference.stripe <= closed->second &&
+         SEAMFS_RULE("S5.close")) ||
+        !group_.server.map.stripe_sets.contains(reference.set)) {
+      return make_error(kStripeClosed, "stripe {} of set {} is closed: revision={} lease_epoch={}",
+                        reference.stripe, reference.set, stripe_revision, group_.lease_epoch);
+    }
+  }
+  return {};
+}
+
+Status ReferenceService::check_inline_space(InodeId inode, const ExtentList& extents) const {
+  constexpr uint64_t kMinRefusedBytes = 16 * kKiB;
+  const ServerContext& server = group_.server;
+  if (server.map.is_reserved_for_other_files(inode, server.target, server.store.get_space()) &&
+      count_inline_bytes(extents) > 0) {
+    return make_error(ENOSPC, "the free space of target {} is reserved", server.target);
+  }
+  const auto awaits_space = [&server](const auto& entry) {
+    const wire::StripeSet& set = entry.second;
+    return set.is_reclaiming() && !set.is_retired() &&
+           (std::ranges::count(set.members(), 0U, &wire::StripeSet::Member::weight) > 0 ||
+            !server.store.get_space().is_above(TargetSpace::Limit::kBalancing));
+  };
+  if (std::ranges::none_of(server.map.stripe_sets, awaits_space) ||
+      count_inline_bytes(extents) < kMinRefusedBytes) {
+    return {};
+  }
+  return make_error(ENOSPC, "target {} awaits the collection of stripes", server.target);
+}
+
+Status ReferenceService::start_request(const wire::FragmentRequest& request, ExtentList extents,
+                                       Callback<ExtentList> callback) {
+  ServerContext& server = group_.server;
+  // With the writer's revision in this map, every later primary has a higher lease epoch.
+  if (!group_.can_serve() ||
+      (server.map.revision < request.close().stripe_revision() && SEAMFS_RULE("S5.revision"))) {
+    return make_error(EAGAIN, "group {} does not serve yet", group_.id);
+  }
+  const ByteRange range = extents.empty()
+                              ? decode_range(request.close().range())
+                              : ByteRange{extents.front().offset, extents.back().get_range().end};
+  const bool has_many_chunks = get_first_piece(range).end != range.end;
+  if (range.empty() || range.end > kMaxFileBytes || (has_many_chunks && !request.has_close())) {
+    return make_error(EINVAL, "range [{}, {}) is not within one chunk", range.begin, range.end);
+  }
+  if (server.map.is_deleted(request.inode())) {
+    return std::unexpected(make_deleted_file_error(request.inode()));
+  }
+  if (has_many_chunks) return close_in_stored_chunk(request, std::move(callback));
+  const ChunkId chunk{group_.id, request.inode(), get_chunk_index(range.begin)};
+  ChunkData current;
+  if (!server.store.can_query([&] { current = server.store.list_references(chunk, range); })) {
+    restart_after_load(request, std::move(extents), range, std::move(callback));
+    return {};
+  }
+  if (request.has_close()) {
+    // The sender judges from its map whether the group may have lost references.
+    if (request.close().group_epoch() != server.map.groups.at(group_.id).epoch() &&
+        SEAMFS_RULE("S5.group_epoch")) {
+      return make_error(EAGAIN, "group {} is not at epoch {}", group_.id,
+                        request.close().group_epoch());
+    }
+    close_stripe(request.stripe());
+    std::erase_if(current.extents, [&](const Extent& extent) {
+      return extent.reference.stripe != request.stripe();
+    });
+    auto respond = make_responder(std::move(current.extents), std::move(callback));
+    // A failover may undo an overwrite that is not committed.
+    if (SEAMFS_RULE("S5.commit")) {
+      server.replicator.wait_for_commit(group_.id, std::move(respond));
+    } else {
+      server.runtime.defer(std::bind_front(std::move(respond), Status()));
+    }
+    return {};
+  }
+  Result<Mutation> mutation = make_replacement(request, extents, current);
+  SEAMFS_RETURN_IF_ERROR(mutation);
+  if (mutation->extents.empty()) {
+    server.replicator.wait_for_commit(group_.id, make_responder({}, std::move(callback)));
+  } else {
+    server.replicator.submit(*std::move(mutation), make_responder({}, std::move(callback)));
+  }
+  return {};
+}
+
+void ReferenceService::restart_after_load(const wire::FragmentRequest& request, ExtentList extents,
+                                          ByteRange range, Callback<ExtentList> callback) {
+  Store& store = group_.server.store;
+  const ChunkId chunk{group_.id, request.inode(), get_chunk_index(range.begin)};
+  const auto shared_callback = std::make_shared<Callback<ExtentList>>(std::move(callback));
+  auto restart = group_.bind_to_lifetime(
+      [this, request, extents = std::move(extents), shared_callback](Status& status) {
+        status = start_request(request, extents, [shared_callback](Result<ExtentList> result) {
+          (*shared_callback)(std::move(result));
+        });
+      });
+  store.load_index([&store, chunk, range] { std::ignore = store.list_references(chunk, range); },
+                   [restart = std::move(restart), shared_callback]() mutable {
+                     Status status = make_error(EAGAIN, "the group has another primary");
+                     restart(status);
+                     if (!status) (*shared_callback)(std::unexpected(status.error()));
+                   });
+}
+
+Status ReferenceService::close_in_stored_chunk(wire::FragmentRequest request,
+                                               Callback<ExtentList> callback) {
+  Store& store = group_.server.store;
+  const ByteRange range = decode_range(request.close().range());
+  const ChunkId first{group_.id, request.inode(), get_chunk_index(range.begin)};
+  const auto query_chunks = [&store, first] { std::ignore = store.list_chunks(first, 2); };
+  if (!store.can_query(query_chunks)) {
+    store.load_index(query_chunks, [callback = std::move(callback)]() mutable {
+      callback(make_error(kIndexMiss, "the index rows were not in memory"));
+    });
+    return {};
+  }
+  std::vector<ChunkInfo> chunks = store.list_chunks(first, 2);
+  std::erase_if(chunks, [&](const ChunkInfo& chunk) {
+    return !get_chunk_range(chunk.index).overlaps(range);
+  });
+  if (chunks.size() > 1) {
+    return make_error(kRangeHasSeveralChunks, "range [{}, {}) has several stored chunks",
+                      range.begin, range.end);
+  }
+  const uint64_t index = chunks.empty() ? first.index : chunks.front().index;
+  encode_range(range.intersect(get_chunk_range(index)), request.mutable_close()->mutable_range());
+  return start_request(request, {}, std::move(callback));
+}
+
+void ReferenceService::close_stripe(StripeId stripe) {
+  const ClusterMap& map = group_.server.map;
+  if (closed_stripes_.size() > 2 * (map.sessions.size() + map.stripe_sets.size())) {
+    std::erase_if(closed_stripes_,
+                  [&](const auto& entry) { return !may_commit_references(map, entry.first); });
+  }
+  StripeId& closed_stripe = closed_stripes_[get_writer(stripe)];
+  closed_stripe = std::max(closed_stripe, stripe);
+}
+
+Result<Mutation> ReferenceService::make_replacement(const wire::FragmentRequest& request,
+                                                    const ExtentList& extents,
+                                                    const ChunkData& current) {
+  ServerContext& server = group_.server;
+  const ChunkId chunk{group_.id, request.inode(), get_chunk_index(extents.front().offset)};
+  const auto set = server.map.stripe_sets.find(request.set());
+  if (!group_.can_serve() || server.map.is_deleted(chunk.inode) ||
+      set == server.map.stripe_sets.end() || set->second.epoch() != request.epoch()) {
+    return make_error(EAGAIN, "group {}, set {} or inode {} has changed", group_.id, request.set(),
+                      chunk.inode);
+  }
+  SEAMFS_RETURN_IF_ERROR(check_references(extents, request.replace().stripe_revision()));
+  if (count_inline_bytes(extents) > 0 &&
+      !(server.store.get_space().is_above(TargetSpace::Limit::kWeight) &&
+        server.replicator.accepts_moves(group_.id))) {
+    return make_error(ENOSPC, "target {} has no space for rewritten bytes", server.target);
+  }
+  Mutation mutation{.group = chunk.group, .inode = chunk.inode, .chunk_index = chunk.index};
+  if (const auto& replace = request.replace(); replace.has_chunk_version()) {
+    if ((decode_version(replace.chunk_version()) != current.version && SEAMFS_RULE("S6.version")) ||
+        replace.writers_size() != std::ssize(extents)) {
+      return make_error(EAGAIN, "chunk {} of inode {} has changed", chunk.index, chunk.inode);
+    }
+    mutation.extents = extents;
+    mutation.writers.assign(replace.writers().begin(), replace.writers().end());
+    return mutation;
+  }
+  for (size_t index = 0; index < current.extents.size(); ++index) {
+    if (current.extents[index].reference.stripe != request.stripe() && SEAMFS_RULE("S6.current"))
+      continue;
+    const ByteRange range = current.extents[index].get_range();
+    auto extent = std::ranges::partition_point(
+        extents, [&](const Extent& other) { return other.get_range().end <= range.begin; });
+    for (; extent != extents.end() && extent->offset < range.end; ++extent) {
+      mutation.extents.push_back(extent->crop(range));
+      mutation.writers.push_back(current.writers[index]);
+    }
+  }
+  return mutation;
+}
+
+}  // namespace seamfs::server

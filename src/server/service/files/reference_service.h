@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+
+#include "server/service/context.h"
+
+namespace seamfs::server {
+
+// One group's references to stripes: closes stripes (S5) and replaces references (S6).
+class ReferenceService {
+ public:
+  explicit ReferenceService(GroupContext& group) : group_(group) {}
+
+  // Fails with kStripeClosed if `extents` refer to a stripe that is closed in the group.
+  // `stripe_revision` is the revision in that stripe's manifest.
+  [[nodiscard]] Status check_references(const ExtentList& extents, Revision stripe_revision) const;
+
+  // Fails with ENOSPC if inline `extents` would take space that is reserved for other files, or if
+  // the client should wait for collection, because they would use up the returning space three
+  // times as fast as stripes.
+  [[nodiscard]] Status check_inline_space(InodeId inode, const ExtentList& extents) const;
+
+  // Executes a Close or a Replace. `callback` runs later, unless the result is an error.
+  Status start_request(const wire::FragmentRequest& request, ExtentList extents,
+                       Callback<ExtentList> callback);
+
+ private:
+  // For a Close whose range exceeds one chunk. kRangeHasSeveralChunks: the group stores several
+  // chunks of the range. kIndexMiss: the request may be repeated at once.
+  Status close_in_stored_chunk(wire::FragmentRequest request, Callback<ExtentList> callback);
+  void close_stripe(StripeId stripe);
+  void restart_after_load(const wire::FragmentRequest& request, ExtentList extents, ByteRange range,
+                          Callback<ExtentList> callback);
+  // Returns a mutation without extents if `current` has no reference to replace.
+  Result<Mutation> make_replacement(const wire::FragmentRequest& request, const ExtentList& extents,
+                                    const ChunkData& current);
+
+  GroupContext& group_;
+  // For each writer, the ID up to which its stripes are closed.
+  std::map<SessionId, StripeId> closed_stripes_;
+};
+
+}  // namespace seamfs::server

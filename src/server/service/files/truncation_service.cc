@@ -1,0 +1,107 @@
+#include "server/service/files/truncation_service.h"
+
+#include "shared/common/test_hooks.h"
+
+namespace seamfs::server {
+namespace {
+
+bool is_same_phase(const wire::Truncation& left, const wire::Truncation& right) {
+  return left.id() == right.id() && left.phase() == right.phase();
+}
+
+}  // namespace
+
+TruncationService::TruncationService(GroupContext& group, LeaseService& leases,
+                                     ProgressHandler handle_progress)
+    : group_(group), leases_(leases), handle_progress_(std::move(handle_progress)) {}
+
+void TruncationService::advance() {
+  for (const auto& [inode, truncation] : group_.server.map.truncations) {
+    const FileLayout layout = decode_layout(truncation.layout());
+    if (!layout.contains_group(group_.id) || started_phases_.contains(inode)) continue;
+    if (!group_.can_serve()) return;
+    if (truncation.phase() == wire::Truncation::APPLYING) {
+      // Growth skips FREEZING. It changes only the first group, which every tail lease includes.
+      if (layout.get_group(0) != group_.id || !SEAMFS_RULE("C8.growth") ||
+          (!truncation.is_grow_only() && truncation.size() < kMaxFileBytes) ||
+          ((!group_.is_in_grace_period(inode) || !SEAMFS_RULE("C8.grace")) &&
+           leases_.revoke_tail_leases(inode))) {
+        apply(truncation);
+      }
+    } else if ((!group_.is_in_grace_period(inode) && leases_.revoke_frozen_range(inode)) ||
+               !SEAMFS_RULE("T1")) {
+      // Every flush of the frozen bytes is ordered by now, so the truncation will follow it.
+      start_phase(truncation)({});
+    }
+  }
+}
+
+void TruncationService::repeat_progress() {
+  for (const auto& [inode, phase] : started_phases_) {
+    if (phase.is_complete) handle_progress_(phase.truncation, group_.id);
+  }
+}
+
+void TruncationService::reset_finished_phases() {
+  const auto& truncations = group_.server.map.truncations;
+  std::erase_if(started_phases_, [&](const auto& entry) {
+    const auto current = truncations.find(entry.first);
+    return current == truncations.end() || !is_same_phase(current->second, entry.second.truncation);
+  });
+}
+
+void TruncationService::apply(const wire::Truncation& truncation) {
+  const ServerContext& server = group_.server;
+  const InodeId inode = truncation.inode();
+  const bool records_size = decode_layout(truncation.layout()).get_group(0) == group_.id;
+  const ChunkId boundary{group_.id, inode, get_chunk_index(truncation.size())};
+  const auto query_rows = [&store = server.store, boundary] {
+    const uint64_t old_size = store.get_file_state(boundary.group, boundary.inode).get_size();
+    for (const uint64_t index : {boundary.index, get_chunk_index(old_size)}) {
+      std::ignore = store.get_chunk_version({boundary.group, boundary.inode, index});
+    }
+  };
+  const auto resume = group_.bind_to_lifetime([this, inode] {
+    loading_inodes_.erase(inode);
+    advance();
+  });
+  if (loading_inodes_.contains(inode) || !server.store.query_or_load(query_rows, resume)) {
+    loading_inodes_.insert(inode);
+    return;
+  }
+  const FileState state = server.store.get_file_state(group_.id, inode);
+  const uint64_t size =
+      truncation.is_grow_only() ? std::max(truncation.size(), state.get_size()) : truncation.size();
+  if (server.map.is_deleted(inode) || (!records_size && state.get_size() <= size)) {
+    server.replicator.wait_for_commit(group_.id, start_phase(truncation));
+    return;
+  }
+  server.replicator.submit({.kind = Mutation::Kind::kTruncate,
+                            .group = group_.id,
+                            .inode = inode,
+                            .truncate_size = size,
+                            .size_floor = size,
+                            .modification_time_ns = std::max(server.runtime.get_wall_time_ns(),
+                                                             state.modification_time_ns + 1),
+                            .stored_layout = pack_layout(decode_layout(truncation.layout()))},
+                           start_phase(truncation));
+}
+
+Callback<void> TruncationService::start_phase(const wire::Truncation& truncation) {
+  started_phases_[truncation.inode()] = {.truncation = truncation};
+  return group_.bind_to_lifetime([this, truncation](const Status& status) {
+    const auto phase = started_phases_.find(truncation.inode());
+    if (phase == started_phases_.end() || !is_same_phase(phase->second.truncation, truncation)) {
+      return;
+    }
+    if (status) {
+      phase->second.is_complete = true;
+      handle_progress_(truncation, group_.id);
+    } else {
+      // The group's periodic advance() starts the phase again.
+      started_phases_.erase(phase);
+    }
+  });
+}
+
+}  // namespace seamfs::server

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "server/service/leases/lease_service.h"
+
+namespace seamfs::server {
+
+// Carries out one group's part of the truncations in the map. Each phase can be repeated, by
+// this primary or the next, because no session can write to frozen bytes.
+class TruncationService {
+ public:
+  // Called when the group has completed a phase, and again until the map shows the next one.
+  using ProgressHandler = std::function<void(const wire::Truncation&, GroupId)>;
+
+  TruncationService(GroupContext& group, LeaseService& leases, ProgressHandler handle_progress);
+
+  void advance();
+  void repeat_progress();
+  void reset_finished_phases();
+
+ private:
+  struct Phase {
+    wire::Truncation truncation;
+    bool is_complete = false;
+  };
+
+  void apply(const wire::Truncation& truncation);
+  // Marks the phase as started and returns the callback that completes it.
+  Callback<void> start_phase(const wire::Truncation& truncation);
+
+  GroupContext& group_;
+  LeaseService& leases_;
+  ProgressHandler handle_progress_;
+  std::map<InodeId, Phase> started_phases_;
+  std::set<InodeId> loading_inodes_;  // Their truncation waits for the store's index.
+};
+
+}  // namespace seamfs::server

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "server/service/reply_timeout.h"
+
+namespace seamfs::server {
+
+// The sessions that have not reported to a new primary, and the files on which each of them may
+// hold leases or locks (L7). That is every file, until the manager has listed its open files.
+class GracePeriod {
+ public:
+  explicit GracePeriod(const GroupContext& group);
+
+  // These three return true if the grace period of a file may have ended.
+  bool erase_session(SessionId session);
+  // The session has been suspended, and may hold only locks (L12).
+  bool erase_leases(SessionId session);
+  bool apply_open_files(const wire::OpenFileList& list);
+  // To be called once per heartbeat interval.
+  void count_interval();
+
+  [[nodiscard]] bool is_over() const { return sessions_.empty(); }
+  // True if an unreported session may hold leases on the file.
+  [[nodiscard]] bool covers_file(InodeId inode) const;
+  [[nodiscard]] bool covers_locks(InodeId inode) const;
+  // As covers_file(), but disregards the sessions that are out of contact.
+  [[nodiscard]] bool has_holder_in_contact(InodeId inode) const;
+  void collect_unlisted_sessions(std::set<SessionId>& sessions) const;
+  // Writes or truncations wait for `inodes`, and lock requests for `locked_inodes`.
+  void collect_blocking_sessions(const std::set<InodeId>& inodes,
+                                 const std::set<InodeId>& locked_inodes,
+                                 BlockingSessions& sessions) const;
+
+ private:
+  struct UnreportedSession {
+    ReplyTimeout timeout;
+    bool is_listed = false;
+    std::set<InodeId> inodes;
+
+    [[nodiscard]] bool may_use_file(InodeId inode) const {
+      return !is_listed || inodes.contains(inode);
+    }
+  };
+
+  [[nodiscard]] bool may_hold_locks(SessionId session, InodeId inode) const;
+
+  const GroupContext& group_;
+  std::map<SessionId, UnreportedSession> sessions_;
+  // These three have only the sessions that may hold leases.
+  std::set<SessionId> lease_holders_;
+  std::set<SessionId> unlisted_sessions_;  // Their open files are unknown.
+  std::map<InodeId, std::set<SessionId>> sessions_by_inode_;
+};
+
+}  // namespace seamfs::server

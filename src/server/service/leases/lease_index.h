@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+
+#include "server/service/leases/interval_index.h"
+#include "shared/common/strided_range.h"
+
+namespace seamfs::server {
+
+struct LeaseKey {
+  SessionId session = 0;
+  uint64_t id = 0;
+  auto operator<=>(const LeaseKey&) const = default;
+};
+
+struct Lease {
+  LeaseKey key;
+  InodeId inode = 0;
+  bool is_write = false;
+  LeaseRegion region;
+};
+
+// Narrows a search among the leases of one file. Contiguous leases are indexed by their bounds.
+// Strided leases are grouped by stride and indexed by phase (offset modulo stride), because the
+// bounds of interleaved writers all overlap and their phases do not.
+class LeaseIndex {
+ public:
+  using Visitor = absl::FunctionRef<void(const Lease&)>;
+
+  // The lease must not move, and only its windows may change, until it is erased.
+  void insert(const Lease& lease);
+  void erase(const Lease& lease);
+  // If true, the lease must be erased before its windows change.
+  [[nodiscard]] static bool depends_on_windows(const Lease& lease);
+  [[nodiscard]] bool empty() const { return by_bounds_.empty() && by_stride_.empty(); }
+
+  // Visits every lease that shares a byte with `pattern` in `window`, and possibly others. A
+  // lease may be visited more than once. The order is deterministic.
+  void visit_candidates(const StridedRange& pattern, ByteRange window, Visitor visitor) const;
+
+ private:
+  using Intervals = IntervalIndex<LeaseKey, const Lease*>;
+
+  Intervals by_bounds_;
+  std::map<uint64_t, Intervals> by_stride_;
+};
+
+}  // namespace seamfs::server

@@ -1,0 +1,104 @@
+#include "server/service/leases/lock_service.h"
+
+#include "shared/common/test_hooks.h"
+
+namespace seamfs::server {
+namespace {
+
+// Per session and group. An unlock can split a lock, and is refused only at twice the limit.
+constexpr size_t kMaxLocks = 8192;
+
+}  // namespace
+
+void LockService::handle_request(Request request) {
+  // Requests that were queued before a lock was released come first.
+  advance();
+  const InodeId inode = request.get_inode();
+  const bool is_unlock = request.message.lock().lock().mode() == wire::FileLock::UNLOCKED;
+  // An unlock needs nothing of an unreported session, but must not pass an earlier request.
+  const bool must_wait =
+      group_.must_locks_await_report(inode) && (!is_unlock || !queues_.get_queue(inode).empty());
+  if (must_wait || !try_to_answer(request)) queues_.push(std::move(request));
+}
+
+void LockService::advance() {
+  queues_.process_woken([this](InodeId inode, WaitQueues::Queue& queue) {
+    if (group_.must_locks_await_report(inode)) return;
+    queue.remove_if([this](const Request& request) { return try_to_answer(request); });
+  });
+}
+
+Status LockService::validate_report(SessionId session, const wire::LeaseReport& report) const {
+  if (static_cast<size_t>(report.locks_size()) > 2 * kMaxLocks + 2) {
+    return make_error(ENOBUFS, "report has {} locks", report.locks_size());
+  }
+  for (const wire::FileLock& lock : report.locks()) {
+    if (!table_.list_conflicting_sessions(session, lock).empty() && SEAMFS_RULE("L7")) {
+      return make_error(EINVAL, "another session holds a reported lock: inode={} begin={}",
+                        lock.inode(), lock.range().begin());
+    }
+  }
+  return {};
+}
+
+void LockService::replace_session(SessionId session, const wire::LeaseReport& report) {
+  if (table_.get_lock_count(session) > 0) queues_.wake_all();
+  table_.erase_session(session);
+  for (const wire::FileLock& lock : report.locks()) {
+    if (!group_.server.map.is_deleted(lock.inode())) table_.set(session, lock);
+  }
+}
+
+void LockService::erase_files(const RangeSet& inodes) {
+  table_.erase_files(inodes);
+  queues_.fail_deleted_files(inodes);
+}
+
+void LockService::check_timeouts(BlockingSessions& blocking_sessions) {
+  for (const InodeId inode : queues_.list_inodes()) {
+    for (const Request& request : queues_.get_queue(inode)) {
+      const std::vector<SessionId> holders = list_silent_holders(request);
+      blocking_sessions.lock_holders.insert(holders.begin(), holders.end());
+      if (!request.message.lock().is_blocking()) queues_.wake_file(inode);
+    }
+  }
+}
+
+std::vector<SessionId> LockService::list_silent_holders(const Request& request) const {
+  std::vector<SessionId> holders =
+      table_.list_conflicting_sessions(request.get_session(), request.message.lock().lock());
+  std::erase_if(holders, [this](SessionId holder) {
+    return !group_.server.clients.get_contacts().is_marked_silent(holder);
+  });
+  return holders;
+}
+
+bool LockService::try_to_answer(const Request& request) {
+  const wire::LockRequest& body = request.message.lock();
+  const SessionId session = request.get_session();
+  const wire::FileLock* conflict = table_.find_conflict(session, body.lock());
+  const size_t max_count =
+      body.lock().mode() == wire::FileLock::UNLOCKED ? 2 * kMaxLocks : kMaxLocks;
+
+  if (body.is_test()) {
+    wire::DataResponse response;
+    if (conflict != nullptr) *response.mutable_conflicting_lock() = *conflict;
+    request.respond(std::move(response));
+  } else if (conflict != nullptr) {
+    if (body.is_blocking()) return false;
+    // The request ends the silent holders' sessions, which takes a manager (L10).
+    if (group_.server.manager.is_manager_responsive() && !list_silent_holders(request).empty()) {
+      return false;
+    }
+    request.fail({EAGAIN, "another owner holds a conflicting lock"});
+  } else if (table_.get_lock_count(session) >= max_count) {
+    request.fail(make_error(ENOBUFS, "session {} holds {} locks", session, max_count).error());
+  } else {
+    table_.set(session, body.lock());
+    request.respond();
+    if (body.lock().mode() != wire::FileLock::EXCLUSIVE) queues_.wake_file(request.get_inode());
+  }
+  return true;
+}
+
+}  // namespace seamfs::server

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "server/service/files/wait_queues.h"
+#include "server/service/leases/lock_table.h"
+#include "server/service/reply_timeout.h"
+
+namespace seamfs::server {
+
+// Serves the lock requests of one group. As in Linux, only held locks block a request, and
+// blocked requests are retried in order of arrival. Deadlocks are not detected.
+class LockService {
+ public:
+  explicit LockService(GroupContext& group) : group_(group), queues_(group) {}
+
+  // These two require can_serve().
+  void handle_request(Request request);
+  void advance();
+
+  // Fails if there are too many locks, or one conflicts with a lock of another session.
+  [[nodiscard]] Status validate_report(SessionId session, const wire::LeaseReport& report) const;
+  void replace_session(SessionId session, const wire::LeaseReport& report);
+  void erase_files(const RangeSet& inodes);
+  // To be called once per heartbeat interval.
+  void check_timeouts(BlockingSessions& blocking_sessions);
+
+  WaitQueues& get_queues() { return queues_; }
+
+ private:
+  // Returns false if the request must wait.
+  bool try_to_answer(const Request& request);
+  [[nodiscard]] std::vector<SessionId> list_silent_holders(const Request& request) const;
+
+  GroupContext& group_;
+  LockTable table_;
+  WaitQueues queues_;
+};
+
+}  // namespace seamfs::server

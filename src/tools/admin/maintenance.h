@@ -1,0 +1,23 @@
+#pragma once
+
+#include <set>
+
+#include "shared/common/result.h"
+#include "tools/admin/health.h"
+
+namespace seamfs {
+
+// Fails if the other disks cannot take the data of the draining ones and of `new_targets`.
+Status check_drain(const Health& health, const std::set<TargetId>& new_targets = {});
+
+// True only if the cluster serves, and `targets` are draining and hold nothing. Fails if the
+// drain has been cancelled or cannot complete.
+Result<bool> is_drain_complete(const Health& health, const std::set<TargetId>& targets);
+
+// Succeeds only if all data keeps a spare copy while the failure domain is stopped.
+Status check_safe_to_stop(const Health& health, const std::string& failure_domain);
+
+// Reports servers that are dead or in maintenance, and drains that cannot complete.
+void assess_maintenance(Health& health);
+
+}  // namespace seamfs

@@ -1,0 +1,111 @@
+#include "tools/protection/commands.h"
+
+#include "client/api/path_resolver.h"
+#include "client/api/protection.h"
+
+namespace seamfs {
+namespace {
+
+// Shared by the commands, of which one runs.
+struct Arguments {
+  std::vector<std::string> paths;
+  bool checks_records = false;
+  uint64_t record_bytes = 47'008;
+  uint64_t header_bytes = 0;
+  uint64_t record_count = 0;
+};
+
+Status check_records(BlockingClient& client, const std::string& path, const Arguments& arguments) {
+  uint64_t record_count = arguments.record_count;
+  if (record_count == 0) {
+    const auto file = resolve_existing_path(client, path, FinalSymlink::kFollow);
+    SEAMFS_RETURN_IF_ERROR(file);
+    const auto attributes = client.call(&Client::get_attributes, file->inode->id());
+    SEAMFS_RETURN_IF_ERROR(attributes);
+    const uint64_t last_offset = std::max(attributes->size, arguments.header_bytes + 1) - 1;
+    record_count = (last_offset - arguments.header_bytes) / arguments.record_bytes + 1;
+  }
+  if (record_count > (kMaxFileBytes - arguments.header_bytes) / arguments.record_bytes) {
+    return make_error(EINVAL, "--records {} exceeds the file size limit", record_count);
+  }
+  Status status = check_complete(
+      client, path, {0, arguments.header_bytes + record_count * arguments.record_bytes});
+  if (status || status.error().code != ENODATA) return status;
+  return make_error(ENODATA, "{} (checked with --header-size {} --record-size {} --records {})",
+                    status.error().message, arguments.header_bytes, arguments.record_bytes,
+                    record_count);
+}
+
+Status seal_file(BlockingClient& client, const std::string& path, const Arguments& arguments) {
+  if (arguments.checks_records) SEAMFS_RETURN_IF_ERROR(check_records(client, path, arguments));
+  return set_sealed(client, path, true);
+}
+
+Status print_protection(BlockingClient& client, const std::string& path) {
+  const auto file = resolve_existing_path(client, path, FinalSymlink::kFollow);
+  SEAMFS_RETURN_IF_ERROR(file);
+  fmt::print("{:11} {:8} {:?}\n", file->inode->is_protected() ? "protected" : "unprotected",
+             file->inode->is_sealed() ? "sealed" : "unsealed", path);
+  return {};
+}
+
+}  // namespace
+
+CLI::App& add_client_command(CLI::App& app, const char* name, const char* file_name,
+                             const char* description,
+                             std::function<Status(BlockingClient&)> run_command) {
+  auto cluster_file = std::make_shared<std::string>();
+  CLI::App& command = *app.add_subcommand(name, description);
+  command.add_option(file_name, *cluster_file)->required();
+  set_action(command, [cluster_file, run_command = std::move(run_command)]() -> Result<int> {
+    const auto config = load_client_config(*cluster_file);
+    SEAMFS_RETURN_IF_ERROR(config);
+    const auto client = BlockingClient::connect(*config);
+    SEAMFS_RETURN_IF_ERROR(client);
+    SEAMFS_RETURN_IF_ERROR(run_command(**client));
+    return 0;
+  });
+  return command;
+}
+
+void add_protection_commands(CLI::App& app) {
+  auto arguments = std::make_shared<Arguments>();
+  const auto add_command = [&](const char* name, const char* file_name, const char* description,
+                               std::function<Status(BlockingClient&, const std::string&)> run) {
+    CLI::App& command =
+        add_client_command(app, name, file_name, description,
+                           [arguments, run = std::move(run)](BlockingClient& client) -> Status {
+                             for (const std::string& path : arguments->paths)
+                               SEAMFS_RETURN_IF_ERROR(run(client, path));
+                             return {};
+                           });
+    command.add_option("PATH", arguments->paths, "Relative to the root of the file system")
+        ->required();
+    return &command;
+  };
+  add_command("protect", "CLUSTER_FILE",
+              "Refuse to shrink, delete or replace a file, or the new files of a directory",
+              [](auto& client, const auto& path) { return set_protected(client, path, true); });
+  add_command("unprotect", "ADMIN_FILE", "Lift a protection",
+              [](auto& client, const auto& path) { return set_protected(client, path, false); });
+  CLI::App* seal = add_command(
+      "seal", "CLUSTER_FILE", "Refuse every change of a file, so that mounts can cache and map it",
+      [arguments](auto& client, const auto& path) { return seal_file(client, path, *arguments); });
+  CLI::Option* check = seal->add_flag("--check", arguments->checks_records,
+                                      "Fail if a record or the header is missing");
+  seal->option_defaults()->always_capture_default();
+  seal->add_option("--record-size", arguments->record_bytes, "Bytes in a record")
+      ->check(CLI::Range(uint64_t{1}, kMaxFileBytes).description(""))
+      ->needs(check);
+  seal->add_option("--header-size", arguments->header_bytes, "Bytes before the first record")
+      ->check(CLI::Range(uint64_t{0}, kMaxFileBytes).description(""))
+      ->needs(check);
+  seal->add_option("--records", arguments->record_count, "Expected records; 0: up to the file size")
+      ->needs(check);
+  add_command("unseal", "ADMIN_FILE", "Lift a seal",
+              [](auto& client, const auto& path) { return set_sealed(client, path, false); });
+  add_command("protection", "CLUSTER_FILE", "Show whether a file is protected or sealed",
+              print_protection);
+}
+
+}  // namespace seamfs

@@ -1,0 +1,157 @@
+#include <fmt/chrono.h>
+
+#include <nlohmann/json.hpp>
+
+#include "client/api/protection.h"
+#include "tools/protection/commands.h"
+
+namespace seamfs {
+namespace {
+
+// Shared by the commands, of which one runs.
+struct Arguments {
+  std::string path = "/";
+  uint64_t id = 0;
+  std::string new_path;
+  bool prints_json = false;
+
+  // Returns `path` with a leading slash and no trailing one, or "" for the root.
+  [[nodiscard]] std::string get_prefix() const {
+    std::string prefix = (std::filesystem::path("/") / path).lexically_normal();
+    while (prefix.ends_with('/')) prefix.pop_back();
+    return prefix;
+  }
+};
+
+bool is_selected(const wire::AuditEvent& event, const std::string& prefix, uint64_t id) {
+  const auto is_below = [&prefix](const std::string& path) {
+    return prefix.empty() || path == prefix || path.starts_with(prefix + "/");
+  };
+  return (id == 0 || event.id() == id) && (is_below(event.path()) || is_below(event.detail()));
+}
+
+Status visit_events(BlockingClient& client, EventSource source, const Arguments& arguments,
+                    const std::function<void(const wire::AuditEvent&)>& visit) {
+  const std::string prefix = arguments.get_prefix();
+  for (uint64_t previous_id = 0;;) {
+    const auto events = list_events(client, source, previous_id);
+    SEAMFS_RETURN_IF_ERROR(events);
+    if (events->empty()) return {};
+    for (const wire::AuditEvent& event : *events) {
+      if (is_selected(event, prefix, arguments.id)) visit(event);
+    }
+    previous_id = events->back().id();
+  }
+}
+
+void print_json(const wire::AuditEvent& event) {
+  using Json = nlohmann::ordered_json;
+  const wire::Actor& actor = event.actor();
+  const Json output = {{"id", event.id()},
+                       {"time_ns", event.time_ns()},
+                       {"action", event.action()},
+                       {"path", event.path()},
+                       {"detail", event.detail()},
+                       {"inode", event.inode()},
+                       {"size", event.has_size() ? Json(event.size()) : Json()},
+                       {"node_name", actor.node_name()},
+                       {"uid", actor.has_uid() ? Json(actor.uid()) : Json()},
+                       {"process_id", actor.process_id()},
+                       {"session", actor.session()},
+                       {"is_admin", actor.is_admin()}};
+  fmt::print("{}\n", output.dump(-1, ' ', false, Json::error_handler_t::replace));
+}
+
+void print_text(const wire::AuditEvent& event) {
+  fmt::print("{} {:%FT%TZ} {}", event.id(), fmt::gmtime(event.time_ns() / 1'000'000'000),
+             event.action());
+  for (const std::string& text : {event.path(), event.detail()}) {
+    if (!text.empty()) fmt::print(" {:?}", text);
+  }
+  if (event.has_size()) fmt::print(" ({} bytes)", event.size());
+  fmt::print(" by {}\n", event.has_actor() ? event.actor().ShortDebugString() : "the manager");
+}
+
+Result<std::vector<wire::AuditEvent>> select_deleted_files(BlockingClient& client,
+                                                           const Arguments& arguments) {
+  if (arguments.path.empty()) return make_error(EINVAL, "PATH is empty; / selects all files");
+  std::vector<wire::AuditEvent> events;
+  SEAMFS_RETURN_IF_ERROR(visit_events(client, EventSource::kTrash, arguments,
+                                      [&](const auto& event) { events.push_back(event); }));
+  if (events.empty() && (arguments.id != 0 || !arguments.get_prefix().empty())) {
+    return make_error(ENOENT, "{}: no such file in the trash", arguments.path);
+  }
+  return events;
+}
+
+// Continues after a failure, such as a name that is in use again.
+Status restore_files(BlockingClient& client, const Arguments& arguments) {
+  const auto events = select_deleted_files(client, arguments);
+  SEAMFS_RETURN_IF_ERROR(events);
+  std::map<std::string, uint64_t> newest_ids;
+  for (const wire::AuditEvent& event : *events) newest_ids[event.path()] = event.id();
+  size_t failure_count = 0;
+  for (const auto& [old_path, id] : newest_ids) {
+    const std::string path =
+        arguments.new_path.empty()
+            ? old_path
+            : arguments.new_path + old_path.substr(arguments.get_prefix().size());
+    if (const Status status = restore_file(client, id, path)) {
+      fmt::print("Restored {:?}.\n", path);
+    } else {
+      fmt::print(stderr, "Cannot restore id={}: {:?}\n", id, status.error().message);
+      ++failure_count;
+    }
+  }
+  if (failure_count == 0) return {};
+  return make_error(EIO, "{} of {} files stay in the trash; --to gives them another name",
+                    failure_count, newest_ids.size());
+}
+
+Status purge_files(BlockingClient& client, const Arguments& arguments) {
+  const auto events = select_deleted_files(client, arguments);
+  SEAMFS_RETURN_IF_ERROR(events);
+  for (const wire::AuditEvent& event : *events) {
+    Status status = purge_file(client, event.id());
+    if (!status && status.error().code != ENOENT) return status;  // It may have just expired.
+  }
+  fmt::print("Purged {} files.\n", events->size());
+  return {};
+}
+
+}  // namespace
+
+void add_event_commands(CLI::App& app) {
+  auto arguments = std::make_shared<Arguments>();
+  const auto add_listing = [&](CLI::App& parent, const char* name, const char* file_name,
+                               const char* description, EventSource source) {
+    CLI::App& command = add_client_command(
+        parent, name, file_name, description, [arguments, source](BlockingClient& client) {
+          return visit_events(client, source, *arguments,
+                              arguments->prints_json ? print_json : print_text);
+        });
+    command.add_option("PATH", arguments->path, "Only this file or directory");
+    command.add_flag("--json", arguments->prints_json, "Print one JSON object per line");
+  };
+  add_listing(app, "audit", "ADMIN_FILE", "List who deleted, truncated, renamed or sealed what",
+              EventSource::kAuditLog);
+
+  CLI::App& trash =
+      *app.add_subcommand("trash", "List, restore or purge deleted files")->require_subcommand(1);
+  add_listing(trash, "list", "CLUSTER_FILE", "List the files, oldest first", EventSource::kTrash);
+  CLI::App& restore = add_client_command(
+      trash, "restore", "CLUSTER_FILE", "Restore the newest file of each path",
+      [arguments](BlockingClient& client) { return restore_files(client, *arguments); });
+  CLI::App& purge = add_client_command(
+      trash, "purge", "ADMIN_FILE", "Delete files permanently",
+      [arguments](BlockingClient& client) { return purge_files(client, *arguments); });
+  for (CLI::App* command : {&restore, &purge}) {
+    command->add_option("PATH", arguments->path, "A deleted file, or a directory above it")
+        ->required();
+    command->add_option("--id", arguments->id, "Only the file with this ID in the list")
+        ->check(CLI::PositiveNumber);
+  }
+  restore.add_option("--to", arguments->new_path, "Use this in place of PATH");
+}
+
+}  // namespace seamfs

@@ -1,0 +1,54 @@
+#include "client/data/flush/hot_group_detector.h"
+
+#include <gtest/gtest.h>
+
+namespace seamfs::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+class HotGroupDetectorTest : public ::testing::Test {
+ protected:
+  // Saves `batch_count` batches, one after the other. Returns how many were stripes.
+  int count_stripes(int batch_count, Duration commit_latency, Duration stripe_latency) {
+    int stripe_count = 0;
+    for (int index = 0; index < batch_count; ++index) {
+      if (detector_.choose_stripe(now_)) {
+        ++stripe_count;
+        now_ += stripe_latency;
+        detector_.record_small_stripe_latency(stripe_latency);
+      }
+      now_ += commit_latency;
+      detector_.record_commit_latency(commit_latency);
+    }
+    return stripe_count;
+  }
+
+ private:
+  HotGroupDetector detector_;
+  TimePoint now_;
+};
+
+TEST_F(HotGroupDetectorTest, FastGroupGetsEveryBatchInline) {
+  EXPECT_EQ(count_stripes(1000, 7ms, 1ms), 0);
+}
+
+TEST_F(HotGroupDetectorTest, UniformlySlowClusterGetsOneStripeInTwoSeconds) {
+  count_stripes(200, 20ms, 15ms);
+  EXPECT_EQ(count_stripes(1000, 20ms, 15ms), 10);
+}
+
+TEST_F(HotGroupDetectorTest, HotGroupGetsNoInlineBatchUntilItsQueueIsEmpty) {
+  count_stripes(10, 30ms, 5ms);
+  EXPECT_EQ(count_stripes(100, 30ms, 5ms), 100);
+  EXPECT_EQ(count_stripes(100, 12ms, 5ms), 100);
+  EXPECT_LE(count_stripes(100, 7ms, 5ms), 3);
+}
+
+TEST_F(HotGroupDetectorTest, SlowFirstStripeDelaysTheDetectionByOneProbe) {
+  EXPECT_EQ(count_stripes(3, 30ms, 60ms), 1);
+  EXPECT_GE(count_stripes(20, 30ms, 5ms), 17);
+}
+
+}  // namespace
+}  // namespace seamfs::client

@@ -1,0 +1,80 @@
+"""The operator's gates: drains, maintenance windows and dead servers."""
+
+from local_cluster import run_seamfs, wait_until
+
+SURVEY = ("--file", "/kept", "--writers", 4, "--bytes", "20MB")
+
+
+def start_with_short_replacement_timeout(cluster, *options):
+    cluster.start(*options)
+    cluster.stop()
+    path = cluster.directory / "cluster.toml"
+    path.write_text("replacement_timeout_s = 3\n" + path.read_text())
+    cluster.start()
+    cluster.wait_until_healthy()
+
+
+def run_admin(cluster, command, *arguments):
+    return run_seamfs(command, cluster.admin_file, *arguments, check=False)
+
+
+def get_state(cluster, server_id):
+    return cluster.get_status()["servers"][server_id]["state"]
+
+
+def test_impossible_drain_is_refused(private_cluster):
+    private_cluster.start("--servers", 3)
+    result = run_admin(private_cluster, "drain", 0, "--wait")
+    assert result.returncode != 0 and "2 failure domains remain" in result.stderr
+    assert get_state(private_cluster, 0) == "up"
+    assert "server=7" in run_admin(private_cluster, "drain", 7).stderr
+    assert "disk=3" in run_admin(private_cluster, "drain", 0, "--disk", 3).stderr
+
+
+def test_drain_that_becomes_impossible_is_reported(private_cluster):
+    private_cluster.start("--servers", 4)
+    private_cluster.kill_nodes("server-3")
+    assert run_admin(private_cluster, "drain", 2).returncode == 0
+    wait_until(lambda: run_admin(private_cluster, "remove-server", 3).returncode == 0)
+    assert any("cannot complete" in text for text in private_cluster.get_status()["problems"])
+    assert run_admin(private_cluster, "drain", 2, "--wait").returncode != 0
+
+
+def test_one_disk_is_drained_while_its_server_runs(private_cluster):
+    private_cluster.start("--servers", 4, "--disks", 2)
+    run_seamfs("bench", "survey", private_cluster.client_file, *SURVEY, "--keep")
+    run_seamfs("drain", private_cluster.admin_file, 1, "--disk", 0, "--wait")
+    server = private_cluster.get_status()["servers"][1]
+    assert [server["state"]] + [disk["state"] for disk in server["disks"]] == [
+        "up",
+        "drained",
+        "up",
+    ]
+    run_seamfs("bench", "survey", private_cluster.client_file, *SURVEY, "--verify")
+
+
+def test_maintenance_defers_the_replacement_and_a_dead_server_is_reported(private_cluster):
+    def run_maintenance(*arguments):
+        return run_admin(private_cluster, "maintenance", *arguments)
+
+    start_with_short_replacement_timeout(private_cluster, "--servers", 6)
+    wait_until(lambda: run_maintenance(1, "--minutes", 30).returncode == 0)
+    assert "server-1 is in maintenance" in run_maintenance(2, "--check").stderr
+    assert "server-1 is in maintenance" in run_maintenance(2).stderr
+    private_cluster.kill_nodes("server-1")
+    wait_until(lambda: get_state(private_cluster, 1) == "down")
+    private_cluster.kill_nodes("server-2")
+    wait_until(lambda: get_state(private_cluster, 2) == "out")
+    assert get_state(private_cluster, 1) == "down"
+    assert run_maintenance(1, "--cancel").returncode == 0
+    wait_until(lambda: get_state(private_cluster, 1) == "out")
+
+    wait_until(lambda: private_cluster.get_status()["fully_replicated"])
+    warnings = private_cluster.get_status()["warnings"]
+    assert [text.split()[0] for text in warnings if "remove-server" in text] == [
+        "server-1",
+        "server-2",
+    ]
+    run_seamfs("remove-server", private_cluster.admin_file, 2)
+    private_cluster.start_node("server-1")
+    private_cluster.wait_until_healthy()

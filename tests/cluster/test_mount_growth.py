@@ -1,0 +1,104 @@
+"""Splices beside a growing file. The kernel zeroes cached bytes when a reply changes its size."""
+
+import contextlib
+import os
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from mount_calls import Caller, repeat_in_background
+from test_mount_caches import pause_nodes
+
+INITIAL_SIZE = 10_000
+STARVATION_SECONDS = 0.7
+BUSY_LOOP = f"""
+import time
+deadline = time.monotonic() + {STARVATION_SECONDS}
+print(flush=True)
+while time.monotonic() < deadline: pass
+"""
+
+
+@contextlib.contextmanager
+def delay_reply(cluster, role, call):
+    """Keeps the thread of `call`, which needs the nodes of `role`, from applying its reply.
+
+    Yields the process that occupies the thread's CPU. A delay that is missed fails no test.
+    """
+    cpu = max(os.sched_getaffinity(0))
+    command = ["taskset", "-c", str(cpu), "chrt", "--fifo", "1", sys.executable, "-c", BUSY_LOOP]
+    nodes = [node for node in cluster.list_nodes() if node.startswith(role)]
+    with (
+        ThreadPoolExecutor(1, initializer=os.sched_setaffinity, initargs=(0, {cpu})) as pool,
+        pause_nodes(cluster, nodes) as paused,
+    ):
+        result = pool.submit(call)
+        time.sleep(STARVATION_SECONDS / 4)
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+            if not process.stdout.readline():
+                pytest.skip("real-time scheduling is not permitted")
+            paused.close()
+            time.sleep(STARVATION_SECONDS / 4)
+            yield process
+        result.result()
+
+
+@pytest.fixture
+def private_paths(private_cluster):
+    """One new file on two mounts of `private_cluster`."""
+    private_cluster.start("--servers", 3)
+    paths = [private_cluster.mount() / "file" for _ in range(2)]
+    paths[0].write_bytes(b"f" * INITIAL_SIZE)
+    return paths
+
+
+def test_late_setattr_reply_zeroes_no_spliced_bytes(private_cluster, private_paths):
+    pipe_output, pipe_input = os.pipe()
+    with (
+        open(pipe_output, "rb") as pipe,
+        open(private_paths[0], "rb") as file,
+        open(private_paths[1], "ab", buffering=0) as remote_file,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        with delay_reply(private_cluster, "manager", lambda: os.utime(file.fileno())) as process:
+            remote_file.write(b"second")
+            attributes = pool.submit(os.fstat, file.fileno())
+            byte_count = 0
+            while byte_count == 0 and process.poll() is None:
+                byte_count = os.splice(file.fileno(), pipe_input, 100, INITIAL_SIZE)
+        assert attributes.result().st_size == INITIAL_SIZE + 6
+        os.splice(file.fileno(), pipe_input, 100, INITIAL_SIZE + byte_count)
+        os.close(pipe_input)
+        assert pipe.read() == b"second"
+
+
+def test_late_append_reply_exposes_no_zeros_beyond_the_end(private_cluster, private_paths):
+    with Caller(private_paths[0], is_traceable=True) as caller:
+        os.truncate(private_paths[1], 1)
+        with delay_reply(private_cluster, "server", lambda: caller.append_write(b"+")):
+            assert caller.read_splice(100, 0) in (b"f", b"f+")
+        assert caller.read_splice(100, 0) == b"f+"
+
+
+@pytest.mark.parametrize("writer_index", [0, 1])
+@pytest.mark.parametrize("call", ["utime", "fallocate"])
+def test_splices_that_follow_appends_return_no_zeros(directories, descriptors, call, writer_index):
+    path = directories[0] / "file"
+    size = 0
+
+    def check_tail():
+        for read in (reader.read_sendfile, reader.read_splice):
+            assert read(1 << 20, max(0, size - 5000)).find(0) == -1
+
+    calls = {
+        "utime": lambda: os.utime(descriptors[0]),
+        "fallocate": lambda: size > 0 and os.posix_fallocate(descriptors[0], 0, size),
+    }
+    with (
+        Caller(path, is_traceable=True) as reader,
+        repeat_in_background(check_tail, calls[call], path.stat),
+    ):
+        for _ in range(100):
+            size += os.pwritev(descriptors[writer_index], [b"x" * 1000], 0, os.RWF_APPEND)

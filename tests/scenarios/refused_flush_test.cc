@@ -1,0 +1,219 @@
+// Bytes that full disks refuse stay in the writer's cache (C7).
+
+#include "scenarios/scenario.h"
+
+namespace seamfs::simulation {
+namespace {
+
+class RefusedFlushTest : public ScenarioFixture {
+ protected:
+  RefusedFlushTest() : ScenarioFixture(make_options()) {}
+  static ClusterOptions make_options() {
+    ClusterOptions options;
+    options.manager.trash_retention = 24h;
+    return options;
+  }
+
+  void SetUp() override {
+    set_capacity(kKiB);
+    ASSERT_OK(write_range(file_a, kRecord));
+  }
+
+  void set_capacity(uint64_t byte_count) {
+    for (size_t index = 0; index < cluster.get_server_count(); ++index) {
+      cluster.get_disk(index).set_capacity(byte_count);
+    }
+    cluster.run_for(2s);
+  }
+  void restore_capacity() { set_capacity(cluster.get_options().disk.capacity_bytes); }
+
+  Status remove_file(size_t node, const std::string& name) {
+    return start_client_call<void>(cluster, node,
+                                   [name](Client& client, auto callback) {
+                                     client.remove(kRootInode, name, false, std::move(callback));
+                                   })
+        .wait_for_result();
+  }
+
+  void close_all_handles() {
+    EXPECT_EQ(get_error_code(file_a.close()), ENOSPC);
+    ASSERT_OK(file_b.close());
+    ASSERT_OK(file_c.close());
+  }
+
+  Status reopen_delete_and_sync() {
+    close_all_handles();
+    cluster.run_for(3s);
+    ScriptedFile reopened = open_file(kNodeA);
+    SEAMFS_RETURN_IF_ERROR(remove_file(kNodeB, "survey"));
+    cluster.run_for(10s);
+    restore_capacity();
+    return reopened.sync();
+  }
+
+  // Reads a refused overwrite from a primary whose map lacks a truncation that the others have.
+  Result<std::string> read_overwrite_during_truncation() {
+    restore_capacity();
+    SEAMFS_RETURN_IF_ERROR(file_a.sync());
+    set_capacity(kKiB);
+    const TargetId primary = file_a.get_group(kRecord.begin).primary();
+    uint64_t offset = 0;
+    while (file_a.get_group(offset).primary() == primary) offset += kChunkBytes;
+    SEAMFS_RETURN_IF_ERROR(write_range(file_a, {offset, offset + kRecordBytes}));
+    SEAMFS_RETURN_IF_ERROR(write_range(file_a, kRecord, 2));
+    cluster.run_for(100ms);
+    cluster.get_fabric().hold_messages([primary](const MessageView& message) {
+      return message.destination == get_server_name(primary) &&
+             message.header.has_manager_response();
+    });
+    file_b.start_truncate(0);
+    cluster.run_for(100ms);
+    return file_c.start_read(kRecord).wait_for_result(300ms);
+  }
+
+  static constexpr ByteRange kRecord = get_record_range(1);
+};
+
+TEST_F(RefusedFlushTest, BytesAreSavedOnceThereIsSpace) {
+  EXPECT_EQ(get_error_code(file_a.sync()), ENOSPC);
+  EXPECT_EQ(get_error_code(file_a.sync()), ENOSPC);
+  EXPECT_EQ(get_error_code(write_range(file_a, get_record_range(2))), ENOSPC);
+  ASSERT_OK(verify_range(file_a, kRecord));
+  const auto read = file_b.start_read(kRecord);
+  cluster.run_for(200s);
+  EXPECT_FALSE(read.is_finished());
+
+  restore_capacity();
+  ASSERT_OK(file_a.sync());
+  EXPECT_EQ(read.wait_for_result(), make_bytes(kRecord));
+  EXPECT_EQ(file_c.get_size(), kRecord.end);
+}
+
+// rm calls stat first.
+TEST_F(RefusedFlushTest, SizeQueryOfAnotherNodeDoesNotWaitForSpace) {
+  EXPECT_EQ(file_b.get_size(), 0);
+  EXPECT_EQ(file_a.get_size(), kRecord.end);
+  const DisabledRule rule("L16.refused");
+  EXPECT_EQ(get_error_code(file_b.get_size()), ETIME);
+}
+
+TEST_F(RefusedFlushTest, BytesOutliveTheirHandleAndBlockNoDeletion) {
+  EXPECT_EQ(get_error_code(file_a.close()), ENOSPC);
+  ASSERT_OK(open_file(kNodeA, "other").close());
+  ASSERT_OK(remove_file(kNodeA, "other"));
+  cluster.run_for(20s);
+  restore_capacity();
+  ASSERT_OK(verify_range(file_c, kRecord));
+}
+
+TEST_F(RefusedFlushTest, DeletionDropsTheBytesOfAllWritersAfterTheLastClose) {
+  ASSERT_OK(write_range(file_b, get_record_range(2)));
+  EXPECT_EQ(get_error_code(file_a.close()), ENOSPC);
+  EXPECT_EQ(get_error_code(file_b.close()), ENOSPC);
+  ASSERT_OK(file_c.close());
+  ASSERT_OK(remove_file(kNodeB, "survey"));
+  cluster.run_for(10s);
+  EXPECT_TRUE(cluster.get_map().is_deleted(file_a.get_inode().id()));
+  EXPECT_EQ(get_statistics(kNodeA).dirty_bytes, 0);
+  EXPECT_EQ(get_statistics(kNodeB).dirty_bytes, 0);
+}
+
+TEST_F(RefusedFlushTest, NodeThatHasTheDeletedFileOpenReadsItsBytes) {
+  EXPECT_EQ(get_error_code(file_a.close()), ENOSPC);
+  ASSERT_OK(remove_file(kNodeB, "survey"));
+  cluster.run_for(10s);
+  restore_capacity();
+  ASSERT_OK(verify_range(file_c, kRecord));
+}
+
+TEST_F(RefusedFlushTest, FileRestoredFromTheTrashHasItsBytes) {
+  restore_capacity();
+  ASSERT_OK(file_a.sync());
+  set_capacity(0);  // The manager takes this for an unknown capacity, and purges nothing.
+  ASSERT_OK(write_range(file_a, kRecord, 2));
+  close_all_handles();
+  ASSERT_OK(remove_file(kNodeB, "survey"));
+  cluster.run_for(10s);
+
+  wire::NamespaceRequest request;
+  request.mutable_list_events()->set_is_trash(true);
+  const auto trash = execute_call(cluster, kNodeB, request);
+  ASSERT_OK(trash);
+  ASSERT_EQ(trash->events_size(), 1);
+  request.set_inode(kRootInode);
+  request.set_name("restored");
+  request.set_restored_id(trash->events(0).id());
+  ASSERT_OK(execute_call(cluster, kNodeB, request));
+  restore_capacity();
+  ScriptedFile restored = open_file(kNodeC, "restored");
+  ASSERT_OK(verify_range(restored, kRecord, 2));
+}
+
+TEST_F(RefusedFlushTest, ReopenedFileOutlivesItsDeletion) { ASSERT_OK(reopen_delete_and_sync()); }
+
+TEST_F(RefusedFlushTest, ReopenedFileIsDeletedWithoutASecondDeclaration) {
+  const DisabledRule rule("C7.reopen");
+  EXPECT_EQ(get_error_code(reopen_delete_and_sync()), ESTALE);
+}
+
+TEST_F(RefusedFlushTest, ClosedFileKeepsItsLeasesThroughAManagerAndAPrimaryFailover) {
+  EXPECT_EQ(get_error_code(file_a.close()), ENOSPC);
+  cluster.run_for(3s);
+  cluster.start_manager(cluster.find_leader().value());
+  cluster.run_for(8s);
+  const HoldId hold = hold_requests(kNodeA, wire::DataRequest::kReport);
+  cluster.start_server(file_a.get_group(kRecord.begin).primary());
+  const auto read = file_c.start_read(kRecord);
+  cluster.run_for(3s);
+  cluster.get_fabric().release_messages(hold);
+  restore_capacity();
+  EXPECT_EQ(read.wait_for_result(), make_bytes(kRecord));
+}
+
+TEST_F(RefusedFlushTest, TruncationInOneGroupKeepsTheBytesOfAnother) {
+  EXPECT_EQ(get_error_code(read_overwrite_during_truncation()), ETIME);
+}
+
+TEST_F(RefusedFlushTest, TruncationThatDropsTheBytesOfAllGroupsReturnsStaleBytes) {
+  const DisabledRule rule("C7.group");
+  EXPECT_EQ(read_overwrite_during_truncation(), make_bytes(kRecord));
+}
+
+TEST_F(RefusedFlushTest, TruncationWaitsForTheBytesThatItKeeps) {
+  const auto truncation = file_b.start_truncate(kRecord.end - 1);
+  cluster.run_for(30s);
+  restore_capacity();
+  ASSERT_OK(truncation.wait_for_result());
+  ASSERT_OK(file_a.sync());
+  ASSERT_OK(verify_range(file_c, {kRecord.begin, kRecord.end - 1}));
+}
+
+// Seen in CephFS.
+TEST_F(RefusedFlushTest, DroppedFlushFailsEveryHandleAndSparesLaterOnes) {
+  ScriptedFile second_handle = open_file(kNodeA);
+  ASSERT_OK(file_b.truncate(kRecord.begin));
+  restore_capacity();
+  ScriptedFile reopened = open_file(kNodeA);
+  ASSERT_OK(save_range(reopened, get_record_range(2)));
+  ASSERT_OK(verify_range(file_c, get_record_range(2)));
+  EXPECT_EQ(get_error_code(file_a.sync()), ENOSPC);
+  EXPECT_EQ(get_error_code(file_a.sync()), ENOSPC);
+  EXPECT_EQ(get_error_code(second_handle.close()), ENOSPC);
+}
+
+TEST_F(RefusedFlushTest, WriteThatWaitsForAFullCacheFails) {
+  ScriptedFile other = open_file(kNodeA, "other");
+  const std::string block(kMiB, 'x');
+  uint64_t end = 0;
+  Status status;
+  while ((status = other.write(end, block))) end += kMiB;
+  EXPECT_EQ(get_error_code(status), ENOSPC);
+  EXPECT_GE(end, 60 * kMiB);
+  restore_capacity();
+  cluster.run_for(10s);
+  ASSERT_OK(other.sync());
+  EXPECT_EQ(open_file(kNodeB, "other").get_size(), end);
+}
+
+}  // namespace
+}  // namespace seamfs::simulation

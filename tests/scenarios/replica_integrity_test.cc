@@ -1,0 +1,284 @@
+#include <gmock/gmock.h>
+
+#include "scenarios/scenario.h"
+#include "simulation/cluster/cluster_operator.h"
+#include "simulation/runner/replica_checker.h"
+
+namespace seamfs::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// One file in one group. Small writes are inline, and those of 4 KiB are stripes.
+class ReplicaIntegrityTest : public testing::TestWithParam<bool> {
+ protected:
+  static constexpr uint64_t kInlineBytes = 100;
+  static constexpr uint64_t kStripedBytes = 4 * kKiB;
+
+  static ClusterOptions make_options() {
+    ClusterOptions options{.server_count = 4, .client_count = 1};
+    options.manager.group_count = 1;
+    options.manager.stripes.min_stripe_bytes = options.manager.stripes.min_fragment_bytes = kKiB;
+    options.disk.index_miss_percent = 1;
+    options.disk.store.scrub_interval = 10'000h;
+    return options;
+  }
+
+  static ByteRange get_range(uint64_t chunk_index, uint64_t size) {
+    return {chunk_index * kChunkBytes, chunk_index * kChunkBytes + size};
+  }
+
+  void save_chunks(uint64_t chunk_count, uint64_t size) {
+    for (uint64_t index = 0; index < chunk_count; ++index) {
+      ASSERT_OK(save_range(file, get_range(index, size)));
+    }
+    primary = file.get_group(0).primary();
+    backup = file.get_group(0).targets(2);
+    inode = cluster.get_store(primary).list_files(0, 0, 1).at(0).inode;
+    test_hooks::path_counts.clear();
+  }
+
+  // Bypasses replication.
+  void change_store(TargetId target, Mutation mutation) {
+    mutation.sets_group_version = false;
+    mutation.inode = inode;
+    cluster.get_target(target).node.get_runtime().run_exclusive(
+        [&] { cluster.get_store(target).append(mutation, [] {}); });
+  }
+
+  // Rewrites the primary's listing pages as they leave it.
+  void omit_from_listings(uint64_t chunk_index, int page_count) {
+    remaining_omission_count = page_count;
+    cluster.add_message_observer([this, chunk_index](const MessageView& message) {
+      for (const wire::GroupMessage& item : message.header.peer_message().batch().messages()) {
+        if (!item.has_page() || remaining_omission_count == 0) continue;
+        --remaining_omission_count;
+        // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast)
+        auto& page = const_cast<wire::ListingPage&>(item.page());
+        page.mutable_items()->DeleteSubrange(static_cast<int>(chunk_index) + 1, 1);
+      }
+    });
+  }
+
+  void start_resync(bool is_disk_empty) {
+    cluster.stop_server(backup);
+    ASSERT_OK(save_range(file, get_range(0, kInlineBytes)));
+    if (is_disk_empty) cluster.get_disk(backup).restore_image({});
+    cluster.start_server(backup);
+  }
+
+  std::vector<InodeId> list_inconsistent_inodes() {
+    const wire::ClusterStatus status = administrator.get_status();
+    return {status.inconsistent_inodes().begin(), status.inconsistent_inodes().end()};
+  }
+
+  void start_scrub() {
+    wire::ManagerRequest request;
+    request.mutable_start_scrub();
+    cluster.send_admin_request(request);
+  }
+
+  std::vector<InodeId> run_scrub() {
+    start_scrub();
+    cluster.run_for(10s);
+    return list_inconsistent_inodes();
+  }
+
+  void restart_servers() {
+    for (size_t server = 0; server < cluster.get_server_count(); ++server)
+      cluster.start_server(server);
+    cluster.run_for(15s);
+  }
+
+  SimulatedCluster cluster{make_options()};
+  ClusterOperator administrator{cluster};
+  const Status connection_status = cluster.connect_clients();
+  ScriptedFile file{cluster, 0, "survey"};
+  TargetId primary = 0;
+  TargetId backup = 0;
+  InodeId inode = 0;
+  int remaining_omission_count = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(Rule, ReplicaIntegrityTest, testing::Bool());
+
+TEST_P(ReplicaIntegrityTest, BackupKeepsAChunkThatTheListingLacks) {
+  const DisabledRule rule(GetParam() ? "" : "D2");
+  save_chunks(8, kInlineBytes);
+  omit_from_listings(3, 1);
+  start_resync(/*is_disk_empty=*/false);
+  const bool is_deleted = cluster.run_until(
+      [&] {
+        return cluster.is_target_ready(backup) &&
+               cluster.get_store(backup).get_chunk_version({0, inode, 3}) == Version{};
+      },
+      10s);
+  EXPECT_EQ(remaining_omission_count, 0);
+  EXPECT_EQ(is_deleted, !GetParam());
+}
+
+TEST_P(ReplicaIntegrityTest, EmptyDiskGetsAChunkThatTheListingLacks) {
+  const DisabledRule rule(GetParam() ? "" : "D3");
+  save_chunks(8, kInlineBytes);
+  omit_from_listings(3, 1);
+  start_resync(/*is_disk_empty=*/true);
+  ASSERT_TRUE(cluster.wait_for_full_replication());
+  EXPECT_EQ(check_replicas(cluster).has_value(), GetParam());
+}
+
+TEST_F(ReplicaIntegrityTest, IncompleteCopyStaysOutOfSyncAndIsReported) {
+  save_chunks(8, kInlineBytes);
+  bool has_unlisted_chunk = true;
+  cluster.add_message_observer([&has_unlisted_chunk](const MessageView& message) {
+    for (const wire::GroupMessage& item : message.header.peer_message().batch().messages()) {
+      if (!item.has_totals() || !has_unlisted_chunk) continue;
+      auto& totals = *const_cast<wire::FileTotalsPage&>(item.totals()).mutable_files(0);
+      totals.set_stored_bytes(totals.stored_bytes() + kInlineBytes);
+    }
+  });
+  start_resync(/*is_disk_empty=*/true);
+  EXPECT_FALSE(cluster.wait_for_full_replication(30s));
+  EXPECT_THAT(list_inconsistent_inodes(), ElementsAre(inode));
+  has_unlisted_chunk = false;
+  EXPECT_TRUE(cluster.wait_for_full_replication());
+  EXPECT_THAT(run_scrub(), IsEmpty());
+}
+
+TEST_F(ReplicaIntegrityTest, WrongByteCountEndsInLookupOfEveryChunk) {
+  constexpr uint64_t kChunkCount = 10'000;
+  save_chunks(8, kInlineBytes);
+  ASSERT_OK(save_range(file, get_range(kChunkCount - 1, kInlineBytes)));
+  const auto copied_indexes = std::make_shared<std::set<uint64_t>>();
+  cluster.add_message_observer([copied_indexes](const MessageView& message) {
+    for (const wire::GroupMessage& item : message.header.peer_message().batch().messages()) {
+      if (item.has_copy()) copied_indexes->insert(item.copy().chunk().index());
+      if (!item.has_totals() || !item.totals().files(0).has_stored_bytes()) continue;
+      // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast)
+      const_cast<wire::FileTotalsPage&>(item.totals()).mutable_files(0)->set_stored_bytes(1);
+    }
+  });
+  start_resync(/*is_disk_empty=*/true);
+  ASSERT_TRUE(cluster.wait_for_full_replication());
+  EXPECT_EQ(copied_indexes->size(), kChunkCount);
+  ASSERT_OK(check_replicas(cluster));
+  cluster.run_for(2s);
+  EXPECT_THAT(list_inconsistent_inodes(), ElementsAre(inode));
+  EXPECT_THAT(run_scrub(), IsEmpty());
+}
+
+TEST_F(ReplicaIntegrityTest, ResyncCopiesSmallInlineChunksTogether) {
+  constexpr uint64_t kChunkCount = 1000;
+  constexpr Duration kRoundTrip = 40ms;
+  save_chunks(kChunkCount, kInlineBytes);
+  start_resync(/*is_disk_empty=*/true);
+  NetworkOptions& network = cluster.get_fabric().get_options();
+  network.min_latency = network.max_latency = kRoundTrip / 2;
+  const auto wait_for_copy_count = [this](uint64_t count) {
+    return cluster.run_until(
+        [count] { return test_hooks::path_counts["replication.resync_copy"] >= count; });
+  };
+  ASSERT_TRUE(wait_for_copy_count(1));
+  const Duration start_time = cluster.get_time();
+  ASSERT_TRUE(wait_for_copy_count(kChunkCount));
+  EXPECT_LT((cluster.get_time() - start_time) / kRoundTrip, 25);
+}
+
+// The procedure of docs/troubleshooting.md.
+TEST_F(ReplicaIntegrityTest, StoppingTheServerThatLacksAChunkRestoresIt) {
+  save_chunks(8, kInlineBytes);
+  for (const TargetId target : {backup, primary}) {
+    change_store(target, {.kind = Mutation::Kind::kReplaceChunk, .chunk_index = 3});
+    EXPECT_THAT(run_scrub(), ElementsAre(inode));
+    cluster.stop_server(target);
+    cluster.run_for(10s);
+    ASSERT_OK(cluster.connect_client(1));
+    ScriptedFile reader(cluster, 1, "survey");
+    ASSERT_OK(verify_range(reader, get_range(3, kInlineBytes)));
+    wire::ManagerRequest request;
+    request.mutable_remove_server()->set_server(target);
+    cluster.send_admin_request(request);
+    ASSERT_TRUE(cluster.run_until(
+        [this] { return cluster.get_map().is_fully_replicated(cluster.get_map().groups.at(0)); }));
+    cluster.start_server(target);
+    cluster.run_for(10s);
+    ASSERT_TRUE(cluster.wait_for_full_replication());
+    EXPECT_THAT(run_scrub(), IsEmpty());
+    ASSERT_OK(check_replicas(cluster));
+  }
+}
+
+TEST_F(ReplicaIntegrityTest, ResyncCopiesReferencesInLargePages) {
+  constexpr uint64_t kChunkCount = 1500;
+  save_chunks(kChunkCount, kStripedBytes);
+  const auto message_count = std::make_shared<size_t>();
+  cluster.add_message_observer([message_count](const MessageView& message) {
+    *message_count += std::ranges::any_of(message.header.peer_message().batch().messages(),
+                                          &wire::GroupMessage::has_copy)
+                          ? 1
+                          : 0;
+  });
+  start_resync(/*is_disk_empty=*/true);
+  ASSERT_TRUE(cluster.wait_for_full_replication());
+  ASSERT_OK(check_replicas(cluster));
+  EXPECT_EQ(test_hooks::path_counts["replication.resync_reference_copy"], kChunkCount - 1);
+  EXPECT_LT(*message_count, kChunkCount / 50);
+}
+
+TEST_F(ReplicaIntegrityTest, ScrubReportsAMissingChunkAcrossRestartsUntilItIsRewritten) {
+  save_chunks(300, kInlineBytes);
+  EXPECT_THAT(run_scrub(), IsEmpty());
+  for (const TargetId target : {backup, primary}) {
+    change_store(target, {.kind = Mutation::Kind::kReplaceChunk, .chunk_index = 200});
+    EXPECT_THAT(run_scrub(), ElementsAre(inode));
+    ASSERT_OK(save_range(file, get_range(200, kInlineBytes)));
+    restart_servers();
+    EXPECT_THAT(list_inconsistent_inodes(), ElementsAre(inode));
+    EXPECT_THAT(administrator.get_status().problems(),
+                testing::Contains(testing::HasSubstr("differ")));
+    EXPECT_THAT(run_scrub(), IsEmpty());
+  }
+}
+
+TEST_F(ReplicaIntegrityTest, ScrubReportsAChunkWithTheRightVersionAndMissingBytes) {
+  save_chunks(8, kInlineBytes);
+  change_store(backup, {.kind = Mutation::Kind::kReplaceChunk, .chunk_index = 3});
+  ASSERT_OK(save_range(file, get_range(3, kInlineBytes / 2)));
+  EXPECT_THAT(run_scrub(), ElementsAre(inode));
+  cluster.stop_server(primary);
+  cluster.run_for(5s);
+  EXPECT_THAT(list_inconsistent_inodes(), ElementsAre(inode));
+}
+
+TEST_F(ReplicaIntegrityTest, ScrubReportsAReferenceWhoseStripeHasNoFragment) {
+  save_chunks(8, kStripedBytes);
+  EXPECT_THAT(run_scrub(), IsEmpty());
+  const StripeReference reference =
+      cluster.get_store(primary).list_references({0, inode, 3}, kWholeFile).extents.at(0).reference;
+  for (TargetId target = 0; target < cluster.get_server_count(); ++target) {
+    change_store(target, {.kind = Mutation::Kind::kReplaceChunk,
+                          .group = kFirstFragmentGroup + reference.set,
+                          .chunk_index = reference.stripe});
+  }
+  EXPECT_THAT(run_scrub(), ElementsAre(inode));
+}
+
+TEST_F(ReplicaIntegrityTest, NextPrimaryContinuesTheScrub) {
+  save_chunks(600, kInlineBytes);
+  change_store(backup, {.kind = Mutation::Kind::kReplaceChunk, .chunk_index = 590});
+  const HoldId hold = cluster.get_fabric().hold_messages([this](const MessageView& message) {
+    return message.source == get_server_name(primary) &&
+           std::ranges::any_of(message.header.peer_message().batch().messages(),
+                               [](const auto& item) {
+                                 return item.digest_request().state().cursor().position() > 300;
+                               });
+  });
+  start_scrub();
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_fabric().get_held_count(hold) > 0; }));
+  cluster.stop_server(primary);
+  cluster.run_for(10s);
+  EXPECT_THAT(list_inconsistent_inodes(), ElementsAre(inode));
+}
+
+}  // namespace
+}  // namespace seamfs::simulation

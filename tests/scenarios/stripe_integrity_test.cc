@@ -1,0 +1,297 @@
+// Each test checks one rule of repair, and that the outcome is wrong without that rule.
+#include "scenarios/stripe_repair_fixture.h"
+
+namespace seamfs::simulation {
+namespace {
+
+class StripeIntegrityTest : public StripeRepairTest, public testing::WithParamInterface<bool> {
+ protected:
+  StripeIntegrityTest() {
+    disk_options.store.scrub_interval = disk_options.store.audit_interval = 1000h;
+  }
+
+  static bool has_rule() { return GetParam(); }
+  void select_rule(const char* name) { rule_.emplace(has_rule() ? "" : name); }
+
+  // Returns the only stripe, with its fragments in the order of their indexes.
+  std::pair<stripe::StripeAddress, std::vector<StoredFragment>> read_stripe() {
+    const StoredStripes stripes = read_stored_stripes(*cluster);
+    EXPECT_EQ(stripes.size(), 1);
+    std::vector<StoredFragment> fragments = stripes.begin()->second;
+    std::ranges::sort(fragments, {}, [](const auto& fragment) { return fragment.shape.index; });
+    return {stripes.begin()->first, fragments};
+  }
+
+  TargetId find_other_target(const std::vector<StoredFragment>& fragments) {
+    TargetId target = 0;
+    while (std::ranges::count(fragments, target, &StoredFragment::holder) > 0) ++target;
+    return target;
+  }
+
+  void corrupt_extent(const StoredFragment& fragment, size_t index) {
+    ASSERT_TRUE(
+        cluster->get_disk(fragment.holder).corrupt_extent(fragment.data->extents.at(index).data));
+  }
+
+  // Gives two holders of a new stripe blank disks, and two old ones. Returns the removed disks.
+  std::map<TargetId, DiskImage> hide_stripe(uint64_t older_batch_count = 0) {
+    start_cluster(6, older_batch_count);
+    std::map<TargetId, DiskImage> old_disks;
+    for (TargetId target = 0; target < 6; ++target) {
+      old_disks[target] = cluster->get_disk(target).get_image();
+    }
+    EXPECT_TRUE(save_range(*file, {file_size, file_size + kBatchBytes}));
+    file_size += kBatchBytes;
+    cluster->run_for(7s);
+    const auto [address, fragments] = *read_stored_stripes(*cluster).rbegin();
+    const HoldId hold = cluster->get_fabric().hold_messages(
+        [](const MessageView& message) { return message.header.has_fragment_requests(); });
+    for (size_t index = 0; index < kManagerCount; ++index) cluster->start_manager(index);
+    std::map<TargetId, DiskImage> removed_disks;
+    for (const auto& [holder, shape, data] : fragments) {
+      removed_disks[holder] = swap_disk(holder, shape.index < 2 ? DiskImage() : old_disks[holder]);
+      cluster->run_for(8s);  // The groups recover.
+    }
+    cluster->get_fabric().release_messages(hold);
+    cluster->run_for(10s);
+    return removed_disks;
+  }
+
+  void run_scrub() {
+    wire::ManagerRequest request;
+    request.mutable_start_scrub();
+    cluster->send_admin_request(request);
+    cluster->run_for(10s);
+  }
+
+  HoldId hold_requests(wire::FragmentRequest::BodyCase body) {
+    return cluster->get_fabric().hold_messages([body](const MessageView& message) {
+      return std::ranges::count(message.header.fragment_requests().requests(), body,
+                                &wire::FragmentRequest::body_case) > 0;
+    });
+  }
+
+  bool reports_loss() {
+    const wire::ClusterStatus status = administrator->get_status();
+    return std::ranges::any_of(status.degraded_stripe_sets(), &wire::DegradedStripeSet::has_loss);
+  }
+
+ private:
+  std::optional<DisabledRule> rule_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Rule, StripeIntegrityTest, testing::Bool());
+
+TEST_P(StripeIntegrityTest, KeepsTheIntactOneOfTwoCopies) {
+  select_rule("S4.verify");
+  cache_bytes = kMiB;
+  start_cluster(6, /*batch_count=*/1);
+  const auto [address, fragments] = read_stripe();
+  const auto kept_holder = std::make_shared<std::optional<TargetId>>();
+  const HoldId hold =
+      cluster->get_fabric().hold_messages([kept_holder](const MessageView& message) {
+        for (const auto& request : message.header.fragment_requests().requests()) {
+          if (request.has_delete_duplicate())
+            *kept_holder = request.delete_duplicate().kept_holder();
+        }
+        return kept_holder->has_value();
+      });
+  copy_fragment(address, fragments[0], find_other_target(fragments));
+  ASSERT_TRUE(cluster->run_until([&] { return kept_holder->has_value(); }));
+  ASSERT_TRUE(cluster->get_disk(**kept_holder).corrupt_extent(fragments[0].data->extents[0].data));
+  cluster->get_fabric().release_messages(hold);
+  cluster->run_for(5s);
+  EXPECT_EQ(read_stripe().second.size(), 4);
+  EXPECT_EQ(count_fragments(**kept_holder), has_rule() ? 0 : 1);
+}
+
+TEST_P(StripeIntegrityTest, RepairsFragmentsThatAreCorruptAtDifferentPositions) {
+  select_rule("S4.partial_sources");
+  start_cluster(6, /*batch_count=*/0);
+  ASSERT_OK(save_range(*file, {0, 6000}, 2));
+  for (uint64_t offset = 0; offset < 6000; offset += 1000) {
+    ASSERT_OK(write_range(*file, {offset, offset + 900}));
+  }
+  const HoldId hold = hold_requests(wire::FragmentRequest::kClose);
+  ASSERT_OK(file->start_sync().wait_for_result());
+  std::vector<StoredFragment> fragments = read_stored_stripes(*cluster).rbegin()->second;
+  std::ranges::sort(fragments, {}, [](const auto& fragment) { return fragment.shape.index; });
+  cluster->get_fabric().release_messages(hold);
+  ASSERT_EQ(fragments[0].data->extents.size(), 4);
+  corrupt_extent(fragments[0], 0);
+  corrupt_extent(fragments[1], 1);
+  corrupt_extent(fragments[2], 0);
+  // Repair must not begin before all three are known.
+  const HoldId tasks = hold_requests(wire::FragmentRequest::kList);
+  read_stored_stripes(*cluster);
+  cluster->get_fabric().release_messages(tasks);
+  run_scrub();
+  EXPECT_EQ(reports_loss(), !has_rule());
+  EXPECT_EQ(sum_statistic(&wire::TargetStatistics::corrupt_fragments), has_rule() ? 0 : 3);
+  if (has_rule()) ASSERT_OK(check_replicas(*cluster));
+}
+
+TEST_P(StripeIntegrityTest, ReportsALostStripeAfterARestart) {
+  select_rule("S4.stored_corruption");
+  start_cluster(6, /*batch_count=*/1);
+  const auto [address, fragments] = read_stripe();
+  cluster->run_for(5s);
+  for (size_t index = 0; index < 3; ++index) corrupt_extent(fragments[index], 0);
+  run_scrub();
+  ASSERT_TRUE(reports_loss());
+  const uint64_t old_epoch = cluster->get_map().stripe_sets.at(address.set).epoch();
+  for (size_t index = 0; index < kManagerCount; ++index) cluster->start_manager(index);
+  for (size_t index = 0; index < 6; ++index) cluster->start_server(index);
+  cluster->run_for(20s);
+  const bool was_repaired =
+      cluster->get_map().stripe_sets.at(address.set).repaired_epoch() > old_epoch;
+  EXPECT_EQ(!was_repaired && reports_loss(), has_rule());
+}
+
+TEST_P(StripeIntegrityTest, SetIsNotRepairedWhileAllHoldersOfAStripeAreDownOrBlank) {
+  select_rule("S4.hidden");
+  start_cluster(6, /*batch_count=*/1);
+  const auto [address, fragments] = read_stripe();
+  for (const int index : {0, 1}) cluster->stop_server(fragments[index].holder);
+  for (const int index : {2, 3}) swap_disk(fragments[index].holder);
+  cluster->run_for(15s);
+  const wire::StripeSet& set = cluster->get_map().stripe_sets.at(address.set);
+  EXPECT_EQ(set.repaired_epoch() < set.epoch(), has_rule());
+}
+
+TEST_P(StripeIntegrityTest, ReportsAStripeWhoseHoldersAreAllOldOrBlank) {
+  select_rule("S4.watermark");
+  const auto current_disks = hide_stripe();
+  ASSERT_EQ(get_error_code(verify_file()), EIO);
+  EXPECT_EQ(reports_loss(), has_rule());
+  EXPECT_EQ(cluster->is_fully_replicated(), !has_rule());
+  for (const auto& [target, image] : current_disks) {
+    swap_disk(target, image);
+    cluster->run_for(5s);
+  }
+  ASSERT_OK(wait_for_repair());
+  EXPECT_EQ(administrator->get_status().degraded_stripe_sets_size(), 0);
+}
+
+TEST_P(StripeIntegrityTest, OldDisksStayOldAcrossRestartsUntilTheLossIsAccepted) {
+  select_rule("S4.frozen_watermark");
+  hide_stripe(/*older_batch_count=*/30);  // Repair stores fragments of these on the old disks.
+  for (size_t index = 0; index < kManagerCount; ++index) cluster->start_manager(index);
+  for (size_t index = 0; index < 6; ++index) cluster->start_server(index);
+  cluster->run_for(20s);
+  EXPECT_EQ(reports_loss(), has_rule());
+  ASSERT_TRUE(administrator->accept_loss());
+  cluster->run_for(10s);
+  EXPECT_EQ(administrator->get_status().degraded_stripe_sets_size(), 0);
+}
+
+TEST_P(StripeIntegrityTest, RewriteProceedsAfterTheFirstWriteWithoutADisk) {
+  select_rule("S6.first_write");
+  start_cluster(4, /*batch_count=*/1);
+  const TargetId absent_target = file->get_group(0).targets(2);
+  for (size_t index = 0; index < 4; ++index) cluster->stop_server(index);
+  for (size_t index = 0; index < 4; ++index) {
+    if (index != absent_target) cluster->start_server(index);
+  }
+  ASSERT_FALSE(cluster->wait_for_full_replication(40s));
+  ASSERT_OK(save_range(*file, {kBatchBytes, kBatchBytes + 100}));
+  EXPECT_EQ(cluster->wait_for_full_replication(15s), has_rule());
+}
+
+TEST_P(StripeIntegrityTest, NewCoordinatorLearnsOfOverwrittenStripes) {
+  select_rule("collection.repeated_report");
+  start_cluster(6, /*batch_count=*/0);
+  const wire::StripeSet set = cluster->get_map().stripe_sets.begin()->second;
+  uint64_t offset = 0;
+  while (file->get_group(offset).primary() == set.coordinator()) offset += kChunkBytes;
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_OK(save_range(*file, {offset, offset + kBatchBytes}));
+  }
+  cluster->run_for(1s);
+  const HoldId hold = hold_requests(wire::FragmentRequest::kReportCrop);
+  cluster->start_server(set.coordinator());
+  cluster->run_for(3s);
+  EXPECT_EQ(cluster->get_fabric().get_held_count(hold) > 0, has_rule());
+}
+
+TEST_P(StripeIntegrityTest, SlowTruncateIsReportedWhenItHasEnded) {
+  select_rule("collection.truncation_end");
+  start_cluster(6, /*batch_count=*/1);
+  const HoldId truncation_hold = cluster->get_fabric().hold_messages(
+      [](const MessageView& message) { return message.header.manager_request().has_truncation(); });
+  const auto truncate = file->start_truncate(0);
+  cluster->run_for(5s);
+  const HoldId hold = hold_requests(wire::FragmentRequest::kReportCrop);
+  cluster->get_fabric().release_messages(truncation_hold);
+  ASSERT_OK(truncate.wait_for_result());
+  cluster->run_for(1s);
+  EXPECT_EQ(cluster->get_fabric().get_held_count(hold) > 0, has_rule());
+}
+
+TEST_P(StripeIntegrityTest, RewriteDoesNotSupersedeTheNewestDisk) {
+  select_rule("S6.absent_disk");
+  constexpr ByteRange kNewRange{kBatchBytes, kBatchBytes + 100};
+  start_cluster(4, /*batch_count=*/1);
+  const auto targets = file->get_group(0).targets();
+  cluster->run_for(7s);
+  const std::array images{cluster->get_disk(targets[0]).get_image(),
+                          cluster->get_disk(targets[1]).get_image()};
+  const HoldId hold = cluster->get_fabric().hold_messages([](const MessageView& message) {
+    return message.header.manager_request().has_group_report();
+  });
+  ASSERT_OK(save_range(*file, kNewRange));
+  cluster->run_for(400ms);
+  for (const TargetId target : targets) cluster->stop_server(target);
+  for (size_t index = 0; index < kManagerCount; ++index) cluster->start_manager(index);
+  cluster->get_fabric().release_messages(hold);
+  for (const int index : {0, 1}) swap_disk(targets[index], images.at(index));
+  cluster->run_for(60s);
+  if (has_rule()) {
+    EXPECT_TRUE(
+        administrator->get_status().degraded_stripe_sets().at(0).progress().awaits_absent_disk());
+  }
+  cluster->start_server(targets[2]);
+  cluster->run_for(10s);
+  ASSERT_TRUE(administrator->accept_loss());
+  ASSERT_TRUE(cluster->wait_for_full_replication());
+  file_size = kNewRange.end;
+  EXPECT_EQ(verify_file().has_value(), has_rule());
+}
+
+TEST_P(StripeIntegrityTest, ConversionOfInlineBytesPreservesAnOverwrite) {
+  select_rule("S6.version");
+  constexpr ByteRange kRange{0, 800};
+  start_cluster(6, /*batch_count=*/0);
+  const HoldId hold = hold_requests(wire::FragmentRequest::kReplace);
+  ASSERT_OK(save_range(*file, kRange));
+  ASSERT_OK(save_range(*file, {kRange.end, 2 * kRange.end}));
+  ASSERT_TRUE(
+      cluster->run_until([&] { return cluster->get_fabric().get_held_count(hold) > 0; }, 60s));
+  ASSERT_OK(save_range(*file, kRange, 2));
+  cluster->get_fabric().release_messages(hold);
+  cluster->run_for(1s);
+  ScriptedFile reader(*cluster, 1, "survey");
+  EXPECT_EQ(verify_range(reader, kRange, 2).has_value(), has_rule());
+}
+
+TEST_P(StripeIntegrityTest, CopyThatIsNotDurableIsNotListed) {
+  select_rule("S4.durable");
+  collection_options = {.grace_time = 50ms, .check_interval = 10ms};
+  start_cluster(4, /*batch_count=*/0);
+  const TargetId other = (cluster->get_map().stripe_sets.begin()->second.coordinator() + 1) % 4;
+  const auto is_listed = std::make_shared<bool>();
+  cluster->add_message_observer([is_listed, other](const MessageView& message) {
+    for (const auto& response : message.header.fragment_responses().responses()) {
+      *is_listed |= message.source == get_server_name(other) && !response.list().entries().empty();
+    }
+  });
+  cluster->run_for(1s);
+  cluster->get_disk(other).set_hung(true);
+  ASSERT_OK(write_range(*file, {0, kBatchBytes}));
+  const auto sync = file->start_sync();
+  cluster->run_for(500ms);
+  EXPECT_EQ(*is_listed, !has_rule());
+}
+
+}  // namespace
+}  // namespace seamfs::simulation

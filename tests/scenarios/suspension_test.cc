@@ -1,0 +1,290 @@
+// Clients that lose their leases and keep their sessions, and broken links (L11 to L14, L16).
+
+#include "scenarios/scenario.h"
+
+namespace seamfs::simulation {
+namespace {
+
+constexpr ByteRange kRecord = get_record_range(0);
+constexpr ByteRange kContested{100, 200};
+
+// A writer that is cut off with version 2 of kRecord unsaved, over the peer's saved version 1.
+struct AbsentWriter {
+  void isolate_writer() {
+    EXPECT_TRUE(save_range(peer, kRecord, 1));
+    EXPECT_TRUE(write_range(writer, kRecord, 2));
+    cluster.get_fabric().isolate_node(get_client_name(0));
+  }
+  void cut_writer_from_servers() {
+    for (size_t index = 0; index < cluster.get_server_count(); ++index) {
+      cluster.get_fabric().partition_nodes(get_client_name(0), get_server_name(index));
+    }
+  }
+  void replace_primary() {
+    const ServerId primary = get_server_id(peer.get_group(0).primary());
+    cluster.stop_server(primary);
+    cluster.run_for(5s);
+    cluster.start_server(primary);
+    EXPECT_TRUE(cluster.wait_for_full_replication());
+  }
+  // Holds the writer's reclaims, and returns once it has sent one.
+  HoldId reconnect_until_reclaim() {
+    Fabric& fabric = cluster.get_fabric();
+    const HoldId hold = fabric.hold_messages([](const MessageView& message) {
+      return std::ranges::any_of(message.header.client_batch().requests(), [](const auto& request) {
+        return request.lease().has_reclaimed_generation();
+      });
+    });
+    fabric.heal_partitions();
+    EXPECT_TRUE(cluster.run_until([&] { return fabric.get_held_count(hold) > 0; }));
+    return hold;
+  }
+  Status reconnect_and_sync() {
+    cluster.get_fabric().heal_partitions();
+    return writer.sync();
+  }
+
+  SimulatedCluster cluster{{.client_count = 2}};
+  Status connection_status = cluster.connect_clients();
+  ScriptedFile writer{cluster, 0, "survey"};
+  ScriptedFile peer{cluster, 1, "survey"};
+};
+
+void expect_rule_is_needed(const std::string& rule, bool (*is_correct)()) {
+  EXPECT_TRUE(is_correct());
+  const DisabledRule disabled_rule(rule);
+  EXPECT_FALSE(is_correct()) << "without " << rule;
+}
+
+bool are_uncontested_bytes_kept() {
+  AbsentWriter test;
+  test.isolate_writer();
+  test.replace_primary();
+  EXPECT_TRUE(save_range(test.peer, get_record_range(1)));
+  EXPECT_TRUE(test.peer.truncate(kChunkBytes));
+  EXPECT_TRUE(test.peer.lock(wire::FileLock::EXCLUSIVE, kRecord));
+  EXPECT_TRUE(verify_range(test.peer, kRecord, 1));
+  test.replace_primary();
+  return test.reconnect_and_sync() && verify_range(test.peer, kRecord, 2);
+}
+
+TEST(SuspensionTest, FailoversGrowthLocksAndOtherWritesCostNothing) {
+  expect_rule_is_needed("L12", are_uncontested_bytes_kept);
+  expect_rule_is_needed("L13.older", are_uncontested_bytes_kept);
+}
+
+TEST(SuspensionTest, LaterPrimaryKnowsTheOverwrittenBytes) {
+  expect_rule_is_needed("L13.stamp", [] {
+    AbsentWriter test;
+    test.isolate_writer();
+    EXPECT_TRUE(save_range(test.peer, kContested, 3));
+    test.replace_primary();
+    return get_error_code(test.reconnect_and_sync()) == EIO &&
+           verify_range(test.peer, {0, kContested.begin}, 2) &&
+           verify_range(test.peer, kContested, 3) &&
+           verify_range(test.peer, {kContested.end, kRecord.end}, 2);
+  });
+}
+
+bool are_truncated_bytes_dropped() {
+  AbsentWriter test;
+  test.isolate_writer();
+  EXPECT_TRUE(test.peer.truncate(100));
+  test.cluster.start_manager(test.cluster.find_leader().value());
+  test.replace_primary();
+  // The session resumes before any server has a connection on which to announce that.
+  Fabric& fabric = test.cluster.get_fabric();
+  fabric.heal_partitions();
+  test.cut_writer_from_servers();
+  fabric.reset_connections(get_client_name(0));
+  test.cluster.run_for(35s);
+  return get_error_code(test.reconnect_and_sync()) == EIO &&
+         test.peer.read(kRecord) == make_bytes({0, 100}, 2);
+}
+
+TEST(SuspensionTest, LaterManagerKnowsTheTruncatedBytes) {
+  expect_rule_is_needed("L13.truncate", are_truncated_bytes_dropped);
+  expect_rule_is_needed("L12.generation", are_truncated_bytes_dropped);
+}
+
+TEST(SuspensionTest, RunningSyncWaitsForTheReclaim) {
+  expect_rule_is_needed("L13.sync", [] {
+    AbsentWriter test;
+    test.isolate_writer();
+    const auto sync = test.writer.start_sync();
+    EXPECT_TRUE(save_range(test.peer, kContested, 3));
+    test.cluster.get_fabric().heal_partitions();
+    return get_error_code(sync.wait_for_result()) == EIO;
+  });
+}
+
+TEST(SuspensionTest, SecondSuspensionDuringTheReclaimForgetsNothing) {
+  expect_rule_is_needed("L13.keep", [] {
+    AbsentWriter test;
+    test.isolate_writer();
+    EXPECT_TRUE(save_range(test.peer, kContested, 3));
+    const HoldId hold = test.reconnect_until_reclaim();
+    test.cluster.run_for(3s);
+    test.cluster.get_fabric().isolate_node(get_client_name(0));
+    test.cluster.run_for(30s);
+    test.cluster.get_fabric().release_messages(hold);
+    return get_error_code(test.reconnect_and_sync()) == EIO &&
+           verify_range(test.peer, {0, kContested.begin}, 2) &&
+           verify_range(test.peer, kContested, 3);
+  });
+}
+
+TEST(SuspensionTest, ReturningClientDoesNotReadItsOverwrittenBytes) {
+  expect_rule_is_needed("L13.gate", [] {
+    AbsentWriter test;
+    test.isolate_writer();
+    EXPECT_TRUE(save_range(test.peer, kContested, 3));
+    const HoldId hold = test.reconnect_until_reclaim();
+    // The reclaim will wait for the peer, while a renewal is answered at once.
+    EXPECT_TRUE(write_range(test.peer, {300, 400}, 3));
+    test.cluster.get_client_node(1).pause();
+    test.cluster.get_fabric().release_messages(hold);
+    const auto read = test.writer.start_read(kContested);
+    test.cluster.run_for(1s);
+    test.cluster.get_client_node(1).resume();
+    return read.wait_for_result() == make_bytes(kContested, 3);
+  });
+}
+
+TEST(SuspensionTest, LockThatANewPrimaryGaveAwayEndsTheSession) {
+  expect_rule_is_needed("L12.locks", [] {
+    AbsentWriter test;
+    EXPECT_TRUE(test.writer.lock(wire::FileLock::EXCLUSIVE, kRecord));
+    test.isolate_writer();
+    test.replace_primary();
+    EXPECT_TRUE(test.peer.lock(wire::FileLock::EXCLUSIVE, kRecord));
+    EXPECT_TRUE(test.peer.lock(wire::FileLock::UNLOCKED, kRecord));
+    return get_error_code(test.reconnect_and_sync()) == EIO && verify_range(test.peer, kRecord, 1);
+  });
+}
+
+TEST(SuspensionTest, SuspendedSessionDelaysNoFailover) {
+  AbsentWriter test;
+  test.isolate_writer();
+  test.cluster.run_for(40s);
+  test.cluster.stop_server(get_server_id(test.peer.get_group(0).primary()));
+  ASSERT_OK(test.peer.start_read(kRecord).wait_for_result(2s));
+  ASSERT_OK(test.peer.start_write(0, "abc").wait_for_result(1s));
+}
+
+TEST(ReachabilityTest, ReadSeesWriterThatMissesOnlyThePrimary) {
+  expect_rule_is_needed("L14.move", [] {
+    AbsentWriter test;
+    EXPECT_TRUE(write_range(test.writer, kRecord));
+    const TargetId primary = test.peer.get_group(0).primary();
+    test.cluster.get_fabric().partition_nodes(get_client_name(0),
+                                              get_server_name(get_server_id(primary)));
+    if (!verify_range(test.peer, kRecord)) return false;
+    const auto is_primary_again = [&] { return test.peer.get_group(0).primary() == primary; };
+    EXPECT_FALSE(test.cluster.run_until(is_primary_again, 60s));
+    test.cluster.get_fabric().heal_partitions();
+    return test.cluster.run_until(is_primary_again, 60s) && test.writer.sync();
+  });
+}
+
+bool is_single_report_ignored() {
+  AbsentWriter test;
+  EXPECT_TRUE(write_range(test.writer, kRecord));
+  // With one server down, no primary may move.
+  const ServerId primary = get_server_id(test.peer.get_group(0).primary());
+  test.cluster.get_fabric().partition_nodes(get_client_name(0), get_server_name(primary));
+  test.cluster.stop_server((primary + 1) % kReplicaCount);
+  return get_error_code(test.peer.start_read(kRecord).wait_for_result(15500ms)) == ETIME;
+}
+
+TEST(ReachabilityTest, TimeoutOfOnePrimaryHidesNoWrite) {
+  expect_rule_is_needed("L14.suspicion", is_single_report_ignored);
+  expect_rule_is_needed("L14.witness", is_single_report_ignored);
+}
+
+TEST(ReachabilityTest, SuspensionWaitsForTheRenewalsOfOtherPrimaries) {
+  expect_rule_is_needed("L12.fence", [] {
+    AbsentWriter test;
+    const TargetId primary = test.peer.get_group(0).primary();
+    test.cluster.stop_server((primary + 1) % kReplicaCount);  // No further primary may move.
+    test.cluster.run_for(2s);
+    ByteRange cached = kRecord;
+    while (test.peer.get_group(cached.begin).primary() == primary) {
+      cached = {cached.begin + kChunkBytes, cached.end + kChunkBytes};
+    }
+    EXPECT_TRUE(save_range(test.peer, cached, 1));
+    EXPECT_TRUE(write_range(test.writer, kRecord));
+    test.cluster.get_fabric().partition_nodes(get_client_name(0), get_server_name(primary));
+    const auto blocked_read = test.peer.start_read(kRecord);
+    for (int count = 0; count < 100 && !blocked_read.wait_for_result(500ms); ++count) {
+      test.writer.start_read(cached);
+    }
+    test.cluster.get_fabric().isolate_node(get_client_name(0));
+    EXPECT_TRUE(save_range(test.peer, cached, 2));
+    return test.writer.start_read(cached).wait_for_result(1s) != make_bytes(cached, 1);
+  });
+}
+
+TEST(ReachabilityTest, ClientThatReachesOnlyManagersMovesNoPrimaryAndLosesNothing) {
+  AbsentWriter test;
+  ASSERT_OK(write_range(test.writer, kRecord));
+  const uint64_t lease_epoch = test.peer.get_group(0).lease_epoch();
+  test.cut_writer_from_servers();
+  EXPECT_EQ(test.peer.start_read(kRecord).wait_for_result(20s), "");
+  test.cluster.run_for(150s);
+  ASSERT_OK(test.reconnect_and_sync());
+  ASSERT_OK(verify_range(test.peer, kRecord));
+  EXPECT_EQ(test.peer.get_group(0).lease_epoch(), lease_epoch);
+}
+
+TEST(CoherentSizeTest, NewPrimaryWaitsForTheWritersReport) {
+  expect_rule_is_needed("L16.grace", [] {
+    AbsentWriter test;
+    EXPECT_TRUE(write_range(test.writer, kRecord));
+    test.cluster.get_fabric().isolate_node(get_client_name(0));
+    test.cluster.stop_server(get_server_id(test.peer.get_group(0).primary()));
+    const auto size = test.peer.start_get_size();
+    test.cluster.run_for(3s);
+    test.cluster.get_fabric().heal_partitions();
+    return size.wait_for_result() == kRecord.end;
+  });
+}
+
+TEST(TruncationRangeTest, CallsBelowTheNewSizeDoNotWait) {
+  AbsentWriter test;
+  ASSERT_OK(write_range(test.writer, get_record_range(2)));
+  test.cluster.get_fabric().isolate_node(get_client_name(0));
+  const auto truncation = test.peer.start_truncate(kRecord.end);
+  test.cluster.run_for(1s);
+  const auto later_write = test.peer.start_write(kRecord.end, "x");
+  ASSERT_OK(save_range(test.peer, kRecord));
+  ASSERT_OK(verify_range(test.peer, kRecord));
+  EXPECT_FALSE(truncation.is_finished());
+  EXPECT_FALSE(later_write.is_finished());
+
+  ASSERT_OK(test.reconnect_and_sync());
+  ASSERT_OK(later_write.wait_for_result());
+  EXPECT_EQ(test.writer.get_size(), kRecord.end + 1);
+}
+
+TEST(CoherentSizeTest, QueryOfAFileWithManyWritersCausesNoCallback) {
+  constexpr size_t kWriterCount = 4;
+  SimulatedCluster cluster({.client_count = kWriterCount + 1});
+  ASSERT_OK(cluster.connect_clients());
+  std::vector<ScriptedFile> files;
+  for (size_t index = 0; index <= kWriterCount; ++index)
+    files.emplace_back(cluster, index, "survey");
+  for (uint64_t index = 0; index < 8 * kWriterCount; ++index) {
+    ASSERT_OK(write_range(files[index % kWriterCount], get_record_range(index)));
+  }
+  bool has_callback = false;
+  cluster.add_message_observer([&](const MessageView& message) {
+    has_callback |= std::ranges::any_of(message.header.server_batch().responses(),
+                                        &wire::DataResponse::has_callback);
+  });
+  ASSERT_OK(files.back().get_size());
+  EXPECT_FALSE(has_callback);
+}
+
+}  // namespace
+}  // namespace seamfs::simulation

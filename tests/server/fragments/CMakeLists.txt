@@ -1,0 +1,1 @@
+seamfs_add_test(fragments_test seamfs_fragments)
