@@ -1,6 +1,8 @@
 """Splices beside a growing file. The kernel zeroes cached bytes when a reply changes its size."""
 
 import contextlib
+import ctypes
+import mmap
 import os
 import subprocess
 import sys
@@ -8,6 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from local_cluster import RECORD_SIZE
 from mount_calls import Caller, repeat_in_background
 from test_mount_caches import pause_nodes
 
@@ -102,3 +105,30 @@ def test_splices_that_follow_appends_return_no_zeros(directories, descriptors, c
     ):
         for _ in range(100):
             size += os.pwritev(descriptors[writer_index], [b"x" * 1000], 0, os.RWF_APPEND)
+
+
+def test_mapping_has_all_bytes_below_the_size_of_fstat(directories, descriptors):
+    record_count = 2000
+    length = ctypes.c_size_t(record_count * RECORD_SIZE)
+    libc = ctypes.CDLL(None)
+    libc.mmap.restype = ctypes.c_void_p
+
+    def write_records():
+        for index in range(record_count):
+            os.pwrite(descriptors[0], b"x" * RECORD_SIZE, index * RECORD_SIZE)
+
+    with contextlib.ExitStack() as stack:
+        reader = stack.enter_context(open(directories[0] / "file", "rb")).fileno()
+        output = stack.enter_context(open(os.memfd_create("output"), "rb")).fileno()
+        address = libc.mmap(
+            None, length, mmap.PROT_READ, mmap.MAP_PRIVATE, reader, ctypes.c_long(0)
+        )
+        stack.callback(libc.munmap, ctypes.c_void_p(address), length)
+        writer = stack.enter_context(ThreadPoolExecutor(1)).submit(write_records)
+        while not writer.done():
+            if size := os.fstat(reader).st_size:
+                record = (ctypes.c_char * RECORD_SIZE).from_address(address + size - RECORD_SIZE)
+                # The kernel's copy fails with EFAULT where a load would raise SIGBUS.
+                assert os.pwrite(output, record, 0) == RECORD_SIZE
+                assert os.pread(output, RECORD_SIZE, 0).count(b"x") == RECORD_SIZE
+        writer.result()

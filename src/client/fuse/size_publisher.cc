@@ -135,7 +135,11 @@ Result<FileAttributes> SizePublisher::refresh_size(KernelInode& inode, RequestOr
     SEAMFS_RETURN_IF_ERROR(publish_permissions(inode, waits_for_root));
   }
   inode.size.record_barrier(origin);
-  attributes->size = prepare_reply(inode);
+  // Growth since the query may not have reached the kernel, and a mapping would get SIGBUS there.
+  // The caller then gets the queried size, which the kernel must not apply.
+  const uint64_t known_size = prepare_reply(inode);
+  if (known_size > attributes->size) notifier_.invalidate_attributes(inode.id);
+  attributes->size = std::min(attributes->size, known_size);
   return attributes;
 }
 
