@@ -106,6 +106,21 @@ def test_concurrent_appends_stay_contiguous(descriptors, append, record_size):
     assert sorted(map(hash, actual)) == sorted(map(hash, records))
 
 
+@pytest.mark.parametrize("call", ["truncate", "ftruncate", "open"])
+def test_truncate_does_not_split_an_append(directories, descriptors, call):
+    appender, other, reader = descriptors
+    with ThreadPoolExecutor(1) as pool:
+        byte_count = pool.submit(append_with_write, appender, b"x" * (32 * MIB))
+        while os.fstat(other).st_size == 0 and not byte_count.done():
+            pass
+        if call == "open":
+            os.close(os.open(directories[1] / "file", os.O_WRONLY | os.O_TRUNC))
+        else:
+            os.truncate(other if call == "ftruncate" else directories[1] / "file", 0)
+        assert byte_count.result() == 32 * MIB
+    assert os.fstat(reader).st_size == 0
+
+
 def test_append_that_ends_at_a_bad_address_releases_the_lock(descriptors):
     first, second, reader = descriptors
     with mmap.mmap(-1, 3 * MIB) as buffer:

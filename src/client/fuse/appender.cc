@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 
-#include "client/api/posix_types.h"
+#include "client/api/truncation.h"
 
 namespace seamfs {
 namespace {
@@ -10,12 +10,6 @@ namespace {
 constexpr auto kNextPieceTimeout = std::chrono::seconds(3);
 // The shortest piece of a single buffer that fills a request.
 constexpr uint64_t kMinFullPieceBytes = kChunkBytes - 4 * kKiB + 1;
-
-wire::LockRequest make_append_lock_request(HandleId handle, int type) {
-  auto request = *make_lock_request(wire::FileLock::APPEND, handle, type, 0, 0);
-  request.set_is_blocking(true);
-  return request;
-}
 
 }  // namespace
 

@@ -1,7 +1,9 @@
 // Attributes of files and of the file system, and truncation.
 #include <sys/syscall.h>
 
+#include "client/api/open_path.h"
 #include "client/api/posix_types.h"
+#include "client/api/truncation.h"
 #include "client/fuse/caller.h"
 #include "client/fuse/operations.h"
 
@@ -83,9 +85,15 @@ Status change_size(Request& request, KernelInode& inode, const fuse_file_info* f
   SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
   record_locked_request(request, inode.id);
   if (is_ambiguous) return confirm_size(request, inode, file->fh, size);
-  return file != nullptr
-             ? client.call_for(request.get_process(), &Client::truncate_file, file->fh, size)
-             : client.call_for(request.get_process(), &Client::truncate, inode.id, size);
+  const auto handle =
+      file != nullptr ? Result<HandleId>(file->fh) : open_inode(client, inode.id, O_WRONLY);
+  SEAMFS_RETURN_IF_ERROR(handle);
+  Status status = truncate_between_appends(client, *handle, [&]() -> Status {
+    SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
+    return client.call_for(request.get_process(), &Client::truncate_file, *handle, size);
+  });
+  if (file == nullptr) std::ignore = client.call(&Client::close, *handle);
+  return status;
 }
 
 Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, int fields,
