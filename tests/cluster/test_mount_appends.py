@@ -6,6 +6,8 @@ import fcntl
 import mmap
 import os
 import random
+import resource
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -15,6 +17,7 @@ from local_cluster import RECORD_SIZE, expect_errno
 MIB = 1 << 20
 RWF_NOAPPEND = 0x20
 PROT_NONE = 0
+NEXT_PIECE_TIMEOUT_SECONDS = 3
 
 
 def write_with_pwritev2(descriptor, data, offset, flags):
@@ -130,6 +133,29 @@ def test_append_that_ends_at_a_bad_address_releases_the_lock(descriptors):
     append_with_write(second, b"second")
     append_with_write(first, b"first")
     assert os.pread(reader, 100, MIB) == b"secondfirst"
+
+
+@pytest.mark.parametrize("cause", ["size_limit", "bad_address"])
+def test_append_after_a_short_append_is_a_new_call(descriptors, cause):
+    writer, _, reader = descriptors
+    start = 1 << 40  # The limit must not affect this process's other files.
+    os.ftruncate(writer, start)
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    mprotect = ctypes.CDLL(None).mprotect
+    with mmap.mmap(-1, 3 * MIB) as buffer:
+        address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(buffer)) + MIB)
+        try:
+            if cause == "size_limit":
+                resource.setrlimit(resource.RLIMIT_FSIZE, (start + MIB, limits[1]))
+            else:
+                assert mprotect(address, MIB, PROT_NONE) == 0
+            assert append_with_write(writer, buffer) == MIB
+        finally:
+            resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+        assert mprotect(address, MIB, mmap.PROT_READ) == 0
+        time.sleep(NEXT_PIECE_TIMEOUT_SECONDS + 1)
+        assert append_with_write(writer, buffer) == 3 * MIB
+    assert os.fstat(reader).st_size == start + 4 * MIB
 
 
 @pytest.mark.parametrize(

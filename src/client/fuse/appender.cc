@@ -13,17 +13,19 @@ constexpr uint64_t kMinFullPieceBytes = kChunkBytes - 4 * kKiB + 1;
 
 }  // namespace
 
-Result<uint64_t> Appender::append_piece(const WritePiece& piece,
-                                        std::optional<uint64_t> call_byte_count) {
-  SplitCall call = take_call(piece, call_byte_count);
+Result<uint64_t> Appender::append_piece(const WritePiece& piece, const WriteCall& write_call) {
+  SplitCall call = take_call(piece, write_call.byte_count);
   if (call.kernel_end != call.kernel_begin && !call.is_locked) {
     return make_error(ETIMEDOUT, "the append to inode={} paused for more than {} s", piece.inode,
                       kNextPieceTimeout.count());
   }
   call.kernel_end += piece.bytes.size();
-  const bool expects_piece = call.byte_count
+  const bool has_remainder = call.byte_count
                                  ? call.kernel_end - call.kernel_begin < *call.byte_count
                                  : piece.bytes.size() >= kMinFullPieceBytes;
+  const bool expects_piece =
+      has_remainder &&
+      !write_call.ends_short(piece.thread_id, {call.kernel_begin, call.kernel_end});
   if (expects_piece && !call.is_locked) {
     SEAMFS_RETURN_IF_ERROR(
         client_.lock(call.handle, make_append_lock_request(call.handle, F_WRLCK)));

@@ -17,7 +17,7 @@ class Appender {
 
   // Saves the piece and returns its offset in the file. Fails with ETIMEDOUT if its call has lost
   // the lock, so that the call returns the count of the earlier pieces.
-  Result<uint64_t> append_piece(const WritePiece& piece, std::optional<uint64_t> call_byte_count);
+  Result<uint64_t> append_piece(const WritePiece& piece, const WriteCall& write_call);
   // Returns whether a call of known length expects `piece`.
   bool is_next_piece(const WritePiece& piece);
   // Call after the reply to a piece. Unlocks if an expected piece does not come in time, because

@@ -75,6 +75,17 @@ std::optional<DescriptorState> read_descriptor(pid_t thread_id, int descriptor) 
   return state.inode != 0 ? std::optional(state) : std::nullopt;
 }
 
+std::optional<uint64_t> read_file_size_limit(pid_t thread_id) {
+  constexpr std::string_view kLabel = "\nMax file size";
+  const std::string text = read_proc_file(thread_id, "limits");
+  const size_t position = text.find(kLabel);
+  if (position == std::string::npos) return std::nullopt;
+  const char* const begin = &text[position + kLabel.size()];
+  char* end = nullptr;
+  const uint64_t limit = std::strtoull(begin, &end, 10);
+  return end != begin ? std::optional(limit) : std::nullopt;
+}
+
 std::optional<std::string> read_program_name(pid_t thread_id) {
   const std::string line = read_proc_file(thread_id, "comm");
   if (line.empty()) return std::nullopt;

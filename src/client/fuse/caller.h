@@ -28,6 +28,9 @@ struct DescriptorState {
 
 std::optional<DescriptorState> read_descriptor(pid_t thread_id, int descriptor);
 
+// Returns the soft RLIMIT_FSIZE, unless it is unlimited or /proc hides the thread.
+std::optional<uint64_t> read_file_size_limit(pid_t thread_id);
+
 // Returns the name of the thread's program, unless /proc hides the thread. Needs no permission.
 std::optional<std::string> read_program_name(pid_t thread_id);
 

@@ -6,6 +6,7 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <climits>
 #include <vector>
 
@@ -33,10 +34,7 @@ std::vector<T> read_array(pid_t thread_id, uint64_t address, size_t count) {
   return values;
 }
 
-struct Segment {  // As iovec, in the caller's address space.
-  uint64_t address = 0;
-  uint64_t length = 0;
-};
+using Segment = WriteCall::Segment;
 
 std::vector<Segment> read_segments(pid_t thread_id, bool is_vectored, uint64_t address,
                                    uint64_t count) {
@@ -123,9 +121,22 @@ bool matches_piece(const WriteArguments& write, const WritePiece& piece, bool is
 
 }  // namespace
 
+bool WriteCall::ends_short(pid_t thread_id, ByteRange kernel_range) const {
+  if (read_file_size_limit(thread_id) == kernel_range.end) return true;
+  uint64_t offset = kernel_range.size();
+  for (const Segment& segment : segments) {
+    if (offset < segment.length) {
+      return read_array<std::byte>(thread_id, segment.address + offset, 1).empty() &&
+             errno == EFAULT;
+    }
+    offset -= segment.length;
+  }
+  return false;
+}
+
 WriteCall inspect_write_call(const WritePiece& piece, bool is_caller_waiting) {
-  const WriteCall unproven{(piece.open_flags & O_APPEND) != 0 ? WriteKind::kAppend
-                                                              : WriteKind::kAmbiguous};
+  WriteCall unproven{(piece.open_flags & O_APPEND) != 0 ? WriteKind::kAppend
+                                                        : WriteKind::kAmbiguous};
   const auto system_call = read_system_call(piece.thread_id, is_caller_waiting);
   if (!system_call) return unproven;
   // A linked io_uring write with O_DIRECT runs inside any other system call of its thread.
@@ -135,10 +146,12 @@ WriteCall inspect_write_call(const WritePiece& piece, bool is_caller_waiting) {
   for (const WriteArguments& write : list_writes(piece.thread_id, *system_call)) {
     if (!is_cause && !matches_piece(write, piece, is_caller_waiting)) continue;
     WriteCall call{WriteKind::kPositioned};
-    if (write.is_append(piece.open_flags)) call = {WriteKind::kAppend, write.get_byte_count()};
+    if (write.is_append(piece.open_flags))
+      call = {WriteKind::kAppend, write.get_byte_count(), write.segments};
     if (result && result->kind != call.kind) return unproven;
     if (result && result->byte_count != call.byte_count) call.byte_count.reset();
-    result = call;
+    if (result) call.segments.clear();
+    result = std::move(call);
   }
   return result.value_or(unproven);
 }

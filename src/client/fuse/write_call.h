@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "client/data/data_client.h"
 
@@ -22,8 +23,18 @@ struct WritePiece {
 enum class WriteKind { kPositioned, kAppend, kAmbiguous };
 
 struct WriteCall {
+  struct Segment {  // As iovec, in the caller's address space.
+    uint64_t address = 0;
+    uint64_t length = 0;
+  };
+
   WriteKind kind = WriteKind::kAmbiguous;
   std::optional<uint64_t> byte_count;  // Of a whole append, if known.
+  std::vector<Segment> segments;       // Likewise.
+
+  // Returns whether the kernel ends the append after `kernel_range`, the range of its pieces so
+  // far, because of RLIMIT_FSIZE or an unreadable address. No request reports that.
+  [[nodiscard]] bool ends_short(pid_t thread_id, ByteRange kernel_range) const;
 };
 
 // Describes the system call that caused `piece`, from /proc. Without `is_caller_waiting`, the

@@ -22,7 +22,7 @@ Result<WriteCall> classify_write(Request& request, const WritePiece& piece,
   if (!evidence.may_be_append && (piece.open_flags & O_APPEND) == 0) {
     return WriteCall{WriteKind::kPositioned};
   }
-  const WriteCall call = inspect_write_call(piece, evidence.is_locked);
+  WriteCall call = inspect_write_call(piece, evidence.is_locked);
   SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
   return call;
 }
@@ -40,7 +40,7 @@ Status write_without_loss(MountState& mount, KernelInode& inode, const WritePiec
 // Returns the offset of the piece in the file.
 Result<uint64_t> write_piece(MountState& mount, KernelInode& inode, const WritePiece& piece,
                              const WriteCall& call) {
-  if (call.kind == WriteKind::kAppend) return mount.appender.append_piece(piece, call.byte_count);
+  if (call.kind == WriteKind::kAppend) return mount.appender.append_piece(piece, call);
   SEAMFS_RETURN_IF_ERROR(call.kind == WriteKind::kPositioned
                              ? mount.client.write(piece.handle, piece.kernel_offset, piece.bytes)
                              : write_without_loss(mount, inode, piece));
