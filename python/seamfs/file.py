@@ -92,7 +92,7 @@ class File(io.RawIOBase):
         self._handle = handle
         self._client_handle = client_handle
         self._flags = flags
-        self._position = 0
+        self._position = self.stat().st_size if flags & os.O_APPEND else 0
 
     def pwrite(self, data: Buffer, offset: int) -> int:
         """Caches all of `data`. It is saved by fsync() and close()."""
@@ -227,13 +227,20 @@ class File(io.RawIOBase):
     def stat(self) -> FileStatus:
         return read_status(lambda output: self._handle.call(self._library.seamfs_fstat, output))
 
+    def _check_open(self) -> None:
+        if self.closed:
+            raise ValueError("the file is closed")
+
     def readable(self) -> bool:
+        self._check_open()
         return self._flags & os.O_ACCMODE != os.O_WRONLY
 
     def writable(self) -> bool:
+        self._check_open()
         return self._flags & os.O_ACCMODE != os.O_RDONLY
 
     def seekable(self) -> bool:
+        self._check_open()
         return True
 
     def readinto(self, buffer: Buffer) -> int:
@@ -247,7 +254,7 @@ class File(io.RawIOBase):
 
     def write(self, data: Buffer) -> int:
         byte_count = memoryview(data).nbytes
-        if self._flags & os.O_APPEND:
+        if self._flags & os.O_APPEND and byte_count:
             self._position = self.append(data)
         else:
             self.pwrite(data, self._position)
@@ -255,6 +262,7 @@ class File(io.RawIOBase):
         return byte_count
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        self._check_open()
         if whence == os.SEEK_CUR:
             offset += self._position
         elif whence == os.SEEK_END:

@@ -175,3 +175,50 @@ def test_closing_the_client_saves_and_closes_its_files(cluster, client, unique_n
     with pytest.raises(ValueError, match="closed"):
         file.fsync()
     assert client.open(unique_name).read() == b"data"
+
+
+@pytest.mark.parametrize("mode", ["r", "r+", "w", "w+", "x", "x+", "a", "a+"])
+def test_file_matches_builtin_file(client, unique_name, tmp_path, mode):
+    calls = [
+        ("tell",),
+        ("read", 2),
+        ("write", b"abc"),
+        ("seek", 1),
+        ("write", b""),
+        ("readline",),
+        ("write", b"de"),
+        ("seek", -1, os.SEEK_CUR),
+        ("truncate",),
+        ("seek", 3, os.SEEK_END),
+        ("write", b""),
+        ("read",),
+        ("write", b"f"),
+        ("truncate", 30),
+        ("seek", 0),
+        ("read",),
+        ("readable",),
+        ("writable",),
+        ("seekable",),
+        ("flush",),
+        ("close",),
+    ]
+
+    def run_call(file, name, *arguments):
+        try:
+            return getattr(file, name)(*arguments)
+        except OSError:
+            return OSError
+        except ValueError:
+            return ValueError
+
+    def record_results(open_file, path):
+        if "x" not in mode:
+            with open_file(path, "w") as file:
+                file.write(b"0123\n56789")
+        with open_file(path, mode) as file:
+            # The second pass runs on the closed file.
+            results = [(call, run_call(file, *call), run_call(file, "tell")) for call in calls * 2]
+        with open_file(path, "r") as file:
+            return [*results, file.read()]
+
+    assert record_results(client.open, unique_name) == record_results(io.FileIO, tmp_path / "file")
