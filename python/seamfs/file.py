@@ -173,10 +173,16 @@ class File(io.RawIOBase):
         return output
 
     def gather_saved(
-        self, offsets: npt.ArrayLike, output: npt.NDArray[Any], timeout: float
+        self, offsets: npt.ArrayLike, output: npt.NDArray[Any], timeout: float | None
     ) -> npt.NDArray[np.bool_]:
         """As gather(), but waits for saved bytes. Returns which rows were filled in time."""
-        is_filled: npt.NDArray[np.bool_] = self._read_batch(offsets, output, timeout)["result"] >= 0
+        batch_timeout = _WAIT_SLICE_SECONDS if timeout is None else timeout
+        requests = self._read_batch(offsets, output, batch_timeout)
+        is_filled: npt.NDArray[np.bool_] = requests["result"] >= 0
+        if timeout is None:
+            for index in np.flatnonzero(~is_filled):
+                self.pread_wait(output[index : index + 1], int(requests["offset"][index]))
+                is_filled[index] = True
         return is_filled
 
     def follow(

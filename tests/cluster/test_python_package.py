@@ -2,7 +2,7 @@ import errno
 import io
 import os
 import stat
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 import pytest
@@ -222,3 +222,17 @@ def test_file_matches_builtin_file(client, unique_name, tmp_path, mode):
             return [*results, file.read()]
 
     assert record_results(client.open, unique_name) == record_results(io.FileIO, tmp_path / "file")
+
+
+def test_gather_saved_without_timeout_waits_for_holes(files):
+    writer, reader = files
+    writer.pwrite_batch([(b"a", 0), (b"c", 2)])
+    writer.fsync()
+    output = np.zeros(4, np.uint8)
+    with ThreadPoolExecutor(1) as pool:
+        result = pool.submit(reader.gather_saved, range(4), output, None)
+        wait([result], timeout=1.5)
+        writer.pwrite_batch([(b"b", 1), (b"d", 3)])
+        writer.fsync()
+        assert result.result().all()
+    assert output.tobytes() == b"abcd"
