@@ -18,6 +18,9 @@ class Handle:
         self._is_unused = threading.Condition(self._lock)
         self._use_count = 0
         self.is_closed = False
+        # Reentrant, because a signal handler may call close() during close().
+        self._close_lock = threading.RLock()
+        self._close_error: OSError | None = None
 
     def __enter__(self) -> int:
         if os.getpid() != self._process_id:
@@ -43,9 +46,17 @@ class Handle:
         """Calls `free(pointer)` once. A child process leaves its parent's objects alone."""
         if os.getpid() != self._process_id:
             return
-        with self._lock:
-            if self.is_closed:
-                return
-            self.is_closed = True
-            self._is_unused.wait_for(lambda: self._use_count == 0)
-        check_result(free(self._address))
+        previous_error = self._close_error
+        with self._close_lock:
+            if self._close_error is not None and previous_error is None:
+                raise self._close_error  # A concurrent close() failed.
+            with self._lock:
+                if self.is_closed:
+                    return
+                self.is_closed = True
+                self._is_unused.wait_for(lambda: self._use_count == 0)
+            try:
+                check_result(free(self._address))
+            except OSError as error:
+                self._close_error = error
+                raise

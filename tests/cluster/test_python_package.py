@@ -2,6 +2,7 @@ import errno
 import io
 import os
 import stat
+import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
@@ -236,3 +237,38 @@ def test_gather_saved_without_timeout_waits_for_holes(files):
         writer.fsync()
         assert result.result().all()
     assert output.tobytes() == b"abcd"
+
+
+def test_concurrent_close_waits_and_reports_error(client, unique_name):
+    file = client.open(unique_name, "w")
+    free_file = file._free
+    is_closing, may_finish = threading.Event(), threading.Event()
+
+    def fail_close(address):
+        is_closing.set()
+        may_finish.wait()
+        free_file(address)
+        return -errno.EIO
+
+    class ObservedLock:
+        lock = threading.Lock()
+
+        def __enter__(self):
+            if is_closing.is_set():
+                may_finish.set()
+            self.lock.acquire()
+
+        def __exit__(self, *exception):
+            self.lock.release()
+
+    file._free = fail_close
+    file._handle._close_lock = ObservedLock()
+    with ThreadPoolExecutor(1) as pool:
+        first_close = pool.submit(file.close)
+        is_closing.wait()
+        try:
+            with expect_errno(errno.EIO):
+                file.close()
+        finally:
+            may_finish.set()
+        assert first_close.exception().errno == errno.EIO
