@@ -1,5 +1,6 @@
 """O_APPEND, fcntl and flock across mounts."""
 
+import contextlib
 import errno
 import fcntl
 import os
@@ -88,6 +89,55 @@ def test_open_file_description_lock_ends_with_last_close(directories, descriptor
         with expect_errno(errno.EAGAIN):
             fcntl.fcntl(descriptors[1], fcntl.F_OFD_SETLK, lock)
     fcntl.fcntl(descriptors[1], fcntl.F_OFD_SETLKW, lock)
+
+
+@contextlib.contextmanager
+def delay_releases(path, control_directory):
+    """Makes the kernel keep the RELEASE requests of the mount of `path` in its queue."""
+    command = ["mount", "-t", "fusectl", "none", control_directory]
+    if subprocess.run(command, check=False).returncode != 0:
+        pytest.skip("mounting fusectl needs root")
+    with contextlib.ExitStack() as stack:
+        stack.callback(subprocess.run, ["umount", "--lazy", control_directory], check=True)
+        stack.callback(path.read_bytes)  # The next RELEASE restarts the queue.
+        limit = control_directory / str(os.minor(path.stat().st_dev)) / "max_background"
+        stack.callback(limit.write_text, limit.read_text())
+        limit.write_text("0")
+        yield
+
+
+def lock_description(descriptor, kind, offset, is_blocking=False):
+    """Locks the whole file with flock, or the byte at `offset` with an OFD lock."""
+    if kind == "flock":
+        fcntl.flock(descriptor, fcntl.LOCK_SH)
+    else:
+        lock = struct.pack(FLOCK_FORMAT, fcntl.F_WRLCK, os.SEEK_SET, offset, 1, 0)
+        fcntl.fcntl(descriptor, fcntl.F_OFD_SETLKW if is_blocking else fcntl.F_OFD_SETLK, lock)
+
+
+@pytest.mark.parametrize("kind", ["flock", "ofd"])
+def test_late_release_keeps_lock_of_newer_handle(directories, descriptors, tmp_path, kind):
+    path = directories[0] / "file"
+    with contextlib.ExitStack() as stack:
+        # On one CPU, the next open reuses the address from which the kernel derives the owner.
+        stack.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
+        os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
+        with delay_releases(path, tmp_path):
+            for offset in range(20):
+                descriptor = os.open(path, os.O_RDWR)
+                lock_description(descriptor, "flock", offset)
+                lock_description(descriptor, "ofd", offset)
+                os.close(descriptor)
+            descriptor = os.open(path, os.O_RDWR)
+            stack.callback(os.close, descriptor)
+            lock_description(descriptor, kind, 20)
+        for offset in range(20):  # Waits for each RELEASE.
+            lock_description(descriptors[1], "ofd", offset, is_blocking=True)
+        with expect_errno(errno.EAGAIN):
+            if kind == "flock":
+                fcntl.flock(descriptors[1], fcntl.LOCK_EX | fcntl.LOCK_NB)
+            else:
+                lock_description(descriptors[1], kind, 20)
 
 
 def test_two_flock_upgrades_do_not_deadlock(descriptors):

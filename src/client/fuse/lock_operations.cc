@@ -1,10 +1,12 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <list>
 #include <thread>
 
 #include "client/api/posix_types.h"
 #include "client/fuse/operations.h"
+#include "shared/protocol/conversions.h"
 
 namespace seamfs {
 namespace {
@@ -25,11 +27,14 @@ Status set_lock(Request& request, InodeId inode, HandleId handle, wire::LockRequ
   lock_request.set_is_blocking(is_blocking);
   const wire::FileLock lock = lock_request.lock();
   MountState& mount = request.mount;
+  const LockOwner owner{inode, lock.kind(), lock.owner()};
+  const ByteRange range = decode_range(lock.range());
+  if (lock.mode() != wire::FileLock::UNLOCKED) mount.locks.insert(owner, {handle, range});
   SEAMFS_RETURN_IF_ERROR(
       mount.client.lock(handle, std::move(lock_request),
                         is_blocking ? request.watch_interrupts() : std::stop_token()));
   if (lock.mode() != wire::FileLock::UNLOCKED) {
-    mount.locks.insert({inode, lock.kind(), lock.owner()}, {handle, lock.mode()});
+    mount.locks.insert(owner, {handle, range, lock.mode()});
     SEAMFS_RETURN_IF_ERROR(refresh_size(request, inode));
   }
   return {};
@@ -71,7 +76,7 @@ Status handle_getlk(Request& request, fuse_ino_t inode, fuse_file_info* file, st
 
 Status handle_flock(Request& request, fuse_ino_t inode, fuse_file_info* file, int operation) {
   MountState& mount = request.mount;
-  const LockOwner owner{inode, wire::FileLock::FLOCK, file->lock_owner};
+  const LockOwner owner{inode, wire::FileLock::FLOCK, file->fh};
   const bool is_blocking = (operation & LOCK_NB) == 0;
   const int mode = operation & ~LOCK_NB;
   // As on Linux, an upgrade gives up the shared lock first, so that two of them cannot deadlock.
@@ -100,10 +105,16 @@ void release_process_locks(MountState& mount, InodeId inode, const fuse_file_inf
 }
 
 void release_handle_locks(MountState& mount, InodeId inode, HandleId handle) {
-  for (const LockOwner& owner : mount.locks.extract_by_handle(inode, handle)) {
-    // An unlock fails only when the session or the file has ended, and with it the locks.
-    std::ignore = unlock_all(mount, owner, handle);
-  }
+  std::list<Completion<std::optional<wire::FileLock>>> unlocks;
+  mount.locks.release_handle(inode, handle, [&](const LockOwner& owner, ByteRange range) {
+    wire::LockRequest unlock = *make_lock_request(owner.kind, owner.id, F_UNLCK, 0, 0);
+    encode_range(range, unlock.mutable_lock()->mutable_range());
+    mount.client.run_exclusive([&](Client& client) {
+      client.lock(handle, std::move(unlock), unlocks.emplace_back().make_callback());
+    });
+  });
+  // An unlock fails only when the session or the file has ended, and with it the locks.
+  for (auto& unlock : unlocks) std::ignore = unlock.wait();
 }
 
 void add_lock_operations(fuse_lowlevel_ops& operations) {

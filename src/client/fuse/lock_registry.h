@@ -1,10 +1,10 @@
 #pragma once
 
 #include <compare>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
-#include <vector>
 
 #include "client/data/data_client.h"
 
@@ -13,30 +13,38 @@ namespace seamfs {
 struct LockOwner {
   InodeId inode = 0;
   wire::FileLock::Kind kind = wire::FileLock::POSIX;
-  uint64_t id = 0;  // The kernel's lock owner.
+  uint64_t id = 0;  // The kernel's lock owner, or the handle for FLOCK.
 
   auto operator<=>(const LockOwner&) const = default;
 };
 
 // The owners that may hold locks, so that close() sends an unlock only when one is needed.
 // Thread-safe.
+//
+// The kernel reuses the owner of an open file description before the mount has handled the RELEASE
+// of its previous handle, so the registry records which bytes each handle has requested.
 class LockRegistry {
  public:
-  // The owner's last successful request.
   struct Entry {
     HandleId handle = 0;
-    wire::FileLock::Mode mode = wire::FileLock::UNLOCKED;
+    ByteRange range;                                       // Covers all requests through `handle`.
+    wire::FileLock::Mode mode = wire::FileLock::UNLOCKED;  // Of the last grant.
   };
+  using StartUnlock = std::function<void(const LockOwner&, ByteRange)>;
 
+  // Merges `entry` into that of its handle. Call it before a request, without a mode, and again
+  // after the grant.
   void insert(const LockOwner& owner, Entry entry);
+  // These two return the entry of the owner's newest handle. extract() removes all its entries.
   [[nodiscard]] std::optional<Entry> find(const LockOwner& owner) const;
   std::optional<Entry> extract(const LockOwner& owner);
-  // Removes and returns the owners whose last request used `handle`.
-  std::vector<LockOwner> extract_by_handle(InodeId inode, HandleId handle);
+  // Removes the entries of `handle`, and calls `start_unlock` for the bytes that their owners have
+  // not requested through another handle. insert() waits meanwhile, so later requests follow.
+  void release_handle(InodeId inode, HandleId handle, const StartUnlock& start_unlock);
 
  private:
   mutable std::mutex mutex_;
-  std::map<LockOwner, Entry> entries_;
+  std::map<LockOwner, std::map<HandleId, Entry>> entries_;
 };
 
 }  // namespace seamfs
