@@ -1,6 +1,14 @@
 #include "client/data/held_locks.h"
 
 namespace seamfs::client {
+namespace {
+
+// True if `request`, which has been sent, acquires no bytes, so that a report may treat it as done.
+bool is_irrevocable(const wire::LockRequest& request) {
+  return request.lock().mode() != wire::FileLock::EXCLUSIVE && !request.keeps_exclusive();
+}
+
+}  // namespace
 
 OperationId HeldLocks::request_lock(const FileLayout& layout, wire::LockRequest request,
                                     LockCallback callback) {
@@ -8,7 +16,14 @@ OperationId HeldLocks::request_lock(const FileLayout& layout, wire::LockRequest 
   request.mutable_lock()->set_inode(layout.inode);
   const OwnerKey owner{layout.get_group(0), layout.inode, request.lock().kind(),
                        request.lock().owner()};
-  Operation& operation = operations_[id] = {owner, layout, std::move(request), std::move(callback)};
+  operations_[id] = {owner, layout, std::move(request), std::move(callback)};
+  start_operation(id);
+  return id;
+}
+
+void HeldLocks::start_operation(OperationId id) {
+  Operation& operation = operations_.at(id);
+  const OwnerKey owner = operation.owner;
   if (is_reduction(operation) && operation.request.lock().kind() != wire::FileLock::APPEND) {
     operation.is_flushing = true;
     flusher_.flush_all_files([this, id, owner] {
@@ -20,7 +35,6 @@ OperationId HeldLocks::request_lock(const FileLayout& layout, wire::LockRequest 
   } else {
     send_requests(owner);
   }
-  return id;
 }
 
 void HeldLocks::cancel_request(OperationId operation) {
@@ -30,7 +44,7 @@ void HeldLocks::cancel_request(OperationId operation) {
     return;
   }
   if (entry->second.request_id != 0) {
-    router_.cancel(entry->second.request_id);
+    if (!is_irrevocable(entry->second.request)) router_.cancel(entry->second.request_id);
   } else {
     handle_reply(operation, make_error(ECANCELED, "request cancelled"));
   }
@@ -38,7 +52,8 @@ void HeldLocks::cancel_request(OperationId operation) {
 
 void HeldLocks::fill_report(GroupId group, wire::LeaseReport& report) {
   for (const auto& [id, operation] : operations_) {
-    if (operation.request_id != 0 && operation.owner.group == group) {
+    if (operation.request_id != 0 && operation.owner.group == group &&
+        is_irrevocable(operation.request)) {
       apply_reduction(operation);
     }
   }
@@ -74,11 +89,21 @@ bool HeldLocks::is_reduction(const Operation& operation) const {
           holding->second.exclusive.overlaps(decode_range(lock.range())));
 }
 
+bool HeldLocks::holds_range(const Operation& operation) const {
+  const auto holding = holdings_.find(operation.owner);
+  if (holding == holdings_.end()) return false;
+  return std::ranges::all_of(
+      holding->second.exclusive.list_gaps(decode_range(operation.request.lock().range())),
+      [&](ByteRange gap) { return holding->second.shared.contains(gap); });
+}
+
 // Sends the owner's requests in the order of their calls, up to one that waits for a flush.
 void HeldLocks::send_requests(const OwnerKey& owner) {
   for (auto& [id, operation] : operations_) {
     if (operation.owner != owner || operation.request_id != 0) continue;
     if (operation.is_flushing) return;
+    operation.request.set_keeps_exclusive(
+        operation.request.lock().mode() == wire::FileLock::SHARED && !holds_range(operation));
     wire::DataRequest request = make_request(owner.group, operation.layout);
     *request.mutable_lock() = operation.request;
     operation.request_id =
@@ -99,7 +124,13 @@ void HeldLocks::handle_reply(OperationId id, const Result<Reply>& reply) {
                            : std::nullopt);
   } else {
     apply_grant(operation);
-    operation.callback(std::nullopt);
+    if (operation.request.keeps_exclusive() && is_reduction(operation)) {
+      operation.request_id = 0;
+      operations_[id] = std::move(operation);
+      start_operation(id);
+    } else {
+      operation.callback(std::nullopt);
+    }
   }
 }
 
@@ -122,10 +153,13 @@ void HeldLocks::apply_grant(const Operation& operation) {
   const wire::FileLock& lock = operation.request.lock();
   const ByteRange range = decode_range(lock.range());
   Holding& holding = holdings_[operation.owner];
-  holding.shared.erase(range);
-  holding.exclusive.erase(range);
-  if (lock.mode() != wire::FileLock::UNLOCKED) {
-    (lock.mode() == wire::FileLock::SHARED ? holding.shared : holding.exclusive).insert(range);
+  const std::vector<ByteRange> parts =
+      operation.request.keeps_exclusive() ? holding.exclusive.list_gaps(range) : std::vector{range};
+  for (const ByteRange part : parts) {
+    holding.shared.erase(part);
+    holding.exclusive.erase(part);
+    if (lock.mode() == wire::FileLock::UNLOCKED) continue;
+    (lock.mode() == wire::FileLock::SHARED ? holding.shared : holding.exclusive).insert(part);
     holding.process_id = lock.process_id();
   }
   if (holding.shared.empty() && holding.exclusive.empty()) holdings_.erase(operation.owner);

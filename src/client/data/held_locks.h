@@ -10,6 +10,8 @@ namespace seamfs::client {
 //
 // The record changes with each successful reply. A report also assumes that every unanswered
 // unlock or downgrade has happened, because the old primary may have granted those bytes since.
+// A downgrade therefore must not fail. A shared request that needs further bytes first acquires
+// them with `keeps_exclusive`, and is then sent again as a downgrade.
 class HeldLocks {
  public:
   using LockCallback = Callback<std::optional<wire::FileLock>>;
@@ -48,6 +50,8 @@ class HeldLocks {
   };
 
   [[nodiscard]] bool is_reduction(const Operation& operation) const;
+  [[nodiscard]] bool holds_range(const Operation& operation) const;
+  void start_operation(OperationId id);
   void send_requests(const OwnerKey& owner);
   void handle_reply(OperationId id, const Result<Reply>& reply);
   void apply_reduction(const Operation& operation);

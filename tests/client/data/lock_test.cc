@@ -57,6 +57,26 @@ TEST_F(ClientLockTest, RefusedDowngradeIsStillExclusiveAfterAFailover) {
   EXPECT_EQ(get_error_code(files[2].lock(FileLock::SHARED, kRange, false)), EAGAIN);
 }
 
+TEST_F(ClientLockTest, DowngradeThatIsRefusedDuringAFailoverChangesNothing) {
+  ASSERT_TRUE(files[0].lock(FileLock::EXCLUSIVE, kRange));
+  ASSERT_TRUE(files[1].lock(FileLock::EXCLUSIVE, {100, 200}));
+  const HoldId hold = hold_lock_replies(0);
+  const auto downgrade = files[0].start_lock(FileLock::SHARED, {0, 300}, false);
+  wait_until_held(hold);
+  fail_over();
+  EXPECT_EQ(get_error_code(downgrade.wait_for_result()), EAGAIN);
+  EXPECT_EQ(get_error_code(files[2].lock(FileLock::SHARED, kRange, false)), EAGAIN);
+  EXPECT_TRUE(files[2].lock(FileLock::EXCLUSIVE, {200, 300}, false));
+}
+
+TEST_F(ClientLockTest, SharedLockAroundAnExclusiveLockDowngradesIt) {
+  ASSERT_TRUE(files[0].lock(FileLock::EXCLUSIVE, {100, 200}));
+  ASSERT_TRUE(files[0].lock(FileLock::SHARED, {0, 300}));
+  EXPECT_EQ(get_error_code(files[1].lock(FileLock::EXCLUSIVE, kRange, false)), EAGAIN);
+  EXPECT_EQ(get_error_code(files[1].lock(FileLock::EXCLUSIVE, {200, 300}, false)), EAGAIN);
+  EXPECT_TRUE(files[1].lock(FileLock::SHARED, {0, 300}, false));
+}
+
 TEST_F(ClientLockTest, AppendFollowsATruncationBetweenItsSizeAndItsLease) {
   ASSERT_TRUE(files[0].save(0, "old bytes"));
   cluster.run_for(std::chrono::seconds(1));

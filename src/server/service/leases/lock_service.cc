@@ -91,10 +91,11 @@ bool LockService::try_to_answer(const Request& request) {
       return false;
     }
     request.fail({EAGAIN, "another owner holds a conflicting lock"});
-  } else if (table_.get_lock_count(session) >= max_count) {
+  } else if (table_.get_lock_count(session) >= max_count &&
+             table_.raises_lock_count(session, body)) {
     request.fail(make_error(ENOBUFS, "session {} holds {} locks", session, max_count).error());
   } else {
-    table_.set(session, body.lock());
+    table_.set(session, body.lock(), body.keeps_exclusive());
     request.respond();
     if (body.lock().mode() != wire::FileLock::EXCLUSIVE) queues_.wake_file(request.get_inode());
   }

@@ -31,13 +31,14 @@ std::vector<SessionId> LockTable::list_conflicting_sessions(SessionId session,
   return sessions;
 }
 
-void LockTable::set(SessionId session, wire::FileLock lock) {
+void LockTable::set(SessionId session, wire::FileLock lock, bool keeps_exclusive) {
   const InodeId inode = lock.inode();
   std::vector<HeldLock>& locks = files_[inode];
   const size_t previous_count = locks.size();
   const ByteRange range = decode_range(lock.range());
   ByteRange merged = range;
   std::vector<HeldLock> remainders;
+  RangeSet kept;
 
   std::erase_if(locks, [&](const HeldLock& held) {
     if (!held.has_owner(session, lock) || held.lock.kind() != lock.kind()) return false;
@@ -47,6 +48,10 @@ void LockTable::set(SessionId session, wire::FileLock lock) {
       merged = {std::min(merged.begin, old.begin), std::max(merged.end, old.end)};
       return true;
     }
+    if (keeps_exclusive && held.lock.mode() == wire::FileLock::EXCLUSIVE) {
+      kept.insert(old);
+      return false;
+    }
     for (const ByteRange part : {ByteRange{old.begin, range.begin}, {range.end, old.end}}) {
       if (!part.empty()) encode_range(part, remainders.emplace_back(held).lock.mutable_range());
     }
@@ -55,11 +60,23 @@ void LockTable::set(SessionId session, wire::FileLock lock) {
 
   std::ranges::move(remainders, std::back_inserter(locks));
   if (lock.mode() != wire::FileLock::UNLOCKED) {
-    encode_range(merged, lock.mutable_range());
-    locks.push_back({session, std::move(lock)});
+    for (const ByteRange part : kept.list_gaps(merged)) {
+      encode_range(part, lock.mutable_range());
+      locks.push_back({session, lock});
+    }
   }
   lock_counts_[session] = get_lock_count(session) + locks.size() - previous_count;
   if (locks.empty()) files_.erase(inode);
+}
+
+bool LockTable::raises_lock_count(SessionId session, const wire::LockRequest& request) const {
+  LockTable copy;
+  if (const auto file = files_.find(request.lock().inode()); file != files_.end()) {
+    copy.files_.insert(*file);
+  }
+  copy.lock_counts_[session] = get_lock_count(session);
+  copy.set(session, request.lock(), request.keeps_exclusive());
+  return copy.get_lock_count(session) > get_lock_count(session);
 }
 
 void LockTable::erase_session(SessionId session) {

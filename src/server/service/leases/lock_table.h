@@ -21,7 +21,9 @@ class LockTable {
   [[nodiscard]] std::vector<SessionId> list_conflicting_sessions(SessionId session,
                                                                  const wire::FileLock& lock) const;
   // Replaces the owner's locks of that kind in the range. Does not check for conflicts.
-  void set(SessionId session, wire::FileLock lock);
+  void set(SessionId session, wire::FileLock lock, bool keeps_exclusive = false);
+  // True if granting `request` would raise the session's lock count.
+  [[nodiscard]] bool raises_lock_count(SessionId session, const wire::LockRequest& request) const;
   void erase_session(SessionId session);
   void erase_files(const RangeSet& inodes);
   [[nodiscard]] size_t get_lock_count(SessionId session) const;
