@@ -47,10 +47,10 @@ class BlockingClient {
     return completion.wait();
   }
 
-  // As call(), for a change that the audit log attributes to another process.
+  // As call(), for a change that the manager checks and audits as one of `process`.
   template <typename Method, typename... Arguments>
-  Status call_for(CallingProcess process, Method method, Arguments&&... arguments) {
-    Completion<void> completion;
+  auto call_for(CallingProcess process, Method method, Arguments&&... arguments) {
+    Completion<typename CallbackValue<Method>::Type> completion;
     transport_->run_exclusive_and_send([&] {
       const CallingProcess own_process = client_.exchange_calling_process(process);
       (client_.*method)(std::forward<Arguments>(arguments)..., completion.make_callback());

@@ -30,6 +30,8 @@ int64_t run_on_path(seamfs_client* client, const char* path, FinalSymlink final_
   });
 }
 
+CallingProcess get_own_process() { return {static_cast<uint32_t>(getpid()), geteuid()}; }
+
 Status check_output(const void* output) {
   if (output != nullptr) return {};
   return make_error(EINVAL, "the output argument is NULL");
@@ -56,7 +58,8 @@ Status check_removable(const ResolvedPath& resolved) {
 int remove_path(seamfs_client* client, const char* path, bool is_directory) {
   return run_on_path(client, path, FinalSymlink::kKeep, [&](const ResolvedPath& entry) -> Status {
     SEAMFS_RETURN_IF_ERROR(check_removable(entry));
-    return client->client->call(&Client::remove, entry.parent.id(), entry.name, is_directory);
+    return client->client->call_for(get_own_process(), &Client::remove, entry.parent.id(),
+                                    entry.name, is_directory);
   });
 }
 
@@ -78,7 +81,8 @@ int change_attributes(seamfs_client* client, const char* path, Prepare prepare) 
   return run_on_path(client, path, FinalSymlink::kFollow, [&](const ResolvedPath& file) -> Status {
     AttributeChanges changes;
     SEAMFS_RETURN_IF_ERROR(prepare(*file.inode, changes));
-    return client->client->call(&Client::set_attributes, file.inode->id(), std::move(changes));
+    return client->client->call_for(get_own_process(), &Client::set_attributes, file.inode->id(),
+                                    std::move(changes));
   });
 }
 
@@ -118,7 +122,8 @@ int seamfs_unlink_permanently(seamfs_client* client, const char* path) {
     request.set_inode(entry.parent.id());
     request.set_name(entry.name);
     request.mutable_remove()->set_skips_trash(true);
-    SEAMFS_RETURN_IF_ERROR(client->client->call(&Client::execute_call, std::move(request)));
+    SEAMFS_RETURN_IF_ERROR(
+        client->client->call_for(get_own_process(), &Client::execute_call, std::move(request)));
     return {};
   });
 }
@@ -164,8 +169,8 @@ int seamfs_rename(seamfs_client* client, const char* old_path, const char* new_p
     wire::NamespaceRequest::Rename request;
     request.set_new_parent(target->parent.id());
     request.set_new_name(target->name);
-    return client->client->call(&Client::rename, source.parent.id(), source.name,
-                                std::move(request));
+    return client->client->call_for(get_own_process(), &Client::rename, source.parent.id(),
+                                    source.name, std::move(request));
   });
 }
 

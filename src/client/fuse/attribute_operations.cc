@@ -98,13 +98,12 @@ Status change_size(Request& request, KernelInode& inode, const fuse_file_info* f
 
 Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, int fields,
                       fuse_file_info* file) {
-  BlockingClient& client = request.mount.client;
   const auto kernel_inode = request.mount.inodes.get_inode(inode);
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
     SEAMFS_RETURN_IF_ERROR(change_size(request, *kernel_inode, file, values->st_size));
   }
   if (const auto changes = make_changes(*values, fields); changes.ByteSizeLong() > 0) {
-    SEAMFS_RETURN_IF_ERROR(client.call(&Client::set_attributes, inode, changes));
+    SEAMFS_RETURN_IF_ERROR(call_for_caller(request, &Client::set_attributes, inode, changes));
   }
   auto attributes = request.mount.sizes.query_attributes(*kernel_inode);
   SEAMFS_RETURN_IF_ERROR(attributes);

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -84,6 +85,12 @@ std::optional<uint64_t> read_file_size_limit(pid_t thread_id) {
   char* end = nullptr;
   const uint64_t limit = std::strtoull(begin, &end, 10);
   return end != begin ? std::optional(limit) : std::nullopt;
+}
+
+bool can_override_ownership(pid_t thread_id) {
+  const uint64_t capabilities = parse_field(read_proc_file(thread_id, "status"), 16, "CapEff");
+  return (capabilities & (1U << CAP_CHOWN | 1U << CAP_FOWNER)) != 0 &&
+         read_proc_file(thread_id, "uid_map") == read_proc_file(getpid(), "uid_map");
 }
 
 std::optional<std::string> read_program_name(pid_t thread_id) {

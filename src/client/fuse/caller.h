@@ -34,6 +34,9 @@ std::optional<uint64_t> read_file_size_limit(pid_t thread_id);
 // Returns the name of the thread's program, unless /proc hides the thread. Needs no permission.
 std::optional<std::string> read_program_name(pid_t thread_id);
 
+// True if the thread has CAP_CHOWN or CAP_FOWNER in a user namespace with our own ID mapping.
+bool can_override_ownership(pid_t thread_id);
+
 // True if a fatal signal is ending the thread, which then ignores the reply. Needs no permission.
 bool is_thread_killed(pid_t thread_id);
 

@@ -68,8 +68,7 @@ Status handle_link(Request& /*request*/, fuse_ino_t /*inode*/, fuse_ino_t /*new_
 
 template <bool kIsDirectory>
 Status handle_remove(Request& request, fuse_ino_t parent, const char* name) {
-  return request.mount.client.call_for(request.get_process(), &Client::remove, parent, name,
-                                       kIsDirectory);
+  return call_for_caller(request, &Client::remove, parent, name, kIsDirectory);
 }
 
 Status handle_rename(Request& request, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,
@@ -79,8 +78,7 @@ Status handle_rename(Request& request, fuse_ino_t parent, const char* name, fuse
   rename.set_new_parent(new_parent);
   rename.set_new_name(new_name);
   rename.set_is_no_replace(flags != 0);
-  return request.mount.client.call_for(request.get_process(), &Client::rename, parent, name,
-                                       rename);
+  return call_for_caller(request, &Client::rename, parent, name, rename);
 }
 
 }  // namespace

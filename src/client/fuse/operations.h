@@ -2,6 +2,7 @@
 
 #include "client/api/blocking_client.h"
 #include "client/fuse/appender.h"
+#include "client/fuse/caller.h"
 #include "client/fuse/device_filter.h"
 #include "client/fuse/kernel_inodes.h"
 #include "client/fuse/lock_registry.h"
@@ -63,6 +64,19 @@ fuse_entry_param register_entry(MountState& mount, FileAttributes attributes);
 // Creates `name` for the request's user. Fails with EEXIST.
 Result<FileAttributes> create_entry(Request& request, InodeId parent, const char* name, mode_t mode,
                                     const char* symlink_target = "");
+
+// Makes a change whose ownership check the manager repeats. The manager exempts only uid 0.
+template <typename... Arguments>
+Status call_for_caller(Request& request, const Arguments&... arguments) {
+  const CallingProcess process = request.get_process();
+  Status status = request.mount.client.call_for(process, arguments...);
+  if (status || status.error().code != EPERM || process.uid == 0 ||
+      !can_override_ownership(request.caller.pid)) {
+    return status;
+  }
+  SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
+  return request.mount.client.call_for({.process_id = process.process_id, .uid = 0}, arguments...);
+}
 
 // For close(): releases the fcntl locks of the closing process.
 void release_process_locks(MountState& mount, InodeId inode, const fuse_file_info& file);

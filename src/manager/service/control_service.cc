@@ -21,6 +21,18 @@ Status load_into(Table& table, void (Table::*load)(const Record&), const KeyValu
   return {};
 }
 
+// The client's check may have used an earlier owner. Any writer may clear the set-ID bits.
+Status check_attribute_owner(const NamespaceRequest& call, const wire::Inode& inode) {
+  const NamespaceRequest::SetAttributes& changes = call.set_attributes();
+  const uint32_t protected_bits = ALLPERMS & ~(inode.mode() & (S_ISUID | S_ISGID));
+  const bool needs_ownership =
+      changes.has_uid() || changes.has_gid() ||
+      (changes.has_mode() && ((changes.mode() ^ inode.mode()) & protected_bits) != 0);
+  const uint32_t uid = call.actor().uid();
+  if (!needs_ownership || uid == 0 || uid == inode.uid()) return {};
+  return make_error(EPERM, "inode={} belongs to uid={}", inode.id(), inode.uid());
+}
+
 void apply_attributes(const NamespaceRequest::SetAttributes& attributes, wire::Inode& inode) {
   if (attributes.has_mode()) {
     inode.set_mode((inode.mode() & S_IFMT) | (attributes.mode() & ALLPERMS));
@@ -376,6 +388,7 @@ Result<wire::NamespaceReply> ControlService::execute_inode_call(const NamespaceR
   if (call.has_set_protection()) SEAMFS_RETURN_IF_ERROR(set_protection(call, *record));
   if (call.has_set_attributes()) {
     SEAMFS_RETURN_IF_ERROR(check_unsealed(*record));
+    SEAMFS_RETURN_IF_ERROR(check_attribute_owner(call, record->inode()));
     apply_attributes(call.set_attributes(), *record->mutable_inode());
     record->mutable_inode()->set_change_time_ns(state_.context.runtime.get_wall_time_ns());
     inodes_.save_inode(*record);
