@@ -104,3 +104,22 @@ def test_disks_are_added_reordered_replaced_and_removed(private_cluster):
     wait_until(lambda: not list_disks(cluster, 0)[0]["failure"])
     cluster.kill_nodes("server-1")
     run_survey(cluster, *KEPT_SURVEY, "--verify")
+
+
+def test_disk_of_another_server_leaves_the_own_disk_running(private_cluster):
+    cluster = private_cluster
+    cluster.start("--servers", 3, "--disks", 2)
+    cluster.stop()
+    spare = cluster.directory / "server-0" / "data"
+    shutil.rmtree(spare)
+    spare.mkdir()
+    shutil.copy(cluster.directory / "server-1" / "data-1" / "identity.toml", spare)
+    expect_refusal_of_first_disk(cluster, "belongs to server 1")
+
+
+def expect_refusal_of_first_disk(cluster, reason):
+    """Starts the stopped cluster. Server 0 must refuse its first disk and run its second."""
+    for node_file in sorted(cluster.directory.glob("*/node.toml")):
+        cluster.start_node(node_file.parent.name)
+    wait_until(lambda: reason in run_seamfs("status", cluster.client_file, check=False).stdout)
+    wait_until(lambda: list_disk_states(cluster, 0) == ["down", "up"])

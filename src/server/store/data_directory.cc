@@ -104,7 +104,8 @@ Result<PosixFile> claim_data_directory(const fs::path& path, const std::string& 
   return directory;
 }
 
-Result<std::optional<uint32_t>> read_disk_index(const fs::path& path) {
+Result<std::optional<uint32_t>> read_disk_index(const fs::path& path, const std::string& cluster_id,
+                                                ServerId server_id) {
   std::error_code error;
   if (!fs::exists(path / kIdentityName, error)) {
     if (error) return make_file_error(error.value(), "read", path / kIdentityName);
@@ -112,6 +113,7 @@ Result<std::optional<uint32_t>> read_disk_index(const fs::path& path) {
   }
   const auto identity = read_identity(path);
   SEAMFS_RETURN_IF_ERROR(identity);
+  SEAMFS_RETURN_IF_ERROR(check_identity(path, *identity, cluster_id, server_id));
   if (!identity->contains("disk_index")) return std::nullopt;
   const auto index = (*identity)["disk_index"].value<uint32_t>();
   if (index.value_or(kMaxDisksPerServer) >= kMaxDisksPerServer) {

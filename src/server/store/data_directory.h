@@ -17,8 +17,10 @@ Result<PosixFile> claim_data_directory(const std::filesystem::path& path,
                                        const std::string& cluster_id, ServerId server_id,
                                        uint32_t disk_index);
 
-// Returns nothing for a directory that is missing, empty or of format 1.
-Result<std::optional<uint32_t>> read_disk_index(const std::filesystem::path& path);
+// Returns nothing for a directory that is missing, empty or of format 1. Fails for a directory of
+// another cluster or server.
+Result<std::optional<uint32_t>> read_disk_index(const std::filesystem::path& path,
+                                                const std::string& cluster_id, ServerId server_id);
 
 // The next two require a claimed directory.
 Result<DiskId> read_disk_id(const std::filesystem::path& path);

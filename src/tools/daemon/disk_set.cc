@@ -44,11 +44,14 @@ std::vector<Result<T>> wait_for_results(std::vector<std::future<Result<T>>> futu
 
 // A directory keeps its stored index. A new one gets its position in the list if that is free, so
 // that a replaced disk continues as the same target, and otherwise the lowest free index.
-std::vector<Result<uint32_t>> assign_disk_indexes(const std::vector<fs::path>& directories) {
+std::vector<Result<uint32_t>> assign_disk_indexes(const std::vector<fs::path>& directories,
+                                                  const StoreOptions& options) {
   std::vector<std::future<Result<std::optional<uint32_t>>>> reads;
   reads.reserve(directories.size());
   for (const fs::path& path : directories) {
-    reads.push_back(start_thread([path] { return store::read_disk_index(path); }));
+    reads.push_back(start_thread([path, options] {
+      return store::read_disk_index(path, options.cluster_id, options.server_id);
+    }));
   }
   const auto stored_indexes = wait_for_results(std::move(reads), kIdentityTimeout);
 
@@ -88,7 +91,7 @@ std::vector<Result<uint32_t>> assign_disk_indexes(const std::vector<fs::path>& d
 
 Result<std::unique_ptr<DiskSet>> DiskSet::open(const ServerConfig& config, Transport& transport) {
   const std::vector<fs::path>& directories = config.data_directories;
-  const std::vector<Result<uint32_t>> indexes = assign_disk_indexes(directories);
+  const std::vector<Result<uint32_t>> indexes = assign_disk_indexes(directories, config.store);
   auto set = std::make_unique<DiskSet>();
   std::vector<std::future<Result<std::unique_ptr<Store>>>> openings;
   for (size_t position = 0; position < directories.size(); ++position) {
