@@ -148,6 +148,12 @@ void Target::handle_accept(ConnectionId connection, Role peer_role) {
 }
 
 void Target::handle_message(ReceivedMessage message) {
+  if (message.header.has_receiver_target() && message.header.receiver_target() != id_) {
+    spdlog::debug("closing connection {}: receiver_target={} is not target {}", message.connection,
+                  message.header.receiver_target(), id_);
+    network_.close(message.connection);
+    return handle_close(message.connection, {});
+  }
   if (const PeerIdentity* peer = network_.find_peer(message.connection)) {
     const Status status = check_permissions(manager_.get_map(), peer->certificate, message.header);
     if (!status) {

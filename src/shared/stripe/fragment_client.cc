@@ -136,6 +136,7 @@ void FragmentClient::send_requests(TargetId target) {
   for (const uint64_t id : std::exchange(link.unsent_cancellations, {})) {
     header.mutable_fragment_requests()->add_cancelled_request_ids(id);
   }
+  header.set_receiver_target(target);
   attach_feedback(target, *header.mutable_fragment_requests());
   network_.send(link.connection, std::move(header), std::move(frame_payload));
 }

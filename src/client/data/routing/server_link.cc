@@ -52,6 +52,7 @@ void ServerLink::connect() {
   incarnation_ = server->second.incarnation();
   connection_ = network_.connect(get_target_address(server->second), Role::kServer,
                                  TrafficClass::kData, *this);
+  batch_.set_receiver_target(server_);
   wire::ClientHello* hello = batch_.mutable_client_batch()->mutable_hello();
   hello->set_session(session_.get_id());
   hello->set_session_revision(session_.get_creation_revision());
