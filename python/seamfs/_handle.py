@@ -22,8 +22,12 @@ class Handle:
         self._close_lock = threading.RLock()
         self._close_error: OSError | None = None
 
+    def is_inherited(self) -> bool:
+        """Returns whether the pointer was created before fork(), by another process."""
+        return os.getpid() != self._process_id
+
     def __enter__(self) -> int:
-        if os.getpid() != self._process_id:
+        if self.is_inherited():
             raise ValueError(f"the {self._description} was opened before fork()")
         with self._lock:
             if self.is_closed:
@@ -44,7 +48,7 @@ class Handle:
 
     def close(self, free: Callable[[int], int]) -> None:
         """Calls `free(pointer)` once. A child process leaves its parent's objects alone."""
-        if os.getpid() != self._process_id:
+        if self.is_inherited():
             return
         previous_error = self._close_error
         with self._close_lock:

@@ -8,6 +8,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import Self
 
+from ._exit import find_wrappers, flush_wrapper, register_worker_exit
 from ._handle import Handle
 from ._library import (
     STATISTICS_NAMES,
@@ -77,14 +78,24 @@ class Client:
         self._handle = Handle(pointer.value or 0, "client")
         self._files: weakref.WeakSet[File] = weakref.WeakSet()
         atexit.register(self.close)
+        self._cancel_worker_exit = register_worker_exit(self._disconnect)
 
     def close(self) -> None:
         """Saves and closes the open files, then disconnects. Also runs at interpreter exit."""
+        self._cancel_worker_exit()
+        self._disconnect()
+
+    def _disconnect(self) -> None:
         atexit.unregister(self.close)
+        if self._handle.is_inherited():
+            return
+        files = list(self._files)
         with contextlib.ExitStack() as cleanup:
             cleanup.callback(self._handle.close, self._library.seamfs_disconnect_checked)
-            for file in list(self._files):
+            for file in files:
                 cleanup.callback(file.close)
+            for wrapper in find_wrappers([file for file in files if not file.closed]):
+                cleanup.callback(flush_wrapper, wrapper)
 
     def __enter__(self) -> Self:
         return self

@@ -2,8 +2,11 @@ import errno
 import io
 import os
 import stat
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -272,3 +275,69 @@ def test_concurrent_close_waits_and_reports_error(client, unique_name):
         finally:
             may_finish.set()
         assert first_close.exception().errno == errno.EIO
+
+
+WORKER_PROGRAM = """
+import io, multiprocessing, sys, threading, seamfs
+
+def write_record():
+    global writer
+    writer = io.BufferedWriter(seamfs.Client(sys.argv[1]).open(sys.argv[2], "w"))
+    writer.write(b"first")
+
+def write_after_main_thread():
+    threading.main_thread().join()
+    if sys.argv[4] == "late_client":
+        write_record()
+    writer.write(b"last")
+
+def run_worker():
+    if sys.argv[4] == "early_client":
+        write_record()
+    threading.Thread(target=write_after_main_thread).start()
+
+if __name__ == "__main__":
+    worker = multiprocessing.get_context(sys.argv[3]).Process(target=run_worker)
+    worker.start()
+    worker.join()
+    sys.exit(worker.exitcode)
+"""
+
+
+@pytest.fixture
+def run_program(cluster, unique_name, tmp_path):
+    def run_source(source, *arguments):
+        program = tmp_path / "program.py"
+        program.write_text(source)
+        subprocess.run(
+            [sys.executable, program, cluster.client_file, unique_name, *arguments],
+            env={**os.environ, "PYTHONPATH": str(Path(seamfs.__file__).parents[1])},
+            check=True,
+            timeout=120,
+        )
+
+    return run_source
+
+
+@pytest.mark.parametrize("start_method", ["fork", "spawn"])
+@pytest.mark.parametrize("scenario", ["early_client", "late_client"])
+def test_worker_exit_saves_writes(client, unique_name, run_program, start_method, scenario):
+    run_program(WORKER_PROGRAM, start_method, scenario)
+    assert client.open(unique_name).read() == b"firstlast"
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "writer = io.BufferedWriter(file); writer.write(b'data')",
+        "writer = io.TextIOWrapper(file); writer.write('data')",
+        "writer = io.TextIOWrapper(io.BufferedRandom(file)); writer.write('data')",
+    ],
+    ids=["buffered", "text", "buffered_text"],
+)
+def test_exit_flushes_io_wrappers(client, unique_name, run_program, statements):
+    run_program(
+        "import io, sys, seamfs\n"
+        f"file = seamfs.Client(sys.argv[1]).open(sys.argv[2], 'w+')\n{statements}"
+    )
+    assert client.open(unique_name).read() == b"data"
