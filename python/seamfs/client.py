@@ -4,6 +4,7 @@ import atexit
 import contextlib
 import ctypes
 import os
+import threading
 import weakref
 from collections.abc import Callable, Iterator
 from typing import Self
@@ -77,6 +78,9 @@ class Client:
         )
         self._handle = Handle(pointer.value or 0, "client")
         self._files: weakref.WeakSet[File] = weakref.WeakSet()
+        # Reentrant, because a signal handler may call close().
+        self._files_lock = threading.RLock()
+        self._is_closing = False
         atexit.register(self.close)
         self._cancel_worker_exit = register_worker_exit(self._disconnect)
 
@@ -89,7 +93,9 @@ class Client:
         atexit.unregister(self.close)
         if self._handle.is_inherited():
             return
-        files = list(self._files)
+        with self._files_lock:
+            self._is_closing = True
+            files = list(self._files)
         with contextlib.ExitStack() as cleanup:
             cleanup.callback(self._handle.close, self._library.seamfs_disconnect_checked)
             for file in files:
@@ -107,11 +113,19 @@ class Client:
         """Opens a binary file. Besides the modes of open(), "c" creates without truncating."""
         flags = _parse_mode(mode)
         pointer = ctypes.c_void_p()
-        self._handle.call(
-            self._library.seamfs_open, _encode_path(path), flags, permissions, ctypes.byref(pointer)
-        )
-        file = File(Handle(pointer.value or 0, "file"), self._handle, flags)
-        self._files.add(file)
+        # Disconnecting frees every file, so it must wait until this one is registered or closed.
+        with self._handle as client:
+            check_result(
+                self._library.seamfs_open(
+                    client, _encode_path(path), flags, permissions, ctypes.byref(pointer)
+                )
+            )
+            file = File(Handle(pointer.value or 0, "file"), self._handle, flags)
+            with self._files_lock:
+                self._files.add(file)
+            if self._is_closing:
+                file.close()
+                raise ValueError("the client is closed")
         return file
 
     def stat(self, path: PathLike) -> FileStatus:

@@ -341,3 +341,26 @@ def test_exit_flushes_io_wrappers(client, unique_name, run_program, statements):
         f"file = seamfs.Client(sys.argv[1]).open(sys.argv[2], 'w+')\n{statements}"
     )
     assert client.open(unique_name).read() == b"data"
+
+
+def test_open_beside_client_close_returns_no_freed_file(client, unique_name, monkeypatch):
+    open_file, close_handle = client._library.seamfs_open, client._handle.close
+    is_opening, is_disconnecting = threading.Event(), threading.Event()
+
+    def delay_open(*arguments):
+        is_opening.set()
+        is_disconnecting.wait()
+        return open_file(*arguments)
+
+    def observe_close(free):
+        is_disconnecting.set()
+        close_handle(free)
+
+    monkeypatch.setattr(client._library, "seamfs_open", delay_open)
+    monkeypatch.setattr(client._handle, "close", observe_close)
+    with ThreadPoolExecutor(1) as pool:
+        result = pool.submit(client.open, unique_name, "w")
+        is_opening.wait()
+        client.close()
+        with pytest.raises(ValueError, match="client is closed"):
+            result.result()
