@@ -1,0 +1,171 @@
+"""Open bugs. Each test asserts the correct behavior, and is strict unless timing affects it."""
+
+import contextlib
+import ctypes
+import os
+import shutil
+import subprocess
+import time
+
+import pytest
+import seamfs
+from linux_aio import UringQueue, has_io_uring
+from local_cluster import RECORD_SIZE, SEAMFS, run_seamfs, wait_until
+from test_metadata_recovery import delete_etcd_directories, start_and_recover, write_file
+
+MIB = 1 << 20
+RECORD = b"r" * RECORD_SIZE
+
+
+@contextlib.contextmanager
+def start_mount_process(cluster, path):
+    with subprocess.Popen([SEAMFS, "mount", cluster.client_file, path, "--foreground"]) as process:
+        try:
+            wait_until(path.is_mount)
+            yield process
+        finally:
+            process.kill()
+            subprocess.run(["fusermount3", "-uz", path], check=False)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a descriptor opened during a seal misses growth")
+def test_read_sees_growth_after_unseal(cluster, mounts, unique_name):
+    local, remote = (mount / unique_name for mount in mounts[:2])
+    remote.write_bytes(RECORD)
+    run_seamfs("seal", cluster.client_file, unique_name)
+    with local.open("rb", 0) as reader:
+        reader.read(RECORD_SIZE)
+        run_seamfs("unseal", cluster.admin_file, unique_name)
+        with local.open("r+b", 0), remote.open("r+b", 0) as writer:
+            local.chmod(0o664)
+            os.pwrite(writer.fileno(), RECORD, RECORD_SIZE)
+            os.fsync(writer)
+            assert len(os.pread(reader.fileno(), RECORD_SIZE, RECORD_SIZE)) == RECORD_SIZE
+
+
+@pytest.mark.loads_library
+@pytest.mark.xfail(raises=AssertionError, reason="the shrink check ignores unsaved writes")
+def test_shrink_of_protected_file_is_refused_beside_writers(cluster, unique_name):
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(seamfs.Client(cluster.client_file)) for _ in range(5)]
+        files = [stack.enter_context(client.open(unique_name, "c")) for client in clients]
+        clients[0].protect(unique_name)
+        for index in range(4):
+            files[index].hint_writes(index * RECORD_SIZE, RECORD_SIZE, 4 * RECORD_SIZE, 1000)
+        for index in range(80):
+            files[index % 4].pwrite(RECORD, index * RECORD_SIZE)
+        with contextlib.suppress(PermissionError):
+            files[4].truncate(78 * RECORD_SIZE)
+            raise AssertionError("truncate succeeded, expected EPERM")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="syncfs saves nothing on a default mount")
+def test_syncfs_saves_accepted_writes(private_cluster, unique_name, tmp_path):
+    private_cluster.start()
+    with start_mount_process(private_cluster, tmp_path) as process:
+        file = (tmp_path / unique_name).open("wb", 0)
+        with contextlib.suppress(OSError), file:  # close() fails without the mount process.
+            file.write(RECORD)
+            ctypes.CDLL(None).syncfs(file.fileno())
+            process.kill()
+            process.wait()
+    assert len((private_cluster.mount() / unique_name).read_bytes()) == RECORD_SIZE
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="GNU tar is recognized only by its name")
+def test_renamed_tar_writes_a_valid_sparse_archive(directories, descriptors, tmp_path):
+    for index in range(0, 60, 2):
+        os.pwrite(descriptors[0], RECORD, index * RECORD_SIZE)
+    os.fsync(descriptors[0])
+    (directories[0] / "notes").write_text("line 7")
+    program, archive = tmp_path / "gnutar", tmp_path / "archive.tar"
+    program.symlink_to(shutil.which("tar"))
+    subprocess.run([program, "-cSf", archive, "-C", directories[0], "file", "notes"], check=True)
+    listing = subprocess.run(["tar", "-tf", archive], capture_output=True, check=False)
+    assert (listing.returncode, listing.stdout) == (0, b"file\nnotes\n")
+
+
+@pytest.mark.skipif(not has_io_uring(), reason="io_uring is unavailable")
+@pytest.mark.xfail(raises=(AssertionError, OSError), reason="RWF_APPEND uses a stale size")
+def test_uring_append_follows_a_remote_record(directories, descriptors):
+    os.pwrite(descriptors[1], RECORD, RECORD_SIZE)
+    os.fsync(descriptors[1])
+    with UringQueue() as queue:
+        queue.write(descriptors[0], b"a" * RECORD_SIZE, 0, os.RWF_APPEND)
+    os.fsync(descriptors[0])
+    os.pwrite(descriptors[1], RECORD, 0)
+    assert (directories[1] / "file").read_bytes()[::RECORD_SIZE] == b"rra"
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="sendfile ends at a stale size")
+def test_sendfile_sees_remote_growth(descriptors, tmp_path):
+    os.pwrite(descriptors[1], RECORD, 0)
+    os.fsync(descriptors[1])
+    with (tmp_path / "copy").open("wb") as copy:
+        assert os.sendfile(copy.fileno(), descriptors[0], 0, RECORD_SIZE) == RECORD_SIZE
+
+
+def get_free_bytes(mount):
+    space = os.statvfs(mount)
+    return space.f_bavail * space.f_frsize
+
+
+@pytest.fixture
+def small_mount(private_cluster):
+    private_cluster.start("--capacity-mib", 256)
+    private_cluster.wait_until_healthy()
+    mount = private_cluster.mount()
+    wait_until(lambda: get_free_bytes(mount) > 200 * MIB)
+    return mount
+
+
+def write_refused_bytes(cluster, path):
+    """Fills `cluster` with the reservation "reserved", then writes 3 MiB to `path`."""
+    run_seamfs("reserve", cluster.client_file, "reserved", get_free_bytes(path.parent) - 4 * MIB)
+    command = ["dd", "if=/dev/zero", f"of={cluster.mount()}/filler", "bs=1M", "oflag=sync"]
+    subprocess.run([*command, "count=1000"], check=False)
+    with contextlib.suppress(OSError):
+        path.write_bytes(b"r" * 3 * MIB)
+
+
+@pytest.mark.xfail(raises=OSError, reason="a handle inherits the loss from its own O_TRUNC")
+def test_truncating_open_after_enospc_can_write(private_cluster, small_mount):
+    def has_space():
+        with contextlib.suppress(OSError):
+            return (other_mount / os.urandom(8).hex()).write_bytes(RECORD * 100)
+
+    other_mount = private_cluster.mount()
+    write_refused_bytes(private_cluster, small_mount / "file")
+    with (small_mount / "file").open("wb", 0) as file:
+        run_seamfs("unreserve", private_cluster.client_file, "reserved")
+        wait_until(has_space)
+        file.write(RECORD)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="an open deleted file counts as free space")
+def test_open_deleted_file_is_not_free_space(small_mount):
+    threshold = get_free_bytes(small_mount) - 32 * MIB
+    (small_mount / "file").write_bytes(b"x" * 160 * MIB)
+    wait_until(lambda: get_free_bytes(small_mount) < threshold, timeout=10)
+    with (small_mount / "file").open("rb"):
+        (small_mount / "file").unlink()
+        with contextlib.suppress(AssertionError):
+            wait_until(lambda: get_free_bytes(small_mount) >= threshold, timeout=10)
+        assert get_free_bytes(small_mount) < threshold
+
+
+@pytest.mark.loads_library
+@pytest.mark.xfail(raises=AssertionError, reason="a file in the trash has no tombstone")
+def test_recover_does_not_restore_a_deleted_name(private_cluster, tmp_path):
+    private_cluster.start("--servers", 3)
+    write_file(private_cluster, "/deleted", RECORD)
+    run_seamfs("backup", private_cluster.admin_file, tmp_path / "backup")
+    with seamfs.Client(private_cluster.client_file) as client:
+        client.unlink("/deleted")
+    time.sleep(10)  # A file that was deleted in the last seconds may return.
+    nodes = private_cluster.list_nodes()
+    private_cluster.kill_nodes(*nodes)
+    delete_etcd_directories(private_cluster, range(3))
+    start_and_recover(private_cluster, nodes, "--from", tmp_path / "backup")
+    with seamfs.Client(private_cluster.client_file) as client:
+        assert "deleted" not in client.listdir("/")
