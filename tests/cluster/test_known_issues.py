@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import os
 import shutil
+import signal
 import subprocess
 import time
 
@@ -140,6 +141,22 @@ def test_truncating_open_after_enospc_can_write(private_cluster, small_mount):
         run_seamfs("unreserve", private_cluster.client_file, "reserved")
         wait_until(has_space)
         file.write(RECORD)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a loss is forgotten if no handle is open")
+def test_fsync_reports_lost_bytes_of_a_closed_file(private_cluster, small_mount, tmp_path):
+    with start_mount_process(private_cluster, tmp_path) as process:
+        write_refused_bytes(private_cluster, tmp_path / "file")
+        process.send_signal(signal.SIGSTOP)
+        run_seamfs("seal", private_cluster.client_file, "file")
+        run_seamfs("unreserve", private_cluster.client_file, "reserved")
+        process.send_signal(signal.SIGCONT)
+        time.sleep(6)  # The mount must detect the loss before the open.
+        run_seamfs("unseal", private_cluster.admin_file, "file")
+        with contextlib.suppress(OSError), (tmp_path / "file").open("r+b") as file:
+            os.fsync(file)
+            saved_count = (small_mount / "file").read_bytes().count(b"r")
+            assert saved_count == 3 * MIB
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="an open deleted file counts as free space")
