@@ -92,7 +92,7 @@ Seeds 30,000,001 to 30,100,000 ran in each mode. Five failed, so the goal is mis
 | Mode | Seed | Failure | Cause | State |
 |---|---|---|---|---|
 | Default | 30054103 | A lock is refused | Checker. The conflicting lock had been granted, and then cancelled by a client that could not say so. | Fixed |
-| Default | 30076735 | A read misses an unsaved write | See below | Open |
+| Default | 30076735 | A read misses an unsaved write | See below | [Fixed](returned-client-hidden.md) |
 | Beyond | 30030479, 30068575 | A referenced stripe is gone | Checker. A loss was accepted from the old copy of a stopped server. Only the first seed was traced. | Fixed |
 | Beyond | 30053150 | No full replication | Product. A returned disk got the watermark of its replacement, and counted as outdated for good. | Fixed |
 

@@ -237,6 +237,29 @@ TEST(ReachabilityTest, ClientThatReachesOnlyManagersMovesNoPrimaryAndLosesNothin
   EXPECT_EQ(test.peer.get_group(0).lease_epoch(), lease_epoch);
 }
 
+TEST(ReachabilityTest, PrimaryWithoutManagerHidesNoWriteOfAReturnedClient) {
+  AbsentWriter test;
+  test.isolate_writer();
+  Fabric& fabric = test.cluster.get_fabric();
+  // Without fences the suspension does not complete, so the writer keeps its leases.
+  const HoldId fence_hold = fabric.hold_messages([](const MessageView& message) {
+    return !message.header.manager_request().session_report().fences().empty();
+  });
+  ASSERT_TRUE(test.cluster.run_until([&] { return fabric.get_held_count(fence_hold) >= 3; }));
+  const std::string primary = get_server_name(get_server_id(test.peer.get_group(0).primary()));
+  const HoldId map_hold = fabric.hold_messages([&](const MessageView& message) {
+    return message.destination == primary && message.header.has_manager_response();
+  });
+  fabric.heal_partitions();
+  fabric.release_messages(fence_hold);
+  test.cluster.run_for(3s);
+
+  const auto read = test.peer.start_read(kRecord);
+  test.cluster.run_for(1s);
+  fabric.release_messages(map_hold);
+  EXPECT_TRUE(read.wait_for_result() == make_bytes(kRecord, 2));
+}
+
 TEST(CoherentSizeTest, NewPrimaryWaitsForTheWritersReport) {
   expect_rule_is_needed("L16.grace", [] {
     AbsentWriter test;

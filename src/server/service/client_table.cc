@@ -83,9 +83,10 @@ void ClientTable::handle_message(ReceivedMessage message) {
     activate_if_ready(*connection);
   }
   const bool is_suspended = connection->get_state() == State::kSuspended;
-  if (connection->is_active()) contacts_.record_message(connection->get_session());
-  if (batch.has_keepalive() && (connection->is_active() || is_suspended)) {
-    handle_keepalive(*connection, batch.keepalive());
+  // The manager may already have cancelled the suspension, so reads must not skip the client (P6).
+  if (connection->is_active() || is_suspended) {
+    contacts_.record_message(connection->get_session());
+    if (batch.has_keepalive()) handle_keepalive(*connection, batch.keepalive());
   }
   if (batch.is_probe() && !batch.has_keepalive() && (is_usable(*connection) || is_suspended))
     connection->answer_probe();
