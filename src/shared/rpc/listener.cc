@@ -1,6 +1,7 @@
 #include "shared/rpc/listener.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 namespace seamfs::rpc {
 namespace {
@@ -9,6 +10,10 @@ using namespace std::chrono_literals;
 
 // Further connections wait in the kernel's backlog. A handshake holds about 60 KiB.
 constexpr size_t kMaxConcurrentHandshakes = 1024;
+// Handshakes may use this fraction of the process's descriptor limit.
+constexpr size_t kDescriptorShareDivisor = 4;
+// While no further handshake may start, one that is older than this is closed.
+constexpr Duration kContendedHandshakeTimeout = 1s;
 constexpr Duration kRetryDelay = 20ms;
 constexpr Duration kWarningInterval = 1s;
 
@@ -29,7 +34,10 @@ void Listener::accept_connections() {
   const auto resume = [this](std::error_code error) {
     if (!error) accept_connections();
   };
-  if (handshake_count_ < kMaxConcurrentHandshakes) {
+  const size_t max_count =
+      std::min<size_t>(kMaxConcurrentHandshakes, getdtablesize() / kDescriptorShareDivisor);
+  if (handshakes_.size() >= max_count) cancel_overdue_handshake();
+  if (handshakes_.size() < max_count) {
     // One connection per turn, so that handshakes in progress finish before new ones start.
     Endpoint peer;
     auto socket = accept_socket(socket_.native_handle(), peer);
@@ -43,10 +51,18 @@ void Listener::accept_connections() {
   retry_timer_.async_wait(resume);
 }
 
+void Listener::cancel_overdue_handshake() {
+  const PendingHandshake& oldest = handshakes_.front();
+  if (std::chrono::steady_clock::now() - oldest.start_time < kContendedHandshakeTimeout) return;
+  oldest.handshake.lock()->cancel();
+  handshakes_.pop_front();
+}
+
 void Listener::start_handshake(FileDescriptor socket, std::string peer_address) {
-  ++handshake_count_;
-  auto done = [this, peer_address = std::move(peer_address)](Result<AuthenticatedSocket> result) {
-    --handshake_count_;
+  const auto entry = handshakes_.insert(handshakes_.end(), {std::chrono::steady_clock::now(), {}});
+  auto done = [this, entry,
+               peer_address = std::move(peer_address)](Result<AuthenticatedSocket> result) {
+    handshakes_.erase(entry);
     if (result) {
       handle_accept_(std::move(*result));
     } else if (result.error().code == EACCES || result.error().code == EPROTO) {
@@ -54,8 +70,9 @@ void Listener::start_handshake(FileDescriptor socket, std::string peer_address) 
           fmt::format("refused a connection from {}: {}", peer_address, result.error().message));
     }
   };
-  std::make_shared<Handshake>(loop_, context_, greeting_, std::move(done))
-      ->start_as_server(std::move(socket));
+  const auto handshake = std::make_shared<Handshake>(loop_, context_, greeting_, std::move(done));
+  entry->handshake = handshake;
+  handshake->start_as_server(std::move(socket));
 }
 
 void Listener::log_warning(const std::string& message) {

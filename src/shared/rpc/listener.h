@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include "shared/rpc/handshake.h"
 
 namespace seamfs::rpc {
@@ -14,7 +16,13 @@ class Listener {
            AcceptCallback handle_accept);
 
  private:
+  struct PendingHandshake {
+    std::chrono::steady_clock::time_point start_time;
+    std::weak_ptr<Handshake> handshake;  // Alive until it calls its callback.
+  };
+
   void accept_connections();
+  void cancel_overdue_handshake();
   void start_handshake(FileDescriptor socket, std::string peer_address);
   void log_warning(const std::string& message);
 
@@ -24,7 +32,7 @@ class Listener {
   AcceptCallback handle_accept_;
   DescriptorWatcher socket_;
   asio::steady_timer retry_timer_;
-  size_t handshake_count_ = 0;
+  std::list<PendingHandshake> handshakes_;  // Oldest first.
   std::chrono::steady_clock::time_point next_warning_time_;
 };
 
