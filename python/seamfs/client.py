@@ -70,13 +70,14 @@ class Client:
             None if node_name is None else node_name.encode(),
             convert_to_milliseconds(connect_timeout or 0),
         )
-        pointer = ctypes.c_void_p()
+        self._handle = Handle("client")
         check_result(
             self._library.seamfs_connect(
-                _encode_path(cluster_file), ctypes.byref(options), ctypes.byref(pointer)
+                _encode_path(cluster_file),
+                ctypes.byref(options),
+                ctypes.byref(self._handle.pointer),
             )
         )
-        self._handle = Handle(pointer.value or 0, "client")
         self._files: weakref.WeakSet[File] = weakref.WeakSet()
         # Reentrant, because a signal handler may call close().
         self._files_lock = threading.RLock()
@@ -112,15 +113,12 @@ class Client:
     def open(self, path: PathLike, mode: str = "r", permissions: int = 0o666) -> File:
         """Opens a binary file. Besides the modes of open(), "c" creates without truncating."""
         flags = _parse_mode(mode)
-        pointer = ctypes.c_void_p()
         # Disconnecting frees every file, so it must wait until this one is registered or closed.
-        with self._handle as client:
-            check_result(
-                self._library.seamfs_open(
-                    client, _encode_path(path), flags, permissions, ctypes.byref(pointer)
-                )
+        with self._handle.get_use_lock():
+            handle = self._handle.open_child(
+                "file", self._library.seamfs_open, _encode_path(path), flags, permissions
             )
-            file = File(Handle(pointer.value or 0, "file"), self._handle, flags)
+            file = File(handle, self._handle, flags)
             with self._files_lock:
                 self._files.add(file)
             if self._is_closing:
@@ -153,18 +151,17 @@ class Client:
     def listdir(self, path: PathLike = "/") -> list[str]:
         """Returns the names in byte order, decoded as by os.fsdecode()."""
         library = self._library
-        directory = ctypes.c_void_p()
         entry = DirectoryEntry()
         names = []
-        with self._handle as client:
-            check_result(
-                library.seamfs_opendir(client, _encode_path(path), ctypes.byref(directory))
+        with self._handle.get_use_lock():
+            directory = self._handle.open_child(
+                "directory", library.seamfs_opendir, _encode_path(path)
             )
             try:
-                while check_result(library.seamfs_readdir(directory, ctypes.byref(entry))):
+                while directory.call(library.seamfs_readdir, ctypes.byref(entry)):
                     names.append(os.fsdecode(entry.name))
             finally:
-                library.seamfs_closedir(directory)
+                library.seamfs_closedir(directory.pointer)
         return names
 
     def protect(self, path: PathLike) -> None:

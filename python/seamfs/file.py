@@ -58,7 +58,7 @@ def _view_bytes(buffer: Buffer, is_output: bool) -> tuple[Any, int]:
     if view.nbytes == 0:
         return None, 0
     if view.readonly:
-        return np.frombuffer(view, np.uint8).ctypes, view.nbytes
+        return np.frombuffer(view, np.uint8).ctypes.data_as(ctypes.c_void_p), view.nbytes
     return ctypes.byref(ctypes.c_char.from_buffer(view)), view.nbytes
 
 
@@ -294,6 +294,5 @@ class File(io.RawIOBase):
         super().close()
         self._handle.close(self._free)
 
-    def _free(self, address: int) -> int:
-        with self._client_handle:
-            return int(self._library.seamfs_close(address))
+    def _free(self, pointer: ctypes.c_void_p) -> int:
+        return self._client_handle.call(lambda _: int(self._library.seamfs_close(pointer)))

@@ -364,3 +364,68 @@ def test_open_beside_client_close_returns_no_freed_file(client, unique_name, mon
         client.close()
         with pytest.raises(ValueError, match="client is closed"):
             result.result()
+
+
+SIGNAL_PROGRAM = """
+import signal, sys, seamfs
+
+client = seamfs.Client(sys.argv[1])
+file = client.open(sys.argv[2], "w")
+file.pwrite(b"data", 0)
+library, name, is_after_call = client._library, "seamfs_" + sys.argv[3], sys.argv[4] == "after"
+function = getattr(library, name)
+
+def call_with_signal(*arguments):
+    result = function(*arguments) if is_after_call else None
+    signal.raise_signal(signal.SIGTERM)
+    return result if is_after_call else function(*arguments)
+
+setattr(library, name, call_with_signal)
+signal.signal(signal.SIGTERM, lambda *arguments: client.close())
+try:
+    file.pwrite(b"data", 0)
+    client.open(sys.argv[2], "a")
+    client.listdir()
+    file.close()
+    client.stat("/")
+except ValueError as error:
+    sys.exit("is closed" not in str(error))
+sys.exit("the signal handler did not close the client")
+"""
+
+
+@pytest.mark.parametrize("function", ["pwrite", "open", "opendir", "readdir", "close"])
+@pytest.mark.parametrize("signal_time", ["before", "after"])
+def test_signal_handler_can_close_during_a_call(
+    client, unique_name, run_program, function, signal_time
+):
+    run_program(SIGNAL_PROGRAM, function, signal_time)
+    assert client.open(unique_name).read() == b"data"
+
+
+INTERRUPT_PROGRAM = """
+import itertools, sys, seamfs
+
+def interrupt_step(frame, event, argument):
+    global remaining_count
+    remaining_count -= event in ("call", "return")
+    if remaining_count == 0:
+        raise KeyboardInterrupt
+    return interrupt_step
+
+with seamfs.Client(sys.argv[1]) as client:
+    for remaining_count in itertools.count(1):
+        with client.open(sys.argv[2], "c") as file:
+            sys.settrace(interrupt_step)
+            try:
+                file.pwrite(b"data", 0)
+                sys.settrace(None)
+                break
+            except KeyboardInterrupt:
+                pass
+"""
+
+
+def test_keyboard_interrupt_in_a_call_does_not_block_close(client, unique_name, run_program):
+    run_program(INTERRUPT_PROGRAM)
+    assert client.open(unique_name).read() == b"data"
