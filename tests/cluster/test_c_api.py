@@ -303,6 +303,29 @@ write(file, b" second", 5)
     assert read(open_file(client, unique_name), 100, 0) == b"first second"
 
 
+def test_thread_cancellation_waits_until_the_call_returns(private_cluster, unique_name):
+    private_cluster.start("--servers", 3)
+    server_ids = [private_cluster.get_process_id(f"server-{index}") for index in range(3)]
+    script = f"""
+import time
+libc, thread, result = ctypes.CDLL(None), ctypes.c_ulong(), ctypes.c_ssize_t()
+write(file, b"F", 0)
+for process_id in {server_ids}:
+    os.kill(process_id, signal.SIGSTOP)
+try:
+    sync = ctypes.CDLL(str(LIBRARY)).seamfs_fsync
+    assert libc.pthread_create(ctypes.byref(thread), None, sync, file) == 0
+    assert libc.pthread_cancel(thread) == 0
+    time.sleep(0.2)
+finally:
+    for process_id in {server_ids}:
+        os.kill(process_id, signal.SIGCONT)
+assert libc.pthread_join(thread, ctypes.byref(result)) == 0
+assert ctypes.c_int(result.value).value == 0
+"""
+    run_program(private_cluster, unique_name, script)
+
+
 def test_exit_saves_writes_and_releases_locks(cluster, client, unique_name):
     script = f"""
 assert call("lock", file, {fcntl.F_WRLCK}, 0, 0, 1) == 0

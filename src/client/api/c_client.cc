@@ -62,7 +62,11 @@ int seamfs_disconnect_checked(seamfs_client* client) {
 }
 
 void seamfs_disconnect(seamfs_client* client) {
-  if (client != nullptr && !client->fork_detector.is_inherited()) delete client;
+  if (client == nullptr || client->fork_detector.is_inherited()) return;
+  run_c_call({}, [&]() -> Status {
+    delete client;
+    return {};
+  });
 }
 
 const char* seamfs_get_error_message() { return get_thread_instance<LastError>().message.c_str(); }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+#include <pthread.h>
+
 #include <atomic>
 #include <mutex>
 #include <unordered_map>
@@ -50,6 +53,10 @@ struct RequiredPointer {
 // Runs the body of a C function, which returns a Result. Its value is 0 for a Status.
 template <typename Body>
 int64_t run_c_call(std::initializer_list<RequiredPointer> pointers, Body body) noexcept {
+  // A cancellation would unwind a stack that pending requests still refer to.
+  int cancel_state = 0;
+  pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state);
+  const absl::Cleanup restore_state = [&] { pthread_setcancelstate(cancel_state, nullptr); };
   try {
     for (const RequiredPointer pointer : pointers) {
       if (pointer.is_null) return report_error({EINVAL, "a required argument is NULL"});
