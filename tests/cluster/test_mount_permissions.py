@@ -3,12 +3,16 @@
 import contextlib
 import errno
 import os
+import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 from local_cluster import expect_errno
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="changing the user needs root")
 CALLER_UID, OTHER_UID = 1001, 1002
+CLONE_NEWUSER = 0x10000000
 
 
 @contextlib.contextmanager
@@ -55,3 +59,30 @@ def test_sticky_bit_of_another_node_protects_entries(directories, directory_desc
         else:
             names = ("other", "new") if call == "move" else ("own", "other")
             os.rename(*names, src_dir_fd=directory_descriptor, dst_dir_fd=directory_descriptor)
+
+
+def test_root_of_a_user_namespace_overrides_a_mapped_owner(directories, directory_descriptor):
+    directories[0].chmod(0o1777)
+    (directories[0] / "file").touch()
+    os.chown(directories[0] / "file", OTHER_UID, OTHER_UID)
+    script = f"""
+import ctypes, os, sys
+assert ctypes.CDLL(None).unshare({CLONE_NEWUSER}) == 0
+print(flush=True)
+sys.stdin.readline()
+os.setgid(0)
+os.setuid(0)
+os.chmod("file", 0o600, dir_fd={directory_descriptor})
+os.unlink("file", dir_fd={directory_descriptor})
+"""
+    with subprocess.Popen(
+        [sys.executable, "-c", script],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        pass_fds=[directory_descriptor],
+    ) as process:
+        process.stdout.readline()
+        for name in ("uid_map", "gid_map"):
+            Path(f"/proc/{process.pid}/{name}").write_text(f"0 {CALLER_UID} 2")
+    assert process.returncode == 0
+    assert not (directories[1] / "file").exists()

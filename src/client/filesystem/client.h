@@ -45,6 +45,7 @@ struct DirectoryPage {
 struct CallingProcess {
   uint32_t process_id = 0;
   uint32_t uid = 0;
+  std::vector<ByteRange> overridden_uids;  // Owners for whom a capability lets it act.
 };
 
 struct Capacity {
@@ -107,7 +108,7 @@ class Client {
   }
   // The audit log names `process` for the changes that are called later. Returns the previous one.
   CallingProcess exchange_calling_process(CallingProcess process) {
-    return std::exchange(calling_process_, process);
+    return std::exchange(calling_process_, std::move(process));
   }
   void get_capacity(Callback<Capacity> callback);
   // Describes the given sessions, which may have ended.

@@ -7,6 +7,7 @@
 #include "client/filesystem/inode_cache.h"
 #include "client/filesystem/leased_inodes.h"
 #include "client/filesystem/session_keeper.h"
+#include "shared/protocol/conversions.h"
 
 namespace seamfs {
 namespace {
@@ -92,6 +93,9 @@ void Client::call_namespace(Request request, Callback<Reply> callback, SessionId
   actor.set_node_name(node_name_);
   actor.set_process_id(calling_process_.process_id);
   actor.set_uid(calling_process_.uid);
+  for (const ByteRange uids : calling_process_.overridden_uids) {
+    encode_range(uids, request.add_overridden_uids());
+  }
   // Another node may take the change as the signal that this node's files are complete.
   flush_all_files([this, request = std::move(request), callback = std::move(callback),
                    required_session]() mutable {

@@ -9,6 +9,7 @@
 
 #include <csignal>
 #include <filesystem>
+#include <sstream>
 #include <thread>
 #include <vector>
 
@@ -87,10 +88,20 @@ std::optional<uint64_t> read_file_size_limit(pid_t thread_id) {
   return end != begin ? std::optional(limit) : std::nullopt;
 }
 
-bool can_override_ownership(pid_t thread_id) {
+std::vector<ByteRange> list_overridden_uids(pid_t thread_id) {
   const uint64_t capabilities = parse_field(read_proc_file(thread_id, "status"), 16, "CapEff");
-  return (capabilities & (1U << CAP_CHOWN | 1U << CAP_FOWNER)) != 0 &&
-         read_proc_file(thread_id, "uid_map") == read_proc_file(getpid(), "uid_map");
+  if ((capabilities & (1U << CAP_CHOWN | 1U << CAP_FOWNER)) == 0) return {};
+  const std::string uid_map = read_proc_file(thread_id, "uid_map");
+  // The second column is relative to the reader's namespace, or to its parent if both are the same.
+  const bool is_own_namespace = uid_map == read_proc_file(getpid(), "uid_map");
+  std::vector<ByteRange> uids;
+  std::istringstream lines(uid_map);
+  for (uint64_t inner_uid = 0, outer_uid = 0, count = 0;
+       lines >> inner_uid >> outer_uid >> count;) {
+    const uint64_t first_uid = is_own_namespace ? inner_uid : outer_uid;
+    uids.push_back({first_uid, first_uid + count});
+  }
+  return uids;
 }
 
 std::optional<std::string> read_program_name(pid_t thread_id) {

@@ -4,8 +4,10 @@
 
 #include <array>
 #include <optional>
+#include <vector>
 
 #include "shared/common/result.h"
+#include "shared/common/types.h"
 
 // Reads from /proc what a FUSE request omits about the system call that caused it. `thread_id` is
 // the request's. Its system call is visible only with the permission to trace it, which root has.
@@ -34,8 +36,8 @@ std::optional<uint64_t> read_file_size_limit(pid_t thread_id);
 // Returns the name of the thread's program, unless /proc hides the thread. Needs no permission.
 std::optional<std::string> read_program_name(pid_t thread_id);
 
-// True if the thread has CAP_CHOWN or CAP_FOWNER in a user namespace with our own ID mapping.
-bool can_override_ownership(pid_t thread_id);
+// Returns the uids of the thread's user namespace if it has CAP_CHOWN or CAP_FOWNER there.
+std::vector<ByteRange> list_overridden_uids(pid_t thread_id);
 
 // True if a fatal signal is ending the thread, which then ignores the reply. Needs no permission.
 bool is_thread_killed(pid_t thread_id);

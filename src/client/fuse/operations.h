@@ -65,17 +65,17 @@ fuse_entry_param register_entry(MountState& mount, FileAttributes attributes);
 Result<FileAttributes> create_entry(Request& request, InodeId parent, const char* name, mode_t mode,
                                     const char* symlink_target = "");
 
-// Makes a change whose ownership check the manager repeats. The manager exempts only uid 0.
+// Makes a change whose ownership check the manager repeats. Reads the caller's capabilities only
+// after a refusal.
 template <typename... Arguments>
 Status call_for_caller(Request& request, const Arguments&... arguments) {
-  const CallingProcess process = request.get_process();
+  CallingProcess process = request.get_process();
   Status status = request.mount.client.call_for(process, arguments...);
-  if (status || status.error().code != EPERM || process.uid == 0 ||
-      !can_override_ownership(request.caller.pid)) {
-    return status;
-  }
+  if (status || status.error().code != EPERM || process.uid == 0) return status;
+  process.overridden_uids = list_overridden_uids(request.caller.pid);
+  if (process.overridden_uids.empty()) return status;
   SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
-  return request.mount.client.call_for({.process_id = process.process_id, .uid = 0}, arguments...);
+  return request.mount.client.call_for(process, arguments...);
 }
 
 // For close(): releases the fcntl locks of the closing process.

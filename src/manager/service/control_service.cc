@@ -28,8 +28,7 @@ Status check_attribute_owner(const NamespaceRequest& call, const wire::Inode& in
   const bool needs_ownership =
       changes.has_uid() || changes.has_gid() ||
       (changes.has_mode() && ((changes.mode() ^ inode.mode()) & protected_bits) != 0);
-  const uint32_t uid = call.actor().uid();
-  if (!needs_ownership || uid == 0 || uid == inode.uid()) return {};
+  if (!needs_ownership || can_act_as_owner(call, inode)) return {};
   return make_error(EPERM, "inode={} belongs to uid={}", inode.id(), inode.uid());
 }
 

@@ -52,10 +52,12 @@ Status check_removable(const metadata::InodeRecord& record, bool is_directory_ex
 }
 
 // The client's check may have used an inode that had the name earlier.
-Status check_sticky_bit(uint32_t uid, const metadata::InodeRecord& directory,
+Status check_sticky_bit(const wire::NamespaceRequest& request,
+                        const metadata::InodeRecord& directory,
                         const metadata::InodeRecord& target) {
-  if ((directory.inode().mode() & S_ISVTX) == 0 || uid == 0 || uid == directory.inode().uid() ||
-      uid == target.inode().uid()) {
+  if ((directory.inode().mode() & S_ISVTX) == 0 ||
+      request.actor().uid() == directory.inode().uid() ||
+      can_act_as_owner(request, target.inode())) {
     return {};
   }
   return make_error(EPERM, "inode={} of a sticky directory belongs to uid={}", target.inode().id(),
@@ -152,7 +154,7 @@ Result<wire::NamespaceReply> DirectoryTree::remove(const wire::NamespaceRequest&
   auto entry = find_entry(request.inode(), request.name());
   SEAMFS_RETURN_IF_ERROR(entry);
   if (!entry->target) return make_missing_entry_error(request);
-  SEAMFS_RETURN_IF_ERROR(check_sticky_bit(request.actor().uid(), entry->directory, *entry->target));
+  SEAMFS_RETURN_IF_ERROR(check_sticky_bit(request, entry->directory, *entry->target));
   SEAMFS_RETURN_IF_ERROR(check_removable(*entry->target, request.remove().is_directory()));
   const auto path = inodes_.find_path(entry->directory, "/" + request.name());
   SEAMFS_RETURN_IF_ERROR(path);
@@ -208,12 +210,10 @@ Result<wire::NamespaceReply> DirectoryTree::rename(const wire::NamespaceRequest&
     SEAMFS_RETURN_IF_ERROR(check_outside_subtree(destination->directory, inode.id()));
   }
   if (destination->target) {
-    SEAMFS_RETURN_IF_ERROR(
-        check_sticky_bit(request.actor().uid(), destination->directory, *destination->target));
+    SEAMFS_RETURN_IF_ERROR(check_sticky_bit(request, destination->directory, *destination->target));
     SEAMFS_RETURN_IF_ERROR(check_removable(*destination->target, is_directory));
   }
-  SEAMFS_RETURN_IF_ERROR(
-      check_sticky_bit(request.actor().uid(), source->directory, *source->target));
+  SEAMFS_RETURN_IF_ERROR(check_sticky_bit(request, source->directory, *source->target));
   SEAMFS_RETURN_IF_ERROR(check_unsealed(*source->target));
   const auto old_path = inodes_.find_path(source->directory, "/" + request.name());
   const auto new_path = inodes_.find_path(destination->directory, "/" + rename.new_name());

@@ -50,6 +50,11 @@ Status check_unsealed(const metadata::InodeRecord& record) {
   return make_error(EPERM, "{:?} (inode={}) is sealed", record.name(), record.inode().id());
 }
 
+bool can_act_as_owner(const wire::NamespaceRequest& request, const wire::Inode& inode) {
+  const uint32_t uid = request.actor().uid();
+  return uid == 0 || uid == inode.uid() || contains_value(request.overridden_uids(), inode.uid());
+}
+
 Status check_unprotected(const metadata::InodeRecord& record) {
   SEAMFS_RETURN_IF_ERROR(check_unsealed(record));
   if (!record.inode().is_protected()) return {};

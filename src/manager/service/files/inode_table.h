@@ -18,6 +18,8 @@ metadata::InodeRecord make_inode(InodeId id, uint32_t mode, int64_t now_ns);
 // Returns the record of the block that starts at inode `first`.
 metadata::TombstoneRecord make_tombstone_record(const RangeSet& deleted_inodes, InodeId first);
 
+bool can_act_as_owner(const wire::NamespaceRequest& request, const wire::Inode& inode);
+
 // Both fail with EPERM (M8). The second includes the first.
 Status check_unsealed(const metadata::InodeRecord& record);
 Status check_unprotected(const metadata::InodeRecord& record);
