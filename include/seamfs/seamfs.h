@@ -1,6 +1,7 @@
 /* The SeamFS client library.
  *
- * Each call returns 0 or a byte count, or a negative errno. All are thread-safe. One client is
+ * Each call returns 0 or a byte count, or a negative errno. All are thread-safe, except on
+ * one directory. One client is
  * one node's cache. After fork(), the child's calls on inherited objects fail with EBADF. Paths are
  * relative to the root of the file system, and calls without a comment behave as their POSIX
  * namesakes. */
@@ -112,7 +113,8 @@ ssize_t seamfs_get_latencies(seamfs_client* client, seamfs_latency_bucket* bucke
 /* `flags` may have O_CREAT, O_EXCL, O_TRUNC, O_APPEND, O_SYNC, O_DSYNC and O_NOFOLLOW. */
 int seamfs_open(seamfs_client* client, const char* path, int flags, mode_t mode,
                 seamfs_file** file);
-/* Returns once the bytes are cached and visible to all nodes. With O_APPEND it ignores `offset`. */
+/* Returns once the bytes are cached. All nodes read them while this one is in contact with the
+ * cluster. With O_APPEND it ignores `offset`. */
 ssize_t seamfs_pwrite(seamfs_file* file, const void* buffer, size_t length, uint64_t offset);
 ssize_t seamfs_pread(seamfs_file* file, void* buffer, size_t length, uint64_t offset);
 int seamfs_fsync(seamfs_file* file);

@@ -1,4 +1,4 @@
-"""Reads and writes SeamFS files without a mount. Failures raise OSError."""
+"""Reads and writes SeamFS files without a mount. Failures raise OSError, misuse ValueError."""
 
 from .client import Client
 from .file import File, Record

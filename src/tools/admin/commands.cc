@@ -246,7 +246,8 @@ void add_admin_commands(CLI::App& app) {
   maintenance->add_flag("--check", arguments->is_dry_run, "Change nothing")
       ->excludes(maintenance->add_flag("--cancel", arguments->cancels, "End the maintenance"));
 
-  add_command("remove-server", "ADMIN_FILE", "Rebuild a stopped server's data now", remove_server)
+  add_command("remove-server", "ADMIN_FILE", "Retire a server and rebuild its data now",
+              remove_server)
       ->add_option("SERVER_ID", arguments->server)
       ->required();
   add_command("accept-loss", "ADMIN_FILE",
