@@ -180,10 +180,7 @@ Status SessionTable::declare_files(const Request& request) {
   const SessionId id = request.message.session();
   Session& session = sessions_.at(id);
   const wire::DeclareFiles& files = request.message.declare_files();
-  if (session.record.has_open_files()) {
-    session.record.clear_open_files();
-    state_.put_record(keys::make_key(keys::kSession, id), session.record);
-  }
+  erase_saved_files(session);
   if (files.is_first_page()) {
     session.open_files.clear();
     session.unsaved_files.clear();
@@ -211,10 +208,18 @@ Status SessionTable::declare_files(const Request& request) {
 }
 
 bool SessionTable::try_declare_file(SessionId id, InodeId inode) {
-  auto& open_files = sessions_.at(id).open_files;
-  if (open_files.size() >= kMaxOpenFileCount) return false;
-  open_files.insert(inode);
+  Session& session = sessions_.at(id);
+  if (session.open_files.size() >= kMaxOpenFileCount) return false;
+  erase_saved_files(session);
+  session.open_files.insert(inode);
   return true;
+}
+
+// The next leader trusts a saved set, so it is erased in the transaction of any declaration.
+void SessionTable::erase_saved_files(Session& session) {
+  if (!session.record.has_open_files()) return;
+  session.record.clear_open_files();
+  state_.put_record(keys::make_key(keys::kSession, session.record.session().id()), session.record);
 }
 
 bool SessionTable::may_be_open(InodeId inode, SessionId ignored_session) const {

@@ -77,6 +77,7 @@ class SessionTable {
   void grant_session(Session& session, const Request& request, bool is_urgent);
   void start_expiry(Session& session, std::string_view reason);
   void save_silence(Session& session);
+  void erase_saved_files(Session& session);
   void save_session(Session& session, wire::Session::State state);
 
   // In session_suspension.cc.
