@@ -85,7 +85,7 @@ void ClientTable::handle_message(ReceivedMessage message) {
   const bool is_suspended = connection->get_state() == State::kSuspended;
   // The manager may already have cancelled the suspension, so reads must not skip the client (P6).
   if (connection->is_active() || is_suspended) {
-    contacts_.record_message(connection->get_session());
+    contacts_.record_message(connection->get_session(), is_suspended);
     if (batch.has_keepalive()) handle_keepalive(*connection, batch.keepalive());
   }
   if (batch.is_probe() && !batch.has_keepalive() && (is_usable(*connection) || is_suspended))

@@ -12,11 +12,18 @@ constexpr Duration kMinManagerAbsence = std::chrono::seconds(8);
 
 }  // namespace
 
-void SessionContacts::record_message(SessionId session) {
+void SessionContacts::record_message(SessionId session, bool is_suspended) {
   Contact& contact = contacts_[session];
   contact.message_time = counted_time_;
   contact.message_revision = map_.revision;
   contact.is_suspected = false;
+  contact.is_suspended = is_suspended;
+}
+
+void SessionContacts::suspect_session(SessionId session) {
+  // A suspended connection gets no callbacks and can send no report, so it owes no reply.
+  if (get_contact(session).is_suspended && get_idle_time(session) <= get_timeout(session)) return;
+  contacts_[session].is_suspected = true;
 }
 
 Duration SessionContacts::renew_session(SessionId session) {

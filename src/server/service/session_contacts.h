@@ -12,12 +12,12 @@ class SessionContacts {
  public:
   SessionContacts(const Runtime& runtime, const ClusterMap& map) : runtime_(runtime), map_(map) {}
 
-  void record_message(SessionId session);
+  void record_message(SessionId session, bool is_suspended = false);
   // Returns the duration to grant.
   Duration renew_session(SessionId session);
   // The session owes a reply. Until its next message, it counts as silent whenever the manager,
   // which otherwise decides that, is absent (L14).
-  void suspect_session(SessionId session) { contacts_[session].is_suspected = true; }
+  void suspect_session(SessionId session);
   void erase_session(SessionId session) { contacts_.erase(session); }
   // Advances the clock of get_idle_time(), which thus skips stalls of this target.
   void count_interval(Duration interval, bool is_manager_responsive);
@@ -37,6 +37,7 @@ class SessionContacts {
     Duration message_time{};  // A value of counted_time_.
     Revision message_revision = 0;
     bool is_suspected = false;
+    bool is_suspended = false;  // The connection of its last message.
   };
 
   [[nodiscard]] Contact get_contact(SessionId session) const;
