@@ -1,6 +1,7 @@
 // Clients that lose their leases and keep their sessions, and broken links (L11 to L14, L16).
 
 #include "scenarios/scenario.h"
+#include "shared/protocol/conversions.h"
 
 namespace seamfs::simulation {
 namespace {
@@ -163,6 +164,53 @@ TEST(SuspensionTest, LockThatANewPrimaryGaveAwayEndsTheSession) {
   });
 }
 
+TEST(SuspensionTest, LockTestAtANewPrimaryWaitsAndEndsNoSession) {
+  AbsentWriter test;
+  ASSERT_OK(test.writer.lock(wire::FileLock::EXCLUSIVE, kRecord));
+  test.isolate_writer();
+  test.replace_primary();
+  wire::LockRequest request;
+  request.set_is_test(true);
+  request.mutable_lock()->set_mode(wire::FileLock::EXCLUSIVE);
+  encode_range(kRecord, request.mutable_lock()->mutable_range());
+  const auto conflict = start_client_call<std::optional<wire::FileLock>>(
+      test.cluster, 1, [request, handle = test.peer.get_handle()](Client& client, auto callback) {
+        client.lock(handle, request, std::move(callback));
+      });
+  test.cluster.run_for(30s);
+  ASSERT_OK(test.peer.start_lock(wire::FileLock::UNLOCKED, kRecord).wait_for_result(1s));
+  ASSERT_OK(test.reconnect_and_sync());
+  EXPECT_TRUE(conflict.wait_for_result().value().has_value());
+}
+
+TEST(SuspensionTest, NewManagerKnowsAFileThatWasOpenedAfterASilence) {
+  AbsentWriter test;
+  Fabric& fabric = test.cluster.get_fabric();
+  ScriptedFile other_peer(test.cluster, 1, "other");
+  fabric.isolate_node(get_client_name(0));
+  test.cluster.run_for(4s);  // The manager saves the writer's open files.
+  fabric.heal_partitions();
+  test.cluster.run_for(4s);
+  const auto look_up = [](Client& client, auto callback) {
+    client.look_up_for_open(kRootInode, "other", std::move(callback));
+  };
+  ScriptedFile other(
+      test.cluster, 0,
+      start_client_call<wire::Inode>(test.cluster, 0, look_up).wait_for_result().value());
+  ASSERT_OK(other.lock(wire::FileLock::EXCLUSIVE, kRecord));
+
+  fabric.isolate_node(get_client_name(0));
+  for (size_t index = 0; index < kManagerCount; ++index) {
+    test.cluster.stop_manager(index);
+    test.cluster.start_manager(index);
+  }
+  test.cluster.stop_server(get_server_id(other.get_group(0).primary()));
+  const auto lock = other_peer.start_lock(wire::FileLock::EXCLUSIVE, kRecord, false);
+  test.cluster.run_for(7s);
+  fabric.heal_partitions();
+  EXPECT_EQ(get_error_code(lock.wait_for_result()), EAGAIN);
+}
+
 TEST(SuspensionTest, SuspendedSessionDelaysNoFailover) {
   AbsentWriter test;
   test.isolate_writer();
@@ -255,7 +303,7 @@ TEST(ReachabilityTest, PrimaryWithoutManagerHidesNoWriteOfAReturnedClient) {
   test.cluster.run_for(3s);
 
   const auto read = test.peer.start_read(kRecord);
-  test.cluster.run_for(1s);
+  test.cluster.run_for(20s);  // Longer than the timeout of a callback.
   fabric.release_messages(map_hold);
   EXPECT_TRUE(read.wait_for_result() == make_bytes(kRecord, 2));
 }

@@ -86,9 +86,11 @@ void PrimaryGroup::check_timeouts(BlockingSessions& blocking_sessions) {
     std::set<InodeId> needed_inodes;
     for (const InodeId inode : leases_.get_queues().list_inodes()) needed_inodes.insert(inode);
     for (const auto& [inode, truncation] : server.map.truncations) needed_inodes.insert(inode);
-    const auto locked_inodes = locks_.get_queues().list_inodes();
-    grace_period_.collect_blocking_sessions(
-        needed_inodes, {locked_inodes.begin(), locked_inodes.end()}, blocking_sessions);
+    std::set<InodeId> locked_inodes;
+    for (const InodeId inode : locks_.get_queues().list_inodes()) {
+      if (locks_.has_waiting_change(inode)) locked_inodes.insert(inode);
+    }
+    grace_period_.collect_blocking_sessions(needed_inodes, locked_inodes, blocking_sessions);
     reads_.wake_blocked();
   }
   callbacks_.check_timeouts(blocking_sessions);

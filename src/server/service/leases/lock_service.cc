@@ -17,8 +17,14 @@ void LockService::handle_request(Request request) {
   const bool is_unlock = request.message.lock().lock().mode() == wire::FileLock::UNLOCKED;
   // An unlock needs nothing of an unreported session, but must not pass an earlier request.
   const bool must_wait =
-      group_.must_locks_await_report(inode) && (!is_unlock || !queues_.get_queue(inode).empty());
+      group_.must_locks_await_report(inode) && (!is_unlock || has_waiting_change(inode));
   if (must_wait || !try_to_answer(request)) queues_.push(std::move(request));
+}
+
+bool LockService::has_waiting_change(InodeId inode) const {
+  return std::ranges::any_of(queues_.get_queue(inode), [](const Request& request) {
+    return !request.message.lock().is_test();
+  });
 }
 
 void LockService::advance() {
@@ -57,6 +63,7 @@ void LockService::erase_files(const RangeSet& inodes) {
 void LockService::check_timeouts(BlockingSessions& blocking_sessions) {
   for (const InodeId inode : queues_.list_inodes()) {
     for (const Request& request : queues_.get_queue(inode)) {
+      if (request.message.lock().is_test()) continue;
       const std::vector<SessionId> holders = list_silent_holders(request);
       blocking_sessions.lock_holders.insert(holders.begin(), holders.end());
       if (!request.message.lock().is_blocking()) queues_.wake_file(inode);

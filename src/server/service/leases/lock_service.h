@@ -23,6 +23,8 @@ class LockService {
   // To be called once per heartbeat interval.
   void check_timeouts(BlockingSessions& blocking_sessions);
 
+  // True if a request other than a lock test waits for the file.
+  [[nodiscard]] bool has_waiting_change(InodeId inode) const;
   WaitQueues& get_queues() { return queues_; }
 
  private:
