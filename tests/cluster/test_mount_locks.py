@@ -140,6 +140,28 @@ def test_late_release_keeps_lock_of_newer_handle(directories, descriptors, tmp_p
                 lock_description(descriptors[1], kind, 20)
 
 
+def test_late_release_unlocks_bytes_between_newer_locks(directories, descriptors, tmp_path):
+    path = directories[0] / "file"
+    with contextlib.ExitStack() as stack:
+        stack.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
+        os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
+        with delay_releases(path, tmp_path):
+            for offset in range(1, 21):
+                with path.open("r+b") as file:
+                    lock_description(file.fileno(), "ofd", offset)
+            descriptor = os.open(path, os.O_RDWR)
+            stack.callback(os.close, descriptor)
+            lock_description(descriptor, "ofd", 0)
+            lock_description(descriptor, "ofd", 21)
+
+        def try_lock():
+            with contextlib.suppress(BlockingIOError):
+                fcntl.lockf(descriptors[1], fcntl.LOCK_EX | fcntl.LOCK_NB, 20, 1)
+                return True
+
+        wait_until(try_lock, timeout=60)
+
+
 def test_two_flock_upgrades_do_not_deadlock(descriptors):
     def upgrade_lock(descriptor):
         fcntl.flock(descriptor, fcntl.LOCK_EX)

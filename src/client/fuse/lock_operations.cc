@@ -29,12 +29,14 @@ Status set_lock(Request& request, InodeId inode, HandleId handle, wire::LockRequ
   MountState& mount = request.mount;
   const LockOwner owner{inode, lock.kind(), lock.owner()};
   const ByteRange range = decode_range(lock.range());
-  if (lock.mode() != wire::FileLock::UNLOCKED) mount.locks.insert(owner, {handle, range});
+  if (lock.mode() != wire::FileLock::UNLOCKED) {
+    mount.locks.insert(owner, handle, range, wire::FileLock::UNLOCKED);
+  }
   SEAMFS_RETURN_IF_ERROR(
       mount.client.lock(handle, std::move(lock_request),
                         is_blocking ? request.watch_interrupts() : std::stop_token()));
   if (lock.mode() != wire::FileLock::UNLOCKED) {
-    mount.locks.insert(owner, {handle, range, lock.mode()});
+    mount.locks.insert(owner, handle, range, lock.mode());
     SEAMFS_RETURN_IF_ERROR(refresh_size(request, inode));
   }
   return {};

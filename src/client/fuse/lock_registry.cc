@@ -1,16 +1,16 @@
 #include "client/fuse/lock_registry.h"
 
-#include "shared/common/range_set.h"
-#include "shared/protocol/limits.h"
-
 namespace seamfs {
 
-void LockRegistry::insert(const LockOwner& owner, Entry entry) {
+void LockRegistry::insert(const LockOwner& owner, HandleId handle, ByteRange range,
+                          wire::FileLock::Mode mode) {
   const std::lock_guard lock(mutex_);
-  Entry& merged = entries_[owner].try_emplace(entry.handle, entry).first->second;
-  merged.range = {std::min(merged.range.begin, entry.range.begin),
-                  std::max(merged.range.end, entry.range.end)};
-  if (entry.mode != wire::FileLock::UNLOCKED) merged.mode = entry.mode;
+  auto& handles = entries_[owner];
+  Entry& entry = handles.try_emplace(handle, Entry{.handle = handle}).first->second;
+  if (mode != wire::FileLock::UNLOCKED) entry.mode = mode;
+  for (auto& [other_handle, other] : handles) {
+    if (other_handle != handle) other.released_bytes.erase(range);
+  }
 }
 
 std::optional<LockRegistry::Entry> LockRegistry::find(const LockOwner& owner) const {
@@ -30,11 +30,10 @@ void LockRegistry::release_handle(InodeId inode, HandleId handle, const StartUnl
   for (auto entry = entries_.lower_bound({.inode = inode});
        entry != entries_.end() && entry->first.inode == inode;) {
     auto& [owner, handles] = *entry;
-    if (handles.erase(handle) != 0) {
-      RangeSet released;
-      released.insert({0, kMaxFileBytes});
-      for (const auto& [other_handle, other] : handles) released.erase(other.range);
-      for (const ByteRange range : released.list_ranges()) start_unlock(owner, range);
+    if (const auto node = handles.extract(handle)) {
+      for (const ByteRange range : node.mapped().released_bytes.list_ranges()) {
+        start_unlock(owner, range);
+      }
     }
     entry = handles.empty() ? entries_.erase(entry) : std::next(entry);
   }

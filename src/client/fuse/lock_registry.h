@@ -7,6 +7,8 @@
 #include <optional>
 
 #include "client/data/data_client.h"
+#include "shared/common/range_set.h"
+#include "shared/protocol/limits.h"
 
 namespace seamfs {
 
@@ -22,19 +24,18 @@ struct LockOwner {
 // Thread-safe.
 //
 // The kernel reuses the owner of an open file description before the mount has handled the RELEASE
-// of its previous handle, so the registry records which bytes each handle has requested.
+// of its previous handle, so the registry records which bytes a newer handle has requested.
 class LockRegistry {
  public:
   struct Entry {
     HandleId handle = 0;
-    ByteRange range;                                       // Covers all requests through `handle`.
     wire::FileLock::Mode mode = wire::FileLock::UNLOCKED;  // Of the last grant.
+    RangeSet released_bytes{{0, kMaxFileBytes}};           // By the RELEASE of `handle`.
   };
   using StartUnlock = std::function<void(const LockOwner&, ByteRange)>;
 
-  // Merges `entry` into that of its handle. Call it before a request, without a mode, and again
-  // after the grant.
-  void insert(const LockOwner& owner, Entry entry);
+  // Call it before a request, with the mode UNLOCKED, and again after the grant.
+  void insert(const LockOwner& owner, HandleId handle, ByteRange range, wire::FileLock::Mode mode);
   // These two return the entry of the owner's newest handle. extract() removes all its entries.
   [[nodiscard]] std::optional<Entry> find(const LockOwner& owner) const;
   std::optional<Entry> extract(const LockOwner& owner);
