@@ -125,6 +125,28 @@ def test_directories(directories):
     assert os.listdir(second / "c") == []
 
 
+def assert_seekdir_survives_removal(directory, names):
+    libc = ctypes.CDLL(None)
+    libc.opendir.restype = libc.readdir64.restype = ctypes.c_void_p
+    libc.telldir.restype = ctypes.c_long
+    stream = ctypes.c_void_p(libc.opendir(os.fsencode(directory)))
+
+    def read_name():
+        entry = libc.readdir64(stream)
+        return entry and ctypes.string_at(entry + 19)  # The offset of d_name.
+
+    try:
+        while read_name() != names[9]:
+            pass
+        position = ctypes.c_long(libc.telldir(stream))
+        assert list(iter(read_name, None)) == names[10:]
+        (directory / os.fsdecode(names[0])).unlink()
+        libc.seekdir(stream, position)
+        assert read_name() == names[10]
+    finally:
+        libc.closedir(stream)
+
+
 @pytest.mark.loads_library
 def test_listing_spans_pages_and_names_are_bytes(cluster, directories):
     names = {f"file-{index}".encode() for index in range(2500)} | {b"\xff\xfe \n\\", b"n" * 255}
@@ -133,6 +155,7 @@ def test_listing_spans_pages_and_names_are_bytes(cluster, directories):
     with seamfs.Client(cluster.client_file) as client, ThreadPoolExecutor(64) as pool:
         list(pool.map(lambda name: client.open(parent + b"/" + name, "x").close(), names))
     assert os.listdir(os.fsencode(directories[1])) == sorted(names)
+    assert_seekdir_survives_removal(directories[1], sorted(names))
     with expect_errno(errno.ENAMETOOLONG):
         (directories[0] / ("n" * 256)).touch()
 

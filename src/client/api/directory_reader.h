@@ -11,7 +11,7 @@ class DirectoryReader {
       : client_(client), directory_(directory) {}
 
   // Returns the entry at `index` in byte order, valid until the next call, or null at the end.
-  // An index before the current page reads the directory again from its start.
+  // Entries are kept until rewind(), so that an index from telldir() keeps its meaning.
   Result<const wire::NamespaceReply::Entry*> get_entry(uint64_t index);
   void rewind();
 
@@ -19,7 +19,6 @@ class DirectoryReader {
   BlockingClient& client_;
   InodeId directory_;
   DirectoryPage page_{.has_more_entries = true};
-  uint64_t page_index_ = 0;  // Of the page's first entry.
 };
 
 }  // namespace seamfs
