@@ -92,6 +92,21 @@ def test_sigterm_saves_open_files_and_unmounts(cluster, mounts, tmp_path, unique
     assert (mounts[0] / unique_name).read_bytes() == data
 
 
+def test_sigterm_after_lazy_unmount_keeps_the_next_mount(cluster, tmp_path, unique_name):
+    command = [SEAMFS, "mount", cluster.client_file, tmp_path]
+    with subprocess.Popen([*command, "--foreground"]) as process:
+        wait_until(tmp_path.is_mount)
+        descriptor = os.open(tmp_path / unique_name, os.O_CREAT | os.O_WRONLY)
+        subprocess.run(["fusermount3", "-uz", tmp_path], check=True)
+        subprocess.run(command, check=True)
+        process.terminate()
+    with expect_errno(errno.ENOTCONN):
+        os.close(descriptor)
+    assert process.returncode == 0
+    assert (tmp_path / unique_name).exists()
+    subprocess.run(["fusermount3", "-u", tmp_path], check=True)
+
+
 def test_mount_recovers_after_session_expiry(cluster, mounts, unique_name):
     path = cluster.mount("-o", f"node_name={unique_name}") / unique_name
     descriptor = os.open(path, os.O_CREAT | os.O_RDWR)

@@ -1,6 +1,9 @@
 #include "client/fuse/mount.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -113,8 +116,24 @@ Status serve_requests(fuse_session* session, MountState& mount, const sigset_t& 
     pthread_kill(loop.native_handle(), kLoopWakeSignal);
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
-  fuse_session_unmount(session);
   return status;
+}
+
+// Returns the device number of the file system at `path`, or 0. Sends no request to a mount.
+dev_t get_device_number(const std::filesystem::path& path) {
+  struct statx attributes{};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &attributes) != 0) return 0;
+  return makedev(attributes.stx_dev_major, attributes.stx_dev_minor);
+}
+
+// libfuse unmounts by path, where another mount may follow a lazy unmount. It skips that if the
+// session's descriptor reports POLLERR, as a pipe without a reader does.
+void unmount_session(fuse_session* session, bool is_at_mount_point) {
+  if (std::array<int, 2> ends{}; !is_at_mount_point && pipe(ends.data()) == 0) {
+    dup2(ends[1], fuse_session_fd(session));
+    for (const int descriptor : ends) close(descriptor);
+  }
+  fuse_session_unmount(session);
 }
 
 }  // namespace
@@ -138,8 +157,11 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
   state.poller.set_device(fuse_session_fd(session->get()));
   state.notifier.set_session(session->get());
   SEAMFS_RETURN_IF_ERROR(state.device.install(session->get(), is_read_only(options)));
+  const dev_t device_number = get_device_number(options.mount_point);
   on_mounted();
-  return serve_requests(session->get(), state, signals);
+  Status status = serve_requests(session->get(), state, signals);
+  unmount_session(session->get(), get_device_number(options.mount_point) == device_number);
+  return status;
 }
 
 }  // namespace seamfs
