@@ -11,3 +11,12 @@
 - **Tests:** `test_worker_exit_saves_writes` and `test_exit_flushes_io_wrappers`.
 - **Cost:** up to three scans of the Python heap when a client is closed with open files.
 - **Not covered:** workers that are killed, as by `Pool.terminate()`, and wrappers outside `io`, such as `gzip.GzipFile`.
+
+An independent tester, a model, broke the first fix in four ways, which `test_exit_saves_writes` now covers:
+
+| Case | Cause | Change |
+|---|---|---|
+| A fork server's worker connects while it imports | Its finalizers are dropped afterwards | Register again after that |
+| A thread pool forks the worker | It exits without joining its threads | The finalizer itself saves the files |
+| `gc.freeze()` | `gc.get_referrers` omits frozen wrappers | Unfreeze at exit |
+| A spawned worker writes in an `atexit` handler | The client was closed before | Such a worker relies on `atexit` alone |

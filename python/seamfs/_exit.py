@@ -28,21 +28,41 @@ class _ExitThread(threading.Thread):
         super().run()
 
 
-def register_worker_exit(callback: Callable[[], None]) -> Callable[[], None]:
-    """Runs `callback` when this multiprocessing worker ends. Returns a function that cancels it.
+class WorkerExit:
+    """Runs `save` when this multiprocessing worker ends, and `close` after its threads have ended.
 
-    A forked worker skips atexit, and runs its finalizers before it joins its threads.
+    A forked worker skips atexit, and runs its finalizers before it joins its threads. It does not
+    join them at all if a thread pool has forked it.
     """
-    if multiprocessing.parent_process() is None:
-        return lambda: None
 
-    def start_thread() -> None:
-        _ExitThread(target=callback, daemon=False).start()
+    def __init__(self, save: Callable[[], None], close: Callable[[], None]) -> None:
+        self._callbacks: tuple[Callable[[], None], Callable[[], None]] | None = (save, close)
+        # A fork server's worker imports the main module, and then drops all finalizers.
+        multiprocessing.util.register_after_fork(self, WorkerExit._register_finalizer)
+        self._finalizer: multiprocessing.util.Finalize | None = None
+        self._register_finalizer()
 
-    finalizer = multiprocessing.util.Finalize(None, start_thread, exitpriority=0)
-    if multiprocessing.util.is_exiting():
-        finalizer()
-    return finalizer.cancel
+    def cancel(self) -> None:
+        self._callbacks = None
+        if self._finalizer is not None:
+            self._finalizer.cancel()
+
+    def _register_finalizer(self) -> None:
+        is_worker = multiprocessing.parent_process() is not None
+        if not is_worker or multiprocessing.get_start_method(allow_none=True) == "spawn":
+            return  # The process runs its atexit handlers.
+        self._finalizer = multiprocessing.util.Finalize(None, self._finalize, exitpriority=0)
+        if multiprocessing.util.is_exiting():
+            self._finalizer()
+
+    def _finalize(self) -> None:
+        if self._callbacks is None:
+            return
+        save, close = self._callbacks
+        try:
+            save()
+        finally:
+            _ExitThread(target=close, daemon=False).start()
 
 
 def find_wrappers(streams: Sequence[io.IOBase]) -> list[io.IOBase]:

@@ -3,13 +3,14 @@
 import atexit
 import contextlib
 import ctypes
+import gc
 import os
 import threading
 import weakref
 from collections.abc import Callable, Iterator
 from typing import Self
 
-from ._exit import find_wrappers, flush_wrapper, register_worker_exit
+from ._exit import WorkerExit, find_wrappers, flush_wrapper
 from ._handle import Handle
 from ._library import (
     STATISTICS_NAMES,
@@ -82,16 +83,30 @@ class Client:
         # Reentrant, because a signal handler may call close().
         self._files_lock = threading.RLock()
         self._is_closing = False
-        atexit.register(self.close)
-        self._cancel_worker_exit = register_worker_exit(self._disconnect)
+        atexit.register(self._close_at_exit)
+        self._worker_exit = WorkerExit(self._save_files, self._close_at_exit)
+
+    def _close_at_exit(self) -> None:
+        gc.unfreeze()  # find_wrappers() does not see frozen objects.
+        self.close()
+
+    def _save_files(self) -> None:
+        if self._handle.is_inherited():
+            return
+        gc.unfreeze()
+        with self._files_lock:
+            files = [file for file in self._files if not file.closed]
+        with contextlib.ExitStack() as cleanup:
+            cleanup.enter_context(contextlib.suppress(ValueError))  # A thread has closed a file.
+            for file in files:
+                cleanup.callback(file.fsync)
+            for wrapper in find_wrappers(files):
+                cleanup.callback(flush_wrapper, wrapper)
 
     def close(self) -> None:
         """Saves and closes the open files, then disconnects. Also runs at interpreter exit."""
-        self._cancel_worker_exit()
-        self._disconnect()
-
-    def _disconnect(self) -> None:
-        atexit.unregister(self.close)
+        self._worker_exit.cancel()
+        atexit.unregister(self._close_at_exit)
         if self._handle.is_inherited():
             return
         with self._files_lock:

@@ -343,6 +343,50 @@ def test_exit_flushes_io_wrappers(client, unique_name, run_program, statements):
     assert client.open(unique_name).read() == b"data"
 
 
+EXIT_PROGRAM = """
+import atexit, concurrent.futures, gc, io, multiprocessing, sys, seamfs
+
+def open_writer(client):
+    global writer
+    writer = io.BufferedWriter(client.open(sys.argv[2], "w"))
+    return writer
+
+def write_data():
+    open_writer(client).write(b"data")
+
+def connect_and_write():
+    open_writer(seamfs.Client(sys.argv[1])).write(b"data")
+
+def write_at_exit():
+    atexit.register(open_writer(seamfs.Client(sys.argv[1])).write, b"data")
+
+def run_worker(start_method, function):
+    worker = multiprocessing.get_context(start_method).Process(target=function)
+    worker.start()
+    worker.join()
+
+client = seamfs.Client(sys.argv[1])
+if __name__ == "__main__":
+    exec(sys.argv[3])
+"""
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "run_worker('forkserver', write_data)",
+        "concurrent.futures.ThreadPoolExecutor().submit(run_worker, 'fork', connect_and_write)"
+        ".result()",
+        "run_worker('spawn', write_at_exit)",
+        "write_data(); gc.freeze()",
+    ],
+    ids=["forkserver_import", "fork_in_thread_pool", "spawn_atexit", "frozen_wrapper"],
+)
+def test_exit_saves_writes(client, unique_name, run_program, statement):
+    run_program(EXIT_PROGRAM, statement)
+    assert client.open(unique_name).read() == b"data"
+
+
 def test_open_beside_client_close_returns_no_freed_file(client, unique_name, monkeypatch):
     open_file, close_handle = client._library.seamfs_open, client._handle.close
     is_opening, is_disconnecting = threading.Event(), threading.Event()
