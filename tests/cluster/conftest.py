@@ -5,7 +5,7 @@ import subprocess
 import uuid
 
 import pytest
-from local_cluster import LIBRARY, SEAMFS, LocalCluster, wait_until
+from local_cluster import LIBRARY, SEAMFS, LocalCluster, get_free_bytes, wait_until
 
 os.environ["SEAMFS_LIBRARY"] = str(LIBRARY)
 CLONE_NEWNET = 0x40000000
@@ -85,3 +85,13 @@ def descriptors(directories):
     yield opened
     for descriptor in opened:
         os.close(descriptor)
+
+
+@pytest.fixture
+def small_mount(private_cluster):
+    """A mount of `private_cluster`, started with disks of 256 MiB."""
+    private_cluster.start("--capacity-mib", 256)
+    private_cluster.wait_until_healthy()
+    mount = private_cluster.mount()
+    wait_until(lambda: get_free_bytes(mount) > 200 << 20)
+    return mount

@@ -116,3 +116,19 @@ class LocalCluster:
     def unmount_all(self):
         while self._mounts:
             subprocess.run(["fusermount3", "-uz", self._mounts.pop()], check=False)
+
+
+@contextlib.contextmanager
+def start_mount_process(cluster, path):
+    with subprocess.Popen([SEAMFS, "mount", cluster.client_file, path, "--foreground"]) as process:
+        try:
+            wait_until(path.is_mount)
+            yield process
+        finally:
+            process.kill()
+            subprocess.run(["fusermount3", "-uz", path], check=False)
+
+
+def get_free_bytes(mount):
+    space = os.statvfs(mount)
+    return space.f_bavail * space.f_frsize

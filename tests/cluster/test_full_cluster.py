@@ -1,10 +1,16 @@
 """A full cluster refuses writes, and accepts them again after a deletion."""
 
+import contextlib
 import errno
 import os
+import signal
+import subprocess
+import time
 
-from local_cluster import expect_errno, wait_until
+from local_cluster import expect_errno, get_free_bytes, run_seamfs, start_mount_process, wait_until
 from test_operations import run_survey, sum_statistic
+
+MIB = 1 << 20
 
 
 def test_survey_waits_for_compaction_of_deleted_file(private_cluster):
@@ -23,3 +29,28 @@ def test_survey_waits_for_compaction_of_deleted_file(private_cluster):
     saved_count = (index + 2) // 3
     assert saved_count >= 80
     assert (mount / "kept").read_bytes().startswith(block * saved_count)
+
+
+def write_refused_bytes(cluster, path):
+    """Fills `cluster` with the reservation "reserved", then writes 3 MiB to `path`."""
+    run_seamfs("reserve", cluster.client_file, "reserved", get_free_bytes(path.parent) - 4 * MIB)
+    command = ["dd", "if=/dev/zero", f"of={cluster.mount()}/filler", "bs=1M", "oflag=sync"]
+    subprocess.run([*command, "count=1000"], check=False)
+    with contextlib.suppress(OSError):
+        path.write_bytes(b"r" * 3 * MIB)
+
+
+def test_fsync_reports_lost_bytes_of_a_closed_file(private_cluster, small_mount, tmp_path):
+    with start_mount_process(private_cluster, tmp_path) as process:
+        write_refused_bytes(private_cluster, tmp_path / "file")
+        process.send_signal(signal.SIGSTOP)
+        run_seamfs("seal", private_cluster.client_file, "file")
+        run_seamfs("unreserve", private_cluster.client_file, "reserved")
+        process.send_signal(signal.SIGCONT)
+        time.sleep(6)  # The mount must detect the loss before the open.
+        run_seamfs("unseal", private_cluster.admin_file, "file")
+        assert (tmp_path / "file").read_bytes().count(b"r") < 3 * MIB
+        with expect_errno(errno.EIO), (tmp_path / "file").open("r+b") as file:
+            os.fsync(file)
+        with (tmp_path / "file").open("r+b") as file:
+            os.fsync(file)

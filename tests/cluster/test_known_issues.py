@@ -4,29 +4,24 @@ import contextlib
 import ctypes
 import os
 import shutil
-import signal
 import subprocess
 import time
 
 import pytest
 import seamfs
 from linux_aio import UringQueue, has_io_uring
-from local_cluster import RECORD_SIZE, SEAMFS, run_seamfs, wait_until
+from local_cluster import (
+    RECORD_SIZE,
+    get_free_bytes,
+    run_seamfs,
+    start_mount_process,
+    wait_until,
+)
+from test_full_cluster import write_refused_bytes
 from test_metadata_recovery import delete_etcd_directories, start_and_recover, write_file
 
 MIB = 1 << 20
 RECORD = b"r" * RECORD_SIZE
-
-
-@contextlib.contextmanager
-def start_mount_process(cluster, path):
-    with subprocess.Popen([SEAMFS, "mount", cluster.client_file, path, "--foreground"]) as process:
-        try:
-            wait_until(path.is_mount)
-            yield process
-        finally:
-            process.kill()
-            subprocess.run(["fusermount3", "-uz", path], check=False)
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="a descriptor opened during a seal misses growth")
@@ -106,29 +101,6 @@ def test_sendfile_sees_remote_growth(descriptors, tmp_path):
         assert os.sendfile(copy.fileno(), descriptors[0], 0, RECORD_SIZE) == RECORD_SIZE
 
 
-def get_free_bytes(mount):
-    space = os.statvfs(mount)
-    return space.f_bavail * space.f_frsize
-
-
-@pytest.fixture
-def small_mount(private_cluster):
-    private_cluster.start("--capacity-mib", 256)
-    private_cluster.wait_until_healthy()
-    mount = private_cluster.mount()
-    wait_until(lambda: get_free_bytes(mount) > 200 * MIB)
-    return mount
-
-
-def write_refused_bytes(cluster, path):
-    """Fills `cluster` with the reservation "reserved", then writes 3 MiB to `path`."""
-    run_seamfs("reserve", cluster.client_file, "reserved", get_free_bytes(path.parent) - 4 * MIB)
-    command = ["dd", "if=/dev/zero", f"of={cluster.mount()}/filler", "bs=1M", "oflag=sync"]
-    subprocess.run([*command, "count=1000"], check=False)
-    with contextlib.suppress(OSError):
-        path.write_bytes(b"r" * 3 * MIB)
-
-
 @pytest.mark.xfail(raises=OSError, reason="a handle inherits the loss from its own O_TRUNC")
 def test_truncating_open_after_enospc_can_write(private_cluster, small_mount):
     def has_space():
@@ -141,22 +113,6 @@ def test_truncating_open_after_enospc_can_write(private_cluster, small_mount):
         run_seamfs("unreserve", private_cluster.client_file, "reserved")
         wait_until(has_space)
         file.write(RECORD)
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="a loss is forgotten if no handle is open")
-def test_fsync_reports_lost_bytes_of_a_closed_file(private_cluster, small_mount, tmp_path):
-    with start_mount_process(private_cluster, tmp_path) as process:
-        write_refused_bytes(private_cluster, tmp_path / "file")
-        process.send_signal(signal.SIGSTOP)
-        run_seamfs("seal", private_cluster.client_file, "file")
-        run_seamfs("unreserve", private_cluster.client_file, "reserved")
-        process.send_signal(signal.SIGCONT)
-        time.sleep(6)  # The mount must detect the loss before the open.
-        run_seamfs("unseal", private_cluster.admin_file, "file")
-        with contextlib.suppress(OSError), (tmp_path / "file").open("r+b") as file:
-            os.fsync(file)
-            saved_count = (small_mount / "file").read_bytes().count(b"r")
-            assert saved_count == 3 * MIB
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="an open deleted file counts as free space")

@@ -41,6 +41,25 @@ class RefusedFlushTest : public ScenarioFixture {
     ASSERT_OK(file_c.close());
   }
 
+  void isolate_writer(Duration duration) {
+    cluster.get_fabric().isolate_node(get_client_name(kNodeA));
+    cluster.run_for(duration);
+  }
+  void reconnect_writer() {
+    cluster.get_fabric().heal_partitions();
+    cluster.run_for(10s);
+  }
+  void lose_bytes_of_closed_file() {
+    EXPECT_EQ(get_error_code(file_a.close()), ENOSPC);
+    isolate_writer(1s);
+    restore_capacity();
+    cluster.run_for(130s);
+    reconnect_writer();
+  }
+  Status call_writer(void (Client::*method)(Callback<void>)) {
+    return start_client_call<void>(cluster, kNodeA, std::mem_fn(method)).wait_for_result();
+  }
+
   Status reopen_delete_and_sync() {
     close_all_handles();
     cluster.run_for(3s);
@@ -213,6 +232,55 @@ TEST_F(RefusedFlushTest, WriteThatWaitsForAFullCacheFails) {
   cluster.run_for(10s);
   ASSERT_OK(other.sync());
   EXPECT_EQ(open_file(kNodeB, "other").get_size(), end);
+}
+
+TEST_F(RefusedFlushTest, SyncAfterReopeningReportsBytesLostWithTheSession) {
+  lose_bytes_of_closed_file();
+  ScriptedFile reopened = open_file(kNodeA);
+  ScriptedFile second_handle = open_file(kNodeA);
+  EXPECT_EQ(get_error_code(reopened.sync()), EIO);
+  EXPECT_EQ(get_error_code(reopened.close()), EIO);
+  EXPECT_EQ(get_error_code(second_handle.sync()), EIO);
+  ScriptedFile later_handle = open_file(kNodeA);
+  ASSERT_OK(save_range(later_handle, kRecord));
+}
+
+TEST_F(RefusedFlushTest, SyncAfterReopeningReportsSupersededBytes) {
+  EXPECT_EQ(get_error_code(file_a.close()), ENOSPC);
+  isolate_writer(1s);
+  restore_capacity();
+  ASSERT_OK(save_range(file_b, {kRecord.begin, kRecord.begin + 1}, 2));
+  reconnect_writer();
+  EXPECT_EQ(get_error_code(open_file(kNodeA).sync()), EIO);
+}
+
+TEST_F(RefusedFlushTest, BytesThatWereSavedAfterTheCloseAreNoLoss) {
+  EXPECT_EQ(get_error_code(file_a.close()), ENOSPC);
+  restore_capacity();
+  ASSERT_OK(verify_range(file_b, kRecord));
+  isolate_writer(130s);
+  reconnect_writer();
+  ASSERT_OK(open_file(kNodeA).sync());
+  ASSERT_OK(call_writer(&Client::disconnect));
+}
+
+TEST_F(RefusedFlushTest, TruncationToZeroClearsTheLossOfAClosedFile) {
+  lose_bytes_of_closed_file();
+  ScriptedFile reopened = open_file(kNodeA);
+  ASSERT_OK(reopened.truncate(0));
+  ASSERT_OK(save_range(reopened, kRecord));
+}
+
+TEST_F(RefusedFlushTest, DisconnectReportsRefusedBytesOfAClosedFile) {
+  EXPECT_EQ(get_error_code(file_a.close()), ENOSPC);
+  EXPECT_EQ(get_error_code(call_writer(&Client::sync_all_files)), ENOSPC);
+  EXPECT_EQ(get_error_code(call_writer(&Client::disconnect)), EIO);
+}
+
+TEST_F(RefusedFlushTest, DisconnectReportsLostBytesOfAClosedFile) {
+  lose_bytes_of_closed_file();
+  EXPECT_EQ(get_error_code(call_writer(&Client::sync_all_files)), EIO);
+  EXPECT_EQ(get_error_code(call_writer(&Client::disconnect)), EIO);
 }
 
 }  // namespace

@@ -86,10 +86,11 @@ int seamfs_close(seamfs_file* file) {
     if (file->has_locks) std::ignore = set_lock(file, F_UNLCK, 0, 0, false);
     const HandleId handle = file->handle;
     seamfs_client& owner = *file->owner;
-    const Status status = owner.client->call(&Client::close, handle);
+    const Status saved = owner.client->call(&Client::sync_before_close, handle);
+    const Status closed = owner.client->call(&Client::close, handle);
     const std::lock_guard lock(owner.mutex);
     owner.files.erase(handle);
-    return status;
+    return saved ? closed : saved;
   });
 }
 

@@ -16,6 +16,7 @@ namespace seamfs::client {
 // The parts of the data path that all files of a session share.
 struct Context {
   Runtime& runtime;
+  SessionView& session;
   Router& router;
   Flusher& flusher;
   MemoryBudget& budget;

@@ -45,6 +45,7 @@ class SessionDataClient : public DataClient {
     if (!path_) return;
     statistics_.flush_requests = path_->get_statistics().flush_requests;
     path_->close_connections();
+    path_->report_lost_files();
     path_.reset();
     handles_.clear();
     for (const auto& operation : std::exchange(operations_, {})) operation->fail();
@@ -106,6 +107,7 @@ class SessionDataClient : public DataClient {
         [this, handle = *handle, callback = std::move(callback),
          start_time = runtime_.get_time()](const Status& status) mutable {
           session_.record_latency(Phase::kFsync, start_time);
+          if (!status) handle.get_file().record_refused_sync();
           const Status loss_status = handle.check_no_loss();
           callback(loss_status ? status : loss_status);
         });
@@ -114,7 +116,9 @@ class SessionDataClient : public DataClient {
   void flush_all_files(Callback<void> callback) override {
     if (!path_) return callback(std::unexpected(make_session_error()));
     path_->get_context().flusher.flush_all_files(
-        [callback = track_callback(nullptr, std::move(callback))]() mutable { callback({}); });
+        [this, callback = track_callback(nullptr, std::move(callback))]() mutable {
+          callback(path_->get_context().flusher.get_space_waiter().check_all_files());
+        });
   }
 
   void hint_writes(HandleId id, const StridedRange& pattern) override {

@@ -93,7 +93,8 @@ class DataClient {
   // the file were lost while the handle was open, it fails, now and on every later call (P7).
   // While the file is out of space it fails with ENOSPC, and the bytes are saved later (C7).
   virtual void sync(HandleId handle, Callback<void> callback) = 0;
-  // Succeeds once every earlier write of this client to any file is saved, lost or out of space.
+  // Completes once every earlier write of this client to any file is saved, lost or out of space.
+  // Fails with ENOSPC if a file is out of space.
   virtual void flush_all_files(Callback<void> callback) = 0;
   // Leases these future writes ahead.
   virtual void hint_writes(HandleId handle, const StridedRange& pattern) = 0;

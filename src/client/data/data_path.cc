@@ -13,7 +13,7 @@ DataPath::DataPath(Runtime& runtime, Network& network, SessionView& session,
       flusher_(runtime, router_, session),
       budget_(runtime, options.cache_bytes, [this] { flusher_.flush_all(); }),
       gate_(runtime, router_, [this] { handle_renewal(); }),
-      context_{runtime, router_,    flusher_,      budget_,
+      context_{runtime, session,    router_,       flusher_,         budget_,
                gate_,   statistics, read_streams_, learned_patterns_},
       sizes_(runtime, router_),
       saved_reads_(context_),
@@ -24,6 +24,15 @@ void DataPath::handle_map_change() {
   if (!router_.apply_map()) return;
   flusher_.handle_route_change();
   sizes_.handle_route_change();
+}
+
+void DataPath::report_lost_files() {
+  for (const auto& [inode, entry] : files_) {
+    entry.file->report_loss_to_session(
+        {EIO, fmt::format("written bytes were lost: inode={}: session {} ended while they waited "
+                          "for space",
+                          inode, session_.get_id())});
+  }
 }
 
 void DataPath::handle_renewal() {

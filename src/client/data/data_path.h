@@ -24,6 +24,8 @@ class DataPath : private Router::Listener {
 
   void handle_map_change();
   void close_connections() { router_.stop(); }
+  // The session has ended, and with it all unsaved bytes.
+  void report_lost_files();
 
   // Opens the file if necessary, and adds a reference.
   FileEntry& acquire_file(const FileLayout& layout);

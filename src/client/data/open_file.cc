@@ -134,6 +134,13 @@ void OpenFile::record_loss(ByteRange range, const Error& error) {
   last_loss_ = {error.code == ENOSPC || error.code == ESTALE ? error.code : EIO,
                 fmt::format("written bytes were lost: inode={} offset={}: {}", layout_.inode,
                             range.begin, error.message)};
+  // The other codes mean a truncation or a deletion, which would have removed saved bytes too.
+  if (last_loss_.code == EIO) report_loss_to_session(last_loss_);
+  has_refused_sync_ &= get_unsaved_byte_count() > 0;
+}
+
+void OpenFile::report_loss_to_session(const Error& error) const {
+  if (has_refused_sync_) context_.session.record_loss(layout_.inode, error);
 }
 
 void OpenFile::finish_flush(const std::vector<ByteRange>& ranges, const Status& status) {
@@ -147,6 +154,7 @@ void OpenFile::finish_flush(const std::vector<ByteRange>& ranges, const Status& 
     if (status) context_.statistics.saved_bytes += range.size();
   }
   if (!status) record_loss({ranges.front().begin, ranges.back().end}, status.error());
+  has_refused_sync_ &= get_unsaved_byte_count() > 0;
   writer_.release_flushed_ranges(ranges);
 }
 

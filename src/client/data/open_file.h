@@ -34,6 +34,10 @@ class OpenFile : private FlushSource {
   [[nodiscard]] Status check_space() const {
     return context_.flusher.get_space_waiter().check_space(layout_.inode);
   }
+  // A sync has failed with ENOSPC, so the unsaved bytes may outlive their handle.
+  void record_refused_sync() { has_refused_sync_ = get_unsaved_byte_count() > 0; }
+  // Lets a later handle report the loss of such bytes. No effect if the file has none.
+  void report_loss_to_session(const Error& error) const;
   // Counts the flushes that failed.
   [[nodiscard]] uint64_t get_loss_count() const { return loss_count_; }
   // Fails if a flush has failed since get_loss_count() returned `loss_count` (P7).
@@ -63,6 +67,7 @@ class OpenFile : private FlushSource {
                             writer_,  *this,  std::bind_front(&OpenFile::record_loss, this)};
   uint64_t loss_count_ = 0;
   Error last_loss_;
+  bool has_refused_sync_ = false;  // Since the file last had no unsaved bytes.
 };
 
 }  // namespace seamfs::client

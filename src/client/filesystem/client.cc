@@ -50,10 +50,10 @@ void Client::disconnect(Callback<void> callback) {
 void Client::finish_disconnect() {
   if (!disconnect_callback_) return;
   disconnect_timer_.cancel();
-  sessions_->stop(open_files_.empty(),
-                  [this, callback = std::exchange(disconnect_callback_, nullptr)]() mutable {
-                    callback(disconnect_status_);
-                  });
+  sessions_->stop(open_files_.empty(), [this, callback = std::exchange(disconnect_callback_,
+                                                                       nullptr)]() mutable {
+    callback(disconnect_status_ ? sessions_->get_losses().check_all_files() : disconnect_status_);
+  });
 }
 
 SessionId Client::get_session_id() const {
@@ -83,13 +83,14 @@ void Client::open_for_reading(InodeId inode, Callback<HandleId> callback) {
 }
 
 void Client::open_handle(InodeId inode, bool is_writable, Callback<HandleId> callback) {
-  const auto add_handle = [this](const wire::Inode& file, Session& session) -> Result<HandleId> {
+  const auto add_handle = [this, is_writable](const wire::Inode& file,
+                                              Session& session) -> Result<HandleId> {
     if (is_disconnecting_) return make_error(ENOTCONN, "the client is disconnecting");
     const FileLayout layout = get_file_layout(file);
     inodes_->pin(file);
     ++open_files_[layout.inode].handle_count;
     handles_[next_handle_] = {layout.inode, session.get_id(),
-                              session.get_data_client().open(layout)};
+                              session.get_data_client().open(layout), is_writable};
     return next_handle_++;
   };
   const auto finish_open = [this, is_writable, add_handle](
@@ -118,6 +119,7 @@ void Client::open_handle(InodeId inode, bool is_writable, Callback<HandleId> cal
 }
 
 void Client::close(HandleId handle, Callback<void> callback) {
+  callback = add_inherited_loss(handle, std::move(callback));
   if (const auto entry = handles_.find(handle); entry != handles_.end()) {
     callback = [this, inode = entry->second.inode,
                 callback = std::move(callback)](Status status) mutable {
@@ -180,7 +182,31 @@ void Client::append(HandleId handle, Buffer data, bool is_lock_held, Callback<ui
 }
 
 void Client::sync(HandleId handle, Callback<void> callback) {
-  run_on_handle(handle, std::move(callback), &DataClient::sync);
+  inherit_loss(handle);
+  sync_before_close(handle, std::move(callback));
+}
+
+void Client::sync_before_close(HandleId handle, Callback<void> callback) {
+  if (const auto found = find_handle(handle); found && found->is_writable) inherit_loss(handle);
+  run_on_handle(handle, add_inherited_loss(handle, std::move(callback)), &DataClient::sync);
+}
+
+void Client::inherit_loss(HandleId handle) {
+  const Result<Handle> found = find_handle(handle);
+  if (!found) return;
+  const Status loss = sessions_->get_losses().take_loss(found->inode);
+  if (loss) return;
+  for (auto& [id, other] : handles_) {
+    if (id == handle || (other.inode == found->inode && other.is_writable))
+      other.inherited_loss = loss;
+  }
+}
+
+Callback<void> Client::add_inherited_loss(HandleId handle, Callback<void> callback) const {
+  const auto entry = handles_.find(handle);
+  if (entry == handles_.end() || entry->second.inherited_loss) return callback;
+  return [loss = entry->second.inherited_loss,
+          callback = std::move(callback)](const Status& /*status*/) mutable { callback(loss); };
 }
 
 void Client::sync_all_files(Callback<void> callback) {
@@ -195,15 +221,17 @@ void Client::sync_all_files(Callback<void> callback) {
     if (progress->status) progress->status = std::move(status);
     if (--progress->remaining_count == 0) progress->callback(progress->status);
   };
-  for (const auto& [id, handle] : handles_) sync(id, add_result);
-  flush_all_files([add_result] { add_result({}); });
+  for (const auto& [id, handle] : handles_) sync_before_close(id, add_result);
+  flush_all_files([this, add_result](const Status& status) {
+    const Status loss = sessions_->get_losses().take_latest_loss();
+    add_result(loss ? status : loss);
+  });
 }
 
-void Client::flush_all_files(Task task) {
-  if (get_session_id() == 0) return runtime_.defer(std::move(task));
-  // The handles of the affected files report a loss (P7).
-  get_data_client().flush_all_files(
-      make_deferred<void>(runtime_, [task = std::move(task)](const Status&) mutable { task(); }));
+void Client::flush_all_files(Callback<void> callback) {
+  callback = make_deferred(runtime_, std::move(callback));
+  if (get_session_id() == 0) return callback({});
+  get_data_client().flush_all_files(std::move(callback));
 }
 
 void Client::hint_writes(HandleId handle, const StridedRange& pattern) {

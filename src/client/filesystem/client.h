@@ -70,10 +70,11 @@ class Client {
   // Opens the first session. Call once. After a failure all operations fail with ENOTCONN.
   void connect(Callback<void> callback);
   // Saves and closes the open files, then closes the session. All other operations fail
-  // afterwards. Fails if a file could not be saved, or not within 30 s.
+  // afterwards. Fails if a file could not be saved, or not within 30 s, also one that is closed.
   void disconnect(Callback<void> callback);
 
-  // As sync() on every open handle. Also waits for the files that are being closed.
+  // As sync_before_close() on every open handle. Also waits for the files that are being closed,
+  // and reports the refused or lost bytes of closed files.
   void sync_all_files(Callback<void> callback);
 
   // Each call that changes the namespace, an attribute or a size first waits until this client's
@@ -124,7 +125,10 @@ class Client {
   void write(HandleId handle, ExtentList extents, Callback<void> callback);
   void write_exclusive(HandleId handle, ExtentList extents, Callback<void> callback);
   void append(HandleId handle, Buffer data, bool is_lock_held, Callback<uint64_t> callback);
+  // Also reports the loss of bytes that an earlier handle has left waiting for space.
   void sync(HandleId handle, Callback<void> callback);
+  // As sync(), but a read-only handle leaves such a loss to the next writer.
+  void sync_before_close(HandleId handle, Callback<void> callback);
   void hint_writes(HandleId handle, const StridedRange& pattern);
   void read(HandleId handle, ByteRange range, Callback<ReadResult> callback);
   void lease_for_external_cache(HandleId handle, ByteRange piece, ExternalCache* cache,
@@ -155,6 +159,8 @@ class Client {
     InodeId inode = 0;
     SessionId session = 0;
     HandleId data_handle = 0;
+    bool is_writable = false;
+    Status inherited_loss;
   };
 
   struct OpenFile {
@@ -171,9 +177,13 @@ class Client {
   [[nodiscard]] Status check_data_access() const;
   void open_handle(InodeId inode, bool is_writable, Callback<HandleId> callback);
   void release_file(InodeId inode);
+  // Moves the file's unreported loss to `handle` and to the file's writable handles.
+  void inherit_loss(HandleId handle);
+  // Returns a callback that fails if `handle` has inherited a loss by now.
+  [[nodiscard]] Callback<void> add_inherited_loss(HandleId handle, Callback<void> callback) const;
   void finish_disconnect();
-  // Defers `task` until every earlier write is saved or lost.
-  void flush_all_files(Task task);
+  // As DataClient::flush_all_files(). The handles of the affected files report a loss (P7).
+  void flush_all_files(Callback<void> callback);
 
   void call_namespace(wire::NamespaceRequest request, Callback<wire::NamespaceReply> callback,
                       SessionId required_session = 0);

@@ -98,7 +98,7 @@ void Client::call_namespace(Request request, Callback<Reply> callback, SessionId
   }
   // Another node may take the change as the signal that this node's files are complete.
   flush_all_files([this, request = std::move(request), callback = std::move(callback),
-                   required_session]() mutable {
+                   required_session](const Status& /*status*/) mutable {
     if (required_session != 0 && required_session != get_session_id()) {
       return callback(std::unexpected(make_expiry_error(required_session)));
     }
@@ -317,8 +317,11 @@ void Client::truncate(InodeId inode, uint64_t size, Callback<void> callback) {
 void Client::send_truncate(Request request, Callback<void> callback, SessionId required_session) {
   Request growth = request;
   growth.mutable_truncate()->set_is_grow_only(true);
-  auto handle_result = [this, growth, required_session,
+  const bool removes_all_bytes =
+      request.truncate().size() == 0 && !request.truncate().is_grow_only();
+  auto handle_result = [this, growth, required_session, removes_all_bytes,
                         callback = std::move(callback)](Status status) mutable {
+    if (status && removes_all_bytes) sessions_->get_losses().erase_loss(growth.inode());
     if (status || status.error().code != EPERM) return callback(std::move(status));
     auto grow = [this, growth, required_session, status](const FileAttributes& file,
                                                          Callback<void> done) {

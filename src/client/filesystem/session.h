@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "client/data/data_client.h"
+#include "client/filesystem/unreported_losses.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs {
@@ -13,12 +14,13 @@ class Session final : public SessionView {
  public:
   // `on_refusal` is deferred when a server refuses the session, and `on_map` when one sends its
   // map.
-  Session(Runtime& runtime, const ClusterMap& map, PhaseLatencies& latencies, SessionId id,
-          Revision creation_revision, Task on_refusal,
+  Session(Runtime& runtime, const ClusterMap& map, PhaseLatencies& latencies,
+          UnreportedLosses& losses, SessionId id, Revision creation_revision, Task on_refusal,
           std::function<void(const wire::MapUpdate&)> on_map)
       : runtime_(runtime),
         map_(map),
         latencies_(latencies),
+        losses_(losses),
         id_(id),
         creation_revision_(creation_revision),
         on_refusal_(std::move(on_refusal)),
@@ -33,6 +35,10 @@ class Session final : public SessionView {
 
   void handle_forwarded_map(const wire::MapUpdate& snapshot) override {
     runtime_.defer([on_map = on_map_, snapshot] { on_map(snapshot); });
+  }
+
+  void record_loss(InodeId inode, const Error& error) override {
+    losses_.record_loss(inode, error);
   }
 
   void record_latency(Phase phase, TimePoint start_time) override {
@@ -57,6 +63,7 @@ class Session final : public SessionView {
   Runtime& runtime_;
   const ClusterMap& map_;
   PhaseLatencies& latencies_;
+  UnreportedLosses& losses_;
   SessionId id_;
   Revision creation_revision_;
   Task on_refusal_;

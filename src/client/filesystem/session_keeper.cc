@@ -229,7 +229,7 @@ void SessionKeeper::handle_grant(const wire::SessionGrant& grant, TimePoint send
   const TimePoint valid_until = send_time + timeout - timeout / kDriftMarginDivisor;
   if (!session_) {
     session_ = std::make_unique<Session>(
-        runtime_, map_, latencies_, grant.session(), grant.creation_revision(),
+        runtime_, map_, latencies_, losses_, grant.session(), grant.creation_revision(),
         [this, id = grant.session()] { handle_expiry(id); },
         std::bind_front(&SessionKeeper::handle_map_update, this));
     session_->extend_validity(valid_until);

@@ -34,6 +34,7 @@ class SessionKeeper final : private ManagerLink::Listener {
   // that is open already.
   void declare_file(InodeId inode, Callback<Session*> callback);
   DeclaredFiles& get_declared_files() { return files_; }
+  UnreportedLosses& get_losses() { return losses_; }
   // The file's last handle is closed.
   void release_file(InodeId inode) { files_.release_file(inode); }
   // Calls are held while the session is not valid, so that they survive its expiry.
@@ -68,6 +69,7 @@ class SessionKeeper final : private ManagerLink::Listener {
   DeclaredFiles files_;
   ClusterMap map_;
   PhaseLatencies latencies_;
+  UnreportedLosses losses_;
   ActivityMeter activity_meter_;
 
   std::unique_ptr<Session> session_;

@@ -101,7 +101,7 @@ Status handle_fsync(Request& request, fuse_ino_t inode, int /*is_data_only*/,
 // Comes with every close(), and is the last chance to report lost writes (P7).
 Status handle_flush(Request& request, fuse_ino_t inode, fuse_file_info* file) {
   MountState& mount = request.mount;
-  Status status = mount.client.call(&Client::sync, file->fh);
+  Status status = mount.client.call(&Client::sync_before_close, file->fh);
   release_process_locks(mount, inode, *file);
   return status;
 }

@@ -92,6 +92,23 @@ bool may_report_superseded_write(const History& history, const FileHistory& file
          });
 }
 
+// True if an earlier handle of the client left bytes of the file waiting for space, and their
+// session has since been lost or had bytes of the file superseded (P7).
+bool may_report_inherited_loss(const History& history, const Operation& call) {
+  if ((call.kind != kSync && call.kind != kClose) || !call.has_failed_with(EIO)) return false;
+  return std::ranges::any_of(history.operations, [&](const Operation& sync) {
+    if ((sync.kind != kSync && sync.kind != kClose) || !sync.has_failed_with(ENOSPC) ||
+        sync.client != call.client || sync.inode != call.inode) {
+      return false;
+    }
+    const auto is_between = [&](Tick tick) { return sync.start < tick && tick < call.finish; };
+    const auto superseded = history.superseded_writes.find({sync.session, sync.inode});
+    return (sync.finish < call.start && history.get_session_loss(sync) < call.start) ||
+           (superseded != history.superseded_writes.end() &&
+            std::ranges::any_of(superseded->second, is_between));
+  });
+}
+
 // True if the session lost bytes of the file between the handle's open and the start of `sync`
 // (P7).
 bool must_report_superseded_write(const History& history, const Operation& sync) {
@@ -211,7 +228,7 @@ Status check_errors(const History& history) {
   for (const Operation& operation : history.operations) {
     if (operation.finish == kNever) continue;
     if (!operation.has_succeeded() && !is_error_permitted(history, operation) &&
-        !may_lack_fragments(history, operation) &&
+        !may_lack_fragments(history, operation) && !may_report_inherited_loss(history, operation) &&
         !may_report_superseded_write(history, files[operation.inode], operation)) {
       return make_violation("error without a cause\n  {}", operation.describe());
     }

@@ -332,6 +332,17 @@ TEST_F(CheckerTest, SpaceRefusalExcusesNoHandleThatIsOpenedAfterTheSettleTime) {
   EXPECT_THAT(get_violation(), HasSubstr("without a cause"));
 }
 
+TEST_F(CheckerTest, LaterSessionMayReportALossOnlyAfterARefusedSync) {
+  history.record_space_refusal("", 2, time);
+  run_operation(kWriter, {.kind = kClose}, make_error(ENOSPC, "full"));
+  run_operation(kOtherWriter, {.kind = kSync}, make_error(EIO, "lost"));
+  EXPECT_THAT(get_violation(), HasSubstr("without a cause"));
+  history.operations.pop_back();
+  history.record_session_loss(kWriter);
+  run_operation(kOtherWriter, {.kind = kSync}, make_error(EIO, "lost"));
+  EXPECT_EQ(get_violation(), "");
+}
+
 TEST_F(CheckerTest, SessionLossExcusesNoOtherError) {
   history.record_session_loss(kWriter);
   run_operation(kWriter, {.kind = kSync}, make_error(EINVAL, "invalid"));

@@ -33,6 +33,11 @@ Status SpaceWaiter::check_space(InodeId inode) const {
       inode);
 }
 
+Status SpaceWaiter::check_all_files() const {
+  for (const InodeId inode : std::views::keys(files_)) SEAMFS_RETURN_IF_ERROR(check_space(inode));
+  return {};
+}
+
 void SpaceWaiter::wait_while_space_remains(InodeId inode, absl::FunctionRef<void(Task)> start,
                                            Callback<void> callback) {
   add_waiter({inode, std::move(callback)}, start);

@@ -23,6 +23,8 @@ class SpaceWaiter {
 
   // Fails with ENOSPC if the file is out of space.
   [[nodiscard]] Status check_space(InodeId inode) const;
+  // As check_space(), for every file.
+  [[nodiscard]] Status check_all_files() const;
   // Passes `start` a task that completes `callback`. Fails `callback` instead as soon as
   // check_space() fails, which may be at once and without a call of `start`.
   void wait_while_space_remains(InodeId inode, absl::FunctionRef<void(Task)> start,
