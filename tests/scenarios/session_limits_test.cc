@@ -74,6 +74,15 @@ TEST_F(SessionLimitsTest, ClientThatReachesOnlyServersKeepsItsSessionAndFollowsF
   ASSERT_OK(file_a.close());
 }
 
+TEST_F(SessionLimitsTest, SizeQueryOfAHandleFailsIfItsSessionEndsMeanwhile) {
+  ASSERT_NO_FATAL_FAILURE(isolate_node_a_with_unsaved_write());
+  const auto size = file_a.start_get_size();
+  cluster.run_for(130s);
+  ASSERT_FALSE(has_session_a());
+  cluster.get_fabric().heal_partitions();
+  EXPECT_EQ(get_error_code(size.wait_for_result()), EIO);
+}
+
 TEST(KeepaliveTest, ClientFindsTheServersThatReachTheManager) {
   ClusterOptions options{.server_count = 8, .client_count = 1};
   options.disk_counts = {4, 4, 4, 1, 1, 1, 1, 1};

@@ -286,12 +286,10 @@ void Client::cancel_lock(HandleId handle, OperationId operation) {
 void Client::get_file_attributes(HandleId handle, Callback<FileAttributes> callback) {
   const Result<Handle> found = find_handle(handle);
   if (!found) return make_deferred(runtime_, std::move(callback))(std::unexpected(found.error()));
-  // get_size() continues in the next session, in which an unlinked file no longer exists.
+  // get_size() continues in the next session, which lacks this one's unsaved writes.
   get_attributes(found->inode, [this, session = found->session, callback = std::move(callback)](
                                    Result<FileAttributes> attributes) mutable {
-    if (!attributes && attributes.error().code == ESTALE && session != get_session_id()) {
-      return callback(std::unexpected(make_expiry_error(session)));
-    }
+    if (session != get_session_id()) return callback(std::unexpected(make_expiry_error(session)));
     callback(std::move(attributes));
   });
 }
