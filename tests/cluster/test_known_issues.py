@@ -39,22 +39,6 @@ def test_read_sees_growth_after_unseal(cluster, mounts, unique_name):
             assert len(os.pread(reader.fileno(), RECORD_SIZE, RECORD_SIZE)) == RECORD_SIZE
 
 
-@pytest.mark.loads_library
-@pytest.mark.xfail(raises=AssertionError, reason="the shrink check ignores unsaved writes")
-def test_shrink_of_protected_file_is_refused_beside_writers(cluster, unique_name):
-    with contextlib.ExitStack() as stack:
-        clients = [stack.enter_context(seamfs.Client(cluster.client_file)) for _ in range(5)]
-        files = [stack.enter_context(client.open(unique_name, "c")) for client in clients]
-        clients[0].protect(unique_name)
-        for index in range(4):
-            files[index].hint_writes(index * RECORD_SIZE, RECORD_SIZE, 4 * RECORD_SIZE, 1000)
-        for index in range(80):
-            files[index % 4].pwrite(RECORD, index * RECORD_SIZE)
-        with contextlib.suppress(PermissionError):
-            files[4].truncate(78 * RECORD_SIZE)
-            raise AssertionError("truncate succeeded, expected EPERM")
-
-
 @pytest.mark.xfail(raises=AssertionError, reason="syncfs saves nothing on a default mount")
 def test_syncfs_saves_accepted_writes(private_cluster, unique_name, tmp_path):
     private_cluster.start()

@@ -1,5 +1,6 @@
 """Follows docs/protection.md."""
 
+import contextlib
 import errno
 import json
 import mmap
@@ -249,3 +250,16 @@ def test_reserve_creates_an_empty_file_and_survives_o_trunc(cluster, client, adm
         client.unreserve(unique_name)
     admin.unreserve(unique_name)
     assert client.get_reservation(unique_name) == 0
+
+
+def test_shrink_of_protected_file_is_refused_beside_writers(cluster, unique_name):
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(seamfs.Client(cluster.client_file)) for _ in range(5)]
+        files = [stack.enter_context(client.open(unique_name, "c")) for client in clients]
+        clients[0].protect(unique_name)
+        for index in range(4):
+            files[index].hint_writes(index * RECORD_SIZE, RECORD_SIZE, 4 * RECORD_SIZE, 1000)
+        for index in range(80):
+            files[index % 4].pwrite(CONTENT[:RECORD_SIZE], index * RECORD_SIZE)
+        with expect_errno(errno.EPERM):
+            files[4].truncate(78 * RECORD_SIZE)

@@ -201,5 +201,28 @@ TEST_F(ProtectionTest, InexactRecoveryKeepsLaterSealAndRestoredFile) {
   EXPECT_EQ(remove_file("survey"), EPERM);
 }
 
+TEST(ProtectedShrinkTest, TruncationBelowUnsavedWritesOfManyNodesIsRefused) {
+  constexpr size_t kWriterCount = 4;
+  SimulatedCluster cluster({.client_count = kWriterCount + 1});
+  ASSERT_OK(cluster.connect_clients());
+  ScriptedFile truncator(cluster, kWriterCount, "survey");
+  wire::NamespaceRequest request;
+  request.set_inode(truncator.get_inode().id());
+  request.mutable_set_protection()->set_is_protected(true);
+  ASSERT_OK(execute_call(cluster, kWriterCount, request));
+  const HoldId hold = cluster.get_fabric().hold_messages([](const MessageView& message) {
+    return std::ranges::any_of(message.header.client_batch().requests(),
+                               &wire::DataRequest::has_flush);
+  });
+  std::vector<ScriptedFile> writers;
+  for (size_t index = 0; index < kWriterCount; ++index) {
+    ASSERT_OK(writers.emplace_back(cluster, index, "survey").write(index, "x"));
+  }
+  const auto truncation = truncator.start_truncate(1);
+  cluster.run_for(500ms);
+  cluster.get_fabric().release_messages(hold);
+  EXPECT_EQ(get_error_code(truncation.wait_for_result()), EPERM);
+}
+
 }  // namespace
 }  // namespace seamfs::simulation

@@ -328,10 +328,10 @@ void Client::get_size(const FileLayout& layout, Callback<FileSize> callback) {
   sessions_->wait_for_session(on_success<Session*>(std::move(callback), std::move(query)));
 }
 
-void Client::save_writes(InodeId inode, Callback<void> callback) {
+void Client::save_writes(InodeId inode, ByteRange range, Callback<void> callback) {
   // A coherent listing has the holders of all write leases in its range flush.
-  auto list_and_close = [this](HandleId handle, Callback<void> done) {
-    list_extents(handle, kWholeFile, /*is_coherent=*/true,
+  auto list_and_close = [this, range](HandleId handle, Callback<void> done) {
+    list_extents(handle, range, /*is_coherent=*/true,
                  [this, handle, done = std::move(done)](const auto& listing) mutable {
                    close(handle, [](const Status&) {});
                    done(listing ? Status{} : std::unexpected(listing.error()));

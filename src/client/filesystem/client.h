@@ -198,7 +198,8 @@ class Client {
   // Sends both requests at once.
   void query_inode_and_size(const FileLayout& layout, Callback<FileAttributes> callback);
   void get_size(const FileLayout& layout, Callback<FileSize> callback);
-  void save_writes(InodeId inode, Callback<void> callback);
+  // Saves all nodes' writes to `range` of the file.
+  void save_writes(InodeId inode, ByteRange range, Callback<void> callback);
   // Saves all nodes' writes to the file and returns the time of the newest saved write.
   void get_write_time(InodeId inode, Callback<int64_t> callback);
 

@@ -302,7 +302,7 @@ void Client::get_write_time(InodeId inode, Callback<int64_t> callback) {
                  timed(size.modification_time_ns);
                }));
     };
-    save_writes(file.id(), on_success<void>(std::move(done), std::move(query_size)));
+    save_writes(file.id(), kWholeFile, on_success<void>(std::move(done), std::move(query_size)));
   };
   get_inode(inode, on_success<wire::Inode>(std::move(callback), std::move(query)));
 }
@@ -328,8 +328,12 @@ void Client::send_truncate(Request request, Callback<void> callback, SessionId r
       if (file.size > growth.truncate().size()) return done(status);
       change_namespace(growth, std::move(done), required_session);
     };
-    get_attributes(growth.inode(),
-                   on_success<FileAttributes>(std::move(callback), std::move(grow)));
+    auto query_size = [this, inode = growth.inode(), grow = std::move(grow)](Callback<void> done) {
+      get_attributes(inode, on_success<FileAttributes>(std::move(done), grow));
+    };
+    // With many writers, the size omits their unsaved writes.
+    save_writes(growth.inode(), {growth.truncate().size(), kMaxFileBytes},
+                on_success<void>(std::move(callback), std::move(query_size)));
   };
   change_namespace(std::move(request), std::move(handle_result), required_session);
 }
