@@ -7,7 +7,14 @@ import signal
 import subprocess
 import time
 
-from local_cluster import expect_errno, get_free_bytes, run_seamfs, start_mount_process, wait_until
+from local_cluster import (
+    RECORD_SIZE,
+    expect_errno,
+    get_free_bytes,
+    run_seamfs,
+    start_mount_process,
+    wait_until,
+)
 from test_operations import run_survey, sum_statistic
 
 MIB = 1 << 20
@@ -54,3 +61,16 @@ def test_fsync_reports_lost_bytes_of_a_closed_file(private_cluster, small_mount,
             os.fsync(file)
         with (tmp_path / "file").open("r+b") as file:
             os.fsync(file)
+
+
+def test_truncating_open_after_enospc_can_write(private_cluster, small_mount):
+    def has_space():
+        with contextlib.suppress(OSError):
+            return (other_mount / os.urandom(8).hex()).write_bytes(bytes(100 * RECORD_SIZE))
+
+    other_mount = private_cluster.mount()
+    write_refused_bytes(private_cluster, small_mount / "file")
+    with (small_mount / "file").open("wb", 0) as file:
+        run_seamfs("unreserve", private_cluster.client_file, "reserved")
+        wait_until(has_space)
+        file.write(bytes(RECORD_SIZE))

@@ -17,7 +17,6 @@ from local_cluster import (
     start_mount_process,
     wait_until,
 )
-from test_full_cluster import write_refused_bytes
 from test_metadata_recovery import delete_etcd_directories, start_and_recover, write_file
 
 MIB = 1 << 20
@@ -83,20 +82,6 @@ def test_sendfile_sees_remote_growth(descriptors, tmp_path):
     os.fsync(descriptors[1])
     with (tmp_path / "copy").open("wb") as copy:
         assert os.sendfile(copy.fileno(), descriptors[0], 0, RECORD_SIZE) == RECORD_SIZE
-
-
-@pytest.mark.xfail(raises=OSError, reason="a handle inherits the loss from its own O_TRUNC")
-def test_truncating_open_after_enospc_can_write(private_cluster, small_mount):
-    def has_space():
-        with contextlib.suppress(OSError):
-            return (other_mount / os.urandom(8).hex()).write_bytes(RECORD * 100)
-
-    other_mount = private_cluster.mount()
-    write_refused_bytes(private_cluster, small_mount / "file")
-    with (small_mount / "file").open("wb", 0) as file:
-        run_seamfs("unreserve", private_cluster.client_file, "reserved")
-        wait_until(has_space)
-        file.write(RECORD)
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="an open deleted file counts as free space")

@@ -283,5 +283,13 @@ TEST_F(RefusedFlushTest, DisconnectReportsLostBytesOfAClosedFile) {
   EXPECT_EQ(get_error_code(call_writer(&Client::disconnect)), EIO);
 }
 
+TEST_F(RefusedFlushTest, OwnTruncationOfRefusedBytesLeavesTheHandleUsable) {
+  EXPECT_EQ(get_error_code(file_a.sync()), ENOSPC);
+  ASSERT_OK(file_a.truncate(0));
+  restore_capacity();
+  ASSERT_OK(save_range(file_a, get_record_range(0)));
+  EXPECT_EQ(file_b.get_size(), kRecordBytes);
+}
+
 }  // namespace
 }  // namespace seamfs::simulation

@@ -121,6 +121,14 @@ class SessionDataClient : public DataClient {
         });
   }
 
+  void begin_truncation(InodeId inode) override {
+    if (path_) path_->get_context().flusher.get_space_waiter().begin_truncation(inode);
+  }
+
+  void end_truncation(InodeId inode) override {
+    if (path_) path_->get_context().flusher.get_space_waiter().end_truncation(inode);
+  }
+
   void hint_writes(HandleId id, const StridedRange& pattern) override {
     const auto handle = handles_.find(id);
     if (handle != handles_.end()) handle->second.get_file().get_writer().add_hint(pattern);

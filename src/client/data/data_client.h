@@ -96,6 +96,9 @@ class DataClient {
   // Completes once every earlier write of this client to any file is saved, lost or out of space.
   // Fails with ENOSPC if a file is out of space.
   virtual void flush_all_files(Callback<void> callback) = 0;
+  // These enclose a truncate by this client. The refused bytes that it drops are no loss (C7).
+  virtual void begin_truncation(InodeId inode) = 0;
+  virtual void end_truncation(InodeId inode) = 0;
   // Leases these future writes ahead.
   virtual void hint_writes(HandleId handle, const StridedRange& pattern) = 0;
 

@@ -129,8 +129,11 @@ ExtentList OpenFile::begin_flush(uint64_t chunk_index) {
 
 void OpenFile::record_loss(ByteRange range, const Error& error) {
   SEAMFS_COVER("client.flush_failed");
-  ++loss_count_;
   external_leases_.invalidate(range, [] {});
+  if (error.code == ENOSPC && context_.flusher.get_space_waiter().is_truncating(layout_.inode)) {
+    return;
+  }
+  ++loss_count_;
   last_loss_ = {error.code == ENOSPC || error.code == ESTALE ? error.code : EIO,
                 fmt::format("written bytes were lost: inode={} offset={}: {}", layout_.inode,
                             range.begin, error.message)};

@@ -310,6 +310,13 @@ void Client::resize_file(HandleId handle, uint64_t size, bool is_grow_only,
   request.set_inode(found->inode);
   request.mutable_truncate()->set_size(size);
   request.mutable_truncate()->set_is_grow_only(is_grow_only);
+  if (!is_grow_only) {
+    get_data_client().begin_truncation(found->inode);
+    callback = [this, file = *found, callback = std::move(callback)](Status status) mutable {
+      if (file.session == get_session_id()) get_data_client().end_truncation(file.inode);
+      callback(std::move(status));
+    };
+  }
   send_truncate(std::move(request), std::move(callback), found->session);
 }
 

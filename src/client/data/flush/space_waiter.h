@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "client/data/flush/batch_sender.h"
 #include "client/data/memory_budget.h"
@@ -38,6 +39,12 @@ class SpaceWaiter {
   // Fails the file's queued flushes to `group` that begin at or above `offset`, so that the
   // truncation that removes those bytes, and may be what frees the space, does not wait for them.
   void drop_flushes(InodeId inode, uint64_t offset, GroupId group);
+  // As in DataClient.
+  void begin_truncation(InodeId inode) { truncating_inodes_.insert(inode); }
+  void end_truncation(InodeId inode) { truncating_inodes_.extract(inode); }
+  [[nodiscard]] bool is_truncating(InodeId inode) const {
+    return truncating_inodes_.contains(inode);
+  }
 
  private:
   struct Flush {
@@ -75,6 +82,7 @@ class SpaceWaiter {
   std::map<std::pair<InodeId, GroupId>, GroupQueue> queues_;
   std::map<InodeId, File> files_;
   std::map<uint64_t, Waiter> waiters_;
+  std::multiset<InodeId> truncating_inodes_;
   uint64_t last_waiter_id_ = 0;
   Timer timer_;
 };
