@@ -25,7 +25,7 @@ not permanent.
   or restored it from the trash, read a hole (2 of 194,600 seeds). Now the client only tells the manager that it has no handle.
   The manager deletes the file as if that session had closed it, and the next flush fails with `ESTALE`.
 
-A truncate that keeps some refused bytes still waits for space from elsewhere.
+A flush that lies only partly in that range [is cropped](truncate-inside-refused-bytes.md).
 
 ## Checks
 

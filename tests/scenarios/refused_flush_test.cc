@@ -291,5 +291,26 @@ TEST_F(RefusedFlushTest, OwnTruncationOfRefusedBytesLeavesTheHandleUsable) {
   EXPECT_EQ(file_b.get_size(), kRecordBytes);
 }
 
+TEST_F(RefusedFlushTest, TruncationInsideARefusedFlushNeedsNoSpace) {
+  const ByteRange kept{kRecord.begin, kRecord.begin + 1000};
+  EXPECT_EQ(get_error_code(file_a.sync()), ENOSPC);
+  ASSERT_OK(file_b.truncate(kept.end));
+  EXPECT_EQ(file_c.get_size(), kept.end);
+  restore_capacity();
+  ASSERT_OK(file_a.sync());
+  EXPECT_EQ(file_c.read(kRecord), make_bytes(kept));
+}
+
+TEST_F(RefusedFlushTest, TruncationInsideARewriteOfRefusedBytesNeedsNoSpace) {
+  const ByteRange kept{kRecord.begin, kRecord.begin + 1000};
+  cluster.run_for(100ms);
+  ASSERT_OK(write_range(file_a, kRecord, 2));
+  ASSERT_OK(file_b.truncate(kept.end));
+  EXPECT_EQ(file_c.get_size(), kept.end);
+  restore_capacity();
+  ASSERT_OK(file_a.sync());
+  EXPECT_EQ(file_c.read(kRecord), make_bytes(kept, 2));
+}
+
 }  // namespace
 }  // namespace seamfs::simulation

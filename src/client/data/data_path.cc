@@ -190,7 +190,7 @@ void DataPath::handle_callback(const wire::DataResponse& response) {
   if (running_callbacks_.contains(key)) send_callback_reply(key, inode, false);
   if (callback.has_truncated_range()) {
     // The primary of another group may not have frozen the range yet, and would serve stale bytes.
-    flusher_.get_space_waiter().drop_flushes(inode, callback.truncated_range().begin(), group);
+    flusher_.drop_refused_bytes(inode, callback.truncated_range().begin(), group);
   }
 }
 

@@ -17,6 +17,7 @@ class FileCache {
   ExtentList begin_flush(uint64_t chunk_index);
   // Drops the bytes in flight in `range`. A rewrite during the flush stays dirty (C3).
   void finish_flush(ByteRange range);
+  void erase_dirty(ByteRange range) { dirty_.erase(range); }
   // Keeps the bytes in flight in `range` as refused bytes, which no flush takes (L13).
   void refuse_flush(ByteRange range);
   // Makes the refused bytes in `range` dirty again.

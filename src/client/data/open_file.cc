@@ -127,6 +127,18 @@ ExtentList OpenFile::begin_flush(uint64_t chunk_index) {
   return cache_.begin_flush(chunk_index);
 }
 
+void OpenFile::discard_in_flight(ByteRange range) {
+  holes_.record_flush(range, /*is_saved=*/false);
+  cache_.finish_flush(range);
+  external_leases_.invalidate(range, [] {});
+}
+
+void OpenFile::discard_dirty(ByteRange range) {
+  holes_.record_flush(range, /*is_saved=*/false);
+  cache_.erase_dirty(range);
+  external_leases_.invalidate(range, [] {});
+}
+
 void OpenFile::record_loss(ByteRange range, const Error& error) {
   SEAMFS_COVER("client.flush_failed");
   external_leases_.invalidate(range, [] {});

@@ -49,6 +49,8 @@ class OpenFile : private FlushSource {
   }
   ExtentList begin_flush(uint64_t chunk_index) override;
   void finish_flush(const std::vector<ByteRange>& ranges, const Status& status) override;
+  void discard_in_flight(ByteRange range) override;
+  void discard_dirty(ByteRange range) override;
   void record_loss(ByteRange range, const Error& error);
   void write_at_end(Buffer data, Callback<uint64_t> callback);
   void save_at_size(Buffer data, const SizeSample& size, Callback<uint64_t> callback);

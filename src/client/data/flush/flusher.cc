@@ -92,7 +92,7 @@ void Flusher::release_file(InodeId inode) {
 
 void Flusher::flush_leased_range(InodeId inode, ByteRange range, std::optional<GroupId> group,
                                  Task task, bool is_lazy) {
-  const auto barrier = std::make_shared<Barrier>(Barrier{0, std::move(task)});
+  const auto barrier = std::make_shared<Barrier>(Barrier{0, std::move(task), range});
   const auto attach_barrier = [&](Batch& batch) {
     if (!batch.bounds.overlaps(range)) return false;
     batch.attach_barrier(barrier);
@@ -155,6 +155,46 @@ void Flusher::flush_all() {
   for (auto& [key, chunk] : chunks_) {
     if (chunk.dirty) flush_chunk(key, chunk);
   }
+}
+
+void Flusher::drop_refused_bytes(InodeId inode, uint64_t offset, GroupId group) {
+  space_.drop_flushes(inode, offset, group);
+  const auto entry = chunks_.find({inode, get_chunk_index(offset)});
+  if (entry == chunks_.end() || entry->second.group != group) return;
+  auto& [key, chunk] = *entry;
+  const ByteRange removed{offset, get_chunk_range(key.second).end};
+  Barriers detached;
+  for (Batch& batch : chunk.in_flight) {
+    if (batch.runs.front().begin >= offset || batch.runs.back().end <= offset ||
+        !space_.crop_flush(inode, group, batch.runs.front().begin, offset)) {
+      continue;
+    }
+    for (ByteRange& run : batch.runs) {
+      if (run.overlaps(removed)) chunk.source->discard_in_flight(run.intersect(removed));
+      run.end = std::min(run.end, offset);
+    }
+    std::erase_if(batch.runs, [](ByteRange run) { return run.begin >= run.end; });
+    batch.crop_bounds(offset, detached);
+  }
+  // A rewrite waits for the flush that it overlaps.
+  if (chunk.is_blocked && chunk.dirty && space_.has_flushes(inode)) {
+    if (chunk.dirty->bounds.begin < offset) {
+      chunk.source->discard_dirty(removed);
+      chunk.dirty->crop_bounds(offset, detached);
+    }
+    chunk.is_blocked = false;
+    flush_chunk(key, chunk);
+  }
+  count_down_barriers(detached);
+}
+
+void Flusher::Batch::crop_bounds(uint64_t end, Barriers& detached) {
+  bounds.end = std::min(bounds.end, end);
+  std::erase_if(barriers, [&](const auto& barrier) {
+    if (barrier->range.overlaps(bounds)) return false;
+    detached.push_back(barrier);
+    return true;
+  });
 }
 
 void Flusher::handle_route_change() {
@@ -238,6 +278,7 @@ void Flusher::send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue) {
     return;
   }
   const auto batch = chunk.in_flight.insert(chunk.in_flight.end(), *std::move(chunk.dirty));
+  batch->runs = list_runs(extents);
   chunk.dirty.reset();
   unqueued_bytes_ -= std::exchange(chunk.written_bytes, 0);
 
@@ -248,9 +289,8 @@ void Flusher::send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue) {
   auto handle_reply = [this, key, batch, byte_count, &queue, &source,
                        extents](const Status& status) mutable {
     queue.in_flight_bytes -= byte_count;
-    auto finish_flush = [this, key, batch, &queue, &source,
-                         runs = list_runs(extents)](const Status& result) {
-      source.finish_flush(runs, result);
+    auto finish_flush = [this, key, batch, &queue, &source](const Status& result) {
+      source.finish_flush(batch->runs, result);
       finish_batch(key, batch, queue);
     };
     if (status || status.error().code != ENOSPC || !SEAMFS_RULE("C7")) return finish_flush(status);
@@ -274,6 +314,10 @@ void Flusher::finish_batch(ChunkKey key, std::list<Batch>::iterator batch, Serve
     if (chunks_.empty() && !timer_.is_pending()) start_timer(kPeriod);
   }
   drain_queue(queue);
+  count_down_barriers(barriers);
+}
+
+void Flusher::count_down_barriers(const Barriers& barriers) {
   for (const auto& barrier : barriers) {
     if (--barrier->remaining_count == 0) barrier->task();
   }

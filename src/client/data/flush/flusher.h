@@ -24,6 +24,9 @@ class FlushSource {
   virtual ExtentList begin_flush(uint64_t chunk_index) = 0;
   // `ranges` are those of one begin_flush(). On failure their bytes are lost.
   virtual void finish_flush(const std::vector<ByteRange>& ranges, const Status& status) = 0;
+  // Drop bytes that a pending truncation removes. That is no loss.
+  virtual void discard_in_flight(ByteRange range) = 0;
+  virtual void discard_dirty(ByteRange range) = 0;
 };
 
 // Decides when dirty chunks are written back (C5): on demand, when a batch is full, or on a
@@ -49,6 +52,9 @@ class Flusher {
   // As sync_range(), for all files.
   void flush_all_files(Task task);
   void flush_all();
+  // Drops the file's refused bytes in `group` from `offset` on, so that the truncation that removes
+  // them, and may be what frees the space, does not wait for them.
+  void drop_refused_bytes(InodeId inode, uint64_t offset, GroupId group);
   void handle_route_change();
   // A held file has unsaved bytes that cannot be flushed yet (L13). flush_all_files(), and
   // flush_range() without a group, wait for its release and then flush again.
@@ -61,19 +67,25 @@ class Flusher {
 
  private:
   using ChunkKey = std::pair<InodeId, uint64_t>;
+  struct Barrier;
+  using Barriers = std::vector<std::shared_ptr<Barrier>>;
   struct Barrier {
     size_t remaining_count = 0;
     Task task;
+    ByteRange range;
   };
   // The bytes of one flush request.
   struct Batch {
     ByteRange bounds;
-    std::vector<std::shared_ptr<Barrier>> barriers;
+    Barriers barriers;
+    std::vector<ByteRange> runs;  // Once it is in flight.
 
     void attach_barrier(const std::shared_ptr<Barrier>& barrier) {
       barriers.push_back(barrier);
       ++barrier->remaining_count;
     }
+    // Moves the barriers that wait only for bytes from `end` on to `detached`.
+    void crop_bounds(uint64_t end, Barriers& detached);
   };
   struct Chunk {
     FlushSource* source = nullptr;
@@ -101,6 +113,7 @@ class Flusher {
   void drain_queue(ServerQueue& queue);
   void send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue);
   void finish_batch(ChunkKey key, std::list<Batch>::iterator batch, ServerQueue& queue);
+  static void count_down_barriers(const Barriers& barriers);
 
   Router& router_;
   BatchSender sender_;

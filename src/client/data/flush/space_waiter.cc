@@ -87,6 +87,19 @@ void SpaceWaiter::drop_flushes(InodeId inode, uint64_t offset, GroupId group) {
   }
 }
 
+bool SpaceWaiter::crop_flush(InodeId inode, GroupId group, uint64_t begin, uint64_t end) {
+  const auto queue = queues_.find({inode, group});
+  if (queue == queues_.end()) return false;
+  for (Flush& flush : queue->second.flushes) {
+    ExtentList& extents = flush.extents;
+    if (extents.front().offset != begin) continue;
+    while (extents.back().offset >= end) extents.pop_back();
+    extents.back() = extents.back().crop(extents.back().get_range().intersect({begin, end}));
+    return true;
+  }
+  return false;
+}
+
 void SpaceWaiter::handle_timer() {
   std::erase_if(queues_, [](const auto& entry) {
     return entry.second.flushes.empty() && entry.second.in_flight_bytes == 0;

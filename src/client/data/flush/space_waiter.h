@@ -36,9 +36,12 @@ class SpaceWaiter {
   void wait_for_memory(InodeId inode, MemoryBudget& budget, uint64_t byte_count,
                        Callback<void> callback);
 
-  // Fails the file's queued flushes to `group` that begin at or above `offset`, so that the
-  // truncation that removes those bytes, and may be what frees the space, does not wait for them.
+  // Fails the file's queued flushes to `group` that begin at or above `offset`.
   void drop_flushes(InodeId inode, uint64_t offset, GroupId group);
+  // Removes the bytes from `end` on from the flush that starts at `begin`, which is below `end`.
+  // Returns false if that flush is not queued.
+  bool crop_flush(InodeId inode, GroupId group, uint64_t begin, uint64_t end);
+  [[nodiscard]] bool has_flushes(InodeId inode) const { return files_.contains(inode); }
   // As in DataClient.
   void begin_truncation(InodeId inode) { truncating_inodes_.insert(inode); }
   void end_truncation(InodeId inode) { truncating_inodes_.extract(inode); }
