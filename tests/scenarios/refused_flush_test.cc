@@ -312,5 +312,21 @@ TEST_F(RefusedFlushTest, TruncationInsideARewriteOfRefusedBytesNeedsNoSpace) {
   EXPECT_EQ(file_c.read(kRecord), make_bytes(kept, 2));
 }
 
+TEST_F(RefusedFlushTest, SealThatWaitsForSpaceBlocksNoSizeQuery) {
+  wire::NamespaceRequest request;
+  request.set_inode(file_a.get_inode().id());
+  request.mutable_set_protection()->set_is_sealed(true);
+  const auto seal = start_client_call<wire::NamespaceReply>(
+      cluster, kNodeB, [request](Client& client, auto callback) {
+        client.execute_call(request, std::move(callback));
+      });
+  cluster.run_for(5s);
+  EXPECT_EQ(file_c.get_size(), 0);
+  EXPECT_FALSE(seal.is_finished());
+  restore_capacity();
+  ASSERT_OK(seal.wait_for_result());
+  ASSERT_OK(verify_range(file_c, kRecord));
+}
+
 }  // namespace
 }  // namespace seamfs::simulation

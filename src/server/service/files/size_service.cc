@@ -19,6 +19,13 @@ struct PendingReply {
   }
 };
 
+// A seal drops no bytes, and may wait long for a writer that is out of space.
+bool is_being_sealed(const ClusterMap& map, InodeId inode) {
+  const auto truncation = map.truncations.find(inode);
+  return truncation != map.truncations.end() && truncation->second.is_grow_only() &&
+         map.seals.contains(inode);
+}
+
 }  // namespace
 
 void SizeService::handle_request(Request request) {
@@ -46,20 +53,22 @@ void SizeService::continue_query(Query query) {
 bool SizeService::flush_writers(Query& query) {
   if (!query.needs_flush || !SEAMFS_RULE("L16")) return true;
   const InodeId inode = query.request.get_inode();
+  // A file that shows as sealed must have its final size.
+  const size_t max_writer_count =
+      is_being_sealed(server_.map, inode) ? server_.map.sessions.size() : kMaxFlushedWriterCount;
   std::set<SessionId> writers;
   std::vector<std::pair<PrimaryGroup*, SessionId>> holders;
   bool has_unreported_holder = false;
   for (const GroupId id : query.request.message.size().groups()) {
     PrimaryGroup& group = *groups_.at(id);
     has_unreported_holder |= group.must_reads_await_report(inode);
-    for (const SessionId writer :
-         group.get_leases().list_writers(inode, kMaxFlushedWriterCount + 1)) {
+    for (const SessionId writer : group.get_leases().list_writers(inode, max_writer_count + 1)) {
       writers.insert(writer);
       if (writer != query.request.get_session() && !group.is_out_of_contact(writer)) {
         holders.emplace_back(&group, writer);
       }
     }
-    if (writers.size() > kMaxFlushedWriterCount) return true;
+    if (writers.size() > max_writer_count) return true;
   }
   if (has_unreported_holder && SEAMFS_RULE("L16.grace")) {
     waiting_queries_.push_back(std::move(query));
@@ -110,7 +119,8 @@ SizeService::Readiness SizeService::get_readiness(const Request& request) const 
   if (request.is_abandoned() || static_cast<size_t>(body.groups_size()) > groups_.size()) {
     return Readiness::kOutdated;
   }
-  bool is_ready = !server_.is_frozen(request.get_inode());
+  const InodeId inode = request.get_inode();
+  bool is_ready = !server_.is_frozen(inode) || is_being_sealed(server_.map, inode);
   for (int index = 0; index < body.groups_size(); ++index) {
     const auto group = groups_.find(body.groups(index));
     if (group == groups_.end() || group->second->lease_epoch != body.lease_epochs(index)) {
