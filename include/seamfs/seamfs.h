@@ -137,7 +137,8 @@ ssize_t seamfs_pread_wait_batch(seamfs_file* file, seamfs_read_request* requests
 
 /* Runs seamfs_pwrite for all requests and sets each `result`. Up to 1,024 disjoint requests or
  * 16 MiB share one round trip. Overlapping requests take effect in their order. The batch is not
- * atomic. Returns the number of requests that succeeded, or -EINVAL with O_APPEND. */
+ * atomic. Returns the number of requests that succeeded, or -EINVAL with O_APPEND. With O_SYNC or
+ * O_DSYNC, a failure to save fails the call and every request. */
 ssize_t seamfs_pwrite_batch(seamfs_file* file, seamfs_write_request* requests, size_t count);
 
 /* Writes at the end of the file, atomically across nodes, and saves the bytes. `offset` receives

@@ -1,12 +1,15 @@
 """A full cluster refuses writes, and accepts them again after a deletion."""
 
 import contextlib
+import ctypes
 import errno
 import os
 import signal
 import subprocess
 import time
 
+import pytest
+from c_library import ReadRequest, call, connect, open_file
 from local_cluster import (
     RECORD_SIZE,
     expect_errno,
@@ -74,3 +77,17 @@ def test_truncating_open_after_enospc_can_write(private_cluster, small_mount):
         run_seamfs("unreserve", private_cluster.client_file, "reserved")
         wait_until(has_space)
         file.write(bytes(RECORD_SIZE))
+
+
+@pytest.mark.loads_library
+def test_failed_sync_fails_every_request_of_a_batch(private_cluster, small_mount):
+    write_refused_bytes(private_cluster, small_mount / "file")
+    buffer = ctypes.create_string_buffer(2 * MIB)
+    # A write request has the layout of a read request.
+    requests = (ReadRequest * 2)(
+        *[(ctypes.addressof(buffer), 2 * MIB, offset) for offset in (0, 2 * MIB)]
+    )
+    with connect(private_cluster) as client:
+        file = open_file(client, "batch", os.O_WRONLY | os.O_CREAT | os.O_SYNC)
+        assert call("pwrite_batch", file, requests, 2) == -errno.ENOSPC
+    assert [request.result for request in requests] == [-errno.ENOSPC] * 2

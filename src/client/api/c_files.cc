@@ -124,7 +124,11 @@ ssize_t seamfs_pwrite_batch(seamfs_file* file, seamfs_write_request* requests, s
     const Status status = write_batch(get_client(file), file->handle, batch);
     if (!status) report_error(status.error());
     if ((file->flags & O_DSYNC) != 0) {
-      SEAMFS_RETURN_IF_ERROR(get_client(file).call(&Client::sync, file->handle));
+      const Status saved = get_client(file).call(&Client::sync, file->handle);
+      for (auto& request : batch) {
+        if (!saved && request.result >= 0) request.result = -saved.error().code;
+      }
+      SEAMFS_RETURN_IF_ERROR(saved);
     }
     return std::ranges::count_if(batch, [](const auto& request) { return request.result >= 0; });
   });
