@@ -102,14 +102,14 @@ Status handle_fsync(Request& request, fuse_ino_t inode, int /*is_data_only*/,
 Status handle_flush(Request& request, fuse_ino_t inode, fuse_file_info* file) {
   MountState& mount = request.mount;
   Status status = mount.client.call(&Client::sync_before_close, file->fh);
-  release_process_locks(mount, inode, *file);
+  release_process_locks(request, inode, *file);
   return status;
 }
 
 Status handle_release(Request& request, fuse_ino_t inode, fuse_file_info* file) {
   MountState& mount = request.mount;
   mount.appender.release_handle(inode, file->fh);
-  release_handle_locks(mount, inode, file->fh);
+  release_handle_locks(request, inode, file->fh);
   return close_handle(mount, inode, file->fh);
 }
 

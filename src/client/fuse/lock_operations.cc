@@ -29,6 +29,7 @@ Status set_lock(Request& request, InodeId inode, HandleId handle, wire::LockRequ
   MountState& mount = request.mount;
   const LockOwner owner{inode, lock.kind(), lock.owner()};
   const ByteRange range = decode_range(lock.range());
+  if (lock.mode() != wire::FileLock::EXCLUSIVE) mount.requests.wait_for_all_changes(request);
   if (lock.mode() != wire::FileLock::UNLOCKED) {
     mount.locks.insert(owner, handle, range, wire::FileLock::UNLOCKED);
   }
@@ -97,8 +98,10 @@ Status handle_flock(Request& request, fuse_ino_t inode, fuse_file_info* file, in
 
 }  // namespace
 
-void release_process_locks(MountState& mount, InodeId inode, const fuse_file_info& file) {
+void release_process_locks(Request& request, InodeId inode, const fuse_file_info& file) {
+  MountState& mount = request.mount;
   const LockOwner owner{inode, wire::FileLock::POSIX, file.lock_owner};
+  if (mount.locks.find(owner)) mount.requests.wait_for_all_changes(request);
   const auto entry = mount.locks.extract(owner);
   // The closing handle may belong to an expired session, and the lock to the current one.
   if (entry && !unlock_all(mount, owner, file.fh)) {
@@ -106,7 +109,9 @@ void release_process_locks(MountState& mount, InodeId inode, const fuse_file_inf
   }
 }
 
-void release_handle_locks(MountState& mount, InodeId inode, HandleId handle) {
+void release_handle_locks(Request& request, InodeId inode, HandleId handle) {
+  MountState& mount = request.mount;
+  if (mount.locks.has_file(inode)) mount.requests.wait_for_all_changes(request);
   std::list<Completion<std::optional<wire::FileLock>>> unlocks;
   mount.locks.release_handle(inode, handle, [&](const LockOwner& owner, ByteRange range) {
     wire::LockRequest unlock = *make_lock_request(owner.kind, owner.id, F_UNLCK, 0, 0);

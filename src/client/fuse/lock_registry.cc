@@ -25,6 +25,12 @@ std::optional<LockRegistry::Entry> LockRegistry::extract(const LockOwner& owner)
   return node ? std::optional(node.mapped().rbegin()->second) : std::nullopt;
 }
 
+bool LockRegistry::has_file(InodeId inode) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entries_.lower_bound({.inode = inode});
+  return entry != entries_.end() && entry->first.inode == inode;
+}
+
 void LockRegistry::release_handle(InodeId inode, HandleId handle, const StartUnlock& start_unlock) {
   const std::lock_guard lock(mutex_);
   for (auto entry = entries_.lower_bound({.inode = inode});

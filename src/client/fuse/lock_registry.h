@@ -39,6 +39,7 @@ class LockRegistry {
   // These two return the entry of the owner's newest handle. extract() removes all its entries.
   [[nodiscard]] std::optional<Entry> find(const LockOwner& owner) const;
   std::optional<Entry> extract(const LockOwner& owner);
+  [[nodiscard]] bool has_file(InodeId inode) const;
   // Removes the entries of `handle`, and calls `start_unlock` for the bytes that their owners have
   // not requested through another handle. insert() waits meanwhile, so later requests follow.
   void release_handle(InodeId inode, HandleId handle, const StartUnlock& start_unlock);

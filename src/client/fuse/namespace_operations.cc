@@ -18,6 +18,7 @@ Status reply_entry(Request& request, const Result<FileAttributes>& attributes) {
 Status handle_lookup(Request& request, fuse_ino_t parent, const char* name) {
   BlockingClient& client = request.mount.client;
   const auto probe_name = request.mount.probe.parse_name(name);
+  if (!probe_name) request.mount.requests.wait_for_name_changes(request, parent);
   const auto inode = probe_name ? client.call(&Client::get_inode, probe_name->inode)
                                 : client.call(&Client::lookup, parent, name);
   SEAMFS_RETURN_IF_ERROR(inode);
@@ -121,7 +122,7 @@ void add_namespace_operations(fuse_lowlevel_ops& operations) {
   operations.link = run_handler<handle_link>;
   operations.unlink = run_handler<handle_remove<false>>;
   operations.rmdir = run_handler<handle_remove<true>>;
-  operations.rename = run_handler<handle_rename>;
+  operations.rename = run_handler<handle_rename, HandlerKind::kRename>;
 }
 
 }  // namespace seamfs

@@ -32,9 +32,6 @@ struct MountState {
   RequestPoller poller;
 };
 
-// A query changes nothing, so it needs no order with abandoned requests.
-enum class HandlerKind { kChange, kQuery };
-
 // Adapts a handler that returns a Status. Unless the handler has replied, that is the reply.
 template <auto kHandler, HandlerKind kKind = HandlerKind::kChange, typename... Arguments>
 void run_handler(fuse_req_t fuse_request, fuse_ino_t inode, Arguments... arguments) {
@@ -42,8 +39,7 @@ void run_handler(fuse_req_t fuse_request, fuse_ino_t inode, Arguments... argumen
   const bool is_back_to_back = request.mount.poller.is_back_to_back();
   if (inode == kRootInode) ++request.mount.sizes.root_request_count;
   RequestTable& requests = request.mount.requests;
-  const uint64_t id =
-      requests.insert(request, kKind == HandlerKind::kChange ? std::optional(inode) : std::nullopt);
+  const uint64_t id = requests.insert(request, inode, kKind);
   DeviceFilter::wait_for_earlier_requests();
   const Status status = kHandler(request, inode, arguments...);
   request.reply(fuse_reply_err, status ? 0 : status.error().code);
@@ -79,9 +75,9 @@ Status call_for_caller(Request& request, const Arguments&... arguments) {
 }
 
 // For close(): releases the fcntl locks of the closing process.
-void release_process_locks(MountState& mount, InodeId inode, const fuse_file_info& file);
+void release_process_locks(Request& request, InodeId inode, const fuse_file_info& file);
 // For the last close(): releases flock and open file description locks.
-void release_handle_locks(MountState& mount, InodeId inode, HandleId handle);
+void release_handle_locks(Request& request, InodeId inode, HandleId handle);
 
 void add_namespace_operations(fuse_lowlevel_ops& operations);
 void add_attribute_operations(fuse_lowlevel_ops& operations);

@@ -1,5 +1,6 @@
 #include "client/fuse/request.h"
 
+#include <ranges>
 #include <vector>
 
 #include "client/fuse/caller.h"
@@ -50,18 +51,38 @@ fuse_req_t Request::take_request() {
 RequestTable::RequestTable()
     : thread_([this](const std::stop_token& stop_token) { poll_callers(stop_token); }) {}
 
-uint64_t RequestTable::insert(Request& request, std::optional<InodeId> ordered_inode) {
+uint64_t RequestTable::insert(Request& request, InodeId inode, HandlerKind kind) {
   std::unique_lock lock(mutex_);
-  const auto entry = entries_.try_emplace(entries_.end(), next_id_++, &request, ordered_inode);
-  // A later request of the kernel may be inserted first, and then waits for this one.
-  abandoned_request_ended_.wait(lock, [&] {
-    return abandoned_count_ == 0 || !ordered_inode ||
-           std::none_of(entries_.begin(), entry, [&](const auto& earlier) {
-             return earlier.second.is_abandoned && earlier.second.ordered_inode == ordered_inode &&
-                    earlier.second.request->origin.request_id < request.origin.request_id;
-           });
+  const uint64_t id = next_id_++;
+  entries_.try_emplace(entries_.end(), id, &request, inode, kind);
+  if (kind != HandlerKind::kQuery) {
+    wait_for_changes(lock, request, [&](const Entry& entry) { return entry.inode == inode; });
+  }
+  return id;
+}
+
+void RequestTable::wait_for_name_changes(const Request& request, InodeId directory) {
+  std::unique_lock lock(mutex_);
+  wait_for_changes(lock, request, [&](const Entry& entry) {
+    return entry.inode == directory || entry.kind == HandlerKind::kRename;
   });
-  return entry->first;
+}
+
+void RequestTable::wait_for_all_changes(const Request& request) {
+  std::unique_lock lock(mutex_);
+  wait_for_changes(lock, request, [](const Entry& /*entry*/) { return true; });
+}
+
+// Follows the kernel's order of requests, which may differ from that of insert().
+void RequestTable::wait_for_changes(std::unique_lock<std::mutex>& lock, const Request& request,
+                                    absl::FunctionRef<bool(const Entry&)> matches) {
+  const auto is_awaited = [&](const Entry& entry) {
+    return entry.is_abandoned && entry.kind != HandlerKind::kQuery &&
+           entry.request->origin.request_id < request.origin.request_id && matches(entry);
+  };
+  abandoned_request_ended_.wait(lock, [&] {
+    return abandoned_count_ == 0 || std::ranges::none_of(std::views::values(entries_), is_awaited);
+  });
 }
 
 void RequestTable::erase(uint64_t id) {

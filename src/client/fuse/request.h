@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <fuse_lowlevel.h>
 
 #include <condition_variable>
@@ -51,6 +52,10 @@ class Request {
   std::optional<std::stop_source> interruption_;
 };
 
+// A query changes nothing, so it needs no order with abandoned requests. A rename also changes a
+// directory other than its inode.
+enum class HandlerKind { kChange, kRename, kQuery };
+
 // Lets a killed process exit while its request is blocked. The kernel waits for the reply even
 // then, and reports only a request's first signal, so a thread polls the callers of slow requests.
 // Such a request is abandoned: it fails with EINTR, and its handler runs on. Thread-safe.
@@ -58,18 +63,25 @@ class RequestTable {
  public:
   RequestTable();
 
-  // Returns the ID for erase(). With an `ordered_inode`, it first waits for that inode's abandoned
-  // requests, so that no change takes effect after one that began later.
-  uint64_t insert(Request& request, std::optional<InodeId> ordered_inode);
+  // Returns the ID for erase(). A change first waits for the abandoned changes of `inode`, so that
+  // no change takes effect after one that began later.
+  uint64_t insert(Request& request, InodeId inode, HandlerKind kind);
   void erase(uint64_t id);
+  // Waits for the earlier abandoned requests that may change a name in `directory`.
+  void wait_for_name_changes(const Request& request, InodeId directory);
+  // Waits for all earlier abandoned changes, which a lock on any file may have guarded.
+  void wait_for_all_changes(const Request& request);
 
  private:
   struct Entry {
     Request* request = nullptr;
-    std::optional<InodeId> ordered_inode;
+    InodeId inode = 0;
+    HandlerKind kind = HandlerKind::kChange;
     bool is_abandoned = false;
   };
 
+  void wait_for_changes(std::unique_lock<std::mutex>& lock, const Request& request,
+                        absl::FunctionRef<bool(const Entry&)> matches);
   void poll_callers(const std::stop_token& stop_token);
   void abandon_request(uint64_t id);
 

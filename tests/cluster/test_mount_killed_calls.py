@@ -1,0 +1,90 @@
+"""A call whose process is killed may still take effect, but never after a later call."""
+
+import fcntl
+import os
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
+
+import pytest
+from local_cluster import SEAMFS, wait_until
+from test_mount_command import start_blocked_process
+from test_outages import pause_processes
+
+MIB = 1 << 20
+
+
+@pytest.fixture
+def lease_holder(cluster, tmp_path):
+    """Yields the process ID and the path of a further mount."""
+    with subprocess.Popen(
+        [SEAMFS, "mount", cluster.client_file, tmp_path, "--foreground"]
+    ) as mount:
+        wait_until(tmp_path.is_mount)
+        yield mount.pid, tmp_path
+        mount.terminate()
+
+
+def kill_during_call(process):
+    process.stdin.write(b"\n")
+    time.sleep(1)
+    process.kill()
+    process.wait()
+
+
+@pytest.mark.parametrize("function", ["lockf", "flock"])
+def test_lock_outlasts_the_write_of_its_killed_holder(directories, lease_holder, function):
+    process_id, holder_mount = lease_holder
+    first, second, _ = directories
+    (first / "lock").touch()
+    (first / "data").write_bytes(bytes(2 * MIB))
+    victim = start_blocked_process(
+        f"fcntl.{function}(os.open({str(first / 'lock')!r}, os.O_RDWR), fcntl.LOCK_EX)\n"
+        f"os.pwrite(file, b'a' * 4000, {MIB - 1000})",
+        first / "data",
+    )
+
+    def write_under_lock():
+        with (second / "lock").open("r+b") as lock:
+            getattr(fcntl, function)(lock, fcntl.LOCK_EX)
+            os.pwrite(successor.fileno(), b"b", MIB + 1000)
+            os.fsync(successor)
+
+    with (
+        (holder_mount / first.name / "data").open("r+b") as holder,
+        (second / "data").open("r+b") as successor,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        os.pwrite(holder.fileno(), b"c", MIB - 1000)
+        with pause_processes([process_id]):
+            kill_during_call(victim)
+            result = pool.submit(write_under_lock)
+            wait([result], timeout=2)
+        result.result()
+        with (first / "data").open("r+b") as reader:  # The open waits for the killed write.
+            assert os.pread(reader.fileno(), 1, MIB + 1000) == b"b"
+
+
+@pytest.mark.parametrize("call", ["os.unlink(target)", "os.rename(sys.argv[1], target)"])
+def test_killed_removal_spares_a_later_write(private_cluster, call):
+    private_cluster.start("--servers", 3)
+    mount = private_cluster.mount()
+    source, target = mount / "directory/source", mount / "target"
+    source.parent.mkdir()
+    source.write_bytes(b"old")
+    target.write_bytes(b"old")
+    # A change of a name first waits for the node's unsaved writes.
+    victim = start_blocked_process(f"target = {str(target)!r}; {call}", source)
+    server_ids = [private_cluster.get_process_id(f"server-{index}") for index in range(3)]
+    with (mount / "other").open("wb", 0) as other, ThreadPoolExecutor(1) as pool:
+        os.pwrite(other.fileno(), b"1", 0)
+        with pause_processes(server_ids):
+            pool.submit(os.pwrite, other.fileno(), b"2", 0)
+            kill_during_call(victim)
+            result = ThreadPoolExecutor(1).submit(Path.write_bytes, target, b"new")
+            wait([result], timeout=1)
+        result.result()
+    (source.parent / "barrier").touch()  # Waits for the killed rename.
+    (mount / "barrier").touch()
+    assert target.read_bytes() == b"new"
