@@ -121,3 +121,57 @@ def test_recovers_after_two_etcd_directories_are_deleted(private_cluster):
     delete_etcd_directories(private_cluster, (1, 2))
     start_and_recover(private_cluster, CONTROL_NODES)
     assert read_file(private_cluster, "/survey") == data
+
+
+def read_directory(path):
+    return {file: file.read_bytes() for file in path.rglob("*") if file.is_file()}
+
+
+@pytest.mark.loads_library
+@pytest.mark.parametrize("has_same_cluster_id", [True, False])
+def test_etcd_directory_of_another_installation_is_refused(
+    private_cluster, tmp_path, has_same_cluster_id
+):
+    cluster = private_cluster
+
+    def create_installation(name, *options):
+        cluster.start(*options)
+        cluster.wait_until_healthy()
+        write_file(cluster, "/survey", b"saved")
+        revision = cluster.get_status()["revision"]
+        cluster.stop()
+        return revision, shutil.move(cluster.directory, tmp_path / name)
+
+    first = create_installation("first", "--servers", 3)
+    if has_same_cluster_id:
+        shutil.copytree(first[1], cluster.directory, ignore=shutil.ignore_patterns("data"))
+    # Revisions are random. The higher one would outrank the other.
+    (_, own), (_, foreign) = sorted([first, create_installation("second", "--servers", 3)])
+    shutil.move(own, cluster.directory)
+    cluster.start()
+    cluster.wait_until_healthy()
+    cluster.kill_nodes("manager-2", "etcd-2")
+    delete_etcd_directories(cluster, [2])
+    directory = shutil.move(foreign / "etcd-2/data", cluster.directory / "etcd-2/data")
+    contents = read_directory(directory)
+
+    cluster.start_node("manager-2")
+    log = cluster.directory / "manager-2/log"
+    wait_until(lambda: "etcd-2/data belongs to" in log.read_text(), timeout=60)
+    if has_same_cluster_id:
+        wait_until(lambda: "another installation" in str(cluster.get_status()["warnings"]))
+    cluster.kill_nodes("manager-0", "manager-1", "etcd-0", "etcd-1")
+    for node in ("manager-0", "manager-1"):
+        cluster.start_node(node)
+    wait_until(
+        lambda: (
+            "revision" in run_seamfs("status", cluster.client_file, "--json", check=False).stdout
+        )
+    )
+    assert read_file(cluster, "/survey") == b"saved"
+    assert read_directory(directory) == contents
+
+    cluster.kill_nodes("manager-2")
+    delete_etcd_directories(cluster, [2])
+    cluster.start_node("manager-2")
+    cluster.wait_until_healthy()

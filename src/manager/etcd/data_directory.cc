@@ -35,7 +35,13 @@ std::unexpected<Error> convert_error(const fs::filesystem_error& error) {
 DataSummary EtcdDirectory::read_summary() const {
   std::string identity;  // Absent in format 1.
   std::ifstream(path_ / kIdentity) >> identity;
-  return {.log = read_log_summary(path_ / kMember, member_count_),
+  LogSummary log = read_log_summary(path_ / kMember, member_count_);
+  if (log.cluster_id.empty() && log.revision_key == 0) {
+    const LogSummary previous = read_log_summary(path_ / kPrevious, member_count_);
+    log.cluster_id = previous.cluster_id;
+    log.revision_key = previous.revision_key;
+  }
+  return {.log = std::move(log),
           .is_catching_up = is_catching_up(),
           .is_restored = !identity.empty() && identity != compute_identity(path_)};
 }

@@ -40,8 +40,14 @@ std::vector<MemberMonitor::ServingMember> MemberMonitor::update_report() {
   Report report;
   std::vector<ServingMember> members;
   for (const EtcdMember& member : options_.members) {
-    const Kind kind = client_.probe_member(member).kind;
-    if (kind != Kind::kServing) {
+    const MemberProbe probe = client_.probe_member(member);
+    const Kind kind = probe.kind;
+    if (kind == Kind::kServing) revision_key_ = probe.get_revision_key();
+    if (are_keys_in_conflict(revision_key_, probe.get_revision_key())) {
+      report.warnings.push_back(
+          fmt::format("{} ({}) has the directory of another installation: read its manager's log.",
+                      member.name, member.peer_address));
+    } else if (kind != Kind::kServing) {
       report.warnings.push_back(fmt::format(
           "{} ({}) {}. Stop no other manager until it has caught up.", member.name,
           member.peer_address,

@@ -38,6 +38,7 @@ class MemberMonitor {
   const EtcdOptions options_;
   EtcdClusterClient client_{options_};
   uint64_t quota_bytes_ = 0;
+  uint64_t revision_key_ = 0;  // Of the last member that served.
   mutable std::mutex mutex_;
   Report report_;
   std::jthread thread_;

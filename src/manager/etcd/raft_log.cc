@@ -59,6 +59,8 @@ struct HeadChange {
   uint64_t guard_sequence = 0;
   Revision guard_revision = 0;
   Revision revision = 0;
+  std::string cluster_id;
+  uint64_t revision_key = 0;
 };
 
 // An entry's data (field 4) is an InternalRaftRequest, whose field 6 is a transaction.
@@ -75,7 +77,8 @@ std::optional<HeadChange> decode_head_change(const UnknownFieldSet& entry) {
     if (operation.put().value() == transaction.comparisons(0).value()) continue;  // A repair (M6).
     metadata::Head head;
     if (operation.put().key() == keys::kHead && head.ParseFromString(operation.put().value())) {
-      return HeadChange{guard.sequence(), guard.revision(), head.revision()};
+      return HeadChange{guard.sequence(), guard.revision(), head.revision(), head.cluster_id(),
+                        head.revision_key()};
     }
   }
   return std::nullopt;
@@ -136,6 +139,8 @@ LogSummary read_log_summary(const std::filesystem::path& member_directory, size_
       sequence = change.guard_sequence + 1;
       log.committed_revision = change.guard_revision;
       log.last_revision = change.revision;
+      log.cluster_id = change.cluster_id;
+      log.revision_key = change.revision_key;
     }
     if (!file.changes.empty()) break;
   }

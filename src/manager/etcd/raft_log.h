@@ -3,6 +3,7 @@
 #include <compare>
 #include <cstdint>
 #include <filesystem>
+#include <string>
 
 #include "shared/common/types.h"
 
@@ -23,6 +24,10 @@ struct LogSummary {
   Revision last_revision = 0;
   // Head.revision in that transaction's guard, which the manager knew to be committed.
   Revision committed_revision = 0;
+  // As in the head after that transaction. Empty and 0 if unknown. The key tells installations with
+  // one cluster ID apart.
+  std::string cluster_id;
+  uint64_t revision_key = 0;
 
   bool operator==(const LogSummary&) const = default;
 };

@@ -26,6 +26,17 @@ bool lacks_committed_change(const DataSummary& data, const DataSummary& other) {
   return !data.log.position.empty() && data.log.last_revision < other.log.committed_revision;
 }
 
+// Revisions of different installations are unrelated, but etcd would merge their logs. Among
+// members of two installations, only two that share one may start.
+bool lacks_installation_majority(uint64_t own_key, const Peers& peers) {
+  std::vector<uint64_t> keys{own_key};
+  for (const PeerState& peer : peers) keys.push_back(peer.probe.get_revision_key());
+  const uint64_t max_key = std::ranges::max(keys);
+  const bool has_conflict = std::ranges::any_of(
+      keys, [max_key](uint64_t key) { return are_keys_in_conflict(key, max_key); });
+  return has_conflict && (own_key == 0 || std::ranges::count(keys, own_key) < 2);
+}
+
 bool is_blank(const PeerState& peer) {
   return peer.probe.kind != Kind::kUnreachable && peer.probe.data && peer.probe.data->is_blank();
 }
@@ -53,6 +64,10 @@ StartDecision decide_cold_start(const DataSummary& own, const Peers& peers, Time
   for (const PeerState& peer : peers) {
     if (peer.probe.kind == Kind::kUnreachable) {
       if (now - peer.contact_time < kMissingMemberTimeout) return StartDecision::kWait;
+      is_member_missing = true;
+      continue;
+    }
+    if (are_keys_in_conflict(own.log.revision_key, peer.probe.get_revision_key())) {
       is_member_missing = true;
       continue;
     }
@@ -89,6 +104,15 @@ StartDecision decide_cold_start(const DataSummary& own, const Peers& peers, Time
 
 }  // namespace
 
+uint64_t MemberProbe::get_revision_key() const {
+  if (kind == Kind::kServing) return head.revision_key();
+  return data ? data->log.revision_key : 0;
+}
+
+bool are_keys_in_conflict(uint64_t left, uint64_t right) {
+  return left != 0 && right != 0 && left != right;
+}
+
 void PeerState::record_probe(MemberProbe new_probe, bool was_read, TimePoint now) {
   // A supervisor forgets what it has read when its member starts or its data changes.
   const bool is_unchanged = probe.kind == Kind::kStopped && new_probe.kind == Kind::kStopped &&
@@ -107,6 +131,7 @@ void PeerState::record_probe(MemberProbe new_probe, bool was_read, TimePoint now
 
 StartDecision decide_start(const DataSummary& own, const Peers& peers, TimePoint now,
                            bool is_forced) {
+  if (lacks_installation_majority(own.log.revision_key, peers)) return StartDecision::kWait;
   if (has_kind(peers, Kind::kServing)) return decide_rejoin(own, peers);
   if (own.is_blank() && std::ranges::all_of(peers, is_blank)) {
     const bool is_announced = std::ranges::all_of(peers, [](const PeerState& peer) {
@@ -119,9 +144,10 @@ StartDecision decide_start(const DataSummary& own, const Peers& peers, TimePoint
 
 bool should_stop(const RunningMember& own, const Peers& peers, TimePoint now) {
   if (own.revision) {
-    return std::ranges::any_of(peers, [revision = *own.revision](const PeerState& peer) {
+    return std::ranges::any_of(peers, [&own](const PeerState& peer) {
       return peer.probe.kind == Kind::kStopped && peer.probe.data &&
-             peer.probe.data->log.committed_revision > revision;
+             peer.probe.data->log.committed_revision > own.revision &&
+             !are_keys_in_conflict(own.revision_key, peer.probe.get_revision_key());
     });
   }
   if (has_kind(peers, Kind::kServing) && (own.is_catching_up || own.has_served)) return false;
@@ -144,8 +170,8 @@ bool is_contained_in_history(const LogSummary& log, const metadata::Head& head) 
   const auto& skipped_ranges = head.skipped_revisions();
   // The head records only the latest skipped ranges.
   const bool is_recorded = skipped_ranges.empty() || revision + 1 >= skipped_ranges[0].begin();
-  return revision != 0 && revision <= head.revision() && is_recorded &&
-         !contains_value(skipped_ranges, revision) &&
+  return !are_keys_in_conflict(log.revision_key, head.revision_key()) && revision != 0 &&
+         revision <= head.revision() && is_recorded && !contains_value(skipped_ranges, revision) &&
          !contains_value(head.replaced_revisions(), revision);
 }
 

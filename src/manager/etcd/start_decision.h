@@ -36,7 +36,13 @@ struct MemberProbe {
   Kind kind = Kind::kUnreachable;
   std::optional<DataSummary> data;
   metadata::Head head;
+
+  // Head.revision_key of the member's data, or 0 if it is unknown.
+  [[nodiscard]] uint64_t get_revision_key() const;
 };
+
+// True if two values of Head.revision_key are known to be of different installations.
+bool are_keys_in_conflict(uint64_t left, uint64_t right);
 
 // What a supervisor has observed of another member since its own member stopped or started.
 struct PeerState {
@@ -68,7 +74,8 @@ StartDecision decide_start(const DataSummary& own, const std::vector<PeerState>&
 struct RunningMember {
   // Read after the probes of the peers. Absent if the member does not serve.
   std::optional<Revision> revision;
-  bool has_served = false;  // Since it started.
+  uint64_t revision_key = 0;  // Of the last head that it served.
+  bool has_served = false;    // Since it started.
   bool is_catching_up = false;
   TimePoint service_time;  // When it last served, or else started.
 };

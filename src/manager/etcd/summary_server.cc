@@ -27,6 +27,7 @@ Json encode_summary(const DataSummary& data) {
           {"index", data.log.position.index},
           {"last_revision", data.log.last_revision},
           {"committed_revision", data.log.committed_revision},
+          {"revision_key", data.log.revision_key},
           {"is_catching_up", data.is_catching_up},
           {"is_restored", data.is_restored}};
 }
@@ -111,7 +112,9 @@ std::string make_summary_path(size_t reader_index) {
 std::optional<DataSummary> decode_summary(const Json& document) try {
   return DataSummary{.log = {.position = {document.at("term"), document.at("index")},
                              .last_revision = document.at("last_revision"),
-                             .committed_revision = document.at("committed_revision")},
+                             .committed_revision = document.at("committed_revision"),
+                             // Version 0.2.0 omits it.
+                             .revision_key = document.value("revision_key", uint64_t{0})},
                      .is_catching_up = document.at("is_catching_up"),
                      .is_restored = document.at("is_restored")};
 } catch (const Json::exception&) {

@@ -29,6 +29,9 @@ constexpr Duration kForceDuration = 5s;
 constexpr Duration kMaxRestartDelay = 2s;
 constexpr Duration kStableRunTime = 10s;
 
+constexpr std::string_view kForeignDirectoryAdvice =
+    "Mount the right directory or an empty one in its place.";
+
 TimePoint get_time() { return std::chrono::steady_clock::now(); }
 
 std::string describe_probe(const MemberProbe& probe) {
@@ -50,8 +53,10 @@ class ThreadedSupervisor : public EtcdSupervisor {
   Status start_thread() {
     if (!process_.is_running()) {
       // A killed member holds its address for a moment after its command line has disappeared.
-      const auto server = SummaryServer::start(options_, directory_.read_summary());
-      if (!server && server.error().code != EADDRINUSE) return std::unexpected(server.error());
+      const auto server = start_summary_server(directory_.read_summary());
+      if (!server && server.error().code != EADDRINUSE && server.error().code != EXDEV) {
+        return std::unexpected(server.error());
+      }
     }
     thread_ = std::jthread([this](std::stop_token stop) {
       stop_ = std::move(stop);
@@ -120,6 +125,7 @@ class ThreadedSupervisor : public EtcdSupervisor {
   void record_service(const Result<metadata::Head>& head, RunningMember& own) {
     own.revision = head ? std::optional(head->revision()) : std::nullopt;
     if (!head) return;
+    own.revision_key = head->revision_key();
     if (!std::exchange(own.has_served, true)) {
       spdlog::info("{} has caught up: revision={}", get_name(), head->revision());
       is_bootstrapping_ = false;
@@ -131,11 +137,21 @@ class ThreadedSupervisor : public EtcdSupervisor {
     own.service_time = get_time();
   }
 
+  // To the other members, a directory of another cluster is a missing member.
+  Result<std::unique_ptr<SummaryServer>> start_summary_server(const DataSummary& data) const {
+    if (!data.log.cluster_id.empty() && data.log.cluster_id != options_.cluster_id) {
+      return make_error(EXDEV, "{} belongs to cluster_id={}, expected {}. {}",
+                        options_.data_directory.string(), data.log.cluster_id, options_.cluster_id,
+                        kForeignDirectoryAdvice);
+    }
+    return SummaryServer::start(options_, data);
+  }
+
   Status start_member() {
     while (true) {
       const DataSummary data = directory_.read_summary();
       // Holding the address also proves that no etcd process uses the data directory.
-      auto server = SummaryServer::start(options_, data);
+      auto server = start_summary_server(data);
       SEAMFS_RETURN_IF_ERROR(server);
       const StartDecision decision = wait_for_decision(data, **server);
       if (stop_.stop_requested()) return {};
@@ -177,11 +193,13 @@ class ThreadedSupervisor : public EtcdSupervisor {
   StartDecision wait_for_decision(const DataSummary& data, SummaryServer& server) {
     std::vector<PeerState> peers = create_peer_states();
     TimePoint log_time = get_time();
+    bool is_conflict_logged = false;
     do {
       probe_peers(peers, &server);
       const TimePoint now = get_time();
       const StartDecision decision = decide_start(data, peers, now, now < force_end_time_.load());
       if (decision != StartDecision::kWait) return decision;
+      if (!is_conflict_logged) is_conflict_logged = log_installation_conflict(data, peers);
       if (now - log_time < kWaitLogInterval) continue;
       if (directory_.read_summary() != data) break;
       spdlog::warn("{} is {}{}. Start every manager, with its etcd directory mounted.", get_name(),
@@ -189,6 +207,22 @@ class ThreadedSupervisor : public EtcdSupervisor {
       log_time = now;
     } while (sleep_unless_stopped(stop_, kPollInterval));
     return StartDecision::kWait;
+  }
+
+  // Returns false if no peer is known to belong to another installation than `data`.
+  [[nodiscard]] bool log_installation_conflict(const DataSummary& data,
+                                               const std::vector<PeerState>& peers) const {
+    std::vector<std::string_view> names;
+    for (size_t index = 0; index < peers.size(); ++index) {
+      if (are_keys_in_conflict(data.log.revision_key, peers[index].probe.get_revision_key())) {
+        names.emplace_back(options_.members[get_member_index(index)].name);
+      }
+    }
+    if (names.empty()) return false;
+    spdlog::error("{} belongs to another installation than the data of {}. {}",
+                  options_.data_directory.string(), fmt::join(names, " and "),
+                  names.size() == peers.size() ? kForeignDirectoryAdvice : "Check which is right.");
+    return true;
   }
 
   [[nodiscard]] std::vector<PeerState> create_peer_states() const {

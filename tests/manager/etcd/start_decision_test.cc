@@ -10,12 +10,12 @@ namespace {
 using namespace std::chrono_literals;
 using Kind = MemberProbe::Kind;
 
-constexpr DataSummary kBlank;
-constexpr DataSummary kCatchingUp{.is_catching_up = true};
-constexpr DataSummary kOutdated{.log = {{.term = 9, .index = 50}, 6, 6}};
-constexpr DataSummary kLagging{.log = {{.term = 2, .index = 900}, 7, 7}};
-constexpr DataSummary kRestored{.log = kLagging.log, .is_restored = true};
-constexpr DataSummary kNewest{.log = {{.term = 3, .index = 100}, 8, 7}};
+const DataSummary kBlank;
+const DataSummary kCatchingUp{.is_catching_up = true};
+const DataSummary kOutdated{.log = {{.term = 9, .index = 50}, 6, 6}};
+const DataSummary kLagging{.log = {{.term = 2, .index = 900}, 7, 7}};
+const DataSummary kRestored{.log = kLagging.log, .is_restored = true};
+const DataSummary kNewest{.log = {{.term = 3, .index = 100}, 8, 7}};
 constexpr std::nullopt_t kMissing = std::nullopt;
 
 // Returns a letter per stopped member: waits, bootstraps, rejoins, moves its data aside or starts.
@@ -64,6 +64,21 @@ TEST(StartDecisionTest, StartsWithoutMissingMemberUnlessADirectoryIsRestored) {
   EXPECT_EQ(decide_all({kRestored, kNewest, kMissing}, 1h), "ww-");
   EXPECT_EQ(decide_all({kBlank, kNewest, kMissing}, 1h), "ww-");
   EXPECT_EQ(decide_all({kNewest, kMissing, kMissing}, 1h), "w--");
+}
+
+TEST(StartDecisionTest, MemberOfAnotherInstallationCountsAsMissing) {
+  const DataSummary own{.log = {.position = {3, 100}, .last_revision = 8, .revision_key = 1}};
+  const DataSummary foreign{.log = {{.term = 9, .index = 900}, 50, 50, "", 2}};
+  EXPECT_EQ(decide_all({own, own, foreign}, 3s), "ssw");
+  EXPECT_EQ(decide_all({own, kMissing, foreign}, 1h), "w-w");
+  EXPECT_EQ(decide_all({own, kCatchingUp, foreign}, 1h), "www");
+  EXPECT_EQ(decide_all({own, kBlank, foreign}, 1h, true), "www");
+  EXPECT_FALSE(should_stop({.revision = 8, .revision_key = 1},
+                           {{.probe = {Kind::kStopped, foreign}}}, TimePoint()));
+  metadata::Head head;
+  head.set_revision(100);
+  head.set_revision_key(1);
+  EXPECT_FALSE(is_contained_in_history(foreign.log, head));
 }
 
 TEST(StartDecisionTest, ForcedQuorumNeedsAllMembersAndASingleLog) {
