@@ -152,6 +152,23 @@ TEST_P(ServerHealthTest, DeadServerIsNotBlamedOnTheNetworkOfClients) {
   EXPECT_EQ(is_client_network_blamed(), !GetParam());
 }
 
+TEST_F(ServerHealthTest, DrainedServersThatStopTogetherAreMarkedDown) {
+  const std::vector<ServerId> servers{0, 1, 2, 3};
+  for (const ServerId server : servers) {
+    wire::ManagerRequest request;
+    request.mutable_set_draining()->set_server(server);
+    request.mutable_set_draining()->set_is_draining(true);
+    cluster.send_admin_request(request);
+    cluster.run_for(30s);
+  }
+  for (const ServerId server : servers) cluster.stop_server(server);
+  EXPECT_TRUE(cluster.run_until([this] { return count_targets(&wire::Target::is_up) == 4; }, 7s));
+  // The four that remain are the whole cluster, so three of them are a majority.
+  cluster.stop_server(4);
+  EXPECT_TRUE(cluster.run_until([this] { return cluster.get_map().targets.at(4).is_out(); }, 30s));
+  ASSERT_OK(verify_range(file, kSurveyRange));
+}
+
 TEST_F(ServerHealthTest, ConnectIsRefusedOnlyIfEveryManagerRefuses) {
   const auto get_connect_error = [this](size_t client) {
     const Status status = cluster.connect_client(client);

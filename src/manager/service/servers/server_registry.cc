@@ -150,7 +150,27 @@ void ServerRegistry::set_unreachable_servers(std::map<ServerId, std::string> cli
   }
 }
 
+void ServerRegistry::update_drained_states() {
+  bool is_any_draining = false;
+  for (auto& [id, server] : servers_) {
+    server.is_drained = std::ranges::all_of(server.targets, [](const auto& entry) {
+      return entry.second.record.target().is_draining();
+    });
+    is_any_draining |= server.is_drained;
+  }
+  if (!is_any_draining) return;
+  const auto clear_drained_states = [this](const auto& members) {
+    for (const auto& member : members) {
+      const auto server = servers_.find(get_server_id(member.target()));
+      if (server != servers_.end()) server->second.is_drained = false;
+    }
+  };
+  for (const auto& [id, group] : state_.map.groups) clear_drained_states(group.in_sync());
+  for (const auto& [id, set] : state_.map.stripe_sets) clear_drained_states(set.members());
+}
+
 void ServerRegistry::check_timeouts() {
+  update_drained_states();
   needs_plan_ |= needs_new_plan(planned_space_, make_space_table());
   const TimePoint now = state_.get_active_time();
   demotions_.update_targets(now);
@@ -351,6 +371,7 @@ bool ServerRegistry::hears_minority(const std::function<bool(const Server&)>& is
   size_t expected_count = 0;
   size_t heard_count = 0;
   for (const auto& [id, server] : servers_) {
+    if (server.is_drained) continue;
     const bool is_out = std::ranges::all_of(
         server.targets, [](const auto& entry) { return entry.second.record.target().is_out(); });
     if (is_heard(server)) ++heard_count;
@@ -373,7 +394,7 @@ bool ServerRegistry::is_in_contact_with_most_servers() const {
   size_t up_count = 0;
   size_t responsive_count = 0;
   for (const auto& [id, server] : servers_) {
-    if (!server.is_up()) continue;
+    if (!server.is_up() || server.is_drained) continue;
     ++up_count;
     if (!is_unresponsive(server)) ++responsive_count;
   }
@@ -386,7 +407,7 @@ bool ServerRegistry::is_majority_silent() const {
   for (const auto& [id, server] : servers_) {
     const Duration silence = get_silence(server);
     const bool had_recent_contact = server.connection != 0 && silence < kSilenceTimeout;
-    if (!server.is_up() && !had_recent_contact) continue;
+    if ((!server.is_up() && !had_recent_contact) || server.is_drained) continue;
     ++expected_count;
     if (silence > kIsolationTimeout) ++silent_count;
   }

@@ -87,6 +87,8 @@ class ServerRegistry {
     TimePoint last_start_time;
     std::optional<TimePoint> conflict_time;  // Of the last heartbeat from a second process.
     std::string conflict_address;
+    // It drains and holds nothing, so it counts toward no majority (L11).
+    bool is_drained = false;
 
     [[nodiscard]] const metadata::TargetRecord& get_process_record() const {
       return targets.begin()->second.record;
@@ -114,6 +116,7 @@ class ServerRegistry {
   void mark_down(Target& target, std::string_view reason);
   void mark_down(Server& server, std::string_view reason);
   void update_out_state(Target& target);
+  void update_drained_states();
   void save_target(const Target& target);
   void save_entry(const wire::Target& entry);
   void save_group(const wire::Group& group);
@@ -123,7 +126,8 @@ class ServerRegistry {
   [[nodiscard]] Duration get_silence(const Server& server) const;
   [[nodiscard]] bool is_disconnected(const Server& server) const;
   [[nodiscard]] bool is_unresponsive(const Server& server) const;
-  // True if `is_heard` holds for fewer than half of the servers that are not out (L11).
+  // True if `is_heard` holds for fewer than half of the servers that are neither out nor drained
+  // (L11).
   [[nodiscard]] bool hears_minority(const std::function<bool(const Server&)>& is_heard) const;
   // True if one server's report may mark another one down (L11).
   [[nodiscard]] bool can_judge_peers() const;
