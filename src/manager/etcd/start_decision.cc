@@ -14,6 +14,8 @@ using Peers = std::vector<PeerState>;
 constexpr Duration kMissingMemberTimeout = 3s;
 // Shorter, so that a member that is cut off has stopped before the others start without it.
 constexpr Duration kIsolationTimeout = 2s;
+// A member that runs for this long beside two stopped ones has no supervisor to stop it.
+constexpr Duration kUnsupervisedTimeout = 10s;
 // The chosen members form no quorum if one of them is damaged.
 constexpr Duration kQuorumTimeout = 10s;
 
@@ -61,6 +63,7 @@ StartDecision decide_cold_start(const DataSummary& own, const Peers& peers, Time
   bool is_empty_member_running = false;
   bool is_any_restored = own.is_restored;
   Duration presence = Duration::max();
+  Duration unsupervised_time = Duration::max();
   for (const PeerState& peer : peers) {
     if (peer.probe.kind == Kind::kUnreachable) {
       if (now - peer.contact_time < kMissingMemberTimeout) return StartDecision::kWait;
@@ -71,7 +74,16 @@ StartDecision decide_cold_start(const DataSummary& own, const Peers& peers, Time
       is_member_missing = true;
       continue;
     }
-    if (!peer.probe.data) return StartDecision::kWait;
+    if (!peer.probe.data) {
+      // Its log may be the newest one, so only the newer of the other two starts beside it.
+      const Duration run_time = now - peer.arrival_time.value_or(now);
+      if (run_time < kUnsupervisedTimeout) return StartDecision::kWait;
+      unsupervised_time = run_time - kUnsupervisedTimeout;
+      is_member_missing = true;
+      is_empty_member_running = true;  // It may be.
+      ++preferred_count;
+      continue;
+    }
     const DataSummary& data = *peer.probe.data;
     const bool is_running = peer.probe.kind == Kind::kRunning;
     if (lacks_committed_change(own, data)) return StartDecision::kMoveAside;
@@ -97,7 +109,8 @@ StartDecision decide_cold_start(const DataSummary& own, const Peers& peers, Time
   const bool has_evidence =
       !is_member_missing || (!is_any_restored && presence >= kMissingMemberTimeout);
   const bool is_chosen =
-      preferred_count < peers.size() || (!is_any_restored && presence >= kQuorumTimeout);
+      preferred_count < peers.size() ||
+      (!is_any_restored && std::min(presence, unsupervised_time) >= kQuorumTimeout);
   return voter_count > 0 && has_source && has_evidence && is_chosen ? StartDecision::kStartAsVoter
                                                                     : StartDecision::kWait;
 }

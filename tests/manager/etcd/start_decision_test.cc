@@ -66,6 +66,26 @@ TEST(StartDecisionTest, StartsWithoutMissingMemberUnlessADirectoryIsRestored) {
   EXPECT_EQ(decide_all({kNewest, kMissing, kMissing}, 1h), "w--");
 }
 
+TEST(StartDecisionTest, NewerLogStartsFirstBesideUnsupervisedMember) {
+  const auto is_started = [](const DataSummary& own, const std::optional<DataSummary>& other,
+                             Duration elapsed) {
+    std::vector<PeerState> peers(2);
+    peers[0].record_probe({.kind = Kind::kRunning}, false, TimePoint());
+    peers[1].record_probe({other ? Kind::kStopped : Kind::kUnreachable, other}, true, TimePoint());
+    peers[1].has_read_own_data = true;
+    return decide_start(own, peers, TimePoint(elapsed)) == StartDecision::kStartAsVoter;
+  };
+  EXPECT_FALSE(is_started(kNewest, kLagging, 9s));
+  EXPECT_TRUE(is_started(kNewest, kLagging, 10s));
+  EXPECT_FALSE(is_started(kLagging, kNewest, 19s));
+  EXPECT_TRUE(is_started(kLagging, kNewest, 20s));
+  EXPECT_FALSE(is_started(kNewest, kMissing, 1h));
+  for (const DataSummary& data : {kBlank, kOutdated, kRestored}) {
+    EXPECT_FALSE(is_started(kNewest, data, 1h));
+    EXPECT_FALSE(is_started(data, kNewest, 1h));
+  }
+}
+
 TEST(StartDecisionTest, MemberOfAnotherInstallationCountsAsMissing) {
   const DataSummary own{.log = {.position = {3, 100}, .last_revision = 8, .revision_key = 1}};
   const DataSummary foreign{.log = {{.term = 9, .index = 900}, 50, 50, "", 2}};

@@ -1,3 +1,5 @@
+#include <absl/cleanup/cleanup.h>
+
 #include <csignal>
 #include <thread>
 
@@ -166,6 +168,19 @@ TEST_F(SupervisorTest, AdoptsRunningMember) {
   send_signal(2, SIGKILL);
   EXPECT_TRUE(wait_until([&] { return read_pid(2) != pid && is_serving(2); }));
   EXPECT_FALSE(process.is_running());
+}
+
+// The two stopped members lack a write that only the running one has.
+TEST_F(SupervisorTest, ColdStartBesideUnsupervisedMemberKeepsItsWrite) {
+  stop_supervisor(1);
+  MemberProcess process(options[1]);
+  const absl::Cleanup stop_process = [&process] { process.stop(); };
+  ASSERT_TRUE(process.start(options[1].members, /*is_new_cluster=*/false));
+  wait_for_all_voters();
+  leave_changes_only_on_member_1(options[0].data_directory / "member");
+  restart_supervisors({0, 2});
+  wait_for_all_voters();
+  expect_counter();
 }
 
 // Members 0 and 2 acknowledge a write that member 1 misses. Then member 0 gets an older disk.
