@@ -208,6 +208,18 @@ TEST_F(ReplicaIntegrityTest, StoppingTheServerThatLacksAChunkRestoresIt) {
   }
 }
 
+TEST_P(ReplicaIntegrityTest, BackupKeepsAChunkOfAFileWhoseReplicasDiffer) {
+  const DisabledRule rule(GetParam() ? "" : "D2.finding");
+  save_chunks(8, kInlineBytes);
+  change_store(primary, {.kind = Mutation::Kind::kReplaceChunk, .chunk_index = 3});
+  ASSERT_THAT(run_scrub(), ElementsAre(inode));
+  start_resync(/*is_disk_empty=*/false);
+  cluster.run_for(10s);
+  ASSERT_TRUE(cluster.wait_for_full_replication());
+  EXPECT_EQ(cluster.get_store(backup).get_chunk_version({0, inode, 3}) != Version{}, GetParam());
+  EXPECT_THAT(run_scrub(), ElementsAre(inode));
+}
+
 TEST_F(ReplicaIntegrityTest, ResyncCopiesReferencesInLargePages) {
   constexpr uint64_t kChunkCount = 1500;
   save_chunks(kChunkCount, kStripedBytes);

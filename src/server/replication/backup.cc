@@ -112,8 +112,7 @@ Status Backup::apply_request(const wire::GroupMessage& request, MessagePayload p
       return compare_page(request.page());
     case wire::GroupMessage::kTotals:
       if (state_ != State::kResyncing) break;
-      *context_.channels.add_message(route_).mutable_difference() =
-          compare_file_totals(context_.store, context_.map, route_.group, request.totals());
+      compare_totals(request.totals());
       return {};
     case wire::GroupMessage::kDigestRequest:
       if (state_ != State::kStreaming) break;
@@ -230,6 +229,17 @@ Status Backup::compare_page(const wire::ListingPage& header) {
   return {};
 }
 
+void Backup::compare_totals(const wire::FileTotalsPage& expected) {
+  wire::ListingDifference& difference =
+      *context_.channels.add_message(route_).mutable_difference() =
+          compare_file_totals(context_.store, context_.map, route_.group, expected);
+  auto& chunks = *difference.mutable_chunks();
+  const auto has_kept_chunks = [this](const wire::ChunkAddress& chunk) {
+    return inodes_with_kept_chunks_.contains(chunk.inode());
+  };
+  chunks.erase(std::remove_if(chunks.begin(), chunks.end(), has_kept_chunks), chunks.end());
+}
+
 // Entries pass this request, so that a cold index delays no commit.
 void Backup::send_digests(uint64_t request_id, ListingKey begin) {
   const auto page = std::make_shared<wire::DigestPage>();
@@ -260,11 +270,19 @@ Status Backup::apply_copy(const wire::ChunkCopy& copy, MessagePayload payload) {
     return {};
   }
   const FileState file = context_.store.get_file_state(route_.group, chunk->inode);
+  const bool has_chunk = context_.store.get_chunk_version(*chunk) != Version{};
   if (file.size_floor != copy.size_floor() ||
       file.modification_time_ns != copy.modification_time_ns() ||
       file.stored_layout != copy.stored_layout()) {
     set_file_state(chunk->inode, copy.size_floor(), copy.modification_time_ns(),
                    copy.stored_layout());
+  }
+  // The primary may be the replica that has lost the chunk (P9).
+  if (payload.extents.empty() && log_.may_replicas_differ(chunk->inode) && has_chunk &&
+      SEAMFS_RULE("D2.finding")) {
+    inodes_with_kept_chunks_.insert(chunk->inode);
+    context_.channels.add_message(route_).set_is_copy_durable(true);
+    return {};
   }
   log_.apply_unordered(
       make_chunk_replacement(*chunk, decode_version(copy.version()), std::move(payload)),

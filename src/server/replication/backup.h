@@ -33,6 +33,7 @@ class Backup : public std::enable_shared_from_this<Backup> {
   Status handle_entry(const wire::LogEntry& header, MessagePayload payload);
   void apply_during_resync(Mutation mutation, bool is_chunk_current);
   Status compare_page(const wire::ListingPage& header);
+  void compare_totals(const wire::FileTotalsPage& expected);
   void send_digests(uint64_t request_id, ListingKey begin);
   Status apply_copy(const wire::ChunkCopy& copy, MessagePayload payload);
   void set_file_state(InodeId inode, uint64_t size_floor, int64_t modification_time_ns,
@@ -49,6 +50,7 @@ class Backup : public std::enable_shared_from_this<Backup> {
   State state_ = State::kAttached;
   // Shared with the load in progress, which removes them from the backlog if this backup ends.
   const std::shared_ptr<HeldRequests> held_requests_ = std::make_shared<HeldRequests>();
+  std::set<InodeId> inodes_with_kept_chunks_;  // Their totals cannot match.
   Version durable_version_;
   bool is_acknowledgement_scheduled_ = false;
   bool is_reported_full_ = false;

@@ -70,6 +70,11 @@ Status check_safe_to_stop(const Health& health, const std::string& failure_domai
       return make_error(EBUSY, "not safe to stop: a disk of server-{} is down and holds data", id);
     }
   }
+  if (health.has_differing_replicas) {
+    return make_error(EBUSY,
+                      "not safe to stop: the replicas of some files differ, and a resync could "
+                      "overwrite the intact one; `seamfs status` lists the files");
+  }
   if (health.is_serving && health.is_fully_replicated) return {};
   return make_error(
       EBUSY,

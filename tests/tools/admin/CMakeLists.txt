@@ -1,0 +1,1 @@
+seamfs_add_test(admin_test seamfs_admin)
