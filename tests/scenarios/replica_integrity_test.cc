@@ -220,6 +220,20 @@ TEST_P(ReplicaIntegrityTest, BackupKeepsAChunkOfAFileWhoseReplicasDiffer) {
   EXPECT_THAT(run_scrub(), ElementsAre(inode));
 }
 
+TEST_P(ReplicaIntegrityTest, BackupKeepsAChunkThatNoTruncateCanHaveRemoved) {
+  const DisabledRule rule(GetParam() ? "" : "D2.unchanged");
+  save_chunks(8, kInlineBytes);
+  cluster.run_for(2s);
+  change_store(primary, {.kind = Mutation::Kind::kReplaceChunk, .chunk_index = 3});
+  ScriptedFile other_file(cluster, 0, "other");
+  cluster.stop_server(backup);
+  ASSERT_OK(save_range(other_file, get_range(0, kInlineBytes)));
+  cluster.start_server(backup);
+  cluster.run_for(10s);
+  ASSERT_TRUE(cluster.wait_for_full_replication());
+  EXPECT_EQ(cluster.get_store(backup).get_chunk_version({0, inode, 3}) != Version{}, GetParam());
+}
+
 TEST_F(ReplicaIntegrityTest, ResyncCopiesReferencesInLargePages) {
   constexpr uint64_t kChunkCount = 1500;
   save_chunks(kChunkCount, kStripedBytes);

@@ -105,6 +105,7 @@ Status Backup::apply_request(const wire::GroupMessage& request, MessagePayload p
     case wire::GroupMessage::kStartResync:
       if (state_ != State::kAttached) break;
       state_ = State::kResyncing;
+      if (log_.is_exact() && !view_.has_loss()) known_commit_ = log_.get_state().committed_version;
       log_.mark_inexact();
       return {};
     case wire::GroupMessage::kPage:
@@ -152,6 +153,7 @@ Status Backup::start_stream(const wire::StartStream& start) {
   const Version data_version = state_ == State::kResyncing ? decode_version(start.data_version())
                                                            : log_.get_state().data_version;
   state_ = State::kStreaming;
+  changed_inodes_.clear();
   log_.mark_exact(version, data_version, make_acknowledger(version, 0));
   return {};
 }
@@ -160,6 +162,7 @@ Status Backup::handle_entry(const wire::LogEntry& header, MessagePayload payload
   auto entry = decode_entry(route_.group, header, std::move(payload));
   SEAMFS_RETURN_IF_ERROR(entry);
   if (state_ == State::kResyncing && header.kind() != wire::LogEntry::MARKER) {
+    changed_inodes_.insert(entry->mutation.inode);
     // All queries come first, because one that follows a queued append would block.
     std::vector<LogEntry> parts = split_by_chunk(*entry);
     std::vector<Version> local_versions(parts.size());
@@ -211,7 +214,11 @@ Status Backup::compare_page(const wire::ListingPage& header) {
   encode_key(end, difference.mutable_end());
   for (const auto& [key, value] : expected->items) {
     if (key >= end) break;
+    if (key.position == 0 && value == local.items[key] && !changed_inodes_.contains(key.inode)) {
+      last_unchanged_inode_ = key.inode;
+    }
     if (value == local.items[key] || context_.map.is_deleted(key.inode)) continue;
+    if (key.inode == last_unchanged_inode_) untruncated_inodes_.insert(key.inode);
     // What the listing lacks is requested like any difference. Only a copy, for which the primary
     // has looked up this very chunk and file, deletes anything (D2).
     const ChunkId chunk{route_.group, key.inode, key.position == 0 ? 0 : key.position - 1};
@@ -270,16 +277,17 @@ Status Backup::apply_copy(const wire::ChunkCopy& copy, MessagePayload payload) {
     return {};
   }
   const FileState file = context_.store.get_file_state(route_.group, chunk->inode);
-  const bool has_chunk = context_.store.get_chunk_version(*chunk) != Version{};
+  const bool keeps_chunk = payload.extents.empty() && may_primary_have_lost(*chunk);
   if (file.size_floor != copy.size_floor() ||
       file.modification_time_ns != copy.modification_time_ns() ||
       file.stored_layout != copy.stored_layout()) {
     set_file_state(chunk->inode, copy.size_floor(), copy.modification_time_ns(),
                    copy.stored_layout());
   }
-  // The primary may be the replica that has lost the chunk (P9).
-  if (payload.extents.empty() && log_.may_replicas_differ(chunk->inode) && has_chunk &&
-      SEAMFS_RULE("D2.finding")) {
+  if (keeps_chunk) {
+    SEAMFS_COVER("replication.resync_kept_chunk");
+    spdlog::error("inode={} chunk={} differs between replicas: the primary lacks it", chunk->inode,
+                  chunk->index);
     inodes_with_kept_chunks_.insert(chunk->inode);
     context_.channels.add_message(route_).set_is_copy_durable(true);
     return {};
@@ -292,8 +300,18 @@ Status Backup::apply_copy(const wire::ChunkCopy& copy, MessagePayload payload) {
   return {};
 }
 
+// Only a truncate removes a committed chunk, and each one raises the file's modification time.
+bool Backup::may_primary_have_lost(ChunkId chunk) const {
+  const Version version = context_.store.get_chunk_version(chunk);
+  if (version == Version{}) return false;
+  return (log_.may_replicas_differ(chunk.inode) && SEAMFS_RULE("D2.finding")) ||
+         (untruncated_inodes_.contains(chunk.inode) && version <= known_commit_ &&
+          SEAMFS_RULE("D2.unchanged"));
+}
+
 void Backup::set_file_state(InodeId inode, uint64_t size_floor, int64_t modification_time_ns,
                             uint64_t stored_layout) {
+  changed_inodes_.insert(inode);
   log_.apply_unordered({.kind = Mutation::Kind::kSetFileState,
                         .group = route_.group,
                         .inode = inode,

@@ -36,6 +36,7 @@ class Backup : public std::enable_shared_from_this<Backup> {
   void compare_totals(const wire::FileTotalsPage& expected);
   void send_digests(uint64_t request_id, ListingKey begin);
   Status apply_copy(const wire::ChunkCopy& copy, MessagePayload payload);
+  [[nodiscard]] bool may_primary_have_lost(ChunkId chunk) const;
   void set_file_state(InodeId inode, uint64_t size_floor, int64_t modification_time_ns,
                       uint64_t stored_layout);
   // Returns the task that acknowledges `version`, and counts `byte_count` as backlog until then.
@@ -50,6 +51,10 @@ class Backup : public std::enable_shared_from_this<Backup> {
   State state_ = State::kAttached;
   // Shared with the load in progress, which removes them from the backlog if this backup ends.
   const std::shared_ptr<HeldRequests> held_requests_ = std::make_shared<HeldRequests>();
+  Version known_commit_;                  // Of the copy before its resync, if that was exact.
+  std::set<InodeId> changed_inodes_;      // By the resync.
+  InodeId last_unchanged_inode_ = 0;      // Its state equalled the primary's before the resync.
+  std::set<InodeId> untruncated_inodes_;  // Such files with differing chunks.
   std::set<InodeId> inodes_with_kept_chunks_;  // Their totals cannot match.
   Version durable_version_;
   bool is_acknowledgement_scheduled_ = false;
