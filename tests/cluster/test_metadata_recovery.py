@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import signal
 import subprocess
 
 import pytest
@@ -123,6 +124,10 @@ def test_recovers_after_two_etcd_directories_are_deleted(private_cluster):
     assert read_file(private_cluster, "/survey") == data
 
 
+def has_status_text(cluster, text):
+    return text in run_seamfs("status", cluster.client_file, check=False).stdout
+
+
 def read_directory(path):
     return {file: file.read_bytes() for file in path.rglob("*") if file.is_file()}
 
@@ -175,3 +180,33 @@ def test_etcd_directory_of_another_installation_is_refused(
     delete_etcd_directories(cluster, [2])
     cluster.start_node("manager-2")
     cluster.wait_until_healthy()
+
+
+@pytest.mark.loads_library
+def test_old_etcd_members_yield_to_a_paused_manager(private_cluster, tmp_path):
+    cluster = private_cluster
+    cluster.start("--servers", 3)
+    cluster.wait_until_healthy()
+
+    def signal_nodes(signal_number, index):
+        for kind in ("etcd", "manager"):
+            os.kill(cluster.get_process_id(f"{kind}-{index}"), signal_number)
+
+    member = cluster.directory / "etcd-0/data/member"
+    cluster.kill_nodes(*CONTROL_NODES)
+    shutil.copytree(member, tmp_path / "old")
+    for node in ("manager-0", "manager-1"):
+        cluster.start_node(node)
+    wait_until(lambda: has_status_text(cluster, "fully replicated"))
+    write_file(cluster, "/survey", b"saved")
+    signal_nodes(signal.SIGSTOP, 1)
+    cluster.kill_nodes("manager-0", "etcd-0")
+    shutil.rmtree(member)
+    shutil.move(tmp_path / "old", member)
+    for node in ("manager-0", "manager-2"):
+        cluster.start_node(node)
+    wait_until(lambda: has_status_text(cluster, "refuses to serve"))
+
+    signal_nodes(signal.SIGCONT, 1)
+    cluster.wait_until_healthy()
+    assert read_file(cluster, "/survey") == b"saved"

@@ -56,10 +56,12 @@ MemberProbe EtcdClusterClient::send_probe(const EtcdMember& member, std::string_
   return {.kind = data ? Kind::kStopped : Kind::kUnreachable, .data = data};
 }
 
-Result<metadata::Head> EtcdClusterClient::read_head(const EtcdMember& member) {
-  const auto response =
-      client_.send_request(member.client_address, "/v3/kv/range",
-                           Json::object({{"key", absl::Base64Escape(keys::kHead)}}), kQueryTimeout);
+Result<metadata::Head> EtcdClusterClient::read_head(const EtcdMember& member,
+                                                    bool is_serializable) {
+  const auto response = client_.send_request(
+      member.client_address, "/v3/kv/range",
+      Json::object({{"key", absl::Base64Escape(keys::kHead)}, {"serializable", is_serializable}}),
+      kQueryTimeout);
   SEAMFS_RETURN_IF_ERROR(response);
   std::string value;
   if (!absl::Base64Unescape(get_string(*response, "/kvs/0/value"), &value)) {
@@ -153,7 +155,23 @@ Status EtcdClusterClient::prepare_rejoin() {
   return {};
 }
 
-// Version 0.1.0 replaced a restarted member by a learner, and may have been stopped meanwhile.
+Status EtcdClusterClient::remove_member(const EtcdMember& member) {
+  const auto entries = list_entries(options_.get_local_member());
+  SEAMFS_RETURN_IF_ERROR(entries);
+  const auto entry = std::ranges::find(*entries, get_peer_url(member), &Entry::peer_url);
+  if (entry == entries->end()) return {};
+  if (entries->size() < options_.members.size())
+    return make_error(EAGAIN, "another member is removed");
+  return remove_entry(options_.get_local_member(), *entry);
+}
+
+Status EtcdClusterClient::remove_entry(const EtcdMember& recipient, const Entry& entry) {
+  return send_change(recipient, "/v3/cluster/member/remove",
+                     Json::object({{"ID", std::to_string(entry.id)}}));
+}
+
+// Undoes remove_member(). Version 0.1.0 also replaced a restarted member by a learner, and may have
+// been stopped meanwhile.
 Status EtcdClusterClient::restore_local_vote(const EtcdMember& leader) {
   const auto entries = list_entries(leader);
   SEAMFS_RETURN_IF_ERROR(entries);
@@ -161,8 +179,7 @@ Status EtcdClusterClient::restore_local_vote(const EtcdMember& leader) {
   if (const auto entry = std::ranges::find(*entries, url, &Entry::peer_url);
       entry != entries->end()) {
     if (!entry->is_learner) return {};
-    SEAMFS_RETURN_IF_ERROR(send_change(leader, "/v3/cluster/member/remove",
-                                       Json::object({{"ID", std::to_string(entry->id)}})));
+    SEAMFS_RETURN_IF_ERROR(remove_entry(leader, *entry));
   }
   return send_change(leader, "/v3/cluster/member/add",
                      Json::object({{"peerURLs", Json::array({url})}}));

@@ -27,8 +27,9 @@ class EtcdClusterClient {
   // A member that `was_stopped` at the previous probe is not asked for its head, because that
   // request would time out before its first quorum.
   MemberProbe probe_peer(const EtcdMember& member, bool was_stopped);
-  // A linearizable read. Fails unless `member` has a quorum and has caught up.
-  Result<metadata::Head> read_head(const EtcdMember& member);
+  // Fails unless `member` has a quorum and has caught up. With `is_serializable` it answers from
+  // its own database instead, if it has had a quorum since it started.
+  Result<metadata::Head> read_head(const EtcdMember& member, bool is_serializable = false);
   Result<MemberStatus> read_status(const EtcdMember& member);
   Result<uint64_t> read_quota_bytes(const EtcdMember& member);
 
@@ -37,6 +38,8 @@ class EtcdClusterClient {
   // Makes the other members elect a new leader while the local one is stopped. Each of them then
   // has every committed entry, and none relies on an earlier vote or acknowledgement of it.
   Status prepare_rejoin();
+  // Removes `member` from etcd's membership, until it rejoins. Requires that the local one serves.
+  Status remove_member(const EtcdMember& member);
 
   Status compact_history(const EtcdMember& member, uint64_t etcd_revision);
   // `member` answers no request meanwhile.
@@ -52,6 +55,7 @@ class EtcdClusterClient {
 
   MemberProbe send_probe(const EtcdMember& member, std::string_view summary_path, bool was_stopped);
   Result<std::vector<Entry>> list_entries(const EtcdMember& source);
+  Status remove_entry(const EtcdMember& recipient, const Entry& entry);
   Status restore_local_vote(const EtcdMember& leader);
   Status send_change(const EtcdMember& member, std::string_view path, const Json& body);
 

@@ -134,8 +134,13 @@ LogSummary read_log_summary(const std::filesystem::path& member_directory, size_
       log.position = std::max(log.position, file.last_entry);
     }
     uint64_t sequence = 0;
+    bool is_guard_verified = false;  // The last change is known to have succeeded.
     for (const auto& [index, change] : file.changes) {
       if (change.guard_sequence < sequence) continue;  // Another transaction replaced that head.
+      // A leader with an older history has appended this entry, whose guard fails here.
+      if (is_guard_verified && change.guard_revision < log.last_revision) continue;
+      is_guard_verified = sequence != 0 && change.guard_sequence == sequence &&
+                          change.guard_revision == log.last_revision;
       sequence = change.guard_sequence + 1;
       log.committed_revision = change.guard_revision;
       log.last_revision = change.revision;

@@ -171,10 +171,17 @@ bool should_stop(const RunningMember& own, const Peers& peers, TimePoint now) {
   return now - own.service_time >= (is_isolated ? kIsolationTimeout : kQuorumTimeout);
 }
 
+bool is_ahead_of_quorum(const RunningMember& own, const Peers& peers) {
+  return std::ranges::all_of(peers, [&own](const PeerState& peer) {
+    return peer.probe.kind == Kind::kServing && peer.probe.head.revision() < own.applied_revision;
+  });
+}
+
 bool has_damaged_head(const Result<metadata::Head>& own_head, const Peers& peers) {
   if (!own_head) return own_head.error().code == EBADMSG && has_kind(peers, Kind::kServing);
   return std::ranges::all_of(peers, [&own_head](const PeerState& peer) {
-    return peer.probe.kind == Kind::kServing && peer.probe.head.sequence() > own_head->sequence();
+    return peer.probe.kind == Kind::kServing && peer.probe.head.sequence() > own_head->sequence() &&
+           peer.probe.head.revision() >= own_head->revision();
   });
 }
 

@@ -74,14 +74,19 @@ StartDecision decide_start(const DataSummary& own, const std::vector<PeerState>&
 struct RunningMember {
   // Read after the probes of the peers. Absent if the member does not serve.
   std::optional<Revision> revision;
-  uint64_t revision_key = 0;  // Of the last head that it served.
-  bool has_served = false;    // Since it started.
+  Revision applied_revision = 0;  // Of its own database, read before the probes of the peers.
+  uint64_t revision_key = 0;      // Of the last head that it served.
+  bool has_served = false;        // Since it started.
   bool is_catching_up = false;
   TimePoint service_time;  // When it last served, or else started.
 };
 
 // True if a running member must stop, so that it takes part in a new comparison of the logs.
 bool should_stop(const RunningMember& own, const std::vector<PeerState>& peers, TimePoint now);
+
+// True if both peers serve a history that lacks a change of the local member. Raft cannot repair
+// that.
+bool is_ahead_of_quorum(const RunningMember& own, const std::vector<PeerState>& peers);
 
 // True if the result of a linearizable read from the local member, after the probes of `peers`,
 // shows that its database is damaged and that another one is not (M6).

@@ -34,6 +34,9 @@ constexpr std::string_view kForeignDirectoryAdvice =
 
 TimePoint get_time() { return std::chrono::steady_clock::now(); }
 
+bool is_unreachable(const PeerState& peer) { return peer.probe.kind == Kind::kUnreachable; }
+bool is_serving(const PeerState& peer) { return peer.probe.kind == Kind::kServing; }
+
 std::string describe_probe(const MemberProbe& probe) {
   if (probe.kind == Kind::kUnreachable) return "unreachable";
   if (probe.kind == Kind::kServing) return fmt::format("at revision={}", probe.head.revision());
@@ -93,24 +96,56 @@ class ThreadedSupervisor : public EtcdSupervisor {
                                       kLoadTimePerMiB * (directory_.get_database_bytes() / kMiB)};
     start_allowance_ = kRepeatedStartAllowance;
     std::vector<PeerState> peers = create_peer_states();
+    bool has_missing_peer = true;  // At every probe since the start.
     while (sleep_unless_stopped(stop_, kPollInterval)) {
       if (!process_.is_running()) {
         return spdlog::warn("{} has exited; see {}", get_name(), options_.log_file.string());
       }
       if (own.revision && get_time() - own.service_time < kServiceCheckInterval) continue;
       probe_peers(peers, nullptr);
+      if (is_ahead_of_quorum(own, peers)) return stop_member("the others serve older data", peers);
       const bool was_serving = own.revision.has_value();
       const auto head = client_.read_head(options_.get_local_member());
       if (has_damaged_head(head, peers)) return discard_database();
       record_service(head, own);
+      record_applied_revision(head, peers, own);
+      has_missing_peer &= std::ranges::any_of(peers, is_unreachable);
+      if (has_missing_peer && head && head->is_refused() && !head->is_serving()) {
+        has_missing_peer = !remove_missing_peer(peers);
+      }
       // One failed read may be due to a pause of this process.
       if ((own.revision || !was_serving) && should_stop(own, peers, get_time())) {
-        spdlog::warn("{} stops, because {}{}", get_name(),
-                     own.revision ? "another member has newer data" : "it has no quorum",
-                     describe_peers(peers));
-        return process_.stop();
+        return stop_member(own.revision ? "another member has newer data" : "it has no quorum",
+                           peers);
       }
     }
+  }
+
+  void stop_member(std::string_view reason, const std::vector<PeerState>& peers) {
+    spdlog::warn("{} stops, because {}{}", get_name(), reason, describe_peers(peers));
+    process_.stop();
+  }
+
+  // A member whose history differs from the leader's may fail every linearizable read.
+  void record_applied_revision(Result<metadata::Head> head, const std::vector<PeerState>& peers,
+                               RunningMember& own) {
+    if (!head && !own.is_catching_up && std::ranges::any_of(peers, is_serving)) {
+      head = client_.read_head(options_.get_local_member(), /*is_serializable=*/true);
+    }
+    if (head) own.applied_revision = head->revision();
+  }
+
+  // The manager has found this history too old, so the member that is missing since the start may
+  // have the only current one. If that member is paused, a Raft snapshot would overwrite it when it
+  // resumes.
+  bool remove_missing_peer(const std::vector<PeerState>& peers) {
+    if (std::ranges::none_of(peers, is_serving)) return false;
+    const auto peer = std::ranges::find_if(peers, is_unreachable);
+    const EtcdMember& member = options_.members[get_member_index(peer - peers.begin())];
+    if (!client_.remove_member(member)) return false;
+    spdlog::warn("{} may have newer data, and is no member until it has compared its log",
+                 member.name);
+    return true;
   }
 
   // Every guard fails in a member with a damaged head, so no transaction can repair it.

@@ -46,6 +46,7 @@ void Election::claim_term(metadata::Head head) {
   head.set_term_nonce(runtime_.generate_random());
   head.set_sequence(head.sequence() + 1);
   head.set_is_serving(false);
+  head.set_is_refused(false);
   claimed_value_ = encode_head(head);
   execute({.guard = {keys::kHead, *observed_value_}, .puts = {{keys::kHead, claimed_value_}}});
 }

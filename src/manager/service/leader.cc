@@ -225,6 +225,7 @@ void Leader::refuse_service(const Status& status) {
   spdlog::error("{}", status.error().message);
   refusal_ = status.error();
   state_.head.set_is_serving(false);
+  state_.head.set_is_refused(true);
 }
 
 void Leader::respond_with_status(Caller caller) {

@@ -1,5 +1,3 @@
-#include <absl/cleanup/cleanup.h>
-
 #include <csignal>
 #include <thread>
 
@@ -7,6 +5,8 @@
 #include "manager/etcd/etcd_fixture.h"
 #include "manager/etcd/member_process.h"
 #include "manager/etcd/summary_server.h"
+#include "manager/etcd/transaction_client.h"
+#include "manager/service/storage/keys.h"
 
 namespace seamfs {
 namespace {
@@ -49,14 +49,57 @@ class SupervisorTest : public EtcdTest {
   }
   // Members 0 and 1 commit changes that member 2 misses. Then all stop, and `path`, which belongs
   // to member 0, is replaced by an earlier copy.
-  void leave_changes_only_on_member_1(const fs::path& path) {
+  void leave_changes_only_on_member_1(const fs::path& path, int change_count = 1) {
     copy_from_member_0(path);
     stop_with_old_disk(2);
-    increment_counter();
+    for (int index = 0; index < change_count; ++index) increment_counter();
     supervisors = {};
     fs::remove_all(path);
     fs::rename(directory / "old", path);
   }
+  // Leaves member 1 running, as after a crash of its manager. A new supervisor adopts it.
+  void end_supervision_of_member_1() {
+    stop_supervisor(1);
+    unsupervised_process.emplace(options[1]);
+    ASSERT_TRUE(unsupervised_process->start(options[1].members, /*is_new_cluster=*/false));
+    wait_for_all_voters();
+  }
+  // Members 0 and 2 form a quorum without the last changes, and commit as a manager does that
+  // does not serve.
+  void start_old_quorum_beside_paused_member_1(bool is_refused) {
+    end_supervision_of_member_1();
+    leave_changes_only_on_member_1(options[0].data_directory / "member", /*change_count=*/60);
+    send_signal(1, SIGSTOP);
+    restart_supervisors({0, 2});
+    for (int index = 0; index < 20; ++index) {
+      const KeyValue guard = execute_transaction({.reads = {{keys::kHead}}}).at(0).at(0);
+      metadata::Head head = decode_head(guard.value).value();
+      ASSERT_LT(head.revision(), counter);
+      head.set_sequence(head.sequence() + 1);
+      head.set_is_refused(is_refused);
+      execute_transaction({.guard = guard, .puts = {{keys::kHead, head.SerializeAsString()}}});
+    }
+  }
+  void expect_counter_after_resuming_member_1() {
+    send_signal(1, SIGCONT);
+    std::this_thread::sleep_for(std::chrono::seconds(2));  // Raft acts before the supervisor.
+    unsupervised_process->is_running();                    // Reaps a process that has exited.
+    start_supervisor(1);
+    EtcdClusterClient client(options[0]);
+    for (const EtcdMember& member : options[0].members) {
+      ASSERT_TRUE(wait_until([&] {
+        const auto head = client.read_head(member);
+        return head && std::cmp_equal(head->revision(), counter);
+      }));
+    }
+  }
+  void TearDown() override {
+    supervisors = {};
+    if (unsupervised_process) unsupervised_process->stop();
+    EtcdTest::TearDown();
+  }
+
+  std::optional<MemberProcess> unsupervised_process;
 };
 
 TEST_F(SupervisorTest, KilledMemberRejoinsAndDeletesItsRedundantCopy) {
@@ -105,6 +148,51 @@ TEST_F(SupervisorTest, ClusterWithOldDataYieldsToLateMember) {
   ASSERT_TRUE(wait_until([&] { return is_serving(1); }));
   wait_for_all_voters();
   expect_counter();
+}
+
+TEST_F(SupervisorTest, ClusterWithOldDataYieldsToPausedMember) {
+  ASSERT_NO_FATAL_FAILURE(start_old_quorum_beside_paused_member_1(/*is_refused=*/false));
+  expect_counter_after_resuming_member_1();
+}
+
+TEST_F(SupervisorTest, RefusedClusterSendsNoSnapshotToPausedMember) {
+  ASSERT_NO_FATAL_FAILURE(start_old_quorum_beside_paused_member_1(/*is_refused=*/true));
+  // At its second snapshot, the leader discards the first 5,000 entries.
+  std::vector<std::jthread> writers;
+  writers.reserve(32);
+  for (int index = 0; index < 32; ++index) {
+    writers.emplace_back([this] {
+      TransactionClient client(options[0].members[0], options[0].tls);
+      for (int count = 0; count < 330; ++count) {
+        ASSERT_TRUE(wait_until([&] {
+          return client
+              .send_transaction({.guard = {"absent", ""}, .puts = {{"key", "value"}}},
+                                std::chrono::seconds(10))
+              .has_value();
+        }));
+      }
+    });
+  }
+  writers.clear();
+  EXPECT_TRUE(wait_until([&] {
+    const auto members = EtcdClusterClient(options[0]).list_current_members();
+    return members && members->size() == 2;
+  }));
+  expect_counter_after_resuming_member_1();
+}
+
+TEST_F(SupervisorTest, EntryOfAnOlderHistoryDoesNotLowerTheRevisionOfALog) {
+  increment_counter();
+  increment_counter();
+  metadata::Head head;
+  head.set_revision(1);
+  head.set_sequence(100);
+  const KeyValue guard{keys::kHead, head.SerializeAsString()};
+  head.set_sequence(101);
+  execute_transaction({.guard = guard, .puts = {{keys::kHead, head.SerializeAsString()}}});
+  wait_for_all_voters();
+  stop_supervisor(0);
+  EXPECT_EQ(read_summary(0).log.last_revision, counter);
 }
 
 TEST_F(SupervisorTest, ForcedQuorumKeepsTheOnlyRemainingCopy) {
@@ -172,11 +260,7 @@ TEST_F(SupervisorTest, AdoptsRunningMember) {
 
 // The two stopped members lack a write that only the running one has.
 TEST_F(SupervisorTest, ColdStartBesideUnsupervisedMemberKeepsItsWrite) {
-  stop_supervisor(1);
-  MemberProcess process(options[1]);
-  const absl::Cleanup stop_process = [&process] { process.stop(); };
-  ASSERT_TRUE(process.start(options[1].members, /*is_new_cluster=*/false));
-  wait_for_all_voters();
+  end_supervision_of_member_1();
   leave_changes_only_on_member_1(options[0].data_directory / "member");
   restart_supervisors({0, 2});
   wait_for_all_voters();
