@@ -59,7 +59,7 @@ void FragmentConnections::respond(const Requester& requester, wire::FragmentResp
   connection.has_recent_message = true;
   response.set_request_id(requester.request_id);
   encode_extents(extents, response.mutable_extents(), connection.payload);
-  connection.payload_bytes += count_bytes(extents);
+  connection.payload_bytes += count_bytes(extents) + kExtentHeaderBytes * response.extents_size();
   if (!connection.responses.has_fragment_responses()) ready_connections_.push_back(entry->first);
   connection.responses.mutable_fragment_responses()->mutable_responses()->Add(std::move(response));
   send_task_.request();

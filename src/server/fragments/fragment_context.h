@@ -20,7 +20,7 @@ struct FragmentContext {
   std::function<Status(const wire::FileLayout&)> verify_layout;
   std::function<void(wire::ManagerRequest)> send_to_manager;  // May lose the request.
   // Executes a Close or a Replace. The callback runs later, unless the result is an error.
-  std::function<Status(const wire::FragmentRequest&, ExtentList, Callback<ExtentList>)>
+  std::function<Status(const wire::FragmentRequest&, ExtentList, Callback<wire::FragmentResponse>)>
       start_reference_request;
   CollectionOptions collection;
   // Until then, stripes in progress may be older than the collector's grace time.

@@ -94,19 +94,15 @@ Status FragmentService::start_request(const Requester& requester, Role peer_role
 Status FragmentService::start_peer_request(const Requester& requester,
                                            const wire::FragmentRequest& request,
                                            ExtentList extents) {
+  auto respond = [this, requester](Result<wire::FragmentResponse> response) {
+    if (!response) return connections_.fail_request(requester, response.error());
+    connections_.respond(requester, *std::move(response));
+  };
   if (request.has_close() || request.has_replace()) {
     SEAMFS_RETURN_IF_ERROR(decode_address(request));
-    return context_.start_reference_request(
-        request, std::move(extents), [this, requester](const Result<ExtentList>& references) {
-          if (!references) return connections_.fail_request(requester, references.error());
-          connections_.respond(requester, {}, *references);
-        });
+    return context_.start_reference_request(request, std::move(extents), std::move(respond));
   }
-  return maintenance_.start_request(
-      request, [this, requester](Result<wire::FragmentResponse> response) {
-        if (!response) return connections_.fail_request(requester, response.error());
-        connections_.respond(requester, *std::move(response));
-      });
+  return maintenance_.start_request(request, std::move(respond));
 }
 
 Status FragmentService::check_admission(const Put& put) const {

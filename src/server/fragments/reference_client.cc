@@ -24,31 +24,53 @@ bool may_have_lost_reference(const ClusterMap& map, const FileLayout& layout, ui
   });
 }
 
-// Returns a handler for `reply_count` replies. `callback` gets all their extents, or an error.
-auto join_replies(size_t reply_count, Callback<ExtentList> callback) {
-  struct Join {
-    Callback<ExtentList> callback;
-    size_t unanswered_count = 0;
-    Result<ExtentList> result;
+// Leaves one reference for each stored extent. `references` name one stripe.
+void merge_references(ExtentList& references) {
+  std::ranges::sort(references, {}, &Extent::offset);
+  const auto get_stored_offset = [](const Extent& extent) {
+    return extent.offset - extent.reference.skipped_bytes;
   };
-  const auto join = std::make_shared<Join>(std::move(callback), reply_count);
-  return [join](const Result<stripe::FragmentReply>& reply) {
-    Result<ExtentList>& result = join->result;
-    if (!reply) result = std::unexpected(reply.error());
-    if (result) result->insert(result->end(), reply->extents.begin(), reply->extents.end());
-    if (--join->unanswered_count > 0) return;
-    if (result) std::ranges::sort(*result, {}, &Extent::offset);
-    join->callback(std::move(result));
-  };
+  ExtentList merged;
+  for (const Extent& extent : references) {
+    if (merged.empty() || get_stored_offset(merged.back()) != get_stored_offset(extent)) {
+      merged.push_back(extent);
+    } else {
+      stripe::extend_reference(merged.back(), extent);
+    }
+  }
+  references = std::move(merged);
 }
 
-Callback<ExtentList> discard_extents(Callback<void> callback) {
-  return [callback = std::move(callback)](const Result<ExtentList>& result) mutable {
+Callback<LiveExtents> discard_extents(Callback<void> callback) {
+  return [callback = std::move(callback)](const Result<LiveExtents>& result) mutable {
     callback(result ? Status() : std::unexpected(result.error()));
   };
 }
 
 }  // namespace
+
+// Collects the references in the replies for all chunks of a stripe, or an error.
+struct ReferenceClient::Join {
+  void add_reply(const Result<stripe::FragmentReply>& reply) {
+    if (!reply) result = std::unexpected(reply.error());
+    if (!result) return;
+    ExtentList& references = result->references;
+    references.insert(references.end(), reply->extents.begin(), reply->extents.end());
+    result->liveness.live_bytes += count_bytes(reply->extents);
+    result->is_fragmented |= references.size() > stripe::kMaxStripeExtentCount;
+    if (result->is_fragmented) merge_references(references);
+  }
+
+  void finish_chunk() {
+    if (--unfinished_count > 0) return;
+    if (result) std::ranges::sort(result->references, {}, &Extent::offset);
+    callback(std::move(result));
+  }
+
+  Callback<LiveExtents> callback;
+  size_t unfinished_count = 0;
+  Result<LiveExtents> result;
+};
 
 void ReferenceClient::close_stripe(const ListedStripe& stripe, Callback<LiveExtents> callback) {
   std::vector<TargetId> holders(stripe.fragments.size());
@@ -77,10 +99,11 @@ void ReferenceClient::close_stripe(const ListedStripe& stripe, Callback<LiveExte
     }
     send_to_primaries(
         std::move(request), layout, extents,
-        [this, live, callback = std::move(callback)](Result<ExtentList> references) mutable {
-          if (!references) return callback(std::unexpected(references.error()));
-          live.references = *std::move(references);
-          live.liveness.live_bytes = count_bytes(live.references);
+        [this, live, callback = std::move(callback)](Result<LiveExtents> found) mutable {
+          if (!found) return callback(std::unexpected(found.error()));
+          live.references = std::move(found->references);
+          live.is_fragmented = found->is_fragmented;
+          live.liveness.live_bytes = found->liveness.live_bytes;
           live.liveness.may_supersede_absent_disk =
               std::ranges::any_of(live.references, [&](const Extent& extent) {
                 return may_supersede_absent_disk(
@@ -96,7 +119,7 @@ void ReferenceClient::rewrite_extents(const stripe::StripeAddress& address, uint
                                       SessionId session, LiveExtents live, bool allows_inline,
                                       Callback<void> callback) {
   Rewrite rewrite{.request = stripe::make_fragment_request(address, epoch),
-                  .session = session,
+                  .session = live.is_fragmented ? 0 : session,
                   .layout = live.layout,
                   .allows_inline = allows_inline,
                   .callback = std::move(callback)};
@@ -136,9 +159,7 @@ void ReferenceClient::convert_inline_bytes(const wire::StripeSet& set, SessionId
 }
 
 void ReferenceClient::write_bytes(Rewrite rewrite, const ExtentList& bytes) {
-  if (rewrite.session == 0 || bytes.size() > stripe::kMaxStripeExtentCount) {
-    return replace_references(std::move(rewrite), bytes);
-  }
+  if (rewrite.session == 0) return replace_references(std::move(rewrite), bytes);
   const SessionId session = rewrite.session;
   const FileLayout layout = rewrite.layout;
   writer_.write_stripe(
@@ -159,25 +180,49 @@ void ReferenceClient::replace_references(Rewrite rewrite, const ExtentList& exte
 }
 
 void ReferenceClient::send_to_primaries(wire::FragmentRequest request, const FileLayout& layout,
-                                        const ExtentList& extents, Callback<ExtentList> callback) {
+                                        const ExtentList& extents, Callback<LiveExtents> callback) {
   std::map<uint64_t, ExtentList> chunks;
   for (const Extent& extent : extents) chunks[get_chunk_index(extent.offset)].push_back(extent);
-  const auto handle_reply = join_replies(chunks.size(), std::move(callback));
-  for (const auto& [index, chunk] : chunks) {
-    const GroupId group = layout.get_group(chunk.front().offset);
-    BufferList payload;
+  const auto join = std::make_shared<Join>(std::move(callback), chunks.size());
+  request.set_accepts_pages(true);
+  for (auto& [index, chunk] : chunks) {
+    const wire::Group& group = map_.groups.at(layout.get_group(chunk.front().offset));
     if (request.has_close()) {
-      request.mutable_close()->set_group(group);
-      request.mutable_close()->set_group_epoch(map_.groups.at(group).epoch());
-      encode_range({chunk.front().offset, chunk.back().get_range().end},
-                   request.mutable_close()->mutable_range());
+      request.mutable_close()->set_group(group.id());
+      request.mutable_close()->set_group_epoch(group.epoch());
     } else {
-      request.mutable_replace()->set_group(group);
-      request.mutable_replace()->clear_extents();
-      encode_extents(chunk, request.mutable_replace()->mutable_extents(), payload);
+      request.mutable_replace()->set_group(group.id());
     }
-    client_.submit(map_.groups.at(group).primary(), request, handle_reply, std::move(payload));
+    send_pages(group.primary(), request, std::move(chunk), 0, join);
   }
+}
+
+void ReferenceClient::send_pages(TargetId primary, wire::FragmentRequest request,
+                                 ExtentList extents, uint64_t offset, std::shared_ptr<Join> join) {
+  std::erase_if(extents, [&](const Extent& extent) { return extent.get_range().end <= offset; });
+  extents.front() = extents.front().crop({offset, kMaxFileBytes});
+  const ByteRange range{extents.front().offset, extents.back().get_range().end};
+  wire::FragmentRequest page = request;
+  BufferList payload;
+  if (page.has_close()) {
+    encode_range(range, page.mutable_close()->mutable_range());
+  } else {
+    encode_extents(extents, page.mutable_replace()->mutable_extents(), payload);
+  }
+  auto handle_reply = [this, primary, range, request = std::move(request),
+                       extents = std::move(extents),
+                       join = std::move(join)](const Result<stripe::FragmentReply>& reply) mutable {
+    join->add_reply(reply);
+    const uint64_t next_offset = join->result ? reply->response->next_offset() : 0;
+    if (next_offset == 0) return join->finish_chunk();
+    if (next_offset <= range.begin || next_offset >= range.end) {
+      join->add_reply(make_error(EPROTO, "next_offset={} is outside ({}, {})", next_offset,
+                                 range.begin, range.end));
+      return join->finish_chunk();
+    }
+    send_pages(primary, std::move(request), std::move(extents), next_offset, std::move(join));
+  };
+  client_.submit(primary, std::move(page), std::move(handle_reply), std::move(payload));
 }
 
 }  // namespace seamfs::fragments

@@ -9,7 +9,10 @@ namespace seamfs::fragments {
 
 struct LiveExtents {
   FileLayout layout;
-  ExtentList references;  // Ascending.
+  // Ascending. If `is_fragmented`, one for each stored extent, from its first live byte to its
+  // last.
+  ExtentList references;
+  bool is_fragmented = false;  // The live bytes have more extents than a stripe can hold.
   Liveness liveness;
 };
 
@@ -37,17 +40,23 @@ class ReferenceClient {
  private:
   struct Rewrite {
     wire::FragmentRequest request;
-    SessionId session = 0;
+    SessionId session = 0;  // 0: the bytes go inline.
     FileLayout layout;
     bool allows_inline = true;
     Callback<void> callback;
   };
 
+  struct Join;
+
   void write_bytes(Rewrite rewrite, const ExtentList& bytes);
   void replace_references(Rewrite rewrite, const ExtentList& extents);
   // Sends `request`, a Close or a Replace, for each chunk of `extents`, and joins the results.
   void send_to_primaries(wire::FragmentRequest request, const FileLayout& layout,
-                         const ExtentList& extents, Callback<ExtentList> callback);
+                         const ExtentList& extents, Callback<LiveExtents> callback);
+  // Sends `request` for the parts of `extents` from `offset` on, which are in one chunk, until the
+  // primary has covered all of them.
+  void send_pages(TargetId primary, wire::FragmentRequest request, ExtentList extents,
+                  uint64_t offset, std::shared_ptr<Join> join);
 
   stripe::FragmentClient& client_;
   const ClusterMap& map_;

@@ -29,6 +29,10 @@ void search_group(const std::shared_ptr<Search>& search, TargetId primary,
                           const Result<stripe::FragmentReply>& reply) mutable {
     if (reply) {
       ranges.pop_back();
+      // The rest of the range has no other stored chunk.
+      if (const uint64_t offset = reply->response->next_offset(); offset != 0) {
+        ranges.push_back(get_first_piece({offset, kMaxFileBytes}));
+      }
       if (search->result && !reply->extents.empty()) {
         search->result->references = reply->extents;
         search->result->liveness.live_bytes = count_bytes(reply->extents);
@@ -62,6 +66,7 @@ void search_references(stripe::FragmentClient& client, const ClusterMap& map,
                        const ListedStripe& stripe, Callback<LiveExtents> callback) {
   const auto search = std::make_shared<Search>(client, std::move(callback), map.groups.size());
   wire::FragmentRequest request = stripe::make_fragment_request(stripe.address, 0);
+  request.set_accepts_pages(true);
   // The writer's revision is below the epoch that followed the stripe's.
   request.mutable_close()->set_stripe_revision(map.revision);
   for (const auto& [id, group] : map.groups) {

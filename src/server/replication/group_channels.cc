@@ -116,6 +116,7 @@ wire::GroupMessage& GroupChannels::add_message(const Route& route, const ExtentL
     batch.payload_bytes += message.packed_references().size();
   } else {
     encode_extents(extents, message.mutable_extents(), batch.payload);
+    batch.payload_bytes += kExtentHeaderBytes * extents.size();
   }
   message.mutable_writers()->Add(writers.begin(), writers.end());
   batch.payload_bytes += count_inline_bytes(extents);

@@ -26,7 +26,7 @@ void Primary::handle_request(Request request) {
 }
 
 Status Primary::start_reference_request(const wire::FragmentRequest& request, ExtentList extents,
-                                        Callback<ExtentList> callback) {
+                                        Callback<wire::FragmentResponse> callback) {
   const GroupId id = request.has_close() ? request.close().group() : request.replace().group();
   const auto group = groups_.find(id);
   if (group == groups_.end()) {

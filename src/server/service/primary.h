@@ -14,7 +14,7 @@ class Primary {
   void handle_request(Request request);
   // As ReferenceService::start_request().
   Status start_reference_request(const wire::FragmentRequest& request, ExtentList extents,
-                                 Callback<ExtentList> callback);
+                                 Callback<wire::FragmentResponse> callback);
   void handle_disconnect(ConnectionId connection);
   void handle_map_change(const MapChange& change);
   void handle_group_serving(GroupId group);

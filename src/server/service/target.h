@@ -42,7 +42,7 @@ class Target final : private ConnectionHandler,
   Status start_serving();
   Status verify_layout(const wire::FileLayout& layout);
   Status start_reference_request(const wire::FragmentRequest& request, ExtentList extents,
-                                 Callback<ExtentList> callback) {
+                                 Callback<wire::FragmentResponse> callback) {
     return primary_->start_reference_request(request, std::move(extents), std::move(callback));
   }
   void handle_saved_tombstones(const RangeSet& inodes) override;

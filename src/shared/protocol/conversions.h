@@ -10,6 +10,8 @@
 namespace seamfs {
 
 using WireExtents = google::protobuf::RepeatedPtrField<wire::Extent>;
+// What an encoded extent counts toward the size of a batch, besides its payload.
+inline constexpr uint64_t kExtentHeaderBytes = 64;
 
 inline ByteRange decode_range(const wire::Range& range) { return {range.begin(), range.end()}; }
 void encode_range(ByteRange range, wire::Range* output);

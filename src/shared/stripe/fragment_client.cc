@@ -229,9 +229,13 @@ void FragmentClient::check_timeouts() {
   std::vector<TargetId> expired_targets;
   for (const auto& [target, link] : links_) {
     const bool is_idle = link.pending.empty();
+    // A task takes as long as its stripe is fragmented, and each of its requests has a timeout.
+    const auto oldest = std::ranges::find_if(link.pending, [](const auto& entry) {
+      return entry.second.kind != wire::FragmentRequest::kMaintain;
+    });
     if (now - link.last_progress_time > (is_idle ? kIdleTimeout : kSilenceTimeout) ||
-        (!is_idle && now - link.pending.begin()->second.start_time >
-                         get_timeout(link.pending.begin()->second.kind))) {
+        (oldest != link.pending.end() &&
+         now - oldest->second.start_time > get_timeout(oldest->second.kind))) {
       expired_targets.push_back(target);
     }
   }

@@ -48,4 +48,9 @@ Result<wire::StripeManifest> parse_manifest(const Buffer& bytes);
 // Returns a reference to each extent of the stripe, ascending. Their holders are not set.
 ExtentList list_references(const wire::StripeManifest& manifest, StripeSetId set, StripeId stripe);
 
+// Extends `reference` to the end of `later_part`, a reference to the same stored extent.
+inline void extend_reference(Extent& reference, const Extent& later_part) {
+  reference.reference.length = later_part.get_range().end - reference.offset;
+}
+
 }  // namespace seamfs::stripe

@@ -15,6 +15,8 @@ constexpr int kMeanSampleCount = 64;
 // bypass a holder that is merely late.
 constexpr uint64_t kBypassCost = 16;
 constexpr uint64_t kMaxBypassDebt = 64 * kBypassCost;
+// Smaller parts of the fetched bytes are copied, so that they do not keep the rest allocated.
+constexpr uint64_t kMaxRetainedByteRatio = 4;
 
 // Returns the visible part of `reference` with its bytes, given the holder's reply.
 std::optional<Extent> extract_bytes(const Extent& reference, const ExtentList& reply) {
@@ -55,24 +57,38 @@ void StripeReader::resolve_references(InodeId inode, ExtentList extents,
       })) {
     cache_.enable_caching();
   }
-  for (Extent& extent : resolution->extents) {
-    if (!extent.is_reference()) continue;
-    ++resolution->unfinished_count;
-    reads_.emplace_hint(reads_.end(), ++last_read_id_,
-                        Read{resolution, &extent, runtime_.get_time()});
-    unsent_ids_.push_back(last_read_id_);
-  }
+  add_reads(resolution);
   get_task_.request();
   SEAMFS_CHECK(resolution->unfinished_count > 0, "inode={}", inode);
   if (!late_timer_.is_pending())
     late_timer_.start(get_late_time(), [this] { bypass_late_holders(); });
 }
 
+void StripeReader::add_reads(const std::shared_ptr<Resolution>& resolution) {
+  // By stripe and by the file offset of the stored extent.
+  std::map<std::pair<StripeId, uint64_t>, Read*> cropped_reads;
+  for (Extent& extent : resolution->extents) {
+    if (!extent.is_reference()) continue;
+    const StripeReference& reference = extent.reference;
+    const std::pair key(reference.stripe, extent.offset - reference.skipped_bytes);
+    if (const auto earlier = cropped_reads.find(key); earlier != cropped_reads.end()) {
+      extend_reference(earlier->second->extent, extent);
+      earlier->second->parts.push_back(&extent);
+      continue;
+    }
+    ++resolution->unfinished_count;
+    const auto entry = reads_.emplace_hint(
+        reads_.end(), ++last_read_id_, Read{resolution, extent, {&extent}, runtime_.get_time()});
+    unsent_ids_.push_back(last_read_id_);
+    if (reference.length < reference.stored_bytes) cropped_reads.emplace(key, &entry->second);
+  }
+}
+
 void StripeReader::send_gets() {
   std::vector<std::pair<StripeReference, uint64_t>> unsent;
   for (const uint64_t id : std::exchange(unsent_ids_, {})) {
     const auto entry = reads_.find(id);
-    if (entry != reads_.end()) unsent.emplace_back(entry->second.extent->reference, id);
+    if (entry != reads_.end()) unsent.emplace_back(entry->second.extent.reference, id);
   }
   std::ranges::stable_sort(unsent, {}, [](const auto& entry) {
     return std::pair(get_fragment_key(entry.first), entry.first.get_visible_range());
@@ -97,11 +113,11 @@ void StripeReader::send_gets() {
 
 void StripeReader::read_from_holder(std::vector<uint64_t> ids) {
   const Read& first = reads_.at(ids.front());
-  const StripeReference& reference = first.extent->reference;
+  const StripeReference& reference = first.extent.reference;
   wire::FragmentRequest request =
       make_fragment_request({reference.set, first.resolution->inode, reference.stripe}, 0);
   encode_range({reference.get_visible_range().begin,
-                reads_.at(ids.back()).extent->reference.get_visible_range().end},
+                reads_.at(ids.back()).extent.reference.get_visible_range().end},
                request.mutable_get()->mutable_range());
   const auto holder = holders_.try_emplace(reference.holder, Holder{0, runtime_.get_time()}).first;
   ++holder->second.get_count;
@@ -128,8 +144,8 @@ void StripeReader::handle_holder_reply(uint64_t id, const Result<FragmentReply>&
   const Read& read = entry->second;
   // Repair may have given the holder another fragment of the stripe.
   const bool has_fragment =
-      reply && reply->response->shape().index() == read.extent->reference.fragment_index;
-  auto bytes = has_fragment ? extract_bytes(*read.extent, reply->extents) : std::nullopt;
+      reply && reply->response->shape().index() == read.extent.reference.fragment_index;
+  auto bytes = has_fragment ? extract_bytes(read.extent, reply->extents) : std::nullopt;
   if (!bytes) return read_from_set(entry);
   mean_latency_ += (runtime_.get_time() - read.start_time - mean_latency_) / kMeanSampleCount;
   if (bypass_debt_ > 0) --bypass_debt_;
@@ -139,7 +155,7 @@ void StripeReader::handle_holder_reply(uint64_t id, const Result<FragmentReply>&
 void StripeReader::read_from_set(ReadMap::iterator entry) {
   auto& [id, read] = *entry;
   if (std::exchange(read.is_degraded, true)) return;
-  const Extent extent = *read.extent;
+  const Extent extent = read.extent;
   const StripeReference& reference = extent.reference;
   const auto set = map_.stripe_sets.find(reference.set);
   if (set == map_.stripe_sets.end()) {
@@ -184,7 +200,17 @@ void StripeReader::finish_read(uint64_t id, Result<Extent> bytes) {
   if (node.empty()) return;
   Resolution& resolution = *node.mapped().resolution;
   if (bytes) {
-    *node.mapped().extent = *std::move(bytes);
+    const Read& read = node.mapped();
+    uint64_t visible_bytes = 0;
+    for (const Extent* part : read.parts) visible_bytes += part->get_length();
+    const uint64_t fetched_bytes =
+        read.is_degraded ? read.extent.reference.stored_bytes : read.extent.get_length();
+    for (Extent* part : read.parts) {
+      *part = bytes->crop(part->get_range());
+      if (fetched_bytes > kMaxRetainedByteRatio * visible_bytes) {
+        part->data = Buffer::copy_from(part->data.get_bytes());
+      }
+    }
   } else {
     resolution.status = std::unexpected(bytes.error());
   }
@@ -211,7 +237,7 @@ void StripeReader::bypass_late_holders() {
     const auto entry = next++;
     if (entry->second.start_time > latest_start) return;
     if (entry->second.is_degraded) continue;
-    if (!is_silent(entry->second.extent->reference.holder)) {
+    if (!is_silent(entry->second.extent.reference.holder)) {
       if (bypass_debt_ >= kMaxBypassDebt) continue;
       bypass_debt_ += kBypassCost;
     }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <map>
 
 #include "shared/stripe/get_cache.h"
@@ -32,10 +34,11 @@ class StripeReader {
     size_t unfinished_count = 0;
     Status status;
   };
-  // One reference.
+  // One stored extent. Overwrites can split it into thousands of parts, which are fetched together.
   struct Read {
     std::shared_ptr<Resolution> resolution;
-    Extent* extent = nullptr;
+    Extent extent;  // From the first part to the last.
+    absl::InlinedVector<Extent*, 1> parts;
     TimePoint start_time;
     bool is_degraded = false;
     bool uses_cache = true;
@@ -47,6 +50,7 @@ class StripeReader {
   };
   using ReadMap = std::map<uint64_t, Read>;
 
+  void add_reads(const std::shared_ptr<Resolution>& resolution);
   void send_gets();
   // Sends one get for the reads `ids`, which are adjacent in one fragment.
   void read_from_holder(std::vector<uint64_t> ids);

@@ -11,6 +11,9 @@
 namespace seamfs::server {
 namespace {
 
+// Bounds the work of one request under the runtime lock, and its reply or mutation.
+constexpr size_t kMaxPageExtentCount = 4096;
+
 SessionId get_writer(StripeId stripe) { return stripe >> 32; }
 
 // False only if the session has ended, or if a later epoch has replaced it as a cleaner's.
@@ -22,12 +25,27 @@ bool may_commit_references(const ClusterMap& map, SessionId writer) {
   return writer > last_session || map.sessions.contains(writer) || is_cleaner_session(map, writer);
 }
 
-Callback<void> make_responder(ExtentList extents, Callback<ExtentList> callback) {
-  return
-      [extents = std::move(extents), callback = std::move(callback)](const Status& status) mutable {
-        if (!status) return callback(std::unexpected(status.error()));
-        callback(std::move(extents));
-      };
+// Returns the prefix of `range` that one request examines.
+ByteRange find_page(Store& store, ChunkId chunk, ByteRange range, bool accepts_pages) {
+  if (!accepts_pages) return range;
+  const auto written = store.list_written_ranges(chunk, range, kMaxPageExtentCount + 1);
+  if (written.size() > kMaxPageExtentCount) range.end = written.back().range.begin;
+  return range;
+}
+
+// A query of the store, which is paced as other reads of fragmented chunks are.
+ChunkData query_page(Store& store, ChunkId chunk, ByteRange range, bool accepts_pages) {
+  store.prefetch_chunk(chunk, {});
+  return store.list_references(chunk, find_page(store, chunk, range, accepts_pages));
+}
+
+Callback<void> make_responder(wire::FragmentResponse response,
+                              Callback<wire::FragmentResponse> callback) {
+  return [response = std::move(response),
+          callback = std::move(callback)](const Status& status) mutable {
+    if (!status) return callback(std::unexpected(status.error()));
+    callback(std::move(response));
+  };
 }
 
 }  // namespace
@@ -75,7 +93,7 @@ Status ReferenceService::check_inline_space(InodeId inode, const ExtentList& ext
 }
 
 Status ReferenceService::start_request(const wire::FragmentRequest& request, ExtentList extents,
-                                       Callback<ExtentList> callback) {
+                                       Callback<wire::FragmentResponse> callback) {
   ServerContext& server = group_.server;
   // With the writer's revision in this map, every later primary has a higher lease epoch.
   if (!group_.can_serve() ||
@@ -95,9 +113,16 @@ Status ReferenceService::start_request(const wire::FragmentRequest& request, Ext
   if (has_many_chunks) return close_in_stored_chunk(request, std::move(callback));
   const ChunkId chunk{group_.id, request.inode(), get_chunk_index(range.begin)};
   ChunkData current;
-  if (!server.store.can_query([&] { current = server.store.list_references(chunk, range); })) {
+  if (!server.store.can_query(
+          [&] { current = query_page(server.store, chunk, range, request.accepts_pages()); })) {
     restart_after_load(request, std::move(extents), range, std::move(callback));
     return {};
+  }
+  wire::FragmentResponse response;
+  // Outside can_query(), this listing is charged to the store's rate for fragmented chunks.
+  const ByteRange page = find_page(server.store, chunk, range, request.accepts_pages());
+  if (page.end < range.end && !request.replace().has_chunk_version()) {
+    response.set_next_offset(page.end);
   }
   if (request.has_close()) {
     // The sender judges from its map whether the group may have lost references.
@@ -107,10 +132,11 @@ Status ReferenceService::start_request(const wire::FragmentRequest& request, Ext
                         request.close().group_epoch());
     }
     close_stripe(request.stripe());
-    std::erase_if(current.extents, [&](const Extent& extent) {
-      return extent.reference.stripe != request.stripe();
-    });
-    auto respond = make_responder(std::move(current.extents), std::move(callback));
+    for (const Extent& extent : current.extents) {
+      if (extent.reference.stripe == request.stripe())
+        encode_extent(extent, response.add_extents());
+    }
+    auto respond = make_responder(std::move(response), std::move(callback));
     // A failover may undo an overwrite that is not committed.
     if (SEAMFS_RULE("S5.commit")) {
       server.replicator.wait_for_commit(group_.id, std::move(respond));
@@ -121,35 +147,42 @@ Status ReferenceService::start_request(const wire::FragmentRequest& request, Ext
   }
   Result<Mutation> mutation = make_replacement(request, extents, current);
   SEAMFS_RETURN_IF_ERROR(mutation);
+  auto respond = make_responder(std::move(response), std::move(callback));
   if (mutation->extents.empty()) {
-    server.replicator.wait_for_commit(group_.id, make_responder({}, std::move(callback)));
+    server.replicator.wait_for_commit(group_.id, std::move(respond));
   } else {
-    server.replicator.submit(*std::move(mutation), make_responder({}, std::move(callback)));
+    server.replicator.submit(*std::move(mutation), std::move(respond));
   }
   return {};
 }
 
 void ReferenceService::restart_after_load(const wire::FragmentRequest& request, ExtentList extents,
-                                          ByteRange range, Callback<ExtentList> callback) {
+                                          ByteRange range,
+                                          Callback<wire::FragmentResponse> callback) {
   Store& store = group_.server.store;
   const ChunkId chunk{group_.id, request.inode(), get_chunk_index(range.begin)};
-  const auto shared_callback = std::make_shared<Callback<ExtentList>>(std::move(callback));
-  auto restart = group_.bind_to_lifetime(
-      [this, request, extents = std::move(extents), shared_callback](Status& status) {
-        status = start_request(request, extents, [shared_callback](Result<ExtentList> result) {
+  const auto shared_callback =
+      std::make_shared<Callback<wire::FragmentResponse>>(std::move(callback));
+  auto restart = group_.bind_to_lifetime([this, request, extents = std::move(extents),
+                                          shared_callback](Status& status) {
+    status =
+        start_request(request, extents, [shared_callback](Result<wire::FragmentResponse> result) {
           (*shared_callback)(std::move(result));
         });
+  });
+  store.load_index(
+      [&store, chunk, range, accepts_pages = request.accepts_pages()] {
+        query_page(store, chunk, range, accepts_pages);
+      },
+      [restart = std::move(restart), shared_callback]() mutable {
+        Status status = make_error(EAGAIN, "the group has another primary");
+        restart(status);
+        if (!status) (*shared_callback)(std::unexpected(status.error()));
       });
-  store.load_index([&store, chunk, range] { std::ignore = store.list_references(chunk, range); },
-                   [restart = std::move(restart), shared_callback]() mutable {
-                     Status status = make_error(EAGAIN, "the group has another primary");
-                     restart(status);
-                     if (!status) (*shared_callback)(std::unexpected(status.error()));
-                   });
 }
 
 Status ReferenceService::close_in_stored_chunk(wire::FragmentRequest request,
-                                               Callback<ExtentList> callback) {
+                                               Callback<wire::FragmentResponse> callback) {
   Store& store = group_.server.store;
   const ByteRange range = decode_range(request.close().range());
   const ChunkId first{group_.id, request.inode(), get_chunk_index(range.begin)};

@@ -22,15 +22,16 @@ class ReferenceService {
 
   // Executes a Close or a Replace. `callback` runs later, unless the result is an error.
   Status start_request(const wire::FragmentRequest& request, ExtentList extents,
-                       Callback<ExtentList> callback);
+                       Callback<wire::FragmentResponse> callback);
 
  private:
   // For a Close whose range exceeds one chunk. kRangeHasSeveralChunks: the group stores several
   // chunks of the range. kIndexMiss: the request may be repeated at once.
-  Status close_in_stored_chunk(wire::FragmentRequest request, Callback<ExtentList> callback);
+  Status close_in_stored_chunk(wire::FragmentRequest request,
+                               Callback<wire::FragmentResponse> callback);
   void close_stripe(StripeId stripe);
   void restart_after_load(const wire::FragmentRequest& request, ExtentList extents, ByteRange range,
-                          Callback<ExtentList> callback);
+                          Callback<wire::FragmentResponse> callback);
   // Returns a mutation without extents if `current` has no reference to replace.
   Result<Mutation> make_replacement(const wire::FragmentRequest& request, const ExtentList& extents,
                                     const ChunkData& current);
