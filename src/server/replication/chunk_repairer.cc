@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "shared/common/test_hooks.h"
+#include "shared/protocol/conversions.h"
 
 namespace seamfs::replication {
 namespace {
@@ -15,28 +16,47 @@ constexpr int kMaxAttemptCount = 12;
 constexpr Duration kFetchTimeout = 5s;
 constexpr Duration kRetryDelay = 250ms;
 
-// Returns `chunk` after a write or a truncate.
-MessagePayload apply_mutation(const MessagePayload& chunk, const Mutation& mutation) {
+// Puts `extents` into `chunk`, and drops its bytes from `end` on.
+void overwrite_bytes(ChunkData& chunk, const ExtentList& extents,
+                     const std::vector<SessionId>& writers, uint64_t end = UINT64_MAX) {
   std::map<uint64_t, std::pair<Extent, SessionId>> extents_by_offset;
-  RangeSet overwritten;
-  if (mutation.kind == Mutation::Kind::kTruncate)
-    overwritten.insert({mutation.truncate_size, UINT64_MAX});
-  for (size_t index = 0; index < mutation.extents.size(); ++index) {
-    overwritten.insert(mutation.extents[index].get_range());
-    extents_by_offset[mutation.extents[index].offset] = {mutation.extents[index],
-                                                         mutation.writers[index]};
+  RangeSet overwritten({end, UINT64_MAX});
+  for (size_t index = 0; index < extents.size(); ++index) {
+    overwritten.insert(extents[index].get_range());
+    extents_by_offset[extents[index].offset] = {extents[index], writers[index]};
   }
   for (size_t index = 0; index < chunk.extents.size(); ++index) {
     for (const ByteRange range : overwritten.list_gaps(chunk.extents[index].get_range())) {
       extents_by_offset[range.begin] = {chunk.extents[index].crop(range), chunk.writers[index]};
     }
   }
-  MessagePayload result;
+  for (const ByteRange range : overwritten.list_ranges()) chunk.corrupt_ranges.erase(range);
+  chunk.extents.clear();
+  chunk.writers.clear();
   for (auto& [offset, written] : extents_by_offset) {
-    result.extents.push_back(std::move(written.first));
-    result.writers.push_back(written.second);
+    chunk.extents.push_back(std::move(written.first));
+    chunk.writers.push_back(written.second);
   }
-  return result;
+}
+
+// Returns the end of the last written byte, or 0.
+uint64_t get_data_end(const ChunkData& chunk) {
+  return std::max(chunk.extents.empty() ? 0 : chunk.extents.back().get_range().end,
+                  chunk.corrupt_ranges.empty() ? 0 : chunk.corrupt_ranges.get_bounds().end);
+}
+
+// Applies a write or a truncate if it follows the version of `chunk`.
+void apply_entry(const LogEntry& entry, ChunkData& chunk) {
+  const Mutation& mutation = entry.mutation;
+  const bool is_truncate = mutation.kind == Mutation::Kind::kTruncate;
+  if (entry.previous_chunk_version != chunk.version ||
+      (is_truncate && get_data_end(chunk) <= mutation.truncate_size)) {
+    return;
+  }
+  SEAMFS_COVER("replication.repair_merged_write");
+  overwrite_bytes(chunk, mutation.extents, mutation.writers,
+                  is_truncate ? mutation.truncate_size : UINT64_MAX);
+  chunk.version = get_data_end(chunk) == 0 ? Version{} : mutation.version;
 }
 
 }  // namespace
@@ -65,7 +85,10 @@ void ChunkRepairer::record_entry(const LogEntry& entry) {
   if (running_.empty()) return;
   for (LogEntry& part : split_by_chunk(entry)) {
     const auto repair = running_.find(get_affected_chunk(part.mutation));
-    if (repair != running_.end()) repair->second.entries.push_back(std::move(part));
+    if (repair == running_.end()) continue;
+    ChunkData& intact_parts = repair->second.intact_parts;
+    if (!intact_parts.corrupt_ranges.empty()) apply_entry(part, intact_parts);
+    repair->second.entries.push_back(std::move(part));
   }
 }
 
@@ -112,65 +135,89 @@ void ChunkRepairer::fetch_chunk(Repair& repair) {
   }
   ++repair.attempt_count;
   repair.retry_time = runtime_.get_time() + (repair.route ? kFetchTimeout : kRetryDelay);
-  if (repair.route)
-    encode_chunk(repair.chunk, channels_.add_message(*repair.route).mutable_fetch());
+  if (!repair.route) return;
+  wire::GroupMessage& request = channels_.add_message(*repair.route);
+  encode_chunk(repair.chunk, request.mutable_fetch());
+  request.set_accepts_corrupt_ranges(true);
 }
 
-Status ChunkRepairer::handle_fetch(const Route& route, const wire::ChunkAddress& address) {
-  const auto chunk = decode_chunk(route.group, address);
+Status ChunkRepairer::handle_fetch(const Route& route, const wire::GroupMessage& request) {
+  const auto chunk = decode_chunk(route.group, request.fetch());
   SEAMFS_RETURN_IF_ERROR(chunk);
-  store_.read(*chunk, get_chunk_range(chunk->index), [this, route](Result<ChunkData> data) {
-    if (!data || data->version == kIncompleteVersion) data = ChunkData{};
-    wire::GroupMessage& reply = channels_.add_message(route, data->extents, data->writers);
-    encode_version(data->version, reply.mutable_fetched_version());
-  });
+  store_.read_intact_parts(
+      *chunk,
+      [this, route, accepts_corruption = request.accepts_corrupt_ranges()](Result<ChunkData> data) {
+        if (data->version == kIncompleteVersion ||
+            (!accepts_corruption && !data->corrupt_ranges.empty())) {
+          data = ChunkData{};
+        }
+        wire::GroupMessage& reply = channels_.add_message(route, data->extents, data->writers);
+        encode_version(data->version, reply.mutable_fetched_version());
+        for (const ByteRange range : data->corrupt_ranges.list_ranges()) {
+          encode_range(range, reply.add_corrupt_ranges());
+        }
+      });
   return {};
 }
 
-Status ChunkRepairer::handle_fetch_reply(const Route& route, Version version,
+Status ChunkRepairer::handle_fetch_reply(const Route& route, const wire::GroupMessage& reply,
                                          MessagePayload payload) {
   const auto found = std::ranges::find_if(
       running_, [&](const auto& entry) { return entry.second.route == route; });
   if (found == running_.end()) return {};
-  const ChunkId chunk = found->first;
+  SEAMFS_RETURN_IF_ERROR(check_payload(found->first, payload));
+  ChunkData copy{decode_version(reply.fetched_version()), std::move(payload.extents),
+                 std::move(payload.writers)};
+  for (const wire::Range& range : reply.corrupt_ranges()) {
+    copy.corrupt_ranges.insert(decode_range(range));
+  }
+  accept_copy(found->first, found->second.attempt_count, std::move(copy), /*is_local=*/false);
+  return {};
+}
+
+void ChunkRepairer::accept_copy(ChunkId chunk, int attempt_count, ChunkData copy, bool is_local) {
+  const auto found = running_.find(chunk);
+  if (found == running_.end() || found->second.attempt_count != attempt_count) return;
   Repair& repair = found->second;
-  SEAMFS_RETURN_IF_ERROR(check_payload(chunk, payload));
   const auto query_version = [this, chunk] { std::ignore = store_.get_chunk_version(chunk); };
   if (!store_.can_query(query_version)) {
-    store_.load_index(query_version,
-                      [this, route, version, payload = std::move(payload)]() mutable {
-                        std::ignore = handle_fetch_reply(route, version, std::move(payload));
-                      });
-    return {};
+    return store_.load_index(query_version, [=, this, copy = std::move(copy)]() mutable {
+      accept_copy(chunk, attempt_count, std::move(copy), is_local);
+    });
   }
 
   // Later entries are merged in memory: a crash between two appends would otherwise lose them.
-  for (const LogEntry& entry : repair.entries) {
-    const bool is_truncate = entry.mutation.kind == Mutation::Kind::kTruncate;
-    const uint64_t end = payload.extents.empty() ? 0 : payload.extents.back().get_range().end;
-    if (entry.previous_chunk_version != version ||
-        (is_truncate && end <= entry.mutation.truncate_size))
-      continue;
-    SEAMFS_COVER("replication.repair_merged_write");
-    payload = apply_mutation(payload, entry.mutation);
-    version = payload.extents.empty() ? Version{} : entry.mutation.version;
-  }
+  for (const LogEntry& entry : repair.entries) apply_entry(entry, copy);
+  const Version version = copy.version;
   const Version local_version = store_.get_chunk_version(chunk);
   const bool is_adopted = version > local_version && can_adopt_version_(chunk.group, version);
-  if (payload.extents.empty() || (version != local_version && !is_adopted)) {
+  const bool is_usable = get_data_end(copy) > 0 && version != kIncompleteVersion &&
+                         (version == local_version || is_adopted);
+  if (is_usable && !copy.corrupt_ranges.empty() && version == repair.intact_parts.version) {
+    SEAMFS_COVER("replication.repair_merged_copies");
+    overwrite_bytes(copy, repair.intact_parts.extents, repair.intact_parts.writers);
+  }
+  if (!is_usable || !copy.corrupt_ranges.empty()) {
     repair.route.reset();
+    if (is_usable) repair.intact_parts = std::move(copy);
+    if (is_usable && !is_local && !is_adopted) {
+      return store_.read_intact_parts(chunk, [=, this](Result<ChunkData> data) {
+        accept_copy(chunk, attempt_count, *std::move(data), /*is_local=*/true);
+      });
+    }
     repair.retry_time = runtime_.get_time() + (repair.attempt_count > 2 ? kRetryDelay : 0ms);
-    return {};
+    return;
   }
   SEAMFS_COVER("replication.chunk_repaired");
   if (is_adopted) SEAMFS_COVER("replication.repair_adopted_newer_version");
   if (!map_.is_deleted(chunk.inode)) {
-    store_.append(make_chunk_replacement(chunk, version, std::move(payload)), [] {});
+    store_.append(
+        make_chunk_replacement(chunk, version, {std::move(copy.extents), std::move(copy.writers)}),
+        [] {});
   }
   ++repaired_count_;
   spdlog::warn("repaired inode={} chunk={} from a replica", chunk.inode, chunk.index);
   finish_repair(chunk, {});
-  return {};
 }
 
 void ChunkRepairer::finish_repair(ChunkId chunk, const Status& status) {

@@ -13,7 +13,7 @@ namespace seamfs::replication {
 inline constexpr Version kIncompleteVersion{0, 1};
 
 // Replaces corrupt chunks by those of other holders (P8). A chunk's version determines its
-// content, so any holder will do, whatever its role.
+// content, so any holder will do, whatever its role, and the intact parts of several add up.
 class ChunkRepairer {
  public:
   // Returns the entries of the chunk that other holders may lack, because they are not committed.
@@ -24,14 +24,15 @@ class ChunkRepairer {
   ChunkRepairer(Runtime& runtime, Store& store, const ClusterMap& map, GroupChannels& channels,
                 const PeerMonitor& monitor, TailReader read_tail, VersionFilter can_adopt_version);
 
-  // `callback` may be empty. EIO: no holder returned the chunk.
+  // `callback` may be empty. EIO: no holder returned some of its bytes.
   void repair_chunk(ChunkId chunk, Callback<void> callback);
   // Must see every entry that an exact copy applies.
   void record_entry(const LogEntry& entry);
   void retry_fetches();
 
-  Status handle_fetch(const Route& route, const wire::ChunkAddress& address);
-  Status handle_fetch_reply(const Route& route, Version version, MessagePayload payload);
+  Status handle_fetch(const Route& route, const wire::GroupMessage& request);
+  Status handle_fetch_reply(const Route& route, const wire::GroupMessage& reply,
+                            MessagePayload payload);
 
   // A chunk counts again if it is still corrupt after its repair has ended.
   [[nodiscard]] uint64_t get_corrupt_count() const { return corrupt_count_; }
@@ -44,10 +45,13 @@ class ChunkRepairer {
     std::optional<Route> route;
     TimePoint retry_time;
     std::vector<LogEntry> entries;  // Those that the fetched chunk may lack.
+    ChunkData intact_parts;         // Of the corrupt copies so far. Follows the entries.
   };
 
   void start_waiting_repairs();
   void fetch_chunk(Repair& repair);
+  // `copy` is the result of attempt `attempt_count`, from a holder or from the local store.
+  void accept_copy(ChunkId chunk, int attempt_count, ChunkData copy, bool is_local);
   void finish_repair(ChunkId chunk, const Status& status);
 
   Runtime& runtime_;

@@ -137,7 +137,7 @@ class ReplicaTable {
 
   Status handle_request(TargetId sender, const Route& route, const wire::GroupMessage& request,
                         MessagePayload payload) {
-    if (request.has_fetch()) return repairer_.handle_fetch(route, request.fetch());
+    if (request.has_fetch()) return repairer_.handle_fetch(route, request);
     if (request.has_entry() && !request.extents().empty()) resync_scheduler_.record_client_load();
     // The primary's map may be ahead of this target's.
     if (request.has_attach() && !replicas_.contains(route.group)) {
@@ -158,8 +158,7 @@ class ReplicaTable {
   Status handle_reply(TargetId sender, const Route& route, const wire::GroupMessage& reply,
                       MessagePayload payload) {
     if (reply.has_fetched_version()) {
-      return repairer_.handle_fetch_reply(route, decode_version(reply.fetched_version()),
-                                          std::move(payload));
+      return repairer_.handle_fetch_reply(route, reply, std::move(payload));
     }
     GroupLeader* leader = find_leader(route.group);
     if (leader == nullptr) return {};

@@ -25,20 +25,26 @@ Extent join_extents(std::span<const ExtentLocation> locations, std::span<const B
 }
 
 // No joined extent is larger than `max_joined_bytes`.
-Status append_extents(ChunkId chunk, std::span<const ExtentLocation> locations,
+Status append_extents(const ChunkRead& read, std::span<const ExtentLocation> locations,
                       std::span<const Buffer> payloads, uint64_t max_joined_bytes,
                       ChunkData& data) {
-  for (size_t index = 0; index < locations.size(); ++index) {
-    if (!payloads[index].empty() || locations[index].is_reference()) continue;
-    return make_error(EBADMSG, "corrupt extent: group={} inode={} chunk={} segment={}", chunk.group,
-                      chunk.inode, chunk.index, get_segment(locations[index].address));
-  }
+  const ChunkId chunk = read.chunk;
   for (size_t begin = 0, end = 0; begin < locations.size(); begin = end) {
     const ExtentLocation& first = locations[begin];
+    if (payloads[begin].empty() && !first.is_reference()) {
+      if (!read.allows_corruption) {
+        return make_error(EBADMSG, "corrupt extent: group={} inode={} chunk={} segment={}",
+                          chunk.group, chunk.inode, chunk.index, get_segment(first.address));
+      }
+      const uint64_t offset = chunk.get_range().begin + first.offset;
+      data.corrupt_ranges.insert({offset, offset + first.length});
+      ++end;
+      continue;
+    }
     for (++end; end < locations.size(); ++end) {
       const ExtentLocation& next = locations[end];
       if (next.offset != locations[end - 1].get_range().end || next.writer != first.writer ||
-          first.is_reference() || next.is_reference() ||
+          first.is_reference() || next.is_reference() || payloads[end].empty() ||
           next.get_range().end - first.offset > max_joined_bytes) {
         break;
       }
@@ -51,9 +57,10 @@ Status append_extents(ChunkId chunk, std::span<const ExtentLocation> locations,
 }
 
 void finish_read(StoreContext& context, ChunkRead& read, const Status& status, ChunkData data) {
-  if (status) return read.callback(std::move(data));
-  context.observer.handle_corruption(read.chunk);
-  if (!context.has_failed) read.callback(std::unexpected(status.error()));
+  if (!status || !data.corrupt_ranges.empty()) context.observer.handle_corruption(read.chunk);
+  if (context.has_failed) return;
+  if (!status) return read.callback(std::unexpected(status.error()));
+  read.callback(std::move(data));
 }
 
 class FragmentedRead : public std::enable_shared_from_this<FragmentedRead> {
@@ -82,7 +89,7 @@ class FragmentedRead : public std::enable_shared_from_this<FragmentedRead> {
  private:
   void finish_step(const std::vector<ExtentLocation>& locations,
                    const ExtentReader::Payloads& payloads) {
-    const Status status = append_extents(read_.chunk, locations, payloads, kMaxExtentBytes, data_);
+    const Status status = append_extents(read_, locations, payloads, kMaxExtentBytes, data_);
     if (status && !unread_.empty()) {
       context_.runtime.schedule(
           kStepDelay, context_.guard_callback([self = shared_from_this()] { self->run_step(); }));
@@ -116,7 +123,7 @@ void start_chunk_read(StoreContext& context, SegmentTable& segments, ExtentReade
         ChunkData data{.version = read.version};
         data.extents.reserve(locations.size());
         data.writers.reserve(locations.size());
-        const Status status = append_extents(read.chunk, locations, payloads, 0, data);
+        const Status status = append_extents(read, locations, payloads, 0, data);
         finish_read(context, read, status, std::move(data));
       });
 }

@@ -10,6 +10,7 @@ struct ChunkRead {
   std::vector<ExtentLocation> locations;  // Must be live when the read starts.
   Callback<ChunkData> callback;
   ExtentReader::Mode mode = ExtentReader::Mode::kCached;
+  bool allows_corruption = false;  // See Store::read_intact_parts().
 };
 
 // Fetches the extents and passes them to the callback, or reports the chunk as corrupt. Many

@@ -45,8 +45,7 @@ void ExtentReader::read_extents(std::vector<ExtentLocation> locations, Mode mode
     } else {
       segments_.pin_segment(get_segment(address));
       ++request->unread_count;
-      queued_extents_.emplace(address, RequestedExtent{request, index});
-      arrival_order_.push_back(address);
+      queue_extent({request, index});
     }
   }
   if (request->unread_count == 0) {
@@ -69,6 +68,12 @@ const Buffer* ExtentReader::find_in_memory(LogAddress address, Mode mode) const 
   return writer_.find_pending_payload(address);
 }
 
+void ExtentReader::queue_extent(RequestedExtent extent) {
+  const LogAddress address = extent.get_location().address;
+  queued_extents_.emplace(address, std::move(extent));
+  arrival_order_.push_back(address);
+}
+
 void ExtentReader::start_disk_reads() {
   while (!arrival_order_.empty() && read_count_ < context_.options.max_read_count) {
     const auto oldest = queued_extents_.find(arrival_order_.front());
@@ -79,7 +84,8 @@ void ExtentReader::start_disk_reads() {
 
 ExtentReader::ExtentBatch ExtentReader::dequeue_with_neighbors(ExtentQueue::iterator entry) {
   const auto can_merge = [origin = entry->first](const auto& lower, const auto& upper) {
-    return get_segment(lower.first) == get_segment(upper.first) &&
+    return lower.second.is_mergeable && upper.second.is_mergeable &&
+           get_segment(lower.first) == get_segment(upper.first) &&
            upper.first <= lower.second.get_end_address() + kMaxMergedGapBytes &&
            origin <= lower.first + kMaxMergeDistanceBytes &&
            upper.first <= origin + kMaxMergeDistanceBytes;
@@ -115,6 +121,13 @@ void ExtentReader::start_disk_read(ExtentBatch extents) {
     }
     --read_count_;
     progress_time_ = context_.runtime.get_time();
+    if (!bytes && batch->size() > 1) {
+      // One unreadable sector fails the whole disk read, but only its own extent.
+      for (const RequestedExtent& extent : *batch) {
+        queue_extent({extent.request, extent.index, /*is_mergeable=*/false});
+      }
+      return start_disk_reads();
+    }
     start_disk_reads();
     for (const RequestedExtent& extent : *batch) finish_extent(extent);
   };

@@ -52,6 +52,7 @@ class ExtentReader {
   struct RequestedExtent {
     std::shared_ptr<Request> request;
     size_t index = 0;
+    bool is_mergeable = true;  // False after a merged disk read has failed.
 
     [[nodiscard]] const ExtentLocation& get_location() const { return request->locations[index]; }
     [[nodiscard]] LogAddress get_end_address() const {
@@ -62,6 +63,7 @@ class ExtentReader {
   using ExtentBatch = std::vector<RequestedExtent>;  // Ascending, in one segment.
 
   [[nodiscard]] const Buffer* find_in_memory(LogAddress address, Mode mode) const;
+  void queue_extent(RequestedExtent extent);
   void start_disk_reads();
   ExtentBatch dequeue_with_neighbors(ExtentQueue::iterator entry);
   void start_disk_read(ExtentBatch extents);

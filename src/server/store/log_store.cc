@@ -84,8 +84,13 @@ class LogStore final : public Store {
     read_chunk(chunk, range, ExtentReader::Mode::kUncached, std::move(callback));
   }
 
+  void read_intact_parts(ChunkId chunk, Callback<ChunkData> callback) override {
+    read_chunk(chunk, chunk.get_range(), ExtentReader::Mode::kCached, std::move(callback),
+               /*allows_corruption=*/true);
+  }
+
   void read_chunk(ChunkId chunk, ByteRange range, ExtentReader::Mode mode,
-                  Callback<ChunkData> callback) {
+                  Callback<ChunkData> callback, bool allows_corruption = false) {
     if (catalog_.get_eraser().is_dropped(chunk.inode)) {
       return start_chunk_read(context_, segments_, reader_,
                               {.chunk = chunk, .callback = std::move(callback)});
@@ -96,8 +101,12 @@ class LogStore final : public Store {
         catalog_.get_chunks().prefetch_range(key, window);
       }
     };
-    auto start_read = [this, chunk, window, mode, callback = std::move(callback)]() mutable {
-      ChunkRead read{.chunk = chunk, .callback = std::move(callback), .mode = mode};
+    auto start_read = [this, chunk, window, mode, allows_corruption,
+                       callback = std::move(callback)]() mutable {
+      ChunkRead read{.chunk = chunk,
+                     .callback = std::move(callback),
+                     .mode = mode,
+                     .allows_corruption = allows_corruption};
       if (const auto [key, row] = catalog_.find_chunk(chunk); row != nullptr) {
         read.version = row->version;
         read.locations = list_extents(key, window, SIZE_MAX);

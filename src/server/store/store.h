@@ -114,6 +114,7 @@ struct ChunkData {
   Version version;
   ExtentList extents;              // Ascending, disjoint and verified. Gaps are holes.
   std::vector<SessionId> writers;  // One for each extent.
+  RangeSet corrupt_ranges;         // Gaps that are no holes. See Store::read_intact_parts().
 };
 
 // Counters of the log's completed writes since the store was opened. Between two samples, the mean
@@ -177,6 +178,8 @@ class Store {
   virtual void read(ChunkId chunk, ByteRange range, Callback<ChunkData> callback) = 0;
   // As read(), but takes no durable bytes from a cache.
   virtual void read_from_disk(ChunkId chunk, ByteRange range, Callback<ChunkData> callback) = 0;
+  // As read() of the whole chunk, but returns corrupt extents as `corrupt_ranges` and never fails.
+  virtual void read_intact_parts(ChunkId chunk, Callback<ChunkData> callback) = 0;
 
   [[nodiscard]] virtual std::vector<GroupId> list_groups() = 0;  // Except those of fragments.
   // Returns the sets of which the store may have fragments. Never blocks.

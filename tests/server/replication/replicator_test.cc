@@ -442,6 +442,81 @@ TEST_F(ReplicatorTest, ReadFailsIfEveryReplicaIsCorrupt) {
   EXPECT_EQ(read_value(0), -EIO);
 }
 
+// Chunk 0 has three extents with the values 1 to 3.
+class ScatteredDamageTest : public ReplicatorTest {
+ protected:
+  static Mutation make_extent_write(uint64_t value) {
+    return make_write({0, kInode, 0}, (value - 1) * kWriteBytes, kWriteBytes, value);
+  }
+
+  void write_extents() {
+    for (const uint64_t value : {1, 2, 3}) {
+      ASSERT_EQ(wait_for_error_code(start_mutation(make_extent_write(value))), 0);
+    }
+    cluster.simulation.run_for(1s);
+  }
+
+  void corrupt_extents(ServerId server, std::initializer_list<uint64_t> values) {
+    for (const uint64_t value : values) {
+      ASSERT_TRUE(
+          cluster.get_server(server).disk.corrupt_extent(make_extent_write(value).extents[0].data));
+    }
+  }
+};
+
+TEST_F(ScatteredDamageTest, ReadCombinesTheIntactExtentsOfThreeReplicas) {
+  write_extents();
+  corrupt_extents(0, {1, 2});
+  corrupt_extents(1, {2, 3});
+  corrupt_extents(2, {1, 3});
+  std::optional<Result<ChunkData>> data;
+  start_read(0, data);
+  cluster.simulation.run_for(10s);
+  ASSERT_TRUE(data && *data);
+  ASSERT_EQ((*data)->extents.size(), 3);
+  for (const uint64_t value : {1, 2, 3}) {
+    const Extent expected = make_extent_write(value).extents[0];
+    EXPECT_EQ((*data)->extents[value - 1].get_range(), expected.get_range());
+    EXPECT_EQ((*data)->extents[value - 1].checksum, expected.checksum);
+  }
+  expect_equal_replicas();
+}
+
+TEST_F(ScatteredDamageTest, RepairCombinesExtentsWhileTheChunkIsWritten) {
+  write_extents();
+  corrupt_extents(0, {1, 2});
+  corrupt_extents(1, {2, 3});
+  corrupt_extents(2, {1, 3});
+  cluster.run_on_server(0, [](auto& process) { process.replicator->repair_chunk({0, kInode, 0}); });
+  for (uint64_t value = 4; value < 200; ++value) {
+    ASSERT_EQ(wait_for_error_code(start_mutation(make_extent_write(value))), 0);
+  }
+  EXPECT_GE(test_hooks::path_counts["replication.chunk_repaired"], 3);
+  EXPECT_EQ(read_value(0), 1);
+  expect_equal_replicas();
+}
+
+TEST_F(ScatteredDamageTest, ResyncCombinesTheIntactExtentsOfTwoReplicas) {
+  write_extents();
+  corrupt_extents(0, {1});
+  corrupt_extents(1, {2});
+  cluster.stop_server(2);
+  cluster.get_server(2).disk.restore_image({});
+  cluster.start_server(2);
+  cluster.simulation.run_for(5s);
+  expect_equal_replicas();
+  EXPECT_EQ(read_value(0), 1);
+}
+
+TEST_F(ScatteredDamageTest, ExtentThatNoReplicaHasDoesNotBecomeAHole) {
+  write_extents();
+  corrupt_extents(0, {1, 2});
+  corrupt_extents(1, {2, 3});
+  corrupt_extents(2, {2});
+  EXPECT_EQ(read_value(0), -EIO);
+  EXPECT_EQ(test_hooks::path_counts["replication.chunk_repaired"], 0);
+}
+
 TEST_F(ReplicatorTest, FullBackupRefusesWritesButNotReadsOrTruncates) {
   commit_write(0, 7);
   cluster.get_server(2).disk.set_capacity(0);

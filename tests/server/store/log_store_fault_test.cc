@@ -81,6 +81,21 @@ TEST_F(LogStoreFaultTest, ReportsLossAfterDamagedRecordOfIdleLog) {
   restart_with_loss();
 }
 
+TEST_F(LogStoreFaultTest, UnreadableSectorCostsOnlyItsOwnExtent) {
+  for (uint64_t index = 0; index < 3; ++index) {
+    ASSERT_TRUE(append_durably(
+        make_write(0, kInode, index * kRecordBytes, generate_bytes(index, kRecordBytes))));
+  }
+  disk.add_unreadable_byte(disk.get_image().segments.begin()->first,
+                           get_frame_offset(1) + kRecordBytes / 2);
+  std::optional<Result<ChunkData>> data;
+  store->read_intact_parts({0, kInode, 0}, [&](Result<ChunkData> result) { data = result; });
+  ASSERT_TRUE(simulation.run_until([&] { return data.has_value(); }));
+  EXPECT_EQ((*data)->corrupt_ranges, RangeSet({kRecordBytes, 2 * kRecordBytes}));
+  EXPECT_EQ(count_bytes((*data)->extents), 2 * kRecordBytes);
+  EXPECT_THAT(corrupt_chunks, ElementsAre(ChunkId{0, kInode, 0}));
+}
+
 TEST_F(LogStoreFaultTest, ReportsLossOfMissingTailSegment) {
   write_records(3);
   simulation.run_for(100ms);

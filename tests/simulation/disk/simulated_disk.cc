@@ -102,6 +102,9 @@ class SimulatedDisk::Device final : public store::SegmentDevice, private Metadat
       if (image == disk.image_.segments.end() || offset + size > image->second.get_size()) {
         return callback(make_error(EIO, "no such bytes: segment={} offset={}", segment, offset));
       }
+      if (disk.unreadable_offsets_[segment].overlaps({offset, offset + size})) {
+        return callback(make_error(EIO, "unreadable bytes: segment={} offset={}", segment, offset));
+      }
       Buffer bytes = image->second.read(offset, size);
       if (inspector) inspector(bytes);
       callback(std::move(bytes));

@@ -57,6 +57,10 @@ class SimulatedDisk {
   bool corrupt_metadata() { return corrupt_random_byte(false); }
   // Inverts the first byte of each stored extent that equals `bytes`. False if there is none.
   bool corrupt_extent(const Buffer& bytes);
+  // Reads that cover `offset` of `segment` fail with EIO.
+  void add_unreadable_byte(store::SegmentId segment, uint64_t offset) {
+    unreadable_offsets_[segment].insert({offset, offset + 1});
+  }
   // While failed, operations complete with EIO.
   void set_failed(bool is_failed) { is_failed_ = is_failed; }
   // While hung, no operation completes.
@@ -94,6 +98,7 @@ class SimulatedDisk {
   std::mt19937_64 identity_random_;
   DiskImage image_;
   std::map<uint64_t, Operation> operations_;  // In progress, by ID.
+  std::map<store::SegmentId, RangeSet> unreadable_offsets_;
   uint64_t next_operation_id_ = 0;
   uint64_t blocking_read_count_ = 0;
   uint64_t generation_ = 0;  // Counts crashes. Devices of an older generation have no effect.
