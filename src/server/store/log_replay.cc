@@ -1,8 +1,16 @@
 #include "server/store/log_replay.h"
 
+#include <spdlog/spdlog.h>
+
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::store {
+namespace {
+
+// With more, the whole disk has failed, perhaps temporarily, and nothing may be given up.
+constexpr size_t kMaxUnreadableBlockCount = 32;
+
+}  // namespace
 
 void LogReplay::replay_log(const std::vector<SegmentDevice::SegmentInfo>& segments,
                            LogPosition start, uint64_t nonce, Callback<Outcome> callback) {
@@ -16,7 +24,7 @@ void LogReplay::replay_log(const std::vector<SegmentDevice::SegmentInfo>& segmen
                                : unread_segments_.back().id > expected_id) {
     outcome_.loss_cause = fmt::format("segment {} is missing", expected_id);
   }
-  start_address_ = start.address;
+  start_address_ = applied_end_ = start.address;
   nonce_ = nonce;
   outcome_.next_sequence = start.sequence;
   callback_ = std::move(callback);
@@ -40,11 +48,40 @@ void LogReplay::read_next_segment() {
       accept_segment(segment, address, bytes->get_bytes());
       read_next_segment();
     };
-    context_.device.read(segment.id, offset, end - offset, {},
-                         context_.guard_callback(parse_segment));
-    return;
+    return read_blocks({address, address + (end - offset)}, parse_segment);
   }
   finish_replay();
+}
+
+void LogReplay::read_blocks(ByteRange addresses, Callback<Buffer> callback) {
+  auto handle_bytes = [this, addresses,
+                       callback = std::move(callback)](Result<Buffer> bytes) mutable {
+    if (bytes) return callback(std::move(bytes));
+    const uint64_t block_bytes = context_.options.block_bytes;
+    if (addresses.size() > block_bytes) return read_halves(addresses, std::move(callback));
+    if (++unreadable_block_count_ > kMaxUnreadableBlockCount) return callback(std::move(bytes));
+    spdlog::warn("replay skips the block at offset {} of segment {}: {}",
+                 get_segment_offset(addresses.begin), get_segment(addresses.begin),
+                 bytes.error().message);
+    unreadable_addresses_.insert(addresses);
+    callback(Buffer::copy_from(std::vector<std::byte>(block_bytes)));
+  };
+  context_.device.read(get_segment(addresses.begin), get_segment_offset(addresses.begin),
+                       addresses.size(), {}, context_.guard_callback(std::move(handle_bytes)));
+}
+
+void LogReplay::read_halves(ByteRange addresses, Callback<Buffer> callback) {
+  const uint64_t middle =
+      addresses.begin + round_up(addresses.size() / 2, context_.options.block_bytes);
+  auto read_second = [=, this, callback = std::move(callback)](Result<Buffer> first) mutable {
+    if (!first) return callback(std::move(first));
+    auto join_halves = [first, callback = std::move(callback)](Result<Buffer> second) mutable {
+      if (!second) return callback(std::move(second));
+      callback(concatenate_extents(ExtentList{{.data = *first}, {.data = *second}}));
+    };
+    read_blocks({middle, addresses.end}, std::move(join_halves));
+  };
+  read_blocks({addresses.begin, middle}, std::move(read_second));
 }
 
 void LogReplay::accept_segment(SegmentDevice::SegmentInfo segment, LogAddress address,
@@ -53,6 +90,9 @@ void LogReplay::accept_segment(SegmentDevice::SegmentInfo segment, LogAddress ad
   LogAddress end = address;
   for (ParsedFrame& frame : parse_frames(bytes, address, nonce_, block_bytes)) {
     end = frame.header.address + round_up(frame.header.get_unpadded_size(), block_bytes);
+    if (unreadable_addresses_.overlaps({frame.header.address, end})) {
+      unreadable_sequences_.insert(frame.header.sequence);
+    }
     accept_frame(std::move(frame));
   }
   // Only a block without a frame shows that the missing part of a short segment was unused.
@@ -86,9 +126,23 @@ void LogReplay::apply_frame(const ParsedFrame& frame) {
     payload_address += record.get_payload_bytes();
   }
   ++outcome_.next_sequence;
+  applied_end_ = frame.header.address +
+                 round_up(frame.header.get_unpadded_size(), context_.options.block_bytes);
+}
+
+// A frame follows its predecessor, or begins the next segment.
+bool LogReplay::may_next_frame_be_unreadable() const {
+  return unreadable_sequences_.contains(outcome_.next_sequence) ||
+         unreadable_addresses_.contains_value(applied_end_) ||
+         unreadable_addresses_.contains_value(make_address(get_segment(applied_end_) + 1, 0));
 }
 
 void LogReplay::finish_replay() {
+  // Unlike a torn frame, it may have been durable although no later one says so.
+  if (may_next_frame_be_unreadable()) {
+    outcome_.loss_cause =
+        fmt::format("frame {} may be in an unreadable block", outcome_.next_sequence);
+  }
   if (outcome_.next_sequence <= durable_sequence_) {
     outcome_.loss_cause =
         fmt::format("frame {} is missing or damaged, but frames up to {} were durable",

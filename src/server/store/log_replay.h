@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "server/store/catalog.h"
 #include "server/store/log_format.h"
@@ -25,10 +26,15 @@ class LogReplay {
 
  private:
   void read_next_segment();
+  // Returns the bytes at `addresses`, which are whole blocks of one segment, with zeros in place of
+  // unreadable blocks.
+  void read_blocks(ByteRange addresses, Callback<Buffer> callback);
+  void read_halves(ByteRange addresses, Callback<Buffer> callback);
   void accept_segment(SegmentDevice::SegmentInfo segment, LogAddress address,
                       std::span<const std::byte> bytes);
   void accept_frame(ParsedFrame frame);
   void apply_frame(const ParsedFrame& frame);
+  [[nodiscard]] bool may_next_frame_be_unreadable() const;
   void finish_replay();
 
   StoreContext& context_;
@@ -42,6 +48,10 @@ class LogReplay {
   // bit rot if it turns out to have been durable, and else a torn write.
   std::deque<ParsedFrame> undecided_frames_;
   uint64_t durable_sequence_ = 0;  // The highest in any header.
+  LogAddress applied_end_ = 0;     // Of the last frame that was applied.
+  RangeSet unreadable_addresses_;
+  size_t unreadable_block_count_ = 0;
+  std::set<uint64_t> unreadable_sequences_;  // Of frames with a header and an unreadable block.
 };
 
 }  // namespace seamfs::store

@@ -96,6 +96,51 @@ TEST_F(LogStoreFaultTest, UnreadableSectorCostsOnlyItsOwnExtent) {
   EXPECT_THAT(corrupt_chunks, ElementsAre(ChunkId{0, kInode, 0}));
 }
 
+TEST_F(LogStoreFaultTest, StartsWithoutLossIfUnreadableSectorsHoldNoFrameMetadata) {
+  write_records(3);
+  crash();
+  const DiskImage image = disk.get_image();
+  disk.add_unreadable_byte(image.segments.rbegin()->first, 100'000);
+  disk.add_unreadable_byte(image.segments.begin()->first, get_frame_offset(5));
+  disk.add_unreadable_byte(image.segments.begin()->first, get_frame_offset(1) + kRecordBytes / 2);
+  ASSERT_TRUE(restart());
+  EXPECT_EQ(disk.get_disk_id(), image.disk_id);
+  EXPECT_TRUE(has_record(0));
+  EXPECT_EQ(read_chunk({0, kInode, 1}).error().code, EBADMSG);
+  EXPECT_TRUE(has_record(2));
+}
+
+TEST_F(LogStoreFaultTest, ReportsLossIfTheLastFrameHasAnUnreadableHeader) {
+  write_records(3);
+  disk.add_unreadable_byte(disk.get_image().segments.begin()->first, get_frame_offset(2));
+  ASSERT_NO_FATAL_FAILURE(restart_with_loss());
+  EXPECT_TRUE(has_record(1));
+}
+
+TEST_F(LogStoreFaultTest, ReportsLossIfTheLastFrameHasAnUnreadablePayload) {
+  write_records(3);
+  disk.add_unreadable_byte(disk.get_image().segments.begin()->first,
+                           get_frame_offset(2) + kRecordBytes / 2);
+  restart_with_loss();
+}
+
+TEST_F(LogStoreFaultTest, ReportsLossIfTheSegmentAfterTheLastFrameBeginsUnreadable) {
+  write_records(3);
+  disk.add_unreadable_byte(disk.get_image().segments.begin()->first + 1, 0);
+  restart_with_loss();
+}
+
+TEST_F(LogStoreFaultTest, KeepsItsIdentityIfAWholeSegmentIsUnreadable) {
+  write_records(3);
+  const DiskImage image = disk.get_image();
+  const auto& [id, segment] = *image.segments.begin();
+  for (uint64_t offset = 0; offset < segment.get_size(); offset += 512) {
+    disk.add_unreadable_byte(id, offset);
+  }
+  EXPECT_FALSE(restart());
+  EXPECT_EQ(disk.get_disk_id(), image.disk_id);
+}
+
 TEST_F(LogStoreFaultTest, ReportsLossOfMissingTailSegment) {
   write_records(3);
   simulation.run_for(100ms);
