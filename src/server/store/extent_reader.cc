@@ -75,7 +75,7 @@ void ExtentReader::queue_extent(RequestedExtent extent) {
 }
 
 void ExtentReader::start_disk_reads() {
-  while (!arrival_order_.empty() && read_count_ < context_.options.max_read_count) {
+  while (!arrival_order_.empty() && pending_reads_.get_count() < context_.options.max_read_count) {
     const auto oldest = queued_extents_.find(arrival_order_.front());
     arrival_order_.pop_front();
     if (oldest != queued_extents_.end()) start_disk_read(dequeue_with_neighbors(oldest));
@@ -115,12 +115,12 @@ void ExtentReader::start_disk_read(ExtentBatch extents) {
       }
     }
   };
-  auto finish_read = [this, batch, begin](const Result<Buffer>& bytes) {
+  auto finish_read = [this, batch, begin,
+                      id = pending_reads_.start_read()](const Result<Buffer>& bytes) {
     if (!bytes && !segments_.is_damaged(get_segment(begin))) {
       spdlog::warn("{}", bytes.error().message);
     }
-    --read_count_;
-    progress_time_ = context_.runtime.get_time();
+    pending_reads_.finish_read(id);
     if (!bytes && batch->size() > 1) {
       // One unreadable sector fails the whole disk read, but only its own extent.
       for (const RequestedExtent& extent : *batch) {
@@ -131,7 +131,6 @@ void ExtentReader::start_disk_read(ExtentBatch extents) {
     start_disk_reads();
     for (const RequestedExtent& extent : *batch) finish_extent(extent);
   };
-  if (read_count_++ == 0) progress_time_ = context_.runtime.get_time();
   context_.device.read(get_segment(begin), get_segment_offset(begin), end - begin,
                        std::move(verify_extents), context_.guard_callback(std::move(finish_read)));
 }
@@ -153,10 +152,6 @@ void ExtentReader::Request::run_handler() {
   for (const auto& [index, first_index] : duplicates) payloads[index] = payloads[first_index];
   // Moved out, so that the handler is destroyed under the runtime lock.
   std::exchange(handler, nullptr)(locations, std::move(payloads));
-}
-
-Duration ExtentReader::get_stall_time() const {
-  return read_count_ == 0 ? Duration{} : context_.runtime.get_time() - progress_time_;
 }
 
 Extent make_extent(const ExtentLocation& location, const Buffer& payload, uint64_t chunk_offset) {

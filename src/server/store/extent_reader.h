@@ -9,6 +9,7 @@
 #include "server/store/extent_map.h"
 #include "server/store/log_writer.h"
 #include "server/store/payload_cache.h"
+#include "server/store/pending_reads.h"
 
 namespace seamfs::store {
 
@@ -34,8 +35,7 @@ class ExtentReader {
   }
   // `locations` must be live at the time of the call. `handler` never runs from within it.
   void read_extents(std::vector<ExtentLocation> locations, Mode mode, PayloadHandler handler);
-  // Returns for how long disk reads have been in progress without any of them completing.
-  [[nodiscard]] Duration get_stall_time() const;
+  [[nodiscard]] Duration get_stall_time() const { return pending_reads_.get_stall_time(); }
 
  private:
   struct Request {
@@ -77,8 +77,7 @@ class ExtentReader {
   ExtentQueue queued_extents_;
   std::deque<LogAddress> arrival_order_;  // Also has addresses that were dequeued as neighbors.
   bool is_start_deferred_ = false;
-  size_t read_count_ = 0;
-  TimePoint progress_time_;
+  PendingReads pending_reads_{context_.runtime};
 };
 
 // Returns the visible part of `payload`, the stored bytes of `location`, with its checksum.

@@ -27,11 +27,10 @@ void IndexReader::start_read(Pin lookup) {
   SEAMFS_COVER("store.index_miss");
   lookup->second.is_reading = true;
   ++lookup->second.pin_count;
-  if (read_count_++ == 0) progress_time_ = runtime_.get_time();
-  auto finish_read = [this, lookup, commit_count = commit_count_](Result<IndexRows> rows) {
+  auto finish_read = [this, lookup, commit_count = commit_count_,
+                      id = pending_reads_.start_read()](Result<IndexRows> rows) {
     if (!rows) return handle_failure_(rows.error());
-    --read_count_;
-    progress_time_ = runtime_.get_time();
+    pending_reads_.finish_read(id);
     lookup->second.is_reading = false;
     if (commit_count == commit_count_) lookup->second.rows = std::move(*rows);
     for (Task& waiter : std::exchange(lookup->second.waiters, {})) waiter();
@@ -81,10 +80,6 @@ void IndexReader::release_pins(const std::vector<Pin>& pins) {
 void IndexReader::invalidate_rows() {
   ++commit_count_;
   for (auto& [query, lookup] : lookups_) lookup.rows.reset();
-}
-
-Duration IndexReader::get_stall_time() const {
-  return read_count_ == 0 ? Duration{} : runtime_.get_time() - progress_time_;
 }
 
 }  // namespace seamfs::store

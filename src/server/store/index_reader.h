@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "server/store/index.h"
+#include "server/store/pending_reads.h"
 #include "shared/common/runtime.h"
 
 namespace seamfs::store {
@@ -38,8 +39,7 @@ class IndexReader {
 
   // A commit has ended, so that the rows read so far may be out of date.
   void invalidate_rows();
-  // Returns for how long reads have been in progress without any of them completing.
-  [[nodiscard]] Duration get_stall_time() const;
+  [[nodiscard]] Duration get_stall_time() const { return pending_reads_.get_stall_time(); }
 
  private:
   struct Lookup {
@@ -67,8 +67,7 @@ class IndexReader {
   bool is_probing_ = false;
   Subscriber first_miss_;  // Of the last probe.
   uint64_t commit_count_ = 0;
-  size_t read_count_ = 0;
-  TimePoint progress_time_;
+  PendingReads pending_reads_{runtime_};
 };
 
 }  // namespace seamfs::store

@@ -156,6 +156,29 @@ TEST_F(LogStoreFaultTest, ReportsLossOfAllSegmentsIfReplayBeginsAtASegmentBounda
   restart_with_loss();
 }
 
+TEST_F(LogStoreFaultTest, ReportsAHungSegmentReadWhileOthersComplete) {
+  write_records(2);
+  disk.hang_next_segment_read();
+  store->read_from_disk({0, kInode, 0}, kWholeFile, [](auto) {});
+  for (int index = 0; index < 60; ++index) {
+    simulation.run_for(100ms);
+    store->read_from_disk({0, kInode, 1}, kWholeFile, [](auto) {});
+  }
+  EXPECT_GT(store->get_statistics().oldest_pending_age, 5s);
+}
+
+TEST_F(LogStoreFaultTest, ReportsAHungIndexReadWhileOthersComplete) {
+  write_records(1);
+  ASSERT_TRUE(restart());
+  simulation.run_for(1s);
+  disk.hang_next_index_read();
+  for (InodeId inode = 100; inode < 6000; ++inode) {
+    std::ignore = store->can_query([&] { std::ignore = store->list_files(0, inode, 1); });
+    simulation.run_for(1ms);
+  }
+  EXPECT_GT(store->get_statistics().oldest_pending_age, 5s);
+}
+
 TEST_F(LogStoreFaultTest, ReadThatPrecedesADeletionReturnsTheBytes) {
   write_records(1);
   write_records(1, kInode + 1);

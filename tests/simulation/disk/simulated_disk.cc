@@ -95,6 +95,7 @@ class SimulatedDisk::Device final : public store::SegmentDevice, private Metadat
 
   void read(SegmentId segment, uint64_t offset, uint64_t size, Inspector inspector,
             Callback<Buffer> callback) override {
+    if (std::exchange(disk_.hangs_segment_read_, false)) return;
     auto complete = [&disk = disk_, segment, offset, size, inspector = std::move(inspector),
                      callback = std::move(callback)](const Status& status) mutable {
       if (!status) return callback(std::unexpected(status.error()));
@@ -133,6 +134,7 @@ class SimulatedDisk::Device final : public store::SegmentDevice, private Metadat
   }
 
   bool draw_cache_miss() { return disk_.random_() % 100 < disk_.options_.index_miss_percent; }
+  bool take_index_read_hang() { return std::exchange(disk_.hangs_index_read_, false); }
   void count_blocking_read() { ++disk_.blocking_read_count_; }
 
   [[nodiscard]] bool has_failed() const { return disk_.is_failed_; }
@@ -186,6 +188,7 @@ class SimulatedDisk::MemoryIndex final : public store::Index {
 
   // The rows are those of the start, which is the oldest state that a real read can return.
   void start_read(store::IndexQuery query, Callback<store::IndexRows> callback) override {
+    if (device_.take_index_read_hang()) return;
     auto complete = [rows = find_rows(query),
                      callback = std::move(callback)](const Status& status) mutable {
       if (!status) return callback(std::unexpected(status.error()));

@@ -65,6 +65,9 @@ class SimulatedDisk {
   void set_failed(bool is_failed) { is_failed_ = is_failed; }
   // While hung, no operation completes.
   void set_hung(bool is_hung) { is_hung_ = is_hung; }
+  // The next read of a segment, or of the index, never completes.
+  void hang_next_segment_read() { hangs_segment_read_ = true; }
+  void hang_next_index_read() { hangs_index_read_ = true; }
   void set_write_rate(uint64_t bytes_per_second) {
     options_.write_bytes_per_second = bytes_per_second;
   }
@@ -106,6 +109,8 @@ class SimulatedDisk {
   int latency_factor_ = 1;
   bool is_failed_ = false;
   bool is_hung_ = false;
+  bool hangs_segment_read_ = false;
+  bool hangs_index_read_ = false;
 };
 
 }  // namespace seamfs
