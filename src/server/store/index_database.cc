@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstdio>
 
 #include "server/store/encoding.h"
@@ -27,6 +28,8 @@ constexpr uint64_t kMaxSkippedKeyCount = 4096;
 // This many checkpoints start a compaction. The first is RocksDB's default.
 constexpr int kLevel0FileCount = 4;
 constexpr int kBulkLevel0FileCount = 20;
+
+std::atomic<int> database_count = 0;  // In this process.
 
 // RocksDB's own recovery from ENOSPC waits for more free space than a checkpoint needs, and
 // makes Resume() fail meanwhile.
@@ -153,9 +156,19 @@ rocksdb::Status verify_scan(KeyDirectory directory, IndexQuery query, const Inde
 
 }  // namespace
 
-IndexDatabase::IndexDatabase(std::filesystem::path directory) : directory_(std::move(directory)) {}
+IndexDatabase::IndexDatabase(std::filesystem::path directory) : directory_(std::move(directory)) {
+  // All databases share these thread pools, and each runs one flush and one compaction at a time.
+  // With fewer threads, a hung disk would stop the others (P10).
+  const int thread_count = ++database_count;
+  for (const auto pool : {rocksdb::Env::HIGH, rocksdb::Env::LOW}) {
+    rocksdb::Env::Default()->IncBackgroundThreadsIfNeeded(thread_count, pool);
+  }
+}
 
-IndexDatabase::~IndexDatabase() = default;
+IndexDatabase::~IndexDatabase() {
+  database_.reset();
+  --database_count;
+}
 
 Status IndexDatabase::open(const IndexOptions& index_options) {
   SEAMFS_RETURN_IF_ERROR(create_directory_durably(directory_));

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <rocksdb/db.h>
 
+#include <future>
+#include <mutex>
 #include <set>
 
 #include "server/store/index_table.h"
@@ -134,6 +136,25 @@ TEST_F(IndexDatabaseTest, KeyDirectoryAloneRejectsScansThatRocksdbEndsEarly) {
     commit_random_changes();
     verify_random_scans(1000);
   }
+}
+
+TEST_F(IndexDatabaseTest, CommitsWhileTheFlushOfAnotherDatabaseHangs) {
+  using namespace std::chrono_literals;
+  IndexDatabase other_database(directory / "other");
+  ASSERT_TRUE(other_database.open({}));
+  // These jobs stand for its flush and its compaction on a hung disk.
+  static std::mutex disk_mutex;
+  std::unique_lock hung_disk(disk_mutex);
+  for (const auto pool : {rocksdb::Env::HIGH, rocksdb::Env::LOW}) {
+    rocksdb::Env::Default()->Schedule([](void*) { const std::lock_guard lock(disk_mutex); },
+                                      nullptr, pool);
+  }
+  // Without compactions, RocksDB stops writes at 60 table files.
+  const auto commits = std::async(std::launch::async, [&] {
+    for (int round = 0; round < 70; ++round) commit_random_changes();
+  });
+  EXPECT_EQ(commits.wait_for(120s), std::future_status::ready);
+  hung_disk.unlock();
 }
 
 TEST_F(IndexDatabaseTest, ScanFailsIfItLacksARow) {
