@@ -82,5 +82,22 @@ TEST(FullDiskTest, DiskThatAnotherUserFillsStopsNoStripedWriter) {
   ASSERT_OK(verify_range(file, {0, 100 * kBatchBytes}));
 }
 
+TEST(FullDiskTest, RepairRewritesStripesIfTheOnlyDestinationIsFull) {
+  for (const size_t server_count : {5, 6}) {
+    SimulatedCluster cluster(make_small_disk_options(server_count, true));
+    ASSERT_OK(cluster.connect_clients());
+    ScriptedFile file(cluster, 0, "survey");
+    cluster.get_disk(2).set_capacity(cluster.get_disk(2).get_used_bytes());
+    cluster.run_for(10s);
+    ASSERT_OK(save_batches(file, 0, 10));
+    cluster.stop_server(1);
+    cluster.run_for(10s);
+    EXPECT_TRUE(cluster.wait_for_full_replication(60s)) << "server_count=" << server_count;
+    ASSERT_OK(cluster.connect_client(0));
+    ScriptedFile reader(cluster, 0, "survey");
+    ASSERT_OK(verify_range(reader, {0, 10 * kBatchBytes}));
+  }
+}
+
 }  // namespace
 }  // namespace seamfs::simulation::small_disks

@@ -233,6 +233,7 @@ class StripePlanner {
     for (const auto& [target, member] : members_.running_members) {
       const ListedFragment* other = kept_.find_in_domain(member.domain);
       if (member.is_leaving || (other != nullptr && other != moved) ||
+          std::ranges::count(state_.full_targets, target) > 0 ||
           std::ranges::count(destination_domains_, member.domain) > 0 ||
           std::ranges::count(stripe_.fragments, target, &ListedFragment::holder) > 0 ||
           (moved != nullptr && !is_worth_moving(members_.running_members.at(moved->holder), member,

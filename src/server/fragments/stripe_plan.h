@@ -28,9 +28,10 @@ struct StripeState {
   Goal goal = wire::MaintenanceTask::REPAIR;
   float max_dead_ratio = 0;
   std::optional<Liveness> liveness;
-  bool has_failed_decoding = false;  // The intact parts of corrupt fragments do not suffice.
-  bool has_written = false;          // The task's one rewrite, move or parity check is over.
-  std::optional<TargetId> worker;    // Is preferred as a destination.
+  bool has_failed_decoding = false;    // The intact parts of corrupt fragments do not suffice.
+  bool has_written = false;            // The task's one rewrite, move or parity check is over.
+  std::optional<TargetId> worker;      // Is preferred as a destination.
+  std::vector<TargetId> full_targets;  // Have refused a rebuild, and are no destinations.
 };
 
 // The next step of a task. Its requests may run concurrently, and any may fail.

@@ -86,6 +86,20 @@ class StripeTask : public std::enable_shared_from_this<StripeTask> {
     return sources;
   }
 
+  // Without another destination the stripe is rewritten, which takes more of the holders' space.
+  [[nodiscard]] bool have_holders_space() const {
+    return std::ranges::all_of(stripe_.fragments, [this](const ListedFragment& fragment) {
+      const MemberTable::Member& member = members_.running_members.at(fragment.holder);
+      return member.is_leaving || member.weight > 0;
+    });
+  }
+
+  // Returns false if the target has refused this task before.
+  bool add_full_target(TargetId target) {
+    state_.full_targets.push_back(target);
+    return std::ranges::count(state_.full_targets, target) == 1;
+  }
+
   void rebuild_fragments(const std::vector<StripeAction::Rebuild>& rebuilds) {
     state_.has_written |= !is_repair();
     const bool has_corrupt_sources = count_missing_fragments(stripe_) > stripe_.parity_count;
@@ -102,6 +116,10 @@ class StripeTask : public std::enable_shared_from_this<StripeTask> {
       }
       const ListedFragment fragment{rebuild.destination, rebuild.index};
       send_request(fragment.holder, std::move(request), [=, this](const Reply& reply) {
+        if (!reply && reply.error().code == ENOSPC && is_repair() && have_holders_space()) {
+          SEAMFS_COVER("repair.full_destination");
+          return add_full_target(fragment.holder);
+        }
         if (!reply) {
           const bool is_undecodable = has_corrupt_sources && is_missing_or_corrupt(reply.error());
           state_.has_failed_decoding |= is_undecodable;
