@@ -256,6 +256,26 @@ TEST_F(SlowTargetTest, ClusterOfThreeKeepsThreeReplicas) {
   verify_survey();
 }
 
+TEST_F(SlowTargetTest, DemotedDiskOfFourGetsNoFragments) {
+  start_cluster(4);
+  start_survey(kStripeBatchBytes, 0.2);
+  run_survey(3s);
+  cluster->get_disk(kVictim).set_write_rate(kDiskRate / 20);
+  run_survey(15s);
+  ASSERT_TRUE(get_victim().is_slow());
+  const auto put_count = std::make_shared<int64_t>();
+  cluster->add_message_observer([this, put_count](const MessageView& message) {
+    if (message.source.starts_with("client") && message.destination == get_server_name(kVictim) &&
+        get_victim().is_slow()) {
+      *put_count += std::ranges::count_if(message.header.fragment_requests().requests(),
+                                          &wire::FragmentRequest::has_put);
+    }
+  });
+  EXPECT_GT(run_survey(4s).rate, 0.9 * survey_rate);
+  EXPECT_EQ(*put_count, 0);
+  verify_survey();
+}
+
 TEST_F(SlowTargetTest, SlowServerHoldsReplicasAgainWhenAnotherIsLost) {
   start_cluster(4);
   start_survey(kInlineBatchBytes, 0.6);

@@ -43,21 +43,25 @@ std::optional<Placement> MemberSelector::select_placement(const DomainFactors& f
 
 std::optional<Placement> MemberSelector::select_members(const wire::StripeSet& set,
                                                         const DomainFactors& factors) {
-  std::vector<std::tuple<bool, double, TargetId>> candidates;
+  std::vector<std::tuple<bool, bool, double, TargetId>> candidates;
   for (const auto& member : set.members()) {
     const double weight = get_weight(member, factors);
     if (weight == 0) continue;
-    const bool is_excluded = map_.targets.at(member.target()).is_slow() ||
-                             get_lateness(member.target()) >= kExcludedLateness;
-    candidates.emplace_back(is_excluded, draw_sort_key(weight), member.target());
+    const bool is_slow = map_.targets.at(member.target()).is_slow();
+    const bool is_excluded = is_slow || get_lateness(member.target()) >= kExcludedLateness;
+    candidates.emplace_back(is_excluded, is_slow, draw_sort_key(weight), member.target());
   }
   std::ranges::sort(candidates);
 
   const size_t min_width = kMinDataCount + set.parity_count();
   Placement placement{.set = set.id(), .epoch = set.epoch(), .parity_count = set.parity_count()};
   std::vector<std::string_view> hosts;
-  for (const auto& [is_excluded, key, target] : candidates) {
+  for (const auto& [is_excluded, is_slow, key, target] : candidates) {
     if (is_excluded && hosts.size() >= min_width) break;
+    // The groups have left a demoted target, so inline bytes avoid it (P10). No writer waits for a
+    // rewrite.
+    if (is_slow && hosts.size() >= kReplicaCount && space_policy_ == SpacePolicy::kKeepReserve)
+      break;
     const std::string& host = map_.targets.at(target).host();
     if (std::ranges::count(hosts, host) > 0 && SEAMFS_RULE("S2.domains")) continue;
     hosts.emplace_back(host);
