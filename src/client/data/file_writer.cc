@@ -116,7 +116,9 @@ void FileWriter::start_write(Write write) {
     return;
   }
   write.id = next_write_id_++;
-  Write& waiting = writes_.emplace_back(std::move(write));
+  max_write_bytes_ = std::max(writes_.empty() ? 0 : max_write_bytes_, range.size());
+  const WriteKey key = write.get_key();
+  Write& waiting = writes_.emplace(key, std::move(write)).first->second;
   waiting.is_in_stream = is_predictable && speculator_.observe_write(range, is_leased);
   if (is_leased) {
     check_hole(waiting);
@@ -164,20 +166,22 @@ void FileWriter::check_hole(Write& write) {
   const ByteRange range = extend_under_leases(get_written_range(write.extents));
   hole_ = {has_unsaved_bytes(range) ? ByteRange{} : range, write.id};
   leases_.set_watched_range(range);
-  list_file_extents(context_.router, scope_, layout_, range, false,
-                    [this, id = write.id, unpin_count = write.unpin_count](const auto& listing) {
-                      handle_listing(id, unpin_count, listing);
-                      advance_waiters();
-                    });
+  list_file_extents(
+      context_.router, scope_, layout_, range, false,
+      [this, key = write.get_key(), range, unpin_count = write.unpin_count](const auto& listing) {
+        handle_listing(key, unpin_count, listing);
+        advance_writes(list_writes(range));
+      });
 }
 
-void FileWriter::handle_listing(uint64_t write_id, int unpin_count,
+void FileWriter::handle_listing(WriteKey key, int unpin_count,
                                 const Result<ExtentListing>& listing) {
-  const auto write = std::ranges::find(writes_, write_id, &Write::id);
-  if (write == writes_.end()) return;
+  const auto entry = writes_.find(key);
+  if (entry == writes_.end()) return;
+  Write* write = &entry->second;
   const ByteRange range = get_written_range(write->extents);
   const bool is_empty = listing && listing->entries.empty();
-  if (is_empty && hole_.listing_write_id == write_id) hole_.listing_write_id.reset();
+  if (is_empty && hole_.listing_write_id == write->id) hole_.listing_write_id.reset();
   const bool is_hole = listing && !has_unsaved_bytes(range) &&
                        (is_empty || listing->entries.front().range().begin() >= range.end);
 
@@ -186,7 +190,7 @@ void FileWriter::handle_listing(uint64_t write_id, int unpin_count,
     return;
   }
   Write checked = std::move(*write);
-  writes_.erase(write);
+  writes_.erase(entry);
   if (is_hole) {
     commit_write(checked);
   } else {
@@ -221,7 +225,10 @@ void FileWriter::request_missing_leases(Write& write, ByteRange range) {
   for_each_piece(range, [&](ByteRange piece) {
     const GroupId group = layout_.get_group(piece.begin);
     if (is_being_revoked(piece) || leases_.is_writable(piece)) return;
-    if (write.is_in_stream && speculator_.has_pending_request(group)) return;
+    if (write.is_in_stream && speculator_.has_pending_request(group)) {
+      deferred_writes_[group].insert(write.get_key());
+      return;
+    }
     if (!write.requested_offsets.insert(piece.begin).second) return;
     const ByteRange extent =
         write.record_range.intersect(get_chunk_range(get_chunk_index(piece.begin)));
@@ -232,46 +239,68 @@ void FileWriter::request_missing_leases(Write& write, ByteRange range) {
                                                 !write.size_revision &&
                                                 write.hole_check == HoleCheck::kNone);
     context_.router.submit(scope_, std::move(request),
-                           [this, id = write.id, piece](const Result<Reply>& reply) {
-                             handle_grant(id, piece, reply);
+                           [this, key = write.get_key(), piece](const Result<Reply>& reply) {
+                             handle_grant(key, piece, reply);
                            });
   });
   if (was_idle && !write.requested_offsets.empty()) count_round_trip();
 }
 
-void FileWriter::handle_grant(uint64_t write_id, ByteRange piece, const Result<Reply>& reply) {
+void FileWriter::handle_grant(WriteKey key, ByteRange piece, const Result<Reply>& reply) {
+  ByteRange affected = piece;
   if (reply && reply->response->has_lease()) {
-    leases_.add_lease(layout_.get_group(piece.begin), reply->response->lease());
+    const LeaseRegion region =
+        leases_.add_lease(layout_.get_group(piece.begin), reply->response->lease());
+    if (!region.empty()) {
+      const ByteRange bounds = region.windows.get_bounds();
+      affected = {std::min(piece.begin, bounds.begin), std::max(piece.end, bounds.end)};
+    }
   }
-  const auto write = std::ranges::find(writes_, write_id, &Write::id);
+  const auto write = writes_.find(key);
   if (write == writes_.end()) {
     release_unused_range(piece);
   } else if (reply && !reply->response->is_overwritten()) {
-    write->requested_offsets.erase(piece.begin);
+    write->second.requested_offsets.erase(piece.begin);
   } else {
-    Write dropped = std::move(*write);
-    writes_.erase(write);
+    Write dropped = std::move(writes_.extract(write).mapped());
     release_unused_range(dropped.leased_range);
     dropped.callback(reply ? Status{} : std::unexpected(reply.error()));
   }
   // The grant is used before the next response, which may revoke it.
-  advance_waiters();
+  advance_writes(list_writes(affected));
 }
 
-void FileWriter::advance_waiters() {
-  for (auto next = writes_.begin(); next != writes_.end();) {
-    const auto write = next++;
-    pin_prefix(*write);
-    if (write->pinned_end < write->leased_range.end) {
-      request_missing_leases(*write, get_first_piece({write->pinned_end, write->leased_range.end}));
-    } else if (!context_.gate.try_pass(layout_, write->leased_range)) {
+// Any other write that lacks a lease gets a reply of its own, or waits for a revoke.
+void FileWriter::handle_speculative_reply(GroupId group) {
+  const auto keys = std::exchange(deferred_writes_[group], {});
+  advance_writes({keys.begin(), keys.end()});
+}
+
+std::vector<FileWriter::WriteKey> FileWriter::list_writes(ByteRange range) const {
+  std::vector<WriteKey> keys;
+  for (auto entry = writes_.lower_bound({range.begin - std::min(range.begin, max_write_bytes_), 0});
+       entry != writes_.end() && entry->first.first < range.end; ++entry) {
+    if (entry->second.leased_range.overlaps(range)) keys.push_back(entry->first);
+  }
+  return keys;
+}
+
+void FileWriter::advance_writes(std::vector<WriteKey> keys) {
+  std::ranges::sort(keys, {}, &WriteKey::second);
+  for (const WriteKey& key : keys) {
+    const auto entry = writes_.find(key);
+    if (entry == writes_.end()) continue;
+    SEAMFS_COVER("client.waiting_write_checked");
+    Write& write = entry->second;
+    pin_prefix(write);
+    if (write.pinned_end < write.leased_range.end) {
+      request_missing_leases(write, get_first_piece({write.pinned_end, write.leased_range.end}));
+    } else if (!context_.gate.try_pass(layout_, write.leased_range)) {
       SEAMFS_COVER("client.write_awaits_renewal");
-    } else if (write->hole_check != HoleCheck::kNone) {
-      check_hole(*write);
+    } else if (write.hole_check != HoleCheck::kNone) {
+      check_hole(write);
     } else {
-      Write ready = std::move(*write);
-      writes_.erase(write);
-      commit_write(ready);
+      commit_write(writes_.extract(entry).mapped());
     }
   }
   for (auto next = revokes_.begin(); next != revokes_.end();) advance_revoke(next++);
@@ -317,10 +346,12 @@ void FileWriter::revoke(GroupId group, ByteRange range, Task task) {
 
 void FileWriter::advance_revoke(std::list<Revoke>::iterator revoke) {
   if (revoke->is_flushing) return;
-  const auto blocker = std::ranges::find_if(writes_, [&](const Write& write) {
+  const std::vector<WriteKey> keys = list_writes(revoke->range);
+  const auto blocker = std::ranges::find_if(keys, [&](WriteKey key) {
+    const Write& write = writes_.at(key);
     return revoke->range.overlaps({write.leased_range.begin, write.pinned_end});
   });
-  if (blocker == writes_.end()) {
+  if (blocker == keys.end()) {
     revoke->is_flushing = true;
     revoke->unpin_timer.reset();
     context_.flusher.flush_range(layout_.inode, revoke->range, revoke->group,
@@ -330,7 +361,7 @@ void FileWriter::advance_revoke(std::list<Revoke>::iterator revoke) {
   if (revoke->unpin_timer || !SEAMFS_RULE("C6")) return;
   SEAMFS_COVER("client.revoke_waits_for_write");
   revoke->unpin_timer = std::make_unique<Timer>(context_.runtime);
-  const int doublings = std::min(blocker->unpin_count, kMaxPinTimeoutDoublings);
+  const int doublings = std::min(writes_.at(*blocker).unpin_count, kMaxPinTimeoutDoublings);
   revoke->unpin_timer->start(kMinPinTimeout * (1 << doublings), [this, revoke] {
     unpin_writes(revoke->range);
     advance_revoke(revoke);
@@ -338,7 +369,8 @@ void FileWriter::advance_revoke(std::list<Revoke>::iterator revoke) {
 }
 
 void FileWriter::unpin_writes(ByteRange range) {
-  for (Write& write : writes_) {
+  for (const WriteKey& key : list_writes(range)) {
+    Write& write = writes_.at(key);
     if (!range.overlaps({write.leased_range.begin, write.pinned_end})) continue;
     SEAMFS_COVER("client.write_unpinned");
     write.pinned_end = write.leased_range.begin;
@@ -403,8 +435,8 @@ std::vector<ByteRange> FileWriter::list_unused_ranges(GroupId group, ByteRange r
       if (layout_.get_group(unsaved.begin) == group) used.insert(unsaved);
     });
   }
-  for (const Write& write : writes_) {
-    for_each_piece(write.leased_range.intersect(range), [&](ByteRange piece) {
+  for (const WriteKey& key : list_writes(range)) {
+    for_each_piece(writes_.at(key).leased_range.intersect(range), [&](ByteRange piece) {
       if (layout_.get_group(piece.begin) == group) used.insert(piece);
     });
   }

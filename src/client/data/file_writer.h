@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <list>
+#include <map>
 
 #include "client/data/read_cache.h"
 #include "client/data/rewrite_tracker.h"
@@ -38,7 +39,7 @@ class FileWriter : private Speculator::Listener {
   // The cached bytes of `range` have become dirty, under write leases.
   void record_dirty_range(ByteRange range);
   // Retries the waiting writes and revokes.
-  void advance_waiters();
+  void advance_waiters() { advance_writes(list_writes(kWholeFile)); }
 
   [[nodiscard]] bool is_being_revoked(ByteRange piece) const;
   [[nodiscard]] int64_t get_last_write_time_ns() const { return last_write_time_ns_; }
@@ -50,6 +51,7 @@ class FileWriter : private Speculator::Listener {
     ByteRange range;
     std::optional<uint64_t> listing_write_id;  // Until the listing has confirmed the hole.
   };
+  using WriteKey = std::pair<uint64_t, uint64_t>;  // The first leased offset and the ID.
   struct Write {
     ByteRange leased_range;
     ByteRange record_range;  // Contains leased_range. The rest is requested speculatively.
@@ -62,6 +64,8 @@ class FileWriter : private Speculator::Listener {
     int unpin_count = 0;
     uint64_t id = 0;
     absl::btree_set<uint64_t> requested_offsets;
+
+    [[nodiscard]] WriteKey get_key() const { return {leased_range.begin, id}; }
   };
   struct Revoke {
     GroupId group = 0;
@@ -73,7 +77,7 @@ class FileWriter : private Speculator::Listener {
 
   // The requests of one turn of the runtime leave together, and count as one round trip.
   void count_round_trip() override { round_trip_task_.request(); }
-  void handle_speculative_reply() override { advance_waiters(); }
+  void handle_speculative_reply(GroupId group) override;
   void release_stream(StreamId stream) override;
 
   void admit_write(ExtentList extents, Write write);
@@ -82,11 +86,15 @@ class FileWriter : private Speculator::Listener {
   [[nodiscard]] ByteRange extend_under_leases(ByteRange range) const;
   [[nodiscard]] bool has_unsaved_bytes(ByteRange range) const;
   void check_hole(Write& write);
-  void handle_listing(uint64_t write_id, int unpin_count, const Result<ExtentListing>& listing);
+  void handle_listing(WriteKey key, int unpin_count, const Result<ExtentListing>& listing);
   [[nodiscard]] uint64_t find_usable_end(ByteRange range) const;
   void pin_prefix(Write& write) const;
   void request_missing_leases(Write& write, ByteRange range);
-  void handle_grant(uint64_t write_id, ByteRange piece, const Result<Reply>& reply);
+  void handle_grant(WriteKey key, ByteRange piece, const Result<Reply>& reply);
+  // Returns the waiting writes whose leased ranges overlap `range`.
+  [[nodiscard]] std::vector<WriteKey> list_writes(ByteRange range) const;
+  // Retries those of the writes that still wait, in their order of arrival, and all revokes.
+  void advance_writes(std::vector<WriteKey> keys);
   void commit_write(Write& write);
   void record_write(ByteRange range);
 
@@ -109,7 +117,10 @@ class FileWriter : private Speculator::Listener {
   std::deque<ByteRange> predicted_records_;  // The most recent is last.
   bool was_prediction_revoked_ = false;
   LeasedHole hole_;
-  std::list<Write> writes_;  // Those that wait for a lease or for the session's renewal.
+  std::map<WriteKey, Write> writes_;  // Those that wait for a lease or for the session's renewal.
+  uint64_t max_write_bytes_ = 0;      // At least the size of each leased range in `writes_`.
+  // The writes that wait for a group's speculative reply instead of sending a request.
+  std::map<GroupId, absl::btree_set<WriteKey>> deferred_writes_;
   std::list<Revoke> revokes_;
   uint64_t next_write_id_ = 1;
   int64_t last_write_time_ns_ = 0;

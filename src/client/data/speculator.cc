@@ -353,7 +353,7 @@ void Speculator::handle_reply(StreamId id, GroupId group, uint64_t expected_end,
     }
   }
   if (stream != streams_.end() && granted_end < expected_end) stream->cropped_groups.insert(group);
-  listener_.handle_speculative_reply();
+  listener_.handle_speculative_reply(group);
 }
 
 }  // namespace seamfs::client

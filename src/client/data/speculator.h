@@ -18,7 +18,7 @@ class Speculator {
    public:
     virtual ~Listener() = default;
     virtual void count_round_trip() = 0;
-    virtual void handle_speculative_reply() = 0;
+    virtual void handle_speculative_reply(GroupId group) = 0;
     // Releases the stream's leases, except for the bytes that are in use.
     virtual void release_stream(StreamId stream) = 0;
   };

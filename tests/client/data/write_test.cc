@@ -1,4 +1,5 @@
 #include "client/data/cluster_fixture.h"
+#include "shared/common/test_hooks.h"
 
 namespace seamfs::simulation {
 namespace {
@@ -245,6 +246,24 @@ TEST_F(SmallCacheTest, WriteLargerThanTheCacheCompletes) {
   ASSERT_TRUE(files[0].write(100, bytes));
   ASSERT_TRUE(files[0].write(0, bytes.substr(0, 100)));
   EXPECT_EQ(files[1].read({100, 100 + bytes.size()}), bytes);
+}
+
+// The work runs under the runtime lock, where it delays the renewals of the session.
+TEST_F(WriteTest, WorkOfConcurrentWritesIsLinearInTheirCount) {
+  constexpr uint64_t kWriteCount = 8192;
+  Random random(1);
+  std::vector<PendingCall<void>> writes;
+  writes.reserve(kWriteCount);
+  test_hooks::path_counts.erase("client.waiting_write_checked");
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
+    const uint64_t record_index = random.draw_integer(0, 4 * kWriteCount);
+    writes.push_back(files[0].start_write(record_index * kRecordBytes, std::string(240, 'h')));
+  }
+  for (const auto& write : writes) ASSERT_TRUE(write.wait_for_result());
+  ASSERT_TRUE(files[0].sync());
+  const uint64_t check_count = test_hooks::path_counts["client.waiting_write_checked"];
+  EXPECT_GT(check_count, 0);
+  EXPECT_LT(check_count, 20 * kWriteCount);
 }
 
 }  // namespace
