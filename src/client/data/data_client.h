@@ -108,7 +108,8 @@ class DataClient {
   // and ends. All calls pass the same `cache`, which must outlive the session.
   virtual void lease_for_external_cache(HandleId handle, ByteRange piece, ExternalCache* cache,
                                         Callback<void> callback) = 0;
-  // Waits until every byte of `range` is saved, then reads it. Fails with ETIMEDOUT.
+  // Waits until every byte of `range` is saved, then reads it. Fails with ETIMEDOUT if one is not
+  // saved after `timeout`, or if the servers then do not answer.
   virtual void read_when_saved(HandleId handle, ByteRange range, Duration timeout,
                                Callback<ReadResult> callback) = 0;
   // Includes this client's unsaved writes. Needs no handle.

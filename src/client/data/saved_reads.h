@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <map>
 
 #include "client/data/open_file.h"
@@ -7,7 +9,7 @@
 namespace seamfs::client {
 
 // Implements DataClient::read_when_saved(). The requests wait at the primaries, and all reads
-// share one timer.
+// share one timer. At its deadline a read stops waiting for writers, and its transfer continues.
 class SavedReads {
  public:
   explicit SavedReads(const Context& context) : context_(context), timer_(context.runtime) {}
@@ -16,25 +18,45 @@ class SavedReads {
   void read(OpenFile& file, ByteRange range, Duration timeout, Callback<ReadResult> callback);
 
  private:
-  using Key = std::pair<TimePoint, uint64_t>;  // The deadline and a sequence number.
+  using ReadId = uint64_t;
+  // The part of a read that one request covers.
+  struct Piece {
+    ByteRange range;
+    RequestId request = 0;  // 0 while it is queued, and once it is answered.
+    bool is_waiting = false;
+  };
   struct Read {
+    const FileLayout* layout = nullptr;
     ByteRange range;
     Callback<ReadResult> callback;
-    std::vector<RequestId> requests;
+    TimePoint deadline;
+    TimePoint check_time;
+    TimePoint previous_check_time;
+    bool is_overdue = false;
+    std::vector<Piece> pieces;
     size_t unanswered_count = 0;
     ExtentList extents;
   };
 
-  void send_requests(Key key, const FileLayout& layout, ExtentList prefetched);
-  void handle_reply(Key key, ByteRange piece, Result<Reply> reply);
-  void finish_read(Key key, const Status& status);
-  void start_timer(TimePoint deadline);
-  void expire_reads();
+  void send_requests(ReadId id, ExtentList prefetched);
+  void send_piece(ReadId id, Read& read, size_t index);
+  void send_queued_pieces();
+  void handle_reply(ReadId id, size_t index, Result<Reply> reply);
+  void finish_read(ReadId id, const Status& status);
+  void schedule_check(ReadId id, Read& read, TimePoint time);
+  void start_timer(TimePoint time);
+  void run_due_checks();
+  void check_read(ReadId id);
 
   const Context& context_;
   RequestScope scope_;
-  std::map<Key, Read> reads_;
-  uint64_t next_sequence_ = 0;
+  std::map<ReadId, Read> reads_;
+  absl::btree_set<std::pair<TimePoint, ReadId>> checks_;
+  // Unsaved pieces, by read and index, that exceed the limit of waiting requests.
+  absl::btree_set<std::pair<ReadId, size_t>> queued_pieces_;
+  size_t waiting_count_ = 0;
+  uint64_t pending_bytes_ = 0;  // Of all reads.
+  ReadId next_id_ = 0;
   Timer timer_;
   TimePoint timer_deadline_;
 };

@@ -158,6 +158,37 @@ TEST_F(ClientReadTest, ReadWhenSavedWaitsForEveryByteOrTimesOut) {
   EXPECT_EQ(long_read.wait_for_result(), "abcd");
 }
 
+TEST_F(ClientReadTest, ReadWhenSavedWithoutATimeoutTellsSavedFromUnsavedBytes) {
+  ASSERT_TRUE(files[0].save(0, "abc"));
+  EXPECT_EQ(files[1].start_read_when_saved({0, 3}, 0s).wait_for_result(), "abc");
+  const auto unsaved = files[1].start_read_when_saved({2, 4}, 0s).wait_for_result(100ms);
+  EXPECT_EQ(get_error_code(unsaved), ETIMEDOUT);
+}
+
+TEST_F(ClientReadTest, TimeoutOfReadWhenSavedExcludesTheTransfer) {
+  const std::string bytes = generate_bytes(3, 4 * kMiB);
+  ASSERT_TRUE(files[0].save(0, bytes));
+  cluster.get_fabric().set_link_rates(get_client_name(1), 0, 2 * kMiB);
+  EXPECT_TRUE(files[1].start_read_when_saved({0, bytes.size()}, 1s).wait_for_result() == bytes);
+}
+
+TEST_F(ClientReadTest, ReadWhenSavedTimesOutWithoutServers) {
+  ASSERT_TRUE(files[0].save(0, "abc"));
+  cluster.get_fabric().isolate_node(get_client_name(1));
+  const auto read = files[1].start_read_when_saved({0, 3}, 1s).wait_for_result(2100ms);
+  EXPECT_EQ(get_error_code(read), ETIMEDOUT);
+}
+
+TEST_F(ClientReadTest, WaitingReadsDoNotBlockReadsOfSavedBytes) {
+  ASSERT_TRUE(files[0].save(0, "abc"));
+  for (uint64_t index = 0; index < 33000; ++index) {
+    files[1].start_read_when_saved({10 + index, 11 + index}, 600s);
+  }
+  cluster.run_for(1s);
+  EXPECT_EQ(files[1].start_read({0, 3}).wait_for_result(1s), "abc");
+  EXPECT_EQ(files[1].start_read_when_saved({0, 3}, 600s).wait_for_result(1s), "abc");
+}
+
 TEST_F(ClientReadTest, MoreWaitingReadsThanTheServerLimitAllComplete) {
   constexpr uint64_t kReadCount = 70000;
   std::vector<PendingCall<std::string>> reads;

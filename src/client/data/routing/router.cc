@@ -180,6 +180,22 @@ void Router::cancel(RequestId id) {
   }
 }
 
+void Router::cancel_wait(RequestId id) {
+  PendingRequest& pending = pending_.at(id);
+  if (std::exchange(pending.is_wait_cancelled, true)) return;
+  if (!pending.is_throttled && !pending.fetched_response)
+    send_cancel(pending, /*is_wait_only=*/true);
+}
+
+bool Router::is_transferring(RequestId id, TimePoint start_time) const {
+  const PendingRequest& pending = pending_.at(id);
+  if (pending.fetched_response || pending.is_throttled) return true;
+  const Route route = get_route(pending.request.group());
+  const auto link = links_.find(route.primary);
+  return route.lease_epoch != 0 && link != links_.end() &&
+         link->second.get_last_payload_time() >= start_time;
+}
+
 void Router::abandon(RequestId id) {
   const auto entry = pending_.find(id);
   if (entry == pending_.end()) return;
@@ -330,12 +346,14 @@ void Router::transmit_request(PendingRequest& pending) {
     start_lazy_timer();
   } else {
     link->send(std::move(request), pending.payload);
+    if (pending.is_wait_cancelled) send_cancel(pending, /*is_wait_only=*/true);
   }
 }
 
-void Router::send_cancel(const PendingRequest& pending) {
+void Router::send_cancel(const PendingRequest& pending, bool is_wait_only) {
   wire::DataRequest request = make_request(pending.request.group(), pending.request.inode());
   request.mutable_cancel()->set_request_id(pending.request.request_id());
+  request.mutable_cancel()->set_is_wait_only(is_wait_only);
   notify(std::move(request));
 }
 

@@ -97,6 +97,11 @@ class Router : private ServerLink::Listener {
   [[nodiscard]] bool is_pending(RequestId id) const { return pending_.contains(id); }
   // Makes a waiting request fail with ECANCELED, unless it is answered first.
   void cancel(RequestId id);
+  // Makes a WAIT read fail with ECANCELED unless its bytes are saved, also after a resend.
+  void cancel_wait(RequestId id);
+  // True if the read's bytes are being fetched, if it is queued behind other reads, or if its
+  // primary has sent file data since `start_time`.
+  [[nodiscard]] bool is_transferring(RequestId id, TimePoint start_time) const;
   // Drops a request that cannot grant a lease or a lock. Its callback does not run.
   void abandon(RequestId id);
 
@@ -117,6 +122,7 @@ class Router : private ServerLink::Listener {
     int retry_count = 0;
     bool is_throttled = false;
     bool is_cancelled = false;
+    bool is_wait_cancelled = false;
     // Of a read whose references are being fetched. Resetting it discards that fetch.
     std::shared_ptr<const wire::DataResponse> fetched_response;
     std::string missing_references;  // Encoded, if the last fetch found too few fragments.
@@ -136,7 +142,7 @@ class Router : private ServerLink::Listener {
   void restart_groups(const std::vector<GroupId>& groups);
   ServerLink* address_request(wire::DataRequest& request);
   void transmit_request(PendingRequest& pending);
-  void send_cancel(const PendingRequest& pending);
+  void send_cancel(const PendingRequest& pending, bool is_wait_only = false);
   PendingRequest remove_request(PendingMap::iterator entry);
   void fail_cancelled_request(RequestId id);
   void handle_resumed_session(const wire::Session& session);

@@ -135,6 +135,7 @@ void ServerLink::handle_message(ReceivedMessage message) {
   unanswered_interval_count_ = 0;
   silent_interval_count_ = 0;
   probe_age_.reset();
+  if (!message.payload.empty()) last_payload_time_ = runtime_.get_time();
   listener_.handle_batch(server_, message.header.server_batch(), std::move(message.payload));
 }
 

@@ -33,6 +33,8 @@ class ServerLink : private ConnectionHandler {
   [[nodiscard]] bool is_in_use() const { return is_connected() || reconnect_timer_.is_pending(); }
   // Counts the calls of check_liveness() since a probe or a connection failed, across reconnects.
   [[nodiscard]] int get_unanswered_interval_count() const { return unanswered_interval_count_; }
+  // When a message with file data last arrived.
+  [[nodiscard]] TimePoint get_last_payload_time() const { return last_payload_time_; }
   // True if the map shows another process than the one that connect() addressed.
   [[nodiscard]] bool has_server_restarted() const;
 
@@ -71,6 +73,7 @@ class ServerLink : private ConnectionHandler {
   std::optional<TimePoint> lazy_since_;
   CoalescedTask send_task_;
 
+  TimePoint last_payload_time_ = TimePoint::min();
   Timer reconnect_timer_;
   int failure_count_ = 0;  // Connections lost or replaced since the last message.
   int silent_interval_count_ = 0;

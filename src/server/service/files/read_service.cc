@@ -24,6 +24,8 @@ bool has_version(Store& store, ChunkId chunk, Version expected_version) {
          version == expected_version;
 }
 
+Error make_cancel_error() { return {ECANCELED, "request was cancelled"}; }
+
 void count_read(const ExtentList& extents, wire::TargetStatistics& counters) {
   counters.set_reads_total(counters.reads_total() + 1);
   counters.set_read_bytes_total(counters.read_bytes_total() + count_bytes(extents));
@@ -122,7 +124,13 @@ void ReadService::cancel(const Request& cancel_request) {
   const auto entry = reads_.find(
       {cancel_request.connection->get_id(), cancel_request.message.cancel().request_id()});
   if (entry == reads_.end()) return;
-  fail(entry->second, {ECANCELED, "request was cancelled"});
+  Read& read = entry->second;
+  if (cancel_request.message.cancel().is_wait_only() && !read.awaited_offset &&
+      !blocked_.contains(read.key)) {
+    read.may_wait = false;
+  } else {
+    fail(read, make_cancel_error());
+  }
 }
 
 void ReadService::drop_connection(ConnectionId connection) {
@@ -175,6 +183,7 @@ void ReadService::continue_read(Read& read) {
   } else if (read.range.end > group_.get_unfrozen_range(inode).end ||
              (read.needs_flush && group_.must_reads_await_report(inode)) ||
              (read.needs_lookup_lease() && !group_.can_grant(inode) && SEAMFS_RULE("L15.grace"))) {
+    if (!read.may_wait) return fail(read, make_cancel_error());
     blocked_.insert(read.key);
     announce_deferral(read);
   } else if (!flush_holders(read) || !crop_to_unleased_prefix(read) || !load_index(read) ||
@@ -246,6 +255,10 @@ bool ReadService::suspend_if_incomplete(Read& read) {
   if (read.needs_lookup_lease() && *hole > read.range.begin) {
     read.range.end = *hole;
     return false;
+  }
+  if (!read.may_wait) {
+    fail(read, make_cancel_error());
+    return true;
   }
   read.awaited_offset = hole;
   waiting_reads_.insert({read.request->get_inode(), *hole, read.key});

@@ -40,6 +40,7 @@ class ReadService {
     Charge count_charge;
     bool needs_flush = false;
     bool is_paced = false;
+    bool may_wait = true;  // False after a cancel with is_wait_only.
     size_t awaited_holder_count = 0;
     std::optional<uint64_t> awaited_offset;  // The first hole of a WAIT or PREFETCH read.
     // Of a PREFETCH read.
