@@ -125,6 +125,23 @@ TEST_F(LeaseTest, ReportReplacesLeasesAndRepeatsRevokes) {
   EXPECT_EQ(second.get_error(needs_kept), 0);
 }
 
+TEST_F(LeaseTest, ReadLeasesLeaveWindowsForWriteLeases) {
+  constexpr uint64_t kWindowLimit = 131'072;
+  constexpr uint64_t kExtentCount = 1024;
+  constexpr ByteRange kSparseRange{0, 2 * kExtentCount};
+  const uint64_t write_lease = second.acquire(kSparseRange);
+  for (uint64_t index = 0; index < kExtentCount; ++index) second.flush(2 * index, "x");
+  second.release(write_lease);
+  first.response_delay = std::chrono::seconds(1);
+  wire::DataRequest read = make_read_request(kSparseRange);
+  read.mutable_read()->set_is_lease_requested(true);
+  EXPECT_TRUE(first.get_response(first.send(read)).read().has_lease());
+  for (uint64_t index = 1; index < kWindowLimit / kExtentCount; ++index) {
+    ASSERT_EQ(first.get_error(first.send(read)), 0);
+  }
+  EXPECT_EQ(first.get_error(first.acquire({1, 2})), 0);
+}
+
 TEST_F(LeaseTest, RevokeOfLostGrantDoesNotAffectResentRequest) {
   const uint64_t lease = first.acquire({0, 10});
   const uint64_t competing = second.acquire({0, 10});

@@ -10,6 +10,8 @@ namespace {
 // refused, so the second limit is higher and ends the connection.
 constexpr size_t kMaxGrantedWindows = 131'072;
 constexpr size_t kMaxWindows = 2 * kMaxGrantedWindows;
+// A read works without its lease, so those leave the rest of the limit to writes.
+constexpr size_t kMaxWindowsForReadLease = kMaxGrantedWindows / 2;
 // A lease that includes this byte promises that the file's size stays (C8).
 constexpr ByteRange kLastByte{kMaxFileBytes - 1, kMaxFileBytes};
 
@@ -69,7 +71,11 @@ void LeaseService::grant_read_lease(const Request& request, bool is_lease_requir
       if (!has_contention || !is_contended(extent.get_range())) windows.insert(extent.get_range());
     }
   }
-  if (!check_new_lease(lease.key, windows.get_range_count())) windows = {};
+  if (!check_new_lease(lease.key, windows.get_range_count()) ||
+      table_.get_window_count(access.session) + windows.get_range_count() >
+          kMaxWindowsForReadLease) {
+    windows = {};
+  }
   if (is_lease_required) {
     std::erase_if(extents, [&](const Extent& part) { return !windows.contains(part.get_range()); });
   }
