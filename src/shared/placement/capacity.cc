@@ -59,9 +59,14 @@ uint64_t compute_fragment_bytes(const HostBytes& hosts, size_t width) {
   return fragment_bytes;
 }
 
+// Groups go on writing two replicas while only two hosts remain.
+uint64_t compute_replicated_bytes(const HostBytes& hosts) {
+  return compute_fragment_bytes(hosts, std::clamp<size_t>(hosts.size(), 2, kReplicaCount));
+}
+
 // Returns the file bytes that fit into `hosts` with the best coding that the map allows.
 uint64_t compute_file_bytes(const ClusterMap& map, const HostBytes& hosts) {
-  uint64_t file_bytes = compute_fragment_bytes(hosts, kReplicaCount);
+  uint64_t file_bytes = compute_replicated_bytes(hosts);
   for (const auto& [id, set] : map.stripe_sets) {
     for (uint32_t count = 2; count <= set.max_data_count() && !set.is_retired(); ++count) {
       file_bytes =
@@ -110,8 +115,8 @@ bool has_all_reports(const ClusterMap& map, const SpaceTable& space) {
 
 double compute_replication_cost(const ClusterMap& map, const SpaceTable& space) {
   const HostBytes hosts = sum_by_host(map, space, &TargetSpace::capacity_bytes);
-  return std::max(1.0, compute_ratio(compute_file_bytes(map, hosts),
-                                     compute_fragment_bytes(hosts, kReplicaCount)));
+  return std::max(1.0,
+                  compute_ratio(compute_file_bytes(map, hosts), compute_replicated_bytes(hosts)));
 }
 
 std::map<TargetId, uint64_t> distribute_file_bytes(const ClusterMap& map, const SpaceTable& space,

@@ -17,6 +17,15 @@ TEST(CapacityTest, ReplicasFollowCapacity) {
   EXPECT_EQ(cluster.apply_plans(), 0);
 }
 
+TEST(CapacityTest, TwoRemainingDomainsKeepTheirFreeSpace) {
+  PlannedSets cluster(3);
+  const FileCapacity healthy = compute_file_capacity(cluster.map, cluster.space);
+  cluster.mark_out(0);
+  EXPECT_GT(healthy.free_bytes, 0);
+  EXPECT_EQ(compute_file_capacity(cluster.map, cluster.space).free_bytes, healthy.free_bytes);
+  EXPECT_EQ(compute_replication_cost(cluster.map, cluster.space), 1);
+}
+
 TEST(CapacityTest, SlightlyDifferentCapacitiesMoveNothing) {
   PlannedSets cluster(5);
   for (auto& [id, target] : cluster.map.targets) target.set_weight(target.weight() + id);

@@ -86,6 +86,7 @@ uint64_t TrashPurger::compute_shortage_bytes() {
     return space.contains(entry.first) || entry.second.is_out();
   });
   const FileCapacity capacity = compute_file_capacity(state_.map, space);
+  if (capacity.total_bytes == 0) return 0;  // Servers are missing, not space.
   const uint64_t reserve_bytes = reservations_.compute_withheld_bytes(space) +
                                  std::max(compute_own_capacity(state_.map, space) / kReserveDivisor,
                                           std::min(capacity.total_bytes / 2, kMinReserveBytes));
