@@ -41,7 +41,10 @@ void CollectionScan::add_suspects(InodeId inode, ByteRange stripes) {
 
 void CollectionScan::record_crop(InodeId inode, ByteRange stripes, TimePoint now) {
   add_suspects(inode, stripes);
-  last_reclamation_time_ = now;
+  // Writers wait for the reclamation, so a series of crops that frees nothing must not prolong it.
+  if (!first_crop_time_ || now - last_crop_time_ > kReclamationTimeout) first_crop_time_ = now;
+  last_crop_time_ = now;
+  if (now - *first_crop_time_ < kReclamationTimeout) last_reclamation_time_ = now;
 }
 
 bool CollectionScan::is_reclaiming(TimePoint now) const {
@@ -195,7 +198,10 @@ void CollectionScan::record_result(const StripeState& state,
   if (!result->is_deleted()) return;
   queued_stripes_.erase({inode, stripe});
   // A writer abandons stripes on full disks too, and must not wait for their space in a loop.
-  if (state.stripe.fragments.size() >= state.stripe.get_width()) last_reclamation_time_ = now;
+  if (state.stripe.fragments.size() >= state.stripe.get_width()) {
+    last_reclamation_time_ = now;
+    first_crop_time_.reset();
+  }
   if (!is_sample) return;
   has_found_waste_ = true;
   check_credit_ = std::min(check_credit_ + kCreditPerFind, kMaxCredit);

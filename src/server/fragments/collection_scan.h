@@ -50,6 +50,8 @@ class CollectionScan final : public StripeScan {
   std::multiset<StripeKey> running_samples_;
   size_t running_count_ = 0;
   std::optional<TimePoint> last_reclamation_time_;
+  std::optional<TimePoint> first_crop_time_;  // Of the current series, since the last deletion.
+  TimePoint last_crop_time_;
   double dead_byte_budget_ = 0;
 
   StripeKey sweep_cursor_;
