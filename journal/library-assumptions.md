@@ -57,7 +57,7 @@ RFC 8446 was read as quoted in other TLS implementations, several for each passa
 | A missing `close_notify` cannot truncate a message | Code: frames have lengths, and every close is a failure | Holds |
 | libssl leaves the socket unencrypted when we take over | `ssl_conf.c`: `openssl.cnf` can enable kernel TLS | **Fixed**: the option is cleared (`OverridesSystemDefaultsThatWouldBreakTheRecordLayer`) |
 | `openssl.cnf` cannot add an authority | `ssl_mcnf.c`: the system section may not use `VerifyCAFile` | Holds |
-| OpenSSL is not cleaned up at exit | `crypto/init.c` | Only if we initialize it first. Otherwise a client must be disconnected before OpenSSL's exit handler runs. **Open** |
+| OpenSSL is not cleaned up at exit | `crypto/init.c` | Only if we initialize it first. [The library does when it is loaded](openssl-cleanup-at-exit.md) |
 | With `encrypt_payload = false` the peer is authenticated | Code | At connect only. Headers and payloads can then be changed in transit, as documented |
 | A certificate identifies a peer | Code | Only its role: any server certificate can claim any server ID |
 | ipsec-mb's key data needs 64-byte alignment | `intel-ipsec-mb.h` | Holds; we align it |

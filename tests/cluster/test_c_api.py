@@ -24,7 +24,7 @@ from c_library import (
     try_open,
     write,
 )
-from local_cluster import LIBRARY, RECORD_SIZE, run_seamfs, wait_until
+from local_cluster import LIBRARY, RECORD_SIZE, REPOSITORY, run_seamfs, wait_until
 from seamfs._library import Options
 
 MIB = 1 << 20
@@ -193,6 +193,24 @@ def test_permissions_are_enforced(client, directory):
         assert call("unlink", client, own_file) == 0
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing the owner needs root")
+def test_chown_of_the_group_keeps_another_nodes_owner(client, other_client):
+    original = get_status("stat", client, "/")  # The client caches the root's attributes.
+    try:
+        assert call("chown", other_client, "/", 1001, -1) == 0
+        assert call("chown", client, "/", -1, 1002) == 0
+        status = get_status("stat", client, "/")
+        assert (status.uid, status.gid) == (1001, 1002)
+    finally:
+        assert call("chown", client, "/", original.uid, original.gid) == 0
+
+
+def test_lstat_follows_a_link_before_a_trailing_slash(client, unique_name):
+    assert call("symlink", client, "/", unique_name) == 0
+    assert stat.S_ISLNK(get_status("lstat", client, unique_name).mode)
+    assert stat.S_ISDIR(get_status("lstat", client, unique_name + "/").mode)
+
+
 def test_unlinked_file_stays_usable_on_every_node(client, other_client, unique_name):
     file, other_file = open_file(client, unique_name), open_file(other_client, unique_name)
     assert call("unlink", client, unique_name) == 0
@@ -301,6 +319,44 @@ write(file, b" second", 5)
 """
     run_program(cluster, unique_name, script)
     assert read(open_file(client, unique_name), 100, 0) == b"first second"
+
+
+LATE_EXIT_HANDLER_PROGRAM = r"""
+#include <fcntl.h>
+#include <openssl/ssl.h>
+#include <seamfs/seamfs.h>
+#include <stdlib.h>
+
+static seamfs_client* client;
+static const char* path;
+
+static void write_file(void) {
+  seamfs_file* file;
+  if (seamfs_open(client, path, O_WRONLY | O_CREAT, 0644, &file) < 0) abort();
+  if (seamfs_pwrite(file, "late", 4, 0) < 0) abort();
+}
+
+int main(int argument_count, char** arguments) {
+  path = arguments[2];
+  atexit(write_file);
+  SSL_CTX_free(SSL_CTX_new(TLS_method()));
+  return seamfs_connect(arguments[1], NULL, &client);
+}
+"""
+
+
+def test_exit_handler_can_write_in_a_program_that_uses_openssl(
+    cluster, client, unique_name, tmp_path
+):
+    program = tmp_path / "program"
+    options = [f"-I{REPOSITORY}/include", f"-Wl,-rpath,{LIBRARY.parent}", "-o", program]
+    subprocess.run(
+        ["cc", *options, "-xc", "-", "-xnone", LIBRARY, "-lssl"],
+        input=LATE_EXIT_HANDLER_PROGRAM.encode(),
+        check=True,
+    )
+    subprocess.run([program, cluster.client_file, unique_name], check=True, timeout=120)
+    assert read(open_file(client, unique_name), 100, 0) == b"late"
 
 
 def test_thread_cancellation_waits_until_the_call_returns(private_cluster, unique_name):

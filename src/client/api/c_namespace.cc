@@ -99,7 +99,9 @@ int seamfs_stat(seamfs_client* client, const char* path, struct stat* attributes
 }
 
 int seamfs_lstat(seamfs_client* client, const char* path, struct stat* attributes) {
-  return stat_path(client, path, FinalSymlink::kKeep, attributes);
+  const bool has_trailing_slash = path != nullptr && std::string_view(path).ends_with('/');
+  return stat_path(client, path, has_trailing_slash ? FinalSymlink::kFollow : FinalSymlink::kKeep,
+                   attributes);
 }
 
 int seamfs_statvfs(seamfs_client* client, struct statvfs* attributes) {
@@ -184,12 +186,17 @@ int seamfs_chmod(seamfs_client* client, const char* path, mode_t mode) {
 
 int seamfs_chown(seamfs_client* client, const char* path, uid_t uid, gid_t gid) {
   return change_attributes(client, path, [&](const auto& inode, auto& changes) -> Status {
-    changes.set_uid(uid == static_cast<uid_t>(-1) ? inode.uid() : uid);
-    changes.set_gid(gid == static_cast<gid_t>(-1) ? inode.gid() : gid);
-    if (S_ISREG(inode.mode())) changes.set_mode(inode.mode() & ALLPERMS & ~(S_ISUID | S_ISGID));
-    const bool is_own_group = changes.gid() == inode.gid() || is_group_member(changes.gid());
-    if (!is_root_user() && (changes.uid() != inode.uid() || !is_own_group)) {
-      return make_error(EPERM, "only root may set uid={} gid={}", changes.uid(), changes.gid());
+    // Any further field would undo another node's change since the lookup.
+    if (uid != static_cast<uid_t>(-1)) changes.set_uid(uid);
+    if (gid != static_cast<gid_t>(-1)) changes.set_gid(gid);
+    if (S_ISREG(inode.mode()) && (inode.mode() & (S_ISUID | S_ISGID)) != 0) {
+      changes.set_mode(inode.mode() & ALLPERMS & ~(S_ISUID | S_ISGID));
+    }
+    const bool is_own_user = !changes.has_uid() || uid == inode.uid();
+    const bool is_own_group = !changes.has_gid() || gid == inode.gid() || is_group_member(gid);
+    if (!is_root_user() && !(is_own_user && is_own_group)) {
+      return make_error(EPERM, "only root may set uid={} gid={}", static_cast<int>(uid),
+                        static_cast<int>(gid));
     }
     return check_ownership(inode);
   });

@@ -1,5 +1,6 @@
 #include "client/api/exit_handler.h"
 
+#include <openssl/crypto.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -71,6 +72,12 @@ void save_all_clients() {
     std::ignore = client.call(&Client::sync_all_files);  // disconnect() returns the same error.
     return Status{};
   });
+}
+
+// Only OpenSSL's first initialization can turn off its cleanup at exit, which would precede the
+// last connections of a client.
+[[gnu::constructor]] void disable_openssl_cleanup() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
 }
 
 // Runs after the exit handlers and static destructors of all code that links this library. Other
