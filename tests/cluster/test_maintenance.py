@@ -78,3 +78,11 @@ def test_maintenance_defers_the_replacement_and_a_dead_server_is_reported(privat
     run_seamfs("remove-server", private_cluster.admin_file, 2)
     private_cluster.start_node("server-1")
     private_cluster.wait_until_healthy()
+
+
+def test_no_server_is_safe_to_stop_right_after_others_are_killed(private_cluster):
+    private_cluster.start()
+    private_cluster.wait_until_healthy()
+    private_cluster.kill_nodes(*(f"server-{index}" for index in range(1, 6)))
+    wait_until(lambda: private_cluster.get_status()["problems"])
+    assert "not safe to stop" in run_admin(private_cluster, "maintenance", 0, "--check").stderr

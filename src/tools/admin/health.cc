@@ -181,6 +181,7 @@ Health assess_health(const wire::ClusterStatus& status) {
   health.is_serving = !map.groups.empty() && inactive_count == 0;
   health.is_fully_replicated =
       !map.groups.empty() && health.degraded_group_count == 0 && damage_count == 0;
+  health.silent_servers = {status.silent_servers().begin(), status.silent_servers().end()};
   health.has_differing_replicas = !status.inconsistent_inodes().empty();
   assess_losses(status, health);
   assess_stripes(status, health);

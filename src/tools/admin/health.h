@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -44,6 +45,7 @@ struct Health {
   uint64_t incomplete_stripe_count = 0;
   uint64_t lost_stripe_count = 0;  // In sets with a loss that has not been accepted.
   std::map<ServerId, ServerHealth> servers;
+  std::set<ServerId> silent_servers;  // Still marked up.
   std::vector<std::string> problems;  // Each says what is wrong and what to do.
   std::vector<std::string> warnings;  // The same, for conditions that do not affect service yet.
   std::vector<std::string> notes;     // Past events that need no action.

@@ -65,6 +65,9 @@ Status check_safe_to_stop(const Health& health, const std::string& failure_domai
     if (server.get_entry().maintenance_end_s() != 0) {
       return make_error(EBUSY, "not safe to stop: server-{} is in maintenance", id);
     }
+    if (health.silent_servers.contains(id)) {
+      return make_error(EBUSY, "not safe to stop: server-{} sends no heartbeats", id);
+    }
     for (const DiskHealth& disk : server.disks) {
       if (disk.target.is_up() || disk.group_count + disk.stripe_set_count == 0) continue;
       return make_error(EBUSY, "not safe to stop: a disk of server-{} is down and holds data", id);

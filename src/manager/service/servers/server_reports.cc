@@ -52,6 +52,7 @@ void ServerRegistry::fill_status(wire::ClusterStatus& status) const {
   }
   for (const auto& [id, server] : servers_) {
     if (server.is_up() && (server.connection == 0 || is_unresponsive(server))) {
+      status.add_silent_servers(id);
       status.add_problems(
           fmt::format("server {} sends no heartbeats: check its process and its network", id));
     }
