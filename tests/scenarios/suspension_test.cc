@@ -164,6 +164,32 @@ TEST(SuspensionTest, LockThatANewPrimaryGaveAwayEndsTheSession) {
   });
 }
 
+TEST(SuspensionTest, ChangeUnderALostLockIsNeverApplied) {
+  expect_rule_is_needed("L12.changes", [] {
+    AbsentWriter test;
+    EXPECT_TRUE(test.writer.lock(wire::FileLock::EXCLUSIVE, kRecord));
+    Fabric& fabric = test.cluster.get_fabric();
+    const HoldId hold = fabric.hold_messages([](const MessageView& message) {
+      return message.header.manager_request().namespace_request().has_truncate();
+    });
+    const auto truncate = test.writer.start_truncate(0);
+    EXPECT_TRUE(test.cluster.run_until([&] { return fabric.get_held_count(hold) > 0; }));
+    fabric.isolate_node(get_client_name(0));
+    fabric.reset_connections(get_client_name(0));
+    fabric.release_messages(hold);
+    test.replace_primary();
+    EXPECT_TRUE(test.peer.lock(wire::FileLock::EXCLUSIVE, kRecord));
+    EXPECT_TRUE(save_range(test.peer, kRecord));
+    fabric.heal_partitions();
+    test.cut_writer_from_servers();  // The manager hears the writer first.
+    test.cluster.run_for(5s);
+    fabric.heal_partitions();
+    const int error_code = get_error_code(truncate.wait_for_result());
+    test.cluster.run_for(150s);
+    return error_code == EIO && verify_range(test.peer, kRecord);
+  });
+}
+
 TEST(SuspensionTest, LockTestAtANewPrimaryWaitsAndEndsNoSession) {
   AbsentWriter test;
   ASSERT_OK(test.writer.lock(wire::FileLock::EXCLUSIVE, kRecord));
@@ -233,6 +259,25 @@ TEST(ReachabilityTest, ReadSeesWriterThatMissesOnlyThePrimary) {
     test.cluster.get_fabric().heal_partitions();
     return test.cluster.run_until(is_primary_again, 60s) && test.writer.sync();
   });
+}
+
+TEST(ReachabilityTest, TwoBrokenLinksOfDifferentClientsHideNoWrite) {
+  AbsentWriter test;
+  const ServerId primary = get_server_id(test.peer.get_group(0).primary());
+  ByteRange other_record = kRecord;
+  while (get_server_id(test.peer.get_group(other_record.begin).primary()) == primary) {
+    other_record = {other_record.begin + kChunkBytes, other_record.end + kChunkBytes};
+  }
+  const ServerId other_primary = get_server_id(test.peer.get_group(other_record.begin).primary());
+  ASSERT_OK(write_range(test.writer, kRecord));
+  ASSERT_OK(write_range(test.peer, other_record));
+  Fabric& fabric = test.cluster.get_fabric();
+  fabric.partition_nodes(get_client_name(0), get_server_name(primary));
+  fabric.partition_nodes(get_client_name(1), get_server_name(other_primary));
+  ASSERT_OK(verify_range(test.peer, kRecord));
+  ASSERT_OK(verify_range(test.writer, other_record));
+  ASSERT_OK(test.writer.sync());
+  ASSERT_OK(test.peer.sync());
 }
 
 bool is_single_report_ignored() {

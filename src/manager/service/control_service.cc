@@ -264,6 +264,11 @@ Status ControlService::execute_namespace_request(const Request& request) {
   }
   const auto changed_inodes = directories_.list_changed_inodes(call);
   SEAMFS_RETURN_IF_ERROR(changed_inodes);
+  // Only the client knows whether it held one of those locks, and then ends its session (P5).
+  if (!changed_inodes->empty() && sessions_.has_revoked_locks(session) &&
+      SEAMFS_RULE("L12.changes")) {
+    return make_error(kLeaseConflict, "session={} may have lost a lock", session);
+  }
   SEAMFS_RETURN_IF_ERROR(inode_leases_.check_change(session, *changed_inodes));
   if (call.has_truncate() || call.set_protection().has_is_sealed()) {
     return truncations_.enqueue_truncation(request);

@@ -101,6 +101,12 @@ void SessionTable::revoke_locks(SessionId id, InodeId inode) {
   save_suspensions(session);
 }
 
+bool SessionTable::has_revoked_locks(SessionId id) const {
+  return std::ranges::any_of(
+      sessions_.at(id).record.session().suspensions(),
+      [](const wire::Suspension& suspension) { return !suspension.unlocked_inodes().empty(); });
+}
+
 void SessionTable::handle_data_path_report(Session& session, const wire::DataPathReport& report) {
   wire::Session& entry = *session.record.mutable_session();
   std::set<ServerId> unreachable_servers;
@@ -138,8 +144,10 @@ void SessionTable::update_unreachable_servers() {
   reachability_.erase_old_reports(
       now, [this](ServerId id) { return !servers_.is_server_up(id) && SEAMFS_RULE("L14.outage"); });
   std::map<ServerId, std::string> client_names;
-  // Most servers must remain to lead the groups.
-  const size_t max_count = (std::max<size_t>(servers_.count_up_servers(), 1) - 1) / 2;
+  // Most servers must remain to lead the groups, or at least one member of each.
+  const size_t up_count = servers_.count_up_servers();
+  const size_t max_count =
+      up_count < kReplicaCount ? 0 : std::max<size_t>((up_count - 1) / 2, kReplicaCount - 1);
   for (const auto& [server, sessions] : reachability_.list_unreachable_servers(max_count, now)) {
     std::string& names = client_names[server] =
         fmt::format("client {:?}", sessions_.at(*sessions.begin()).record.node_name());

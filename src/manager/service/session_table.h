@@ -36,6 +36,8 @@ class SessionTable {
   // Notes a truncation for the sessions that have writes to reclaim (L13). Returns false if the
   // batch has reached `operation_limit` first. The caller then repeats the call.
   [[nodiscard]] bool record_truncation(InodeId inode, uint64_t size, size_t operation_limit);
+  // True from the revocation of a suspended session's locks until its client has reclaimed.
+  [[nodiscard]] bool has_revoked_locks(SessionId id) const;
   // True if a session has declared the file, or has not yet told this leader its files.
   [[nodiscard]] bool may_be_open(InodeId inode, SessionId ignored_session = 0) const;
   // As may_be_open(), but ignores the sessions that have only unsaved bytes of the file.
