@@ -63,14 +63,16 @@ void apply_entry(const LogEntry& entry, ChunkData& chunk) {
 
 ChunkRepairer::ChunkRepairer(Runtime& runtime, Store& store, const ClusterMap& map,
                              GroupChannels& channels, const PeerMonitor& monitor,
-                             TailReader read_tail, VersionFilter can_adopt_version)
+                             TailReader read_tail, VersionFilter can_adopt_version,
+                             AdoptionHandler handle_adoption)
     : runtime_(runtime),
       store_(store),
       map_(map),
       channels_(channels),
       monitor_(monitor),
       read_tail_(std::move(read_tail)),
-      can_adopt_version_(std::move(can_adopt_version)) {}
+      can_adopt_version_(std::move(can_adopt_version)),
+      handle_adoption_(std::move(handle_adoption)) {}
 
 void ChunkRepairer::repair_chunk(ChunkId chunk, Callback<void> callback) {
   if (!callbacks_.contains(chunk)) ++corrupt_count_;
@@ -209,11 +211,14 @@ void ChunkRepairer::accept_copy(ChunkId chunk, int attempt_count, ChunkData copy
     return;
   }
   SEAMFS_COVER("replication.chunk_repaired");
-  if (is_adopted) SEAMFS_COVER("replication.repair_adopted_newer_version");
   if (!map_.is_deleted(chunk.inode)) {
     store_.append(
         make_chunk_replacement(chunk, version, {std::move(copy.extents), std::move(copy.writers)}),
         [] {});
+  }
+  if (is_adopted) {
+    SEAMFS_COVER("replication.repair_adopted_newer_version");
+    handle_adoption_(chunk.group);
   }
   ++repaired_count_;
   spdlog::warn("repaired inode={} chunk={} from a replica", chunk.inode, chunk.index);

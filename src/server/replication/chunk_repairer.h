@@ -20,9 +20,12 @@ class ChunkRepairer {
   using TailReader = std::function<std::vector<LogEntry>(ChunkId)>;
   // True if a chunk of the group may be replaced by this version, although it is not the local one.
   using VersionFilter = std::function<bool(GroupId, Version)>;
+  // Runs when a chunk of the group has been replaced by such a version.
+  using AdoptionHandler = std::function<void(GroupId)>;
 
   ChunkRepairer(Runtime& runtime, Store& store, const ClusterMap& map, GroupChannels& channels,
-                const PeerMonitor& monitor, TailReader read_tail, VersionFilter can_adopt_version);
+                const PeerMonitor& monitor, TailReader read_tail, VersionFilter can_adopt_version,
+                AdoptionHandler handle_adoption);
 
   // `callback` may be empty. EIO: no holder returned some of its bytes.
   void repair_chunk(ChunkId chunk, Callback<void> callback);
@@ -61,6 +64,7 @@ class ChunkRepairer {
   const PeerMonitor& monitor_;
   const TailReader read_tail_;
   const VersionFilter can_adopt_version_;
+  const AdoptionHandler handle_adoption_;
   std::map<ChunkId, std::vector<Callback<void>>> callbacks_;  // Of running and waiting repairs.
   std::deque<ChunkId> waiting_;
   std::map<ChunkId, Repair> running_;

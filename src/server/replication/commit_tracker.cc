@@ -31,6 +31,7 @@ void CommitTracker::record_append(Version version) {
 void CommitTracker::add_stream(MemberId member) {
   SEAMFS_CHECK(member.target != self_.target && !is_streaming(member), "target={}", member.target);
   durable_versions_[member] = {};
+  has_had_stream_ = true;
 }
 
 void CommitTracker::record_durable(MemberId member, Version version) {

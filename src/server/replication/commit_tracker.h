@@ -42,6 +42,7 @@ class CommitTracker {
     return member == self_ ? local_durable_version_ : durable_versions_.at(member);
   }
   [[nodiscard]] bool has_streams() const { return !durable_versions_.empty(); }
+  [[nodiscard]] bool has_had_stream() const { return has_had_stream_; }
   // True if `member` has the marker and every committed mutation durably (R5).
   [[nodiscard]] bool is_complete(MemberId member) const;
   [[nodiscard]] const MemberSet& get_in_sync() const { return in_sync_; }
@@ -57,6 +58,7 @@ class CommitTracker {
   Version local_durable_version_;
   Version appended_version_;
   Version committed_version_;
+  bool has_had_stream_ = false;
 };
 
 }  // namespace seamfs::replication

@@ -77,7 +77,10 @@ void DamageHandler::drop_corrupt_chunks() {
                  chunk.index);
     state_.log.apply_unordered(make_chunk_replacement(chunk, {}, {}), [] {});
   }
-  // Every follower must compare its chunks again.
+  restart_resyncs();
+}
+
+void DamageHandler::restart_resyncs() {
   state_.log.clear_tail();
   for (const TargetId target : list_holders(state_.group)) followers_.detach_follower(target);
 }

@@ -15,6 +15,8 @@ class DamageHandler {
   // Passes the group to other members or drops the chunk, where either is safe. Otherwise the
   // group waits for the operator.
   void resolve_damage();
+  // After a chunk has changed without a mutation, every follower must compare its chunks again.
+  void restart_resyncs();
 
  private:
   void resign();

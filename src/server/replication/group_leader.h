@@ -42,6 +42,7 @@ class GroupLeader : public std::enable_shared_from_this<GroupLeader> {
   [[nodiscard]] bool can_adopt_version(Version version) const {
     return recovery_.can_adopt_version(version);
   }
+  void handle_adopted_version() { damage_handler_.restart_resyncs(); }
 
   // See Replicator.
   [[nodiscard]] bool is_serving();

@@ -88,9 +88,10 @@ void GroupRecovery::check_old_leases() {
   old_lease_timer_.start(expiry - state_.context.runtime.get_time(), handle_lease_expiry_);
 }
 
+// A backup that has got the marker counts as equal, and would keep the older version.
 bool GroupRecovery::can_adopt_version(Version version) const {
   return recovered_version_ && version.epoch == recovered_version_->epoch &&
-         version > *recovered_version_ && !state_.tracker.has_committed();
+         version > *recovered_version_ && !state_.tracker.has_had_stream();
 }
 
 }  // namespace seamfs::replication

@@ -29,7 +29,8 @@ class ReplicaTable {
                    .handle_disconnect = [this](TargetId target) { detach_backups(target); }}),
         repairer_(dependencies.runtime, dependencies.store, dependencies.map, channels_, monitor_,
                   std::bind_front(&ReplicaTable::list_tail_entries, this),
-                  std::bind_front(&ReplicaTable::can_adopt_version, this)),
+                  std::bind_front(&ReplicaTable::can_adopt_version, this),
+                  [this](GroupId group) { find_leader(group)->handle_adopted_version(); }),
         resync_scheduler_(dependencies.runtime),
         context_{
             std::move(dependencies), self, accepted_connections_, monitor_, channels_, repairer_,

@@ -365,6 +365,61 @@ TEST_F(ReplicatorTest, RepairMergesNoWriteIntoAnOutdatedChunk) {
   expect_equal_replicas();
 }
 
+// Server 1 recovers the group with a corrupt chunk, which server 0 has with an uncommitted write.
+class NewerChunkTest : public ReplicatorTest {
+ protected:
+  void stop_primary_with_uncommitted_write() {
+    commit_write(0, 7);
+    cluster.simulation.run_for(1s);
+    ASSERT_TRUE(cluster.get_server(1).disk.corrupt_payload());
+    fabric.hold_messages([](const simulation::MessageView& message) {
+      return std::ranges::any_of(message.header.peer_message().batch().messages(),
+                                 [](const auto& item) { return item.entry().inode() == kInode; });
+    });
+    start_mutation(make_write({0, kInode, 0}, 16, 16, 8));
+    cluster.simulation.run_for(200ms);
+    cluster.stop_server(0, true);
+  }
+
+  // Keeps the new primary's marker from being committed.
+  simulation::HoldId hold_acknowledgements(ServerId source) {
+    return fabric.hold_messages([source](const simulation::MessageView& message) {
+      return message.source == ReplicatedCluster::get_name(source) &&
+             std::ranges::any_of(message.header.peer_message().batch().messages(),
+                                 [](const auto& item) {
+                                   const auto& version = item.acknowledgement().durable_version();
+                                   return version.epoch() > 0 && version.sequence() == 0;
+                                 });
+    });
+  }
+};
+
+TEST_F(NewerChunkTest, IsNotAdoptedWhileABackupStreams) {
+  stop_primary_with_uncommitted_write();
+  const auto hold = hold_acknowledgements(2);
+  cluster.simulation.run_for(2s);
+  ASSERT_EQ(get_group().primary(), 1);
+  cluster.start_server(0);
+  cluster.simulation.run_for(2s);
+  fabric.release_messages(hold);
+  expect_equal_replicas();
+}
+
+TEST_F(NewerChunkTest, ReachesABackupThatWasAbsentWhenItWasAdopted) {
+  stop_primary_with_uncommitted_write();
+  const auto hold = hold_acknowledgements(0);
+  cluster.stop_server(2);
+  cluster.simulation.run_for(2s);
+  ASSERT_EQ(get_group().primary(), 1);
+  cluster.start_server(0);
+  cluster.simulation.run_for(2s);
+  ASSERT_EQ(test_hooks::path_counts["replication.repair_adopted_newer_version"], 1);
+  cluster.start_server(2);
+  cluster.simulation.run_for(2s);
+  fabric.release_messages(hold);
+  expect_equal_replicas();
+}
+
 TEST_F(ReplicatorTest, ResyncSendsNoChunkThatWasTruncatedDuringItsRead) {
   for (uint64_t index = 0; index < 50; ++index) commit_write(index, 1);
   cluster.stop_server(2);
