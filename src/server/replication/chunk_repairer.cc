@@ -78,7 +78,9 @@ void ChunkRepairer::repair_chunk(ChunkId chunk, Callback<void> callback) {
   if (!callbacks_.contains(chunk)) ++corrupt_count_;
   if (!callback && waiting_.size() >= kMaxWaitingCount) return;
   const auto [entry, is_new] = callbacks_.try_emplace(chunk);
-  if (is_new) waiting_.insert(callback ? waiting_.begin() : waiting_.end(), chunk);
+  // A repair that a caller awaits precedes the others. The store has usually queued it already.
+  const bool is_promoted = callback && entry->second.empty() && std::erase(waiting_, chunk) > 0;
+  if (is_new || is_promoted) waiting_.insert(callback ? waiting_.begin() : waiting_.end(), chunk);
   if (callback) entry->second.push_back(std::move(callback));
   start_waiting_repairs();
 }

@@ -325,6 +325,21 @@ TEST_F(ReplicatorTest, RepairsCorruptionOnPrimaryAndBackup) {
   expect_equal_replicas();
 }
 
+TEST_F(ReplicatorTest, ReadDoesNotWaitForRepairsThatWereQueuedBeforeItsChunk) {
+  constexpr uint64_t kChunkCount = 400;
+  for (uint64_t index = 0; index < kChunkCount; ++index) commit_write(index, index + 1);
+  cluster.simulation.run_for(1s);
+  ASSERT_TRUE(cluster.get_server(0).disk.corrupt_extent(
+      make_write({0, kInode, 0}, 0, kWriteBytes, kChunkCount).extents[0].data));
+  cluster.run_on_server(0, [](auto& process) {
+    for (uint64_t index = 0; index < kChunkCount; ++index) {
+      process.replicator->repair_chunk({0, kInode, index});
+    }
+  });
+  EXPECT_EQ(read_value(kChunkCount - 1), kChunkCount);
+  EXPECT_LT(test_hooks::path_counts["replication.chunk_repaired"], kChunkCount / 2);
+}
+
 TEST_F(ReplicatorTest, RepairKeepsWritesThatOvertakeIt) {
   commit_write(0, 7);
   cluster.simulation.run_for(1s);
