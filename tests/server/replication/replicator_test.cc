@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "server/replication/replicated_cluster.h"
 #include "shared/common/test_hooks.h"
@@ -501,6 +502,23 @@ TEST_F(ReplicatorTest, ColdStartAbandonsNewestCopyIfItIsCorrupt) {
   EXPECT_EQ(read_value(0), 7);
   expect_equal_replicas();
   EXPECT_GT(test_hooks::path_counts["replication.damaged_primary_resigns"], 0);
+}
+
+// A known issue, which is expected to fail. See journal/corrupt-chunk-in-a-group-of-two.md.
+TEST_F(ReplicatorTest, ColdStartOfTwoMembersAbandonsNewestCopyIfItIsCorrupt) {
+  cluster.stop_server(2);
+  commit_write(0, 7);
+  cluster.simulation.run_for(1s);
+  ASSERT_TRUE(cluster.get_server(0).disk.corrupt_payload());
+  fabric.isolate_node("server-0");
+  start_mutation(make_write({0, kInode, 0}, 16, 16, 8));
+  cluster.simulation.run_for(500ms);
+  for (const ServerId server : {0, 1}) cluster.stop_server(server, true);
+  fabric.heal_partitions();
+  for (ServerId server = 0; server < 3; ++server) cluster.start_server(server);
+  cluster.simulation.run_for(60s);
+  const bool is_serving = !cluster.list_serving(0).empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_serving), "is_serving");
 }
 
 TEST_F(ReplicatorTest, ReadFailsIfEveryReplicaIsCorrupt) {
