@@ -1,14 +1,21 @@
 # A truncate between two pieces of an append
 
-- **Found by** an independent tester of the mount, a model.
+- **Found by** an independent tester of the mount, a model. A second one found the faults of the first fix.
 - **Symptom.** A truncate to 0 during another node's append of 3 MB left megabytes of zeros and the end of that append, in 16 of
   20 rounds.
-- **Cause.** Later pieces are written at the end of the previous one, under the append lock. A truncate did not take that lock.
-- **Fix.** `truncate_between_appends` takes it for every truncate of a mount or the library. A truncate by path opens the file
-  for that. It first waits for a manager, so that a truncate that starts during their outage does not block appends.
-- **Rejected.** Ending the append short after a truncate: the caller would then append the rest as a torn record.
-- **Test.** `test_truncate_does_not_split_an_append`, whose three cases failed without the fix.
-- **Cost.** Three more round trips for a truncate, and an open and a close for one by path. As an append does, a truncate now
-  fails at the session's limit of locks. If the file's group changed its leader, it also ends the session of an absent client
-  that holds a lock on that file.
-- **Limit.** A client of 0.2.0 still truncates without the lock. So does the simulator, whose appends have one piece.
+- **Cause.** Later pieces are written at the end of the previous one, under the append lock. A truncate does not take that lock.
+- **Failed attempt.** Every truncate took the append lock. A client that was paused for 16 s inside an append or a truncate then
+  lost its session to another node's truncate, and with it the unsaved records of other files. `truncate -s 0` also hung behind
+  an append that waited for the space that it would have freed.
+- **Fix.** A truncate takes no lock. Each later piece queries the size, lists the last byte of the previous piece, and writes
+  only if no truncation has followed the query. If that byte is gone, the call is ordered before the truncate: its remaining pieces
+  are discarded, and it returns its full count. This also holds for a truncate by a client of 0.2.0.
+- **Rejected.** Ending the append short, because the caller would then append the rest as a torn record. Comparing only sizes,
+  which misses a truncate and a regrowth.
+- **Tests.** `test_truncate_between_two_pieces_removes_the_later_ones` and `test_truncate_between_two_pieces_ends_an_untraced_append`
+  hold the call between two pieces with a page fault, and fail without the check. `test_truncate_keeps_the_session_of_a_paused_appender`
+  and `test_truncate_passes_an_append_that_waits_for_space` fail with the lock.
+- **Cost.** A size query and a listing for each piece but the first.
+- **Limits.** If the mount cannot inspect the call, the next piece looks like a new call, whose bytes must stay. It fails with
+  `ESTALE`, which gives a short count or an error. A truncate that removes none of the call's bytes so far lets it complete,
+  even beyond the new size.

@@ -91,3 +91,17 @@ def test_failed_sync_fails_every_request_of_a_batch(private_cluster, small_mount
         file = open_file(client, "batch", os.O_WRONLY | os.O_CREAT | os.O_SYNC)
         assert call("pwrite_batch", file, requests, 2) == -errno.ENOSPC
     assert [request.result for request in requests] == [-errno.ENOSPC] * 2
+
+
+def test_truncate_passes_an_append_that_waits_for_space(private_cluster, small_mount):
+    appender, other = (private_cluster.mount() / "file" for _ in range(2))
+    write_refused_bytes(private_cluster, small_mount / "file")
+    # The append needs the range of the writer's refused bytes.
+    command = ["dd", "if=/dev/zero", f"of={appender}", "count=1", "oflag=append", "conv=notrunc"]
+    with subprocess.Popen(command) as process:
+        try:
+            time.sleep(3)
+            subprocess.run(["truncate", "--size=0", other], check=True, timeout=60)
+            process.wait(120)
+        finally:
+            process.kill()

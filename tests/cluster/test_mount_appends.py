@@ -1,5 +1,6 @@
 """Writes for which the kernel uses its cached file size, which other nodes make stale."""
 
+import contextlib
 import ctypes
 import errno
 import fcntl
@@ -7,12 +8,13 @@ import mmap
 import os
 import random
 import resource
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from linux_aio import write_with_aio
-from local_cluster import RECORD_SIZE, expect_errno
+from local_cluster import RECORD_SIZE, expect_errno, start_mount_process, wait_until
 
 MIB = 1 << 20
 RWF_NOAPPEND = 0x20
@@ -122,6 +124,96 @@ def test_truncate_does_not_split_an_append(directories, descriptors, call):
             os.truncate(other if call == "ftruncate" else directories[1] / "file", 0)
         assert byte_count.result() == 32 * MIB
     assert os.fstat(reader).st_size == 0
+
+
+@contextlib.contextmanager
+def run_mount_process(cluster, path):
+    """Leaves no dead session in the shared `cluster`."""
+    with start_mount_process(cluster, path) as process:
+        yield process
+        process.terminate()
+        process.wait()
+
+
+@pytest.fixture
+def pause_append(cluster, unique_name, tmp_path):
+    """Returns a context manager that keeps an append of 3 MiB between its first two pieces.
+
+    The second piece is a mapping of a file on a stopped mount. Its first page is resident, because
+    the appender's mount reads a byte of it.
+    """
+
+    @contextlib.contextmanager
+    def run_append(descriptor, observer):
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+        path = tmp_path / f"{unique_name}.source"
+        path.write_bytes(b"x" * (2 * MIB - mmap.PAGESIZE))
+        with (
+            path.open("rb") as file,
+            mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as tail,
+            mmap.mmap(-1, MIB + mmap.PAGESIZE) as head,
+            ThreadPoolExecutor(1) as pool,
+        ):
+            head.write(b"x" * len(head))
+            with pause_process(process.pid):
+                start_time = time.monotonic()
+                result = pool.submit(os.writev, descriptor, [head, tail])
+                wait_until(lambda: os.fstat(observer).st_size == MIB)
+                yield result
+            result.result()
+            result.may_time_out = time.monotonic() - start_time >= NEXT_PIECE_TIMEOUT_SECONDS
+
+    with run_mount_process(cluster, tmp_path) as process:
+        yield run_append
+
+
+@contextlib.contextmanager
+def pause_process(process_id):
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(process_id, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("sizes", [[0], [1000], [0, MIB], [0, 10 * MIB]])
+def test_truncate_between_two_pieces_removes_the_later_ones(descriptors, pause_append, sizes):
+    appender, other, reader = descriptors
+    with pause_append(appender, other) as result:
+        for size in sizes:
+            os.ftruncate(other, size)
+    assert result.result() == 3 * MIB or (result.may_time_out and result.result() == MIB)
+    os.write(appender, b"next")
+    expected = (b"x" * sizes[0]).ljust(sizes[-1], b"\0") + b"next"
+    assert os.fstat(appender).st_size == len(expected)
+    assert hash(os.pread(reader, 20 * MIB, 0)) == hash(expected)
+
+
+def test_truncate_between_two_pieces_ends_an_untraced_append(
+    descriptors, untraced_descriptor, pause_append
+):
+    with pause_append(untraced_descriptor, descriptors[0]) as result:
+        os.ftruncate(descriptors[0], 0)
+    # After the timeout, the second piece counts as a new call.
+    assert result.may_time_out or (result.result(), os.fstat(descriptors[0]).st_size) == (MIB, 0)
+
+
+def test_truncate_keeps_the_session_of_a_paused_appender(
+    cluster, descriptors, unique_name, pause_append, tmp_path_factory
+):
+    mount = tmp_path_factory.mktemp("appender")
+    with (
+        run_mount_process(cluster, mount) as process,
+        open(mount / unique_name / "file", "ab", buffering=0) as file,
+        open(mount / unique_name / "other", "wb", buffering=0) as other_file,
+    ):
+        with pause_append(file.fileno(), descriptors[0]):
+            (mount / unique_name / "barrier").touch()  # Waits until the first piece is saved.
+            with pause_process(process.pid):
+                os.ftruncate(descriptors[0], 0)
+        other_file.write(b"record")
+        os.fsync(other_file)
+    assert os.fstat(descriptors[0]).st_size == 0
 
 
 def test_append_that_ends_at_a_bad_address_releases_the_lock(descriptors):

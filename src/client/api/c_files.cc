@@ -9,7 +9,6 @@
 #include "client/api/open_path.h"
 #include "client/api/posix_types.h"
 #include "client/api/seek.h"
-#include "client/api/truncation.h"
 
 using namespace seamfs;
 
@@ -198,7 +197,7 @@ int seamfs_fstat(seamfs_file* file, struct stat* attributes) {
 int seamfs_ftruncate(seamfs_file* file, uint64_t size) {
   return run_c_call({file}, [&]() -> Status {
     SEAMFS_RETURN_IF_ERROR(check_writable(file));
-    return truncate_between_appends(get_client(file), file->handle, size);
+    return get_client(file).call(&Client::truncate_file, file->handle, size);
   });
 }
 

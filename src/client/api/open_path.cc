@@ -6,7 +6,6 @@
 #include "client/api/path_resolver.h"
 #include "client/api/permissions.h"
 #include "client/api/posix_types.h"
-#include "client/api/truncation.h"
 
 namespace seamfs {
 namespace {
@@ -59,7 +58,7 @@ Result<HandleId> open_inode(BlockingClient& client, InodeId inode, int flags) {
   const bool is_read_only = (flags & O_ACCMODE) == O_RDONLY;
   auto handle = client.call(is_read_only ? &Client::open_for_reading : &Client::open, inode);
   if (!handle || (flags & O_TRUNC) == 0) return handle;
-  const Status truncated = truncate_between_appends(client, *handle, 0);
+  const Status truncated = client.call(&Client::truncate_file, *handle, 0);
   if (truncated) return handle;
   std::ignore = client.call(&Client::close, *handle);
   return std::unexpected(truncated.error());

@@ -91,12 +91,16 @@ class SessionDataClient : public DataClient {
   void append(HandleId id, Buffer data, bool is_lock_held, Callback<uint64_t> callback) override {
     const Handle* handle = start_operation(id, callback);
     if (handle == nullptr) return;
-    handle->get_file().append(
-        std::move(data), is_lock_held,
-        [handle = *handle, callback = std::move(callback)](Result<uint64_t> offset) mutable {
-          const Status status = handle.check_no_loss();
-          callback(status ? std::move(offset) : std::unexpected(status.error()));
-        });
+    handle->get_file().append(std::move(data), is_lock_held, {},
+                              handle->add_loss_check(std::move(callback)));
+  }
+
+  void continue_append(HandleId id, Buffer data, PreviousPiece previous,
+                       Callback<uint64_t> callback) override {
+    const Handle* handle = start_operation(id, callback);
+    if (handle == nullptr) return;
+    handle->get_file().append(std::move(data), /*is_lock_held=*/true, previous,
+                              handle->add_loss_check(std::move(callback)));
   }
 
   void sync(HandleId id, Callback<void> callback) override {
@@ -214,6 +218,12 @@ class SessionDataClient : public DataClient {
     [[nodiscard]] const FileLayout& get_layout() const { return entry->file->get_layout(); }
     [[nodiscard]] Status check_no_loss() const {
       return entry->file->check_no_loss_since(loss_count);
+    }
+    [[nodiscard]] Callback<uint64_t> add_loss_check(Callback<uint64_t> callback) const {
+      return [handle = *this, callback = std::move(callback)](Result<uint64_t> offset) mutable {
+        const Status status = handle.check_no_loss();
+        callback(status ? std::move(offset) : std::unexpected(status.error()));
+      };
     }
     [[nodiscard]] Status check_write(const ExtentList& extents) const {
       if (!extents.empty() && (extents.front().offset >= kMaxFileBytes ||

@@ -39,6 +39,12 @@ struct ExtentListing {
   bool has_accepted_loss = false;  // Holes in the range may be lost bytes (R8).
 };
 
+// The saved piece that precedes the next one of an append.
+struct PreviousPiece {
+  uint64_t end = 0;          // 0 if there is none.
+  bool is_adjacent = false;  // The next piece starts at `end` instead of the end of the file.
+};
+
 // Counters, except where noted.
 struct ClientStatistics {
   uint64_t written_bytes = 0;
@@ -89,6 +95,10 @@ class DataClient {
   // With `is_lock_held` the caller has the file's APPEND lock, which keeps several calls adjacent.
   virtual void append(HandleId handle, Buffer data, bool is_lock_held,
                       Callback<uint64_t> callback) = 0;
+  // As append() with `is_lock_held`. Fails with ENODATA if a truncate has removed the last byte of
+  // `previous`, and with EEXIST if an adjacent piece would replace bytes.
+  virtual void continue_append(HandleId handle, Buffer data, PreviousPiece previous,
+                               Callback<uint64_t> callback) = 0;
   // Succeeds once every earlier write of this client to the file is saved. If accepted bytes of
   // the file were lost while the handle was open, it fails, now and on every later call (P7).
   // While the file is out of space it fails with ENOSPC, and the bytes are saved later (C7).

@@ -1,5 +1,7 @@
 #include "client/data/open_file.h"
 
+#include "client/data/extent_listing.h"
+
 namespace seamfs::client {
 namespace {
 
@@ -39,10 +41,11 @@ void OpenFile::read(ByteRange range, Callback<ReadResult> callback) {
                });
 }
 
-void OpenFile::append(Buffer data, bool is_lock_held, Callback<uint64_t> callback) {
+void OpenFile::append(Buffer data, bool is_lock_held, PreviousPiece previous,
+                      Callback<uint64_t> callback) {
   if (const Status status = check_space(); !status)
     return callback(std::unexpected(status.error()));
-  if (is_lock_held) return write_at_end(std::move(data), std::move(callback));
+  if (is_lock_held) return write_at_end(std::move(data), previous, std::move(callback));
   const uint64_t owner = context_.runtime.generate_random();
   auto unlock = [this, owner, callback = std::move(callback)](Result<uint64_t> offset) mutable {
     locks_.request_lock(layout_, make_append_lock_request(owner, wire::FileLock::UNLOCKED),
@@ -53,39 +56,59 @@ void OpenFile::append(Buffer data, bool is_lock_held, Callback<uint64_t> callbac
       layout_, make_append_lock_request(owner, wire::FileLock::EXCLUSIVE),
       [this, data = std::move(data), unlock = std::move(unlock)](const auto& lock) mutable {
         if (lock) {
-          write_at_end(std::move(data), std::move(unlock));
+          write_at_end(std::move(data), {}, std::move(unlock));
         } else {
           unlock(std::unexpected(lock.error()));
         }
       });
 }
 
-void OpenFile::write_at_end(Buffer data, Callback<uint64_t> callback) {
-  reader_.query_saved_size(0, [this, data = std::move(data), callback = std::move(callback)](
-                                  const Result<SizeSample>& size) mutable {
-    if (!size) {
-      callback(std::unexpected(size.error()));
-    } else if (data.empty()) {
-      callback(size->size);
-    } else if (size->size + data.size() > kMaxFileBytes) {
-      callback(make_error(EFBIG, "append beyond the maximum file size: size={}", size->size));
-    } else {
-      save_at_size(std::move(data), *size, std::move(callback));
-    }
-  });
+void OpenFile::write_at_end(Buffer data, PreviousPiece previous, Callback<uint64_t> callback) {
+  reader_.query_saved_size(
+      0, [this, data = std::move(data), previous,
+          callback = std::move(callback)](const Result<SizeSample>& size) mutable {
+        if (!size) return callback(std::unexpected(size.error()));
+        if (data.empty()) return callback(size->size);
+        // The write notices a truncation after the size query, and this check one before it.
+        check_previous_piece(previous.end,
+                             [this, data = std::move(data), previous, size = *size,
+                              callback = std::move(callback)](const Status& status) mutable {
+                               if (!status) return callback(std::unexpected(status.error()));
+                               save_at_size(std::move(data), previous, size, std::move(callback));
+                             });
+      });
 }
 
-void OpenFile::save_at_size(Buffer data, const SizeSample& size, Callback<uint64_t> callback) {
-  const ByteRange range{size.size, size.size + data.size()};
-  auto save = [this, data, range, callback = std::move(callback)](const Status& status) mutable {
+void OpenFile::check_previous_piece(uint64_t end, Callback<void> callback) {
+  if (end == 0) return callback({});
+  list_file_extents(
+      context_.router, scope_, layout_, {end - 1, end}, /*is_coherent=*/false,
+      [end, callback = std::move(callback)](const Result<ExtentListing>& listing) mutable {
+        if (!listing) return callback(std::unexpected(listing.error()));
+        if (!listing->entries.empty()) return callback({});
+        callback(make_error(listing->has_accepted_loss ? EIO : ENODATA,
+                            "the appended bytes before offset={} no longer exist", end));
+      });
+}
+
+void OpenFile::save_at_size(Buffer data, PreviousPiece previous, const SizeSample& size,
+                            Callback<uint64_t> callback) {
+  const uint64_t offset = previous.is_adjacent ? previous.end : size.size;
+  const ByteRange range{offset, offset + data.size()};
+  if (range.end > kMaxFileBytes) {
+    return callback(make_error(EFBIG, "append beyond the maximum file size: size={}", offset));
+  }
+  auto save = [this, data, previous, range,
+               callback = std::move(callback)](const Status& status) mutable {
     if (status) {
       context_.flusher.sync_range(
           layout_.inode, range,
           [range, callback = std::move(callback)](const Status& saved) mutable {
             callback(saved ? Result<uint64_t>(range.begin) : std::unexpected(saved.error()));
           });
-    } else if (status.error().code == EAGAIN || status.error().code == EEXIST) {
-      write_at_end(std::move(data), std::move(callback));
+    } else if (status.error().code == EAGAIN ||
+               (status.error().code == EEXIST && !previous.is_adjacent)) {
+      write_at_end(std::move(data), previous, std::move(callback));
     } else {
       callback(std::unexpected(status.error()));
     }

@@ -26,7 +26,7 @@ class OpenFile : private FlushSource {
   // As DataClient::read().
   void read(ByteRange range, Callback<ReadResult> callback);
   // Runs `callback` with the offset once `data` is saved or lost.
-  void append(Buffer data, bool is_lock_held, Callback<uint64_t> callback);
+  void append(Buffer data, bool is_lock_held, PreviousPiece previous, Callback<uint64_t> callback);
   void get_size(Callback<FileSize> callback);
   // Gives up the leases of `group` on `range`, then runs `task`.
   void revoke(GroupId group, ByteRange range, Task task);
@@ -52,11 +52,14 @@ class OpenFile : private FlushSource {
   void discard_in_flight(ByteRange range) override;
   void discard_dirty(ByteRange range) override;
   void record_loss(ByteRange range, const Error& error);
-  void write_at_end(Buffer data, Callback<uint64_t> callback);
-  void save_at_size(Buffer data, const SizeSample& size, Callback<uint64_t> callback);
+  void write_at_end(Buffer data, PreviousPiece previous, Callback<uint64_t> callback);
+  void check_previous_piece(uint64_t end, Callback<void> callback);
+  void save_at_size(Buffer data, PreviousPiece previous, const SizeSample& size,
+                    Callback<uint64_t> callback);
 
   const Context& context_;
   HeldLocks& locks_;
+  RequestScope scope_;
   FileLayout layout_;
   FileCache cache_;
   LeaseCache leases_;

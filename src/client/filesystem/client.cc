@@ -181,6 +181,12 @@ void Client::append(HandleId handle, Buffer data, bool is_lock_held, Callback<ui
   run_on_handle(handle, std::move(callback), &DataClient::append, std::move(data), is_lock_held);
 }
 
+void Client::continue_append(HandleId handle, Buffer data, PreviousPiece previous,
+                             Callback<uint64_t> callback) {
+  run_on_handle(handle, std::move(callback), &DataClient::continue_append, std::move(data),
+                previous);
+}
+
 void Client::sync(HandleId handle, Callback<void> callback) {
   inherit_loss(handle);
   sync_before_close(handle, std::move(callback));

@@ -125,6 +125,8 @@ class Client {
   void write(HandleId handle, ExtentList extents, Callback<void> callback);
   void write_exclusive(HandleId handle, ExtentList extents, Callback<void> callback);
   void append(HandleId handle, Buffer data, bool is_lock_held, Callback<uint64_t> callback);
+  void continue_append(HandleId handle, Buffer data, PreviousPiece previous,
+                       Callback<uint64_t> callback);
   // Also reports the loss of bytes that an earlier handle has left waiting for space.
   void sync(HandleId handle, Callback<void> callback);
   // As sync(), but a read-only handle leaves such a loss to the next writer.

@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 
-#include "client/api/truncation.h"
+#include "client/api/posix_types.h"
 
 namespace seamfs {
 namespace {
@@ -11,9 +11,15 @@ constexpr auto kNextPieceTimeout = std::chrono::seconds(3);
 // The shortest piece of a single buffer that fills a request.
 constexpr uint64_t kMinFullPieceBytes = kChunkBytes - 4 * kKiB + 1;
 
+wire::LockRequest make_append_lock_request(HandleId handle, int type) {
+  auto request = *make_lock_request(wire::FileLock::APPEND, handle, type, 0, 0);
+  request.set_is_blocking(true);
+  return request;
+}
+
 }  // namespace
 
-Result<uint64_t> Appender::append_piece(const WritePiece& piece, const WriteCall& write_call) {
+Result<ByteRange> Appender::append_piece(const WritePiece& piece, const WriteCall& write_call) {
   SplitCall call = take_call(piece, write_call.byte_count);
   if (call.kernel_end != call.kernel_begin && !call.is_locked) {
     return make_error(ETIMEDOUT, "the append to inode={} paused for more than {} s", piece.inode,
@@ -31,32 +37,38 @@ Result<uint64_t> Appender::append_piece(const WritePiece& piece, const WriteCall
         client_.lock(call.handle, make_append_lock_request(call.handle, F_WRLCK)));
     call.is_locked = true;
   }
-  auto offset = save_piece(call, piece);
-  if (offset && expects_piece) {
-    call.file_end = *offset + piece.bytes.size();
+  auto range = save_piece(call, piece);
+  if (range && expects_piece) {
     call.deadline = std::chrono::steady_clock::now() + kNextPieceTimeout;
     const std::lock_guard lock(mutex_);
     calls_[piece.inode] = call;
   } else {
     unlock_file(call);
   }
-  return offset;
+  return range;
 }
 
-// An ambiguous write takes no lock. If one gets between two pieces, the call ends short.
-Result<uint64_t> Appender::save_piece(const SplitCall& call, const WritePiece& piece) {
-  if (call.file_end == 0 || !call.byte_count) {
-    return client_.call(&Client::append, call.handle, Buffer::copy_from(piece.bytes),
-                        call.is_locked);
+// Truncates and ambiguous writes take no lock. If such a write gets between two pieces, the call
+// ends short. If a truncate has cut the previous piece, the whole call counts as earlier than that
+// truncate, which then removes its remaining pieces too.
+Result<ByteRange> Appender::save_piece(SplitCall& call, const WritePiece& piece) {
+  if (call.is_truncated) return ByteRange{};
+  Buffer data = Buffer::copy_from(piece.bytes);
+  const auto offset =
+      call.file_end == 0
+          ? client_.call(&Client::append, call.handle, std::move(data), call.is_locked)
+          : client_.call(&Client::continue_append, call.handle, std::move(data),
+                         PreviousPiece{call.file_end, call.byte_count.has_value()});
+  if (offset) {
+    call.file_end = *offset + piece.bytes.size();
+    return ByteRange{*offset, call.file_end};
   }
-  const Status status = client_.call(&Client::write_exclusive, call.handle,
-                                     copy_to_extents(call.file_end, piece.bytes));
-  if (!status && status.error().code == EEXIST) {
-    return make_error(ESTALE, "another node has written at offset={}", call.file_end);
-  }
-  SEAMFS_RETURN_IF_ERROR(status);
-  SEAMFS_RETURN_IF_ERROR(client_.call(&Client::sync, call.handle));
-  return call.file_end;
+  const int code = offset.error().code;
+  if (code != ENODATA && code != EEXIST) return std::unexpected(offset.error());
+  // Without a byte count, the piece may be a new call that began after the truncate.
+  call.is_truncated = code == ENODATA && call.byte_count;
+  if (call.is_truncated) return ByteRange{};
+  return make_error(ESTALE, "another node has changed the file at offset={}", call.file_end);
 }
 
 bool Appender::is_next_piece(const WritePiece& piece) {

@@ -15,9 +15,10 @@ class Appender {
  public:
   explicit Appender(BlockingClient& client) : client_(client) {}
 
-  // Saves the piece and returns its offset in the file. Fails with ETIMEDOUT if its call has lost
-  // the lock, so that the call returns the count of the earlier pieces.
-  Result<uint64_t> append_piece(const WritePiece& piece, const WriteCall& write_call);
+  // Saves the piece and returns its range in the file, which is empty if a truncate has removed it.
+  // Fails with ETIMEDOUT if its call has lost the lock, so that the call returns the count of the
+  // earlier pieces.
+  Result<ByteRange> append_piece(const WritePiece& piece, const WriteCall& write_call);
   // Returns whether a call of known length expects `piece`.
   bool is_next_piece(const WritePiece& piece);
   // Call after the reply to a piece. Unlocks if an expected piece does not come in time, because
@@ -36,6 +37,7 @@ class Appender {
     uint64_t file_end = 0;
     std::chrono::steady_clock::time_point deadline;
     bool is_locked = false;
+    bool is_truncated = false;
 
     [[nodiscard]] bool continues_with(const WritePiece& piece) const {
       return handle == piece.handle && thread_id == piece.thread_id &&
@@ -45,7 +47,7 @@ class Appender {
 
   // Removes and returns the call that `piece` continues, or returns a new one.
   SplitCall take_call(const WritePiece& piece, std::optional<uint64_t> byte_count);
-  Result<uint64_t> save_piece(const SplitCall& call, const WritePiece& piece);
+  Result<ByteRange> save_piece(SplitCall& call, const WritePiece& piece);
   void unlock_file(SplitCall& call);
 
   BlockingClient& client_;

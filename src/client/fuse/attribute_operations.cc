@@ -3,7 +3,6 @@
 
 #include "client/api/open_path.h"
 #include "client/api/posix_types.h"
-#include "client/api/truncation.h"
 #include "client/fuse/caller.h"
 #include "client/fuse/operations.h"
 
@@ -85,13 +84,13 @@ Status change_size(Request& request, KernelInode& inode, const fuse_file_info* f
   SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
   record_locked_request(request, inode.id);
   if (is_ambiguous) return confirm_size(request, inode, file->fh, size);
+  // The handle confines the truncate to the current session.
   const auto handle =
       file != nullptr ? Result<HandleId>(file->fh) : open_inode(client, inode.id, O_WRONLY);
   SEAMFS_RETURN_IF_ERROR(handle);
-  Status status = truncate_between_appends(client, *handle, [&]() -> Status {
-    SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
-    return client.call_for(request.get_process(), &Client::truncate_file, *handle, size);
-  });
+  Status status = request.check_unanswered();
+  if (status)
+    status = client.call_for(request.get_process(), &Client::truncate_file, *handle, size);
   if (file == nullptr) std::ignore = client.call(&Client::close, *handle);
   return status;
 }

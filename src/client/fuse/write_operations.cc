@@ -37,9 +37,9 @@ Status write_without_loss(MountState& mount, KernelInode& inode, const WritePiec
   return make_error(ESTALE, "inode={} has grown beyond offset={}", inode.id, piece.kernel_offset);
 }
 
-// Returns the offset of the piece in the file.
-Result<uint64_t> write_piece(MountState& mount, KernelInode& inode, const WritePiece& piece,
-                             const WriteCall& call) {
+// Returns the range of the piece in the file, which is empty if a truncate has removed it.
+Result<ByteRange> write_piece(MountState& mount, KernelInode& inode, const WritePiece& piece,
+                              const WriteCall& call) {
   if (call.kind == WriteKind::kAppend) return mount.appender.append_piece(piece, call);
   SEAMFS_RETURN_IF_ERROR(call.kind == WriteKind::kPositioned
                              ? mount.client.write(piece.handle, piece.kernel_offset, piece.bytes)
@@ -48,7 +48,7 @@ Result<uint64_t> write_piece(MountState& mount, KernelInode& inode, const WriteP
   if ((piece.open_flags & O_DSYNC) != 0) {
     SEAMFS_RETURN_IF_ERROR(mount.client.call(&Client::sync, piece.handle));
   }
-  return piece.kernel_offset;
+  return ByteRange{piece.kernel_offset, piece.kernel_offset + piece.bytes.size()};
 }
 
 Status handle_write(Request& request, fuse_ino_t inode_id, const char* data, size_t size,
@@ -67,18 +67,18 @@ Status handle_write(Request& request, fuse_ino_t inode_id, const char* data, siz
   if (evidence.may_be_append && mount.appender.is_next_piece(piece)) evidence.is_locked = true;
 
   const auto call = classify_write(request, piece, evidence);
-  const auto file_offset =
+  const auto file_range =
       call ? write_piece(mount, *inode, piece, *call) : std::unexpected(call.error());
-  if (file_offset) record_written_range(mount, *inode, {*file_offset, *file_offset + size});
+  if (file_range && !file_range->empty()) record_written_range(mount, *inode, *file_range);
   // If a piece of an asynchronous call fails, the kernel does not count the others.
-  if (file_offset != piece.kernel_offset || evidence.may_continue_failed_call) {
+  if (file_range != ByteRange{piece.kernel_offset, end} || evidence.may_continue_failed_call) {
     mount.sizes.raise_size(*inode);
   }
   if (!call || call->kind != WriteKind::kPositioned) {
-    inode->size.record_append_piece(end, !file_offset);
+    inode->size.record_append_piece(end, !file_range);
   }
   const bool is_answered = request.reply([&](fuse_req_t fuse_request) {
-    if (!file_offset) return fuse_reply_err(fuse_request, file_offset.error().code);
+    if (!file_range) return fuse_reply_err(fuse_request, file_range.error().code);
     inode->size.record_write_reply(request.origin, end, evidence.is_locked);
     // An append at an outdated size raises the cached one beyond the end of the file.
     if (const uint64_t known_size = inode->size.get_known_size(); known_size < end) {
@@ -86,9 +86,9 @@ Status handle_write(Request& request, fuse_ino_t inode_id, const char* data, siz
     }
     return fuse_reply_write(fuse_request, size);
   });
-  if (!is_answered || !file_offset) inode->size.record_failed_write(end, !is_answered);
+  if (!is_answered || !file_range) inode->size.record_failed_write(end, !is_answered);
   mount.device.finish_request();
-  if (file_offset && call->kind == WriteKind::kAppend) mount.appender.wait_for_next_piece(inode_id);
+  if (file_range && call->kind == WriteKind::kAppend) mount.appender.wait_for_next_piece(inode_id);
   return {};
 }
 
