@@ -23,21 +23,6 @@ MIB = 1 << 20
 RECORD = b"r" * RECORD_SIZE
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a descriptor opened during a seal misses growth")
-def test_read_sees_growth_after_unseal(cluster, mounts, unique_name):
-    local, remote = (mount / unique_name for mount in mounts[:2])
-    remote.write_bytes(RECORD)
-    run_seamfs("seal", cluster.client_file, unique_name)
-    with local.open("rb", 0) as reader:
-        reader.read(RECORD_SIZE)
-        run_seamfs("unseal", cluster.admin_file, unique_name)
-        with local.open("r+b", 0), remote.open("r+b", 0) as writer:
-            local.chmod(0o664)
-            os.pwrite(writer.fileno(), RECORD, RECORD_SIZE)
-            os.fsync(writer)
-            assert len(os.pread(reader.fileno(), RECORD_SIZE, RECORD_SIZE)) == RECORD_SIZE
-
-
 @pytest.mark.xfail(raises=AssertionError, reason="syncfs saves nothing on a default mount")
 def test_syncfs_saves_accepted_writes(private_cluster, unique_name, tmp_path):
     private_cluster.start()

@@ -11,7 +11,7 @@ import subprocess
 
 import pytest
 from linux_aio import AioQueue
-from local_cluster import RECORD_SIZE, expect_errno, wait_until
+from local_cluster import RECORD_SIZE, expect_errno, run_seamfs, wait_until
 from mount_calls import Caller, list_methods, repeat_in_background
 
 KERNEL_VERSION = tuple(map(int, os.uname().release.split("-")[0].split(".")[:2]))
@@ -37,6 +37,25 @@ def test_idle_reader_sees_growth_without_a_barrier(directories, descriptors, met
         os.pwrite(descriptors[0], b"second", 5)
         os.fsync(descriptors[0])
         assert wait_until(lambda: getattr(reader, method)(100, 5)) == b"second"
+
+
+@pytest.mark.parametrize("call", ["pread", "lseek"])
+@pytest.mark.parametrize("mount_fixture", ["mounts", "untraced_mounts"])
+def test_read_sees_growth_after_unseal(request, cluster, unique_name, mount_fixture, call):
+    record = b"r" * RECORD_SIZE
+    local, remote = (mount / unique_name for mount in request.getfixturevalue(mount_fixture)[:2])
+    remote.write_bytes(record)
+    run_seamfs("seal", cluster.client_file, unique_name)
+    with local.open("rb", 0) as reader:
+        reader.read(RECORD_SIZE)
+        run_seamfs("unseal", cluster.admin_file, unique_name)
+        with local.open("r+b", 0), remote.open("r+b", 0) as writer:
+            local.chmod(0o664)
+            os.pwrite(writer.fileno(), record, RECORD_SIZE)
+            os.fsync(writer)
+            if call == "lseek":
+                assert reader.seek(0, os.SEEK_END) == 2 * RECORD_SIZE
+            assert os.pread(reader.fileno(), RECORD_SIZE, RECORD_SIZE) == record
 
 
 def test_splice_ends_at_another_nodes_truncate_beside_a_local_writer(directories, descriptors):

@@ -17,13 +17,21 @@ int send_attributes(fuse_req_t request, KernelInode& inode, const FileAttributes
   return fuse_reply_attr(request, &result, get_attribute_timeout(attributes));
 }
 
+// A read() sends the same request as SEEK_END, but holds no inode lock.
+Result<FileAttributes> validate_pages(Request& request, KernelInode& inode, HandleId handle) {
+  request.mount.device.finish_request();  // The refresh may wait for later locked requests.
+  return request.mount.pages.validate_pages(inode.id, handle, [&] {
+    const auto call = read_system_call(request.caller.pid, true);
+    return refresh_size(request, inode.id, call && call->number == SYS_lseek);
+  });
+}
+
 // Every open() sends one for its permission check, and so does SEEK_END.
 Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* file) {
   PageCache& pages = request.mount.pages;
   const auto kernel_inode = request.mount.inodes.get_inode(inode);
-  // A read() holds no inode lock, so a cached handle's request does not count as a locked one.
   const auto attributes = file != nullptr && pages.is_cached_handle(file->fh)
-                              ? pages.validate_pages(*kernel_inode, file->fh, request.origin)
+                              ? validate_pages(request, *kernel_inode, file->fh)
                               : refresh_size(request, inode);
   SEAMFS_RETURN_IF_ERROR(attributes);
   SEAMFS_RETURN_IF_ERROR(attributes->check_size());
@@ -141,11 +149,13 @@ std::shared_ptr<KernelInode> record_locked_request(Request& request, InodeId ino
   return kernel_inode;
 }
 
-Result<FileAttributes> refresh_size(Request& request, InodeId inode) {
-  if (request.origin.has_inode_lock) record_locked_request(request, inode);
+Result<FileAttributes> refresh_size(Request& request, InodeId inode, bool may_have_inode_lock) {
+  RequestOrigin origin = request.origin;
+  origin.has_inode_lock &= may_have_inode_lock;
+  if (origin.has_inode_lock) record_locked_request(request, inode);
   auto attributes =
-      request.mount.sizes.refresh_size(*request.mount.inodes.get_inode(inode), request.origin);
-  if (request.origin.has_inode_lock) record_locked_request(request, inode);
+      request.mount.sizes.refresh_size(*request.mount.inodes.get_inode(inode), origin);
+  if (origin.has_inode_lock) record_locked_request(request, inode);
   return attributes;
 }
 

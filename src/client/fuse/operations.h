@@ -52,7 +52,8 @@ void run_handler(fuse_req_t fuse_request, fuse_ino_t inode, Arguments... argumen
 // For a request whose caller holds the kernel's inode lock, which shows that no write is under way.
 std::shared_ptr<KernelInode> record_locked_request(Request& request, InodeId inode);
 // Makes every later call on this node use the file's current size.
-Result<FileAttributes> refresh_size(Request& request, InodeId inode);
+Result<FileAttributes> refresh_size(Request& request, InodeId inode,
+                                    bool may_have_inode_lock = true);
 // The size of a regular file changes without notice, so the kernel must not cache it (P4).
 double get_attribute_timeout(const FileAttributes& attributes);
 // Returns the entry for a reply, and counts the reference that the kernel takes with it.

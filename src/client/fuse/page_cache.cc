@@ -66,12 +66,12 @@ bool PageCache::is_cached_handle(HandleId handle) {
   return cached_handles_.contains(handle);
 }
 
-Result<FileAttributes> PageCache::validate_pages(KernelInode& inode, HandleId handle,
-                                                 RequestOrigin origin) {
+Result<FileAttributes> PageCache::validate_pages(
+    InodeId inode, HandleId handle, absl::FunctionRef<Result<FileAttributes>()> refresh_size) {
   // The handler of an interrupted request can outlast the last close.
   const auto copy_file = [&] {
     const Lock lock(mutex_);
-    const auto entry = files_.find(inode.id);
+    const auto entry = files_.find(inode);
     return entry == files_.end() ? File() : entry->second;
   };
   if (copy_file().has_seal_lease) {
@@ -79,14 +79,14 @@ Result<FileAttributes> PageCache::validate_pages(KernelInode& inode, HandleId ha
   }
   const File file = copy_file();
   if (file.has_seal_lease && file.sealed_attributes) return *file.sealed_attributes;
-  auto attributes = sizes_.refresh_size(inode, origin);
+  auto attributes = refresh_size();
   SEAMFS_RETURN_IF_ERROR(attributes);
   Lock lock(mutex_);
-  if (const auto entry = files_.find(inode.id); file.has_seal_lease && entry != files_.end() &&
-                                                entry->second.seal_revision == file.seal_revision) {
+  if (const auto entry = files_.find(inode); file.has_seal_lease && entry != files_.end() &&
+                                             entry->second.seal_revision == file.seal_revision) {
     entry->second.sealed_attributes = *attributes;
   }
-  state_changed_.wait(lock, [&] { return !pending_invalidations_.contains(inode.id); });
+  state_changed_.wait(lock, [&] { return !pending_invalidations_.contains(inode); });
   return attributes;
 }
 

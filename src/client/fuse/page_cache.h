@@ -30,8 +30,9 @@ class PageCache final : private ExternalCache {
   // True if read() on `handle` uses the page cache.
   bool is_cached_handle(HandleId handle);
   // Answers the GETATTR that precedes each such read(), once no outdated page remains. Under the
-  // lease of a seal, only the first call asks the servers.
-  Result<FileAttributes> validate_pages(KernelInode& inode, HandleId handle, RequestOrigin origin);
+  // lease of a seal, only the first call runs `refresh_size`.
+  Result<FileAttributes> validate_pages(InodeId inode, HandleId handle,
+                                        absl::FunctionRef<Result<FileAttributes>()> refresh_size);
   static bool is_page_read(const fuse_file_info& file) { return file.lock_owner == 0; }
 
   // Reads `range` for the page cache. The caller replies at once.
