@@ -69,6 +69,21 @@ def test_splice_ends_at_another_nodes_truncate_beside_a_local_writer(directories
             assert len(reader.read_splice(RECORD_SIZE, 0)) == size
 
 
+@pytest.mark.parametrize("method", ["read_sendfile", "read_mapping"])
+def test_read_ends_at_another_nodes_truncate_beside_failing_writes(
+    untraced_mounts, descriptors, unique_name, method
+):
+    """The kernel ignores attributes during each truncate with which it undoes such a write."""
+    os.ftruncate(descriptors[0], RECORD_SIZE)
+    path = untraced_mounts[0] / unique_name / "file"
+    with contextlib.ExitStack() as stack:
+        reader, *writers = (stack.enter_context(Caller(path, is_traceable=False)) for _ in range(4))
+        with repeat_in_background(*(writer.fail_asynchronous_write for writer in writers)):
+            for size in range(RECORD_SIZE - 1, 0, -2500):
+                os.ftruncate(descriptors[0], size)
+                assert len(getattr(reader, method)(RECORD_SIZE, 0)) == size
+
+
 @pytest.mark.parametrize("writer_index", [0, 1])
 def test_private_mapping_follows_writes_into_data_and_holes(descriptors, writer_index):
     os.ftruncate(descriptors[0], 10 * RECORD_SIZE)

@@ -183,6 +183,27 @@ def test_fstat_of_a_truncated_file_outlasts_a_blocked_call_on_the_root(private_c
     assert process.wait() == 0
 
 
+@pytest.mark.parametrize("call", ["fstat", "flock"])
+def test_call_on_a_truncated_file_outlasts_a_blocked_truncate(private_cluster, call):
+    private_cluster.start("--servers", 3)
+    first, second = private_cluster.mount(), private_cluster.mount()
+    (first / "file").write_bytes(b"saved")
+    with open(first / "file", "ab") as file, concurrent.futures.ThreadPoolExecutor() as executor:
+        os.truncate(second / "file", 2)
+        private_cluster.kill_nodes(*(f"manager-{index}" for index in range(3)))
+        truncation = executor.submit(os.ftruncate, file.fileno(), 2)
+        time.sleep(1)
+        if call == "fstat":
+            result = executor.submit(os.fstat, file.fileno())
+        else:
+            result = executor.submit(fcntl.flock, file, fcntl.LOCK_EX)
+        time.sleep(5)  # Beyond the timeout of the mount's own lookups.
+        private_cluster.start()
+        truncation.result()
+        result.result()
+        assert os.fstat(file.fileno()).st_size == 2
+
+
 def test_fatal_signal_ends_call_while_servers_are_down(private_cluster):
     private_cluster.start("--servers", 3)
     mount = private_cluster.mount()

@@ -129,7 +129,10 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
 
 // InodeProbe::lock_inode() depends on this request, and the kernel sends no more after ENOSYS.
 Status handle_removexattr(Request& request, fuse_ino_t inode, const char* name) {
-  record_locked_request(request, inode);
+  const auto kernel_inode = record_locked_request(request, inode);
+  if (std::string_view(name) == InodeProbe::kQueuedLockAttribute) {
+    request.mount.sizes.publish_under_lock(*kernel_inode);
+  }
   return make_error(EOPNOTSUPP, "extended attribute {}", name);
 }
 
@@ -153,8 +156,10 @@ Result<FileAttributes> refresh_size(Request& request, InodeId inode, bool may_ha
   RequestOrigin origin = request.origin;
   origin.has_inode_lock &= may_have_inode_lock;
   if (origin.has_inode_lock) record_locked_request(request, inode);
-  auto attributes =
-      request.mount.sizes.refresh_size(*request.mount.inodes.get_inode(inode), origin);
+  Result<FileAttributes> attributes;
+  do {  // A truncate or fallocate of this node keeps the kernel's size for as long as it runs.
+    attributes = request.mount.sizes.refresh_size(*request.mount.inodes.get_inode(inode), origin);
+  } while (!attributes && attributes.error().code == EBUSY && request.check_unanswered());
   if (origin.has_inode_lock) record_locked_request(request, inode);
   return attributes;
 }

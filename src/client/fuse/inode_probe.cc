@@ -82,6 +82,22 @@ bool InodeProbe::lock_inode(InodeId inode, Duration timeout) {
   return !result && result.error().code == EOPNOTSUPP;
 }
 
+void InodeProbe::queue_lock(InodeId inode) {
+  {
+    const std::lock_guard lock(lookups_->mutex);
+    if (!lookups_->queued_locks.insert(inode).second) return;
+  }
+  // Ends with the last copy of `call`.
+  const std::shared_ptr<void> registration(nullptr, [lookups = lookups_, inode](void* /*null*/) {
+    const std::lock_guard lock(lookups->mutex);
+    lookups->queued_locks.erase(inode);
+  });
+  const auto call = [registration](const char* path, struct statx* /*attributes*/) {
+    return removexattr(path, kQueuedLockAttribute);
+  };
+  std::ignore = run_call(call, fmt::format("{}.queued", inode), Duration::zero());
+}
+
 Result<struct statx> InodeProbe::run_call(Call call, const std::string& name_suffix,
                                           Duration timeout) {
   const auto path = mount_point_ / (name_prefix_ + name_suffix);

@@ -11,6 +11,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "shared/common/result.h"
@@ -23,6 +24,9 @@ namespace seamfs {
 // request holds, so it fails with ETIMEDOUT after `timeout`. Thread-safe.
 class InodeProbe {
  public:
+  // The extended attribute of queue_lock(). The kernel checks no permission for its prefix.
+  static constexpr const char* kQueuedLockAttribute = "system.seamfs.queued";
+
   struct Name {
     InodeId inode = 0;
     std::optional<uint64_t> lookup_index;  // Distinguishes the running look_up_inode() calls.
@@ -45,12 +49,15 @@ class InodeProbe {
   void wait_for_lookups(InodeId inode, uint64_t size);
   // Sends a REMOVEXATTR, for which the kernel takes the inode lock. Returns whether it arrived.
   bool lock_inode(InodeId inode, Duration timeout);
+  // As lock_inode(), without waiting. Does nothing while the inode's previous such call runs.
+  void queue_lock(InodeId inode);
 
  private:
   struct RunningLookups {
     std::mutex mutex;
     std::condition_variable lookup_finished;
     std::map<Name, uint64_t> sizes;  // UINT64_MAX until the reply.
+    std::set<InodeId> queued_locks;
 
     [[nodiscard]] uint64_t get_min_size(InodeId inode) const;
   };

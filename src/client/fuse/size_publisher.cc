@@ -3,12 +3,20 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <thread>
 
 namespace seamfs {
 namespace {
 
 constexpr Duration kProbeTimeout = std::chrono::seconds(2);
 constexpr Duration kMinProbeTimeout = std::chrono::milliseconds(5);
+constexpr uint32_t kOverflowId = 65534;  // The default of kernel.overflowuid and overflowgid.
+// A READ of pages cannot wait without limit, because a truncate may wait for its locked pages.
+constexpr int kMaxPageAttemptCount = 5;
+// After so many ignored replies the inode lock is requested.
+constexpr int kMaxIgnoredCount = 3;
+// The lookups pause for a part of their duration so far, because a truncate may last very long.
+constexpr int kPauseDivisor = 16;
 
 }  // namespace
 
@@ -79,34 +87,55 @@ Status SizePublisher::lower_size(KernelInode& inode, bool waits_for_root) {
   });
 }
 
+void SizePublisher::publish_under_lock(KernelInode& inode) {
+  std::ignore = probe_.look_up_inode(inode.id, kProbeTimeout);
+  std::ignore = lower_size(inode);
+}
+
 // The kernel fills the rest with zeros, which are file content if its cached size covers them.
 Status SizePublisher::prepare_short_read(KernelInode& inode, uint64_t end) {
   if (end < inode.size.get_known_size()) SEAMFS_RETURN_IF_ERROR(query_attributes(inode));
   if (inode.size.has_excess_reply()) probe_.lock_inode(inode.id, kProbeTimeout);
-  SEAMFS_RETURN_IF_ERROR(lower_size(inode));
+  Status status = lower_size(inode);
+  for (int count = 1; count < kMaxPageAttemptCount && !status && status.error().code == EBUSY;
+       ++count) {
+    status = lower_size(inode);
+  }
+  if (!status) return make_error(ESTALE, "{}", status.error().message);
   inode.size.record_short_read(end);
   return {};
 }
 
 // The kernel checks permissions against its cache, and ignores a reply after a notification.
 Status SizePublisher::publish_permissions(KernelInode& inode, bool waits_for_root) {
-  return repeat_lookup(inode.id, waits_for_root, [&](const struct statx& cached) {
+  bool is_unmapped = false;
+  Status status = repeat_lookup(inode.id, waits_for_root, [&](const struct statx& cached) {
     const auto current = client_.call(&Client::get_inode, inode.id);
     if (!current) return true;
     const Permissions permissions{cached.stx_mode, cached.stx_uid, cached.stx_gid};
     inode.set_permissions(permissions);
+    // An ID outside the mount's user namespace never appears in the kernel's attributes.
+    is_unmapped = cached.stx_uid == kOverflowId || cached.stx_gid == kOverflowId;
     return permissions == get_permissions(*current);
   });
+  if (!status && is_unmapped) status.error().code = ESTALE;
+  return status;
 }
 
 // A lookup that changes the size then waits for locked pages. The next one does not. Without its
-// mount point, after a lazy unmount, the mount has only its replies.
+// mount point, after a lazy unmount, the mount has only its replies. The kernel ignores a reply
+// that overlaps a write or truncate, so a series of those is interrupted by taking the inode lock.
 Status SizePublisher::repeat_lookup(InodeId inode, bool waits_for_root,
                                     absl::FunctionRef<bool(const struct statx&)> is_applied) {
+  int ignored_count = 0;
   for (Duration timeout = kMinProbeTimeout, elapsed{}; elapsed < kProbeTimeout;) {
     const TimePoint start_time = std::chrono::steady_clock::now();
     const auto cached = probe_.look_up_inode(inode, timeout);
     if (cached ? is_applied(*cached) : cached.error().code != ETIMEDOUT) return {};
+    if (cached && ++ignored_count >= kMaxIgnoredCount) {
+      probe_.queue_lock(inode);
+      std::this_thread::sleep_for(elapsed / kPauseDivisor);
+    }
     if (cached || !waits_for_root || root_request_count == 0) {
       // One delay, such as a pause of this process, must not end the attempts.
       elapsed +=
@@ -114,7 +143,8 @@ Status SizePublisher::repeat_lookup(InodeId inode, bool waits_for_root,
     }
     if (!cached) timeout *= 2;
   }
-  return make_error(ESTALE, "the kernel keeps outdated attributes of inode={}", inode);
+  return make_error(ignored_count > 0 ? EBUSY : ESTALE,
+                    "the kernel keeps outdated attributes of inode={}", inode);
 }
 
 Result<FileAttributes> SizePublisher::refresh_size(KernelInode& inode, RequestOrigin origin) {

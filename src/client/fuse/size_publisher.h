@@ -29,10 +29,12 @@ class SizePublisher {
   void raise_size(KernelInode& inode);
   // Requires `inode.raise_mutex`. Returns the size that the kernel now has at least.
   uint64_t raise_size_locked(KernelInode& inode);
-  // Fails with ESTALE if the kernel keeps a larger size, as it does during a truncate or fallocate.
-  // A request on the root directory can block it for as long as the cluster is unavailable. With
-  // `waits_for_root`, that is no failure.
+  // Fails with EBUSY if the kernel ignores the replies, as it does during a truncate or fallocate,
+  // and with ESTALE if the lookups are blocked. A request on the root directory can block them for
+  // as long as the cluster is unavailable. With `waits_for_root`, that is no failure.
   Status lower_size(KernelInode& inode, bool waits_for_root = false);
+  // Gives the kernel the size and permissions while InodeProbe::queue_lock() holds the inode lock.
+  void publish_under_lock(KernelInode& inode);
   // lower_size() for a READ of pages that has met the end of the file at `end`.
   Status prepare_short_read(KernelInode& inode, uint64_t end);
   // query_attributes() and publish_size(). `origin` must be outside any write.
