@@ -183,6 +183,28 @@ def test_fstat_of_a_truncated_file_outlasts_a_blocked_call_on_the_root(private_c
     assert process.wait() == 0
 
 
+@pytest.mark.parametrize("call", ["lseek", "fstat"])
+def test_size_of_a_truncated_file_needs_no_lock_of_the_root(private_cluster, call):
+    private_cluster.start("--servers", 3)
+    first, second = private_cluster.mount(), private_cluster.mount()
+    (first / "file").write_bytes(b"saved")
+    (first / "other").touch()
+    process = start_blocked_process("os.mkdir(sys.argv[1] + '.d')", first / "other")
+    with open(first / "file", "ab") as file, concurrent.futures.ThreadPoolExecutor() as executor:
+        os.truncate(second / "file", 2)
+        private_cluster.kill_nodes(*(f"manager-{index}" for index in range(3)))
+        try:
+            process.stdin.write(b"\n")
+            time.sleep(1)
+            if call == "lseek":
+                assert executor.submit(file.seek, 0, os.SEEK_END).result(30) == 2
+            else:
+                assert executor.submit(os.fstat, file.fileno()).result(30).st_size == 2
+        finally:
+            private_cluster.start()
+    assert process.wait() == 0
+
+
 @pytest.mark.parametrize("call", ["fstat", "flock"])
 def test_call_on_a_truncated_file_outlasts_a_blocked_truncate(private_cluster, call):
     private_cluster.start("--servers", 3)

@@ -28,6 +28,11 @@ Result<FileAttributes> validate_pages(Request& request, KernelInode& inode, Hand
 
 // Every open() sends one for its permission check, and so does SEEK_END.
 Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* file) {
+  if (inode == InodeProbe::kDirectoryId) {
+    const fuse_entry_param entry = make_probe_directory_entry();
+    request.reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
+    return {};
+  }
   PageCache& pages = request.mount.pages;
   const auto kernel_inode = request.mount.inodes.get_inode(inode);
   const auto attributes = file != nullptr && pages.is_cached_handle(file->fh)

@@ -30,6 +30,14 @@ std::optional<InodeProbe::Name> InodeProbe::parse_name(std::string_view text) co
   return name;
 }
 
+void InodeProbe::cache_directory(Duration timeout) {
+  const auto call = [](const char* path, struct statx* attributes) {
+    const auto directory = std::filesystem::path(path).parent_path();
+    return statx(AT_FDCWD, directory.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE, attributes);
+  };
+  std::ignore = run_call(call, "", timeout);
+}
+
 Result<struct statx> InodeProbe::look_up_inode(InodeId inode, Duration timeout) {
   uint64_t index = 0;
   {
@@ -100,7 +108,7 @@ void InodeProbe::queue_lock(InodeId inode) {
 
 Result<struct statx> InodeProbe::run_call(Call call, const std::string& name_suffix,
                                           Duration timeout) {
-  const auto path = mount_point_ / (name_prefix_ + name_suffix);
+  const auto path = mount_point_ / name_prefix_ / (name_prefix_ + name_suffix);
   std::packaged_task task([call = std::move(call), path]() -> Result<struct statx> {
     struct statx attributes{};
     // If this thread shared the FUSE device, it would wait for its reply forever after a crash.

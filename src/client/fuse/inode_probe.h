@@ -24,6 +24,8 @@ namespace seamfs {
 // request holds, so it fails with ETIMEDOUT after `timeout`. Thread-safe.
 class InodeProbe {
  public:
+  // The node ID of the secret directory that holds the names, and whose own name has inode 0.
+  static constexpr InodeId kDirectoryId = UINT64_MAX;
   // The extended attribute of queue_lock(). The kernel checks no permission for its prefix.
   static constexpr const char* kQueuedLockAttribute = "system.seamfs.queued";
 
@@ -37,6 +39,8 @@ class InodeProbe {
 
   // Returns nothing unless `text` is a secret name.
   [[nodiscard]] std::optional<Name> parse_name(std::string_view text) const;
+  // Puts the secret directory into the kernel's cache, so that calls need no lock of the root.
+  void cache_directory(Duration timeout);
   // Sends a LOOKUP, and returns the attributes that the kernel has cached afterwards.
   [[nodiscard]] Result<struct statx> look_up_inode(InodeId inode, Duration timeout);
   // False if the last look_up_inode() has not found the mount, as after a lazy unmount.

@@ -19,6 +19,7 @@ namespace {
 constexpr unsigned kMaxWorkerCount = 10'000;
 constexpr unsigned kMaxIdleWorkerCount = 128;
 constexpr unsigned kMaxAsynchronousRequestCount = 4096;
+constexpr Duration kProbeDirectoryTimeout = std::chrono::seconds(5);
 constexpr int kLoopEndSignal = SIGUSR1;
 constexpr int kLoopWakeSignal = SIGUSR2;
 
@@ -91,7 +92,8 @@ sigset_t block_stop_signals() {
   return signals;
 }
 
-Status serve_requests(fuse_session* session, MountState& mount, const sigset_t& signals) {
+Status serve_requests(fuse_session* session, MountState& mount, const sigset_t& signals,
+                      const std::function<void()>& on_mounted) {
   std::atomic<bool> has_loop_ended = false;
   std::jthread loop([&] {
     fuse_loop_config* config = fuse_loop_cfg_create();
@@ -102,6 +104,8 @@ Status serve_requests(fuse_session* session, MountState& mount, const sigset_t& 
     has_loop_ended = true;
     kill(getpid(), kLoopEndSignal);
   });
+  mount.probe.cache_directory(kProbeDirectoryTimeout);
+  on_mounted();
   int signal = kLoopEndSignal;
   while (signal == kLoopEndSignal && !has_loop_ended) sigwait(&signals, &signal);
 
@@ -158,8 +162,7 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
   state.notifier.set_session(session->get());
   SEAMFS_RETURN_IF_ERROR(state.device.install(session->get(), is_read_only(options)));
   const dev_t device_number = get_device_number(options.mount_point);
-  on_mounted();
-  Status status = serve_requests(session->get(), state, signals);
+  Status status = serve_requests(session->get(), state, signals, on_mounted);
   unmount_session(session->get(), get_device_number(options.mount_point) == device_number);
   return status;
 }

@@ -1,5 +1,6 @@
 // Lookups and changes of names.
 #include <linux/fs.h>
+#include <unistd.h>
 
 #include "client/api/posix_types.h"
 #include "client/fuse/operations.h"
@@ -18,6 +19,11 @@ Status reply_entry(Request& request, const Result<FileAttributes>& attributes) {
 Status handle_lookup(Request& request, fuse_ino_t parent, const char* name) {
   BlockingClient& client = request.mount.client;
   const auto probe_name = request.mount.probe.parse_name(name);
+  if (probe_name && probe_name->inode == 0) {
+    const fuse_entry_param entry = make_probe_directory_entry();
+    request.reply(fuse_reply_entry, &entry);
+    return {};
+  }
   if (!probe_name) request.mount.requests.wait_for_name_changes(request, parent);
   const auto inode = probe_name ? client.call(&Client::get_inode, probe_name->inode)
                                 : client.call(&Client::lookup, parent, name);
@@ -37,7 +43,9 @@ Status handle_lookup(Request& request, fuse_ino_t parent, const char* name) {
 }
 
 void handle_forget(fuse_req_t request, fuse_ino_t inode, uint64_t lookup_count) {
-  static_cast<MountState*>(fuse_req_userdata(request))->inodes.forget_lookups(inode, lookup_count);
+  MountState& mount = *static_cast<MountState*>(fuse_req_userdata(request));
+  mount.inodes.forget_lookups(inode, lookup_count);
+  if (inode == InodeProbe::kDirectoryId) mount.probe.cache_directory(Duration::zero());
   fuse_reply_none(request);
 }
 
@@ -83,6 +91,19 @@ Status handle_rename(Request& request, fuse_ino_t parent, const char* name, fuse
 }
 
 }  // namespace
+
+fuse_entry_param make_probe_directory_entry() {
+  constexpr double kTimeoutSeconds = 1e9;
+  fuse_entry_param entry{.ino = InodeProbe::kDirectoryId,
+                         .attr_timeout = kTimeoutSeconds,
+                         .entry_timeout = kTimeoutSeconds};
+  entry.attr.st_ino = entry.ino;
+  entry.attr.st_nlink = 2;
+  entry.attr.st_mode = S_IFDIR | S_IXUSR;
+  entry.attr.st_uid = geteuid();
+  entry.attr.st_gid = getegid();
+  return entry;
+}
 
 fuse_entry_param register_entry(MountState& mount, FileAttributes attributes) {
   const auto inode = mount.inodes.add_lookup(attributes.inode);

@@ -56,6 +56,8 @@ Result<FileAttributes> refresh_size(Request& request, InodeId inode,
                                     bool may_have_inode_lock = true);
 // The size of a regular file changes without notice, so the kernel must not cache it (P4).
 double get_attribute_timeout(const FileAttributes& attributes);
+// Returns the entry of the InodeProbe's directory, which the kernel may cache without limit.
+fuse_entry_param make_probe_directory_entry();
 // Returns the entry for a reply, and counts the reference that the kernel takes with it.
 fuse_entry_param register_entry(MountState& mount, FileAttributes attributes);
 // Creates `name` for the request's user. Fails with EEXIST.
