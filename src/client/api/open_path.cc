@@ -10,12 +10,6 @@
 namespace seamfs {
 namespace {
 
-int get_required_access(int flags) {
-  const int access_mode = flags & O_ACCMODE;
-  const bool is_written = access_mode != O_RDONLY || (flags & O_TRUNC) != 0;
-  return (access_mode != O_WRONLY ? R_OK : 0) | (is_written ? W_OK : 0);
-}
-
 Result<CreateResult> create_file(BlockingClient& client, const ResolvedPath& path, mode_t mode) {
   if (path.has_trailing_slash) return make_error(EISDIR, "{}/ names a directory", path.name);
   SEAMFS_RETURN_IF_ERROR(check_access(path.parent, W_OK));
@@ -26,6 +20,12 @@ Result<CreateResult> create_file(BlockingClient& client, const ResolvedPath& pat
 }
 
 }  // namespace
+
+int get_required_access(int flags) {
+  const int access_mode = flags & O_ACCMODE;
+  const bool is_written = access_mode != O_RDONLY || (flags & O_TRUNC) != 0;
+  return (access_mode != O_WRONLY ? R_OK : 0) | (is_written ? W_OK : 0);
+}
 
 Result<HandleId> open_path(BlockingClient& client, std::string_view path, int flags, mode_t mode) {
   if ((flags & O_ACCMODE) == O_ACCMODE || (flags & (O_DIRECTORY | O_PATH)) != 0) {

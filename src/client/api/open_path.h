@@ -6,6 +6,9 @@
 
 namespace seamfs {
 
+// Returns R_OK, W_OK or both for the `flags` of open().
+int get_required_access(int flags);
+
 // As open(2) for a regular file, with the process's credentials and umask. The caller implements
 // the access mode, O_APPEND and O_SYNC.
 Result<HandleId> open_path(BlockingClient& client, std::string_view path, int flags, mode_t mode);

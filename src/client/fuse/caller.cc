@@ -9,6 +9,7 @@
 
 #include <csignal>
 #include <filesystem>
+#include <iterator>
 #include <sstream>
 #include <thread>
 #include <vector>
@@ -108,6 +109,21 @@ std::optional<std::string> read_program_name(pid_t thread_id) {
   const std::string line = read_proc_file(thread_id, "comm");
   if (line.empty()) return std::nullopt;
   return line.substr(0, line.size() - 1);
+}
+
+std::optional<std::vector<gid_t>> read_groups(pid_t thread_id) {
+  constexpr std::string_view kLabel = "\nGroups:";
+  const std::string status = read_proc_file(thread_id, "status");
+  const size_t position = status.find(kLabel);
+  if (position == std::string::npos) return std::nullopt;
+  std::istringstream numbers(status.substr(position + kLabel.size()));
+  return std::vector<gid_t>(std::istream_iterator<gid_t>(numbers), {});
+}
+
+bool can_override_permissions(pid_t thread_id) {
+  const uint64_t capabilities = parse_field(read_proc_file(thread_id, "status"), 16, "CapEff");
+  return (capabilities & 1U << CAP_DAC_OVERRIDE) != 0 &&
+         read_proc_file(thread_id, "uid_map") == read_proc_file(getpid(), "uid_map");
 }
 
 bool is_thread_killed(pid_t thread_id) {

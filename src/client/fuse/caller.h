@@ -39,6 +39,12 @@ std::optional<std::string> read_program_name(pid_t thread_id);
 // Returns the uids of the thread's user namespace if it has CAP_CHOWN or CAP_FOWNER there.
 std::vector<ByteRange> list_overridden_uids(pid_t thread_id);
 
+// Returns the supplementary groups, unless /proc hides the thread.
+std::optional<std::vector<gid_t>> read_groups(pid_t thread_id);
+
+// True if the thread has CAP_DAC_OVERRIDE in a user namespace with our own ID mapping.
+bool can_override_permissions(pid_t thread_id);
+
 // True if a fatal signal is ending the thread, which then ignores the reply. Needs no permission.
 bool is_thread_killed(pid_t thread_id);
 

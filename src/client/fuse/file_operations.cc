@@ -1,11 +1,13 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <climits>
 
 #include "client/api/allocation.h"
 #include "client/api/batch_read.h"
 #include "client/api/open_path.h"
+#include "client/api/posix_types.h"
 #include "client/fuse/hole_seek.h"
 #include "client/fuse/operations.h"
 
@@ -21,17 +23,15 @@ Status close_handle(MountState& mount, InodeId inode, HandleId handle) {
 
 // `send_reply` returns whether the kernel has taken the handle.
 template <typename SendReply>
-Status open_and_reply(Request& request, InodeId inode, bool is_sealed, fuse_file_info* file,
-                      SendReply send_reply) {
+Status reply_with_handle(Request& request, InodeId inode, HandleId handle, bool is_sealed,
+                         fuse_file_info* file, SendReply send_reply) {
   MountState& mount = request.mount;
-  const auto handle = open_inode(mount.client, inode, file->flags & O_ACCMODE);
-  SEAMFS_RETURN_IF_ERROR(handle);
   const int access_mode = file->flags & O_ACCMODE;
-  if (access_mode != O_WRONLY) mount.refresher.add_handle(inode, *handle);
-  if (access_mode != O_RDONLY) mount.inodes.get_inode(inode)->size.add_writable_handle(*handle);
-  file->fh = *handle;
+  if (access_mode != O_WRONLY) mount.refresher.add_handle(inode, handle);
+  if (access_mode != O_RDONLY) mount.inodes.get_inode(inode)->size.add_writable_handle(handle);
+  file->fh = handle;
   Status status = mount.pages.open_file(inode, is_sealed, *file);
-  if (!status || !send_reply()) std::ignore = close_handle(mount, inode, *handle);
+  if (!status || !send_reply()) std::ignore = close_handle(mount, inode, handle);
   return status;
 }
 
@@ -42,21 +42,89 @@ Status handle_open(Request& request, fuse_ino_t inode, fuse_file_info* file) {
   if (request.caller.uid != 0) {  // The kernel does not do this for direct_io.
     SEAMFS_RETURN_IF_ERROR(clear_set_id_bits(request.mount.client, inode, file->flags));
   }
-  return open_and_reply(request, inode, attributes->is_sealed(), file,
-                        [&] { return request.reply(fuse_reply_open, file); });
+  const auto handle = open_inode(request.mount.client, inode, file->flags & O_ACCMODE);
+  SEAMFS_RETURN_IF_ERROR(handle);
+  return reply_with_handle(request, inode, *handle, attributes->is_sealed(), file,
+                           [&] { return request.reply(fuse_reply_open, file); });
+}
+
+// False also if that depends on groups or capabilities that /proc hides.
+bool has_access(const Request& request, const wire::Inode& inode, unsigned access) {
+  const auto is_granted = [&](int shift) { return (inode.mode() >> shift & access) == access; };
+  const fuse_ctx& caller = request.caller;
+  if (can_override_permissions(caller.pid)) return true;
+  if (caller.uid == inode.uid()) return is_granted(6);
+  if (caller.gid == inode.gid()) return is_granted(3);
+  const auto groups = read_groups(caller.pid);
+  if (!groups) return is_granted(3) && is_granted(0);
+  return is_granted(std::ranges::count(*groups, inode.gid()) > 0 ? 3 : 0);
+}
+
+// For a file that another node has created since the lookup. The kernel takes it as new: it checks
+// no permission, truncates nothing, and applies the reply's size unconditionally. Every other case
+// fails with ESTALE, on which the kernel repeats the open.
+Status check_existing_file(Request& request, InodeId parent, const wire::Inode& inode, int flags) {
+  bool is_allowed = S_ISREG(inode.mode()) && (inode.mode() & (S_ISUID | S_ISGID)) == 0 &&
+                    check_seal(inode, flags) && !request.mount.inodes.contains(inode.id()) &&
+                    has_access(request, inode, get_required_access(flags));
+  if (is_allowed && (flags & O_TRUNC) != 0 && inode.uid() != request.caller.uid) {
+    // The kernel applies fs.protected_regular only after the reply.
+    const auto directory = request.mount.client.call(&Client::get_inode, parent);
+    SEAMFS_RETURN_IF_ERROR(directory);
+    is_allowed = (directory->mode() & S_ISVTX) == 0 || directory->uid() == inode.uid();
+  }
+  if (!is_allowed) return make_error(ESTALE, "another node has created inode={}", inode.id());
+  return request.check_unanswered();
+}
+
+// Truncates an existing file if `flags` ask for that, and makes its known size current.
+Status prepare_existing_file(Request& request, KernelInode& inode, HandleId handle, int flags) {
+  MountState& mount = request.mount;
+  if ((flags & O_TRUNC) != 0) {
+    SEAMFS_RETURN_IF_ERROR(
+        mount.client.call_for(request.get_process(), &Client::truncate_file, handle, 0));
+  }
+  const auto attributes = mount.sizes.query_attributes(inode);
+  SEAMFS_RETURN_IF_ERROR(attributes);
+  return attributes->check_size();
+}
+
+Status reply_create(Request& request, const CreateResult& created, HandleId handle,
+                    fuse_file_info* file) {
+  MountState& mount = request.mount;
+  fuse_entry_param entry = register_entry(mount, {created.inode});
+  const auto inode = mount.inodes.get_inode(entry.ino);
+  if (!created.is_created) {
+    if (Status status = prepare_existing_file(request, *inode, handle, file->flags); !status) {
+      std::ignore = mount.client.call(&Client::close, handle);
+      mount.inodes.forget_lookups(entry.ino, 1);
+      return status;
+    }
+    entry.attr.st_size = static_cast<off_t>(inode->size.get_known_size());
+  }
+  return reply_with_handle(request, entry.ino, handle, /*is_sealed=*/false, file,
+                           [&] { return request.reply(fuse_reply_create, &entry, file); });
 }
 
 Status handle_create(Request& request, fuse_ino_t parent, const char* name, mode_t mode,
                      fuse_file_info* file) {
-  const auto created = create_entry(request, parent, name, S_IFREG | (mode & ALLPERMS));
-  if (!created && created.error().code == EEXIST && (file->flags & O_EXCL) == 0) {
-    // The kernel repeats the open on ESTALE, and then checks the existing file's permissions.
-    return make_error(ESTALE, "another node has created {}", name);
+  BlockingClient& client = request.mount.client;
+  auto create =
+      make_create_request(S_IFREG | (mode & ALLPERMS), request.caller.uid, request.caller.gid);
+  create.set_is_exclusive((file->flags & O_EXCL) != 0);
+  for (InodeId deleted_inode = 0;;) {
+    const auto created = client.call(&Client::create_for_open, parent, name, create);
+    SEAMFS_RETURN_IF_ERROR(created);
+    const InodeId inode = created->inode.id();
+    if (!created->is_created) {
+      SEAMFS_RETURN_IF_ERROR(check_existing_file(request, parent, created->inode, file->flags));
+    }
+    const auto handle = open_inode(client, inode, file->flags & O_ACCMODE);
+    if (handle) return reply_create(request, *created, *handle, file);
+    if (handle.error().code != ESTALE || std::exchange(deleted_inode, inode) == inode) {
+      return std::unexpected(handle.error());
+    }
   }
-  SEAMFS_RETURN_IF_ERROR(created);
-  const fuse_entry_param entry = register_entry(request.mount, *created);
-  return open_and_reply(request, entry.ino, /*is_sealed=*/false, file,
-                        [&] { return request.reply(fuse_reply_create, &entry, file); });
 }
 
 Result<ReadResult> read_range(Request& request, InodeId inode, ByteRange range,

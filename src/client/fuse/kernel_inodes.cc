@@ -29,6 +29,11 @@ void KernelInodes::forget_lookups(InodeId inode, uint64_t lookup_count) {
   if (entry->second.lookup_count == 0) entries_.erase(entry);
 }
 
+bool KernelInodes::contains(InodeId inode) const {
+  const std::lock_guard lock(mutex_);
+  return entries_.contains(inode);
+}
+
 std::shared_ptr<KernelInode> KernelInodes::get_inode(InodeId inode) const {
   const std::lock_guard lock(mutex_);
   const auto entry = entries_.find(inode);

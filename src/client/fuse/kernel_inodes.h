@@ -47,6 +47,7 @@ class KernelInodes {
   // Call before the reply with an entry, which the kernel references until forget_lookups().
   std::shared_ptr<KernelInode> add_lookup(const wire::Inode& inode);
   void forget_lookups(InodeId inode, uint64_t lookup_count);
+  [[nodiscard]] bool contains(InodeId inode) const;
   // Returns a temporary object for an inode without lookups, such as the root.
   [[nodiscard]] std::shared_ptr<KernelInode> get_inode(InodeId inode) const;
 

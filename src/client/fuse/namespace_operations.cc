@@ -8,6 +8,16 @@
 namespace seamfs {
 namespace {
 
+// Creates `name` for the request's user. Fails with EEXIST.
+Result<FileAttributes> create_entry(Request& request, InodeId parent, const char* name, mode_t mode,
+                                    const char* symlink_target = "") {
+  auto create = make_create_request(mode, request.caller.uid, request.caller.gid);
+  create.set_symlink_target(symlink_target);
+  auto created = request.mount.client.call(&Client::create, parent, name, create);
+  SEAMFS_RETURN_IF_ERROR(created);
+  return FileAttributes{std::move(created->inode), create.symlink_target().size()};
+}
+
 Status reply_entry(Request& request, const Result<FileAttributes>& attributes) {
   SEAMFS_RETURN_IF_ERROR(attributes);
   const fuse_entry_param entry = register_entry(request.mount, *attributes);
@@ -26,7 +36,7 @@ Status handle_lookup(Request& request, fuse_ino_t parent, const char* name) {
   }
   if (!probe_name) request.mount.requests.wait_for_name_changes(request, parent);
   const auto inode = probe_name ? client.call(&Client::get_inode, probe_name->inode)
-                                : client.call(&Client::lookup, parent, name);
+                                : request.mount.names.look_up(parent, name);
   SEAMFS_RETURN_IF_ERROR(inode);
   SizePublisher& sizes = request.mount.sizes;
   const auto kernel_inode = request.mount.inodes.get_inode(inode->id());
@@ -118,16 +128,6 @@ fuse_entry_param register_entry(MountState& mount, FileAttributes attributes) {
           .attr = make_stat(attributes),
           .attr_timeout = get_attribute_timeout(attributes),
           .entry_timeout = 0};
-}
-
-Result<FileAttributes> create_entry(Request& request, InodeId parent, const char* name, mode_t mode,
-                                    const char* symlink_target) {
-  auto create = make_create_request(mode, request.caller.uid, request.caller.gid);
-  create.set_symlink_target(symlink_target);
-  const auto method = S_ISREG(mode) ? &Client::create_for_open : &Client::create;
-  auto created = request.mount.client.call(method, parent, name, create);
-  SEAMFS_RETURN_IF_ERROR(created);
-  return FileAttributes{std::move(created->inode), create.symlink_target().size()};
 }
 
 void add_namespace_operations(fuse_lowlevel_ops& operations) {

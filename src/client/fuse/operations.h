@@ -6,6 +6,7 @@
 #include "client/fuse/device_filter.h"
 #include "client/fuse/kernel_inodes.h"
 #include "client/fuse/lock_registry.h"
+#include "client/fuse/name_resolver.h"
 #include "client/fuse/page_cache.h"
 #include "client/fuse/request.h"
 #include "client/fuse/request_poller.h"
@@ -28,6 +29,7 @@ struct MountState {
   SizeRefresher refresher{inodes, sizes};
   PageCache pages{client, notifier, sizes};
   Appender appender{client};
+  NameResolver names{client};
   RequestTable requests;
   RequestPoller poller;
 };
@@ -42,6 +44,7 @@ void run_handler(fuse_req_t fuse_request, fuse_ino_t inode, Arguments... argumen
   const uint64_t id = requests.insert(request, inode, kKind);
   DeviceFilter::wait_for_earlier_requests();
   const Status status = kHandler(request, inode, arguments...);
+  if (!status && status.error().code == ESTALE) request.mount.names.expect_retry();
   request.reply(fuse_reply_err, status ? 0 : status.error().code);
   request.mount.device.finish_request();
   requests.erase(id);
@@ -60,9 +63,6 @@ double get_attribute_timeout(const FileAttributes& attributes);
 fuse_entry_param make_probe_directory_entry();
 // Returns the entry for a reply, and counts the reference that the kernel takes with it.
 fuse_entry_param register_entry(MountState& mount, FileAttributes attributes);
-// Creates `name` for the request's user. Fails with EEXIST.
-Result<FileAttributes> create_entry(Request& request, InodeId parent, const char* name, mode_t mode,
-                                    const char* symlink_target = "");
 
 // Makes a change whose ownership check the manager repeats. Reads the caller's capabilities only
 // after a refusal.
