@@ -259,6 +259,37 @@ def test_fatal_signal_ends_call_while_servers_are_down(private_cluster):
         assert (mount / name).read_bytes() == b"newest"
 
 
+def test_core_signals_and_many_groups_end_a_blocked_call(private_cluster):
+    private_cluster.start("--servers", 3)
+    path = private_cluster.mount() / "file"
+    path.write_bytes(b"old")
+    no_core = "import resource; resource.setrlimit(resource.RLIMIT_CORE, (0, 0))"
+    cases = [
+        (f"{no_core}; signal.signal({number:d}, signal.SIG_DFL)", number)
+        for number in (signal.SIGQUIT, signal.SIGABRT, signal.SIGXCPU)
+    ]
+    if os.geteuid() == 0:  # The signal sets then follow 4,096 bytes of /proc/TID/status.
+        cases.append(("os.setgroups(range(10**9, 10**9 + 400))", signal.SIGKILL))
+    cases.append(("signal.signal(signal.SIGQUIT, print)", signal.SIGQUIT))
+    script = "import signal; {}; print(); os.read(file, 1)"
+    processes = [start_blocked_process(script.format(setup), path) for setup, _ in cases]
+    private_cluster.kill_nodes(*(f"server-{index}" for index in range(3)))
+    for process in processes:
+        process.stdin.write(b"\n")
+        process.stdout.readline()
+    time.sleep(2)
+    for process, (_, number) in zip(processes, cases, strict=True):
+        process.send_signal(number)
+    survivor = processes.pop()
+    try:
+        for process, (_, number) in zip(processes, cases, strict=False):
+            assert process.wait(30) == -number
+        assert survivor.poll() is None
+    finally:
+        private_cluster.start()
+    assert survivor.wait(120) == 0
+
+
 def test_append_that_is_killed_before_it_starts_overwrites_nothing(private_cluster):
     private_cluster.start("--servers", 3)
     stale, other = private_cluster.mount() / "file", private_cluster.mount() / "file"

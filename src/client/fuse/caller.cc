@@ -36,9 +36,19 @@ std::string read_proc_file(pid_t thread_id, std::string_view name) {
   if (!has_own_proc()) return {};
   const std::string path = fmt::format("/proc/{}/{}", thread_id, name);
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::string text;
   std::array<char, 4096> buffer;
-  const ssize_t byte_count = read(file.get(), buffer.data(), buffer.size());
-  return {buffer.data(), static_cast<size_t>(std::max<ssize_t>(0, byte_count))};
+  ssize_t byte_count = 0;
+  while ((byte_count = read(file.get(), buffer.data(), buffer.size())) > 0) {
+    text.append(buffer.data(), byte_count);
+  }
+  return byte_count == 0 ? text : std::string();
+}
+
+constexpr uint64_t make_signal_set(std::initializer_list<int> signals) {
+  uint64_t set = 0;
+  for (const int signal : signals) set |= uint64_t{1} << (signal - 1);
+  return set;
 }
 
 // Returns the number in a line "field: number", or 0.
@@ -130,10 +140,15 @@ bool is_thread_killed(pid_t thread_id) {
   const std::string status = read_proc_file(thread_id, "status");
   const auto get_set = std::bind_front(parse_field, std::cref(status), 16);
   const uint64_t pending = get_set("SigPnd") | get_set("ShdPnd");
-  // Any fatal signal makes SIGKILL pending. The thread takes that one and frees its memory before
-  // it closes its files, and then only the original signal is left.
-  if (status.contains("\nVmSize:")) return (pending >> (SIGKILL - 1) & 1) != 0;
-  return (pending & ~(get_set("SigBlk") | get_set("SigIgn") | get_set("SigCgt"))) != 0;
+  const uint64_t unhandled = pending & ~(get_set("SigBlk") | get_set("SigIgn") | get_set("SigCgt"));
+  // A fatal signal makes SIGKILL pending. The thread takes that one and frees its memory before it
+  // closes its files, and then only the original signal is left.
+  if (!status.contains("\nVmSize:")) return unhandled != 0;
+  // A signal that dumps core stays pending itself. A tracer may still discard it.
+  constexpr uint64_t kCoreSignals = make_signal_set(
+      {SIGQUIT, SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, SIGXCPU, SIGXFSZ, SIGSYS});
+  return (pending & make_signal_set({SIGKILL})) != 0 ||
+         ((unhandled & kCoreSignals) != 0 && get_set("TracerPid") == 0);
 }
 
 }  // namespace seamfs
