@@ -22,7 +22,7 @@ A 47,008-byte record has 96 bytes of padding, so the error stays inside the last
 | 512-byte blocks for all | A copy by `cp` gets up to 1,022 zeros in each missing record, and `SEEK_HOLE` was documented as byte-exact |
 | 512-byte blocks for `tar`, `gtar` and unidentified callers (chosen) | `cp` is exact. After tar a missing record is partial, so it is still reported and `pread_wait` never returns it |
 
-The request does not tell the two tools apart, so the mount reads the caller's name from `/proc`. GNU tar under a third name
-gets exact holes; `--hole-detection=raw` avoids the seeks.
+The request does not tell the two tools apart, so the mount reads the caller's name from `/proc`. It also recognizes
+[GNU tar under another name](renamed-tar.md).
 
 Each seek used to list up to 32,768 extents. It now lists 1 MiB first, then 16 times the distance covered.

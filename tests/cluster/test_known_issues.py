@@ -3,7 +3,6 @@
 import contextlib
 import ctypes
 import os
-import shutil
 import subprocess
 import time
 
@@ -34,19 +33,6 @@ def test_syncfs_saves_accepted_writes(private_cluster, unique_name, tmp_path):
             process.kill()
             process.wait()
     assert len((private_cluster.mount() / unique_name).read_bytes()) == RECORD_SIZE
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="GNU tar is recognized only by its name")
-def test_renamed_tar_writes_a_valid_sparse_archive(directories, descriptors, tmp_path):
-    for index in range(0, 60, 2):
-        os.pwrite(descriptors[0], RECORD, index * RECORD_SIZE)
-    os.fsync(descriptors[0])
-    (directories[0] / "notes").write_text("line 7")
-    program, archive = tmp_path / "gnutar", tmp_path / "archive.tar"
-    program.symlink_to(shutil.which("tar"))
-    subprocess.run([program, "-cSf", archive, "-C", directories[0], "file", "notes"], check=True)
-    listing = subprocess.run(["tar", "-tf", archive], capture_output=True, check=False)
-    assert (listing.returncode, listing.stdout) == (0, b"file\nnotes\n")
 
 
 @pytest.mark.skipif(not has_io_uring(), reason="io_uring is unavailable")

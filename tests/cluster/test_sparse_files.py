@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 import subprocess
 
 import pytest
@@ -56,6 +57,19 @@ def test_copy_keeps_holes(directories, descriptors, command, ranges):
     copy = directories[2] / "output" / "file"
     assert list_data_ranges(copy) == (round_to_tar_blocks(ranges) if "tar" in command else ranges)
     assert copy.read_bytes() == (directories[2] / "file").read_bytes()
+
+
+@pytest.mark.parametrize("install", [os.symlink, shutil.copy])
+def test_renamed_tar_writes_a_valid_sparse_archive(directories, descriptors, tmp_path, install):
+    for index in range(0, 60, 2):
+        os.pwrite(descriptors[0], b"r" * RECORD_SIZE, index * RECORD_SIZE)
+    os.fsync(descriptors[0])
+    (directories[0] / "notes").write_text("line 7")
+    program, archive = tmp_path / "gnutar", tmp_path / "archive.tar"
+    install(shutil.which("tar"), program)
+    subprocess.run([program, "-cSf", archive, "-C", directories[0], "file", "notes"], check=True)
+    listing = subprocess.run(["tar", "-tf", archive], capture_output=True, check=False)
+    assert (listing.returncode, listing.stdout) == (0, b"file\nnotes\n")
 
 
 def test_block_count_follows_the_written_bytes(descriptors):

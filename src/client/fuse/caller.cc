@@ -82,6 +82,21 @@ std::optional<SystemCall> read_system_call(pid_t thread_id, bool is_waiting) {
   return call;
 }
 
+std::vector<Mapping> list_mappings(pid_t thread_id, std::string_view path) {
+  std::vector<Mapping> mappings;
+  std::istringstream lines(read_proc_file(thread_id, "maps"));
+  for (std::string line; std::getline(lines, line);) {
+    if (!line.ends_with(path)) continue;
+    Mapping mapping;
+    char separator = 0;
+    std::string permissions;
+    std::istringstream(line) >> std::hex >> mapping.addresses.begin >> separator >>
+        mapping.addresses.end >> permissions >> mapping.file_offset;
+    mappings.push_back(mapping);
+  }
+  return mappings;
+}
+
 std::optional<DescriptorState> read_descriptor(pid_t thread_id, int descriptor) {
   const std::string text = "\n" + read_proc_file(thread_id, fmt::format("fdinfo/{}", descriptor));
   const DescriptorState state{parse_field(text, 10, "ino"), parse_field(text, 10, "pos")};
@@ -134,6 +149,12 @@ bool can_override_permissions(pid_t thread_id) {
   const uint64_t capabilities = parse_field(read_proc_file(thread_id, "status"), 16, "CapEff");
   return (capabilities & 1U << CAP_DAC_OVERRIDE) != 0 &&
          read_proc_file(thread_id, "uid_map") == read_proc_file(getpid(), "uid_map");
+}
+
+std::string read_executable_path(pid_t thread_id) {
+  if (!has_own_proc()) return {};
+  std::error_code error;
+  return std::filesystem::read_symlink(fmt::format("/proc/{}/exe", thread_id), error);
 }
 
 bool is_thread_killed(pid_t thread_id) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <sys/types.h>
+#include <sys/uio.h>
 
 #include <array>
 #include <optional>
@@ -23,6 +24,28 @@ struct SystemCall {
 // Without `is_waiting`, the thread may have left the call that sent the request.
 std::optional<SystemCall> read_system_call(pid_t thread_id, bool is_waiting);
 
+// Copies `count` values from the thread's memory. Returns none on failure.
+template <typename T>
+std::vector<T> read_array(pid_t thread_id, uint64_t address, size_t count) {
+  std::vector<T> values(count);
+  const iovec local{values.data(), count * sizeof(T)};
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  const iovec remote{reinterpret_cast<void*>(address), local.iov_len};
+  if (process_vm_readv(thread_id, &local, 1, &remote, 1, 0) !=
+      static_cast<ssize_t>(local.iov_len)) {
+    values.clear();
+  }
+  return values;
+}
+
+struct Mapping {
+  ByteRange addresses;
+  uint64_t file_offset = 0;
+};
+
+// Lists the thread's mappings of the file `path`, in the spelling of /proc.
+std::vector<Mapping> list_mappings(pid_t thread_id, std::string_view path);
+
 struct DescriptorState {
   uint64_t inode = 0;
   uint64_t position = 0;  // Before the current call.
@@ -35,6 +58,9 @@ std::optional<uint64_t> read_file_size_limit(pid_t thread_id);
 
 // Returns the name of the thread's program, unless /proc hides the thread. Needs no permission.
 std::optional<std::string> read_program_name(pid_t thread_id);
+
+// Returns the path of the thread's executable, or an empty string if it is not visible.
+std::string read_executable_path(pid_t thread_id);
 
 // Returns the uids of the thread's user namespace if it has CAP_CHOWN or CAP_FOWNER there.
 std::vector<ByteRange> list_overridden_uids(pid_t thread_id);

@@ -20,20 +20,6 @@ constexpr uint64_t kMaxCallBytes = 0x7fff'f000;     // Linux shortens a longer w
 constexpr uint64_t kMaxControlBlockCount = 65'536;  // The default of fs.aio-max-nr.
 constexpr uint64_t kFilePosition = UINT64_MAX;      // As the offset -1 of pwritev2().
 
-// Copies `count` values from the thread's memory. Returns none on failure.
-template <typename T>
-std::vector<T> read_array(pid_t thread_id, uint64_t address, size_t count) {
-  std::vector<T> values(count);
-  const iovec local{values.data(), count * sizeof(T)};
-  // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  const iovec remote{reinterpret_cast<void*>(address), local.iov_len};
-  if (process_vm_readv(thread_id, &local, 1, &remote, 1, 0) !=
-      static_cast<ssize_t>(local.iov_len)) {
-    values.clear();
-  }
-  return values;
-}
-
 using Segment = WriteCall::Segment;
 
 std::vector<Segment> read_segments(pid_t thread_id, bool is_vectored, uint64_t address,
