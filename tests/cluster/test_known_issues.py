@@ -3,12 +3,10 @@
 import contextlib
 import ctypes
 import os
-import subprocess
 import time
 
 import pytest
 import seamfs
-from linux_aio import UringQueue, has_io_uring
 from local_cluster import (
     RECORD_SIZE,
     get_free_bytes,
@@ -35,16 +33,14 @@ def test_syncfs_saves_accepted_writes(private_cluster, unique_name, tmp_path):
     assert len((private_cluster.mount() / unique_name).read_bytes()) == RECORD_SIZE
 
 
-@pytest.mark.skipif(not has_io_uring(), reason="io_uring is unavailable")
-@pytest.mark.xfail(raises=(AssertionError, OSError), reason="RWF_APPEND uses a stale size")
-def test_uring_append_follows_a_remote_record(directories, descriptors):
-    os.pwrite(descriptors[1], RECORD, RECORD_SIZE)
-    os.fsync(descriptors[1])
-    with UringQueue() as queue:
-        queue.write(descriptors[0], b"a" * RECORD_SIZE, 0, os.RWF_APPEND)
-    os.fsync(descriptors[0])
-    os.pwrite(descriptors[1], RECORD, 0)
-    assert (directories[1] / "file").read_bytes()[::RECORD_SIZE] == b"rra"
+@pytest.mark.xfail(raises=AssertionError, reason="an untraced RWF_APPEND uses a stale size")
+def test_untraced_append_follows_a_remote_record(untraced_mounts, descriptors, unique_name):
+    with open(os.open(untraced_mounts[0] / unique_name / "file", os.O_WRONLY), "wb") as file:
+        os.pwrite(descriptors[1], RECORD, RECORD_SIZE)
+        os.fsync(descriptors[1])
+        with contextlib.suppress(OSError):
+            os.pwritev(file.fileno(), [b"a" * RECORD_SIZE], 0, os.RWF_APPEND)
+    assert os.pread(descriptors[1], 1, 0) == b"\0"
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="sendfile ends at a stale size")

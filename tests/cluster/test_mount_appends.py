@@ -13,8 +13,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from linux_aio import write_with_aio
+from linux_aio import UringQueue, has_io_uring, write_with_aio
 from local_cluster import RECORD_SIZE, expect_errno, start_mount_process, wait_until
+from test_mount_caches import KERNEL_VERSION
 
 MIB = 1 << 20
 RWF_NOAPPEND = 0x20
@@ -80,6 +81,43 @@ def test_rwf_append_after_reopening_with_o_trunc(directories, descriptors):
     os.fsync(other)
     append_with_pwritev2(stale, b"+")
     assert os.pread(reader, 100, 0) == b"saved+"
+
+
+@pytest.fixture
+def stale_descriptor(directories):
+    """The file "stale" of RECORD_SIZE bytes. It is write-only, so its size is never refreshed."""
+    path = directories[0] / "stale"
+    (directories[1] / "stale").write_bytes(b"f" * RECORD_SIZE)
+    with open(os.open(path, os.O_WRONLY), "wb") as file:
+        yield file.fileno()
+
+
+needs_uring_entries = pytest.mark.skipif(
+    not has_io_uring() or KERNEL_VERSION < (6, 10), reason="needs readable io_uring entries"
+)
+
+
+@needs_uring_entries
+@pytest.mark.parametrize("is_grown", [True, False])
+def test_uring_append_never_writes_at_a_stale_size(directories, stale_descriptor, is_grown):
+    path = directories[1] / "stale"
+    os.truncate(path, 3 * RECORD_SIZE if is_grown else 5)
+    content = path.read_bytes()
+    with UringQueue() as queue:
+        with expect_errno(errno.ESTALE):
+            queue.write(stale_descriptor, b"append", 0, os.RWF_APPEND)
+        assert queue.write(stale_descriptor, b"append", 0, os.RWF_APPEND) == 6
+    os.fsync(stale_descriptor)
+    assert path.read_bytes() == content + b"append"
+
+
+@needs_uring_entries
+def test_positioned_uring_write_fills_a_hole_at_a_stale_size(directories, stale_descriptor):
+    path = directories[1] / "stale"
+    os.truncate(path, 3 * RECORD_SIZE)
+    with UringQueue() as queue:
+        assert queue.write(stale_descriptor, b"record", RECORD_SIZE) == 6
+    assert path.read_bytes()[RECORD_SIZE:].startswith(b"record")
 
 
 def test_rwf_noappend_overrides_o_append(descriptors):

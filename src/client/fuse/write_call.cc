@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/aio_abi.h>
+#include <linux/io_uring.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -105,6 +106,48 @@ bool matches_piece(const WriteArguments& write, const WritePiece& piece, bool is
                             expected);
 }
 
+// Returns the submission entries of the thread's rings, or none if they are not visible. An entry
+// stays until the program reuses its slot, so each may be outdated or missing.
+std::vector<io_uring_sqe> list_uring_entries(pid_t thread_id) {
+  std::vector<io_uring_sqe> entries;
+  for (const auto& [addresses, file_offset] : list_mappings(thread_id, "anon_inode:[io_uring]")) {
+    if (file_offset != IORING_OFF_SQES) continue;
+    const auto ring = read_array<io_uring_sqe>(thread_id, addresses.begin,
+                                               addresses.size() / sizeof(io_uring_sqe));
+    entries.insert(entries.end(), ring.begin(), ring.end());
+  }
+  return entries;
+}
+
+// The entries never prove an append. They only decide whether the piece may fill a hole.
+bool may_be_uring_append(const WritePiece& piece) {
+  const auto entries = list_uring_entries(piece.thread_id);
+  bool has_positioned_write = false;
+  for (const io_uring_sqe& entry : entries) {
+    const bool is_vectored = entry.opcode == IORING_OP_WRITEV;
+    if (!is_vectored && entry.opcode != IORING_OP_WRITE && entry.opcode != IORING_OP_WRITE_FIXED) {
+      continue;
+    }
+    if ((entry.rw_flags & RWF_APPEND) != 0) {
+      const auto descriptor = (entry.flags & IOSQE_FIXED_FILE) == 0
+                                  ? read_descriptor(piece.thread_id, entry.fd)
+                                  : std::nullopt;
+      if (!descriptor || descriptor->inode == piece.inode) return true;
+    } else {
+      has_positioned_write |=
+          entry.off == kFilePosition ||
+          piece.kernel_offset - entry.off < (is_vectored ? kMaxCallBytes : entry.len);
+    }
+  }
+  return !entries.empty() && !has_positioned_write;
+}
+
+WriteCall classify_unproven_write(const WritePiece& piece, bool may_be_uring) {
+  if ((piece.open_flags & O_APPEND) != 0) return {WriteKind::kAppend};
+  return {may_be_uring && may_be_uring_append(piece) ? WriteKind::kPossibleAppend
+                                                     : WriteKind::kAmbiguous};
+}
+
 }  // namespace
 
 bool WriteCall::ends_short(pid_t thread_id, ByteRange kernel_range) const {
@@ -121,10 +164,8 @@ bool WriteCall::ends_short(pid_t thread_id, ByteRange kernel_range) const {
 }
 
 WriteCall inspect_write_call(const WritePiece& piece, bool is_caller_waiting) {
-  WriteCall unproven{(piece.open_flags & O_APPEND) != 0 ? WriteKind::kAppend
-                                                        : WriteKind::kAmbiguous};
   const auto system_call = read_system_call(piece.thread_id, is_caller_waiting);
-  if (!system_call) return unproven;
+  if (!system_call) return classify_unproven_write(piece, false);
   // A linked io_uring write with O_DIRECT runs inside any other system call of its thread.
   const bool is_cause = is_caller_waiting && (piece.open_flags & O_DIRECT) == 0 &&
                         system_call->number != SYS_io_submit;
@@ -134,12 +175,15 @@ WriteCall inspect_write_call(const WritePiece& piece, bool is_caller_waiting) {
     WriteCall call{WriteKind::kPositioned};
     if (write.is_append(piece.open_flags))
       call = {WriteKind::kAppend, write.get_byte_count(), write.segments};
-    if (result && result->kind != call.kind) return unproven;
+    if (result && result->kind != call.kind) return classify_unproven_write(piece, false);
     if (result && result->byte_count != call.byte_count) call.byte_count.reset();
     if (result) call.segments.clear();
     result = std::move(call);
   }
-  return result.value_or(unproven);
+  if (result) return *std::move(result);
+  return classify_unproven_write(piece,
+                                 system_call->number == SYS_io_uring_enter ||
+                                     (is_caller_waiting && (piece.open_flags & O_DIRECT) != 0));
 }
 
 }  // namespace seamfs

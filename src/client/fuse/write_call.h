@@ -20,7 +20,9 @@ struct WritePiece {
   std::span<const std::byte> bytes;
 };
 
-enum class WriteKind { kPositioned, kAppend, kAmbiguous };
+// The last two may each be a positioned write or one with RWF_APPEND. For kPossibleAppend, the
+// caller's io_uring entries suggest the second, or do not show the first.
+enum class WriteKind { kPositioned, kAppend, kAmbiguous, kPossibleAppend };
 
 struct WriteCall {
   struct Segment {  // As iovec, in the caller's address space.

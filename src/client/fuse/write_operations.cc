@@ -37,10 +37,21 @@ Status write_without_loss(MountState& mount, KernelInode& inode, const WritePiec
   return make_error(ESTALE, "inode={} has grown beyond offset={}", inode.id, piece.kernel_offset);
 }
 
+// Only at the end of the file do an append and a positioned write have the same effect.
+Status check_file_end(MountState& mount, KernelInode& inode, uint64_t offset) {
+  const auto attributes = mount.sizes.query_attributes(inode);
+  SEAMFS_RETURN_IF_ERROR(attributes);
+  if (attributes->size == offset) return {};
+  return make_error(ESTALE, "the size of inode={} is no longer {}", inode.id, offset);
+}
+
 // Returns the range of the piece in the file, which is empty if a truncate has removed it.
 Result<ByteRange> write_piece(MountState& mount, KernelInode& inode, const WritePiece& piece,
                               const WriteCall& call) {
   if (call.kind == WriteKind::kAppend) return mount.appender.append_piece(piece, call);
+  if (call.kind == WriteKind::kPossibleAppend) {
+    SEAMFS_RETURN_IF_ERROR(check_file_end(mount, inode, piece.kernel_offset));
+  }
   SEAMFS_RETURN_IF_ERROR(call.kind == WriteKind::kPositioned
                              ? mount.client.write(piece.handle, piece.kernel_offset, piece.bytes)
                              : write_without_loss(mount, inode, piece));
@@ -73,6 +84,9 @@ Status handle_write(Request& request, fuse_ino_t inode_id, const char* data, siz
   // If a piece of an asynchronous call fails, the kernel does not count the others.
   if (file_range != ByteRange{piece.kernel_offset, end} || evidence.may_continue_failed_call) {
     mount.sizes.raise_size(*inode);
+  }
+  if (!file_range && call && call->kind == WriteKind::kPossibleAppend) {
+    std::ignore = mount.sizes.lower_size(*inode);  // For the retry.
   }
   if (!call || call->kind != WriteKind::kPositioned) {
     inode->size.record_append_piece(end, !file_range);
