@@ -53,6 +53,20 @@ def test_accepts_arguments_of_mount_helper(cluster):
         (mount / "file").touch()
 
 
+def test_admin_certificate_is_refused_instead_of_waiting(cluster, mounts, unique_name, tmp_path):
+    (mounts[0] / unique_name).write_bytes(b"record")
+    for command in ("holes", "extents"):
+        result = run_seamfs(command, cluster.admin_file, unique_name, check=False, timeout=60)
+        assert "client.toml" in result.stderr
+    run_seamfs("mount", cluster.admin_file, tmp_path)
+    try:
+        command = ["cat", tmp_path / unique_name]
+        result = subprocess.run(command, capture_output=True, timeout=60, check=False)
+        assert b"Permission denied" in result.stderr
+    finally:
+        subprocess.run(["fusermount3", "-uz", tmp_path], check=True)
+
+
 def test_remount_reuses_the_metrics_port(cluster, tmp_path):
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]
