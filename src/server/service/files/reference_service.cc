@@ -202,6 +202,8 @@ Status ReferenceService::close_in_stored_chunk(wire::FragmentRequest request,
                       range.begin, range.end);
   }
   const uint64_t index = chunks.empty() ? first.index : chunks.front().index;
+  // No other chunk may get a reference while the narrowed request waits for the index.
+  close_stripe(request.stripe());
   encode_range(range.intersect(get_chunk_range(index)), request.mutable_close()->mutable_range());
   return start_request(request, {}, std::move(callback));
 }
