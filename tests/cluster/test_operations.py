@@ -9,7 +9,7 @@ import tomllib
 import urllib.request
 
 import pytest
-from local_cluster import REPOSITORY, run_seamfs, wait_until
+from local_cluster import REPOSITORY, is_running, run_seamfs, wait_until
 
 KEPT_SURVEY = ("--file", "/kept", "--writers", 12, "--bytes", "200MB")
 
@@ -80,6 +80,15 @@ def test_status_warns_of_a_dead_manager_and_etcd_member(private_cluster):
     wait_until(lambda: list_warned_nodes() == ["etcd-0", "manager-0"])
     private_cluster.start_node("manager-0")
     wait_until(lambda: not list_warned_nodes())
+
+
+def test_local_up_waits_for_every_etcd_member(private_cluster):
+    private_cluster.start("--servers", 3)
+    private_cluster.kill_nodes("manager-0", "etcd-0")
+    wait_until(lambda: "etcd-0" in str(private_cluster.get_status()["warnings"]))
+    wait_until(lambda: not private_cluster.get_status()["problems"])
+    private_cluster.start()
+    assert is_running(private_cluster.get_process_id("etcd-0"))
 
 
 def test_survey_continues_while_a_server_is_added_and_another_drained(private_cluster):

@@ -20,7 +20,8 @@ using namespace std::chrono_literals;
 constexpr int kDefaultServerCount = 6;
 constexpr int kPortsPerNode = 4;
 constexpr auto kStartTimeout = 120s;
-// A cluster that serves, and still copies data after this long, counts as started.
+// A cluster that serves, and still copies data or lacks an etcd member after this long, counts as
+// started.
 constexpr auto kReplicationTimeout = 20s;
 constexpr auto kStopTimeout = 5s;
 
@@ -136,8 +137,10 @@ Status wait_until_serving(const fs::path& directory, const std::vector<NodeProce
       return false;
     }
     const Health health = assess_health(*status);
-    if (health.problems.empty()) return true;
-    problem = health.problems.front();
+    const auto member_warning = std::ranges::find_if(
+        health.warnings, [](const std::string& warning) { return warning.starts_with("etcd-"); });
+    if (health.problems.empty() && member_warning == health.warnings.end()) return true;
+    problem = health.problems.empty() ? *member_warning : health.problems.front();
     return health.is_serving && std::chrono::steady_clock::now() > replication_deadline;
   });
   if (has_ended) return exit_status;
