@@ -30,6 +30,8 @@ class EtcdClusterClient {
   // Fails unless `member` has a quorum and has caught up. With `is_serializable` it answers from
   // its own database instead, if it has had a quorum since it started.
   Result<metadata::Head> read_head(const EtcdMember& member, bool is_serializable = false);
+  // True if `member` answers on its peer address, which it does once it has loaded its database.
+  bool is_loaded(const EtcdMember& member) { return list_entries(member).has_value(); }
   Result<MemberStatus> read_status(const EtcdMember& member);
   Result<uint64_t> read_quota_bytes(const EtcdMember& member);
 
@@ -42,7 +44,7 @@ class EtcdClusterClient {
   Status remove_member(const EtcdMember& member);
 
   Status compact_history(const EtcdMember& member, uint64_t etcd_revision);
-  // `member` answers no request meanwhile.
+  // `member` answers no client meanwhile. It continues after a failure with ETIMEDOUT.
   Status defragment_database(const EtcdMember& member);
   Status clear_space_alarms(const EtcdMember& member);
 

@@ -8,6 +8,7 @@ namespace seamfs {
 namespace {
 
 constexpr Duration kProbeInterval = std::chrono::seconds(1);
+constexpr int kMaxMissedProbes = 10;
 // Percentages of etcd's quota.
 constexpr uint64_t kWarningPercent = 50;
 constexpr uint64_t kFullPercent = 75;
@@ -24,7 +25,7 @@ bool is_fragmented(const EtcdClusterClient::MemberStatus& status, uint64_t quota
 MemberMonitor::MemberMonitor(EtcdOptions options)
     : options_(std::move(options)), thread_([this](const std::stop_token& stop) {
         do {
-          if (const Status status = reclaim_space(update_report()); !status) {
+          if (const Status status = reclaim_space(update_report(), stop); !status) {
             spdlog::warn("etcd's maintenance will be retried: {}", status.error().message);
           }
         } while (sleep_unless_stopped(stop, kProbeInterval));
@@ -73,21 +74,33 @@ std::vector<MemberMonitor::ServingMember> MemberMonitor::update_report() {
   return members;
 }
 
-Status MemberMonitor::reclaim_space(const std::vector<ServingMember>& members) {
+Status MemberMonitor::defragment_member(const EtcdMember& member, const std::stop_token& stop) {
+  Status status = client_.defragment_database(member);
+  if (status || status.error().code != ETIMEDOUT) return status;
+  for (int miss_count = 0;
+       miss_count < kMaxMissedProbes && sleep_unless_stopped(stop, kProbeInterval);) {
+    if (std::ranges::count(update_report(), &member, &ServingMember::member) != 0) return {};
+    miss_count = client_.is_loaded(member) ? 0 : miss_count + 1;
+  }
+  return status;
+}
+
+Status MemberMonitor::reclaim_space(const std::vector<ServingMember>& members,
+                                    const std::stop_token& stop) {
   const EtcdMember& local = options_.get_local_member();
   const auto leader = std::ranges::find(members, &local, &ServingMember::member);
   if (leader == members.end() || !leader->status.is_leader || quota_bytes_ == 0) return {};
   const bool has_alarm = leader->status.has_space_alarm;
   // Fails if the history is already compacted.
   if (has_alarm) std::ignore = client_.compact_history(local, leader->status.etcd_revision);
-  // A member that is still being defragmented after a timeout does not serve.
+  // A member does not serve while it is defragmented.
   if (!has_alarm && members.size() < options_.members.size()) return {};
   for (const auto& [member, status] : members) {
     const bool is_near_quota = status.database_bytes >= quota_bytes_ * kNearQuotaPercent / 100;
     if (!(has_alarm ? is_near_quota : is_fragmented(status, quota_bytes_))) continue;
     spdlog::info("defragmenting {}: database_bytes={} used_bytes={}", member->name,
                  status.database_bytes, status.used_bytes);
-    SEAMFS_RETURN_IF_ERROR(client_.defragment_database(*member));
+    SEAMFS_RETURN_IF_ERROR(defragment_member(*member, stop));
   }
   if (!has_alarm) return {};
   spdlog::warn("clearing etcd's NOSPACE alarm");

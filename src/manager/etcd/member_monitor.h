@@ -33,7 +33,9 @@ class MemberMonitor {
   };
 
   std::vector<ServingMember> update_report();
-  Status reclaim_space(const std::vector<ServingMember>& members);
+  Status reclaim_space(const std::vector<ServingMember>& members, const std::stop_token& stop);
+  // Waits for the end for as long as `member` runs, and keeps the report current.
+  Status defragment_member(const EtcdMember& member, const std::stop_token& stop);
 
   const EtcdOptions options_;
   EtcdClusterClient client_{options_};

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <cstring>
 #include <fstream>
+#include <sstream>
 #include <thread>
 
 #include "manager/service/storage/metadata_store.h"
@@ -67,6 +68,22 @@ bool MemberProcess::is_running() {
   std::error_code error;
   fs::remove(options_.pid_file, error);
   return false;
+}
+
+MemberProcess::Activity MemberProcess::read_activity() const {
+  Activity activity;
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid_)), line);
+  // The command name is field 2 and may contain spaces. utime and stime are fields 14 and 15.
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  std::string name;
+  uint64_t value = 0;
+  for (int number = 3; number < 14; ++number) fields >> name;
+  for (int number = 14; number <= 15 && fields >> value; ++number) activity.cpu_ticks += value;
+  for (std::ifstream file(fmt::format("/proc/{}/io", pid_)); file >> name >> value;) {
+    if (name == "rchar:" || name == "wchar:") activity.io_bytes += value;
+  }
+  return activity;
 }
 
 void MemberProcess::stop() {

@@ -9,6 +9,12 @@ namespace seamfs {
 // The etcd process of the local member. Not thread-safe.
 class MemberProcess {
  public:
+  // Cumulative counters, which are 0 if the kernel does not provide them.
+  struct Activity {
+    uint64_t cpu_ticks = 0;
+    uint64_t io_bytes = 0;  // Of files and sockets.
+  };
+
   // Adopts the process in the pid file if it is still this member.
   explicit MemberProcess(const EtcdOptions& options);
 
@@ -18,6 +24,7 @@ class MemberProcess {
   // etcd ignores both arguments if the data directory has a log.
   Status start(const std::vector<EtcdMember>& initial_members, bool is_new_cluster);
   bool is_running();
+  [[nodiscard]] Activity read_activity() const;
   // Kills the process, which has synced all that it acknowledged, and waits for it.
   void stop();
 

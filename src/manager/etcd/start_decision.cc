@@ -65,15 +65,15 @@ StartDecision decide_cold_start(const DataSummary& own, const Peers& peers, Time
   Duration presence = Duration::max();
   Duration unsupervised_time = Duration::max();
   for (const PeerState& peer : peers) {
-    if (peer.probe.kind == Kind::kUnreachable) {
-      if (now - peer.contact_time < kMissingMemberTimeout) return StartDecision::kWait;
+    // A member is unreachable while it loads its database. Its partner must load at the same time.
+    const bool is_unreachable = peer.probe.kind == Kind::kUnreachable;
+    if ((is_unreachable && now - peer.contact_time >= kMissingMemberTimeout) ||
+        are_keys_in_conflict(own.log.revision_key, peer.probe.get_revision_key())) {
       is_member_missing = true;
       continue;
     }
-    if (are_keys_in_conflict(own.log.revision_key, peer.probe.get_revision_key())) {
-      is_member_missing = true;
-      continue;
-    }
+    if (is_unreachable && (!peer.probe.data || own.log.position.empty()))
+      return StartDecision::kWait;
     if (!peer.probe.data) {
       // Its log may be the newest one, so only the newer of the other two starts beside it.
       const Duration run_time = now - peer.arrival_time.value_or(now);
@@ -85,7 +85,7 @@ StartDecision decide_cold_start(const DataSummary& own, const Peers& peers, Time
       continue;
     }
     const DataSummary& data = *peer.probe.data;
-    const bool is_running = peer.probe.kind == Kind::kRunning;
+    const bool is_running = peer.probe.kind != Kind::kStopped;
     if (lacks_committed_change(own, data)) return StartDecision::kMoveAside;
     if (lacks_committed_change(data, own) || (!is_running && !peer.has_read_own_data)) {
       return StartDecision::kWait;
@@ -138,7 +138,7 @@ void PeerState::record_probe(MemberProbe new_probe, bool was_read, TimePoint now
     arrival_time.reset();
   }
   if (new_probe.kind == Kind::kServing) arrival_time.reset();
-  if (!new_probe.data && arrival_time) new_probe.data = probe.data;
+  if (!new_probe.data && new_probe.kind != Kind::kServing) new_probe.data = probe.data;
   probe = std::move(new_probe);
 }
 

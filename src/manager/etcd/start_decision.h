@@ -49,7 +49,7 @@ struct PeerState {
   // `was_read`: it has fetched the local member's DataSummary since the previous call.
   void record_probe(MemberProbe new_probe, bool was_read, TimePoint now);
 
-  // A member that starts keeps the `data` that it last reported, until it serves or is missing.
+  // A member that starts keeps the `data` that it last reported, until it serves.
   MemberProbe probe;
   TimePoint contact_time;  // Initially the start of the observation.
   // The start of its current presence. The unreachable interval of a start does not end it.
@@ -78,7 +78,7 @@ struct RunningMember {
   uint64_t revision_key = 0;      // Of the last head that it served.
   bool has_served = false;        // Since it started.
   bool is_catching_up = false;
-  TimePoint service_time;  // When it last served, or else started.
+  TimePoint service_time;  // When it last served or made progress, or else started.
 };
 
 // True if a running member must stop, so that it takes part in a new comparison of the logs.

@@ -20,8 +20,10 @@ using Kind = MemberProbe::Kind;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kServiceCheckInterval = 500ms;
 constexpr Duration kWaitLogInterval = 10s;
-// A member reads its whole database before it votes.
+// A member reads its whole database before it votes, and a peer may take longer for that.
 constexpr Duration kLoadTimePerMiB = 200ms;
+// Far more than the probes and elections of a member without a quorum transfer in its timeout.
+constexpr uint64_t kMinProgressBytes = 4 * kMiB;
 // After a start that found no quorum, the next one waits longer for peers on overloaded machines.
 constexpr Duration kRepeatedStartAllowance = 4s;
 constexpr Duration kForceDuration = 5s;
@@ -71,6 +73,12 @@ class ThreadedSupervisor : public EtcdSupervisor {
   void force_quorum() override { force_end_time_ = get_time() + kForceDuration; }
 
  private:
+  struct Progress {
+    Duration allowance;  // For the peers, from the end of the local member's load.
+    bool is_loaded = false;
+    MemberProcess::Activity activity;  // At the last progress.
+  };
+
   void supervise_member() {
     Duration restart_delay = kPollInterval;
     while (!stop_.stop_requested()) {
@@ -91,9 +99,10 @@ class ThreadedSupervisor : public EtcdSupervisor {
 
   // Returns when the member has stopped.
   void watch_member() {
+    Progress progress{.allowance = start_allowance_ +
+                                   kLoadTimePerMiB * (directory_.get_database_bytes() / kMiB)};
     RunningMember own{.is_catching_up = directory_.is_catching_up(),
-                      .service_time = get_time() + start_allowance_ +
-                                      kLoadTimePerMiB * (directory_.get_database_bytes() / kMiB)};
+                      .service_time = get_time() + progress.allowance};
     start_allowance_ = kRepeatedStartAllowance;
     std::vector<PeerState> peers = create_peer_states();
     bool has_missing_peer = true;  // At every probe since the start.
@@ -109,6 +118,7 @@ class ThreadedSupervisor : public EtcdSupervisor {
       if (has_damaged_head(head, peers)) return discard_database();
       record_service(head, own);
       record_applied_revision(head, peers, own);
+      record_progress(was_serving, progress, own);
       has_missing_peer &= std::ranges::any_of(peers, is_unreachable);
       if (has_missing_peer && head && head->is_refused() && !head->is_serving()) {
         has_missing_peer = !remove_missing_peer(peers);
@@ -119,6 +129,21 @@ class ThreadedSupervisor : public EtcdSupervisor {
                            peers);
       }
     }
+  }
+
+  // Restarts the timeout of a member that loads, sends, receives or defragments its database.
+  void record_progress(bool was_serving, Progress& progress, RunningMember& own) {
+    if (own.revision) return;
+    const MemberProcess::Activity activity = process_.read_activity();
+    progress.is_loaded =
+        progress.is_loaded || own.has_served || client_.is_loaded(options_.get_local_member());
+    if (!progress.is_loaded && activity.cpu_ticks > progress.activity.cpu_ticks) {
+      own.service_time = get_time() + progress.allowance;
+    } else if (!was_serving) {
+      if (activity.io_bytes < progress.activity.io_bytes + kMinProgressBytes) return;
+      own.service_time = std::max(own.service_time, get_time());
+    }
+    progress.activity = activity;
   }
 
   void stop_member(std::string_view reason, const std::vector<PeerState>& peers) {

@@ -1,4 +1,5 @@
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "manager/etcd/data_directory.h"
@@ -56,6 +57,14 @@ class SupervisorTest : public EtcdTest {
     supervisors = {};
     fs::remove_all(path);
     fs::rename(directory / "old", path);
+  }
+  // The member computes for this long before it answers, as with a large database.
+  void set_load_time(uint32_t index, int time_s) {
+    const fs::path program = directory / fmt::format("slow-etcd-{}", index);
+    std::ofstream(program) << fmt::format(
+        "#!/bin/bash\nwhile ((SECONDS < {})); do :; done\nexec etcd \"$@\"\n", time_s);
+    fs::permissions(program, fs::perms::owner_all);
+    options.at(index).executable = program;
   }
   // Leaves member 1 running, as after a crash of its manager. A new supervisor adopts it.
   void end_supervision_of_member_1() {
@@ -282,6 +291,41 @@ TEST_F(SupervisorTest, ColdStartKeepsWriteThatOnlyOneDiskHas) {
   restart_supervisors({0, 1, 2});
   wait_for_all_voters();
   expect_counter();
+}
+
+// The delay exceeds every fixed timeout of a start.
+TEST_F(SupervisorTest, ColdStartWaitsWhileMembersLoad) {
+  supervisors = {};
+  for (const uint32_t index : {0, 1}) set_load_time(index, 16);
+  restart_supervisors({0, 1});
+  ASSERT_TRUE(wait_until([&] { return is_serving(0); }));
+  expect_counter();
+}
+
+TEST_F(SupervisorTest, EmptyMemberStartsBesideOneThatLoadsSlowly) {
+  wait_for_all_voters();
+  supervisors = {};
+  set_load_time(0, 6);
+  ASSERT_TRUE(EtcdDirectory(options[1]).move_data_aside());
+  restart_supervisors({0, 1});
+  ASSERT_TRUE(wait_until([&] { return is_serving(1); }));
+  expect_counter();
+}
+
+// Member 1 answers its peers, and its process reads as much as one that transfers a database.
+TEST_F(SupervisorTest, MemberWithoutQuorumRunsWhileItTransfersData) {
+  supervisors = {};
+  const fs::path program = directory / "busy-etcd";
+  std::ofstream(program) << "#!/bin/bash\nsetpriv --pdeathsig KILL etcd \"$@\" &\n"
+                            "while head -c 8M /dev/zero >/dev/null; do sleep 0.1; done\n";
+  fs::permissions(program, fs::perms::owner_all);
+  options[1].executable = program;
+  options[0].executable = "false";
+  restart_supervisors({0, 1});
+  ASSERT_TRUE(wait_until([&] { return read_pid(1) != 0; }));
+  const pid_t pid = read_pid(1);
+  std::this_thread::sleep_for(std::chrono::seconds(15));
+  EXPECT_EQ(read_pid(1), pid);
 }
 
 TEST_F(SupervisorTest, ColdStartWithOneEmptyDisk) {
