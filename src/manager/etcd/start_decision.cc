@@ -18,6 +18,8 @@ constexpr Duration kIsolationTimeout = 2s;
 constexpr Duration kUnsupervisedTimeout = 10s;
 // The chosen members form no quorum if one of them is damaged.
 constexpr Duration kQuorumTimeout = 10s;
+// A member without a log that has started and was then cut off has stopped again after this long.
+constexpr Duration kMaxEmptyRunTime = 2 * kQuorumTimeout;
 
 bool has_kind(const Peers& peers, Kind kind) {
   return std::ranges::any_of(peers, [kind](const auto& peer) { return peer.probe.kind == kind; });
@@ -70,6 +72,8 @@ StartDecision decide_cold_start(const DataSummary& own, const Peers& peers, Time
     if ((is_unreachable && now - peer.contact_time >= kMissingMemberTimeout) ||
         are_keys_in_conflict(own.log.revision_key, peer.probe.get_revision_key())) {
       is_member_missing = true;
+      is_empty_member_running |= is_unreachable && now - peer.contact_time < kMaxEmptyRunTime &&
+                                 peer.probe.data && peer.probe.data->log.position.empty();
       continue;
     }
     if (is_unreachable && (!peer.probe.data || own.log.position.empty()))

@@ -311,6 +311,10 @@ TEST(StartModelTest, EveryLeaderHasAllSavedChangesWithOneBlankOrOldDiskAtATime) 
   run_seeds(false);
 }
 
+TEST(StartModelTest, EmptyMemberDoesNotStartWhileAnotherOneRunsCutOff) {
+  for (const uint32_t seed : {34079, 35891, 37406, 181477}) ClusterModel(seed, false).run();
+}
+
 TEST(StartModelTest, KeepsLastCopyAndRecoversWithAnyNumberOfBlankOldAndReturningDisks) {
   run_seeds(true);
 }
