@@ -10,7 +10,7 @@ import subprocess
 
 import pytest
 import seamfs
-from local_cluster import SEAMFS, expect_errno, run_seamfs, wait_until
+from local_cluster import RECORD_SIZE, SEAMFS, expect_errno, run_seamfs, wait_until
 
 # Each record is large enough for a stripe, however slowly the records follow each other.
 SURVEY = ("--file", "/survey", "--writers", 4, "--record-size", 141024, "--duration", 600, "--json")
@@ -143,3 +143,28 @@ def test_holes_and_seal_count_the_records_of_lost_stripes_as_missing(private_clu
     run_seamfs("bench", "survey", cluster.client_file, *contents, *options)
     run_seamfs("holes", *file)
     run_seamfs("seal", *file, "--check")
+
+
+@pytest.mark.loads_library
+def test_loss_of_partly_overwritten_stripes_is_listed_and_accepted(private_cluster):
+    cluster = private_cluster
+    cluster.start("--servers", 6)
+    record = b"r" * RECORD_SIZE
+    with seamfs.Client(cluster.client_file) as client:
+        with client.open("survey", "w") as file:
+            for first_index in range(0, 640, 32):
+                file.pwrite(record * 32, first_index * RECORD_SIZE)
+                file.fsync()
+            for index in range(0, 640, 16):
+                file.pwrite(record, index * RECORD_SIZE)
+                file.fsync()
+        client.unlink("survey")
+    cluster.kill_nodes("server-0", "server-1", "server-2")
+
+    def is_successful(command, *arguments):
+        return run_seamfs(command, cluster.admin_file, *arguments, check=False).returncode == 0
+
+    for server_id in range(3):
+        wait_until(lambda server_id=server_id: is_successful("remove-server", server_id))
+    wait_until(lambda: "/survey (in the trash)" in cluster.get_status()["affected_files"])
+    wait_until(lambda: is_successful("accept-loss") and is_successful("status"))

@@ -23,7 +23,7 @@ class ReferenceClient {
   ReferenceClient(Runtime& runtime, stripe::FragmentClient& client, const ClusterMap& map)
       : client_(client),
         map_(map),
-        reader_(runtime, client, map),
+        reader_(runtime, client, map, /*skips_out_members=*/true),
         writer_(runtime, client, map, stripe::SpacePolicy::kUseReserve) {}
 
   // Closes the stripe in all groups of its extents, and returns the references to it (S5).

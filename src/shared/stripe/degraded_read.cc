@@ -57,12 +57,13 @@ class Reconstruction : public std::enable_shared_from_this<Reconstruction> {
     wire::FragmentRequest request = make_fragment_request(read_.address, epoch_);
     encode_range(range, request.mutable_get()->mutable_range());
     ++unanswered_count_;
-    auto callback = [self = shared_from_this(),
+    auto callback = [self = shared_from_this(), target,
                      handle_reply = std::move(handle_reply)](Result<FragmentReply> reply) mutable {
       if (!self->callback_) return;
       --self->unanswered_count_;
-      self->has_absent_member_ |=
-          !reply && reply.error().code != ENOENT && reply.error().code != EBADMSG;
+      self->has_absent_member_ |= !reply && reply.error().code != ENOENT &&
+                                  reply.error().code != EBADMSG &&
+                                  std::ranges::count(self->read_.out_targets, target) == 0;
       handle_reply(std::move(reply));
       if (self->callback_) self->advance_read();
     };

@@ -17,6 +17,7 @@ struct DegradedRead {
   Duration late_time{};                  // After this, a member that has not answered is bypassed.
   GetCache* cache = nullptr;             // With a cache, ENOENT may be out of date.
   std::vector<TargetId> silent_targets;  // Asked for their fragments, but not awaited at first.
+  std::vector<TargetId> out_targets;     // Their failure counts as an answer without a fragment.
   // Unless it is empty, only these holders are read, the first ones by preference.
   std::vector<std::pair<TargetId, FragmentShape>> known_sources;
 };

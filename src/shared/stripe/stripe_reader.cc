@@ -173,6 +173,11 @@ void StripeReader::read_from_set(ReadMap::iterator entry) {
                        .cache = read.uses_cache ? &cache_ : nullptr};
   for (const auto& member : set->second.members()) {
     if (is_silent(member.target())) request.silent_targets.push_back(member.target());
+    const auto target = map_.targets.find(member.target());
+    if (skips_out_members_ && target != map_.targets.end() && target->second.is_out() &&
+        !target->second.is_up()) {
+      request.out_targets.push_back(member.target());
+    }
   }
   start_degraded_read(runtime_, client_, set->second, request,
                       [this, id, extent](Result<Buffer> bytes) {

@@ -12,10 +12,13 @@ namespace seamfs::stripe {
 // requires that the FragmentClient runs no more of its own.
 class StripeReader {
  public:
-  StripeReader(Runtime& runtime, FragmentClient& client, const ClusterMap& map)
+  // With `skips_out_members`, the fragments of a member that is down and out count as missing.
+  StripeReader(Runtime& runtime, FragmentClient& client, const ClusterMap& map,
+               bool skips_out_members = false)
       : runtime_(runtime),
         client_(client),
         map_(map),
+        skips_out_members_(skips_out_members),
         late_timer_(runtime),
         get_task_(runtime, [this] { send_gets(); }) {}
 
@@ -65,6 +68,7 @@ class StripeReader {
   Runtime& runtime_;
   FragmentClient& client_;
   const ClusterMap& map_;
+  const bool skips_out_members_;
   GetCache cache_{runtime_, client_};
   ReadMap reads_;  // Oldest first.
   std::map<TargetId, Holder> holders_;

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "client/api/directory_reader.h"
+#include "client/api/protection.h"
 #include "shared/cluster/cluster_map.h"
 
 namespace seamfs {
@@ -23,15 +24,17 @@ Status search_files(const std::filesystem::path& cluster_file,
   const auto client = BlockingClient::connect(*config);
   SEAMFS_RETURN_IF_ERROR(client);
   const auto deadline = std::chrono::steady_clock::now() + kSearchTimeout;
+  const auto check_limits = [&]() -> Status {
+    if (paths.size() < kMaxPathCount && std::chrono::steady_clock::now() <= deadline) return {};
+    return make_error(E2BIG, "the search ended after path_count={}", paths.size());
+  };
   std::deque<std::pair<InodeId, std::string>> directories{{kRootInode, ""}};
   for (; !directories.empty(); directories.pop_front()) {
     DirectoryReader reader(**client, directories.front().first);
     for (uint64_t index = 0;; ++index) {
       const auto entry = reader.get_entry(index);
       SEAMFS_RETURN_IF_ERROR(entry);
-      if (paths.size() == kMaxPathCount || std::chrono::steady_clock::now() > deadline) {
-        return make_error(E2BIG, "the search ended after path_count={}", paths.size());
-      }
+      SEAMFS_RETURN_IF_ERROR(check_limits());
       if (*entry == nullptr) break;
       std::string path = directories.front().second + "/" + (*entry)->name();
       if (S_ISDIR((*entry)->mode())) {
@@ -41,7 +44,16 @@ Status search_files(const std::filesystem::path& cluster_file,
       }
     }
   }
-  return {};
+  for (uint64_t previous_id = 0;;) {
+    const auto events = list_events(**client, EventSource::kTrash, previous_id);
+    SEAMFS_RETURN_IF_ERROR(events);
+    if (events->empty()) return {};
+    for (const wire::AuditEvent& event : *events) {
+      SEAMFS_RETURN_IF_ERROR(check_limits());
+      if (is_affected(**client, event.inode())) paths.push_back(event.path() + " (in the trash)");
+      previous_id = event.id();
+    }
+  }
 }
 
 }  // namespace
