@@ -6,14 +6,16 @@
 - **Cause.** Logs were compared only between stopped members. Raft assumes that committed entries never differ.
 - **Fix.** A running member stops if both others serve a lower revision, and the others then yield to its log. A snapshot could
   arrive before that. So a refusing leader sets `Head.is_refused`, and the two members then remove the one that is missing since
-  their start. etcd exits when it learns of its removal, and a rejoin adds the member again. Entries that the old leader has
+  their start. They also do so after 2,000 commits without a finished revision check, as when no server runs.
+  etcd exits when it learns of its removal, and a rejoin adds the member again. Entries that the old leader has
   appended no longer lower the revision of a log.
 - **Rejected.** Removing the missing member in every cold start: it could not replace one of the other two when it returns. Stopping
   the old quorum: status could not name the refusal. A first test with an adopted member and a short log passed without the fix,
   because a member that has never served stops after 10 s.
 - **Test.** `test_old_etcd_members_yield_to_a_paused_manager`, and in `SupervisorTest`: `ClusterWithOldDataYieldsToPausedMember`,
-  `RefusedClusterSendsNoSnapshotToPausedMember` and `EntryOfAnOlderHistoryDoesNotLowerTheRevisionOfALog`. All failed without the fix.
+  `RefusedClusterSendsNoSnapshotToPausedMember`, `MissingMemberIsRemovedAfterManyUnverifiedCommitsAndRejoins`
+  and `EntryOfAnOlderHistoryDoesNotLowerTheRevisionOfALog`. All failed without the fix.
 - **Cost.** A field in the head. A removed member cannot form a quorum with one of the others until it has rejoined.
-- **Limits.** Without a running server nothing is refused, so after 19 minutes a snapshot can still overwrite the paused member. Two
-  old disks that commit an abandoned revision skip still outrank the real ones, which are kept. No fix was attempted for either. Both
-  end in a refusal, and the servers have a backup of every acknowledged change.
+- **Limit.** Two old disks that commit an abandoned revision skip still outrank the real ones, which are kept. The manager then
+  refuses service until `seamfs recover`. No fix was attempted: the logs alone do not tell which of two skips the servers have seen.
+  `StartModelTest.RecoversAfterOldDisksCommitAnAbandonedSkip` is expected to fail.

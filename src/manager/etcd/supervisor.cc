@@ -26,6 +26,8 @@ constexpr Duration kLoadTimePerMiB = 200ms;
 constexpr uint64_t kMinProgressBytes = 4 * kMiB;
 // After a start that found no quorum, the next one waits longer for peers on overloaded machines.
 constexpr Duration kRepeatedStartAllowance = 4s;
+// etcd's leader keeps at least 5,000 entries for a follower before it sends a snapshot instead.
+constexpr uint64_t kMaxUnverifiedCommits = 2000;
 constexpr Duration kForceDuration = 5s;
 // The restart delay doubles while the member exits within kStableRunTime.
 constexpr Duration kMaxRestartDelay = 2s;
@@ -38,6 +40,14 @@ TimePoint get_time() { return std::chrono::steady_clock::now(); }
 
 bool is_unreachable(const PeerState& peer) { return peer.probe.kind == Kind::kUnreachable; }
 bool is_serving(const PeerState& peer) { return peer.probe.kind == Kind::kServing; }
+
+// True if the manager has refused `head`, or has long been unable to compare it with the servers'
+// revisions (M3). `verified_sequence` tracks the last head that it served from, or else the first.
+bool may_be_outdated(const metadata::Head& head, std::optional<uint64_t>& verified_sequence) {
+  if (head.is_serving() || !verified_sequence) verified_sequence = head.sequence();
+  return !head.is_serving() &&
+         (head.is_refused() || head.sequence() > *verified_sequence + kMaxUnverifiedCommits);
+}
 
 std::string describe_probe(const MemberProbe& probe) {
   if (probe.kind == Kind::kUnreachable) return "unreachable";
@@ -106,6 +116,7 @@ class ThreadedSupervisor : public EtcdSupervisor {
     start_allowance_ = kRepeatedStartAllowance;
     std::vector<PeerState> peers = create_peer_states();
     bool has_missing_peer = true;  // At every probe since the start.
+    std::optional<uint64_t> verified_sequence;
     while (sleep_unless_stopped(stop_, kPollInterval)) {
       if (!process_.is_running()) {
         return spdlog::warn("{} has exited; see {}", get_name(), options_.log_file.string());
@@ -120,7 +131,7 @@ class ThreadedSupervisor : public EtcdSupervisor {
       record_applied_revision(head, peers, own);
       record_progress(was_serving, progress, own);
       has_missing_peer &= std::ranges::any_of(peers, is_unreachable);
-      if (has_missing_peer && head && head->is_refused() && !head->is_serving()) {
+      if (has_missing_peer && head && may_be_outdated(*head, verified_sequence)) {
         has_missing_peer = !remove_missing_peer(peers);
       }
       // One failed read may be due to a pause of this process.
@@ -160,7 +171,7 @@ class ThreadedSupervisor : public EtcdSupervisor {
     if (head) own.applied_revision = head->revision();
   }
 
-  // The manager has found this history too old, so the member that is missing since the start may
+  // If this history is outdated, the member that is missing since the start may
   // have the only current one. If that member is paused, a Raft snapshot would overwrite it when it
   // resumes.
   bool remove_missing_peer(const std::vector<PeerState>& peers) {

@@ -1,5 +1,6 @@
 // Runs the decisions of three supervisors against a model of Raft, of the manager and of the disks.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -61,7 +62,8 @@ class ClusterModel {
   ClusterModel(uint32_t seed, bool is_beyond_fault_model)
       : random_(seed), is_beyond_fault_model_(is_beyond_fault_model) {}
 
-  void run() {
+  // Returns true if the cluster has recovered.
+  bool run() {
     while (saved_change_ == 0 || !std::ranges::all_of(hosts_, &Host::is_current)) run_tick();
     for (int tick = 0; tick < kFaultTickCount && !testing::Test::HasFailure(); ++tick) {
       if (draw(8) == 0) inject_fault(hosts_.at(draw(3)));
@@ -77,9 +79,10 @@ class ClusterModel {
     for (int tick = 0; tick < kRecoveryTickCount && !testing::Test::HasFailure(); ++tick) {
       run_tick();
       if (saved_change_ != previous_change && std::ranges::all_of(hosts_, &Host::is_current))
-        return;
+        return true;
     }
     EXPECT_TRUE(is_beyond_fault_model_ && has_abandoned_skip()) << "the cluster did not recover";
+    return false;
   }
 
  private:
@@ -317,6 +320,12 @@ TEST(StartModelTest, EmptyMemberDoesNotStartWhileAnotherOneRunsCutOff) {
 
 TEST(StartModelTest, KeepsLastCopyAndRecoversWithAnyNumberOfBlankOldAndReturningDisks) {
   run_seeds(true);
+}
+
+// A known issue, which is expected to fail. See journal/paused-etcd-member.md.
+TEST(StartModelTest, RecoversAfterOldDisksCommitAnAbandonedSkip) {
+  const bool has_recovered = ClusterModel(1406, true).run();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_recovered), "has_recovered");
 }
 
 }  // namespace

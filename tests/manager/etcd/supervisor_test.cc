@@ -80,14 +80,20 @@ class SupervisorTest : public EtcdTest {
     leave_changes_only_on_member_1(options[0].data_directory / "member", /*change_count=*/60);
     send_signal(1, SIGSTOP);
     restart_supervisors({0, 2});
-    for (int index = 0; index < 20; ++index) {
-      const KeyValue guard = execute_transaction({.reads = {{keys::kHead}}}).at(0).at(0);
-      metadata::Head head = decode_head(guard.value).value();
-      ASSERT_LT(head.revision(), counter);
-      head.set_sequence(head.sequence() + 1);
-      head.set_is_refused(is_refused);
-      execute_transaction({.guard = guard, .puts = {{keys::kHead, head.SerializeAsString()}}});
-    }
+    for (int index = 0; index < 20; ++index) ASSERT_LT(advance_sequence(1, is_refused), counter);
+  }
+  // Returns the head's revision, which does not change.
+  Revision advance_sequence(uint64_t step, bool is_refused) {
+    const KeyValue guard = execute_transaction({.reads = {{keys::kHead}}}).at(0).at(0);
+    metadata::Head head = decode_head(guard.value).value();
+    head.set_sequence(head.sequence() + step);
+    head.set_is_refused(is_refused);
+    execute_transaction({.guard = guard, .puts = {{keys::kHead, head.SerializeAsString()}}});
+    return head.revision();
+  }
+  bool has_two_members() {
+    const auto members = EtcdClusterClient(options[0]).list_current_members();
+    return members && members->size() == 2;
   }
   void expect_counter_after_resuming_member_1() {
     send_signal(1, SIGCONT);
@@ -183,11 +189,21 @@ TEST_F(SupervisorTest, RefusedClusterSendsNoSnapshotToPausedMember) {
     });
   }
   writers.clear();
-  EXPECT_TRUE(wait_until([&] {
-    const auto members = EtcdClusterClient(options[0]).list_current_members();
-    return members && members->size() == 2;
-  }));
+  EXPECT_TRUE(wait_until([&] { return has_two_members(); }));
   expect_counter_after_resuming_member_1();
+}
+
+TEST_F(SupervisorTest, MissingMemberIsRemovedAfterManyUnverifiedCommitsAndRejoins) {
+  stop_with_old_disk(1);
+  restart_supervisors({0, 2});
+  ASSERT_TRUE(wait_until([&] {
+    advance_sequence(100, /*is_refused=*/false);
+    return has_two_members();
+  }));
+  start_supervisor(1);
+  wait_for_all_voters();
+  stop_supervisor(0);
+  EXPECT_EQ(advance_sequence(1, /*is_refused=*/false), counter);
 }
 
 TEST_F(SupervisorTest, EntryOfAnOlderHistoryDoesNotLowerTheRevisionOfALog) {
