@@ -118,6 +118,20 @@ class SlowTargetTest : public testing::Test {
     });
   }
 
+  // Returns a counter of the fragments that clients send to the victim from now on while it is
+  // slow.
+  std::shared_ptr<int64_t> count_puts_to_demoted_victim() {
+    auto put_count = std::make_shared<int64_t>();
+    cluster->add_message_observer([this, put_count](const MessageView& message) {
+      if (message.source.starts_with("client") && message.destination == get_server_name(kVictim) &&
+          get_victim().is_slow()) {
+        *put_count += std::ranges::count_if(message.header.fragment_requests().requests(),
+                                            &wire::FragmentRequest::has_put);
+      }
+    });
+    return put_count;
+  }
+
   [[nodiscard]] bool is_victim_in_status_notes() const {
     return std::ranges::any_of(ClusterOperator(*cluster).get_status().notes(),
                                [](const std::string& note) { return note.contains("server-1 "); });

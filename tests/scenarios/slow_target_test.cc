@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "scenarios/slow_target_fixture.h"
+#include "shared/stripe/member_selector.h"
 
 namespace seamfs::simulation {
 namespace {
@@ -263,17 +264,46 @@ TEST_F(SlowTargetTest, DemotedDiskOfFourGetsNoFragments) {
   cluster->get_disk(kVictim).set_write_rate(kDiskRate / 20);
   run_survey(15s);
   ASSERT_TRUE(get_victim().is_slow());
-  const auto put_count = std::make_shared<int64_t>();
-  cluster->add_message_observer([this, put_count](const MessageView& message) {
-    if (message.source.starts_with("client") && message.destination == get_server_name(kVictim) &&
-        get_victim().is_slow()) {
-      *put_count += std::ranges::count_if(message.header.fragment_requests().requests(),
-                                          &wire::FragmentRequest::has_put);
-    }
-  });
+  const auto put_count = count_puts_to_demoted_victim();
   EXPECT_GT(run_survey(4s).rate, 0.9 * survey_rate);
   EXPECT_EQ(*put_count, 0);
   verify_survey();
+}
+
+TEST_F(SlowTargetTest, DemotedDiskOfFourGetsFragmentsIfReplicasWouldTakeNeededSpace) {
+  start_cluster(4);
+  cluster->run_for(2s);
+  const auto selects_victim = [this](uint32_t free_mib, uint64_t reserved_mib) {
+    ClusterMap map = cluster->get_map();
+    map.targets.at(kVictim).set_is_slow(true);
+    for (auto& member : *map.stripe_sets.at(0).mutable_members()) {
+      member.set_weight(member.target() == kVictim ? 1000 : free_mib);
+      if (reserved_mib > 0) map.reserved_bytes[member.target()] = reserved_mib * kMiB;
+    }
+    return stripe::MemberSelector(cluster->get_client_node(0).get_runtime(), map)
+        .select_placement()
+        .has_value();
+  };
+  EXPECT_FALSE(selects_victim(1000, 0));
+  EXPECT_FALSE(selects_victim(600, 200));
+  EXPECT_TRUE(selects_victim(1000, 700));
+  EXPECT_TRUE(selects_victim(400, 0));
+}
+
+TEST_F(SlowTargetTest, DemotedDiskOfFourGetsFragmentsIfMostSpaceIsReserved) {
+  start_cluster(4);
+  start_survey(kStripeBatchBytes, 0.2);
+  run_survey(3s);
+  wire::NamespaceRequest call;
+  call.set_inode(writers.front().file.get_inode().id());
+  call.mutable_reserve()->mutable_range()->set_end(1400 * kGiB);  // Of 1,800.
+  ASSERT_OK(execute_call(*cluster, 0, call));
+  cluster->get_disk(kVictim).set_write_rate(kDiskRate / 20);
+  run_survey(15s);
+  ASSERT_TRUE(get_victim().is_slow());
+  const auto put_count = count_puts_to_demoted_victim();
+  run_survey(4s);
+  EXPECT_GT(*put_count, 0);
 }
 
 TEST_F(SlowTargetTest, SlowServerHoldsReplicasAgainWhenAnotherIsLost) {

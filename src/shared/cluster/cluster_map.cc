@@ -64,6 +64,11 @@ wire::MapUpdate ClusterMap::make_client_snapshot() const {
   for (const auto& [id, target] : targets) *snapshot.add_targets() = target;
   for (const auto& [id, group] : groups) *snapshot.add_groups() = group;
   for (const auto& [id, set] : stripe_sets) *snapshot.add_stripe_sets() = set;
+  for (const auto& [target, byte_count] : reserved_bytes) {
+    wire::ReservedSpace& space = *snapshot.add_reserved_space();
+    space.set_target(target);
+    space.set_byte_count(byte_count);
+  }
   return snapshot;
 }
 
@@ -77,11 +82,6 @@ wire::MapUpdate ClusterMap::make_snapshot() const {
   for (const auto& [inode, limit] : loss_limits) *snapshot.add_loss_limits() = limit;
   for (const auto& [inode, seal] : seals) *snapshot.add_seals() = seal;
   for (const InodeId inode : reserved_inodes) snapshot.add_reserved_files()->set_inode(inode);
-  for (const auto& [target, byte_count] : reserved_bytes) {
-    wire::ReservedSpace& space = *snapshot.add_reserved_space();
-    space.set_target(target);
-    space.set_byte_count(byte_count);
-  }
   for (const ByteRange inodes : deleted_inodes.list_ranges()) {
     encode_range(inodes, snapshot.add_deleted_inodes());
   }
@@ -91,6 +91,7 @@ wire::MapUpdate ClusterMap::make_snapshot() const {
 uint64_t ClusterMap::hash_placement() const {
   wire::MapUpdate placement = make_client_snapshot();
   placement.clear_revision();
+  placement.clear_reserved_space();
   for (wire::Group& group : *placement.mutable_groups()) group.clear_committed_version();
   for (wire::StripeSet& set : *placement.mutable_stripe_sets()) {
     for (wire::StripeSet::Member& member : *set.mutable_members()) member.clear_watermark();

@@ -58,10 +58,7 @@ std::optional<Placement> MemberSelector::select_members(const wire::StripeSet& s
   std::vector<std::string_view> hosts;
   for (const auto& [is_excluded, is_slow, key, target] : candidates) {
     if (is_excluded && hosts.size() >= min_width) break;
-    // The groups have left a demoted target, so inline bytes avoid it (P10). No writer waits for a
-    // rewrite.
-    if (is_slow && hosts.size() >= kReplicaCount && space_policy_ == SpacePolicy::kKeepReserve)
-      break;
+    if (is_slow && can_replicate_without(set, target, placement.targets)) break;
     const std::string& host = map_.targets.at(target).host();
     if (std::ranges::count(hosts, host) > 0 && SEAMFS_RULE("S2.domains")) continue;
     hosts.emplace_back(host);
@@ -71,6 +68,22 @@ std::optional<Placement> MemberSelector::select_members(const wire::StripeSet& s
   placement.max_data_count =
       std::min<uint32_t>(set.max_data_count(), hosts.size() - set.parity_count());
   return placement;
+}
+
+// The groups have left a demoted target, so inline bytes avoid it (P10). They fill the others twice
+// as fast, and leave its space unusable. No writer waits for a rewrite.
+bool MemberSelector::can_replicate_without(const wire::StripeSet& set, TargetId slow_target,
+                                           const std::vector<TargetId>& others) const {
+  if (others.size() < kReplicaCount || space_policy_ != SpacePolicy::kKeepReserve) return false;
+  const auto get_free_bytes = [&set](TargetId target) {
+    return std::ranges::find(set.members(), target, &wire::StripeSet::Member::target)->weight() *
+           kMiB;
+  };
+  return std::ranges::all_of(others, [&](TargetId target) {
+    const auto reserved = map_.reserved_bytes.find(target);
+    const uint64_t reserved_bytes = reserved != map_.reserved_bytes.end() ? reserved->second : 0;
+    return get_free_bytes(target) >= std::max(get_free_bytes(slow_target) / 2, 2 * reserved_bytes);
+  });
 }
 
 void MemberSelector::record_latency(TargetId target, Duration latency, Duration median_latency) {

@@ -60,6 +60,8 @@ class MemberSelector {
   [[nodiscard]] double get_weight(const wire::StripeSet::Member& member,
                                   const DomainFactors& factors) const;
   std::optional<Placement> select_members(const wire::StripeSet& set, const DomainFactors& factors);
+  [[nodiscard]] bool can_replicate_without(const wire::StripeSet& set, TargetId slow_target,
+                                           const std::vector<TargetId>& others) const;
   void set_lateness(TargetId target, double ratio, Duration median_latency);
   // Sorting by these keys samples without replacement, in proportion to the weights.
   double draw_sort_key(double weight);
