@@ -17,3 +17,5 @@
 - **Cost.** A round trip for every 4,096 extents, and two new protocol fields. A primary of 0.2.0 still answers in one message.
 - **Limit.** A read reply and a resync's copy are still one message for a whole chunk. With a million extents, the most that a
   chunk can have, a read took 1.5 s on a loaded machine and the servers used up to 830 MB, but none was marked down.
+  While 12 MiB with 3 million extents were updated and read, another file's fsyncs still took up to 0.6 s on that machine, against
+  0.25 s without stripes.

@@ -13,3 +13,7 @@
   `LogStoreFaultTest.UnreadableSectorCostsOnlyItsOwnExtent`.
 - **Cost.** Two new protocol fields. A holder of 0.2.0 still returns only whole chunks.
 - **Limit.** A checksum covers a whole extent of up to 64 KiB, so one that is damaged on all replicas is lost, even in different sectors.
+- **Open.** A reviewer, a model, showed on real processes that an extent stays unreadable if its only intact copy is in an older
+  version of the chunk, on a server that missed a write. That takes corruption on two servers at once. No fix was attempted: nothing
+  records whether the missed writes covered the extent, and [equal checksums prove too little](corrupt-chunk-in-a-group-of-two.md).
+  `ScatteredDamageTest.RepairUsesAnIntactExtentOfAnOlderChunkVersion` is expected to fail.

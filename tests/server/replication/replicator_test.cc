@@ -596,6 +596,20 @@ TEST_F(ScatteredDamageTest, ResyncCombinesTheIntactExtentsOfTwoReplicas) {
   EXPECT_EQ(read_value(0), 1);
 }
 
+// A known issue, which is expected to fail. See journal/replicas-damaged-in-different-extents.md.
+TEST_F(ScatteredDamageTest, RepairUsesAnIntactExtentOfAnOlderChunkVersion) {
+  write_extents();
+  cluster.stop_server(2);
+  ASSERT_EQ(wait_for_error_code(start_mutation(make_extent_write(4))), 0);
+  cluster.simulation.run_for(1s);
+  corrupt_extents(0, {1});
+  corrupt_extents(1, {1});
+  cluster.start_server(2);
+  cluster.simulation.run_for(5s);
+  const int64_t value = read_value(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, 1), "Which is: -5");
+}
+
 TEST_F(ScatteredDamageTest, ExtentThatNoReplicaHasDoesNotBecomeAHole) {
   write_extents();
   corrupt_extents(0, {1, 2});
