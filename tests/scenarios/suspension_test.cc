@@ -190,11 +190,15 @@ TEST(SuspensionTest, ChangeUnderALostLockIsNeverApplied) {
   });
 }
 
-TEST(SuspensionTest, LockTestAtANewPrimaryWaitsAndEndsNoSession) {
+TEST(SuspensionTest, LockTestAtANewPrimaryEndsNoSession) {
   AbsentWriter test;
   ASSERT_OK(test.writer.lock(wire::FileLock::EXCLUSIVE, kRecord));
   test.isolate_writer();
   test.replace_primary();
+  test.cluster.run_for(15s);
+  test.cluster.get_fabric().heal_partitions();
+  test.cut_writer_from_servers();  // The manager resumes its session.
+  test.cluster.run_for(5s);
   wire::LockRequest request;
   request.set_is_test(true);
   request.mutable_lock()->set_mode(wire::FileLock::EXCLUSIVE);
@@ -203,10 +207,9 @@ TEST(SuspensionTest, LockTestAtANewPrimaryWaitsAndEndsNoSession) {
       test.cluster, 1, [request, handle = test.peer.get_handle()](Client& client, auto callback) {
         client.lock(handle, request, std::move(callback));
       });
-  test.cluster.run_for(30s);
-  ASSERT_OK(test.peer.start_lock(wire::FileLock::UNLOCKED, kRecord).wait_for_result(1s));
+  ASSERT_OK(conflict.wait_for_result(30s));
   ASSERT_OK(test.reconnect_and_sync());
-  EXPECT_TRUE(conflict.wait_for_result().value().has_value());
+  EXPECT_EQ(get_error_code(test.peer.lock(wire::FileLock::EXCLUSIVE, kRecord, false)), EAGAIN);
 }
 
 TEST(SuspensionTest, NewManagerKnowsAFileThatWasOpenedAfterASilence) {

@@ -39,8 +39,8 @@ class PrimaryGroup final : public GroupContext {
   [[nodiscard]] bool must_reads_await_report(InodeId inode) const override {
     return grace_period_.has_holder_in_contact(inode);
   }
-  [[nodiscard]] bool must_locks_await_report(InodeId inode) const override {
-    return grace_period_.covers_locks(inode);
+  [[nodiscard]] bool must_locks_await_report(InodeId inode, bool is_test) const override {
+    return grace_period_.covers_locks(inode, is_test);
   }
   [[nodiscard]] bool is_out_of_contact(SessionId session) const override;
   void schedule_advance() override;

@@ -64,9 +64,14 @@ bool GracePeriod::has_holder_in_contact(InodeId inode) const {
           std::ranges::any_of(holders->second, is_in_contact));
 }
 
-bool GracePeriod::covers_locks(InodeId inode) const {
-  return std::ranges::any_of(sessions_,
-                             [&](const auto& entry) { return may_hold_locks(entry.first, inode); });
+bool GracePeriod::covers_locks(InodeId inode, bool is_test) const {
+  const auto& map_sessions = group_.server.map.sessions;
+  return std::ranges::any_of(sessions_, [&](const auto& entry) {
+    const auto session = map_sessions.find(entry.first);
+    const bool is_absent = !lease_holders_.contains(entry.first) && session != map_sessions.end() &&
+                           !session->second.suspensions().empty();
+    return !(is_test && is_absent) && may_hold_locks(entry.first, inode);
+  });
 }
 
 bool GracePeriod::may_hold_locks(SessionId session, InodeId inode) const {

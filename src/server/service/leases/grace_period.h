@@ -25,7 +25,8 @@ class GracePeriod {
   [[nodiscard]] bool is_over() const { return sessions_.empty(); }
   // True if an unreported session may hold leases on the file.
   [[nodiscard]] bool covers_file(InodeId inode) const;
-  [[nodiscard]] bool covers_locks(InodeId inode) const;
+  // A test disregards sessions that have yet to return from a suspension.
+  [[nodiscard]] bool covers_locks(InodeId inode, bool is_test) const;
   // As covers_file(), but disregards the sessions that are out of contact.
   [[nodiscard]] bool has_holder_in_contact(InodeId inode) const;
   void collect_unlisted_sessions(std::set<SessionId>& sessions) const;

@@ -16,8 +16,8 @@ void LockService::handle_request(Request request) {
   const InodeId inode = request.get_inode();
   const bool is_unlock = request.message.lock().lock().mode() == wire::FileLock::UNLOCKED;
   // An unlock needs nothing of an unreported session, but must not pass an earlier request.
-  const bool must_wait =
-      group_.must_locks_await_report(inode) && (!is_unlock || has_waiting_change(inode));
+  const bool must_wait = group_.must_locks_await_report(inode, request.message.lock().is_test()) &&
+                         (!is_unlock || has_waiting_change(inode));
   if (must_wait || !try_to_answer(request)) queues_.push(std::move(request));
 }
 
@@ -29,8 +29,11 @@ bool LockService::has_waiting_change(InodeId inode) const {
 
 void LockService::advance() {
   queues_.process_woken([this](InodeId inode, WaitQueues::Queue& queue) {
-    if (group_.must_locks_await_report(inode)) return;
-    queue.remove_if([this](const Request& request) { return try_to_answer(request); });
+    if (group_.must_locks_await_report(inode, /*is_test=*/true)) return;
+    const bool allows_changes = !group_.must_locks_await_report(inode, /*is_test=*/false);
+    queue.remove_if([&](const Request& request) {
+      return (allows_changes || request.message.lock().is_test()) && try_to_answer(request);
+    });
   });
 }
 
