@@ -208,16 +208,17 @@ TEST_F(ReplicaIntegrityTest, StoppingTheServerThatLacksAChunkRestoresIt) {
   }
 }
 
-TEST_P(ReplicaIntegrityTest, BackupKeepsAChunkOfAFileWhoseReplicasDiffer) {
-  const DisabledRule rule(GetParam() ? "" : "D2.finding");
+TEST_F(ReplicaIntegrityTest, BackupAppliesAMissedTruncateOfAFileWhoseReplicasDiffer) {
   save_chunks(8, kInlineBytes);
   change_store(primary, {.kind = Mutation::Kind::kReplaceChunk, .chunk_index = 3});
   ASSERT_THAT(run_scrub(), ElementsAre(inode));
-  start_resync(/*is_disk_empty=*/false);
+  cluster.stop_server(backup);
+  ASSERT_OK(file.truncate(0));
+  ASSERT_OK(save_range(file, get_range(7, kInlineBytes)));
+  cluster.start_server(backup);
   cluster.run_for(10s);
   ASSERT_TRUE(cluster.wait_for_full_replication());
-  EXPECT_EQ(cluster.get_store(backup).get_chunk_version({0, inode, 3}) != Version{}, GetParam());
-  EXPECT_THAT(run_scrub(), ElementsAre(inode));
+  ASSERT_OK(check_replicas(cluster));
 }
 
 TEST_P(ReplicaIntegrityTest, BackupKeepsAChunkThatNoTruncateCanHaveRemoved) {

@@ -303,10 +303,8 @@ Status Backup::apply_copy(const wire::ChunkCopy& copy, MessagePayload payload) {
 // Only a truncate removes a committed chunk, and each one raises the file's modification time.
 bool Backup::may_primary_have_lost(ChunkId chunk) const {
   const Version version = context_.store.get_chunk_version(chunk);
-  if (version == Version{}) return false;
-  return (log_.may_replicas_differ(chunk.inode) && SEAMFS_RULE("D2.finding")) ||
-         (untruncated_inodes_.contains(chunk.inode) && version <= known_commit_ &&
-          SEAMFS_RULE("D2.unchanged"));
+  return untruncated_inodes_.contains(chunk.inode) && version != Version{} &&
+         version <= known_commit_ && SEAMFS_RULE("D2.unchanged");
 }
 
 void Backup::set_file_state(InodeId inode, uint64_t size_floor, int64_t modification_time_ns,

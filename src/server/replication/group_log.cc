@@ -72,13 +72,11 @@ void GroupLog::save_commit_point() {
 
 void GroupLog::add_findings(const std::set<InodeId>& inodes) {
   for (const InodeId inode : inodes) {
-    if (!may_replicas_differ(inode)) scrub_state_.add_findings()->set_inode(inode);
+    if (scrub_state_.findings_size() < kMaxFindingCount &&
+        std::ranges::count(scrub_state_.findings(), inode, &wire::ChunkAddress::inode) == 0) {
+      scrub_state_.add_findings()->set_inode(inode);
+    }
   }
-}
-
-bool GroupLog::may_replicas_differ(InodeId inode) const {
-  return scrub_state_.findings_size() >= kMaxFindingCount ||
-         std::ranges::count(scrub_state_.findings(), inode, &wire::ChunkAddress::inode) != 0;
 }
 
 bool GroupLog::has_tail_from(Version version) const {

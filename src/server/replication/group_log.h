@@ -41,8 +41,6 @@ class GroupLog {
   void set_scrub_state(const wire::GroupScrubState& state) { scrub_state_ = state; }
   // The files are reported until a scrub finds their replicas equal.
   void add_findings(const std::set<InodeId>& inodes);
-  // True if a scrub has reported the file, or had no room for further findings.
-  [[nodiscard]] bool may_replicas_differ(InodeId inode) const;
   void clear_tail() { tail_.clear(); }
   // True if the entries in memory lead from `version` to get_version().
   [[nodiscard]] bool has_tail_from(Version version) const;
