@@ -3,6 +3,7 @@
 import fcntl
 import os
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
@@ -88,3 +89,28 @@ def test_killed_removal_spares_a_later_write(private_cluster, call):
     (source.parent / "barrier").touch()  # Waits for the killed rename.
     (mount / "barrier").touch()
     assert target.read_bytes() == b"new"
+
+
+def test_killed_call_blocks_no_unrelated_unlock(private_cluster):
+    private_cluster.start("--servers", 3)
+    mount = private_cluster.mount()
+    (mount / "directory").mkdir()
+    (mount / "other").touch()
+    directory = os.open(mount / "directory", os.O_RDONLY)
+    lister = subprocess.Popen(
+        [sys.executable, "-c", f"import os; input(); os.listdir({directory})"],
+        stdin=subprocess.PIPE,
+        pass_fds=[directory],
+        bufsize=0,
+    )
+    truncater = start_blocked_process("os.ftruncate(file, 1)", mount / "other")
+    manager_ids = [private_cluster.get_process_id(f"manager-{index}") for index in range(3)]
+    with (mount / "lock").open("wb") as lock, ThreadPoolExecutor(1) as pool:
+        fcntl.lockf(lock, fcntl.LOCK_EX)
+        with pause_processes(manager_ids):
+            kill_during_call(lister)
+            pool.submit(fcntl.lockf, lock, fcntl.LOCK_UN).result(60)
+            kill_during_call(truncater)
+            for operation in (fcntl.LOCK_EX, fcntl.LOCK_UN):
+                pool.submit(fcntl.lockf, lock, operation).result(60)
+    os.close(directory)

@@ -212,13 +212,13 @@ Status handle_lseek(Request& request, fuse_ino_t inode, off_t offset, int whence
 }  // namespace
 
 void add_file_operations(fuse_lowlevel_ops& operations) {
-  operations.open = run_handler<handle_open>;
+  operations.open = run_handler<handle_open, HandlerKind::kControl>;
   operations.create = run_handler<handle_create>;
   operations.read = run_handler<handle_read, HandlerKind::kQuery>;
   operations.fsyncdir = run_handler<handle_fsyncdir, HandlerKind::kQuery>;
-  operations.fsync = run_handler<handle_fsync>;
-  operations.flush = run_handler<handle_flush>;
-  operations.release = run_handler<handle_release>;
+  operations.fsync = run_handler<handle_fsync, HandlerKind::kControl>;
+  operations.flush = run_handler<handle_flush, HandlerKind::kControl>;
+  operations.release = run_handler<handle_release, HandlerKind::kControl>;
   operations.fallocate = run_handler<handle_fallocate>;
   operations.lseek = run_handler<handle_lseek, HandlerKind::kQuery>;
 }

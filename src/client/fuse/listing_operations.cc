@@ -59,9 +59,9 @@ Status handle_readdir(Request& request, fuse_ino_t inode, size_t size, off_t off
 }  // namespace
 
 void add_listing_operations(fuse_lowlevel_ops& operations) {
-  operations.opendir = run_handler<handle_opendir>;
-  operations.readdir = run_handler<handle_readdir>;
-  operations.releasedir = run_handler<handle_releasedir>;
+  operations.opendir = run_handler<handle_opendir, HandlerKind::kControl>;
+  operations.readdir = run_handler<handle_readdir, HandlerKind::kControl>;
+  operations.releasedir = run_handler<handle_releasedir, HandlerKind::kControl>;
 }
 
 }  // namespace seamfs

@@ -21,6 +21,14 @@ Status unlock_all(MountState& mount, const LockOwner& owner, HandleId handle) {
   return {};
 }
 
+// A killed process's change must not take effect after the lock that guarded it has ended.
+void wait_before_unlock(Request& request, const LockOwner& owner) {
+  MountState& mount = request.mount;
+  const auto is_owner = [&](const LockOwner& other, HandleId /*handle*/) { return other == owner; };
+  mount.requests.wait_for_guarded_changes(request,
+                                          mount.locks.find_first_request_id(owner.inode, is_owner));
+}
+
 // A signal to the calling process ends a blocked request with EINTR.
 Status set_lock(Request& request, InodeId inode, HandleId handle, wire::LockRequest lock_request,
                 bool is_blocking) {
@@ -29,15 +37,13 @@ Status set_lock(Request& request, InodeId inode, HandleId handle, wire::LockRequ
   MountState& mount = request.mount;
   const LockOwner owner{inode, lock.kind(), lock.owner()};
   const ByteRange range = decode_range(lock.range());
-  if (lock.mode() != wire::FileLock::EXCLUSIVE) mount.requests.wait_for_all_changes(request);
-  if (lock.mode() != wire::FileLock::UNLOCKED) {
-    mount.locks.insert(owner, handle, range, wire::FileLock::UNLOCKED);
-  }
+  if (lock.mode() != wire::FileLock::EXCLUSIVE) wait_before_unlock(request, owner);
+  if (lock.mode() != wire::FileLock::UNLOCKED) mount.locks.insert(owner, handle, range);
   SEAMFS_RETURN_IF_ERROR(
       mount.client.lock(handle, std::move(lock_request),
                         is_blocking ? request.watch_interrupts() : std::stop_token()));
+  mount.locks.record_grant(owner, handle, range, lock.mode(), request.origin.request_id);
   if (lock.mode() != wire::FileLock::UNLOCKED) {
-    mount.locks.insert(owner, handle, range, lock.mode());
     SEAMFS_RETURN_IF_ERROR(refresh_size(request, inode));
   }
   return {};
@@ -84,6 +90,7 @@ Status handle_flock(Request& request, fuse_ino_t inode, fuse_file_info* file, in
   const int mode = operation & ~LOCK_NB;
   // As on Linux, an upgrade gives up the shared lock first, so that two of them cannot deadlock.
   const auto held = mount.locks.find(owner);
+  if (mode == LOCK_UN) wait_before_unlock(request, owner);
   if (is_blocking && mode == LOCK_EX && held && held->mode == wire::FileLock::SHARED) {
     SEAMFS_RETURN_IF_ERROR(unlock_all(mount, owner, file->fh));
   }
@@ -101,7 +108,7 @@ Status handle_flock(Request& request, fuse_ino_t inode, fuse_file_info* file, in
 void release_process_locks(Request& request, InodeId inode, const fuse_file_info& file) {
   MountState& mount = request.mount;
   const LockOwner owner{inode, wire::FileLock::POSIX, file.lock_owner};
-  if (mount.locks.find(owner)) mount.requests.wait_for_all_changes(request);
+  wait_before_unlock(request, owner);
   const auto entry = mount.locks.extract(owner);
   // The closing handle may belong to an expired session, and the lock to the current one.
   if (entry && !unlock_all(mount, owner, file.fh)) {
@@ -111,7 +118,9 @@ void release_process_locks(Request& request, InodeId inode, const fuse_file_info
 
 void release_handle_locks(Request& request, InodeId inode, HandleId handle) {
   MountState& mount = request.mount;
-  if (mount.locks.has_file(inode)) mount.requests.wait_for_all_changes(request);
+  const auto is_handle = [handle](const LockOwner& /*owner*/, HandleId id) { return id == handle; };
+  mount.requests.wait_for_guarded_changes(request,
+                                          mount.locks.find_first_request_id(inode, is_handle));
   std::list<Completion<std::optional<wire::FileLock>>> unlocks;
   mount.locks.release_handle(inode, handle, [&](const LockOwner& owner, ByteRange range) {
     wire::LockRequest unlock = *make_lock_request(owner.kind, owner.id, F_UNLCK, 0, 0);
@@ -125,9 +134,9 @@ void release_handle_locks(Request& request, InodeId inode, HandleId handle) {
 }
 
 void add_lock_operations(fuse_lowlevel_ops& operations) {
-  operations.setlk = run_handler<handle_setlk>;
+  operations.setlk = run_handler<handle_setlk, HandlerKind::kControl>;
   operations.getlk = run_handler<handle_getlk, HandlerKind::kQuery>;
-  operations.flock = run_handler<handle_flock>;
+  operations.flock = run_handler<handle_flock, HandlerKind::kControl>;
 }
 
 }  // namespace seamfs

@@ -31,15 +31,22 @@ class LockRegistry {
     HandleId handle = 0;
     wire::FileLock::Mode mode = wire::FileLock::UNLOCKED;  // Of the last grant.
     RangeSet released_bytes{{0, kMaxFileBytes}};           // By the RELEASE of `handle`.
+    RangeSet locked_bytes;
+    uint64_t first_request_id = 0;  // Since which `locked_bytes` has not been empty.
   };
   using StartUnlock = std::function<void(const LockOwner&, ByteRange)>;
 
-  // Call it before a request, with the mode UNLOCKED, and again after the grant.
-  void insert(const LockOwner& owner, HandleId handle, ByteRange range, wire::FileLock::Mode mode);
+  // Call it before a request for a lock.
+  void insert(const LockOwner& owner, HandleId handle, ByteRange range);
+  // Call it after a successful request, which may be an unlock.
+  void record_grant(const LockOwner& owner, HandleId handle, ByteRange range,
+                    wire::FileLock::Mode mode, uint64_t request_id);
   // These two return the entry of the owner's newest handle. extract() removes all its entries.
   [[nodiscard]] std::optional<Entry> find(const LockOwner& owner) const;
   std::optional<Entry> extract(const LockOwner& owner);
-  [[nodiscard]] bool has_file(InodeId inode) const;
+  // Returns the oldest `first_request_id` of the locked bytes that `matches` selects in the file.
+  [[nodiscard]] std::optional<uint64_t> find_first_request_id(
+      InodeId inode, const std::function<bool(const LockOwner&, HandleId)>& matches) const;
   // Removes the entries of `handle`, and calls `start_unlock` for the bytes that their owners have
   // not requested through another handle. insert() waits meanwhile, so later requests follow.
   void release_handle(InodeId inode, HandleId handle, const StartUnlock& start_unlock);

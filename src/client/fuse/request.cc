@@ -64,13 +64,19 @@ uint64_t RequestTable::insert(Request& request, InodeId inode, HandlerKind kind)
 void RequestTable::wait_for_name_changes(const Request& request, InodeId directory) {
   std::unique_lock lock(mutex_);
   wait_for_changes(lock, request, [&](const Entry& entry) {
-    return entry.inode == directory || entry.kind == HandlerKind::kRename;
+    return entry.kind == HandlerKind::kRename ||
+           (entry.kind == HandlerKind::kChange && entry.inode == directory);
   });
 }
 
-void RequestTable::wait_for_all_changes(const Request& request) {
+void RequestTable::wait_for_guarded_changes(const Request& request,
+                                            std::optional<uint64_t> lock_request_id) {
+  if (!lock_request_id) return;
   std::unique_lock lock(mutex_);
-  wait_for_changes(lock, request, [](const Entry& /*entry*/) { return true; });
+  wait_for_changes(lock, request, [&](const Entry& entry) {
+    return entry.kind != HandlerKind::kControl &&
+           entry.request->origin.request_id > *lock_request_id;
+  });
 }
 
 // Follows the kernel's order of requests, which may differ from that of insert().

@@ -52,9 +52,9 @@ class Request {
   std::optional<std::stop_source> interruption_;
 };
 
-// A query changes nothing, so it needs no order with abandoned requests. A rename also changes a
-// directory other than its inode.
-enum class HandlerKind { kChange, kRename, kQuery };
+// A query changes nothing, so it needs no order with abandoned requests. A control request changes
+// handles or locks, but no bytes or names. A rename also changes a directory other than its inode.
+enum class HandlerKind { kChange, kRename, kControl, kQuery };
 
 // Lets a killed process exit while its request is blocked. The kernel waits for the reply even
 // then, and reports only a request's first signal, so a thread polls the callers of slow requests.
@@ -69,8 +69,8 @@ class RequestTable {
   void erase(uint64_t id);
   // Waits for the earlier abandoned requests that may change a name in `directory`.
   void wait_for_name_changes(const Request& request, InodeId directory);
-  // Waits for all earlier abandoned changes, which a lock on any file may have guarded.
-  void wait_for_all_changes(const Request& request);
+  // Waits for the abandoned changes of any file that began under the lock of `lock_request_id`.
+  void wait_for_guarded_changes(const Request& request, std::optional<uint64_t> lock_request_id);
 
  private:
   struct Entry {
