@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 from local_cluster import run_seamfs, wait_until
 from stored_cluster import create_manifest, list_servers, restore_archive
+from test_operations import run_survey
 
 ARCHIVE_DIRECTORY = Path(__file__).parent / "stored_clusters"
 RELEASES = ["0.1.0", "0.1.0-disks", "0.2.0-stripes", "0.3.0-stripes"]
@@ -69,3 +70,24 @@ def test_upgrade_waits_for_disks_that_are_not_mounted(private_cluster, formatted
         directory.with_name("unmounted").rename(directory)
     cluster.start()
     assert create_manifest(cluster, cluster.mount()) == expected
+
+
+@pytest.mark.parametrize("release", ["0.1.0-disks", "0.2.0-stripes"])
+def test_disk_of_another_installation_is_refused(private_cluster, release):
+    cluster = private_cluster
+    restore_archive(ARCHIVE_DIRECTORY / f"{release}.tar.xz", cluster)
+    directory = cluster.directory / "server-0" / "data"
+    spare = directory.rename(cluster.directory / "spare")
+    cluster.remove_data()
+    cluster.start()
+    survey = ("--file", "/kept", "--writers", 4, "--bytes", "10MB")
+    run_survey(cluster, *survey, "--keep")
+
+    cluster.kill_nodes("server-0")
+    shutil.rmtree(directory)
+    spare.rename(directory)
+    cluster.start_node("server-0")
+    problem = f'disk 0 of server-0 ("{directory}") holds the data of another installation'
+    wait_until(lambda: problem in run_seamfs("status", cluster.client_file, check=False).stdout)
+    run_survey(cluster, *survey, "--verify")
+    assert cluster.get_status()["servers"][0]["disks"][0]["state"] != "up"

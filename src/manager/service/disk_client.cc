@@ -1,5 +1,6 @@
 #include "manager/service/disk_client.h"
 
+#include "manager/service/format_1_groups.h"
 #include "shared/protocol/conversions.h"
 
 namespace seamfs {
@@ -9,6 +10,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kContactTimeout = 2s;
 constexpr Duration kCommandTimeout = 10s;
+constexpr const char* kForeignDiskReason = "holds the data of another installation";
 
 }  // namespace
 
@@ -34,16 +36,77 @@ void DiskClient::record_heartbeat(const Request& request) {
     disk.target.set_disk_id(report.disk_id());
     disk.target.set_address(heartbeat.address());
     disk.target.set_host(heartbeat.host());
+    disk.directory = report.directory();
+    disk.is_foreign = is_foreign(heartbeat.server(), report);
   }
 }
 
-std::map<TargetId, DiskClient::Disk> DiskClient::list_disks() const {
+bool DiskClient::is_foreign(ServerId server, const wire::TargetReport& report) const {
+  // A store without groups may have lost them, which the revision check decides.
+  if (state_.map.groups.empty()) return false;
+  if (report.revision_key() != 0) return report.revision_key() != state_.head.revision_key();
+  // Format 1 stored no key.
+  return report.seen_revision() != 0 && matches_disk(0, report.disk_id()) &&
+         !may_refer_to_format_1_disk(state_.map, server, report.disk_id());
+}
+
+Status DiskClient::exclude_foreign_disks(wire::ServerHeartbeat& heartbeat) const {
+  std::optional<std::string> foreign_directory;
+  Revision seen_revision = 0;
+  for (wire::TargetReport& report : *heartbeat.mutable_targets()) {
+    if (is_foreign(heartbeat.server(), report)) {
+      foreign_directory = report.directory();
+      report.set_state(wire::TargetReport::FAILED);
+      report.set_failure(fmt::format("it {}", kForeignDiskReason));
+      report.clear_seen_revision();
+    }
+    seen_revision = std::max(seen_revision, report.seen_revision());
+  }
+  if (!foreign_directory) return {};
+  heartbeat.set_newest_seen_revision(seen_revision);
+  if (std::ranges::count(heartbeat.targets(), wire::TargetReport::RUNNING,
+                         &wire::TargetReport::state) != 0) {
+    return {};
+  }
+  // With this store's map, the process could not take part in a recovery of its own installation.
+  return make_error(EXDEV, "data directory {:?} {}", *foreign_directory, kForeignDiskReason);
+}
+
+std::map<TargetId, DiskClient::Disk> DiskClient::list_disks(bool includes_foreign) const {
   std::map<TargetId, Disk> disks = disks_;
-  std::erase_if(disks, [this](const auto& entry) {
-    return !state_.context.connections.is_open(entry.second.connection) ||
+  std::erase_if(disks, [&](const auto& entry) {
+    return (entry.second.is_foreign && !includes_foreign) ||
+           !state_.context.connections.is_open(entry.second.connection) ||
            state_.get_active_time() - entry.second.heartbeat_time > kContactTimeout;
   });
   return disks;
+}
+
+bool DiskClient::are_most_disks_foreign() const {
+  if (std::ranges::none_of(disks_, [](const auto& entry) { return entry.second.is_foreign; })) {
+    return false;
+  }
+  const auto disks = list_disks(/*includes_foreign=*/true);
+  size_t foreign_count = 0;
+  size_t own_count = 0;
+  for (const auto& [id, target] : state_.map.targets) {
+    if (const auto disk = disks.find(id); disk != disks.end()) {
+      ++(disk->second.is_foreign ? foreign_count : own_count);
+    } else if (!target.is_out()) {
+      ++own_count;
+    }
+  }
+  return foreign_count > own_count;
+}
+
+void DiskClient::fill_status(wire::ClusterStatus& status) const {
+  for (const auto& [id, disk] : list_disks(/*includes_foreign=*/true)) {
+    if (!disk.is_foreign) continue;
+    status.add_problems(
+        fmt::format("{} ({:?}) {} than etcd, so it is not used: see \"Disks of another "
+                    "installation\" in docs/troubleshooting.md",
+                    describe_disk(id), disk.directory, kForeignDiskReason));
+  }
 }
 
 bool DiskClient::is_disk_opening() const {

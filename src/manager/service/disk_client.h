@@ -15,13 +15,21 @@ class DiskClient {
     TimePoint heartbeat_time;
     uint64_t process_nonce = 0;
     wire::Target target;  // Only the identifiers, the address and the host.
+    std::string directory;
+    bool is_foreign = false;  // It holds the data of another installation than the store (M12).
   };
 
   explicit DiskClient(ControlState& state) : state_(state) {}
 
   void record_heartbeat(const Request& request);
+  // Turns the reports of foreign disks into failures without a revision. Fails with EXDEV if the
+  // server has such a disk and no other that runs.
+  Status exclude_foreign_disks(wire::ServerHeartbeat& heartbeat) const;
   // Returns the targets that are running and in contact.
-  [[nodiscard]] std::map<TargetId, Disk> list_disks() const;
+  [[nodiscard]] std::map<TargetId, Disk> list_disks(bool includes_foreign = false) const;
+  // True if most of the map's targets have a foreign disk. Absent targets that are out are ignored.
+  [[nodiscard]] bool are_most_disks_foreign() const;
+  void fill_status(wire::ClusterStatus& status) const;
   // True if a server that is in contact is still opening a disk.
   [[nodiscard]] bool is_disk_opening() const;
 
@@ -37,6 +45,8 @@ class DiskClient {
     TimePoint deadline;
     Callback<wire::DiskReply> callback;
   };
+
+  [[nodiscard]] bool is_foreign(ServerId server, const wire::TargetReport& report) const;
 
   ControlState& state_;
   std::map<TargetId, Disk> disks_;

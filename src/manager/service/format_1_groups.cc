@@ -1,6 +1,5 @@
 #include "manager/service/format_1_groups.h"
 
-#include "shared/common/disk_id.h"
 #include "shared/placement/membership.h"
 
 namespace seamfs {
@@ -60,6 +59,22 @@ std::vector<wire::Group> locate_format_1_members(const ClusterMap& map,
     changes.push_back(std::move(group));
   }
   return changes;
+}
+
+bool may_refer_to_format_1_disk(const ClusterMap& map, ServerId server, DiskId disk_id) {
+  const auto may_refer = [&](TargetId target, DiskId recorded) {
+    return get_server_id(target) == server &&
+           (matches_disk(recorded, disk_id) || recorded == kAbsentDiskId);
+  };
+  for (const auto& [id, target] : map.targets) {
+    if (may_refer(id, target.disk_id())) return true;
+  }
+  for (const auto& [id, group] : map.groups) {
+    for (const wire::Member& member : group.in_sync()) {
+      if (may_refer(member.target(), member.disk_id())) return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace seamfs

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "shared/cluster/cluster_map.h"
+#include "shared/common/disk_id.h"
 #include "shared/protocol/control.pb.h"
 
 namespace seamfs {
@@ -13,5 +14,8 @@ namespace seamfs {
 std::vector<wire::Group> locate_format_1_members(const ClusterMap& map,
                                                  const wire::ServerHeartbeat& heartbeat,
                                                  uint64_t max_incarnation, Revision revision);
+
+// True if a target or member of `server` may refer to the format 1 disk with `disk_id`.
+bool may_refer_to_format_1_disk(const ClusterMap& map, ServerId server, DiskId disk_id);
 
 }  // namespace seamfs

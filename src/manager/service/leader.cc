@@ -129,6 +129,10 @@ void Leader::run_step() {
     skip_revisions();
   }
   execute_queue(control_queue_);
+  if (is_tick_due_ && !refusal_ && disks_.are_most_disks_foreign()) {
+    refuse_service(std::unexpected(
+        RevisionCheck::make_refusal("most disks hold the data of another installation than etcd")));
+  }
   update_service_state();
 
   // Timeouts are checked only after the heartbeats and renewals that have arrived.
@@ -181,8 +185,12 @@ void Leader::execute_request(Request request) {
   if (request.message.has_get_status()) return respond_with_status(request.get_caller());
   if (request.message.has_disk_reply()) return disks_.handle_reply(std::move(request));
   if (request.message.has_heartbeat()) {
-    check_heartbeat(request.message.heartbeat());
     disks_.record_heartbeat(request);
+    if (const Status status = disks_.exclude_foreign_disks(*request.message.mutable_heartbeat());
+        !status) {
+      return state_.respond_with_error(request.get_caller(), status.error());
+    }
+    check_heartbeat(request.message.heartbeat());
   }
   if (!refusal_ && !state_.head.is_serving() && !is_recovery_request(request.message)) {
     return held_queue_.push_back(std::move(request));
@@ -258,6 +266,7 @@ void Leader::respond_with_status(Caller caller) {
   } else {
     status.add_problems(find_reason_to_wait().value_or("the manager is starting"));
   }
+  disks_.fill_status(status);
   state_.respond(caller, std::move(response));
 }
 

@@ -75,6 +75,10 @@ Status FragmentService::start_request(const Requester& requester, Role peer_role
   const auto address = decode_address(request);
   SEAMFS_RETURN_IF_ERROR(address);
   if (request.has_get()) {
+    // Until the manager admits the disk, it may hold another installation's stripes (M12).
+    if (context_.map.revision == 0) {
+      return make_error(EAGAIN, "target {} has no map yet", context_.target);
+    }
     read_fragment(requester, *address, request.epoch(), decode_range(request.get().range()));
     return {};
   }

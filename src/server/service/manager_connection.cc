@@ -26,7 +26,7 @@ void ManagerConnection::start() {
 
 void ManagerConnection::send_heartbeat(wire::ServerHeartbeat heartbeat) {
   if (!link_.is_connected()) return;
-  if (!min_snapshot_revision_) min_snapshot_revision_ = heartbeat.newest_seen_revision();
+  if (!first_heartbeat_) first_heartbeat_ = heartbeat;
   heartbeat.set_server(options_.id);
   heartbeat.set_address(options_.advertised_address);
   heartbeat.set_host(options_.host);
@@ -42,7 +42,7 @@ void ManagerConnection::send_heartbeat(wire::ServerHeartbeat heartbeat) {
 }
 
 void ManagerConnection::handle_manager_connect() {
-  min_snapshot_revision_.reset();
+  first_heartbeat_.reset();
   is_manager_outdated_ = false;
   unanswered_heartbeats_.clear();
   link_.offer_placement(map_);
@@ -78,9 +78,24 @@ bool ManagerConnection::accept_grant(uint64_t request_id) {
   return true;
 }
 
+// A disk that the manager has never marked up may have the revision of another installation (M12).
+Revision ManagerConnection::find_seen_revision(const wire::MapUpdate& update) const {
+  Revision revision = map_.revision;
+  if (!first_heartbeat_) return revision;
+  for (const wire::TargetReport& report : first_heartbeat_->targets()) {
+    const auto is_marked_up = [&](const wire::Target& target) {
+      return target.id() == make_target_id(options_.id, report.disk_index()) && target.is_up();
+    };
+    if (report.applied_revision() != 0 || std::ranges::any_of(update.targets(), is_marked_up)) {
+      revision = std::max(revision, report.seen_revision());
+    }
+  }
+  return revision;
+}
+
 bool ManagerConnection::accept_map_update(const wire::MapUpdate& update) {
   // The manager is deposed, or its etcd has lost changes (M3).
-  const Revision seen_revision = std::max(map_.revision, min_snapshot_revision_.value_or(0));
+  const Revision seen_revision = find_seen_revision(update);
   if (update.revision() < seen_revision && SEAMFS_RULE("M3")) {
     spdlog::warn("ignoring a manager with an old map: revision={} seen_revision={}",
                  update.revision(), seen_revision);

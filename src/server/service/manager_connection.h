@@ -48,6 +48,7 @@ class ManagerConnection : private ManagerLink::Listener {
   void handle_manager_connect() override;
   void handle_manager_response(wire::ManagerResponse response) override;
   void handle_heartbeat_error(const Error& error);
+  [[nodiscard]] Revision find_seen_revision(const wire::MapUpdate& update) const;
   // These return false if the response must be dropped.
   bool accept_grant(uint64_t request_id);
   bool accept_map_update(const wire::MapUpdate& update);
@@ -64,7 +65,7 @@ class ManagerConnection : private ManagerLink::Listener {
   TimePoint heartbeat_time_ = TimePoint::min();
   std::string last_logged_error_;
   // Of the current connection.
-  std::optional<Revision> min_snapshot_revision_;  // From its first heartbeat.
+  std::optional<wire::ServerHeartbeat> first_heartbeat_;
   bool is_manager_outdated_ = false;
 };
 

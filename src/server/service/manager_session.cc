@@ -37,12 +37,18 @@ MapChange describe_update(const ClusterMap& map, const wire::MapUpdate& update) 
 
 }  // namespace
 
+void ManagerSession::start() {
+  keeper_.load_revision_key([this] { send_heartbeat(); });
+}
+
 void ManagerSession::send_heartbeat() {
   wire::ManagerRequest request;
   wire::ServerHeartbeat& heartbeat = *request.mutable_heartbeat();
   heartbeat.set_newest_seen_revision(store_.get_seen_revision());
   wire::TargetReport& report = *heartbeat.add_targets() = observer_.make_report();
   report.set_applied_revision(map_.revision);
+  report.set_seen_revision(store_.get_seen_revision());
+  report.set_revision_key(keeper_.get_revision_key());
   if (map_.revision == 0) {
     for (const GroupId group : store_.list_groups()) report.add_stored_groups(group);
   }

@@ -46,6 +46,8 @@ class ManagerSession {
   ManagerSession(Runtime& runtime, Store& store, const ServerOptions& options, Observer& observer)
       : runtime_(runtime), store_(store), options_(options), observer_(observer) {}
 
+  // Reads the disk's identity, and sends the first heartbeat. The store is open.
+  void start();
   // Sends this target's part of the server's next heartbeat.
   void send_heartbeat();
   // May lose the request.

@@ -41,6 +41,24 @@ MetadataKeeper::MetadataKeeper(Runtime& runtime, Store& store, const ClusterMap&
       send_to_manager_(std::move(send_to_manager)),
       save_timer_(runtime) {}
 
+void MetadataKeeper::load_revision_key(Task on_loaded) {
+  store_.get_metadata_files().read_file(
+      kStateName, 0, kMaxHeaderBytes,
+      [this, on_loaded = std::move(on_loaded)](const Result<std::string>& file) mutable {
+        std::string_view bytes = file ? *file : std::string_view();
+        wire::SavedState state;
+        if (decode_checksummed_frame(bytes, state) && !state.map().groups().empty()) {
+          stored_revision_key_ = state.revision_key();
+        }
+        on_loaded();
+      });
+}
+
+uint64_t MetadataKeeper::get_revision_key() const {
+  return map_.groups.empty() || grant_.incarnation() == 0 ? stored_revision_key_
+                                                          : grant_.revision_key();
+}
+
 void MetadataKeeper::save_state(Task on_saved) {
   if (on_saved) save_waiters_.push_back(std::move(on_saved));
   is_save_due_ = true;

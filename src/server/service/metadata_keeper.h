@@ -18,6 +18,10 @@ class MetadataKeeper {
   MetadataKeeper(Runtime& runtime, Store& store, const ClusterMap& map,
                  std::function<void(wire::ManagerRequest)> send_to_manager);
 
+  // Precedes the first heartbeat. An unreadable file counts as absent.
+  void load_revision_key(Task on_loaded);
+  // As in wire::TargetReport.
+  [[nodiscard]] uint64_t get_revision_key() const;
   // Saves the map soon. `on_saved` may be empty. It also runs if the write fails.
   void save_state(Task on_saved);
   void handle_grant(const wire::ServerGrant& grant);
@@ -49,6 +53,7 @@ class MetadataKeeper {
   const ClusterMap& map_;
   std::function<void(wire::ManagerRequest)> send_to_manager_;
 
+  uint64_t stored_revision_key_ = 0;
   wire::ServerGrant grant_;  // The last one that differed enough to be saved.
   bool is_save_due_ = false;
   bool is_saving_ = false;  // Includes the pause after a write.

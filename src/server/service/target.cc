@@ -63,7 +63,7 @@ Status Target::start_serving() {
                                    fragments_.get_maintenance().get_crop_reporter().record_write(
                                        mutation);
                                  }});
-  manager_.send_heartbeat();
+  manager_.start();
   return {};
 }
 

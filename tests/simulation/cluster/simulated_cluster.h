@@ -109,6 +109,8 @@ class SimulatedCluster : public Simulation {
   [[nodiscard]] const ClusterOptions& get_options() const { return options_; }
   // Returns the newest map that a manager has sent to a server.
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+  // For a new installation, whose revisions may be lower.
+  void forget_map() { map_ = {}; }
   [[nodiscard]] std::optional<size_t> find_leader() const;
 
   // Use this in place of Fabric::set_observer(). get_map() includes the observed message.

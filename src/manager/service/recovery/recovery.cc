@@ -49,7 +49,10 @@ Status Recovery::describe_disks() {
       (!request_.accepts_loss() || state_.get_active_time() < resume_time_ + kOpenTimeout)) {
     return {};
   }
-  for (const auto& [id, disk] : disks_.list_disks()) inventory_.disks[id].disk = disk;
+  // The store may be the foreign one.
+  for (const auto& [id, disk] : disks_.list_disks(/*includes_foreign=*/true)) {
+    inventory_.disks[id].disk = disk;
+  }
   if (inventory_.disks.empty()) return make_error(ENXIO, "no storage server runs: start them");
   request_descriptions();
   next_step_ = &Recovery::list_backups;

@@ -54,6 +54,8 @@ Status RevisionCheck::check_heartbeat(const wire::ServerHeartbeat& heartbeat,
   }
   for (const wire::TargetReport& target : heartbeat.targets()) {
     if (target.state() != wire::TargetReport::RUNNING || !SEAMFS_RULE("M3")) continue;
+    // The higher revision of another disk hides a skipped one.
+    SEAMFS_RETURN_IF_ERROR(compare_revisions(witness, target.seen_revision(), head));
     // Blank servers can raise the revision of a blank store above that of a young cluster.
     if (map.groups.empty() && !target.stored_groups().empty()) {
       return std::unexpected(make_refusal("etcd is empty although " + witness + " has data"));
