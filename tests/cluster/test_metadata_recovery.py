@@ -34,6 +34,11 @@ def delete_etcd_directories(cluster, indexes):
         shutil.rmtree(cluster.directory / f"etcd-{index}" / "data")
 
 
+def delete_server_backups(cluster):
+    for path in cluster.directory.glob("server-*/data/metadata/backup"):
+        path.unlink()
+
+
 def start_and_recover(cluster, nodes, *options):
     for node in nodes:
         if not node.startswith("etcd"):
@@ -103,6 +108,7 @@ def test_backup_file_restores_names_and_newer_files_are_found(private_cluster, t
     nodes = private_cluster.list_nodes()
     private_cluster.kill_nodes(*nodes)
     delete_etcd_directories(private_cluster, range(3))
+    delete_server_backups(private_cluster)
 
     output = start_and_recover(private_cluster, nodes, "--from", tmp_path / "backup")
     assert "1 files without a name are in /lost+found" in output
@@ -111,6 +117,23 @@ def test_backup_file_restores_names_and_newer_files_are_found(private_cluster, t
     with pytest.raises(FileNotFoundError):
         read_file(private_cluster, "/deleted")
     assert write_file(private_cluster, "/later", old_data) > new_inode
+
+
+@pytest.mark.loads_library
+def test_newer_backup_on_the_servers_replaces_the_backup_file(private_cluster, tmp_path):
+    private_cluster.start("--servers", 3)
+    write_file(private_cluster, "/old", b"saved")
+    run_seamfs("backup", private_cluster.admin_file, tmp_path / "backup")
+    with seamfs.Client(private_cluster.client_file) as client:
+        client.rename("/old", "/new")
+    wait_for_backup(private_cluster)
+    nodes = private_cluster.list_nodes()
+    private_cluster.kill_nodes(*nodes)
+    delete_etcd_directories(private_cluster, range(3))
+
+    output = start_and_recover(private_cluster, nodes, "--from", tmp_path / "backup")
+    assert "from the backup on disk" in output
+    assert read_file(private_cluster, "/new") == b"saved"
 
 
 @pytest.mark.loads_library

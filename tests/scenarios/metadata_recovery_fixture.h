@@ -116,6 +116,16 @@ class MetadataRecoveryTest : public testing::Test {
     if (report) SEAMFS_RETURN_IF_ERROR(cluster.connect_client(0));
     return report;
   }
+  // Recovers from `backup` after the loss of all newer backups.
+  Result<wire::RecoveryReport> recover_from_file(const std::string& backup) {
+    cluster.run_for(100ms);
+    cluster.remove_backups();
+    auto report = recover_and_reconnect({backup});
+    if (report) {
+      EXPECT_EQ(report->source(), "the backup file");
+    }
+    return report;
+  }
 
   SimulatedCluster cluster;
   RecoveryCommand command{cluster};

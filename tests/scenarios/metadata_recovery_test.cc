@@ -50,6 +50,19 @@ TEST_F(MetadataRecoveryTest, OldStoreIsUsedWithoutBackup) {
   ASSERT_OK(verify_found_file(found_name));
 }
 
+TEST_F(MetadataRecoveryTest, OldFileIsReplacedByNewerStore) {
+  const std::string backup = get_backup();
+  save_file("old");
+  const auto old_contents = cluster.get_metadata().get_contents();
+  save_file("new");
+  cluster.get_metadata().restore(old_contents);
+  for (size_t server = 0; server < 3; ++server) {
+    edit_metadata_files(server, [](RecordMap& files) { files.clear(); });
+  }
+  ASSERT_OK(recover_and_reconnect({backup}));
+  ASSERT_OK(verify_file("old"));
+}
+
 TEST_F(MetadataRecoveryTest, CorruptBackupsAreNotUsed) {
   save_file("survey");
   std::string corrupt_backup = get_backup();
@@ -80,7 +93,7 @@ TEST_F(MetadataRecoveryTest, NewFilesAreFoundAndDeletedFilesStayDeleted) {
   lose_store();
   restart_servers();
 
-  const auto report = recover_and_reconnect({backup});
+  const auto report = recover_from_file(backup);
   ASSERT_OK(report);
   EXPECT_EQ(report->found_file_count(), 2);
   EXPECT_EQ(report->deleted_file_count(), 2);
@@ -105,7 +118,7 @@ TEST_F(MetadataRecoveryTest, RepeatedRecoveryFromOneFileReusesNoIdentifier) {
     cluster.run_for(2s);
     lose_store();
     restart_servers();
-    ASSERT_OK(recover_and_reconnect({backup}));
+    ASSERT_OK(recover_from_file(backup));
   }
 }
 
@@ -127,7 +140,7 @@ TEST_F(MetadataRecoveryTest, TruncationInOldBackupDropsNoNewerBytes) {
   for (size_t server = 0; server < 3; ++server) {
     edit_metadata_files(server, [&](RecordMap& files) { files["state"] = saved_state; });
   }
-  ASSERT_OK(recover_and_reconnect({backup}));
+  ASSERT_OK(recover_from_file(backup));
   ASSERT_OK(verify_file("survey", 2));
 }
 
@@ -138,7 +151,7 @@ TEST_F(MetadataRecoveryTest, OrphanInOldBackupKeepsItsData) {
   ASSERT_OK(save_range(file, kRange));
   save_file("other");
   lose_store();
-  ASSERT_OK(recover_and_reconnect({backup}));
+  ASSERT_OK(recover_from_file(backup));
   cluster.run_for(30s);
   ASSERT_OK(verify_found_file(std::to_string(file.get_inode().id())));
 }
@@ -158,7 +171,7 @@ TEST_F(MetadataRecoveryTest, MembershipFollowsDisksWhenAllMapsAreOld) {
   for (size_t server = 0; server < 6; ++server) {
     edit_metadata_files(server, [](RecordMap& files) { files.clear(); });
   }
-  ASSERT_OK(recover_and_reconnect({backup}));
+  ASSERT_OK(recover_from_file(backup));
   ASSERT_OK(verify_file("survey", 2));
 }
 
@@ -167,7 +180,7 @@ TEST_F(MetadataRecoveryTest, OneMissingDiskIsNamed) {
   const std::string found_name = save_file("survey");
   lose_store();
   cluster.stop_server(1);
-  const auto report = recover_and_reconnect({backup});
+  const auto report = recover_from_file(backup);
   ASSERT_OK(report);
   EXPECT_THAT(report->missing_targets(), testing::ElementsAre(1));
   ASSERT_OK(verify_found_file(found_name));
@@ -207,6 +220,7 @@ TEST_F(MetadataRecoveryTest, FileOnlyOnMissingDisksIsFoundWhenTheyReturn) {
   cluster.run_for(20s);
   lose_store();
   for (size_t server = 0; server < 3; ++server) cluster.stop_server(server);
+  cluster.remove_backups();
   const auto report = run_recovery({backup, true});
   ASSERT_OK(report);
   ASSERT_EQ(report->found_file_count(), 0);
@@ -292,7 +306,7 @@ TEST_F(StripeRecoveryTest, LayoutsAndSetsAreRebuiltFromDisks) {
     edit_metadata_files(server, [](RecordMap& files) { files.clear(); });
   }
 
-  ASSERT_OK(recover_and_reconnect({backup}));
+  ASSERT_OK(recover_from_file(backup));
   for (const std::string& name : found_names) ASSERT_OK(verify_found_file(name));
   const auto& sets = cluster.get_map().stripe_sets;
   EXPECT_TRUE(sets.at(lost_set.id()).is_retired());
@@ -315,7 +329,7 @@ class SpanRecoveryTest : public StripeRecoveryTest {
     SEAMFS_RETURN_IF_ERROR(save_range(file, kRange));
     SEAMFS_RETURN_IF_ERROR(file.close());
     lose_store();
-    SEAMFS_RETURN_IF_ERROR(recover_and_reconnect({backup}));
+    SEAMFS_RETURN_IF_ERROR(recover_from_file(backup));
     const std::string name = std::to_string(file.get_inode().id());
     SEAMFS_RETURN_IF_ERROR(verify_found_file(name));
     ScriptedFile found(cluster, 0, name);
@@ -341,7 +355,7 @@ TEST_F(StripeRecoveryTest, CurrentSetGetsNewEpochAndCleanerSession) {
   const std::string found_name = save_file("survey");
   const wire::StripeSet old_set = cluster.get_map().stripe_sets.begin()->second;
   lose_store();
-  ASSERT_OK(recover_and_reconnect({backup}));
+  ASSERT_OK(recover_from_file(backup));
   ASSERT_OK(verify_found_file(found_name));
   const wire::StripeSet& set = cluster.get_map().stripe_sets.at(old_set.id());
   EXPECT_FALSE(set.is_retired());

@@ -190,6 +190,7 @@ TEST_F(ProtectionTest, InexactRecoveryKeepsLaterSealAndRestoredFile) {
   ASSERT_OK(start_seal().wait_for_result());
   cluster.get_metadata().restore({});
   cluster.run_for(1s);
+  cluster.remove_backups();
   RecoveryCommand command(cluster);
   const PendingCall<wire::RecoveryReport> recovery(cluster);
   command.start({backup}, recovery.make_callback());

@@ -154,7 +154,7 @@ void add_backup_commands(CLI::App& app) {
       add_command("recover", "Restore the metadata after etcd has lost it", recover_metadata);
   recover
       ->add_option("--from", arguments->backup_file,
-                   "A file from `seamfs backup`; default: the newest backup on the servers")
+                   "A file from `seamfs backup`, used if etcd and the servers have nothing newer")
       ->check(CLI::ExistingFile);
   recover->add_flag("--accept-loss", arguments->accepts_loss,
                     "Continue without the disks that an earlier attempt has named");

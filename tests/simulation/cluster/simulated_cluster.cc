@@ -210,6 +210,12 @@ void SimulatedCluster::send_admin_request(wire::ManagerRequest request) {
   administrator_->send_request(std::move(request));
 }
 
+void SimulatedCluster::remove_backups() {
+  for (ServerProcess& server : servers_) {
+    for (SimulatedDisk& disk : server.disks) disk.remove_metadata_file("backup");
+  }
+}
+
 void SimulatedCluster::observe_message(const MessageView& message) {
   const wire::ManagerResponse& response = message.header.manager_response();
   if (response.body_case() != wire::ManagerResponse::BODY_NOT_SET &&

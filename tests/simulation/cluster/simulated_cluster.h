@@ -104,6 +104,8 @@ class SimulatedCluster : public Simulation {
   }
   // The server uses the disk from its next start on.
   void add_disk(size_t index);
+  // Removes the manager's backup from every disk. The next term writes a new one.
+  void remove_backups();
   SimulatedMetadata& get_metadata() { return metadata_; }
   [[nodiscard]] size_t get_server_count() const { return servers_.size(); }
   [[nodiscard]] const ClusterOptions& get_options() const { return options_; }

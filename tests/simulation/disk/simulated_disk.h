@@ -46,6 +46,7 @@ class SimulatedDisk {
   [[nodiscard]] const DiskImage& get_image() const { return image_; }
   // Calls crash(), then replaces the contents: an old disk, or with {} an empty one.
   void restore_image(DiskImage image);
+  void remove_metadata_file(const std::string& name) { image_.metadata_files.erase(name); }
   [[nodiscard]] DiskId get_disk_id() const { return image_.disk_id; }
   void renew_disk_id() { image_.disk_id = make_disk_id(identity_random_(), /*is_migrated=*/false); }
 

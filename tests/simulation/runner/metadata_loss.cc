@@ -169,13 +169,21 @@ class MetadataLoss {
       restart_exited_servers();
       const bool have_faults_ended = cluster_.get_time() > fault_end_ + 6s;
       attempt += have_faults_ended ? 1 : 0;
+      // Otherwise the recovery would prefer a newer backup to the file.
+      if (!options.backup_file.empty()) cluster_.remove_backups();
       const PendingCall<wire::RecoveryReport> call(cluster_);
       command_.start(options, call.make_callback());
       const auto report = call.wait_for_result();
       last_error = report ? report->ShortDebugString() : report.error().message;
       cluster_.print_trace("OPERATOR recover: accepts_loss={}: {}", options.accepts_loss,
                            last_error);
-      if (get_error_code(report) == EALREADY && have_faults_ended) return {};
+      if (get_error_code(report) == EALREADY && have_faults_ended) {
+        // A new term replaces the removed backups.
+        for (size_t index = 0; !options.backup_file.empty() && index < kManagerCount; ++index) {
+          cluster_.start_manager(index);
+        }
+        return {};
+      }
       // The messages ask for this. A blank disk that was filled and then removed stays missing.
       options.accepts_loss |= get_error_code(report) == ENOTRECOVERABLE ||
                               (get_error_code(report) == ENXIO && have_faults_ended);

@@ -69,7 +69,7 @@ Status Recovery::list_backups() {
       foreign_disks.push_back(id);
     }
     metadata::Head head;
-    if (!image_ && head.ParseFromString(entry.description.backup_head()) && is_usable(head)) {
+    if (head.ParseFromString(entry.description.backup_head()) && is_usable(head)) {
       unread_backups_[{head.revision(), entry.description.backup_head()}].push_back(id);
     }
   }
@@ -88,6 +88,7 @@ Status Recovery::list_backups() {
   if (image_ && !is_usable(image_->head)) {
     return make_error(EINVAL, "the backup file is of another file system than the disks");
   }
+  if (image_) revision_key_ = image_->head.revision_key();
   store_stream_.emplace(state_);
   read_store();
   next_step_ = &Recovery::load_next_backup;
@@ -326,8 +327,7 @@ bool Recovery::consider_source(std::string name) {
     return false;
   }
   const bool is_valid = is_usable(image->head) && !image->list_records(keys::kGroup).empty();
-  if (is_valid && !request_.uses_upload() &&
-      (!image_ || image->head.revision() >= image_->head.revision())) {
+  if (is_valid && (!image_ || image->head.revision() >= image_->head.revision())) {
     std::swap(image_ ? *image_ : image_.emplace(), *image);
     source_name_ = std::move(name);
   }

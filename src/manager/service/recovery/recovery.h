@@ -10,7 +10,7 @@ namespace seamfs {
 // that no transaction is in flight.
 class Recovery {
  public:
-  // Without `uploaded_image`, the source is the newest of the store and the disks' backups.
+  // The source is the newest of `uploaded_image`, the store and the disks' backups.
   Recovery(ControlState& state, DiskClient& disks, wire::RecoverRequest request,
            std::optional<MetadataImage> uploaded_image);
 
