@@ -14,7 +14,6 @@ from local_cluster import (
     start_mount_process,
     wait_until,
 )
-from test_metadata_recovery import delete_etcd_directories, start_and_recover, write_file
 
 MIB = 1 << 20
 RECORD = b"r" * RECORD_SIZE
@@ -61,20 +60,3 @@ def test_open_deleted_file_is_not_free_space(small_mount):
         with contextlib.suppress(AssertionError):
             wait_until(lambda: get_free_bytes(small_mount) >= threshold, timeout=10)
         assert get_free_bytes(small_mount) < threshold
-
-
-@pytest.mark.loads_library
-@pytest.mark.xfail(raises=AssertionError, reason="a file in the trash has no tombstone")
-def test_recover_does_not_restore_a_deleted_name(private_cluster, tmp_path):
-    private_cluster.start("--servers", 3)
-    write_file(private_cluster, "/deleted", RECORD)
-    run_seamfs("backup", private_cluster.admin_file, tmp_path / "backup")
-    with seamfs.Client(private_cluster.client_file) as client:
-        client.unlink("/deleted")
-    time.sleep(10)  # A file that was deleted in the last seconds may return.
-    nodes = private_cluster.list_nodes()
-    private_cluster.kill_nodes(*nodes)
-    delete_etcd_directories(private_cluster, range(3))
-    start_and_recover(private_cluster, nodes, "--from", tmp_path / "backup")
-    with seamfs.Client(private_cluster.client_file) as client:
-        assert "deleted" not in client.listdir("/")

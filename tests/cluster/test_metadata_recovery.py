@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 
 import pytest
 import seamfs
@@ -233,3 +234,20 @@ def test_old_etcd_members_yield_to_a_paused_manager(private_cluster, tmp_path):
     signal_nodes(signal.SIGCONT, 1)
     cluster.wait_until_healthy()
     assert read_file(cluster, "/survey") == b"saved"
+
+
+@pytest.mark.loads_library
+def test_recover_does_not_restore_a_deleted_name(private_cluster, tmp_path):
+    private_cluster.start("--servers", 3)
+    write_file(private_cluster, "/deleted", b"saved")
+    run_seamfs("backup", private_cluster.admin_file, tmp_path / "backup")
+    with seamfs.Client(private_cluster.client_file) as client:
+        client.unlink("/deleted")
+    time.sleep(10)  # A file that was deleted in the last seconds may return.
+    nodes = private_cluster.list_nodes()
+    private_cluster.kill_nodes(*nodes)
+    delete_etcd_directories(private_cluster, range(3))
+    delete_server_backups(private_cluster)
+    start_and_recover(private_cluster, nodes, "--from", tmp_path / "backup")
+    with seamfs.Client(private_cluster.client_file) as client:
+        assert "deleted" not in client.listdir("/")

@@ -70,12 +70,24 @@ class ProtectionTest : public testing::Test {
   void restart_managers() {
     for (size_t index = 0; index < kManagerCount; ++index) cluster.start_manager(index);
   }
+  // Loses etcd and the disks' backups. Replaces client 0.
+  wire::RecoveryReport recover_from_file(const std::string& backup) {
+    cluster.get_metadata().restore({});
+    cluster.run_for(1s);
+    cluster.remove_backups();
+    const PendingCall<wire::RecoveryReport> recovery(cluster);
+    command.emplace(cluster).start({backup}, recovery.make_callback());
+    wire::RecoveryReport report = recovery.wait_for_result().value();
+    EXPECT_TRUE(cluster.connect_client(0));
+    return report;
+  }
 
   SimulatedCluster cluster{{.client_count = 2,
                             .manager = {.group_count = 4, .trash_retention = kRetention},
                             .disk = {.capacity_bytes = 64 * kMiB}}};
   const Status connection_status = cluster.connect_clients();
   ScriptedFile file{cluster, 1, "survey"};
+  std::optional<RecoveryCommand> command;
 };
 
 TEST_F(ProtectionTest, ProtectedFileOnlyGrows) {
@@ -188,15 +200,8 @@ TEST_F(ProtectionTest, InexactRecoveryKeepsLaterSealAndRestoredFile) {
   const std::string backup = cluster.get_disk(2).get_image().metadata_files.at("backup");
   ASSERT_EQ(restore_oldest_file("restored"), 0);
   ASSERT_OK(start_seal().wait_for_result());
-  cluster.get_metadata().restore({});
-  cluster.run_for(1s);
-  cluster.remove_backups();
-  RecoveryCommand command(cluster);
-  const PendingCall<wire::RecoveryReport> recovery(cluster);
-  command.start({backup}, recovery.make_callback());
-  EXPECT_EQ(recovery.wait_for_result().value().found_file_count(), 1);
+  EXPECT_EQ(recover_from_file(backup).found_file_count(), 1);
 
-  ASSERT_OK(cluster.connect_client(0));
   cluster.run_for(2 * kRetention);
   EXPECT_FALSE(cluster.get_map().is_deleted(inode));
   EXPECT_EQ(remove_file("survey"), EPERM);
@@ -223,6 +228,35 @@ TEST(ProtectedShrinkTest, TruncationBelowUnsavedWritesOfManyNodesIsRefused) {
   cluster.run_for(500ms);
   cluster.get_fabric().release_messages(hold);
   EXPECT_EQ(get_error_code(truncation.wait_for_result()), EPERM);
+}
+
+TEST_F(ProtectionTest, InexactRecoveryKeepsLaterDeletionAndProtection) {
+  save_and_remove_file("restored", kSmallRange.end);
+  ASSERT_EQ(restore_oldest_file("restored"), 0);
+  ScriptedFile deleted_file(cluster, 1, "deleted");
+  ASSERT_OK(save_range(deleted_file, kSmallRange));
+  cluster.run_for(3s);
+  const std::string backup = cluster.get_disk(2).get_image().metadata_files.at("backup");
+  ASSERT_EQ(remove_file("deleted"), 0);
+  ScriptedFile new_file(cluster, 1, "new");
+  ASSERT_OK(save_range(new_file, kSmallRange));
+  const std::array protected_inodes{file.get_inode().id(), new_file.get_inode().id()};
+  for (const InodeId inode : protected_inodes) {
+    Call call = make_call(inode);
+    call.mutable_set_protection()->set_is_protected(true);
+    ASSERT_EQ(get_error(call), 0);
+  }
+  restart_managers();
+  cluster.run_for(5s);
+
+  EXPECT_EQ(recover_from_file(backup).found_file_count(), 2);
+  EXPECT_EQ(remove_file("deleted"), ENOENT);
+  EXPECT_EQ(remove_file("restored"), 0);
+  for (const InodeId inode : protected_inodes) {
+    Call call = make_call(inode);
+    call.mutable_truncate();
+    EXPECT_EQ(get_error(call), EPERM);
+  }
 }
 
 }  // namespace

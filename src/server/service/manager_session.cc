@@ -113,7 +113,7 @@ void ManagerSession::save_map(const wire::MapUpdate& update, const RangeSet& del
     keeper_.save_state(
         [this, deleted_inodes] { observer_.handle_saved_tombstones(deleted_inodes); });
   } else if (!update.targets().empty() || !update.groups().empty() ||
-             !update.truncations().empty()) {
+             !update.truncations().empty() || !update.inode_marks().empty()) {
     keeper_.save_state(nullptr);
   }
 }

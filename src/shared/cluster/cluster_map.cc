@@ -53,7 +53,31 @@ void ClusterMap::apply_update(const wire::MapUpdate& update) {
       reserved_bytes[space.target()] = space.byte_count();
     }
   }
-  for (const auto& inodes : update.deleted_inodes()) deleted_inodes.insert(decode_range(inodes));
+  for (const auto& mark : update.inode_marks()) apply_mark(mark);
+  for (const auto& inodes : update.deleted_inodes()) {
+    deleted_inodes.insert(decode_range(inodes));
+    trashed_inodes.erase(decode_range(inodes));
+    protected_inodes.erase(decode_range(inodes));
+  }
+}
+
+void ClusterMap::apply_mark(const wire::InodeMark& mark) {
+  RangeSet& inodes = mark.kind() == wire::InodeMark::TRASHED ? trashed_inodes : protected_inodes;
+  if (mark.is_cleared()) return inodes.erase(decode_range(mark.inodes()));
+  inodes.insert(decode_range(mark.inodes()));
+}
+
+google::protobuf::RepeatedPtrField<wire::InodeMark> ClusterMap::list_marks(ByteRange inodes) const {
+  google::protobuf::RepeatedPtrField<wire::InodeMark> marks;
+  for (const auto& [kind, set] : {std::pair(wire::InodeMark::TRASHED, &trashed_inodes),
+                                  std::pair(wire::InodeMark::PROTECTED, &protected_inodes)}) {
+    for (const ByteRange range : set->list_ranges(inodes)) {
+      wire::InodeMark& mark = *marks.Add();
+      mark.set_kind(kind);
+      encode_range(range, mark.mutable_inodes());
+    }
+  }
+  return marks;
 }
 
 wire::MapUpdate ClusterMap::make_client_snapshot() const {
@@ -85,6 +109,7 @@ wire::MapUpdate ClusterMap::make_snapshot() const {
   for (const ByteRange inodes : deleted_inodes.list_ranges()) {
     encode_range(inodes, snapshot.add_deleted_inodes());
   }
+  *snapshot.mutable_inode_marks() = list_marks({0, UINT64_MAX});
   return snapshot;
 }
 

@@ -23,6 +23,8 @@ struct ClusterMap {
   std::map<SessionId, wire::Session> sessions;
   std::map<InodeId, wire::Truncation> truncations;
   RangeSet deleted_inodes;
+  RangeSet trashed_inodes;  // See wire::InodeMark.
+  RangeSet protected_inodes;
   std::map<InodeId, wire::LossLimit> loss_limits;
   std::set<uint64_t> revoked_certificates;  // Serial numbers.
   std::map<InodeId, wire::Seal> seals;
@@ -50,6 +52,9 @@ struct ClusterMap {
   // True if the file has no reservation, and the target has only reserved space left (M10).
   [[nodiscard]] bool is_reserved_for_other_files(InodeId inode, TargetId target,
                                                  const TargetSpace& space) const;
+  void apply_mark(const wire::InodeMark& mark);
+  [[nodiscard]] google::protobuf::RepeatedPtrField<wire::InodeMark> list_marks(
+      ByteRange inodes) const;
   // Returns the offset below which the file's holes in `group` may be lost bytes (R8).
   [[nodiscard]] uint64_t get_lost_end(GroupId group, InodeId inode) const;
   // Returns the loss in `group`, or an empty one if it does not cover the file or an operator has

@@ -143,6 +143,7 @@ Result<wire::NamespaceReply> DirectoryTree::create(const wire::NamespaceRequest&
   }
   if (S_ISLNK(inode.mode())) inode.set_symlink_target(create.symlink_target());
   inode.set_is_protected(parent.is_protected() && !S_ISLNK(inode.mode()));
+  if (inode.is_protected()) inodes_.set_mark(inode.id(), wire::InodeMark::PROTECTED, true);
   link_entry(entry->directory, request.name(), record);
 
   wire::NamespaceReply reply = make_reply(record);
@@ -184,6 +185,7 @@ Result<wire::NamespaceReply> DirectoryTree::restore(const wire::NamespaceRequest
   }
 
   trash_.remove_entry(*deleted);
+  inodes_.set_mark(id, wire::InodeMark::TRASHED, false);
   deleted->file.mutable_inode()->set_link_count(1);
   deleted->file.mutable_inode()->set_change_time_ns(state_.context.runtime.get_wall_time_ns());
   link_entry(entry->directory, request.name(), deleted->file);

@@ -36,12 +36,13 @@ metadata::InodeRecord make_inode(InodeId id, uint32_t mode, int64_t now_ns) {
   return record;
 }
 
-metadata::TombstoneRecord make_tombstone_record(const RangeSet& deleted_inodes, InodeId first) {
+metadata::TombstoneRecord make_tombstone_record(const ClusterMap& map, InodeId first) {
+  const ByteRange block{first, first + kInodesPerTombstoneRecord};
   metadata::TombstoneRecord record;
-  for (const ByteRange range :
-       deleted_inodes.list_ranges({first, first + kInodesPerTombstoneRecord})) {
+  for (const ByteRange range : map.deleted_inodes.list_ranges(block)) {
     encode_range(range, record.add_inodes());
   }
+  *record.mutable_marks() = map.list_marks(block);
   return record;
 }
 
@@ -67,6 +68,7 @@ void InodeTable::load_orphan(const metadata::OrphanRecord& record) {
 
 void InodeTable::load_tombstones(const metadata::TombstoneRecord& record) {
   for (const auto& range : record.inodes()) state_.map.deleted_inodes.insert(decode_range(range));
+  for (const wire::InodeMark& mark : record.marks()) state_.map.apply_mark(mark);
 }
 
 void InodeTable::create_root_if_absent() {
@@ -134,10 +136,23 @@ void InodeTable::delete_inode(InodeId id) {
   wire::MapUpdate change;
   encode_range({id, id + 1}, change.add_deleted_inodes());
   state_.change_map(std::move(change));
+  save_tombstone_record(id);
+}
 
+void InodeTable::set_mark(InodeId id, wire::InodeMark::Kind kind, bool is_set) {
+  wire::MapUpdate change;
+  wire::InodeMark& mark = *change.add_inode_marks();
+  mark.set_kind(kind);
+  encode_range({id, id + 1}, mark.mutable_inodes());
+  mark.set_is_cleared(!is_set);
+  state_.change_map(std::move(change));
+  save_tombstone_record(id);
+}
+
+void InodeTable::save_tombstone_record(InodeId id) {
   const InodeId first = id - id % kInodesPerTombstoneRecord;
-  state_.put_record(keys::make_key(keys::kTombstone, first),
-                    make_tombstone_record(state_.map.deleted_inodes, first));
+  state_.write_value(keys::make_key(keys::kTombstone, first),
+                     make_tombstone_record(state_.map, first).SerializeAsString());
 }
 
 void InodeTable::add_orphan(InodeId id) {

@@ -16,7 +16,7 @@ inline constexpr uint64_t kInodesPerTombstoneRecord = 1024;  // Part of the form
 // Returns a new inode without a layout.
 metadata::InodeRecord make_inode(InodeId id, uint32_t mode, int64_t now_ns);
 // Returns the record of the block that starts at inode `first`.
-metadata::TombstoneRecord make_tombstone_record(const RangeSet& deleted_inodes, InodeId first);
+metadata::TombstoneRecord make_tombstone_record(const ClusterMap& map, InodeId first);
 
 bool can_act_as_owner(const wire::NamespaceRequest& request, const wire::Inode& inode);
 
@@ -43,6 +43,7 @@ class InodeTable {
   metadata::InodeRecord allocate_inode(uint32_t mode);
   void save_inode(const metadata::InodeRecord& record);
   void delete_inode(InodeId id);
+  void set_mark(InodeId id, wire::InodeMark::Kind kind, bool is_set);
 
   // Keeps a file without a name until no session has it open.
   void add_orphan(InodeId id);
@@ -56,6 +57,7 @@ class InodeTable {
   };
 
   void issue_layout(const FileLayout& layout, wire::Inode& inode) const;
+  void save_tombstone_record(InodeId id);
 
   ControlState& state_;
   const SessionTable& sessions_;

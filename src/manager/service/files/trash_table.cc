@@ -11,6 +11,7 @@ void TrashTable::add_file(const wire::AuditEvent& deletion, bool skips_trash) {
   }
   state_.put_record(keys::make_key(keys::kTrash, deletion.id()), deletion);
   state_.head.set_last_trashed_event(deletion.id());
+  inodes_.set_mark(deletion.inode(), wire::InodeMark::TRASHED, true);
 }
 
 Result<TrashTable::Entry> TrashTable::find_entry(uint64_t id) {

@@ -1,6 +1,7 @@
 #include "manager/service/recovery/map_recovery.h"
 
 #include "manager/service/files/inode_table.h"
+#include "manager/service/storage/map_records.h"
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
 
@@ -156,6 +157,10 @@ void recover_map(const DiskInventory& inventory, const MetadataImage& image, Rev
   for (auto& [inode, seal] : map.seals) seal.set_revision(revision);
   recover_groups(inventory, revision, map);
   recover_targets(inventory, map);
+  // The newest map may be of a history that branched off before the image.
+  for (const ByteRange inodes : read_map_records(image).deleted_inodes.list_ranges()) {
+    map.deleted_inodes.insert(inodes);
+  }
   for (const auto& [id, entry] : inventory.disks) {
     const wire::SavedState& state = entry.description.state();
     if (state.revision_key() == image.head.revision_key()) {

@@ -54,10 +54,20 @@ class NamespaceEditor final : public NamespaceRecovery {
       remove_entry_if_deleted(key);
     } else if (key.starts_with(keys::kTrash)) {
       take_from_trash(key);
-    } else if (key.starts_with(keys::kInode) &&
-               map_.is_deleted(keys::parse_id(keys::kInode, key))) {
-      image_.records.erase(record);
+    } else if (key.starts_with(keys::kInode)) {
+      check_inode(key);
+    }
+  }
+
+  void check_inode(const std::string& key) {
+    const InodeId id = keys::parse_id(keys::kInode, key);
+    if (map_.is_deleted(id)) {
+      image_.records.erase(key);
       report_.set_deleted_file_count(report_.deleted_file_count() + 1);
+    } else if (map_.protected_inodes.contains_value(id)) {
+      InodeRecord record = get_inode(id);
+      record.mutable_inode()->set_is_protected(true);
+      image_.put_record(key, record);
     }
   }
 
@@ -75,11 +85,13 @@ class NamespaceEditor final : public NamespaceRecovery {
   void remove_entry_if_deleted(const std::string& key) {
     const auto entry = image_.get_record<EntryRecord>(key);
     const InodeId directory = keys::parse_id(keys::kEntry, key);
-    if (!map_.is_deleted(entry.inode()) && !map_.is_deleted(directory)) return;
+    const bool is_trashed =
+        map_.trashed_inodes.contains_value(entry.inode()) && directory != lost_and_found_;
+    if (!is_trashed && !map_.is_deleted(entry.inode()) && !map_.is_deleted(directory)) return;
     image_.records.erase(key);
     count_entry(directory, entry.type(), -1);
     if (map_.is_deleted(entry.inode())) return;
-    // It was moved out of the directory before the deletion.
+    // It may have been restored, or was moved out of the directory before the deletion.
     const std::string name = key.substr(keys::make_entry_key(0, "").size());
     link_found_inode(get_inode(entry.inode()), "-" + name);
   }
@@ -123,6 +135,7 @@ class NamespaceEditor final : public NamespaceRecovery {
         find_layout(plan_file_layout(map_, options_, id, image_.head.revision()), parts);
     SEAMFS_RETURN_IF_ERROR(layout);
     InodeRecord record = make_owned_inode(id, S_IFREG | 0600);
+    record.mutable_inode()->set_is_protected(map_.protected_inodes.contains_value(id));
     encode_layout(*layout, record.mutable_inode()->mutable_layout());
     record.mutable_inode()->set_modification_time_ns(
         std::ranges::max(parts, {}, &wire::StoredFile::modification_time_ns)

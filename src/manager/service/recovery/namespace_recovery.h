@@ -6,7 +6,8 @@
 namespace seamfs {
 
 // Removes the inodes that a map shows as deleted from an image. Links into lost+found the files
-// that are on the disks without a name, and the contents of deleted directories.
+// that are on the disks without a name or in the trash, and the contents of deleted directories.
+// Sets the map's protections.
 class NamespaceRecovery {
  public:
   // `image.head` is the recovered one. Its report gets the counts and the directory's name.

@@ -22,6 +22,7 @@ ClusterMap read_map_records(const MetadataImage& image) {
   }
   for (const auto& record : image.parse_records<metadata::TombstoneRecord>(keys::kTombstone)) {
     update.mutable_deleted_inodes()->MergeFrom(record.inodes());
+    update.mutable_inode_marks()->MergeFrom(record.marks());
   }
   for (const auto& limit : image.parse_records<wire::LossLimit>(keys::kLossLimit)) {
     *update.add_loss_limits() = limit;
@@ -68,12 +69,14 @@ void write_map_records(const ClusterMap& map, MetadataImage& image) {
     *record.mutable_truncation() = truncation;
     image.put_record(keys::make_key(keys::kTruncation, inode), record);
   }
-  InodeId next_block = 0;
-  while (const auto inodes = map.deleted_inodes.find_first({next_block, UINT64_MAX})) {
-    const InodeId first = inodes->begin - inodes->begin % kInodesPerTombstoneRecord;
-    image.put_record(keys::make_key(keys::kTombstone, first),
-                     make_tombstone_record(map.deleted_inodes, first));
-    next_block = first + kInodesPerTombstoneRecord;
+  image.erase_records(keys::kTombstone);
+  for (const RangeSet* set : {&map.deleted_inodes, &map.trashed_inodes, &map.protected_inodes}) {
+    InodeId next_block = 0;
+    while (const auto inodes = set->find_first({next_block, UINT64_MAX})) {
+      const InodeId first = inodes->begin - inodes->begin % kInodesPerTombstoneRecord;
+      image.put_record(keys::make_key(keys::kTombstone, first), make_tombstone_record(map, first));
+      next_block = first + kInodesPerTombstoneRecord;
+    }
   }
 }
 
