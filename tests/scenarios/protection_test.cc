@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "scenarios/scenario.h"
+#include "simulation/cluster/cluster_operator.h"
 #include "simulation/cluster/recovery_command.h"
 
 namespace seamfs::simulation {
@@ -158,6 +159,23 @@ TEST_F(ProtectionTest, EmptyFileIsPurgedUnlessItIsOpen) {
   ASSERT_EQ(remove_file("survey"), 0);
   cluster.run_for(5s);
   EXPECT_TRUE(cluster.get_map().is_deleted(empty_inode));
+  EXPECT_THAT(list_deleted_paths(), ElementsAre("/survey"));
+}
+
+TEST_F(ProtectionTest, FileWhoseBytesAreLostIsNotPurgedAsEmpty) {
+  cluster.stop_server(2);
+  ASSERT_OK(save_range(file, kSmallRange));
+  ASSERT_OK(file.close());
+  cluster.run_for(1s);
+  for (const TargetId id : {0, 1}) cluster.stop_server(id);
+  for (const TargetId id : {0, 1}) cluster.get_disk(id).restore_image({});
+  for (const TargetId id : {0, 1, 2}) cluster.start_server(id);
+  cluster.run_for(20s);
+  ASSERT_TRUE(ClusterOperator(cluster).accept_loss());
+  ASSERT_TRUE(cluster.wait_for_full_replication());
+
+  ASSERT_EQ(remove_file("survey"), 0);
+  cluster.run_for(10s);
   EXPECT_THAT(list_deleted_paths(), ElementsAre("/survey"));
 }
 

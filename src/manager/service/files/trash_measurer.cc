@@ -69,10 +69,15 @@ void TrashMeasurer::save_sizes() {
   };
   if (std::ranges::any_of(entries, is_missed)) return;
 
+  // After an accepted loss, a measured size is a lower bound, and a disk may return with the bytes.
+  InodeId last_inode_with_loss = 0;
+  for (const auto& [id, group] : state_.map.groups) {
+    last_inode_with_loss = std::max(last_inode_with_loss, group.loss().last_inode());
+  }
   for (size_t index = 0; index < files_.size(); ++index) {
     const File& file = files_[index];
     if (!entries[index]) continue;  // It was restored or purged meanwhile.
-    if (file.size == 0 && !file.may_grow) {
+    if (file.size == 0 && !file.may_grow && file.inode > last_inode_with_loss) {
       trash_.purge_file(*entries[index], nullptr, "empty");
     } else {
       trash_.set_size(std::move(*entries[index]), file.size, file.stored_bytes);
