@@ -3,16 +3,11 @@
 import contextlib
 import ctypes
 import os
-import time
 
 import pytest
-import seamfs
 from local_cluster import (
     RECORD_SIZE,
-    get_free_bytes,
-    run_seamfs,
     start_mount_process,
-    wait_until,
 )
 
 MIB = 1 << 20
@@ -48,15 +43,3 @@ def test_sendfile_sees_remote_growth(descriptors, tmp_path):
     os.fsync(descriptors[1])
     with (tmp_path / "copy").open("wb") as copy:
         assert os.sendfile(copy.fileno(), descriptors[0], 0, RECORD_SIZE) == RECORD_SIZE
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="an open deleted file counts as free space")
-def test_open_deleted_file_is_not_free_space(small_mount):
-    threshold = get_free_bytes(small_mount) - 32 * MIB
-    (small_mount / "file").write_bytes(b"x" * 160 * MIB)
-    wait_until(lambda: get_free_bytes(small_mount) < threshold, timeout=10)
-    with (small_mount / "file").open("rb"):
-        (small_mount / "file").unlink()
-        with contextlib.suppress(AssertionError):
-            wait_until(lambda: get_free_bytes(small_mount) >= threshold, timeout=10)
-        assert get_free_bytes(small_mount) < threshold

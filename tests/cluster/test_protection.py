@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 import seamfs
 import segyio
-from local_cluster import RECORD_SIZE, SEAMFS, expect_errno, run_seamfs, wait_until
+from local_cluster import RECORD_SIZE, SEAMFS, expect_errno, get_free_bytes, run_seamfs, wait_until
 
 pytestmark = pytest.mark.loads_library
 
@@ -263,3 +263,15 @@ def test_shrink_of_protected_file_is_refused_beside_writers(cluster, unique_name
             files[index % 4].pwrite(CONTENT[:RECORD_SIZE], index * RECORD_SIZE)
         with expect_errno(errno.EPERM):
             files[4].truncate(78 * RECORD_SIZE)
+
+
+def test_open_deleted_file_is_not_free_space(small_mount):
+    threshold = get_free_bytes(small_mount) - (32 << 20)
+    (small_mount / "file").write_bytes(b"x" * (160 << 20))
+    wait_until(lambda: get_free_bytes(small_mount) < threshold)
+    with (small_mount / "file").open("rb"):
+        (small_mount / "file").unlink()
+        with contextlib.suppress(AssertionError):
+            wait_until(lambda: get_free_bytes(small_mount) >= threshold, timeout=10)
+        assert get_free_bytes(small_mount) < threshold
+    wait_until(lambda: get_free_bytes(small_mount) >= threshold)

@@ -1,6 +1,7 @@
 // Protected and sealed files (M8), and the trash (M9).
 #include <gmock/gmock.h>
 
+#include "manager/service/storage/keys.h"
 #include "scenarios/scenario.h"
 #include "simulation/cluster/cluster_operator.h"
 #include "simulation/cluster/recovery_command.h"
@@ -192,6 +193,23 @@ TEST_F(ProtectionTest, OnlyOldestFilesGiveWayWhenSpaceIsShort) {
   save_and_remove_file("third", size);
   cluster.run_for(25s);
   EXPECT_THAT(list_deleted_paths(), ElementsAre("/second", "/third"));
+}
+
+TEST_F(ProtectionTest, DeletedFileIsFreeSpaceOnceItIsClosed) {
+  const auto get_trash_bytes = [this] {
+    cluster.run_for(5s);
+    return decode_head(cluster.get_metadata().get_contents().at(keys::kHead))->trash_bytes();
+  };
+  ASSERT_OK(save_range(file, kSmallRange));
+  ASSERT_EQ(remove_file("survey"), 0);
+  EXPECT_EQ(get_trash_bytes(), 0);
+  ASSERT_OK(save_range(file, get_record_range(0)));
+  restart_managers();
+  EXPECT_EQ(get_trash_bytes(), 0);
+  ASSERT_OK(file.close());
+  EXPECT_EQ(get_trash_bytes(), kRecordBytes);
+  ASSERT_EQ(restore_oldest_file("survey"), 0);
+  EXPECT_EQ(get_trash_bytes(), 0);
 }
 
 TEST_F(ProtectionTest, OpenFileDoesNotGiveWay) {

@@ -56,6 +56,9 @@ Status ControlService::load_record(const KeyValue& record) {
   if (key.starts_with(keys::kStripeSet)) {
     return load_into(servers_.get_stripe_sets(), &StripeSetTable::load_set, record);
   }
+  if (key.starts_with(keys::kOpenTrash)) {
+    return load_into(trash_, &TrashTable::load_open_entry, record);
+  }
   if (key.starts_with(keys::kOrphan)) {
     return load_into(inodes_, &InodeTable::load_orphan, record);
   }

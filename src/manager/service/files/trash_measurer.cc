@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
 // A client withdraws a closed file within a second.
 constexpr Duration kCloseDelay = std::chrono::milliseconds(1500);
+constexpr size_t kMaxClosedFilesPerPage = 250;
 
 }  // namespace
 
@@ -17,11 +18,18 @@ void TrashMeasurer::advance_measurement() {
   if (is_waiting_) return;
   if (!files_.empty()) return save_sizes();
   const metadata::Head& head = state_.head;
-  if (head.last_measured_event() >= head.last_trashed_event() ||
+  const bool has_new_entries = head.last_measured_event() < head.last_trashed_event();
+  if ((!has_new_entries && trash_.get_open_entries().empty()) ||
       state_.get_active_time() < next_start_time_) {
     return;
   }
   next_start_time_ = state_.get_active_time() + kRetryDelay;
+  for (const auto& [id, inode] : trash_.get_open_entries()) {
+    if (!sessions_.may_have_handle(inode)) add_file(id, inode);
+    if (files_.size() == kMaxClosedFilesPerPage) break;
+  }
+  if (!files_.empty()) return ask_primaries();
+  if (!has_new_entries) return;
   is_waiting_ = true;
   read_events(
       state_, keys::kTrash, head.last_measured_event(),
@@ -31,16 +39,20 @@ void TrashMeasurer::advance_measurement() {
       });
 }
 
+void TrashMeasurer::add_file(uint64_t entry_id, InodeId inode) {
+  files_.push_back({entry_id, inode, sessions_.may_be_open(inode) && SEAMFS_RULE("M9.open"),
+                    sessions_.may_have_handle(inode)});
+}
+
 void TrashMeasurer::handle_page(const wire::NamespaceReply& page, uint64_t last_id) {
   if (page.events().empty()) {
     state_.head.set_last_measured_event(last_id);
     return state_.mark_changed();
   }
   for (const wire::AuditEvent& event : page.events()) {
-    const bool is_open = sessions_.may_be_open(event.inode());
     const std::chrono::nanoseconds age(state_.context.runtime.get_wall_time_ns() - event.time_ns());
-    if (is_open && std::chrono::abs(age) < kCloseDelay) break;
-    files_.push_back({event.id(), event.inode(), is_open && SEAMFS_RULE("M9.open")});
+    if (std::chrono::abs(age) < kCloseDelay && sessions_.may_be_open(event.inode())) break;
+    add_file(event.id(), event.inode());
   }
   if (!files_.empty()) ask_primaries();
 }
@@ -80,10 +92,11 @@ void TrashMeasurer::save_sizes() {
     if (file.size == 0 && !file.may_grow && file.inode > last_inode_with_loss) {
       trash_.purge_file(*entries[index], nullptr, "empty");
     } else {
-      trash_.set_size(std::move(*entries[index]), file.size, file.stored_bytes);
+      trash_.set_size(std::move(*entries[index]), file.size, file.stored_bytes, file.has_handle);
     }
   }
-  state_.head.set_last_measured_event(files_.back().entry_id);
+  state_.head.set_last_measured_event(
+      std::max(state_.head.last_measured_event(), files_.back().entry_id));
   state_.mark_changed();
   files_.clear();
   next_start_time_ = state_.get_active_time();

@@ -6,7 +6,7 @@
 namespace seamfs {
 
 // Asks the primaries for the sizes of the files in the trash, a page at a time, and purges the
-// empty ones.
+// empty ones. An open file is measured again once it is closed.
 class TrashMeasurer {
  public:
   TrashMeasurer(ControlState& state, DiskClient& disks, const SessionTable& sessions,
@@ -21,10 +21,12 @@ class TrashMeasurer {
     uint64_t entry_id = 0;
     InodeId inode = 0;
     bool may_grow = false;
+    bool has_handle = false;
     uint64_t size = 0;
     uint64_t stored_bytes = 0;
   };
 
+  void add_file(uint64_t entry_id, InodeId inode);
   void handle_page(const wire::NamespaceReply& page, uint64_t last_id);
   void ask_primaries();
   void save_sizes();

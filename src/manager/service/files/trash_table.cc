@@ -25,16 +25,31 @@ Result<TrashTable::Entry> TrashTable::find_entry(uint64_t id) {
   return entry;
 }
 
-void TrashTable::set_size(Entry entry, uint64_t size, uint64_t stored_bytes) {
-  state_.head.set_trash_bytes(state_.head.trash_bytes() - entry.event.stored_bytes() +
-                              stored_bytes);
+void TrashTable::set_size(Entry entry, uint64_t size, uint64_t stored_bytes, bool is_open) {
+  discard_measurement(entry);
+  if (is_open) {
+    metadata::OpenTrashRecord record;
+    record.set_entry_id(entry.event.id());
+    record.set_inode(entry.event.inode());
+    state_.put_record(keys::make_key(keys::kOpenTrash, record.entry_id()), record);
+    load_open_entry(record);
+  } else {
+    state_.head.set_trash_bytes(state_.head.trash_bytes() + stored_bytes);
+  }
   entry.event.set_size(size);
   entry.event.set_stored_bytes(stored_bytes);
   state_.put_record(keys::make_key(keys::kTrash, entry.event.id()), entry.event);
 }
 
-void TrashTable::remove_entry(const Entry& entry) {
+void TrashTable::discard_measurement(const Entry& entry) {
+  if (open_entries_.erase(entry.event.id()) != 0) {
+    return state_.delete_record(keys::make_key(keys::kOpenTrash, entry.event.id()));
+  }
   state_.head.set_trash_bytes(state_.head.trash_bytes() - entry.event.stored_bytes());
+}
+
+void TrashTable::remove_entry(const Entry& entry) {
+  discard_measurement(entry);
   state_.delete_record(keys::make_key(keys::kTrash, entry.event.id()));
 }
 

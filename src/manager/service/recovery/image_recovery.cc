@@ -169,6 +169,7 @@ ClusterMap recover_image(const DiskInventory& inventory, const wire::RecoverRequ
     keep_running_processes(inventory, image);
     image.erase_records(keys::kSession);
     image.erase_records(keys::kResult);
+    image.erase_records(keys::kOpenTrash);
   }
   *image.head.mutable_last_recovery() = std::move(report);
   return map;

@@ -22,6 +22,7 @@ inline constexpr const char* kHead = kHeadKey;
 inline constexpr std::string_view kState = "state/";
 inline constexpr std::string_view kGroup = "state/group/";
 inline constexpr std::string_view kLossLimit = "state/loss/";
+inline constexpr std::string_view kOpenTrash = "state/open_trash/";
 inline constexpr std::string_view kOrphan = "state/orphan/";
 inline constexpr std::string_view kReservation = "state/reservation/";
 inline constexpr const char* kReservedSpace = "state/reserved_space";
