@@ -178,7 +178,8 @@ int seamfs_utimens(seamfs_client* client, const char* path, const struct timespe
  * -EPERM. Lifting either needs the admin certificate, and returns -EACCES without it. */
 int seamfs_protect(seamfs_client* client, const char* path);
 int seamfs_unprotect(seamfs_client* client, const char* path);
-/* Returns -ENODATA, and seals nothing, unless the `length` bytes from `offset` are written. */
+/* Returns -ENODATA, and seals nothing, unless the `length` bytes from `offset` are written.
+ * If a concurrent truncate removes them after that check, it returns -ENODATA with the seal set. */
 int seamfs_seal(seamfs_client* client, const char* path, uint64_t offset, uint64_t length);
 int seamfs_unseal(seamfs_client* client, const char* path);
 /* Returns a combination of SEAMFS_PROTECTED and SEAMFS_SEALED. */

@@ -1,5 +1,6 @@
 """Follows docs/protection.md."""
 
+import concurrent.futures
 import contextlib
 import errno
 import json
@@ -7,6 +8,7 @@ import mmap
 import os
 import shutil
 import subprocess
+import threading
 
 import numpy as np
 import pytest
@@ -153,6 +155,31 @@ def test_error_for_missing_file_names_its_path(cluster, client):
         client.open("absent/line")
     result = run_seamfs("holes", cluster.client_file, "absent/line", check=False)
     assert "absent/line: no such file" in result.stderr
+
+
+def test_seal_check_fails_if_the_file_grows(cluster, client, unique_name):
+    def write_record_pairs(file, stop_event):
+        """Leaves a hole between the two writes of each pair."""
+        with contextlib.suppress(PermissionError):
+            for index in range(2, 10_000):
+                if index % 2 == 0 and stop_event.is_set():
+                    return
+                file.pwrite(b"r" * 100, (index ^ 1) * 100)
+                file.fsync()
+
+    for attempt in range(30):
+        name, stop_event = f"{unique_name}-{attempt}", threading.Event()
+        with client.open(name, "x") as file, concurrent.futures.ThreadPoolExecutor() as executor:
+            file.pwrite(b"r" * 200, 0)
+            writer = executor.submit(write_record_pairs, file, stop_event)
+            command = ("seal", cluster.client_file, name, "--check", "--record-size", 100)
+            result = run_seamfs(*command, check=False)
+            stop_event.set()
+            writer.result()
+        is_sealed = " sealed" in run_seamfs("protection", cluster.client_file, name).stdout
+        assert is_sealed == (result.returncode == 0), result.stderr
+        with client.open(name, "r") as file:
+            assert not is_sealed or b"\0" not in file.read()
 
 
 def test_seal_checks_records_and_refuses_every_change(cluster, client, directories):

@@ -37,9 +37,10 @@ class ProtectionTest : public testing::Test {
     call.mutable_remove();
     return get_error(call);
   }
-  PendingCall<wire::NamespaceReply> start_seal() {
+  PendingCall<wire::NamespaceReply> start_seal(std::optional<uint64_t> max_size = std::nullopt) {
     Call call = make_call(file.get_inode().id());
     call.mutable_set_protection()->set_is_sealed(true);
+    if (max_size) call.mutable_set_protection()->set_max_sealed_size(*max_size);
     return start_call(call);
   }
 
@@ -123,6 +124,22 @@ TEST_F(ProtectionTest, SealSavesAcceptedWritesAndServersRefuseLaterOnes) {
     restart_managers();
     for (size_t index = 0; index < cluster.get_server_count(); ++index) cluster.start_server(index);
   }
+}
+
+TEST_F(ProtectionTest, SealFailsIfAcceptedWritesExceedTheCheckedSize) {
+  for (const uint64_t index : {1, 3}) {
+    ASSERT_OK(write_range(file, get_record_range(index)));
+    const auto seal = start_seal(index * kRecordBytes);
+    ASSERT_TRUE(cluster.run_until([&] { return !cluster.get_map().seals.empty(); }));
+    if (index == 3) restart_managers();
+    EXPECT_EQ(get_error_code(seal.wait_for_result()), EBUSY);
+    cluster.run_for(1s);
+    EXPECT_TRUE(cluster.get_map().seals.empty());
+  }
+  ASSERT_OK(start_seal(4 * kRecordBytes).wait_for_result());
+  // Only an admin may lift an earlier seal.
+  ASSERT_OK(start_seal(0).wait_for_result());
+  EXPECT_EQ(get_error_code(write_range(file, kSmallRange)), EPERM);
 }
 
 TEST_F(ProtectionTest, NewLeaderCompletesSeal) {

@@ -51,8 +51,7 @@ int seamfs_seal(seamfs_client* client, const char* path, uint64_t offset, uint64
     if (offset > kMaxFileBytes || length > kMaxFileBytes - offset) {
       return make_error(EFBIG, "offset={} length={} exceed the file size limit", offset, length);
     }
-    SEAMFS_RETURN_IF_ERROR(check_complete(*client->client, path, {offset, offset + length}));
-    return set_sealed(*client->client, path, true);
+    return seal_if_complete(*client->client, path, {offset, offset + length});
   });
 }
 

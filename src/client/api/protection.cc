@@ -30,6 +30,22 @@ Status check_stripes(BlockingClient& client, HandleId handle, ByteRange range) {
   return make_error(EIO, "the file has lost stripes; `seamfs holes` lists their records");
 }
 
+Status check_complete(BlockingClient& client, std::string_view path, ByteRange range) {
+  if (range.empty()) return {};
+  const auto handle = open_path(client, path, O_RDONLY, 0);
+  SEAMFS_RETURN_IF_ERROR(handle);
+  auto hole_offset = find_hole(client, *handle, range.begin);
+  const Status stripe_status =
+      hole_offset && *hole_offset >= range.end ? check_stripes(client, *handle, range) : Status();
+  std::ignore = client.call(&Client::close, *handle);
+  SEAMFS_RETURN_IF_ERROR(stripe_status);
+  if (!hole_offset && hole_offset.error().code == ENXIO) hole_offset = range.begin;
+  SEAMFS_RETURN_IF_ERROR(hole_offset);
+  if (*hole_offset >= range.end) return {};
+  return make_error(ENODATA, "{} is incomplete: offset={} has not been written", path,
+                    *hole_offset);
+}
+
 Status send_for_owned_path(BlockingClient& client, std::string_view path,
                            wire::NamespaceRequest request) {
   const auto file = resolve_existing_path(client, path, FinalSymlink::kFollow);
@@ -70,20 +86,18 @@ Status set_sealed(BlockingClient& client, std::string_view path, bool is_sealed)
   return send_for_owned_path(client, path, std::move(request));
 }
 
-Status check_complete(BlockingClient& client, std::string_view path, ByteRange range) {
-  if (range.empty()) return {};
-  const auto handle = open_path(client, path, O_RDONLY, 0);
-  SEAMFS_RETURN_IF_ERROR(handle);
-  auto hole_offset = find_hole(client, *handle, range.begin);
-  const Status stripe_status =
-      hole_offset && *hole_offset >= range.end ? check_stripes(client, *handle, range) : Status();
-  std::ignore = client.call(&Client::close, *handle);
-  SEAMFS_RETURN_IF_ERROR(stripe_status);
-  if (!hole_offset && hole_offset.error().code == ENXIO) hole_offset = range.begin;
-  SEAMFS_RETURN_IF_ERROR(hole_offset);
-  if (*hole_offset >= range.end) return {};
-  return make_error(ENODATA, "{} is incomplete: offset={} has not been written", path,
-                    *hole_offset);
+Status seal_if_complete(BlockingClient& client, std::string_view path, ByteRange range,
+                        std::optional<uint64_t> max_size) {
+  SEAMFS_RETURN_IF_ERROR(check_complete(client, path, range));
+  wire::NamespaceRequest request;
+  request.mutable_set_protection()->set_is_sealed(true);
+  if (max_size) request.mutable_set_protection()->set_max_sealed_size(*max_size);
+  SEAMFS_RETURN_IF_ERROR(send_for_owned_path(client, path, std::move(request)));
+  // A truncate or a rename may have come between the check and the seal.
+  Status status = check_complete(client, path, range);
+  if (status) return status;
+  return make_error(status.error().code, "the file is sealed, but its second check failed: {}",
+                    status.error().message);
 }
 
 Result<std::vector<wire::AuditEvent>> list_events(BlockingClient& client, EventSource source,

@@ -7,8 +7,10 @@ namespace seamfs {
 
 Status set_protected(BlockingClient& client, std::string_view path, bool is_protected);
 Status set_sealed(BlockingClient& client, std::string_view path, bool is_sealed);
-// Fails with ENODATA unless every byte of `range` has been written, by any node.
-Status check_complete(BlockingClient& client, std::string_view path, ByteRange range);
+// Fails with ENODATA unless every byte of `range` has been written, by any node, and with EBUSY if
+// the file exceeds `max_size` once all accepted writes are saved.
+Status seal_if_complete(BlockingClient& client, std::string_view path, ByteRange range,
+                        std::optional<uint64_t> max_size = std::nullopt);
 
 enum class EventSource { kTrash, kAuditLog };
 // Returns the first events after `previous_id`, or none at the end. A user other than root and an

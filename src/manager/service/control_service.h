@@ -17,7 +17,8 @@ class ControlService {
   ControlService(ControlState& state, DiskClient& disks)
       : state_(state),
         reservations_(state, disks, servers_, sessions_, inodes_),
-        trash_measurer_(state, disks, sessions_, trash_) {}
+        trash_measurer_(state, disks, sessions_, trash_),
+        truncations_(state, disks, inodes_, results_, sessions_, reservations_) {}
 
   // Takes one record of the keys that a leader loads at the start.
   Status load_record(const KeyValue& record);
@@ -64,7 +65,7 @@ class ControlService {
   TrashMeasurer trash_measurer_;
   TrashPurger trash_purger_{state_, servers_, sessions_, reservations_, trash_};
   DirectoryTree directories_{state_, inodes_, trash_};
-  TruncationTable truncations_{state_, inodes_, results_, sessions_, reservations_};
+  TruncationTable truncations_;
 };
 
 }  // namespace seamfs

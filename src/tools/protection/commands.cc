@@ -15,7 +15,8 @@ struct Arguments {
   uint64_t record_count = 0;
 };
 
-Status check_records(BlockingClient& client, const std::string& path, const Arguments& arguments) {
+Status seal_file(BlockingClient& client, const std::string& path, const Arguments& arguments) {
+  if (!arguments.checks_records) return set_sealed(client, path, true);
   uint64_t record_count = arguments.record_count;
   if (record_count == 0) {
     const auto file = resolve_existing_path(client, path, FinalSymlink::kFollow);
@@ -28,17 +29,13 @@ Status check_records(BlockingClient& client, const std::string& path, const Argu
   if (record_count > (kMaxFileBytes - arguments.header_bytes) / arguments.record_bytes) {
     return make_error(EINVAL, "--records {} exceeds the file size limit", record_count);
   }
-  Status status = check_complete(
-      client, path, {0, arguments.header_bytes + record_count * arguments.record_bytes});
+  const uint64_t end = arguments.header_bytes + record_count * arguments.record_bytes;
+  Status status = seal_if_complete(client, path, {0, end},
+                                   arguments.record_count == 0 ? std::optional(end) : std::nullopt);
   if (status || status.error().code != ENODATA) return status;
   return make_error(ENODATA, "{} (checked with --header-size {} --record-size {} --records {})",
                     status.error().message, arguments.header_bytes, arguments.record_bytes,
                     record_count);
-}
-
-Status seal_file(BlockingClient& client, const std::string& path, const Arguments& arguments) {
-  if (arguments.checks_records) SEAMFS_RETURN_IF_ERROR(check_records(client, path, arguments));
-  return set_sealed(client, path, true);
 }
 
 Status print_protection(BlockingClient& client, const std::string& path) {

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "manager/service/files/audit_log.h"
+#include "manager/service/files/file_measurement.h"
 #include "manager/service/files/loss_table.h"
 #include "manager/service/storage/keys.h"
 #include "shared/common/test_hooks.h"
@@ -52,6 +53,9 @@ Status TruncationTable::enqueue_truncation(const Request& request) {
       call.has_set_protection() ? std::optional(call.set_protection().is_sealed()) : std::nullopt;
   files_[inode].queue.push_back(
       {id, size, call.truncate().is_grow_only() || is_sealed.has_value(), is_sealed, call.actor()});
+  if (call.set_protection().is_sealed() && call.set_protection().has_max_sealed_size()) {
+    files_[inode].queue.back().max_sealed_size = call.set_protection().max_sealed_size();
+  }
   return {};
 }
 
@@ -87,9 +91,7 @@ void TruncationTable::advance_truncations() {
     } else if (is_phase_complete(file)) {
       const wire::Truncation& truncation = file.running->truncation();
       if (file.running->has_is_sealed()) {
-        set_seal(inode, file.running->is_sealed());
-        if (file.running->is_sealed()) reservations_.release_reservation(inode);
-        finish_truncation(file, wire::NamespaceReply());
+        finish_seal(inode, file);
       } else if (truncation.phase() == wire::Truncation::FREEZING) {
         if (truncation.is_grow_only() ||
             sessions_.record_truncation(inode, truncation.size(), operation_limit)) {
@@ -116,7 +118,7 @@ void TruncationTable::start_truncation(InodeId inode, File& file) {
   wire::Truncation& truncation = *running.mutable_truncation();
   for (; !file.queue.empty() && running.callers_size() < kMaxCallersPerTruncation;
        file.queue.pop_front()) {
-    const auto& [id, size, is_grow_only, is_sealed, actor] = file.queue.front();
+    const auto& [id, size, is_grow_only, is_sealed, actor, max_sealed_size] = file.queue.front();
     if (!running.callers().empty() && (is_sealed.has_value() || running.has_is_sealed())) break;
     Status status = path ? sessions_.check_active(id.first) : std::unexpected(path.error());
     if (status && !is_sealed.has_value()) {
@@ -130,6 +132,9 @@ void TruncationTable::start_truncation(InodeId inode, File& file) {
                (size == truncation.size() && is_grow_only == truncation.is_grow_only())) {
       if (running.callers().empty()) record_start(file.queue.front(), *path, *record);
       if (is_sealed.has_value()) running.set_is_sealed(*is_sealed);
+      if (max_sealed_size && !record->inode().is_sealed()) {
+        running.set_max_sealed_size(*max_sealed_size);
+      }
       truncation.set_size(size);
       truncation.set_is_grow_only(is_grow_only);
       metadata::TruncationRecord::Caller& caller = *running.add_callers();
@@ -176,6 +181,42 @@ void TruncationTable::record_start(const QueuedCall& call, const std::string& pa
   inodes_.save_inode(record);
 }
 
+void TruncationTable::finish_seal(InodeId inode, File& file) {
+  if (file.running->has_max_sealed_size()) {
+    const std::optional<uint64_t> size = measure_size(inode, file);
+    if (!size) return;
+    if (const uint64_t max_size = file.running->max_sealed_size(); *size > max_size) {
+      const auto record = inodes_.find_inode(inode);
+      const auto path = record ? inodes_.find_path(*record) : std::unexpected(record.error());
+      if (!path && path.error().code == kCacheMiss) return;
+      append_audit_event(state_, {"unseal", nullptr, inode, path.value_or(""), "it has grown"});
+      set_seal(inode, false);
+      return finish_truncation(
+          file,
+          make_error(EBUSY, "the file grew from {} to {} bytes during the check", max_size, *size));
+    }
+  }
+  set_seal(inode, file.running->is_sealed());
+  if (file.running->is_sealed()) reservations_.release_reservation(inode);
+  finish_truncation(file, wire::NamespaceReply());
+}
+
+std::optional<uint64_t> TruncationTable::measure_size(InodeId inode, File& file) {
+  if (file.measured_size) {
+    if (!*file.measured_size) return std::nullopt;
+    if (const Result<uint64_t>& size = **file.measured_size) return *size;
+  }
+  file.measured_size = std::make_shared<std::optional<Result<uint64_t>>>();
+  measure_files(state_.map, disks_, {inode}, [size = file.measured_size](const auto& files) {
+    if (files) {
+      size->emplace(files->front().size());
+    } else {
+      size->emplace(std::unexpect, files.error());
+    }
+  });
+  return std::nullopt;
+}
+
 void TruncationTable::set_seal(InodeId inode, bool is_sealed) {
   if (state_.map.seals.contains(inode) == is_sealed) return;
   wire::MapUpdate change;
@@ -192,6 +233,7 @@ void TruncationTable::finish_truncation(File& file, const Result<wire::Namespace
     complete_call({caller.session(), caller.request_id()}, reply);
   }
   file.running.reset();
+  file.measured_size.reset();
 }
 
 void TruncationTable::set_phase(File& file, wire::Truncation::Phase phase) {

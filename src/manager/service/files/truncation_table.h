@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "manager/service/disk_client.h"
 #include "manager/service/files/inode_table.h"
 #include "manager/service/files/reservation_table.h"
 #include "manager/service/result_table.h"
@@ -15,9 +16,10 @@ namespace seamfs {
 // that ends after its first phase (M8).
 class TruncationTable {
  public:
-  TruncationTable(ControlState& state, InodeTable& inodes, ResultTable& results,
+  TruncationTable(ControlState& state, DiskClient& disks, InodeTable& inodes, ResultTable& results,
                   SessionTable& sessions, ReservationTable& reservations)
       : state_(state),
+        disks_(disks),
         inodes_(inodes),
         results_(results),
         sessions_(sessions),
@@ -42,17 +44,23 @@ class TruncationTable {
     bool is_grow_only = false;
     std::optional<bool> is_sealed;  // As in TruncationRecord.
     wire::Actor actor;
+    std::optional<uint64_t> max_sealed_size;
   };
   struct File {
     std::optional<metadata::TruncationRecord> running;
     // The lease epoch of the primary that completed the current phase. A later one repeats it.
     std::map<GroupId, Revision> completed_groups;
     std::deque<QueuedCall> queue;
+    // For the running seal's max_sealed_size. It is empty until the primaries have answered.
+    std::shared_ptr<std::optional<Result<uint64_t>>> measured_size;
   };
 
   void start_truncation(InodeId inode, File& file);
   // Audits the first call of a truncation, and sets the seal or the times.
   void record_start(const QueuedCall& call, const std::string& path, metadata::InodeRecord& record);
+  void finish_seal(InodeId inode, File& file);
+  // Returns nothing until the primaries have answered. The caller then repeats the call.
+  std::optional<uint64_t> measure_size(InodeId inode, File& file);
   void set_seal(InodeId inode, bool is_sealed);
   void finish_truncation(File& file, const Result<wire::NamespaceReply>& reply);
   void set_phase(File& file, wire::Truncation::Phase phase);
@@ -60,6 +68,7 @@ class TruncationTable {
   void complete_call(CallId id, const Result<wire::NamespaceReply>& reply);
 
   ControlState& state_;
+  DiskClient& disks_;
   InodeTable& inodes_;
   ResultTable& results_;
   SessionTable& sessions_;
