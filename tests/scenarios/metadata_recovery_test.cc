@@ -230,6 +230,29 @@ TEST_F(MetadataRecoveryTest, FileOnlyOnMissingDisksIsFoundWhenTheyReturn) {
   ASSERT_OK(verify_found_file(found_name));
 }
 
+TEST_F(MetadataRecoveryTest, LayoutIsCorrectedWhenMissingDisksReturn) {
+  const std::string key = keys::make_key(keys::kInode, std::stoull(save_file("survey")));
+  cluster.run_for(3s);
+  lose_store();
+  for (const size_t server : {1, 2}) cluster.stop_server(server);
+  ASSERT_OK(run_recovery({.accepts_loss = true}));
+  // As if that recovery had derived the layout from a part of the chunks.
+  edit_store([&key](RecordMap& contents) {
+    std::string& value = contents.at(key);
+    ASSERT_OK(remove_record_checksum(key, value, true));
+    metadata::InodeRecord record;
+    ASSERT_TRUE(record.ParseFromString(value));
+    record.mutable_inode()->mutable_layout()->set_group_count(1);
+    value = record.SerializeAsString();
+    append_record_checksum(key, value);
+  });
+  cluster.run_for(20s);
+
+  restart_servers();
+  ASSERT_OK(recover_and_reconnect());
+  ASSERT_OK(verify_file("survey"));
+}
+
 TEST_F(MetadataRecoveryTest, Format1IsMigrated) {
   create_directories(3000);
   save_file("survey");

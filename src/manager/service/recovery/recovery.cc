@@ -283,12 +283,14 @@ void Recovery::read_files(TargetId target, GroupId group, InodeId first_inode) {
   command.mutable_list_files()->set_group(group);
   command.mutable_list_files()->set_first_inode(first_inode);
   send_command(target, std::move(command), [this, target, group](const wire::DiskReply& reply) {
-    // A recovery since the image may have derived another layout for any of its files.
-    const bool is_image_superseded =
-        inventory_.get_seen_revision() >= image_->head.revision() + kRecoverySkippedRevisions;
+    // A recovery since the image may have derived another layout for any of its files. One before
+    // it may have derived layouts without the chunks of missing disks.
+    const bool may_have_wrong_layouts =
+        inventory_.get_seen_revision() >= image_->head.revision() + kRecoverySkippedRevisions ||
+        !image_->head.last_recovery().unlisted_disk_ids().empty();
     for (const wire::StoredFile& file : reply.files()) {
       const std::string key = keys::make_key(keys::kInode, file.inode());
-      if (is_image_superseded ||
+      if (may_have_wrong_layouts ||
           image_->get_record<metadata::InodeRecord>(key).inode().link_count() == 0) {
         auto& parts = inventory_.files[file.inode()];
         parts.push_back(file);
