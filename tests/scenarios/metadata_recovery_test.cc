@@ -1,8 +1,10 @@
 // Recovery from a lost or old metadata store (M5).
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "scenarios/metadata_recovery_fixture.h"
+#include "shared/cluster/file_layout.h"
 
 namespace seamfs::simulation {
 namespace {
@@ -142,6 +144,34 @@ TEST_F(MetadataRecoveryTest, TruncationInOldBackupDropsNoNewerBytes) {
   }
   ASSERT_OK(recover_from_file(backup));
   ASSERT_OK(verify_file("survey", 2));
+}
+
+// Expected to fail: journal/truncation-partly-applied-after-recovery.md.
+TEST_F(MetadataRecoveryTest, InterruptedTruncationIsAppliedInAllGroupsOrNone) {
+  ScriptedFile file(cluster, 0, "survey");
+  ASSERT_OK(save_range(file, kRange));
+  const std::string backup = get_backup();
+  const TargetId late_primary =
+      cluster.get_map()
+          .groups.at(decode_layout(file.get_inode().layout()).get_group(kRange.end - 1))
+          .primary();
+  const HoldId hold = cluster.get_fabric().hold_messages([&](const MessageView& message) {
+    return message.destination == get_server_name(late_primary) &&
+           std::ranges::count(message.header.manager_response().map_update().truncations(),
+                              wire::Truncation::APPLYING, &wire::Truncation::phase) != 0;
+  });
+  const auto truncation = file.start_truncate(0);
+  cluster.run_for(200ms);
+  ASSERT_FALSE(truncation.is_finished());
+  lose_store();
+  restart_servers();
+  cluster.get_fabric().release_messages(hold);
+  ASSERT_OK(recover_from_file(backup));
+
+  ScriptedFile recovered(cluster, 0, "survey");
+  const auto bytes = recovered.read(kRange);
+  ASSERT_OK(bytes);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(bytes->empty() || *bytes == make_bytes(kRange)), "");
 }
 
 TEST_F(MetadataRecoveryTest, OrphanInOldBackupKeepsItsData) {
