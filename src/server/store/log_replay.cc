@@ -50,7 +50,7 @@ void LogReplay::read_next_segment() {
     };
     return read_blocks({address, address + (end - offset)}, parse_segment);
   }
-  finish_replay();
+  confirm_unreadable_blocks(0);
 }
 
 void LogReplay::read_blocks(ByteRange addresses, Callback<Buffer> callback) {
@@ -135,6 +135,21 @@ bool LogReplay::may_next_frame_be_unreadable() const {
   return unreadable_sequences_.contains(outcome_.next_sequence) ||
          unreadable_addresses_.contains_value(applied_end_) ||
          unreadable_addresses_.contains_value(make_address(get_segment(applied_end_) + 1, 0));
+}
+
+// A failure of the whole disk that ends during the replay must not pass for bad sectors.
+void LogReplay::confirm_unreadable_blocks(LogAddress first_address) {
+  const auto addresses = unreadable_addresses_.find_first({first_address, UINT64_MAX});
+  if (!addresses) return finish_replay();
+  const LogAddress address = addresses->begin;
+  const uint64_t block_bytes = context_.options.block_bytes;
+  auto handle_bytes = [this, address, block_bytes](const Result<Buffer>& bytes) {
+    if (!bytes) return confirm_unreadable_blocks(address + block_bytes);
+    callback_(make_error(EIO, "the block at offset {} of segment {} was unreadable only at first",
+                         get_segment_offset(address), get_segment(address)));
+  };
+  context_.device.read(get_segment(address), get_segment_offset(address), block_bytes, {},
+                       context_.guard_callback(std::move(handle_bytes)));
 }
 
 void LogReplay::finish_replay() {

@@ -35,6 +35,8 @@ class LogReplay {
   void accept_frame(ParsedFrame frame);
   void apply_frame(const ParsedFrame& frame);
   [[nodiscard]] bool may_next_frame_be_unreadable() const;
+  // Reads the unreadable blocks from `first_address` on again, and then finishes the replay.
+  void confirm_unreadable_blocks(LogAddress first_address);
   void finish_replay();
 
   StoreContext& context_;

@@ -141,6 +141,19 @@ TEST_F(LogStoreFaultTest, KeepsItsIdentityIfAWholeSegmentIsUnreadable) {
   EXPECT_EQ(disk.get_disk_id(), image.disk_id);
 }
 
+TEST_F(LogStoreFaultTest, KeepsItsIdentityIfADiskFailureEndsDuringReplay) {
+  write_records(3);
+  const DiskImage image = disk.get_image();
+  for (Duration outage = 2ms; outage < 200ms; outage += 2ms) {
+    disk.restore_image(image);
+    disk.set_failed(true);
+    simulation.schedule(outage, [this] { disk.set_failed(false); });
+    std::ignore = restart();
+    simulation.run_for(outage);
+    ASSERT_EQ(disk.get_disk_id(), image.disk_id) << "outage_ms=" << outage / 1ms;
+  }
+}
+
 TEST_F(LogStoreFaultTest, ReportsLossOfMissingTailSegment) {
   write_records(3);
   simulation.run_for(100ms);
