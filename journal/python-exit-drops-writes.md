@@ -19,4 +19,4 @@ An independent tester, a model, broke the first fix in four ways, which `test_ex
 | A fork server's worker connects while it imports | Its finalizers are dropped afterwards | Register again after that |
 | A thread pool forks the worker | It exits without joining its threads | The finalizer itself saves the files |
 | `gc.freeze()` | `gc.get_referrers` omits frozen wrappers | Unfreeze at exit |
-| A spawned worker writes in an `atexit` handler | The client was closed before | Such a worker relies on `atexit` alone |
+| A spawned worker writes in an `atexit` handler | The client was closed before | Its finalizer only saves. Skipping that too lost the writes of a forked worker that had changed its start method |

@@ -48,8 +48,7 @@ class WorkerExit:
             self._finalizer.cancel()
 
     def _register_finalizer(self) -> None:
-        is_worker = multiprocessing.parent_process() is not None
-        if not is_worker or multiprocessing.get_start_method(allow_none=True) == "spawn":
+        if multiprocessing.parent_process() is None:
             return  # The process runs its atexit handlers.
         self._finalizer = multiprocessing.util.Finalize(None, self._finalize, exitpriority=0)
         if multiprocessing.util.is_exiting():
@@ -59,10 +58,12 @@ class WorkerExit:
         if self._callbacks is None:
             return
         save, close = self._callbacks
+        # A spawned worker's atexit handlers may still write. The application can change this value.
+        is_spawned = multiprocessing.get_start_method(allow_none=True) == "spawn"
         try:
             save()
         finally:
-            _ExitThread(target=close, daemon=False).start()
+            _ExitThread(target=save if is_spawned else close, daemon=False).start()
 
 
 def find_wrappers(streams: Sequence[io.IOBase]) -> list[io.IOBase]:

@@ -357,6 +357,10 @@ def write_data():
 def connect_and_write():
     open_writer(seamfs.Client(sys.argv[1])).write(b"data")
 
+def write_with_other_start_method():
+    multiprocessing.set_start_method("spawn", force=True)
+    connect_and_write()
+
 def write_at_exit():
     atexit.register(open_writer(seamfs.Client(sys.argv[1])).write, b"data")
 
@@ -379,8 +383,15 @@ if __name__ == "__main__":
         ".result()",
         "run_worker('spawn', write_at_exit)",
         "write_data(); gc.freeze()",
+        "run_worker('fork', write_with_other_start_method)",
     ],
-    ids=["forkserver_import", "fork_in_thread_pool", "spawn_atexit", "frozen_wrapper"],
+    ids=[
+        "forkserver_import",
+        "fork_in_thread_pool",
+        "spawn_atexit",
+        "frozen_wrapper",
+        "start_method",
+    ],
 )
 def test_exit_saves_writes(client, unique_name, run_program, statement):
     run_program(EXIT_PROGRAM, statement)
