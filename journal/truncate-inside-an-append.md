@@ -10,6 +10,10 @@
 - **Fix.** A truncate takes no lock. Each later piece queries the size, lists the last byte of the previous piece, and writes
   only if no truncation has followed the query. If that byte is gone, the call is ordered before the truncate: its remaining pieces
   are discarded, and it returns its full count. This also holds for a truncate by a client of 0.2.0.
+- **A gap in that fix,** found by a third tester: after a truncate and a rewrite the byte existed again, so the rest of the append
+  followed another node's bytes and the call returned its full count. The byte must now be of this session. Otherwise the call ends short,
+  because a plain overwrite looks the same and discarding would then lose bytes. A caller that appends the rest still gets a split
+  record. `test_rewrite_between_two_pieces_ends_the_append` shows the short count.
 - **Rejected.** Ending the append short, because the caller would then append the rest as a torn record. Comparing only sizes,
   which misses a truncate and a regrowth.
 - **Tests.** `test_truncate_between_two_pieces_removes_the_later_ones` and `test_truncate_between_two_pieces_ends_an_untraced_append`

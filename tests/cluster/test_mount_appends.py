@@ -227,6 +227,15 @@ def test_truncate_between_two_pieces_removes_the_later_ones(descriptors, pause_a
     assert hash(os.pread(reader, 20 * MIB, 0)) == hash(expected)
 
 
+def test_rewrite_between_two_pieces_ends_the_append(descriptors, pause_append):
+    appender, other, reader = descriptors
+    with pause_append(appender, other) as result:
+        os.ftruncate(other, 0)
+        os.pwritev(other, [b"o" * MIB], 0, os.RWF_DSYNC)
+    assert result.result() == MIB
+    assert os.fstat(reader).st_size == MIB
+
+
 def test_truncate_between_two_pieces_ends_an_untraced_append(
     descriptors, untraced_descriptor, pause_append
 ):

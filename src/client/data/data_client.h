@@ -96,7 +96,8 @@ class DataClient {
   virtual void append(HandleId handle, Buffer data, bool is_lock_held,
                       Callback<uint64_t> callback) = 0;
   // As append() with `is_lock_held`. Fails with ENODATA if a truncate has removed the last byte of
-  // `previous`, and with EEXIST if an adjacent piece would replace bytes.
+  // `previous`, and with EEXIST if another session has replaced it, or an adjacent piece would
+  // replace bytes.
   virtual void continue_append(HandleId handle, Buffer data, PreviousPiece previous,
                                Callback<uint64_t> callback) = 0;
   // Succeeds once every earlier write of this client to the file is saved. If accepted bytes of

@@ -83,11 +83,16 @@ void OpenFile::check_previous_piece(uint64_t end, Callback<void> callback) {
   if (end == 0) return callback({});
   list_file_extents(
       context_.router, scope_, layout_, {end - 1, end}, /*is_coherent=*/false,
-      [end, callback = std::move(callback)](const Result<ExtentListing>& listing) mutable {
+      [this, end, callback = std::move(callback)](const Result<ExtentListing>& listing) mutable {
         if (!listing) return callback(std::unexpected(listing.error()));
-        if (!listing->entries.empty()) return callback({});
-        callback(make_error(listing->has_accepted_loss ? EIO : ENODATA,
-                            "the appended bytes before offset={} no longer exist", end));
+        if (listing->entries.empty()) {
+          return callback(make_error(listing->has_accepted_loss ? EIO : ENODATA,
+                                     "the appended bytes before offset={} no longer exist", end));
+        }
+        if (listing->entries.front().writer_session() == context_.session.get_id())
+          return callback({});
+        // A truncate and a rewrite look the same as an overwrite.
+        callback(make_error(EEXIST, "another session has written before offset={}", end));
       });
 }
 
