@@ -79,6 +79,7 @@ class UringQueue(AsynchronousQueue):
         self._queues = mmap.mmap(self._ring, mmap.PAGESIZE)
         self._entries = mmap.mmap(self._ring, mmap.PAGESIZE, offset=IORING_OFF_SQES)
         self._operation_count = 0
+        self.clears_entries = False  # As a program that reuses an entry once it is submitted.
 
     def close(self):
         self._queues.close()
@@ -92,6 +93,8 @@ class UringQueue(AsynchronousQueue):
         self._operation_count += 1
         struct.pack_into("I", self._queues, self._submission_tail, self._operation_count)
         assert libc.syscall(SYS_IO_URING_ENTER, self._ring, 1, 0, 0, None, None) == 1
+        if self.clears_entries:
+            self._entries[:] = bytes(mmap.PAGESIZE)
         while self._read_field("I", self._completion_tail) != self._operation_count:
             libc.syscall(SYS_IO_URING_ENTER, self._ring, 0, 1, IORING_ENTER_GETEVENTS, None, None)
         result = self._read_field("i", self._completions + 16 * index + 8)

@@ -120,6 +120,15 @@ def test_positioned_uring_write_fills_a_hole_at_a_stale_size(directories, stale_
     assert path.read_bytes()[RECORD_SIZE:].startswith(b"record")
 
 
+@needs_uring_entries
+def test_uring_write_with_a_reused_entry_fills_a_hole(directories, stale_descriptor):
+    os.truncate(directories[1] / "stale", 3 * RECORD_SIZE)
+    with UringQueue() as queue:
+        queue.clears_entries = True
+        for offset in range(RECORD_SIZE, RECORD_SIZE + 20):
+            assert queue.write(stale_descriptor, b"r", offset) == 1
+
+
 def test_rwf_noappend_overrides_o_append(descriptors):
     writer, _, reader = descriptors
     append_with_write(writer, b"0123")

@@ -121,25 +121,14 @@ std::vector<io_uring_sqe> list_uring_entries(pid_t thread_id) {
 
 // The entries never prove an append. They only decide whether the piece may fill a hole.
 bool may_be_uring_append(const WritePiece& piece) {
-  const auto entries = list_uring_entries(piece.thread_id);
-  bool has_positioned_write = false;
-  for (const io_uring_sqe& entry : entries) {
-    const bool is_vectored = entry.opcode == IORING_OP_WRITEV;
-    if (!is_vectored && entry.opcode != IORING_OP_WRITE && entry.opcode != IORING_OP_WRITE_FIXED) {
-      continue;
-    }
-    if ((entry.rw_flags & RWF_APPEND) != 0) {
-      const auto descriptor = (entry.flags & IOSQE_FIXED_FILE) == 0
-                                  ? read_descriptor(piece.thread_id, entry.fd)
-                                  : std::nullopt;
-      if (!descriptor || descriptor->inode == piece.inode) return true;
-    } else {
-      has_positioned_write |=
-          entry.off == kFilePosition ||
-          piece.kernel_offset - entry.off < (is_vectored ? kMaxCallBytes : entry.len);
-    }
-  }
-  return !entries.empty() && !has_positioned_write;
+  return std::ranges::any_of(list_uring_entries(piece.thread_id), [&](const io_uring_sqe& entry) {
+    const bool is_write = entry.opcode == IORING_OP_WRITE || entry.opcode == IORING_OP_WRITEV ||
+                          entry.opcode == IORING_OP_WRITE_FIXED;
+    if (!is_write || (entry.rw_flags & RWF_APPEND) == 0) return false;
+    if ((entry.flags & IOSQE_FIXED_FILE) != 0) return true;
+    const auto descriptor = read_descriptor(piece.thread_id, entry.fd);
+    return !descriptor || descriptor->inode == piece.inode;
+  });
 }
 
 WriteCall classify_unproven_write(const WritePiece& piece, bool may_be_uring) {

@@ -21,7 +21,7 @@ struct WritePiece {
 };
 
 // The last two may each be a positioned write or one with RWF_APPEND. For kPossibleAppend, the
-// caller's io_uring entries suggest the second, or do not show the first.
+// caller's io_uring entries suggest the second.
 enum class WriteKind { kPositioned, kAppend, kAmbiguous, kPossibleAppend };
 
 struct WriteCall {
