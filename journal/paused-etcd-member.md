@@ -4,17 +4,20 @@
 - **Symptom.** A rolled-back and a lagging member formed a quorum while the only current one was paused with its manager. After it
   resumed, service was refused for good. If the leader had discarded its old entries meanwhile, its snapshot replaced the current data.
 - **Cause.** Logs were compared only between stopped members. Raft assumes that committed entries never differ.
-- **Fix.** A running member stops if both others serve a lower revision, and the others then yield to its log. A snapshot could
+- **Fix.** A running member stops if the others that run serve a lower revision, and the others then yield to its log. A snapshot could
   arrive before that. So a refusing leader sets `Head.is_refused`, and the two members then remove the one that is missing since
   their start. They also do so after 2,000 commits without a finished revision check, as when no server runs.
-  etcd exits when it learns of its removal, and a rejoin adds the member again. Entries that the old leader has
-  appended no longer lower the revision of a log.
+  etcd exits when it learns of its removal, and a rejoin adds the member again. The revision of a log ignores
+  entries whose guard is no head of that log.
 - **Rejected.** Removing the missing member in every cold start: it could not replace one of the other two when it returns. Stopping
   the old quorum: status could not name the refusal. A first test with an adopted member and a short log passed without the fix,
   because a member that has never served stops after 10 s.
+- **Failed attempt.** Ignoring only entries with a lower revision. In one repeated run both sides led in the same term, and the
+  current member appended to an old log. That log then claimed a revision that its database lacked, and the members restarted for ever.
+  Requiring that both others serve: one can panic at the commit index of the resumed member, and then never rejoins.
 - **Test.** `test_old_etcd_members_yield_to_a_paused_manager`, and in `SupervisorTest`: `ClusterWithOldDataYieldsToPausedMember`,
   `RefusedClusterSendsNoSnapshotToPausedMember`, `MissingMemberIsRemovedAfterManyUnverifiedCommitsAndRejoins`
-  and `EntryOfAnOlderHistoryDoesNotLowerTheRevisionOfALog`. All failed without the fix.
+  and `EntriesOfAnotherHistoryDoNotChangeTheRevisionOfALog`. All failed without the fix.
 - **Cost.** A field in the head. A removed member cannot form a quorum with one of the others until it has rejoined.
 - **Limit.** Two old disks that commit an abandoned revision skip still outrank the real ones, which are kept. The manager then
   refuses service until `seamfs recover`. No fix was attempted: the logs alone do not tell which of two skips the servers have seen.

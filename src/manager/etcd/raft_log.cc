@@ -61,6 +61,8 @@ struct HeadChange {
   Revision revision = 0;
   std::string cluster_id;
   uint64_t revision_key = 0;
+  size_t guard_hash = 0;
+  size_t head_hash = 0;
 };
 
 // An entry's data (field 4) is an InternalRaftRequest, whose field 6 is a transaction.
@@ -77,8 +79,13 @@ std::optional<HeadChange> decode_head_change(const UnknownFieldSet& entry) {
     if (operation.put().value() == transaction.comparisons(0).value()) continue;  // A repair (M6).
     metadata::Head head;
     if (operation.put().key() == keys::kHead && head.ParseFromString(operation.put().value())) {
-      return HeadChange{guard.sequence(), guard.revision(), head.revision(), head.cluster_id(),
-                        head.revision_key()};
+      return HeadChange{guard.sequence(),
+                        guard.revision(),
+                        head.revision(),
+                        head.cluster_id(),
+                        head.revision_key(),
+                        std::hash<std::string>()(transaction.comparisons(0).value()),
+                        std::hash<std::string>()(operation.put().value())};
     }
   }
   return std::nullopt;
@@ -87,6 +94,7 @@ std::optional<HeadChange> decode_head_change(const UnknownFieldSet& entry) {
 struct FileSummary {
   LogPosition last_entry;
   LogPosition last_snapshot;
+  uint64_t last_gap_end = 0;  // The first index after the last entries that a snapshot replaced.
   std::map<uint64_t, HeadChange> changes;  // By entry index.
 };
 
@@ -103,6 +111,8 @@ FileSummary summarize_file(const std::filesystem::path& path) {
     UnknownFieldSet body;
     if ((type != kEntry && type != kSnapshot) || !body.ParseFromString(data)) continue;
     if (type == kEntry) {
+      if (const uint64_t index = get_integer(body, 3); index > summary.last_entry.index + 1)
+        summary.last_gap_end = index;
       summary.last_entry = {.term = get_integer(body, 2), .index = get_integer(body, 3)};
       // An entry replaces those with the same or a higher index.
       summary.changes.erase(summary.changes.lower_bound(summary.last_entry.index),
@@ -115,6 +125,26 @@ FileSummary summarize_file(const std::filesystem::path& path) {
     }
   }
   return summary;
+}
+
+// Raft can append the entries of another history to a log. Their guards fail, because none is a
+// head that an earlier entry has written.
+void apply_changes(const FileSummary& file, LogSummary& log) {
+  uint64_t sequence = 0;
+  std::set<size_t> written_hashes;
+  bool has_current_head = false;  // It is in written_hashes.
+  for (const auto& [index, change] : file.changes) {
+    const bool is_guard_known = written_hashes.contains(change.guard_hash);
+    if (has_current_head && !is_guard_known) continue;
+    if (index >= file.last_gap_end) written_hashes.insert(change.head_hash);
+    if (change.guard_sequence < sequence) continue;  // Another transaction replaced that head.
+    has_current_head |= is_guard_known;
+    sequence = change.guard_sequence + 1;
+    log.committed_revision = change.guard_revision;
+    log.last_revision = change.revision;
+    log.cluster_id = change.cluster_id;
+    log.revision_key = change.revision_key;
+  }
 }
 
 }  // namespace
@@ -133,20 +163,7 @@ LogSummary read_log_summary(const std::filesystem::path& member_directory, size_
     if (file.last_entry.index > member_count && !std::exchange(has_entry, true)) {
       log.position = std::max(log.position, file.last_entry);
     }
-    uint64_t sequence = 0;
-    bool is_guard_verified = false;  // The last change is known to have succeeded.
-    for (const auto& [index, change] : file.changes) {
-      if (change.guard_sequence < sequence) continue;  // Another transaction replaced that head.
-      // A leader with an older history has appended this entry, whose guard fails here.
-      if (is_guard_verified && change.guard_revision < log.last_revision) continue;
-      is_guard_verified = sequence != 0 && change.guard_sequence == sequence &&
-                          change.guard_revision == log.last_revision;
-      sequence = change.guard_sequence + 1;
-      log.committed_revision = change.guard_revision;
-      log.last_revision = change.revision;
-      log.cluster_id = change.cluster_id;
-      log.revision_key = change.revision_key;
-    }
+    apply_changes(file, log);
     if (!file.changes.empty()) break;
   }
   return log;

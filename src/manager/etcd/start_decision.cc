@@ -176,9 +176,12 @@ bool should_stop(const RunningMember& own, const Peers& peers, TimePoint now) {
 }
 
 bool is_ahead_of_quorum(const RunningMember& own, const Peers& peers) {
-  return std::ranges::all_of(peers, [&own](const PeerState& peer) {
-    return peer.probe.kind == Kind::kServing && peer.probe.head.revision() < own.applied_revision;
-  });
+  return has_kind(peers, Kind::kServing) &&
+         std::ranges::all_of(peers, [&own](const PeerState& peer) {
+           return peer.probe.kind == Kind::kStopped ||
+                  (peer.probe.kind == Kind::kServing &&
+                   peer.probe.head.revision() < own.applied_revision);
+         });
 }
 
 bool has_damaged_head(const Result<metadata::Head>& own_head, const Peers& peers) {

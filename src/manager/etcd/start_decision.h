@@ -84,8 +84,8 @@ struct RunningMember {
 // True if a running member must stop, so that it takes part in a new comparison of the logs.
 bool should_stop(const RunningMember& own, const std::vector<PeerState>& peers, TimePoint now);
 
-// True if both peers serve a history that lacks a change of the local member. Raft cannot repair
-// that.
+// True if the peers that run serve a history that lacks a change of the local member. Raft cannot
+// repair that.
 bool is_ahead_of_quorum(const RunningMember& own, const std::vector<PeerState>& peers);
 
 // True if the result of a linearizable read from the local member, after the probes of `peers`,

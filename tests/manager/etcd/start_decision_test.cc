@@ -120,6 +120,16 @@ TEST(StartDecisionTest, ColdStartIsAbandonedEarlyOnlyIfBothPeersAreStopped) {
   }
 }
 
+TEST(StartDecisionTest, MemberIsAheadOfOneOldPeerOnlyIfTheOtherIsStopped) {
+  const auto is_ahead = [](Kind other_kind) {
+    return is_ahead_of_quorum({.applied_revision = 5}, {{.probe = {.kind = Kind::kServing}},
+                                                        {.probe = {.kind = other_kind}}});
+  };
+  EXPECT_TRUE(is_ahead(Kind::kServing));
+  EXPECT_TRUE(is_ahead(Kind::kStopped));
+  EXPECT_FALSE(is_ahead(Kind::kUnreachable));
+}
+
 TEST(StartDecisionTest, CopyIsRedundantOnlyIfItsRevisionIsKnownToBeInTheHistory) {
   metadata::Head head;
   head.set_revision(300);

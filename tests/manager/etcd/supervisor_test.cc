@@ -206,15 +206,17 @@ TEST_F(SupervisorTest, MissingMemberIsRemovedAfterManyUnverifiedCommitsAndRejoin
   EXPECT_EQ(advance_sequence(1, /*is_refused=*/false), counter);
 }
 
-TEST_F(SupervisorTest, EntryOfAnOlderHistoryDoesNotLowerTheRevisionOfALog) {
+TEST_F(SupervisorTest, EntriesOfAnotherHistoryDoNotChangeTheRevisionOfALog) {
   increment_counter();
   increment_counter();
   metadata::Head head;
-  head.set_revision(1);
   head.set_sequence(100);
-  const KeyValue guard{keys::kHead, head.SerializeAsString()};
-  head.set_sequence(101);
-  execute_transaction({.guard = guard, .puts = {{keys::kHead, head.SerializeAsString()}}});
+  for (const Revision revision : {1, 50}) {
+    head.set_revision(revision);
+    const KeyValue guard{keys::kHead, head.SerializeAsString()};
+    head.set_sequence(head.sequence() + 1);
+    execute_transaction({.guard = guard, .puts = {{keys::kHead, head.SerializeAsString()}}});
+  }
   wait_for_all_voters();
   stop_supervisor(0);
   EXPECT_EQ(read_summary(0).log.last_revision, counter);
