@@ -1,5 +1,7 @@
 // Bytes that full disks refuse stay in the writer's cache (C7).
 
+#include <gtest/gtest-spi.h>
+
 #include "scenarios/scenario.h"
 
 namespace seamfs::simulation {
@@ -326,6 +328,55 @@ TEST_F(RefusedFlushTest, SealThatWaitsForSpaceBlocksNoSizeQuery) {
   restore_capacity();
   ASSERT_OK(seal.wait_for_result());
   ASSERT_OK(verify_range(file_c, kRecord));
+}
+
+TEST_F(RefusedFlushTest, AppendThatFailsForSpaceIsNotSavedLater) {
+  ScriptedFile log = open_file(kNodeB, "log");
+  const std::string record = make_bytes({0, kChunkBytes + 100});
+  EXPECT_EQ(get_error_code(log.append(record)), ENOSPC);
+  restore_capacity();
+  EXPECT_EQ(log.append(record), 0);
+  ASSERT_OK(log.sync());
+  EXPECT_EQ(open_file(kNodeC, "log").get_size(), record.size());
+}
+
+TEST_F(RefusedFlushTest, FailedAppendKeepsAnotherWriteToItsBytes) {
+  ScriptedFile log = open_file(kNodeB, "log");
+  const auto append = log.start_append("abc");
+  ASSERT_TRUE(cluster.run_until([&] { return get_statistics(kNodeB).dirty_bytes > 0; }));
+  ASSERT_OK(log.write(1, "x"));
+  EXPECT_EQ(get_error_code(append.wait_for_result()), ENOSPC);
+  restore_capacity();
+  ASSERT_OK(log.sync());
+  ScriptedFile reader = open_file(kNodeC, "log");
+  ASSERT_OK(verify_bytes(reader, 1, "x"));
+}
+
+// An open bug, marked as an expected failure: the size should not change after the append has
+// failed.
+TEST_F(RefusedFlushTest, PartlySavedAppendIsStillCompletedAfterItsFailure) {
+  restore_capacity();
+  ScriptedFile log = open_file(kNodeB, "log");
+  const TargetId first_primary = log.get_group(0).primary();
+  uint64_t boundary = 0;
+  while (log.get_group(boundary).primary() == first_primary) boundary += kChunkBytes;
+  ASSERT_OK(log.save(boundary - 2, "a"));
+  const HoldId hold =
+      cluster.get_fabric().hold_messages([first_primary](const MessageView& message) {
+        return message.destination != get_server_name(first_primary) &&
+               has_request(message, wire::DataRequest::kFlush);
+      });
+  const auto append = log.start_append("bc");
+  cluster.run_for(100ms);
+  set_capacity(kKiB);
+  cluster.get_fabric().release_messages(hold);
+  ASSERT_EQ(get_error_code(append.wait_for_result()), ENOSPC);
+  ScriptedFile reader = open_file(kNodeC, "log");
+  const auto size_at_failure = reader.get_size();
+  ASSERT_OK(size_at_failure);
+  restore_capacity();
+  ASSERT_OK(log.sync());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reader.get_size(), *size_at_failure), "size_at_failure");
 }
 
 }  // namespace

@@ -43,6 +43,7 @@ class FileWriter : private Speculator::Listener {
 
   [[nodiscard]] bool is_being_revoked(ByteRange piece) const;
   [[nodiscard]] int64_t get_last_write_time_ns() const { return last_write_time_ns_; }
+  [[nodiscard]] uint64_t get_write_count() const { return write_count_; }
 
  private:
   enum class HoleCheck { kNone, kRequired, kRunning };
@@ -123,6 +124,7 @@ class FileWriter : private Speculator::Listener {
   std::map<GroupId, absl::btree_set<WriteKey>> deferred_writes_;
   std::list<Revoke> revokes_;
   uint64_t next_write_id_ = 1;
+  uint64_t write_count_ = 0;  // Of the writes that have entered the cache.
   int64_t last_write_time_ns_ = 0;
   CoalescedTask advance_task_;
   CoalescedTask round_trip_task_;
