@@ -7,5 +7,7 @@
   flushes that lay wholly beyond that size. The revoke waited for the flush that straddled it, and for a rewrite behind that flush.
 - **Fix.** `Flusher::drop_refused_bytes` crops both at the new size, and completes the barriers that waited only for the removed
   part. The rest stays refused under its lease, and is saved later.
-- **Test.** `RefusedFlushTest.TruncationInside*`, which failed without the fix.
+- **Failed attempt.** The first fix left the flush's bounds at the new size, although its last byte could be lower. A second truncate
+  in that gap hung. An independent reviewer, a model, found it with a random model.
+- **Test.** `RefusedFlushTest.TruncationInside*` and `SecondTruncationInAGap*`, which failed without the fix.
 - **Cost.** None. A flush that is being repeated when the revoke arrives is cropped at the revoke's next repetition, after 5 s.

@@ -303,6 +303,25 @@ TEST_F(RefusedFlushTest, TruncationInsideARefusedFlushNeedsNoSpace) {
   EXPECT_EQ(file_c.read(kRecord), make_bytes(kept));
 }
 
+TEST_F(RefusedFlushTest, SecondTruncationInAGapOfARefusedFlushNeedsNoSpace) {
+  ScriptedFile file = open_file(kNodeB, "sparse");
+  ScriptedFile truncator = open_file(kNodeC, "sparse");
+  ASSERT_OK(file.write(400, std::string(200, 'm')));  // Its lease causes the second revoke.
+  cluster.run_for(100ms);
+  const HoldId hold = hold_requests(kNodeB, wire::DataRequest::kLease);
+  file.start_write(0, "a");
+  const auto write = file.start_write(1000, "b");
+  cluster.run_for(10ms);
+  cluster.get_fabric().release_messages(hold);
+  ASSERT_OK(write.wait_for_result());
+  EXPECT_EQ(get_error_code(file.sync()), ENOSPC);
+  ASSERT_OK(file.truncate(900));
+  ASSERT_OK(truncator.truncate(500));
+  restore_capacity();
+  ASSERT_OK(file.sync());
+  ASSERT_OK(verify_bytes(truncator, 0, "a"));
+}
+
 TEST_F(RefusedFlushTest, TruncationInsideARewriteOfRefusedBytesNeedsNoSpace) {
   const ByteRange kept{kRecord.begin, kRecord.begin + 1000};
   cluster.run_for(100ms);

@@ -174,7 +174,7 @@ void Flusher::drop_refused_bytes(InodeId inode, uint64_t offset, GroupId group) 
       run.end = std::min(run.end, offset);
     }
     std::erase_if(batch.runs, [](ByteRange run) { return run.begin >= run.end; });
-    batch.crop_bounds(offset, detached);
+    batch.crop_bounds(batch.runs.back().end, detached);
   }
   // A rewrite waits for the flush that it overlaps.
   if (chunk.is_blocked && chunk.dirty && space_.has_flushes(inode)) {
