@@ -62,7 +62,8 @@ def test_fsync_reports_lost_bytes_of_a_closed_file(private_cluster, small_mount,
         assert (tmp_path / "file").read_bytes().count(b"r") < 3 * MIB
         with expect_errno(errno.EIO), (tmp_path / "file").open("r+b") as file:
             os.fsync(file)
-        with (tmp_path / "file").open("r+b") as file:
+        with (tmp_path / "file").open("r+b", 0) as file:
+            file.write(b"r")
             os.fsync(file)
 
 

@@ -247,6 +247,14 @@ TEST_F(RefusedFlushTest, SyncAfterReopeningReportsBytesLostWithTheSession) {
   ASSERT_OK(save_range(later_handle, kRecord));
 }
 
+TEST_F(RefusedFlushTest, SyncOfAnotherProgramDoesNotTakeTheReportOfALoss) {
+  lose_bytes_of_closed_file();
+  ScriptedFile other_handle = open_file(kNodeA);
+  EXPECT_EQ(get_error_code(other_handle.sync()), EIO);
+  EXPECT_EQ(get_error_code(other_handle.close()), EIO);
+  EXPECT_EQ(get_error_code(open_file(kNodeA).sync()), EIO);
+}
+
 TEST_F(RefusedFlushTest, SyncAfterReopeningReportsSupersededBytes) {
   EXPECT_EQ(get_error_code(file_a.close()), ENOSPC);
   isolate_writer(1s);

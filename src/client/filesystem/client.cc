@@ -170,14 +170,17 @@ void Client::run_on_handle(HandleId handle, Callback<T> callback, Method method,
 DataClient& Client::get_data_client() const { return sessions_->get_session()->get_data_client(); }
 
 void Client::write(HandleId handle, ExtentList extents, Callback<void> callback) {
+  erase_reported_loss(handle);
   run_on_handle(handle, std::move(callback), &DataClient::write, std::move(extents));
 }
 
 void Client::write_exclusive(HandleId handle, ExtentList extents, Callback<void> callback) {
+  erase_reported_loss(handle);
   run_on_handle(handle, std::move(callback), &DataClient::write_exclusive, std::move(extents));
 }
 
 void Client::append(HandleId handle, Buffer data, bool is_lock_held, Callback<uint64_t> callback) {
+  erase_reported_loss(handle);
   run_on_handle(handle, std::move(callback), &DataClient::append, std::move(data), is_lock_held);
 }
 
@@ -200,12 +203,22 @@ void Client::sync_before_close(HandleId handle, Callback<void> callback) {
 void Client::inherit_loss(HandleId handle) {
   const Result<Handle> found = find_handle(handle);
   if (!found) return;
-  const Status loss = sessions_->get_losses().take_loss(found->inode);
-  if (loss) return;
+  UnreportedLosses::Loss* loss = sessions_->get_losses().find_loss(found->inode);
+  if (loss == nullptr) return;
+  handles_.at(handle).inherited_loss = std::unexpected(loss->error);
+  if (std::exchange(loss->is_reported, true)) return;
   for (auto& [id, other] : handles_) {
-    if (id == handle || (other.inode == found->inode && other.is_writable))
-      other.inherited_loss = loss;
+    if (other.inode == found->inode && other.is_writable)
+      other.inherited_loss = std::unexpected(loss->error);
   }
+}
+
+void Client::erase_reported_loss(HandleId handle) {
+  UnreportedLosses& losses = sessions_->get_losses();
+  if (!losses.has_losses()) return;
+  const Result<Handle> found = find_handle(handle);
+  const UnreportedLosses::Loss* loss = found ? losses.find_loss(found->inode) : nullptr;
+  if (loss != nullptr && loss->is_reported) losses.erase_loss(found->inode);
 }
 
 Callback<void> Client::add_inherited_loss(HandleId handle, Callback<void> callback) const {

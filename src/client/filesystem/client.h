@@ -179,8 +179,10 @@ class Client {
   [[nodiscard]] Status check_data_access() const;
   void open_handle(InodeId inode, bool is_writable, Callback<HandleId> callback);
   void release_file(InodeId inode);
-  // Moves the file's unreported loss to `handle` and to the file's writable handles.
+  // Passes the file's loss to `handle`, and the first time also to the file's writable handles.
   void inherit_loss(HandleId handle);
+  // A write after the report shows that the application has dealt with the loss.
+  void erase_reported_loss(HandleId handle);
   // Returns a callback that fails if `handle` has inherited a loss by now.
   [[nodiscard]] Callback<void> add_inherited_loss(HandleId handle, Callback<void> callback) const;
   void finish_disconnect();

@@ -8,28 +8,38 @@
 
 namespace seamfs {
 
-// The losses of SessionView::record_loss(), which outlive handles and sessions until one reports
-// them (P7).
+// The losses of SessionView::record_loss(), which outlive handles and sessions (P7). A report does
+// not end one, because it may have gone to another program than the writer.
 class UnreportedLosses {
  public:
+  struct Loss {
+    Error error;
+    bool is_reported = false;
+  };
+
   void record_loss(InodeId inode, const Error& error) {
-    errors_.insert_or_assign(inode, error);
+    losses_.insert_or_assign(inode, Loss{error});
     latest_loss_ = std::unexpected(error);
   }
-  // Returns the file's loss, if it has one, and forgets it.
-  Status take_loss(InodeId inode) {
-    auto entry = errors_.extract(inode);
-    return entry ? std::unexpected(std::move(entry.mapped())) : Status();
+  // Returns null if the file has no loss.
+  Loss* find_loss(InodeId inode) {
+    const auto entry = losses_.find(inode);
+    return entry != losses_.end() ? &entry->second : nullptr;
   }
-  void erase_loss(InodeId inode) { errors_.erase(inode); }
-  // Returns a loss that was recorded since the previous call. take_loss() still returns it.
+  void erase_loss(InodeId inode) { losses_.erase(inode); }
+  [[nodiscard]] bool has_losses() const { return !losses_.empty(); }
+  // Returns a loss that was recorded since the previous call. find_loss() still returns it.
   Status take_latest_loss() { return std::exchange(latest_loss_, {}); }
+  // Fails if no handle has reported some loss.
   [[nodiscard]] Status check_all_files() const {
-    return errors_.empty() ? Status() : std::unexpected(errors_.begin()->second);
+    for (const auto& [inode, loss] : losses_) {
+      if (!loss.is_reported) return std::unexpected(loss.error);
+    }
+    return {};
   }
 
  private:
-  std::map<InodeId, Error> errors_;
+  std::map<InodeId, Loss> losses_;
   Status latest_loss_;
 };
 
