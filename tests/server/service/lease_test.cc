@@ -173,5 +173,25 @@ TEST_F(LeaseTest, LocksBlockTestAndCancel) {
   EXPECT_EQ(third.get_error(blocked), 0);
 }
 
+TEST_F(LeaseTest, UnlockOfAWholeFileSucceedsAtTheLimitOfLocks) {
+  constexpr uint64_t kLockCount = 16'384;
+  wire::LeaseReport report;
+  for (uint64_t index = 0; index < kLockCount; ++index) {
+    wire::FileLock& lock = *report.add_locks();
+    lock = make_lock_request(wire::FileLock::EXCLUSIVE, {4 * index, 4 * index + 3}, false)
+               .lock()
+               .lock();
+    lock.set_inode(kInode);
+  }
+  first.connect();
+  first.send_report(report);
+  const auto set_lock = [](ProtocolClient& client, wire::FileLock::Mode mode, ByteRange range) {
+    return client.get_error(client.send(make_lock_request(mode, range, false)));
+  };
+  EXPECT_EQ(set_lock(first, wire::FileLock::UNLOCKED, {1, 2}), ENOBUFS);
+  EXPECT_EQ(set_lock(first, wire::FileLock::UNLOCKED, kWholeFile), 0);
+  EXPECT_EQ(set_lock(second, wire::FileLock::EXCLUSIVE, kWholeFile), 0);
+}
+
 }  // namespace
 }  // namespace seamfs::server
