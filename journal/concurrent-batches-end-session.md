@@ -5,8 +5,12 @@
   a minute its session ended, and the accepted writes were lost.
 - **Cause.** Each grant, release and revoke visited every waiting write of the file, under the runtime lock. The work was quadratic
   in their number.
-- **Fix.** The waiting writes are indexed by offset. A grant visits those that it overlaps, and a speculative reply those that wait
+- **Fix.** The waiting writes and the revokes are in interval indexes. A grant or a revoke visits those that it overlaps, and a speculative reply those that wait
   for it.
+- **Failed attempt.** The first fix indexed only the writes, by offset alone. Two clients that wrote the same ranges still lost their
+  sessions, and one large write made every search long. An independent reviewer, a model, found both.
 - **Rejected.** A limit on the waiting writes: those that wait for an absent node would block all others.
-- **Test.** `WriteTest.WorkOfConcurrentWritesIsLinearInTheirCount` counts the visits, and failed without the fix.
+- **Test.** `WriteTest.WorkOf*WritesIsLinearInTheirCount` count the visits, and failed without the fix.
 - **Cost.** None.
+- **Limit.** A search of the leases is still linear in those of one chunk. 49,152 concurrent writes of 16 bytes within 4 MiB took 8 s of CPU
+  time. On an overloaded machine the session was suspended for that, and lost nothing.

@@ -50,7 +50,7 @@ FileWriter::FileWriter(const Context& context, const FileLayout& layout, FileCac
       read_cache_(read_cache),
       flush_source_(flush_source),
       speculator_(context, layout, leases, *this),
-      advance_task_(context.runtime, [this] { advance_waiters(); }),
+      advance_task_(context.runtime, [this] { retry_writes(); }),
       round_trip_task_(context.runtime, [this] { ++context_.statistics.lease_round_trips; }) {}
 
 bool FileWriter::try_write(ExtentList& extents) {
@@ -116,8 +116,8 @@ void FileWriter::start_write(Write write) {
     return;
   }
   write.id = next_write_id_++;
-  max_write_bytes_ = std::max(writes_.empty() ? 0 : max_write_bytes_, range.size());
   const WriteKey key = write.get_key();
+  write_index_.insert(range, write.id, key);
   Write& waiting = writes_.emplace(key, std::move(write)).first->second;
   waiting.is_in_stream = is_predictable && speculator_.observe_write(range, is_leased);
   if (is_leased) {
@@ -189,8 +189,7 @@ void FileWriter::handle_listing(WriteKey key, int unpin_count,
     write->hole_check = HoleCheck::kRequired;
     return;
   }
-  Write checked = std::move(*write);
-  writes_.erase(entry);
+  Write checked = take_write(key);
   if (is_hole) {
     commit_write(checked);
   } else {
@@ -201,9 +200,10 @@ void FileWriter::handle_listing(WriteKey key, int unpin_count,
 }
 
 bool FileWriter::is_being_revoked(ByteRange piece) const {
-  return std::ranges::any_of(revokes_, [&](const Revoke& revoke) {
-    return revoke.range.overlaps(piece) && revoke.group == layout_.get_group(piece.begin);
-  });
+  bool is_found = false;
+  revoke_index_.visit_overlapping(
+      piece, [&](GroupId group) { is_found |= group == layout_.get_group(piece.begin); });
+  return is_found;
 }
 
 // Returns the end of the prefix of `range` that is leased and not being revoked.
@@ -262,7 +262,7 @@ void FileWriter::handle_grant(WriteKey key, ByteRange piece, const Result<Reply>
   } else if (reply && !reply->response->is_overwritten()) {
     write->second.requested_offsets.erase(piece.begin);
   } else {
-    Write dropped = std::move(writes_.extract(write).mapped());
+    Write dropped = take_write(key);
     release_unused_range(dropped.leased_range);
     dropped.callback(reply ? Status{} : std::unexpected(reply.error()));
   }
@@ -278,11 +278,27 @@ void FileWriter::handle_speculative_reply(GroupId group) {
 
 std::vector<FileWriter::WriteKey> FileWriter::list_writes(ByteRange range) const {
   std::vector<WriteKey> keys;
-  for (auto entry = writes_.lower_bound({range.begin - std::min(range.begin, max_write_bytes_), 0});
-       entry != writes_.end() && entry->first.first < range.end; ++entry) {
-    if (entry->second.leased_range.overlaps(range)) keys.push_back(entry->first);
-  }
+  write_index_.visit_overlapping(range, [&](WriteKey key) { keys.push_back(key); });
   return keys;
+}
+
+FileWriter::Write FileWriter::take_write(WriteKey key) {
+  Write write = std::move(writes_.extract(key).mapped());
+  write_index_.erase(write.leased_range, write.id);
+  return write;
+}
+
+void FileWriter::request_retry(ByteRange range) {
+  retry_ranges_.insert(range);
+  advance_task_.request();
+}
+
+void FileWriter::retry_writes() {
+  std::vector<WriteKey> keys;
+  for (const ByteRange range : std::exchange(retry_ranges_, {}).list_ranges()) {
+    std::ranges::copy(list_writes(range), std::back_inserter(keys));
+  }
+  advance_writes(std::move(keys));
 }
 
 void FileWriter::advance_writes(std::vector<WriteKey> keys) {
@@ -300,7 +316,8 @@ void FileWriter::advance_writes(std::vector<WriteKey> keys) {
     } else if (write.hole_check != HoleCheck::kNone) {
       check_hole(write);
     } else {
-      commit_write(writes_.extract(entry).mapped());
+      Write ready = take_write(key);
+      commit_write(ready);
     }
   }
   for (auto next = revokes_.begin(); next != revokes_.end();) advance_revoke(next++);
@@ -342,18 +359,19 @@ void FileWriter::revoke(GroupId group, ByteRange range, Task task) {
   }
   // A truncation revokes the whole file and grants nothing until that has completed.
   if (get_first_piece(range) != range && SEAMFS_RULE("C6")) unpin_writes(range);
-  advance_revoke(revokes_.insert(revokes_.end(), {group, range, std::move(task)}));
+  const uint64_t id = next_revoke_id_++;
+  revoke_index_.insert(range, id, group);
+  advance_revoke(revokes_.insert(revokes_.end(), {group, range, std::move(task), id}));
 }
 
 void FileWriter::advance_revoke(std::list<Revoke>::iterator revoke) {
-  if (revoke->is_flushing) return;
   const std::vector<WriteKey> keys = list_writes(revoke->range);
   const auto blocker = std::ranges::find_if(keys, [&](WriteKey key) {
     const Write& write = writes_.at(key);
     return revoke->range.overlaps({write.leased_range.begin, write.pinned_end});
   });
   if (blocker == keys.end()) {
-    revoke->is_flushing = true;
+    flushing_revokes_.splice(flushing_revokes_.end(), revokes_, revoke);
     revoke->unpin_timer.reset();
     context_.flusher.flush_range(layout_.inode, revoke->range, revoke->group,
                                  [this, revoke] { finish_revoke(revoke); });
@@ -376,7 +394,7 @@ void FileWriter::unpin_writes(ByteRange range) {
     SEAMFS_COVER("client.write_unpinned");
     write.pinned_end = write.leased_range.begin;
     ++write.unpin_count;
-    advance_task_.request();
+    request_retry(write.leased_range);
   }
 }
 
@@ -389,9 +407,10 @@ void FileWriter::finish_revoke(std::list<Revoke>::iterator revoke) {
         return lease.region.overlaps(range) ? std::vector{range} : std::vector<ByteRange>{};
       });
   Task task = std::move(revoke->task);
-  revokes_.erase(revoke);
+  revoke_index_.erase(range, revoke->id);
+  flushing_revokes_.erase(revoke);
   task();
-  if (!writes_.empty()) advance_task_.request();
+  if (!writes_.empty()) request_retry(range);
 }
 
 // Everything below the flushed bytes is released with them, which keeps a strided lease at one
@@ -402,8 +421,10 @@ void FileWriter::release_flushed_ranges(const std::vector<ByteRange>& ranges) {
       layout_.get_group(flushed.begin), flushed, true,
       [&](GroupId group, const LeaseCache::Lease& lease) -> std::vector<ByteRange> {
         if (!lease.is_write || !lease.region.overlaps(flushed)) return {};
-        const ByteRange passed{lease.region.windows.get_bounds().begin,
-                               std::min(flushed.end, speculator_.get_release_limit(lease.stream))};
+        const ByteRange bounds = lease.region.windows.get_bounds();
+        const ByteRange passed{
+            bounds.begin,
+            std::min({bounds.end, flushed.end, speculator_.get_release_limit(lease.stream)})};
         if (passed.begin >= passed.end) return {};
         return list_unused_ranges(group, passed);
       });

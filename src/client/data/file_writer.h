@@ -9,6 +9,7 @@
 #include "client/data/read_cache.h"
 #include "client/data/rewrite_tracker.h"
 #include "client/data/speculator.h"
+#include "shared/common/interval_index.h"
 
 namespace seamfs::client {
 
@@ -72,7 +73,7 @@ class FileWriter : private Speculator::Listener {
     GroupId group = 0;
     ByteRange range;
     Task task;
-    bool is_flushing = false;
+    uint64_t id = 0;
     std::unique_ptr<Timer> unpin_timer;
   };
 
@@ -94,8 +95,12 @@ class FileWriter : private Speculator::Listener {
   void handle_grant(WriteKey key, ByteRange piece, const Result<Reply>& reply);
   // Returns the waiting writes whose leased ranges overlap `range`.
   [[nodiscard]] std::vector<WriteKey> list_writes(ByteRange range) const;
-  // Retries those of the writes that still wait, in their order of arrival, and all revokes.
+  // Retries those of the writes that still wait, in their order of arrival, and the blocked
+  // revokes.
   void advance_writes(std::vector<WriteKey> keys);
+  void request_retry(ByteRange range);
+  void retry_writes();
+  Write take_write(WriteKey key);
   void commit_write(Write& write);
   void record_write(ByteRange range);
 
@@ -119,10 +124,14 @@ class FileWriter : private Speculator::Listener {
   bool was_prediction_revoked_ = false;
   LeasedHole hole_;
   std::map<WriteKey, Write> writes_;  // Those that wait for a lease or for the session's renewal.
-  uint64_t max_write_bytes_ = 0;      // At least the size of each leased range in `writes_`.
+  IntervalIndex<uint64_t, WriteKey> write_index_;  // By leased range.
   // The writes that wait for a group's speculative reply instead of sending a request.
   std::map<GroupId, absl::btree_set<WriteKey>> deferred_writes_;
-  std::list<Revoke> revokes_;
+  std::list<Revoke> revokes_;  // Those that wait for a write's pins.
+  std::list<Revoke> flushing_revokes_;
+  IntervalIndex<uint64_t, GroupId> revoke_index_;  // Of both lists.
+  uint64_t next_revoke_id_ = 0;
+  RangeSet retry_ranges_;  // `advance_task_` retries the writes that overlap these.
   uint64_t next_write_id_ = 1;
   uint64_t write_count_ = 0;  // Of the writes that have entered the cache.
   int64_t last_write_time_ns_ = 0;

@@ -266,5 +266,22 @@ TEST_F(WriteTest, WorkOfConcurrentWritesIsLinearInTheirCount) {
   EXPECT_LT(check_count, 20 * kWriteCount);
 }
 
+TEST_F(WriteTest, WorkOfContendedWritesIsLinearInTheirCount) {
+  constexpr uint64_t kWriteCount = 1024;
+  constexpr uint64_t kRevokeCount = 100;
+  hold_requests(2, [](const auto& request) { return request.has_flush(); });
+  ASSERT_TRUE(files[2].write(kChunkBytes, std::string(kWriteCount, 'c')));
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
+    files[0].start_write(kChunkBytes + index * 37 % kWriteCount, "a");
+  }
+  cluster.run_for(100ms);
+  test_hooks::path_counts.erase("client.waiting_write_checked");
+  for (uint64_t index = 0; index < 2 * kRevokeCount; ++index) {
+    ASSERT_TRUE(files[index % 2].write(0, "b"));
+  }
+  EXPECT_GE(get_statistics(0).revokes, kRevokeCount);
+  EXPECT_LT(test_hooks::path_counts["client.waiting_write_checked"], 10 * kWriteCount);
+}
+
 }  // namespace
 }  // namespace seamfs::simulation

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "server/service/leases/interval_index.h"
+#include "shared/common/interval_index.h"
 #include "shared/common/strided_range.h"
 
 namespace seamfs::server {

@@ -7,7 +7,7 @@
 
 #include "shared/common/types.h"
 
-namespace seamfs::server {
+namespace seamfs {
 
 // Finds the intervals that overlap a range. Intervals are ordered by size class (a power of 4)
 // and then by their beginning, so a query costs two tree searches for each size class in use.
@@ -54,4 +54,4 @@ class IntervalIndex {
   absl::btree_map<Position, Entry> entries_;
 };
 
-}  // namespace seamfs::server
+}  // namespace seamfs
