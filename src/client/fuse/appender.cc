@@ -39,7 +39,7 @@ Result<ByteRange> Appender::append_piece(const WritePiece& piece, const WriteCal
   }
   auto range = save_piece(call, piece);
   if (range && expects_piece) {
-    call.deadline = std::chrono::steady_clock::now() + kNextPieceTimeout;
+    call.deadline.reset();
     const std::lock_guard lock(mutex_);
     calls_[piece.inode] = call;
   } else {
@@ -77,11 +77,19 @@ bool Appender::is_next_piece(const WritePiece& piece) {
   return entry != calls_.end() && entry->second.byte_count && entry->second.continues_with(piece);
 }
 
+void Appender::start_timeout(InodeId inode) {
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = calls_.find(inode); entry != calls_.end()) {
+    entry->second.deadline = std::chrono::steady_clock::now() + kNextPieceTimeout;
+  }
+}
+
 void Appender::wait_for_next_piece(InodeId inode) {
   std::unique_lock lock(mutex_);
   for (auto entry = calls_.find(inode); entry != calls_.end(); entry = calls_.find(inode)) {
     SplitCall& call = entry->second;
-    if (const auto deadline = call.deadline; std::chrono::steady_clock::now() < deadline) {
+    if (!call.deadline) return;  // A later piece, whose handler waits instead.
+    if (const auto deadline = *call.deadline; std::chrono::steady_clock::now() < deadline) {
       call_removed_.wait_until(lock, deadline);
       continue;
     }

@@ -21,7 +21,9 @@ class Appender {
   Result<ByteRange> append_piece(const WritePiece& piece, const WriteCall& write_call);
   // Returns whether a call of known length expects `piece`.
   bool is_next_piece(const WritePiece& piece);
-  // Call after the reply to a piece. Unlocks if an expected piece does not come in time, because
+  // Call after the reply to a piece, and before the next one runs.
+  void start_timeout(InodeId inode);
+  // Call after start_timeout(). Unlocks if an expected piece does not come in time, because
   // nothing reports that a call has ended early.
   void wait_for_next_piece(InodeId inode);
   // Call before `handle` is closed.
@@ -35,7 +37,7 @@ class Appender {
     uint64_t kernel_begin = 0;
     uint64_t kernel_end = 0;  // Of the saved pieces.
     uint64_t file_end = 0;
-    std::chrono::steady_clock::time_point deadline;
+    std::optional<TimePoint> deadline;  // Set after the reply, which may wait for pages.
     bool is_locked = false;
     bool is_truncated = false;
 

@@ -101,8 +101,10 @@ Status handle_write(Request& request, fuse_ino_t inode_id, const char* data, siz
     return fuse_reply_write(fuse_request, size);
   });
   if (!is_answered || !file_range) inode->size.record_failed_write(end, !is_answered);
+  const bool is_appended = file_range && call->kind == WriteKind::kAppend;
+  if (is_appended) mount.appender.start_timeout(inode_id);
   mount.device.finish_request();
-  if (file_range && call->kind == WriteKind::kAppend) mount.appender.wait_for_next_piece(inode_id);
+  if (is_appended) mount.appender.wait_for_next_piece(inode_id);
   return {};
 }
 
