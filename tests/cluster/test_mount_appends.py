@@ -245,6 +245,15 @@ def test_rewrite_between_two_pieces_ends_the_append(descriptors, pause_append):
     assert os.fstat(reader).st_size == MIB
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="a truncate and a rewrite end an append short")
+def test_append_stays_whole_beside_a_truncate_and_rewrite(descriptors, pause_append):
+    appender, other, _ = descriptors
+    with pause_append(appender, other) as result:
+        os.ftruncate(other, 0)
+        os.pwritev(other, [b"o" * MIB], 0, os.RWF_DSYNC)
+    assert result.result() == 3 * MIB
+
+
 def test_truncate_between_two_pieces_ends_an_untraced_append(
     descriptors, untraced_descriptor, pause_append
 ):
