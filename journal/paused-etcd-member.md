@@ -18,7 +18,9 @@
 - **Test.** `test_old_etcd_members_yield_to_a_paused_manager`, and in `SupervisorTest`: `ClusterWithOldDataYieldsToPausedMember`,
   `RefusedClusterSendsNoSnapshotToPausedMember`, `MissingMemberIsRemovedAfterManyUnverifiedCommitsAndRejoins`
   and `EntriesOfAnotherHistoryDoNotChangeTheRevisionOfALog`. All failed without the fix.
-- **Cost.** A field in the head. A removed member cannot form a quorum with one of the others until it has rejoined.
+- **Cost.** A field in the head. A removed member cannot form a quorum with one of the others until it has rejoined. An independent
+  tester, a model, showed that this outlasts the refusal, and that the status does not name it. Adding the member back would not help,
+  because a rejoin needs both others. The removal stays, since the overwrite that it prevents is worse.
 - **Limit.** Two old disks that commit an abandoned revision skip still outrank the real ones, which are kept. The manager then
   refuses service until `seamfs recover`. No fix was attempted: the logs alone do not tell which of two skips the servers have seen.
   `StartModelTest.RecoversAfterOldDisksCommitAnAbandonedSkip` is expected to fail.

@@ -1,0 +1,6 @@
+# `remove-server` calls a dead server up
+
+- **Found by** an independent tester of the operator's tools, a model.
+- **Symptom.** With most servers lost, the command often refuses one of them. A retry works.
+- **Cause.** The leading manager then changes every 3 s, and counts no server as silent in the first 1.2 s of its term.
+- **State.** Open, with no attempt and no test.
