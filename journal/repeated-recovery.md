@@ -1,9 +1,12 @@
-# A second recovery from a file ranks it wrongly
+# A second recovery from a file ranked it wrongly
 
 - **Found by** an independent tester of the managers, a model.
-- **Symptom.** etcd was old and the servers' backups were lost. After a recovery without `--from`, one with a more complete file
-  ignored that file and claimed to be exact. A second recovery from an even older file gave deleted names back.
-- **Cause.** The newest revision wins, and the first recovery's skip outranks the file. That recovery also clears the record of
-  deletions when it moves files to `lost+found`.
-- **State.** Open, with no attempt and no test. The first case came with the fix that prefers newer metadata to an old file. That fix
-  stays: it protects a single recovery, and here the bytes remain in `lost+found`.
+- **Symptom.** etcd was old and the servers' backups were lost. After one recovery, a second one with a more complete file ignored
+  that file and claimed to be exact.
+- **Cause.** Since the fix that prefers newer metadata to an old file, the highest revision won, and the first recovery's skip
+  outranked the file.
+- **Fix.** A source does not replace the file if its recoveries skipped the file's revision.
+- **Test.** `test_backup_file_outranks_a_recovery_that_lacked_its_changes`, which failed without the fix.
+- **Cost.** Files that were created between the two recoveries then go to `lost+found`.
+- **Open.** A second recovery from a file that is older than the first gives deleted names back, because the first clears the record
+  of deletions. It has no test, and no fix was attempted.

@@ -138,6 +138,26 @@ def test_newer_backup_on_the_servers_replaces_the_backup_file(private_cluster, t
 
 
 @pytest.mark.loads_library
+def test_backup_file_outranks_a_recovery_that_lacked_its_changes(private_cluster, tmp_path):
+    cluster = private_cluster
+    cluster.start("--servers", 3)
+    nodes = cluster.list_nodes()
+    run_seamfs("backup", cluster.admin_file, tmp_path / "old")
+    write_file(cluster, "/survey", b"saved")
+    run_seamfs("backup", cluster.admin_file, tmp_path / "new")
+    cluster.kill_nodes(*nodes)
+    delete_etcd_directories(cluster, range(3))
+    delete_server_backups(cluster)
+    start_and_recover(cluster, nodes, "--from", tmp_path / "old")
+    wait_for_backup(cluster)
+    cluster.kill_nodes(*nodes)
+    delete_etcd_directories(cluster, range(3))
+
+    assert "from the backup file" in start_and_recover(cluster, nodes, "--from", tmp_path / "new")
+    assert read_file(cluster, "/survey") == b"saved"
+
+
+@pytest.mark.loads_library
 def test_recovers_after_two_etcd_directories_are_deleted(private_cluster):
     private_cluster.start("--servers", 3)
     data = os.urandom(3_000_000)

@@ -5,6 +5,7 @@
 
 #include "manager/service/recovery/image_recovery.h"
 #include "manager/service/recovery/layout_recovery.h"
+#include "shared/protocol/conversions.h"
 
 namespace seamfs {
 namespace {
@@ -329,7 +330,10 @@ bool Recovery::consider_source(std::string name) {
     return false;
   }
   const bool is_valid = is_usable(image->head) && !image->list_records(keys::kGroup).empty();
-  if (is_valid && (!image_ || image->head.revision() >= image_->head.revision())) {
+  // An earlier recovery that lacked the file's changes does not outrank the operator's choice.
+  const bool lacks_file = image_ && source_name_ == kFileSourceName &&
+                          contains_value(image->head.replaced_revisions(), image_->head.revision());
+  if (is_valid && !lacks_file && (!image_ || image->head.revision() >= image_->head.revision())) {
     std::swap(image_ ? *image_ : image_.emplace(), *image);
     source_name_ = std::move(name);
   }

@@ -68,7 +68,8 @@ class Recovery {
   RecordMap store_records_;
   std::optional<MetadataImage> image_;
   std::unique_ptr<NamespaceRecovery> namespace_recovery_;
-  std::string source_name_ = "the backup file";
+  static constexpr std::string_view kFileSourceName = "the backup file";
+  std::string source_name_{kFileSourceName};
   Lifetime lifetime_;
 };
 
