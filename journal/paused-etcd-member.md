@@ -15,6 +15,9 @@
 - **Failed attempt.** Ignoring only entries with a lower revision. In one repeated run both sides led in the same term, and the
   current member appended to an old log. That log then claimed a revision that its database lacked, and the members restarted for ever.
   Requiring that both others serve: one can panic at the commit index of the resumed member, and then never rejoins.
+  One run in nine then still ended without service: an old database stayed in the cluster beside two current ones, and the refusing
+  manager went on committing in it alone. A member whose revision is below that of both others now copies their data
+  (`MemberWithALowerRevisionThanBothPeersHasDiverged`). That cause was inferred from the logs.
 - **Test.** `test_old_etcd_members_yield_to_a_paused_manager`, and in `SupervisorTest`: `ClusterWithOldDataYieldsToPausedMember`,
   `RefusedClusterSendsNoSnapshotToPausedMember`, `MissingMemberIsRemovedAfterManyUnverifiedCommitsAndRejoins`
   and `EntriesOfAnotherHistoryDoNotChangeTheRevisionOfALog`. All failed without the fix.

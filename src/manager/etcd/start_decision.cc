@@ -187,8 +187,13 @@ bool is_ahead_of_quorum(const RunningMember& own, const Peers& peers) {
 bool has_damaged_head(const Result<metadata::Head>& own_head, const Peers& peers) {
   if (!own_head) return own_head.error().code == EBADMSG && has_kind(peers, Kind::kServing);
   return std::ranges::all_of(peers, [&own_head](const PeerState& peer) {
-    return peer.probe.kind == Kind::kServing && peer.probe.head.sequence() > own_head->sequence() &&
-           peer.probe.head.revision() >= own_head->revision();
+    const metadata::Head& head = peer.probe.head;
+    // A manager that commits only in this member's diverged database raises its sequence.
+    const bool is_diverged =
+        head.revision() > own_head->revision() && head.revision_key() == own_head->revision_key();
+    return peer.probe.kind == Kind::kServing &&
+           (is_diverged ||
+            (head.sequence() > own_head->sequence() && head.revision() >= own_head->revision()));
   });
 }
 

@@ -142,5 +142,20 @@ TEST(StartDecisionTest, CopyIsRedundantOnlyIfItsRevisionIsKnownToBeInTheHistory)
   }
 }
 
+TEST(DamagedHeadTest, MemberWithALowerRevisionThanBothPeersHasDiverged) {
+  metadata::Head own_head;
+  own_head.set_revision(5);
+  own_head.set_sequence(100);
+  std::vector<PeerState> peers(2);
+  for (PeerState& peer : peers) {
+    peer.probe.kind = MemberProbe::Kind::kServing;
+    peer.probe.head.set_revision(9);
+    peer.probe.head.set_sequence(20);
+  }
+  EXPECT_TRUE(has_damaged_head(own_head, peers));
+  peers[0].probe.head.set_revision(5);
+  EXPECT_FALSE(has_damaged_head(own_head, peers));
+}
+
 }  // namespace
 }  // namespace seamfs
