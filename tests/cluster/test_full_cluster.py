@@ -60,8 +60,11 @@ def test_fsync_reports_lost_bytes_of_a_closed_file(private_cluster, small_mount,
         time.sleep(6)  # The mount must detect the loss before the open.
         run_seamfs("unseal", private_cluster.admin_file, "file")
         assert (tmp_path / "file").read_bytes().count(b"r") < 3 * MIB
-        with expect_errno(errno.EIO), (tmp_path / "file").open("r+b") as file:
+        file = (tmp_path / "file").open("r+b")
+        with expect_errno(errno.EIO):
             os.fsync(file)
+        with expect_errno(errno.EIO):
+            file.close()
         with (tmp_path / "file").open("r+b", 0) as file:
             file.write(b"r")
             os.fsync(file)

@@ -255,6 +255,15 @@ TEST_F(RefusedFlushTest, SyncOfAnotherProgramDoesNotTakeTheReportOfALoss) {
   EXPECT_EQ(get_error_code(open_file(kNodeA).sync()), EIO);
 }
 
+// A known issue, which is expected to fail.
+TEST_F(RefusedFlushTest, WriteAfterAnotherProgramsReportKeepsTheLoss) {
+  lose_bytes_of_closed_file();
+  EXPECT_EQ(get_error_code(open_file(kNodeA).sync()), EIO);
+  ScriptedFile writer = open_file(kNodeA);
+  const bool is_loss_reported = !writer.save(kRecord.end, "x");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_loss_reported), "is_loss_reported");
+}
+
 TEST_F(RefusedFlushTest, SyncAfterReopeningReportsSupersededBytes) {
   EXPECT_EQ(get_error_code(file_a.close()), ENOSPC);
   isolate_writer(1s);

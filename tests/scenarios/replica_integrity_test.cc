@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "scenarios/scenario.h"
 #include "simulation/cluster/cluster_operator.h"
@@ -233,6 +234,18 @@ TEST_P(ReplicaIntegrityTest, BackupKeepsAChunkThatNoTruncateCanHaveRemoved) {
   cluster.run_for(10s);
   ASSERT_TRUE(cluster.wait_for_full_replication());
   EXPECT_EQ(cluster.get_store(backup).get_chunk_version({0, inode, 3}) != Version{}, GetParam());
+}
+
+// A known issue, which is expected to fail. See journal/resync-spreads-a-lost-chunk.md.
+TEST_F(ReplicaIntegrityTest, BackupKeepsALostChunkOfAFileThatWasWrittenMeanwhile) {
+  save_chunks(8, kInlineBytes);
+  cluster.run_for(2s);
+  change_store(primary, {.kind = Mutation::Kind::kReplaceChunk, .chunk_index = 3});
+  start_resync(/*is_disk_empty=*/false);
+  cluster.run_for(10s);
+  ASSERT_TRUE(cluster.wait_for_full_replication());
+  const bool has_chunk = cluster.get_store(backup).get_chunk_version({0, inode, 3}) != Version{};
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_chunk), "has_chunk");
 }
 
 TEST_F(ReplicaIntegrityTest, ResyncCopiesReferencesInLargePages) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <csignal>
 #include <fstream>
 #include <thread>
@@ -204,6 +206,25 @@ TEST_F(SupervisorTest, MissingMemberIsRemovedAfterManyUnverifiedCommitsAndRejoin
   wait_for_all_voters();
   stop_supervisor(0);
   EXPECT_EQ(advance_sequence(1, /*is_refused=*/false), counter);
+}
+
+// A known issue, which is expected to fail. See journal/paused-etcd-member.md.
+TEST_F(SupervisorTest, RemovedMemberReplacesAnotherOne) {
+  stop_with_old_disk(1);
+  restart_supervisors({0, 2});
+  ASSERT_TRUE(wait_until([&] {
+    advance_sequence(100, /*is_refused=*/false);
+    return has_two_members();
+  }));
+  stop_supervisor(0);
+  start_supervisor(1);
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(20);
+  bool has_quorum = false;
+  wait_until([&] {
+    has_quorum = is_serving(1);
+    return has_quorum || std::chrono::steady_clock::now() > deadline;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_quorum), "has_quorum");
 }
 
 TEST_F(SupervisorTest, EntriesOfAnotherHistoryDoNotChangeTheRevisionOfALog) {
