@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <atomic>
+#include <set>
 #include <thread>
 
 #include "manager/etcd/cluster_client.h"
@@ -115,7 +116,7 @@ class ThreadedSupervisor : public EtcdSupervisor {
                       .service_time = get_time() + progress.allowance};
     start_allowance_ = kRepeatedStartAllowance;
     std::vector<PeerState> peers = create_peer_states();
-    bool has_missing_peer = true;  // At every probe since the start.
+    std::set<size_t> missing_peers{0, 1};  // Unreachable at every probe since the start.
     std::optional<uint64_t> verified_sequence;
     while (sleep_unless_stopped(stop_, kPollInterval)) {
       if (!process_.is_running()) {
@@ -130,9 +131,12 @@ class ThreadedSupervisor : public EtcdSupervisor {
       record_service(head, own);
       record_applied_revision(head, peers, own);
       record_progress(was_serving, progress, own);
-      has_missing_peer &= std::ranges::any_of(peers, is_unreachable);
-      if (has_missing_peer && head && may_be_outdated(*head, verified_sequence)) {
-        has_missing_peer = !remove_missing_peer(peers);
+      std::erase_if(missing_peers, [&peers](size_t index) {
+        return index >= peers.size() || !is_unreachable(peers[index]);
+      });
+      if (!missing_peers.empty() && head && may_be_outdated(*head, verified_sequence) &&
+          remove_missing_peer(peers, *missing_peers.begin())) {
+        missing_peers.clear();
       }
       // One failed read may be due to a pause of this process.
       if ((own.revision || !was_serving) && should_stop(own, peers, get_time())) {
@@ -174,10 +178,9 @@ class ThreadedSupervisor : public EtcdSupervisor {
   // If this history is outdated, the member that is missing since the start may
   // have the only current one. If that member is paused, a Raft snapshot would overwrite it when it
   // resumes.
-  bool remove_missing_peer(const std::vector<PeerState>& peers) {
+  bool remove_missing_peer(const std::vector<PeerState>& peers, size_t peer_index) {
     if (std::ranges::none_of(peers, is_serving)) return false;
-    const auto peer = std::ranges::find_if(peers, is_unreachable);
-    const EtcdMember& member = options_.members[get_member_index(peer - peers.begin())];
+    const EtcdMember& member = options_.members[get_member_index(peer_index)];
     if (!client_.remove_member(member)) return false;
     spdlog::warn("{} may have newer data, and is no member until it has compared its log",
                  member.name);
