@@ -11,3 +11,6 @@
   in that gap hung. An independent reviewer, a model, found it with a random model.
 - **Test.** `RefusedFlushTest.TruncationInside*` and `SecondTruncationInAGap*`, which failed without the fix.
 - **Cost.** None. A flush that is being repeated when the revoke arrives is cropped at the revoke's next repetition, after 5 s.
+
+An independent tester, a model, found the same wait after a truncate had cropped a blocked rewrite, whose bounds then lay above its last
+byte. A flush now ends its bounds there (`SecondTruncationAboveACroppedRewriteNeedsNoSpace`, which failed without that).

@@ -279,6 +279,7 @@ void Flusher::send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue) {
   }
   const auto batch = chunk.in_flight.insert(chunk.in_flight.end(), *std::move(chunk.dirty));
   batch->runs = list_runs(extents);
+  batch->bounds.end = std::min(batch->bounds.end, batch->runs.back().end);  // After a truncate.
   chunk.dirty.reset();
   unqueued_bytes_ -= std::exchange(chunk.written_bytes, 0);
 
