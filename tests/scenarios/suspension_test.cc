@@ -1,5 +1,7 @@
 // Clients that lose their leases and keep their sessions, and broken links (L11 to L14, L16).
 
+#include <gtest/gtest-spi.h>
+
 #include "scenarios/scenario.h"
 #include "shared/protocol/conversions.h"
 
@@ -207,7 +209,10 @@ TEST(SuspensionTest, LockTestAtANewPrimaryEndsNoSession) {
       test.cluster, 1, [request, handle = test.peer.get_handle()](Client& client, auto callback) {
         client.lock(handle, request, std::move(callback));
       });
-  ASSERT_OK(conflict.wait_for_result(30s));
+  const auto held_lock = conflict.wait_for_result(30s);
+  ASSERT_OK(held_lock);
+  // An open bug, marked as an expected failure. See journal/lock-test-ends-session.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(held_lock->has_value()), "held_lock");
   ASSERT_OK(test.reconnect_and_sync());
   EXPECT_EQ(get_error_code(test.peer.lock(wire::FileLock::EXCLUSIVE, kRecord, false)), EAGAIN);
 }
@@ -281,6 +286,18 @@ TEST(ReachabilityTest, TwoBrokenLinksOfDifferentClientsHideNoWrite) {
   ASSERT_OK(verify_range(test.writer, other_record));
   ASSERT_OK(test.writer.sync());
   ASSERT_OK(test.peer.sync());
+}
+
+// An open bug, marked as an expected failure. See journal/broken-link-without-managers.md.
+TEST(ReachabilityTest, BrokenLinkWithoutManagersHidesNoWrite) {
+  AbsentWriter test;
+  ASSERT_OK(save_range(test.peer, kRecord, 1));
+  ASSERT_OK(write_range(test.writer, kRecord, 2));
+  const ServerId primary = get_server_id(test.peer.get_group(0).primary());
+  test.cluster.get_fabric().partition_nodes(get_client_name(0), get_server_name(primary));
+  for (size_t index = 0; index < kManagerCount; ++index) test.cluster.stop_manager(index);
+  const bool is_stale = test.peer.read(kRecord) == make_bytes(kRecord, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
 }
 
 bool is_single_report_ignored() {

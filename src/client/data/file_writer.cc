@@ -339,7 +339,6 @@ void FileWriter::commit_write(Write& write) {
 
 void FileWriter::record_write(ByteRange range) {
   last_write_time_ns_ = context_.runtime.get_wall_time_ns();
-  ++write_count_;
   context_.statistics.written_bytes += range.size();
   record_dirty_range(range);
 }

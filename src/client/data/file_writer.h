@@ -44,7 +44,6 @@ class FileWriter : private Speculator::Listener {
 
   [[nodiscard]] bool is_being_revoked(ByteRange piece) const;
   [[nodiscard]] int64_t get_last_write_time_ns() const { return last_write_time_ns_; }
-  [[nodiscard]] uint64_t get_write_count() const { return write_count_; }
 
  private:
   enum class HoleCheck { kNone, kRequired, kRunning };
@@ -133,7 +132,6 @@ class FileWriter : private Speculator::Listener {
   uint64_t next_revoke_id_ = 0;
   RangeSet retry_ranges_;  // `advance_task_` retries the writes that overlap these.
   uint64_t next_write_id_ = 1;
-  uint64_t write_count_ = 0;  // Of the writes that have entered the cache.
   int64_t last_write_time_ns_ = 0;
   CoalescedTask advance_task_;
   CoalescedTask round_trip_task_;

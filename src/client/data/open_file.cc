@@ -5,10 +5,6 @@
 namespace seamfs::client {
 namespace {
 
-// A refused flush cannot be withdrawn while it is being repeated.
-constexpr Duration kWithdrawalInterval = std::chrono::milliseconds(50);
-constexpr int kMaxWithdrawalAttemptCount = 40;
-
 wire::LockRequest make_append_lock_request(uint64_t owner, wire::FileLock::Mode mode) {
   wire::LockRequest request;
   request.set_is_blocking(true);
@@ -110,7 +106,11 @@ void OpenFile::save_at_size(Buffer data, PreviousPiece previous, const SizeSampl
   auto save = [this, data, previous, range,
                callback = std::move(callback)](const Status& status) mutable {
     if (status) {
-      save_or_withdraw(range, writer_.get_write_count(), 0, std::move(callback));
+      context_.flusher.sync_range(
+          layout_.inode, range,
+          [range, callback = std::move(callback)](const Status& saved) mutable {
+            callback(saved ? Result<uint64_t>(range.begin) : std::unexpected(saved.error()));
+          });
     } else if (status.error().code == EAGAIN ||
                (status.error().code == EEXIST && !previous.is_adjacent)) {
       write_at_end(std::move(data), previous, std::move(callback));
@@ -119,34 +119,6 @@ void OpenFile::save_at_size(Buffer data, PreviousPiece previous, const SizeSampl
     }
   };
   writer_.write(copy_to_extents(range.begin, data.get_bytes()), size.revision, std::move(save));
-}
-
-void OpenFile::save_or_withdraw(ByteRange range, uint64_t write_count, int attempt_count,
-                                Callback<uint64_t> callback) {
-  auto handle_result = [this, range, write_count, attempt_count,
-                        callback = std::move(callback)](const Status& saved) mutable {
-    if (saved) return callback(range.begin);
-    // The flushes may carry the bytes of a later write, which has succeeded.
-    if (writer_.get_write_count() != write_count || attempt_count == kMaxWithdrawalAttemptCount) {
-      return callback(std::unexpected(saved.error()));
-    }
-    is_withdrawing_ = true;
-    const bool is_withdrawn =
-        context_.flusher.get_space_waiter().withdraw_flushes(layout_.inode, range);
-    is_withdrawing_ = false;
-    if (is_withdrawn) {
-      return callback(make_error(ENOSPC,
-                                 "the disks are full or reserved: nothing was appended to inode={}",
-                                 layout_.inode));
-    }
-    context_.runtime.schedule(
-        kWithdrawalInterval, [this, range, write_count, attempt_count, scope = scope_.get_token(),
-                              callback = std::move(callback)]() mutable {
-          if (!scope.expired())
-            save_or_withdraw(range, write_count, attempt_count + 1, std::move(callback));
-        });
-  };
-  context_.flusher.sync_range(layout_.inode, range, std::move(handle_result));
 }
 
 void OpenFile::get_size(Callback<FileSize> callback) {
@@ -198,7 +170,6 @@ void OpenFile::discard_dirty(ByteRange range) {
 void OpenFile::record_loss(ByteRange range, const Error& error) {
   SEAMFS_COVER("client.flush_failed");
   external_leases_.invalidate(range, [] {});
-  if (is_withdrawing_) return;
   if (error.code == ENOSPC && context_.flusher.get_space_waiter().is_truncating(layout_.inode)) {
     return;
   }

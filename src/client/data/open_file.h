@@ -56,10 +56,6 @@ class OpenFile : private FlushSource {
   void check_previous_piece(uint64_t end, Callback<void> callback);
   void save_at_size(Buffer data, PreviousPiece previous, const SizeSample& size,
                     Callback<uint64_t> callback);
-  // Saves an append's bytes, or withdraws them on ENOSPC so that a retry does not repeat them.
-  // `write_count` is the writer's, just after the append entered the cache.
-  void save_or_withdraw(ByteRange range, uint64_t write_count, int attempt_count,
-                        Callback<uint64_t> callback);
 
   const Context& context_;
   HeldLocks& locks_;
@@ -76,7 +72,6 @@ class OpenFile : private FlushSource {
                             writer_,  *this,  std::bind_front(&OpenFile::record_loss, this)};
   uint64_t loss_count_ = 0;
   Error last_loss_;
-  bool is_withdrawing_ = false;
   bool has_refused_sync_ = false;  // Since the file last had no unsaved bytes.
 };
 

@@ -87,36 +87,6 @@ void SpaceWaiter::drop_flushes(InodeId inode, uint64_t offset, GroupId group) {
   }
 }
 
-bool SpaceWaiter::withdraw_flushes(InodeId inode, ByteRange range) {
-  const auto is_outside = [range](const Flush& flush) {
-    return !range.contains(
-        ByteRange{flush.extents.front().offset, flush.extents.back().get_range().end});
-  };
-  const std::ranges::subrange queues(queues_.lower_bound({inode, 0}),
-                                     queues_.lower_bound({inode + 1, 0}));
-  uint64_t byte_count = 0;
-  for (const auto& [key, queue] : queues) {
-    for (const Flush& flush : queue.flushes) {
-      if (!is_outside(flush)) byte_count += count_bytes(flush.extents);
-    }
-  }
-  if (byte_count != range.size()) return false;
-  std::vector<Flush> withdrawn;
-  for (auto& [key, queue] : queues) {
-    for (Flush& flush : std::exchange(queue.flushes, {})) {
-      if (is_outside(flush)) {
-        queue.flushes.push_back(std::move(flush));
-      } else {
-        withdrawn.push_back(std::move(flush));
-      }
-    }
-  }
-  for (Flush& flush : withdrawn) {
-    finish_flush(std::move(flush), make_error(ECANCELED, "the flush was withdrawn"));
-  }
-  return true;
-}
-
 bool SpaceWaiter::crop_flush(InodeId inode, GroupId group, uint64_t begin, uint64_t end) {
   const auto queue = queues_.find({inode, group});
   if (queue == queues_.end()) return false;

@@ -38,9 +38,6 @@ class SpaceWaiter {
 
   // Fails the file's queued flushes to `group` that begin at or above `offset`.
   void drop_flushes(InodeId inode, uint64_t offset, GroupId group);
-  // Fails the queued flushes within `range` with ECANCELED, if they cover it. Otherwise returns
-  // false.
-  bool withdraw_flushes(InodeId inode, ByteRange range);
   // Removes the bytes from `end` on from the flush that starts at `begin`, which is below `end`.
   // Returns false if that flush is not queued.
   bool crop_flush(InodeId inode, GroupId group, uint64_t begin, uint64_t end);
