@@ -14,3 +14,5 @@
 - **Cost.** None.
 - **Limit.** A search of the leases is still linear in those of one chunk. 49,152 concurrent writes of 16 bytes within 4 MiB took 8 s of CPU
   time. On an overloaded machine the session was suspended for that, and lost nothing.
+- **Open.** An independent tester, a model, showed that the work is still quadratic once the client is suspended, because each step
+  visits every blocked revoke. On an overloaded machine one run in five lost its session. It has no test.
