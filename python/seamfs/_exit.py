@@ -71,6 +71,7 @@ def find_wrappers(streams: Sequence[io.IOBase]) -> list[io.IOBase]:
     wrappers: list[io.IOBase] = []
     # io does not notify a stream that it is wrapped, so only the garbage collector knows.
     while streams:
+        gc.unfreeze()  # get_referrers() omits frozen objects.
         streams = [
             referrer
             for referrer in gc.get_referrers(*streams)

@@ -3,7 +3,6 @@
 import atexit
 import contextlib
 import ctypes
-import gc
 import os
 import threading
 import weakref
@@ -22,7 +21,7 @@ from ._library import (
     check_result,
     load_library,
 )
-from .file import File, check_offset, convert_to_milliseconds
+from .file import File, check_offset, convert_to_milliseconds, stop_wrapper_writes
 from .protection import Event, Protection, convert_event
 from .status import FileStatus, read_status
 
@@ -83,17 +82,12 @@ class Client:
         # Reentrant, because a signal handler may call close().
         self._files_lock = threading.RLock()
         self._is_closing = False
-        atexit.register(self._close_at_exit)
-        self._worker_exit = WorkerExit(self._save_files, self._close_at_exit)
-
-    def _close_at_exit(self) -> None:
-        gc.unfreeze()  # find_wrappers() does not see frozen objects.
-        self.close()
+        atexit.register(self.close)
+        self._worker_exit = WorkerExit(self._save_files, self.close)
 
     def _save_files(self) -> None:
         if self._handle.is_inherited():
             return
-        gc.unfreeze()
         with self._files_lock:
             files = [file for file in self._files if not file.closed]
         with contextlib.ExitStack() as cleanup:
@@ -106,7 +100,7 @@ class Client:
     def close(self) -> None:
         """Saves and closes the open files, then disconnects. Also runs at interpreter exit."""
         self._worker_exit.cancel()
-        atexit.unregister(self._close_at_exit)
+        atexit.unregister(self.close)
         if self._handle.is_inherited():
             return
         with self._files_lock:
@@ -116,7 +110,7 @@ class Client:
             cleanup.callback(self._handle.close, self._library.seamfs_disconnect_checked)
             for file in files:
                 cleanup.callback(file.close)
-            for wrapper in find_wrappers([file for file in files if not file.closed]):
+            for wrapper in stop_wrapper_writes(files):
                 cleanup.callback(flush_wrapper, wrapper)
 
     def __enter__(self) -> Self:

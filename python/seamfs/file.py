@@ -7,6 +7,7 @@ import itertools
 import math
 import os
 import sys
+import threading
 import time
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple, TypeVar
@@ -14,6 +15,7 @@ from typing import Any, NamedTuple, TypeVar
 import numpy as np
 import numpy.typing as npt
 
+from ._exit import find_wrappers
 from ._handle import Handle
 from ._library import BATCH_REQUEST, check_result, load_library
 from .status import FileStatus, read_status
@@ -29,6 +31,7 @@ _FOLLOW_BATCH_SECONDS = 0.1
 _READ_ALL_BYTES = 4 << 20
 _FOLLOW_BATCH_BYTES = 8 << 20
 _MAX_FOLLOW_BATCH_RECORDS = 1024
+_NO_OFFSET = 2**64 - 1
 
 
 class Record(NamedTuple):
@@ -92,6 +95,9 @@ class File(io.RawIOBase):
         self._handle = handle
         self._client_handle = client_handle
         self._flags = flags
+        self._closing_thread_ids: set[int] = set()
+        # The offset and bytes of a write() that appended them and then raised an exception.
+        self._interrupted_append: tuple[int, bytes] | None = None
         self._position = self.stat().st_size if flags & os.O_APPEND else 0
 
     def pwrite(self, data: Buffer, offset: int) -> int:
@@ -102,7 +108,10 @@ class File(io.RawIOBase):
 
     def append(self, data: Buffer) -> int:
         """Saves `data` at the end of the file, atomically across nodes, and returns its offset."""
-        offset = ctypes.c_uint64()
+        return self._append_bytes(data, ctypes.c_uint64())
+
+    def _append_bytes(self, data: Buffer, offset: ctypes.c_uint64) -> int:
+        self._interrupted_append = None
         self._handle.call(
             self._library.seamfs_append, *_view_bytes(data, False), ctypes.byref(offset)
         )
@@ -233,6 +242,11 @@ class File(io.RawIOBase):
     def stat(self) -> FileStatus:
         return read_status(lambda output: self._handle.call(self._library.seamfs_fstat, output))
 
+    @property
+    def closed(self) -> bool:
+        thread_ids = self._closing_thread_ids
+        return super().closed or bool(thread_ids) and threading.get_ident() not in thread_ids
+
     def _check_open(self) -> None:
         if self.closed:
             raise ValueError("the file is closed")
@@ -261,11 +275,33 @@ class File(io.RawIOBase):
     def write(self, data: Buffer) -> int:
         byte_count = memoryview(data).nbytes
         if self._flags & os.O_APPEND and byte_count:
-            self._position = self.append(data)
+            output_offset = ctypes.c_uint64(_NO_OFFSET)
+            try:
+                offset, byte_count = self._find_interrupted_append(data) or (
+                    self._append_bytes(data, output_offset),
+                    byte_count,
+                )
+            except BaseException:
+                # A signal handler raises only after the append, and io's buffers then repeat it.
+                if output_offset.value != _NO_OFFSET:
+                    self._interrupted_append = output_offset.value, memoryview(data).tobytes()
+                raise
+            self._interrupted_append = None
+            self._position = offset
         else:
             self.pwrite(data, self._position)
         self._position += byte_count
         return byte_count
+
+    def _find_interrupted_append(self, data: Buffer) -> tuple[int, int] | None:
+        """Returns the offset and length of the prefix of `data` that is already appended."""
+        if self._interrupted_append is None:
+            return None
+        offset, prefix = self._interrupted_append
+        is_repeated = memoryview(data).tobytes().startswith(prefix)
+        if is_repeated and self.stat().st_size >= offset + len(prefix):
+            return offset, len(prefix)
+        return None
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
         self._check_open()
@@ -296,3 +332,11 @@ class File(io.RawIOBase):
 
     def _free(self, pointer: ctypes.c_void_p) -> int:
         return self._client_handle.call(lambda _: int(self._library.seamfs_close(pointer)))
+
+
+def stop_wrapper_writes(files: list[File]) -> list[io.IOBase]:
+    """Returns find_wrappers() of `files`, which all other threads see as closed from now on."""
+    wrappers = find_wrappers([file for file in files if not super(File, file).closed])
+    for file in files:
+        file._closing_thread_ids.add(threading.get_ident())
+    return wrappers

@@ -1,3 +1,4 @@
+import ctypes
 import errno
 import io
 import os
@@ -12,8 +13,10 @@ import numpy as np
 import pytest
 import seamfs
 from local_cluster import RECORD_SIZE, expect_errno
+from seamfs._library import load_library
 
 pytestmark = pytest.mark.loads_library
+CLONE_FS = 0x200
 
 
 @pytest.fixture
@@ -484,3 +487,70 @@ with seamfs.Client(sys.argv[1]) as client:
 def test_keyboard_interrupt_in_a_call_does_not_block_close(client, unique_name, run_program):
     run_program(INTERRUPT_PROGRAM)
     assert client.open(unique_name).read() == b"data"
+
+
+def test_interrupted_append_of_a_wrapper_is_stored_once(client, unique_name, monkeypatch):
+    library = load_library()
+    append = library.seamfs_append
+
+    def append_and_interrupt(*arguments):
+        monkeypatch.undo()
+        append(*arguments)
+        raise KeyboardInterrupt
+
+    with io.BufferedWriter(client.open(unique_name, "a")) as writer:
+        writer.write(b"first")
+        monkeypatch.setattr(library, "seamfs_append", append_and_interrupt)
+        with pytest.raises(KeyboardInterrupt):
+            writer.flush()
+        writer.write(b"second")
+        writer.flush()
+        writer.write(b"first")
+    assert client.open(unique_name).read() == b"firstsecondfirst"
+
+
+def test_wrapper_refuses_a_write_after_the_last_flush(client, unique_name, monkeypatch):
+    file = client.open(unique_name, "w")
+    writer, close_file, writes = io.BufferedWriter(file), file.close, []
+
+    def write_and_close():
+        with ThreadPoolExecutor(1) as pool:
+            writes.append(pool.submit(writer.write, b"data"))
+        close_file()
+
+    monkeypatch.setattr(file, "close", write_and_close)
+    client.close()
+    assert isinstance(writes[0].exception(), ValueError)
+
+
+def test_close_flushes_a_frozen_wrapper(client, unique_name, run_program):
+    run_program(
+        "import gc, io, sys, seamfs\n"
+        "with seamfs.Client(sys.argv[1]) as client:\n"
+        "    writer = io.BufferedWriter(client.open(sys.argv[2], 'w'))\n"
+        "    writer.write(b'data')\n"
+        "    gc.freeze()\n"
+    )
+    assert client.open(unique_name).read() == b"data"
+
+
+def test_new_file_gets_the_umask_of_its_thread(client, unique_name):
+    def create_file():
+        if ctypes.CDLL(None).unshare(CLONE_FS) != 0:
+            pytest.skip("unshare() is not permitted")
+        os.umask(0o027)
+        return client.open(unique_name, "x").stat().st_mode
+
+    with ThreadPoolExecutor(1) as pool:
+        assert stat.S_IMODE(pool.submit(create_file).result()) == 0o640
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="chroot() needs root")
+def test_new_file_gets_the_umask_without_proc(client, unique_name, run_program, tmp_path):
+    run_program(
+        "import os, sys, seamfs\n"
+        "client = seamfs.Client(sys.argv[1])\n"
+        f"os.umask(0o027); os.chroot({str(tmp_path)!r})\n"
+        "client.open(sys.argv[2], 'x')\n"
+    )
+    assert stat.S_IMODE(client.stat(unique_name).st_mode) == 0o640

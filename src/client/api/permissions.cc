@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <mutex>
 
 namespace seamfs {
 
@@ -14,11 +15,16 @@ bool is_group_member(gid_t gid) { return gid == getegid() || group_member(gid) !
 mode_t get_umask() {
   // umask() can read the mask only by changing it, which would affect other threads.
   constexpr std::string_view kLabel = "Umask:";
-  std::ifstream status("/proc/self/status");
+  std::ifstream status("/proc/thread-self/status");
   for (std::string line; std::getline(status, line);) {
     if (line.starts_with(kLabel)) return std::strtoul(line.c_str() + kLabel.size(), nullptr, 8);
   }
-  return S_IWGRP | S_IWOTH;
+  // Without /proc, a file that another thread creates meanwhile is private to its owner.
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
+  const mode_t mask = umask(S_IRWXG | S_IRWXO);
+  umask(mask);
+  return mask;
 }
 
 Status check_access(const wire::Inode& inode, int access) {
