@@ -244,6 +244,38 @@ TEST_P(StripedReservationTest, TrashGivesWayBeforeTheSurveyWrites) {
   EXPECT_TRUE(cluster.get_map().is_deleted(filler.get_inode().id()));
 }
 
+TEST(ReservedTrashTest, AbsentServerPurgesNoTrash) {
+  ClusterOptions options;
+  options.server_count = 4;
+  options.manager.trash_retention = 24h;
+  SimulatedCluster cluster(options);
+  ASSERT_OK(cluster.connect_clients());
+  ScriptedFile result(cluster, kWriterNode, "result");
+  ASSERT_OK(save_batches(result, 0, 1));
+  ASSERT_OK(result.close());
+  Call call;
+  call.set_inode(kRootInode);
+  call.set_name("result");
+  call.mutable_remove();
+  ASSERT_OK(execute_call(cluster, kWriterNode, call));
+  cluster.run_for(2s);
+  call = {};
+  call.mutable_get_capacity();
+  const uint64_t free_bytes = execute_call(cluster, kWriterNode, call).value().free_bytes();
+  const ScriptedFile survey(cluster, kWriterNode, "survey");
+  call.set_inode(survey.get_inode().id());
+  call.mutable_reserve()->mutable_range()->set_end(free_bytes / 100 * 75);
+  ASSERT_OK(execute_call(cluster, kWriterNode, call));
+  cluster.run_for(10s);
+  ASSERT_FALSE(cluster.get_map().is_deleted(result.get_inode().id()));
+
+  cluster.stop_server(0);
+  for (size_t index = 0; index < kManagerCount; ++index) cluster.start_manager(index);
+  cluster.run_for(options.manager.replacement_timeout + 20s);
+  ASSERT_TRUE(cluster.get_map().targets.at(0).is_out());
+  EXPECT_FALSE(cluster.get_map().is_deleted(result.get_inode().id()));
+}
+
 TEST_P(StripedReservationTest, SurveyWithAmpleSpaceChangesTheMapRarely) {
   size_t update_count = 0;
   cluster.add_message_observer([&update_count](const MessageView& message) {

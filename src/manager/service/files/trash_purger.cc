@@ -82,12 +82,13 @@ uint64_t TrashPurger::compute_shortage_bytes() {
   }
   const SpaceTable space = servers_.make_space_table();
   if (!has_all_reports(state_.map, space)) return 0;
+  // A disk that may return lowers the capacity, so only the space that writes lack now counts.
   const bool has_all_disks = std::ranges::all_of(state_.map.targets, [&space](const auto& entry) {
-    return space.contains(entry.first) || entry.second.is_out();
+    return entry.second.is_up() || entry.second.is_removed();
   });
   const FileCapacity capacity = compute_file_capacity(state_.map, space);
   if (capacity.total_bytes == 0) return 0;  // Servers are missing, not space.
-  const uint64_t reserve_bytes = reservations_.compute_withheld_bytes(space) +
+  const uint64_t reserve_bytes = (has_all_disks ? reservations_.compute_withheld_bytes(space) : 0) +
                                  std::max(compute_own_capacity(state_.map, space) / kReserveDivisor,
                                           std::min(capacity.total_bytes / 2, kMinReserveBytes));
   uint64_t shortage_bytes = reserve_bytes - std::min(reserve_bytes, capacity.free_bytes);
