@@ -13,3 +13,4 @@
 - **Cost.** In those 5 s, the space of a deleted file that was looked up returns up to 6 s later.
 - **Limit.** CREATE still leaves these to the kernel's retry, and so fails if the race is lost twice: a refusal, a file that is not
   regular, sealed, set-ID or already in this kernel's cache, and `O_TRUNC` of another user's file in a sticky directory.
+  `test_open_of_a_set_id_file_beside_remote_deletion` is expected to fail.

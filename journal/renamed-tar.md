@@ -9,3 +9,4 @@
 - **Test.** `test_renamed_tar_writes_a_valid_sparse_archive`, with a link and with a copy.
 - **Cost.** Each `SEEK_DATA` or `SEEK_HOLE` of another program reads its mappings and those segments.
 - **Limit.** A mount that may not trace the caller recognizes a link, but not a renamed copy. `--hole-detection=raw` avoids the seeks.
+  `test_untraced_copy_of_tar_writes_a_valid_archive` is expected to fail.

@@ -119,8 +119,9 @@ class LocalCluster:
 
 
 @contextlib.contextmanager
-def start_mount_process(cluster, path):
-    with subprocess.Popen([SEAMFS, "mount", cluster.client_file, path, "--foreground"]) as process:
+def start_mount_process(cluster, path, command_prefix=()):
+    command = [*command_prefix, SEAMFS, "mount", cluster.client_file, path, "--foreground"]
+    with subprocess.Popen(command) as process:
         try:
             wait_until(path.is_mount)
             yield process

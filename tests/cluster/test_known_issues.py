@@ -3,12 +3,14 @@
 import contextlib
 import ctypes
 import os
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
 
 import pytest
-from local_cluster import (
-    RECORD_SIZE,
-    start_mount_process,
-)
+from local_cluster import RECORD_SIZE, start_mount_process
 
 MIB = 1 << 20
 RECORD = b"r" * RECORD_SIZE
@@ -43,3 +45,48 @@ def test_sendfile_sees_remote_growth(descriptors, tmp_path):
     os.fsync(descriptors[1])
     with (tmp_path / "copy").open("wb") as copy:
         assert os.sendfile(copy.fileno(), descriptors[0], 0, RECORD_SIZE) == RECORD_SIZE
+
+
+PAGE_READER = """
+import os, sys
+source, sink = os.open(sys.argv[1], os.O_RDWR), os.open(os.devnull, os.O_WRONLY)
+while True:
+    os.sendfile(sink, source, 0, 1 << 20)
+    os.pwrite(source, b"x", 0)
+"""
+
+
+def stop_during_a_blocked_notification(process):
+    """Stops `process` while one of its threads waits for a locked page. Skips after 20 s."""
+    deadline = time.monotonic() + 20
+    while time.monotonic() < deadline:
+        process.send_signal(signal.SIGSTOP)
+        time.sleep(0.02)
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A thread has exited.
+            for thread in Path(f"/proc/{process.pid}/task").iterdir():
+                is_blocked = "\nState:\tD" in (thread / "status").read_text()
+                if is_blocked and "fuse_reverse_inval_inode" in (thread / "stack").read_text():
+                    return
+        process.send_signal(signal.SIGCONT)
+        time.sleep(0.01)
+    pytest.skip("no notification was blocked")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="kernel stacks and a forced unmount need root")
+@pytest.mark.xfail(
+    raises=subprocess.TimeoutExpired,
+    strict=False,
+    reason="a blocked notification prevents the exit",
+)
+def test_mount_that_is_killed_while_it_drops_pages_exits(private_cluster, tmp_path):
+    private_cluster.start()
+    with contextlib.ExitStack() as stack:
+        process = stack.enter_context(start_mount_process(private_cluster, tmp_path))
+        (tmp_path / "file").write_bytes(bytes(MIB))
+        for _ in range(4):
+            command = [sys.executable, "-c", PAGE_READER, tmp_path / "file"]
+            stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        stack.callback(subprocess.run, ["umount", "-cfl", tmp_path], check=True)
+        stop_during_a_blocked_notification(process)
+        process.kill()
+        process.wait(5)

@@ -14,9 +14,9 @@ from mount_calls import repeat_in_background
 OTHER_UID = 1001
 
 
-def test_open_beside_remote_creation_and_deletion(directories):
+def open_beside_remote_deletion(directories, mode):
     def create_file(path):
-        os.close(os.open(path, os.O_WRONLY | os.O_CREAT))
+        os.close(os.open(path, os.O_WRONLY | os.O_CREAT, mode))
 
     calls = []
     for name in map(str, range(4)):
@@ -26,6 +26,15 @@ def test_open_beside_remote_creation_and_deletion(directories):
         calls.append(functools.partial(deleter_path.unlink, missing_ok=True))
     with repeat_in_background(*calls):
         time.sleep(8)
+
+
+def test_open_beside_remote_creation_and_deletion(directories):
+    open_beside_remote_deletion(directories, 0o777)
+
+
+@pytest.mark.xfail(raises=OSError, strict=False, reason="a race that is lost twice gives ESTALE")
+def test_open_of_a_set_id_file_beside_remote_deletion(directories):
+    open_beside_remote_deletion(directories, 0o4777)
 
 
 def call_beside_rename(function, source, name):

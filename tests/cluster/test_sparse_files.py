@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 from c_library import call, connect, get_status, open_file
-from local_cluster import RECORD_SIZE, expect_errno
+from local_cluster import RECORD_SIZE, expect_errno, start_mount_process
 
 
 def list_data_ranges(path):
@@ -59,17 +59,30 @@ def test_copy_keeps_holes(directories, descriptors, command, ranges):
     assert copy.read_bytes() == (directories[2] / "file").read_bytes()
 
 
-@pytest.mark.parametrize("install", [os.symlink, shutil.copy])
-def test_renamed_tar_writes_a_valid_sparse_archive(directories, descriptors, tmp_path, install):
+def check_renamed_tar(directory, descriptor, tmp_path, install):
     for index in range(0, 60, 2):
-        os.pwrite(descriptors[0], b"r" * RECORD_SIZE, index * RECORD_SIZE)
-    os.fsync(descriptors[0])
-    (directories[0] / "notes").write_text("line 7")
+        os.pwrite(descriptor, b"r" * RECORD_SIZE, index * RECORD_SIZE)
+    os.fsync(descriptor)
+    (directory / "notes").write_text("line 7")
     program, archive = tmp_path / "gnutar", tmp_path / "archive.tar"
     install(shutil.which("tar"), program)
-    subprocess.run([program, "-cSf", archive, "-C", directories[0], "file", "notes"], check=True)
+    subprocess.run([program, "-cSf", archive, "-C", directory, "file", "notes"], check=True)
     listing = subprocess.run(["tar", "-tf", archive], capture_output=True, check=False)
     assert (listing.returncode, listing.stdout) == (0, b"file\nnotes\n")
+
+
+@pytest.mark.parametrize("install", [os.symlink, shutil.copy])
+def test_renamed_tar_writes_a_valid_sparse_archive(directories, descriptors, tmp_path, install):
+    check_renamed_tar(directories[0], descriptors[0], tmp_path, install)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="dropping a capability needs root")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an untraced copy gets exact holes")
+def test_untraced_copy_of_tar_writes_a_valid_archive(cluster, descriptors, unique_name, tmp_path):
+    mount = tmp_path / "mount"
+    mount.mkdir()
+    with start_mount_process(cluster, mount, ["setpriv", "--bounding-set=-sys_ptrace"]):
+        check_renamed_tar(mount / unique_name, descriptors[0], tmp_path, shutil.copy)
 
 
 def test_block_count_follows_the_written_bytes(descriptors):

@@ -1,5 +1,6 @@
 // A survey on disks and links with limited rates, of which one becomes slow (P10).
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "scenarios/slow_target_fixture.h"
 #include "shared/stripe/member_selector.h"
@@ -302,8 +303,9 @@ TEST_F(SlowTargetTest, DemotedDiskOfFourGetsFragmentsIfMostSpaceIsReserved) {
   run_survey(15s);
   ASSERT_TRUE(get_victim().is_slow());
   const auto put_count = count_puts_to_demoted_victim();
-  run_survey(4s);
+  const double rate = run_survey(4s).rate;
   EXPECT_GT(*put_count, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(rate, 0.9 * survey_rate), "survey_rate");  // A known issue.
 }
 
 TEST_F(SlowTargetTest, SlowServerHoldsReplicasAgainWhenAnotherIsLost) {
