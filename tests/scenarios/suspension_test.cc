@@ -1,7 +1,5 @@
 // Clients that lose their leases and keep their sessions, and broken links (L11 to L14, L16).
 
-#include <gtest/gtest-spi.h>
-
 #include "scenarios/scenario.h"
 #include "shared/protocol/conversions.h"
 
@@ -192,29 +190,156 @@ TEST(SuspensionTest, ChangeUnderALostLockIsNeverApplied) {
   });
 }
 
+// A holder that has locked another file, whose primary is not that of kRecord in the survey.
+struct GuardedSurvey {
+  GuardedSurvey() { EXPECT_TRUE(holder_guard.lock(wire::FileLock::EXCLUSIVE, kRecord)); }
+  std::string create_guard_file() {
+    std::string name = "guard";
+    while (ScriptedFile(cluster, 0, name).get_group(0).primary() == peer.get_group(0).primary()) {
+      name += '+';
+    }
+    return name;
+  }
+  void evict_holder() {
+    wire::ManagerRequest request;
+    request.mutable_evict_session()->set_session(cluster.get_client(0).get_session_id());
+    cluster.send_admin_request(std::move(request));
+  }
+
+  SimulatedCluster cluster{{.client_count = 3, .server = {.callback_timeout = 100s}}};
+  Status connection_status = cluster.connect_clients();
+  ScriptedFile holder{cluster, 0, "survey"};
+  ScriptedFile peer{cluster, 1, "survey"};
+  std::string guard_name = create_guard_file();
+  ScriptedFile holder_guard{cluster, 0, guard_name};
+  ScriptedFile peer_guard{cluster, 1, guard_name};
+};
+
+TEST(SuspensionTest, QueuedTruncationPrecedesTheRevocationOfLocks) {
+  expect_rule_is_needed("L12.truncation", [] {
+    GuardedSurvey test;
+    Fabric& fabric = test.cluster.get_fabric();
+    // The first truncation waits for the third client's lease, and leaves kRecord writable.
+    ScriptedFile tail_writer(test.cluster, 2, "survey");
+    EXPECT_TRUE(write_range(tail_writer, get_record_range(2)));
+    for (size_t index = 0; index < test.cluster.get_server_count(); ++index) {
+      fabric.partition_nodes(get_client_name(2), get_server_name(index));
+    }
+    test.peer.start_truncate(kRecord.end);
+    test.cluster.run_for(1s);
+    test.holder.start_truncate(0);
+    test.cluster.run_for(1s);
+    fabric.isolate_node(get_client_name(0));
+    test.cluster.stop_server(get_server_id(test.peer_guard.get_group(0).primary()));
+    const auto lock = test.peer_guard.start_lock(wire::FileLock::EXCLUSIVE, kRecord);
+    if (!lock.wait_for_result(30s)) {
+      fabric.heal_partitions();
+      fabric.isolate_node(get_client_name(0));
+    }
+    EXPECT_TRUE(lock.wait_for_result(20s));
+    EXPECT_TRUE(save_range(test.peer, kRecord));
+    fabric.heal_partitions();
+    test.cluster.run_for(30s);
+    return verify_range(test.peer, kRecord).has_value();
+  });
+}
+
+TEST(SuspensionTest, RunningTruncationPrecedesTheEndOfItsSession) {
+  expect_rule_is_needed("L12.truncation", [] {
+    GuardedSurvey test;
+    Fabric& fabric = test.cluster.get_fabric();
+    EXPECT_TRUE(write_range(test.peer, kRecord, 1));
+    const HoldId hold = fabric.hold_messages([](const MessageView& message) {
+      return std::ranges::any_of(message.header.server_batch().responses(),
+                                 &wire::DataResponse::has_callback);
+    });
+    test.holder.start_truncate(0);
+    EXPECT_TRUE(test.cluster.run_until([&] { return fabric.get_held_count(hold) > 0; }));
+    test.evict_holder();
+    const auto lock = test.peer_guard.start_lock(wire::FileLock::EXCLUSIVE, kRecord);
+    if (!lock.wait_for_result(3s)) fabric.release_messages(hold);
+    EXPECT_TRUE(lock.wait_for_result(3s));
+    EXPECT_TRUE(write_range(test.peer, kRecord, 2));
+    fabric.release_messages(hold);
+    EXPECT_TRUE(test.peer.sync());
+    test.cluster.run_for(3s);
+    return verify_range(test.peer, kRecord, 2).has_value();
+  });
+}
+
+TEST(SuspensionTest, TruncationGetsTheLeasesOfItsExpiringSession) {
+  GuardedSurvey test;
+  Fabric& fabric = test.cluster.get_fabric();
+  const HoldId hold = fabric.hold_messages([](const MessageView& message) {
+    return message.header.manager_request().namespace_request().has_truncate();
+  });
+  test.holder.start_truncate(100);
+  ASSERT_TRUE(test.cluster.run_until([&] { return fabric.get_held_count(hold) > 0; }));
+  ASSERT_OK(write_range(test.holder, kRecord));
+  fabric.block_direction("", get_client_name(0));
+  fabric.release_messages(hold);
+  ASSERT_TRUE(test.cluster.run_until([&] { return !test.cluster.get_map().truncations.empty(); }));
+  fabric.isolate_node(get_client_name(0));
+  test.evict_holder();
+  ASSERT_OK(test.peer_guard.start_lock(wire::FileLock::EXCLUSIVE, kRecord).wait_for_result(15s));
+  EXPECT_TRUE(test.cluster.get_map().truncations.empty());
+  EXPECT_EQ(test.peer.get_size(), 100);
+}
+
+// The new primary does not know the absent writer's lock.
+struct AbsentLockHolder : AbsentWriter {
+  AbsentLockHolder() {
+    EXPECT_TRUE(writer.lock(wire::FileLock::EXCLUSIVE, kRecord));
+    isolate_writer();
+    replace_primary();
+    cluster.run_for(15s);
+  }
+  PendingCall<std::optional<wire::FileLock>> start_lock_test() {
+    wire::LockRequest request;
+    request.set_is_test(true);
+    request.mutable_lock()->set_mode(wire::FileLock::EXCLUSIVE);
+    encode_range(kRecord, request.mutable_lock()->mutable_range());
+    return start_client_call<std::optional<wire::FileLock>>(
+        cluster, 1, [request, handle = peer.get_handle()](Client& client, auto callback) {
+          client.lock(handle, request, std::move(callback));
+        });
+  }
+};
+
 TEST(SuspensionTest, LockTestAtANewPrimaryEndsNoSession) {
-  AbsentWriter test;
-  ASSERT_OK(test.writer.lock(wire::FileLock::EXCLUSIVE, kRecord));
-  test.isolate_writer();
-  test.replace_primary();
-  test.cluster.run_for(15s);
-  test.cluster.get_fabric().heal_partitions();
-  test.cut_writer_from_servers();  // The manager resumes its session.
-  test.cluster.run_for(5s);
-  wire::LockRequest request;
-  request.set_is_test(true);
-  request.mutable_lock()->set_mode(wire::FileLock::EXCLUSIVE);
-  encode_range(kRecord, request.mutable_lock()->mutable_range());
-  const auto conflict = start_client_call<std::optional<wire::FileLock>>(
-      test.cluster, 1, [request, handle = test.peer.get_handle()](Client& client, auto callback) {
-        client.lock(handle, request, std::move(callback));
-      });
-  const auto held_lock = conflict.wait_for_result(30s);
-  ASSERT_OK(held_lock);
-  // An open bug, marked as an expected failure. See journal/lock-test-ends-session.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(held_lock->has_value()), "held_lock");
-  ASSERT_OK(test.reconnect_and_sync());
-  EXPECT_EQ(get_error_code(test.peer.lock(wire::FileLock::EXCLUSIVE, kRecord, false)), EAGAIN);
+  expect_rule_is_needed("L7.test", [] {
+    AbsentLockHolder test;
+    test.cluster.get_fabric().heal_partitions();
+    test.cut_writer_from_servers();  // The manager resumes its session.
+    test.cluster.run_for(5s);
+    const int error_code = get_error_code(test.start_lock_test().wait_for_result(30s));
+    EXPECT_TRUE(test.reconnect_and_sync());
+    EXPECT_TRUE(test.start_lock_test().wait_for_result().value().has_value());
+    EXPECT_EQ(get_error_code(test.peer.lock(wire::FileLock::EXCLUSIVE, kRecord, false)), EAGAIN);
+    return error_code == ENOLCK;
+  });
+}
+
+TEST(SuspensionTest, LockTestAtANewPrimaryWaitsForASilentHolder) {
+  expect_rule_is_needed("L7.test", [] {
+    AbsentLockHolder test;
+    const auto conflict = test.start_lock_test();
+    test.cluster.run_for(30s);
+    EXPECT_TRUE(test.peer.start_lock(wire::FileLock::UNLOCKED, kRecord).wait_for_result(1s));
+    EXPECT_TRUE(test.reconnect_and_sync());
+    return conflict.wait_for_result().value().has_value();
+  });
+}
+
+TEST(SuspensionTest, LockTestReturnsOnceTheUnknownLocksHaveEnded) {
+  for (const bool is_revoked : {false, true}) {
+    AbsentLockHolder test;
+    const auto conflict = test.start_lock_test();
+    if (is_revoked) {
+      ASSERT_OK(test.peer.lock(wire::FileLock::SHARED, get_record_range(1)));
+    }
+    EXPECT_FALSE(conflict.wait_for_result(is_revoked ? 1s : 120s).value().has_value());
+  }
 }
 
 TEST(SuspensionTest, NewManagerKnowsAFileThatWasOpenedAfterASilence) {
@@ -288,16 +413,41 @@ TEST(ReachabilityTest, TwoBrokenLinksOfDifferentClientsHideNoWrite) {
   ASSERT_OK(test.peer.sync());
 }
 
-// An open bug, marked as an expected failure. See journal/broken-link-without-managers.md.
-TEST(ReachabilityTest, BrokenLinkWithoutManagersHidesNoWrite) {
+// The writer misses the primary, and the `server_count` - 1 servers after it.
+bool is_write_read_without_managers(size_t server_count, bool is_one_way) {
   AbsentWriter test;
-  ASSERT_OK(save_range(test.peer, kRecord, 1));
-  ASSERT_OK(write_range(test.writer, kRecord, 2));
+  EXPECT_TRUE(save_range(test.peer, kRecord, 1));
+  EXPECT_TRUE(write_range(test.writer, kRecord, 2));
+  Fabric& fabric = test.cluster.get_fabric();
+  const ServerId primary = get_server_id(test.peer.get_group(0).primary());
+  for (size_t index = primary; index < primary + server_count; ++index) {
+    const std::string server = get_server_name(index % test.cluster.get_server_count());
+    fabric.block_direction(server, get_client_name(0));
+    if (!is_one_way) fabric.block_direction(get_client_name(0), server);
+  }
+  for (size_t index = 0; index < kManagerCount; ++index) test.cluster.stop_manager(index);
+  const auto read = test.peer.start_read(kRecord);
+  test.cluster.run_for(60s);
+  fabric.heal_partitions();
+  return read.wait_for_result() == make_bytes(kRecord, 2);
+}
+
+TEST(ReachabilityTest, BrokenLinkWithoutManagersHidesNoWrite) {
+  expect_rule_is_needed("L9.relay", [] { return is_write_read_without_managers(1, false); });
+  EXPECT_TRUE(is_write_read_without_managers(1, /*is_one_way=*/true));
+  EXPECT_TRUE(is_write_read_without_managers(2, /*is_one_way=*/false));
+}
+
+TEST(ReachabilityTest, ReadWithoutManagersSkipsAWriterThatNoPeerHearsAnyMore) {
+  AbsentWriter test;
+  ASSERT_OK(write_range(test.writer, kRecord));
   const ServerId primary = get_server_id(test.peer.get_group(0).primary());
   test.cluster.get_fabric().partition_nodes(get_client_name(0), get_server_name(primary));
   for (size_t index = 0; index < kManagerCount; ++index) test.cluster.stop_manager(index);
-  const bool is_stale = test.peer.read(kRecord) == make_bytes(kRecord, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
+  const auto read = test.peer.start_read(kRecord);
+  ASSERT_EQ(get_error_code(read.wait_for_result(30s)), ETIME);
+  test.cluster.get_fabric().isolate_node(get_client_name(0));
+  EXPECT_EQ(read.wait_for_result(12s), "");
 }
 
 bool is_single_report_ignored() {

@@ -54,7 +54,8 @@ class ControlService {
   ControlState& state_;
   FeatureTable features_{state_};
   ServerRegistry servers_{state_};
-  SessionTable sessions_{state_, servers_};
+  SessionTable sessions_{state_, servers_,
+                         [this](SessionId id) { return truncations_.has_pending_call(id); }};
   LossTable losses_{state_};
   StripeRepairTable stripe_repairs_{state_};
   ResultTable results_{state_};

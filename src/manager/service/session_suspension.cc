@@ -38,6 +38,12 @@ bool SessionTable::can_suspend(const Session& session) const {
          state_.head.last_session() < kMaxLeaseGeneration && SEAMFS_RULE("L12");
 }
 
+bool SessionTable::must_keep_locks(const Session& session) const {
+  // The truncation may need the session's leases, which only a suspension ends before the locks.
+  return can_suspend(session) && has_pending_truncation_(session.record.session().id()) &&
+         SEAMFS_RULE("L12.truncation");
+}
+
 void SessionTable::start_suspension(Session& session) {
   wire::Session& entry = *session.record.mutable_session();
   if (entry.suspension_revision() != 0) return;
@@ -75,7 +81,7 @@ void SessionTable::save_suspensions(Session& session) {
   if (count_suspension_entries(session.record.session()) > kMaxSuspensionEntryCount) {
     start_expiry(session, "too many of its files were truncated or locked in its absence");
   } else {
-    save_session(session, wire::Session::ACTIVE);
+    save_session(session, session.record.session().state());
   }
 }
 
@@ -93,7 +99,7 @@ void SessionTable::revoke_locks(SessionId id, InodeId inode) {
   if (!is_active(id) || state_.is_batch_full()) return;
   Session& session = sessions_.at(id);
   wire::Session& entry = *session.record.mutable_session();
-  if (!entry.is_suspended()) return;
+  if (!entry.is_suspended() || must_keep_locks(session)) return;
   wire::Suspension& suspension = *entry.mutable_suspensions()->rbegin();
   if (std::ranges::count(suspension.unlocked_inodes(), inode) != 0) return;
   SEAMFS_COVER("manager.locks_revoked");

@@ -352,8 +352,12 @@ void SessionTable::check_timeouts() {
         check_silence(session);
       }
     } else if (is_fenced(session) || !SEAMFS_RULE("L5")) {
-      SEAMFS_COVER("manager.session_expired");
-      close_session(id);
+      if (!must_keep_locks(session)) {
+        SEAMFS_COVER("manager.session_expired");
+        close_session(id);
+      } else if (!session.record.session().is_suspended()) {
+        complete_suspension(session);
+      }
     }
   }
   update_unreachable_servers();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -13,7 +14,11 @@ namespace seamfs {
 // and their end (L5).
 class SessionTable {
  public:
-  SessionTable(ControlState& state, ServerRegistry& servers) : state_(state), servers_(servers) {}
+  SessionTable(ControlState& state, ServerRegistry& servers,
+               std::function<bool(SessionId)> has_pending_truncation)
+      : state_(state),
+        servers_(servers),
+        has_pending_truncation_(std::move(has_pending_truncation)) {}
 
   void load_session(const metadata::SessionRecord& record);
   // Counts the silence that earlier leaders have recorded. Otherwise the timers start anew.
@@ -84,6 +89,8 @@ class SessionTable {
 
   // In session_suspension.cc.
   [[nodiscard]] bool can_suspend(const Session& session) const;
+  // True while a truncation of the session could erase the writes of a lock's next holder.
+  [[nodiscard]] bool must_keep_locks(const Session& session) const;
   void start_suspension(Session& session);
   void complete_suspension(Session& session);
   void end_suspension(Session& session);
@@ -95,6 +102,7 @@ class SessionTable {
 
   ControlState& state_;
   ServerRegistry& servers_;
+  const std::function<bool(SessionId)> has_pending_truncation_;
   ReachabilityTable reachability_;
   std::map<SessionId, Session> sessions_;
   std::map<uint64_t, SessionId> session_by_nonce_;

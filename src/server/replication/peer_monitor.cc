@@ -133,6 +133,7 @@ void PeerMonitor::handle_heartbeat(ConnectionId connection, const wire::PeerMess
   wire::PeerHeartbeatReply& reply = *envelope.mutable_peer_message()->mutable_heartbeat_reply();
   reply.set_send_time_ns(message.heartbeat().send_time_ns());
   reply.set_required_revision(grant.required_revision);
+  observer_.extend_heartbeat_reply(message.sender().target(), reply);
   network_.send(connection, std::move(envelope));
   if (was_revoked) observer_.handle_lease_change();
 }
@@ -145,6 +146,7 @@ void PeerMonitor::handle_reply(TargetId target, const wire::PeerMessage& message
                  peer.silence / 1ms);
   }
   const wire::PeerHeartbeatReply& reply = message.heartbeat_reply();
+  observer_.handle_heartbeat_reply(reply);
   const TimePoint now = runtime_.get_time();
   const TimePoint send_time = std::min(now, TimePoint(Duration(reply.send_time_ns())));
   if (peer.has_replied && !peer.is_suspected) {

@@ -27,6 +27,9 @@ class PeerMonitor {
     std::function<void(TargetId)> handle_suspicion;
     // A lease was obtained, or a former primary has given one up.
     std::function<void()> handle_lease_change;
+    // As in Replicator::Dependencies.
+    std::function<void(TargetId, wire::PeerHeartbeatReply&)> extend_heartbeat_reply;
+    std::function<void(const wire::PeerHeartbeatReply&)> handle_heartbeat_reply;
   };
 
   PeerMonitor(Runtime& runtime, Network& network, MemberId self, Observer observer);

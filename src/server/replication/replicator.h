@@ -28,6 +28,11 @@ class Replicator {
     std::function<void(GroupId)> handle_group_serving;
     // See StripeLocator.
     std::function<void(InodeId, const StripeReference&, Callback<void>)> locate_stripe;
+    // These two carry PeerHeartbeatReply.live_sessions. The TargetId is the reply's receiver.
+    std::function<void(TargetId, wire::PeerHeartbeatReply&)> extend_heartbeat_reply =
+        [](TargetId, wire::PeerHeartbeatReply&) {};
+    std::function<void(const wire::PeerHeartbeatReply&)> handle_heartbeat_reply =
+        [](const wire::PeerHeartbeatReply&) {};
   };
 
   static std::unique_ptr<Replicator> create(Dependencies dependencies);

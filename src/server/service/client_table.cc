@@ -87,6 +87,9 @@ void ClientTable::handle_message(ReceivedMessage message) {
   if (connection->is_active() || is_suspended) {
     contacts_.record_message(connection->get_session(), is_suspended);
     if (batch.has_keepalive()) handle_keepalive(*connection, batch.keepalive());
+    for (const TargetId primary : batch.unreachable_primaries()) {
+      contacts_.request_relay(connection->get_session(), primary);
+    }
   }
   if (batch.is_probe() && !batch.has_keepalive() && (is_usable(*connection) || is_suspended))
     connection->answer_probe();

@@ -65,7 +65,9 @@ class GroupContext {
   // As is_in_grace_period(), but disregards the sessions that are out of contact.
   [[nodiscard]] virtual bool must_reads_await_report(InodeId inode) const = 0;
   // As is_in_grace_period(), for locks.
-  [[nodiscard]] virtual bool must_locks_await_report(InodeId inode, bool is_test) const = 0;
+  [[nodiscard]] virtual bool must_locks_await_report(InodeId inode) const = 0;
+  // True if one of those reports may never arrive, because its client reaches only the manager.
+  [[nodiscard]] virtual bool is_lock_report_overdue(InodeId inode) const = 0;
   // True if the session is silent and can no longer use its cache for this group (L9).
   [[nodiscard]] virtual bool is_out_of_contact(SessionId session) const = 0;
   [[nodiscard]] bool is_frozen(InodeId inode) const { return server.is_frozen(inode); }

@@ -39,8 +39,11 @@ class PrimaryGroup final : public GroupContext {
   [[nodiscard]] bool must_reads_await_report(InodeId inode) const override {
     return grace_period_.has_holder_in_contact(inode);
   }
-  [[nodiscard]] bool must_locks_await_report(InodeId inode, bool is_test) const override {
-    return grace_period_.covers_locks(inode, is_test);
+  [[nodiscard]] bool must_locks_await_report(InodeId inode) const override {
+    return grace_period_.covers_locks(inode);
+  }
+  [[nodiscard]] bool is_lock_report_overdue(InodeId inode) const override {
+    return grace_period_.is_lock_report_overdue(inode);
   }
   [[nodiscard]] bool is_out_of_contact(SessionId session) const override;
   void schedule_advance() override;

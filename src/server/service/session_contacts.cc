@@ -9,6 +9,8 @@ namespace {
 constexpr int kRenewalBoundPercent = 103;
 // A manager that hears most servers has replaced this primary by then.
 constexpr Duration kMinManagerAbsence = std::chrono::seconds(8);
+// A client requests a relay every second, and needs a few to replace a peer that fails too.
+constexpr Duration kRelayLifetime = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -24,6 +26,29 @@ void SessionContacts::suspect_session(SessionId session) {
   // A suspended connection gets no callbacks and can send no report, so it owes no reply.
   if (get_contact(session).is_suspended && get_idle_time(session) <= get_timeout(session)) return;
   contacts_[session].is_suspected = true;
+}
+
+void SessionContacts::request_relay(SessionId session, TargetId primary) {
+  if (map_.targets.contains(primary)) pending_relays_[primary].insert(session);
+}
+
+void SessionContacts::relay_contacts(TargetId primary, wire::PeerHeartbeatReply& reply) {
+  if (const auto entry = pending_relays_.extract(primary)) {
+    reply.mutable_live_sessions()->Add(entry.mapped().begin(), entry.mapped().end());
+  }
+}
+
+void SessionContacts::record_relayed_contacts(const wire::PeerHeartbeatReply& reply) {
+  for (const SessionId session : reply.live_sessions()) {
+    if (map_.sessions.contains(session) && SEAMFS_RULE("L9.relay")) {
+      contacts_[session].relay_time = counted_time_;
+    }
+  }
+}
+
+void SessionContacts::erase_session(SessionId session) {
+  contacts_.erase(session);
+  for (auto& [primary, sessions] : pending_relays_) sessions.erase(session);
 }
 
 Duration SessionContacts::renew_session(SessionId session) {
@@ -59,9 +84,13 @@ bool SessionContacts::is_marked_silent(SessionId session) const {
 }
 
 bool SessionContacts::is_silent(SessionId session) const {
-  const bool is_manager_absent =
-      manager_absence_ >= kMinManagerAbsence || !SEAMFS_RULE("L14.suspicion");
-  return (is_manager_absent && get_contact(session).is_suspected) || is_marked_silent(session);
+  const Contact contact = get_contact(session);
+  const bool is_heard_by_peer =
+      contact.relay_time && counted_time_ - *contact.relay_time <= kRelayLifetime;
+  const bool is_suspicion_sufficient =
+      (manager_absence_ >= kMinManagerAbsence && !is_heard_by_peer) ||
+      !SEAMFS_RULE("L14.suspicion");
+  return (contact.is_suspected && is_suspicion_sufficient) || is_marked_silent(session);
 }
 
 SessionContacts::Contact SessionContacts::get_contact(SessionId session) const {

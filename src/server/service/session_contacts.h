@@ -2,8 +2,12 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
+#include <set>
+
 #include "shared/cluster/cluster_map.h"
 #include "shared/common/runtime.h"
+#include "shared/protocol/peer.pb.h"
 
 namespace seamfs::server {
 
@@ -16,9 +20,13 @@ class SessionContacts {
   // Returns the duration to grant.
   Duration renew_session(SessionId session);
   // The session owes a reply. Until its next message, it counts as silent whenever the manager,
-  // which otherwise decides that, is absent (L14).
+  // which otherwise decides that, is absent and no peer relays its contact (L9, L14).
   void suspect_session(SessionId session);
-  void erase_session(SessionId session) { contacts_.erase(session); }
+  // The session reaches this target but not `primary`, which relay_contacts() then tells.
+  void request_relay(SessionId session, TargetId primary);
+  void relay_contacts(TargetId primary, wire::PeerHeartbeatReply& reply);
+  void record_relayed_contacts(const wire::PeerHeartbeatReply& reply);
+  void erase_session(SessionId session);
   // Advances the clock of get_idle_time(), which thus skips stalls of this target.
   void count_interval(Duration interval, bool is_manager_responsive);
 
@@ -34,7 +42,8 @@ class SessionContacts {
  private:
   struct Contact {
     TimePoint renewal_end = TimePoint::min();
-    Duration message_time{};  // A value of counted_time_.
+    Duration message_time{};             // A value of counted_time_.
+    std::optional<Duration> relay_time;  // Likewise, when a peer last relayed its contact.
     Revision message_revision = 0;
     bool is_suspected = false;
     bool is_suspended = false;  // The connection of its last message.
@@ -46,6 +55,7 @@ class SessionContacts {
   const Runtime& runtime_;
   const ClusterMap& map_;
   absl::flat_hash_map<SessionId, Contact> contacts_;
+  absl::flat_hash_map<TargetId, std::set<SessionId>> pending_relays_;  // By primary.
   Duration counted_time_{};
   Duration manager_absence_{};
 };

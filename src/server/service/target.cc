@@ -57,6 +57,10 @@ Status Target::start_serving() {
           [this](wire::ManagerRequest request) { manager_.send(std::move(request)); },
       .handle_group_serving = [this](GroupId group) { primary_->handle_group_serving(group); },
       .locate_stripe = std::bind_front(&fragments::StripeLocator::locate_stripe, &stripe_locator_),
+      .extend_heartbeat_reply =
+          std::bind_front(&SessionContacts::relay_contacts, &clients_.get_contacts()),
+      .handle_heartbeat_reply =
+          std::bind_front(&SessionContacts::record_relayed_contacts, &clients_.get_contacts()),
   });
   primary_.emplace(ServerContext{id_, runtime_, store_, *replicator_, manager_, manager_.get_map(),
                                  clients_, options_, counters_, [this](const Mutation& mutation) {

@@ -3,6 +3,8 @@
 #include <utility>
 #include <vector>
 
+#include "shared/placement/membership.h"
+
 namespace seamfs::client {
 namespace {
 
@@ -38,6 +40,32 @@ std::set<TargetId> KeepaliveTargets::select_targets(Runtime& runtime, const Clus
     targets.insert(target);
   }
   return targets;
+}
+
+std::map<TargetId, std::set<TargetId>> select_relay_targets(
+    const ClusterMap& map, const std::set<TargetId>& failing_targets) {
+  std::map<TargetId, std::set<TargetId>> peers_by_primary;
+  if (failing_targets.empty()) return peers_by_primary;
+  for (const auto& [id, group] : map.groups) {
+    if (group.lease_epoch() != 0 && failing_targets.contains(group.primary())) {
+      peers_by_primary.try_emplace(group.primary());
+    }
+  }
+  for (const auto& [id, group] : map.groups) {
+    const std::set<TargetId> holders = list_holders(group);
+    for (const TargetId holder : holders) {
+      const auto entry = peers_by_primary.find(holder);
+      if (entry == peers_by_primary.end()) continue;
+      for (const TargetId peer : holders) {
+        const auto target = map.targets.find(peer);
+        if (target != map.targets.end() && target->second.is_up() &&
+            !failing_targets.contains(peer)) {
+          entry->second.insert(peer);
+        }
+      }
+    }
+  }
+  return peers_by_primary;
 }
 
 }  // namespace seamfs::client

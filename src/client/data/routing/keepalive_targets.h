@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 
@@ -20,5 +21,10 @@ class KeepaliveTargets {
   std::optional<TargetId> relaying_target_;  // Since the last round.
   std::set<ServerId> tried_servers_;
 };
+
+// Returns, for each primary in `failing_targets`, the other targets that share a group with it and
+// are not failing. Those answer its heartbeats, and so can tell it that the session is live (L9).
+std::map<TargetId, std::set<TargetId>> select_relay_targets(
+    const ClusterMap& map, const std::set<TargetId>& failing_targets);
 
 }  // namespace seamfs::client

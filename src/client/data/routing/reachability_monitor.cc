@@ -17,11 +17,13 @@ void ReachabilityMonitor::check_links(std::map<TargetId, ServerLink>& links) {
   const bool was_isolated = is_isolated();
   std::set<ServerId> servers;
   std::set<ServerId> failing_servers;
+  failing_targets_.clear();
   for (const auto& [target, link] : links) {
     if (!link.is_in_use()) continue;
     servers.insert(get_server_id(target));
     if (link.get_unanswered_interval_count() >= kFailingIntervalCount) {
       failing_servers.insert(get_server_id(target));
+      failing_targets_.insert(target);
     }
   }
   failing_server_count_ = failing_servers.size();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "client/data/routing/server_link.h"
@@ -15,6 +16,7 @@ class ReachabilityMonitor {
 
   // While this is true, all links must be probed, so that they can be compared.
   [[nodiscard]] bool has_failing_link() const { return failing_server_count_ > 0; }
+  [[nodiscard]] const std::set<TargetId>& get_failing_targets() const { return failing_targets_; }
   // True if the client has links to too few servers for that comparison.
   [[nodiscard]] bool needs_more_links() const;
   void fill_report(wire::DataPathReport& report) const;
@@ -25,6 +27,7 @@ class ReachabilityMonitor {
   size_t failing_server_count_ = 0;
   size_t working_server_count_ = 0;
   int recovery_interval_count_ = 0;  // Left until links are judged again after an isolation.
+  std::set<TargetId> failing_targets_;
   std::vector<TargetId> unreachable_targets_;
 };
 

@@ -129,13 +129,28 @@ void Router::set_idle_probing(bool is_enabled) {
 }
 
 void Router::send_keepalive() {
-  ServerLink::Listener& link_listener = *this;
+  has_sent_keepalive_ = true;
   for (const TargetId target : keepalive_targets_.select_targets(runtime_, session_.get_map())) {
-    ServerLink& link =
-        links_.try_emplace(target, runtime_, network_, session_, link_listener, target)
-            .first->second;
-    if (!link.is_connected()) link.connect();
-    if (link.is_connected()) link.send_keepalive();
+    if (ServerLink* link = connect_link(target)) link->send_keepalive();
+  }
+}
+
+ServerLink* Router::connect_link(TargetId target) {
+  ServerLink::Listener& link_listener = *this;
+  ServerLink& link =
+      links_.try_emplace(target, runtime_, network_, session_, link_listener, target).first->second;
+  if (!link.is_connected()) link.connect();
+  return link.is_connected() ? &link : nullptr;
+}
+
+// A primary without a manager would otherwise let reads skip this client's unsaved writes (L9).
+void Router::request_relays() {
+  if (is_stopped_ || !is_idle_probing_) return;
+  const auto relays = select_relay_targets(session_.get_map(), reachability_.get_failing_targets());
+  for (const auto& [primary, peers] : relays) {
+    for (const TargetId peer : peers) {
+      if (ServerLink* link = connect_link(peer)) link->request_relay(primary);
+    }
   }
 }
 
@@ -397,14 +412,18 @@ void Router::start_liveness_timer() {
     for (const auto& [id, pending] : pending_) {
       busy_servers.insert(get_route(pending.request.group()).primary);
     }
+    // Without a manager, request_relays() must precede the primaries' callback timeout.
     const int idle_delay =
-        std::max<int>(kMinIdleProbeDelay, primary_count_ / kMaxIdleProbesPerInterval);
+        std::exchange(has_sent_keepalive_, false)
+            ? kMinIdleProbeDelay
+            : std::max<int>(kMinIdleProbeDelay, primary_count_ / kMaxIdleProbesPerInterval);
     for (auto& [server, link] : links_) {
       const bool is_busy = busy_servers.contains(server) || reachability_.has_failing_link();
       if (is_busy || is_idle_probing_) link.check_liveness(is_busy ? kBusyProbeDelay : idle_delay);
     }
     reachability_.check_links(links_);
     if (reachability_.needs_more_links()) send_keepalive();
+    request_relays();
     start_liveness_timer();
   });
 }

@@ -147,6 +147,9 @@ class Router : private ServerLink::Listener {
   void fail_cancelled_request(RequestId id);
   void handle_resumed_session(const wire::Session& session);
   void refuse_flushes();
+  // Returns null if the map lacks the target.
+  ServerLink* connect_link(TargetId target);
+  void request_relays();
   void start_lazy_timer();
   void start_liveness_timer();
 
@@ -176,6 +179,7 @@ class Router : private ServerLink::Listener {
   uint64_t frame_sequence_ = 0;
 
   bool is_idle_probing_ = false;
+  bool has_sent_keepalive_ = false;  // In the current liveness interval.
   KeepaliveTargets keepalive_targets_;
   ReachabilityMonitor reachability_;
   Timer lazy_timer_;

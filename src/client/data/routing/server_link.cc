@@ -108,6 +108,11 @@ void ServerLink::send_keepalive() {
   send_batch();
 }
 
+void ServerLink::request_relay(TargetId primary) {
+  batch_.mutable_client_batch()->add_unreachable_primaries(primary);
+  send_task_.request();
+}
+
 void ServerLink::check_liveness(int probe_delay) {
   const bool is_unanswered = is_in_use() && (probe_age_ || failure_count_ > 0);
   unanswered_interval_count_ = is_unanswered ? unanswered_interval_count_ + 1 : 0;

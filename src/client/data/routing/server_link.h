@@ -46,8 +46,10 @@ class ServerLink : private ConnectionHandler {
   // remain.
   bool send_overdue_batch(TimePoint deadline);
 
-  // Requires is_connected().
+  // Both require is_connected().
   void send_keepalive();
+  // Asks the target to tell `primary` that the session is live (L9).
+  void request_relay(TargetId primary);
   // Called once per kLivenessInterval. Probes after `probe_delay` intervals without a message.
   void check_liveness(int probe_delay);
   static constexpr Duration kLivenessInterval = std::chrono::seconds(1);

@@ -59,6 +59,11 @@ Status TruncationTable::enqueue_truncation(const Request& request) {
   return {};
 }
 
+bool TruncationTable::has_pending_call(SessionId session) const {
+  const auto call = connection_by_call_.lower_bound({session, 0});
+  return call != connection_by_call_.end() && call->first.first == session;
+}
+
 void TruncationTable::handle_progress(TargetId sender, const wire::TruncationProgress& progress) {
   const auto entry = std::ranges::find_if(files_, [&progress](const auto& candidate) {
     const auto& running = candidate.second.running;

@@ -34,6 +34,8 @@ class TruncationTable {
   // Starts queued truncations and moves running ones to their next phase.
   void advance_truncations();
   [[nodiscard]] bool is_pending(InodeId inode) const { return files_.contains(inode); }
+  // True if a call of the session is queued or running.
+  [[nodiscard]] bool has_pending_call(SessionId session) const;
 
  private:
   using CallId = std::pair<SessionId, uint64_t>;  // With the request ID.

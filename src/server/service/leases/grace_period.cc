@@ -49,7 +49,17 @@ bool GracePeriod::apply_open_files(const wire::OpenFileList& list) {
 }
 
 void GracePeriod::count_interval() {
-  for (auto& [id, session] : sessions_) session.timeout.count_interval(group_, id);
+  const ServerContext& server = group_.server;
+  for (auto& [id, session] : sessions_) {
+    session.timeout.count_interval(group_, id);
+    const auto entry = server.map.sessions.find(id);
+    if (entry == server.map.sessions.end() || entry->second.silent_revision() != 0 ||
+        entry->second.state() != wire::Session::ACTIVE) {
+      session.manager_contact_duration = {};
+    } else if (server.manager.is_manager_responsive() && group_.can_serve()) {
+      session.manager_contact_duration += server.options.heartbeat_interval;
+    }
+  }
 }
 
 bool GracePeriod::covers_file(InodeId inode) const {
@@ -64,13 +74,18 @@ bool GracePeriod::has_holder_in_contact(InodeId inode) const {
           std::ranges::any_of(holders->second, is_in_contact));
 }
 
-bool GracePeriod::covers_locks(InodeId inode, bool is_test) const {
-  const auto& map_sessions = group_.server.map.sessions;
+bool GracePeriod::covers_locks(InodeId inode) const {
+  return std::ranges::any_of(sessions_,
+                             [&](const auto& entry) { return may_hold_locks(entry.first, inode); });
+}
+
+bool GracePeriod::is_lock_report_overdue(InodeId inode) const {
+  const ServerContext& server = group_.server;
   return std::ranges::any_of(sessions_, [&](const auto& entry) {
-    const auto session = map_sessions.find(entry.first);
-    const bool is_absent = !lease_holders_.contains(entry.first) && session != map_sessions.end() &&
-                           !session->second.suspensions().empty();
-    return !(is_test && is_absent) && may_hold_locks(entry.first, inode);
+    // The manager has found a dead client silent by then, and a returning one has reconnected.
+    const Duration timeout = server.clients.get_contacts().get_renewal_bound(entry.first) +
+                             server.options.callback_timeout;
+    return entry.second.manager_contact_duration > timeout && may_hold_locks(entry.first, inode);
   });
 }
 

@@ -25,8 +25,9 @@ class GracePeriod {
   [[nodiscard]] bool is_over() const { return sessions_.empty(); }
   // True if an unreported session may hold leases on the file.
   [[nodiscard]] bool covers_file(InodeId inode) const;
-  // A test disregards sessions that have yet to return from a suspension.
-  [[nodiscard]] bool covers_locks(InodeId inode, bool is_test) const;
+  [[nodiscard]] bool covers_locks(InodeId inode) const;
+  // As GroupContext::is_lock_report_overdue().
+  [[nodiscard]] bool is_lock_report_overdue(InodeId inode) const;
   // As covers_file(), but disregards the sessions that are out of contact.
   [[nodiscard]] bool has_holder_in_contact(InodeId inode) const;
   void collect_unlisted_sessions(std::set<SessionId>& sessions) const;
@@ -38,6 +39,7 @@ class GracePeriod {
  private:
   struct UnreportedSession {
     ReplyTimeout timeout;
+    Duration manager_contact_duration{};  // For which the manager has not found it silent.
     bool is_listed = false;
     std::set<InodeId> inodes;
 

@@ -16,7 +16,8 @@ void LockService::handle_request(Request request) {
   const InodeId inode = request.get_inode();
   const bool is_unlock = request.message.lock().lock().mode() == wire::FileLock::UNLOCKED;
   // An unlock needs nothing of an unreported session, but must not pass an earlier request.
-  const bool must_wait = group_.must_locks_await_report(inode, request.message.lock().is_test()) &&
+  const bool must_wait = !request.message.lock().is_test() &&
+                         group_.must_locks_await_report(inode) &&
                          (!is_unlock || has_waiting_change(inode));
   if (must_wait || !try_to_answer(request)) queues_.push(std::move(request));
 }
@@ -29,8 +30,7 @@ bool LockService::has_waiting_change(InodeId inode) const {
 
 void LockService::advance() {
   queues_.process_woken([this](InodeId inode, WaitQueues::Queue& queue) {
-    if (group_.must_locks_await_report(inode, /*is_test=*/true)) return;
-    const bool allows_changes = !group_.must_locks_await_report(inode, /*is_test=*/false);
+    const bool allows_changes = !group_.must_locks_await_report(inode);
     queue.remove_if([&](const Request& request) {
       return (allows_changes || request.message.lock().is_test()) && try_to_answer(request);
     });
@@ -66,7 +66,10 @@ void LockService::erase_files(const RangeSet& inodes) {
 void LockService::check_timeouts(BlockingSessions& blocking_sessions) {
   for (const InodeId inode : queues_.list_inodes()) {
     for (const Request& request : queues_.get_queue(inode)) {
-      if (request.message.lock().is_test()) continue;
+      if (request.message.lock().is_test()) {
+        queues_.wake_file(inode);
+        continue;
+      }
       const std::vector<SessionId> holders = list_silent_holders(request);
       blocking_sessions.lock_holders.insert(holders.begin(), holders.end());
       if (!request.message.lock().is_blocking()) queues_.wake_file(inode);
@@ -90,7 +93,15 @@ bool LockService::try_to_answer(const Request& request) {
   const size_t max_count =
       body.lock().mode() == wire::FileLock::UNLOCKED ? 2 * kMaxLocks : kMaxLocks;
 
-  if (body.is_test()) {
+  if (body.is_test() && conflict == nullptr && SEAMFS_RULE("L7.test") &&
+      group_.must_locks_await_report(request.get_inode())) {
+    // A test revokes no lock, so only the report or the session's end gives the answer.
+    if (!group_.is_lock_report_overdue(request.get_inode())) return false;
+    request.fail(make_error(ENOLCK,
+                            "a client that may hold a lock on inode={} cannot reach target={}",
+                            request.get_inode(), group_.server.target)
+                     .error());
+  } else if (body.is_test()) {
     wire::DataResponse response;
     if (conflict != nullptr) *response.mutable_conflicting_lock() = *conflict;
     request.respond(std::move(response));

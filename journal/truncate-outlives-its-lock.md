@@ -1,0 +1,15 @@
+# A pending truncate outlived its caller's lock
+
+- **Found by** an independent tester of the core, a model, for a queued truncate. A developer, a model, showed it for a running
+  one in the simulator.
+- **Symptom.** A lock holder was cut off or evicted inside `ftruncate`. Another node got the lock and saved a record, which the
+  truncate then erased.
+- **Cause.** The manager checked for revoked locks only when a truncate arrived, and it could then wait behind another one. A running
+  truncate also continued after its session had ended, while the next holder wrote under a lease whose revoke had not arrived.
+- **Fix.** The manager neither revokes a session's locks nor ends it while its truncate is queued or running. An expiring session is
+  suspended first, because the truncate may need its leases. Its queued truncates fail, as before.
+- **Rejected.** Cancelling a truncation that is still freezing. Clients have by then dropped refused bytes beyond the new size.
+- **Tests.** `QueuedTruncationPrecedesTheRevocationOfLocks` and `RunningTruncationPrecedesTheEndOfItsSession` lose the record without
+  the rule `L12.truncation`. `TruncationGetsTheLeasesOfItsExpiringSession` covers the suspension.
+- **Cost.** The next holder, and an eviction, wait for that truncate.
+- **Limit.** A client of 0.2.0 cannot be suspended, so its session still ends beside its running truncate.
