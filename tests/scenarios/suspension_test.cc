@@ -74,6 +74,40 @@ TEST(SuspensionTest, FailoversGrowthLocksAndOtherWritesCostNothing) {
   expect_rule_is_needed("L13.older", are_uncontested_bytes_kept);
 }
 
+TEST(SuspensionTest, NewPrimaryAwaitsAClientThatResumedWithinItsSnapshot) {
+  AbsentWriter test;
+  Fabric& fabric = test.cluster.get_fabric();
+  const TargetId primary = test.peer.get_group(0).primary();
+  test.isolate_writer();
+  bool is_suspended = false;
+  const HoldId hold = fabric.hold_messages([&](const MessageView& message) {
+    is_suspended |= std::ranges::any_of(message.header.manager_response().map_update().sessions(),
+                                        &wire::Session::is_suspended);
+    return is_suspended && message.header.has_manager_response() &&
+           std::ranges::any_of(test.peer.get_group(0).in_sync(), [&](const wire::Member& member) {
+             return member.target() != primary &&
+                    message.destination == get_server_name(member.target());
+           });
+  });
+  ASSERT_TRUE(test.cluster.run_until([&] { return is_suspended; }));
+  fabric.heal_partitions();
+  fabric.reset_connections(get_client_name(0));
+  ASSERT_OK(test.writer.sync());
+  ASSERT_OK(write_range(test.writer, kRecord, 3));
+  fabric.isolate_node(get_client_name(0));
+  test.cluster.stop_server(primary);
+  ASSERT_TRUE(test.cluster.run_until([&] { return test.peer.get_group(0).primary() != primary; }));
+  for (size_t index = 0; index < test.cluster.get_server_count(); ++index) {
+    fabric.reset_connections(get_server_name(index),
+                             get_manager_name(test.cluster.find_leader().value()));
+  }
+  fabric.release_messages(hold);
+  const auto read = test.peer.start_read(kRecord);
+  test.cluster.run_for(5s);
+  ASSERT_OK(test.reconnect_and_sync());
+  EXPECT_TRUE(read.wait_for_result() == make_bytes(kRecord, 3));
+}
+
 TEST(SuspensionTest, LaterPrimaryKnowsTheOverwrittenBytes) {
   expect_rule_is_needed("L13.stamp", [] {
     AbsentWriter test;

@@ -74,7 +74,11 @@ void PrimaryGroup::handle_map_change(const MapChange& change) {
     for (const SessionId session : change.expiring_sessions) end_session(session);
   }
   for (const SessionId session : change.ended_sessions) end_session(session);
-  for (const SessionId session : change.suspended_sessions) drop_leases(session);
+  // After a suspension in this group's first update, an earlier primary may have granted new
+  // leases.
+  if (!std::exchange(is_first_update_, false)) {
+    for (const SessionId session : change.suspended_sessions) drop_leases(session);
+  }
   if (!grace_period_.is_over()) locks_.get_queues().wake_all();
   if (change.is_snapshot || !change.thawed_inodes.empty()) wake_all_waiters();
   if (!server.map.truncations.empty()) schedule_advance();

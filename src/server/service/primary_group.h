@@ -73,6 +73,7 @@ class PrimaryGroup final : public GroupContext {
   std::deque<Request> queue_;  // Requests that arrived while can_serve() was false.
   bool is_advance_scheduled_ = false;
   bool is_loading_index_ = false;
+  bool is_first_update_ = true;  // Until it has handled the map update that created it.
 };
 
 }  // namespace seamfs::server
