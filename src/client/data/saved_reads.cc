@@ -49,7 +49,10 @@ void SavedReads::send_requests(ReadId id, ExtentList prefetched) {
   read.extents = std::move(prefetched);
   const auto add_piece = [&](ByteRange piece) {
     read.pieces.push_back({piece});
-    send_piece(id, read, read.pieces.size() - 1);
+    // A server of format 2 cannot cancel only the wait.
+    read.has_several_parts =
+        piece != read.range && context_.router.get_map().is_enabled(kFormat3Feature);
+    send_piece(id, read, read.pieces.size() - 1, /*may_wait=*/!read.has_several_parts);
   };
   uint64_t offset = read.range.begin;
   for (const Extent& extent : read.extents) {
@@ -61,7 +64,7 @@ void SavedReads::send_requests(ReadId id, ExtentList prefetched) {
 }
 
 // A piece that may not wait still gets its bytes if they are saved.
-void SavedReads::send_piece(ReadId id, Read& read, size_t index) {
+void SavedReads::send_piece(ReadId id, Read& read, size_t index, bool may_wait) {
   Piece& piece = read.pieces[index];
   piece.request = context_.router.submit(
       scope_, make_read_request(*read.layout, piece.range, wire::ReadRequest::WAIT),
@@ -69,7 +72,7 @@ void SavedReads::send_piece(ReadId id, Read& read, size_t index) {
         handle_reply(id, index, std::move(reply));
         send_queued_pieces();
       });
-  piece.is_waiting = !read.is_overdue && waiting_count_ < kMaxWaitingCount;
+  piece.is_waiting = may_wait && !read.is_overdue && waiting_count_ < kMaxWaitingCount;
   if (piece.is_waiting) {
     ++waiting_count_;
   } else {
@@ -91,6 +94,7 @@ void SavedReads::handle_reply(ReadId id, size_t index, Result<Reply> reply) {
   if (std::exchange(piece.is_waiting, false)) --waiting_count_;
   if (!reply && reply.error().code == ECANCELED) {
     if (read.is_overdue) return finish_read(id, make_timeout_error(read.range));
+    read.has_waited = true;
     queued_pieces_.insert({id, index});
   } else if (!reply) {
     finish_read(id, std::unexpected(reply.error()));
@@ -99,7 +103,11 @@ void SavedReads::handle_reply(ReadId id, size_t index, Result<Reply> reply) {
                                piece.range.begin, piece.range.size()));
   } else {
     std::ranges::move(reply->extents, std::back_inserter(read.extents));
-    if (--read.unanswered_count == 0) finish_read(id, {});
+    if (--read.unanswered_count > 0) return;
+    if (!read.has_several_parts || !std::exchange(read.has_waited, false))
+      return finish_read(id, {});
+    read.pieces.clear();
+    send_requests(id, {});
   }
 }
 

@@ -33,13 +33,16 @@ class SavedReads {
     TimePoint check_time;
     TimePoint previous_check_time;
     bool is_overdue = false;
+    // If one of several parts has had to wait, the others are outdated, and all are read again.
+    bool has_several_parts = false;
+    bool has_waited = false;
     std::vector<Piece> pieces;
     size_t unanswered_count = 0;
     ExtentList extents;
   };
 
   void send_requests(ReadId id, ExtentList prefetched);
-  void send_piece(ReadId id, Read& read, size_t index);
+  void send_piece(ReadId id, Read& read, size_t index, bool may_wait = true);
   void send_queued_pieces();
   void handle_reply(ReadId id, size_t index, Result<Reply> reply);
   void finish_read(ReadId id, const Status& status);

@@ -158,6 +158,19 @@ TEST_F(ClientReadTest, ReadWhenSavedWaitsForEveryByteOrTimesOut) {
   EXPECT_EQ(long_read.wait_for_result(), "abcd");
 }
 
+TEST_F(ClientReadTest, ReadWhenSavedKeepsNoChunkFromBeforeItsWait) {
+  const ByteRange range{kChunkBytes - 2, kChunkBytes + 2};
+  ASSERT_TRUE(files[0].save(range.begin, "ab"));
+  const auto read = files[1].start_read_when_saved(range, 30s);
+  cluster.run_for(1s);
+  ASSERT_TRUE(files[0].truncate(0));
+  ASSERT_TRUE(files[0].save(kChunkBytes, "CD"));
+  cluster.run_for(1s);
+  EXPECT_FALSE(read.is_finished());
+  ASSERT_TRUE(files[0].save(range.begin, "AB"));
+  EXPECT_EQ(read.wait_for_result(), "ABCD");
+}
+
 TEST_F(ClientReadTest, ReadWhenSavedWithoutATimeoutTellsSavedFromUnsavedBytes) {
   ASSERT_TRUE(files[0].save(0, "abc"));
   EXPECT_EQ(files[1].start_read_when_saved({0, 3}, 0s).wait_for_result(), "abc");
