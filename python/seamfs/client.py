@@ -99,18 +99,19 @@ class Client:
 
     def close(self) -> None:
         """Saves and closes the open files, then disconnects. Also runs at interpreter exit."""
-        self._worker_exit.cancel()
-        atexit.unregister(self.close)
         if self._handle.is_inherited():
             return
         with self._files_lock:
             self._is_closing = True
             files = list(self._files)
+        wrappers = stop_wrapper_writes(files)
+        self._worker_exit.cancel()
+        atexit.unregister(self.close)
         with contextlib.ExitStack() as cleanup:
             cleanup.callback(self._handle.close, self._library.seamfs_disconnect_checked)
             for file in files:
                 cleanup.callback(file.close)
-            for wrapper in stop_wrapper_writes(files):
+            for wrapper in wrappers:
                 cleanup.callback(flush_wrapper, wrapper)
 
     def __enter__(self) -> Self:

@@ -1,5 +1,6 @@
 """An open file."""
 
+import contextlib
 import ctypes
 import errno
 import io
@@ -337,6 +338,10 @@ class File(io.RawIOBase):
 def stop_wrapper_writes(files: list[File]) -> list[io.IOBase]:
     """Returns find_wrappers() of `files`, which all other threads see as closed from now on."""
     wrappers = find_wrappers([file for file in files if not super(File, file).closed])
+    for wrapper in wrappers:
+        if isinstance(wrapper, io.BufferedIOBase):
+            with contextlib.suppress(ValueError):  # The wrapper is closed or detached.
+                wrapper.write(b"")  # Raises RuntimeError if a signal handler has interrupted it.
     for file in files:
         file._closing_thread_ids.add(threading.get_ident())
     return wrappers
