@@ -1,3 +1,4 @@
+import contextlib
 import ctypes
 import errno
 import io
@@ -554,3 +555,42 @@ def test_new_file_gets_the_umask_without_proc(client, unique_name, run_program, 
         "client.open(sys.argv[2], 'x')\n"
     )
     assert stat.S_IMODE(client.stat(unique_name).st_mode) == 0o640
+
+
+@pytest.mark.parametrize("interface", ["pread", "preadv", "small_buffers", "library"])
+def test_large_read_sees_an_unsaved_record_behind_a_hole(
+    cluster, client, descriptors, unique_name, interface
+):
+    path, hole_size = f"{unique_name}/file", 25 << 20
+    reader = client.open(path)
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(seamfs.Client(cluster.client_file)) for _ in range(5)]
+        writers = [writer_client.open(path, "r+") for writer_client in clients]
+        offset = 0
+        for record in generate_records(10):
+            for writer in writers:
+                offset += writer.pwrite(record, offset)
+            writers[0].pwrite(record, offset + hole_size)
+            data = bytearray(hole_size + RECORD_SIZE)
+            if interface == "pread":
+                data = os.pread(descriptors[0], len(data), offset)
+            elif interface == "preadv":
+                os.preadv(descriptors[0], [data], offset)
+            elif interface == "small_buffers":
+                buffers = [bytearray(1) for _ in range(300)] + [memoryview(data)[300:]]
+                os.preadv(descriptors[0], buffers, offset)
+            else:
+                reader.pread_into(data, offset)
+            assert np.array_equal(np.frombuffer(data[hole_size:], np.uint8), record)
+            offset += len(data)
+
+
+def test_close_during_a_wrappers_write_keeps_its_bytes(client, unique_name, monkeypatch):
+    with io.BufferedWriter(client.open(unique_name, "w")) as writer:
+        writer.write(b"data")
+        # This is where a signal handler would run.
+        monkeypatch.setattr(load_library(), "seamfs_pwrite", lambda *_: client.close())
+        with pytest.raises(RuntimeError, match="reentrant"):
+            writer.flush()
+        monkeypatch.undo()
+    assert client.stat(unique_name).st_size == 4

@@ -99,6 +99,9 @@ class BatchReader {
   void finish_piece(Piece& piece) {
     seamfs_read_request& request = *piece.request;
     if (!is_next_piece(request, piece.range)) return;
+    piece.result = confirm_short_read(client_, handle_, piece.range,
+                                      get_read_range(request.offset, request.length).end,
+                                      std::move(piece.result));
     if (!piece.result) return fail_request(request, std::move(piece.result.error()));
     piece.copy_result();
     request.result += static_cast<ssize_t>(piece.result->length);
@@ -124,6 +127,16 @@ Status read_batch(BlockingClient& client, HandleId handle, std::span<seamfs_read
   BatchReader reader(client, handle, timeout);
   for (seamfs_read_request& request : requests) reader.add_request(request);
   return reader.finish();
+}
+
+Result<ReadResult> confirm_short_read(BlockingClient& client, HandleId handle, ByteRange range,
+                                      uint64_t call_end, Result<ReadResult> result) {
+  if (!result || result->length == range.size() || range.end >= call_end) return result;
+  const auto listing = client.call(&Client::list_extents, handle, ByteRange{range.end, call_end},
+                                   /*is_coherent=*/true);
+  SEAMFS_RETURN_IF_ERROR(listing);
+  if (listing->entries.empty() && listing->listed_end >= call_end) return result;
+  return client.call(&Client::read, handle, range);
 }
 
 ByteRange get_read_range(uint64_t offset, uint64_t length) {

@@ -10,6 +10,11 @@ namespace seamfs {
 Status read_batch(BlockingClient& client, HandleId handle, std::span<seamfs_read_request> requests,
                   std::optional<Duration> timeout);
 
+// Returns `result`, the read of `range` within a call that ends at `call_end`. If it is short and
+// the rest of the call has bytes, whose writers save them for this, reads `range` again (P6).
+Result<ReadResult> confirm_short_read(BlockingClient& client, HandleId handle, ByteRange range,
+                                      uint64_t call_end, Result<ReadResult> result);
+
 // Returns the range that a read covers. No byte lies beyond kMaxFileBytes.
 ByteRange get_read_range(uint64_t offset, uint64_t length);
 

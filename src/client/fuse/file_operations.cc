@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 #include "client/api/batch_read.h"
 #include "client/api/open_path.h"
 #include "client/api/posix_types.h"
+#include "client/fuse/caller.h"
 #include "client/fuse/hole_seek.h"
 #include "client/fuse/operations.h"
 
@@ -127,12 +129,31 @@ Status handle_create(Request& request, fuse_ino_t parent, const char* name, mode
   }
 }
 
+// The kernel splits a read into requests of 256 pages, and ends it after a short one.
+uint64_t get_max_call_length(pid_t caller, int open_flags, uint64_t request_length) {
+  constexpr uint64_t kMaxBufferCount = 63;  // So many fill more than half of those pages.
+  const uint64_t max_length = request_length > kChunkBytes / 2 ? INT_MAX : request_length;
+  if ((open_flags & O_DIRECT) != 0) return max_length;  // The caller may not be waiting.
+  const SystemCall call =
+      read_system_call(caller, /*is_waiting=*/false).value_or(SystemCall{.number = -1});
+  if (call.number == SYS_read || call.number == SYS_pread64) return call.arguments[2];
+  const bool is_vectored =
+      call.number == SYS_readv || call.number == SYS_preadv || call.number == SYS_preadv2;
+  return is_vectored && call.arguments[2] > kMaxBufferCount ? INT_MAX : max_length;
+}
+
 Result<ReadResult> read_range(Request& request, InodeId inode, ByteRange range,
                               const fuse_file_info& file) {
   MountState& mount = request.mount;
   if (range.empty()) return ReadResult{};
-  if (!PageCache::is_page_read(file)) return mount.client.call(&Client::read, file.fh, range);
-  return mount.pages.read_pages(request, *mount.inodes.get_inode(inode), file.fh, range);
+  if (PageCache::is_page_read(file)) {
+    return mount.pages.read_pages(request, *mount.inodes.get_inode(inode), file.fh, range);
+  }
+  auto result = mount.client.call(&Client::read, file.fh, range);
+  if (!result || result->length == range.size()) return result;
+  const uint64_t call_length = get_max_call_length(request.caller.pid, file.flags, range.size());
+  return confirm_short_read(mount.client, file.fh, range,
+                            get_read_range(range.begin, call_length).end, std::move(result));
 }
 
 Status handle_read(Request& request, fuse_ino_t inode, size_t size, off_t offset,
