@@ -1,8 +1,10 @@
-"""Open bugs. Each test asserts the correct behavior, and is strict unless timing affects it."""
+"""Open bugs. Each test asserts the correct behavior, and can pass by timing or by the kernel."""
 
 import contextlib
 import ctypes
+import functools
 import os
+import random
 import signal
 import subprocess
 import sys
@@ -11,6 +13,7 @@ from pathlib import Path
 
 import pytest
 from local_cluster import RECORD_SIZE, start_mount_process
+from mount_calls import repeat_in_background
 
 MIB = 1 << 20
 RECORD = b"r" * RECORD_SIZE
@@ -45,6 +48,26 @@ def test_sendfile_sees_remote_growth(descriptors, tmp_path):
     os.fsync(descriptors[1])
     with (tmp_path / "copy").open("wb") as copy:
         assert os.sendfile(copy.fileno(), descriptors[0], 0, RECORD_SIZE) == RECORD_SIZE
+
+
+@pytest.mark.xfail(strict=False, reason="a SETATTR and a READ deadlock")
+def test_truncate_does_not_await_the_timeout_of_a_page_read(descriptors):
+    def change_size(descriptor):
+        offset, start_time = random.randrange(900_000, 1_200_000), time.monotonic()
+        if random.random() < 0.4:
+            os.ftruncate(descriptor, random.choice([offset, 3 * MIB]))
+        else:
+            os.pwrite(descriptor, b"x" * 300, offset)
+        assert time.monotonic() - start_time < 10  # The timeout of a short page read.
+        time.sleep(random.uniform(0, 0.006))
+
+    def read_pages():
+        with contextlib.suppress(OSError), open(os.devnull, "wb") as sink:  # That timeout's ESTALE.
+            os.sendfile(sink.fileno(), descriptors[0], random.randrange(900_000, 1_200_000), 50_000)
+
+    changes = [functools.partial(change_size, descriptor) for descriptor in descriptors[:2]]
+    with repeat_in_background(read_pages, *changes):
+        time.sleep(5)
 
 
 PAGE_READER = """
