@@ -60,7 +60,9 @@ def test_fsync_reports_lost_bytes_of_a_closed_file(private_cluster, small_mount,
         time.sleep(6)  # The mount must detect the loss before the open.
         run_seamfs("unseal", private_cluster.admin_file, "file")
         assert (tmp_path / "file").read_bytes().count(b"r") < 3 * MIB
-        file = (tmp_path / "file").open("r+b")
+        assert subprocess.run(["sync", tmp_path / "file"], check=False).returncode == 1
+        file = (tmp_path / "file").open("r+b", 0)
+        file.write(b"r")
         with expect_errno(errno.EIO):
             os.fsync(file)
         with expect_errno(errno.EIO):

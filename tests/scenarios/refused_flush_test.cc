@@ -58,6 +58,12 @@ class RefusedFlushTest : public ScenarioFixture {
     cluster.run_for(130s);
     reconnect_writer();
   }
+  ScriptedFile open_for_process(uint32_t process_id) {
+    ScriptedFile file = open_file(kNodeA);
+    cluster.get_client_node(kNodeA).get_runtime().run_exclusive(
+        [&] { cluster.get_client(kNodeA).set_handle_process(file.get_handle(), process_id); });
+    return file;
+  }
   Status call_writer(void (Client::*method)(Callback<void>)) {
     return start_client_call<void>(cluster, kNodeA, std::mem_fn(method)).wait_for_result();
   }
@@ -255,13 +261,45 @@ TEST_F(RefusedFlushTest, SyncOfAnotherProgramDoesNotTakeTheReportOfALoss) {
   EXPECT_EQ(get_error_code(open_file(kNodeA).sync()), EIO);
 }
 
-// A known issue, which is expected to fail.
 TEST_F(RefusedFlushTest, WriteAfterAnotherProgramsReportKeepsTheLoss) {
   lose_bytes_of_closed_file();
   EXPECT_EQ(get_error_code(open_file(kNodeA).sync()), EIO);
   ScriptedFile writer = open_file(kNodeA);
-  const bool is_loss_reported = !writer.save(kRecord.end, "x");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_loss_reported), "is_loss_reported");
+  EXPECT_EQ(get_error_code(writer.save(kRecord.end, "x")), EIO);
+}
+
+TEST_F(RefusedFlushTest, WriteAfterAReportAcknowledgesTheLossOnlyForItsProcess) {
+  lose_bytes_of_closed_file();
+  for (const uint32_t process_id : {1, 2}) {
+    EXPECT_EQ(get_error_code(open_for_process(process_id).save(kRecord.end, "x")), EIO);
+    ASSERT_OK(open_for_process(process_id).save(kRecord.end, "x"));
+  }
+}
+
+TEST_F(RefusedFlushTest, FailedWriteAcknowledgesNoLoss) {
+  lose_bytes_of_closed_file();
+  EXPECT_EQ(get_error_code(open_for_process(1).sync()), EIO);
+  ScriptedFile writer = open_for_process(1);
+  EXPECT_EQ(get_error_code(writer.write(kMaxFileBytes, "x")), EFBIG);
+  EXPECT_EQ(get_error_code(writer.sync()), EIO);
+}
+
+TEST_F(RefusedFlushTest, LossEndsWhenAllItsBytesAreSavedAgainOrTruncated) {
+  lose_bytes_of_closed_file();
+  ASSERT_OK(open_for_process(1).truncate(kRecord.begin + 2));
+  EXPECT_EQ(get_error_code(open_for_process(2).save(kRecord.begin, "x")), EIO);
+  ASSERT_OK(open_for_process(3).save(kRecord.begin + 1, "y"));
+  ASSERT_OK(open_for_process(4).sync());
+}
+
+TEST_F(RefusedFlushTest, RewriteThatIsLostTooKeepsTheLoss) {
+  lose_bytes_of_closed_file();
+  set_capacity(kKiB);
+  ScriptedFile writer = open_for_process(1);
+  ASSERT_OK(write_range(writer, kRecord));
+  isolate_writer(130s);
+  reconnect_writer();
+  EXPECT_EQ(get_error_code(open_for_process(2).sync()), EIO);
 }
 
 TEST_F(RefusedFlushTest, SyncAfterReopeningReportsSupersededBytes) {

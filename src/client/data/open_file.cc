@@ -178,12 +178,17 @@ void OpenFile::record_loss(ByteRange range, const Error& error) {
                 fmt::format("written bytes were lost: inode={} offset={}: {}", layout_.inode,
                             range.begin, error.message)};
   // The other codes mean a truncation or a deletion, which would have removed saved bytes too.
-  if (last_loss_.code == EIO) report_loss_to_session(last_loss_);
+  if (last_loss_.code == EIO && has_refused_sync_) {
+    context_.session.record_loss(layout_.inode, range, last_loss_);
+  }
   has_refused_sync_ &= get_unsaved_byte_count() > 0;
 }
 
 void OpenFile::report_loss_to_session(const Error& error) const {
-  if (has_refused_sync_) context_.session.record_loss(layout_.inode, error);
+  if (!has_refused_sync_) return;
+  cache_.for_each_unsaved_range(kWholeFile, [&](ByteRange range) {
+    context_.session.record_loss(layout_.inode, range, error);
+  });
 }
 
 void OpenFile::finish_flush(const std::vector<ByteRange>& ranges, const Status& status) {
@@ -194,9 +199,12 @@ void OpenFile::finish_flush(const std::vector<ByteRange>& ranges, const Status& 
   for (const ByteRange range : ranges) {
     holes_.record_flush(range, status.has_value());
     cache_.finish_flush(range);
-    if (status) context_.statistics.saved_bytes += range.size();
+    if (status) {
+      context_.statistics.saved_bytes += range.size();
+    } else {
+      record_loss(range, status.error());
+    }
   }
-  if (!status) record_loss({ranges.front().begin, ranges.back().end}, status.error());
   has_refused_sync_ &= get_unsaved_byte_count() > 0;
   writer_.release_flushed_ranges(ranges);
 }

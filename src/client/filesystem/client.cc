@@ -90,7 +90,8 @@ void Client::open_handle(InodeId inode, bool is_writable, Callback<HandleId> cal
     inodes_->pin(file);
     ++open_files_[layout.inode].handle_count;
     handles_[next_handle_] = {layout.inode, session.get_id(),
-                              session.get_data_client().open(layout), is_writable};
+                              session.get_data_client().open(layout), is_writable,
+                              calling_process_.process_id};
     return next_handle_++;
   };
   const auto finish_open = [this, is_writable, add_handle](
@@ -129,6 +130,7 @@ void Client::close(HandleId handle, Callback<void> callback) {
   }
   run_on_handle(handle, std::move(callback), &DataClient::close);
   handles_.erase(handle);
+  rewritten_ranges_.erase(handle);
 }
 
 Status Client::check_data_access() const {
@@ -170,22 +172,23 @@ void Client::run_on_handle(HandleId handle, Callback<T> callback, Method method,
 DataClient& Client::get_data_client() const { return sessions_->get_session()->get_data_client(); }
 
 void Client::write(HandleId handle, ExtentList extents, Callback<void> callback) {
-  erase_reported_loss(handle);
+  callback = track_rewrite(handle, extents, std::move(callback));
   run_on_handle(handle, std::move(callback), &DataClient::write, std::move(extents));
 }
 
 void Client::write_exclusive(HandleId handle, ExtentList extents, Callback<void> callback) {
-  erase_reported_loss(handle);
+  callback = track_rewrite(handle, extents, std::move(callback));
   run_on_handle(handle, std::move(callback), &DataClient::write_exclusive, std::move(extents));
 }
 
 void Client::append(HandleId handle, Buffer data, bool is_lock_held, Callback<uint64_t> callback) {
-  erase_reported_loss(handle);
+  callback = track_rewrite(handle, data, std::move(callback));
   run_on_handle(handle, std::move(callback), &DataClient::append, std::move(data), is_lock_held);
 }
 
 void Client::continue_append(HandleId handle, Buffer data, PreviousPiece previous,
                              Callback<uint64_t> callback) {
+  callback = track_rewrite(handle, data, std::move(callback));
   run_on_handle(handle, std::move(callback), &DataClient::continue_append, std::move(data),
                 previous);
 }
@@ -200,32 +203,94 @@ void Client::sync_before_close(HandleId handle, Callback<void> callback) {
   run_on_handle(handle, add_inherited_loss(handle, std::move(callback)), &DataClient::sync);
 }
 
+bool Client::has_lost_bytes(InodeId inode) const {
+  return sessions_->get_losses().find_loss(inode) != nullptr;
+}
+
+void Client::set_handle_process(HandleId handle, uint32_t process_id) {
+  if (const auto entry = handles_.find(handle); entry != handles_.end()) {
+    entry->second.process_id = process_id;
+  }
+}
+
 void Client::inherit_loss(HandleId handle) {
   const Result<Handle> found = find_handle(handle);
   if (!found) return;
   UnreportedLosses::Loss* loss = sessions_->get_losses().find_loss(found->inode);
-  if (loss == nullptr) return;
+  const auto is_rewritten = [&](ByteRange range) {
+    return rewritten_ranges_[handle].contains(range);
+  };
+  if (loss == nullptr || loss->acknowledging_process_ids.contains(found->process_id) ||
+      std::ranges::all_of(loss->ranges.list_ranges(), is_rewritten)) {
+    return;
+  }
   handles_.at(handle).inherited_loss = std::unexpected(loss->error);
-  if (std::exchange(loss->is_reported, true)) return;
+  if (!loss->notified_process_ids.insert(found->process_id).second) return;
   for (auto& [id, other] : handles_) {
-    if (other.inode == found->inode && other.is_writable)
+    if (other.inode == found->inode && other.is_writable && other.process_id == found->process_id)
       other.inherited_loss = std::unexpected(loss->error);
   }
 }
 
-void Client::erase_reported_loss(HandleId handle) {
+std::function<void(ByteRange)> Client::make_rewrite_recorder(HandleId handle) {
   UnreportedLosses& losses = sessions_->get_losses();
-  if (!losses.has_losses()) return;
+  if (!losses.has_losses()) return nullptr;
   const Result<Handle> found = find_handle(handle);
-  const UnreportedLosses::Loss* loss = found ? losses.find_loss(found->inode) : nullptr;
-  if (loss != nullptr && loss->is_reported) losses.erase_loss(found->inode);
+  const UnreportedLosses::Loss* initial_loss = found ? losses.find_loss(found->inode) : nullptr;
+  if (initial_loss == nullptr) return nullptr;
+  const bool is_notified =
+      found->process_id != 0 && initial_loss->notified_process_ids.contains(found->process_id);
+  return [this, handle, is_notified](ByteRange range) {
+    const auto entry = handles_.find(handle);
+    if (entry == handles_.end()) return;
+    const Handle& writer = entry->second;
+    UnreportedLosses::Loss* loss = sessions_->get_losses().find_loss(writer.inode);
+    if (loss == nullptr) return;
+    for (const ByteRange lost : loss->ranges.list_ranges(range))
+      rewritten_ranges_[handle].insert(lost);
+    // A further loss during the write has reset the notifications.
+    if (is_notified && loss->notified_process_ids.contains(writer.process_id)) {
+      loss->acknowledging_process_ids.insert(writer.process_id);
+    }
+  };
 }
 
-Callback<void> Client::add_inherited_loss(HandleId handle, Callback<void> callback) const {
+Callback<void> Client::track_rewrite(HandleId handle, const ExtentList& extents,
+                                     Callback<void> callback) {
+  auto record_rewrite = make_rewrite_recorder(handle);
+  if (!record_rewrite || extents.empty()) return callback;
+  const ByteRange range{extents.front().offset, extents.back().get_range().end};
+  return [record_rewrite, range, callback = std::move(callback)](Status status) mutable {
+    if (status) record_rewrite(range);
+    callback(std::move(status));
+  };
+}
+
+Callback<uint64_t> Client::track_rewrite(HandleId handle, const Buffer& data,
+                                         Callback<uint64_t> callback) {
+  auto record_rewrite = make_rewrite_recorder(handle);
+  if (!record_rewrite || data.empty()) return callback;
+  return [record_rewrite, length = data.size(),
+          callback = std::move(callback)](Result<uint64_t> offset) mutable {
+    if (offset) record_rewrite({*offset, *offset + length});
+    callback(std::move(offset));
+  };
+}
+
+Callback<void> Client::add_inherited_loss(HandleId handle, Callback<void> callback) {
   const auto entry = handles_.find(handle);
-  if (entry == handles_.end() || entry->second.inherited_loss) return callback;
-  return [loss = entry->second.inherited_loss,
-          callback = std::move(callback)](const Status& /*status*/) mutable { callback(loss); };
+  if (entry == handles_.end()) return callback;
+  const Handle& file = entry->second;
+  if (file.inherited_loss && !rewritten_ranges_.contains(handle)) return callback;
+  return [this, inode = file.inode, loss = file.inherited_loss,
+          ranges = rewritten_ranges_[handle].list_ranges(),
+          callback = std::move(callback)](const Status& status) mutable {
+    // After a newer loss, the sync of a handle that was open has failed.
+    if (status) {
+      for (const ByteRange range : ranges) sessions_->get_losses().erase_range(inode, range);
+    }
+    callback(loss ? status : loss);
+  };
 }
 
 void Client::sync_all_files(Callback<void> callback) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "client/data/data_client.h"
+#include "shared/common/range_set.h"
 #include "shared/protocol/control.pb.h"
 #include "shared/protocol/limits.h"
 
@@ -131,6 +133,9 @@ class Client {
   void sync(HandleId handle, Callback<void> callback);
   // As sync(), but a read-only handle leaves such a loss to the next writer.
   void sync_before_close(HandleId handle, Callback<void> callback);
+  [[nodiscard]] bool has_lost_bytes(InodeId inode) const;
+  // Such a loss is reported to each process. With `process_id` 0, no write acknowledges it.
+  void set_handle_process(HandleId handle, uint32_t process_id);
   void hint_writes(HandleId handle, const StridedRange& pattern);
   void read(HandleId handle, ByteRange range, Callback<ReadResult> callback);
   void lease_for_external_cache(HandleId handle, ByteRange piece, ExternalCache* cache,
@@ -162,6 +167,7 @@ class Client {
     SessionId session = 0;
     HandleId data_handle = 0;
     bool is_writable = false;
+    uint32_t process_id = 0;
     Status inherited_loss;
   };
 
@@ -179,12 +185,19 @@ class Client {
   [[nodiscard]] Status check_data_access() const;
   void open_handle(InodeId inode, bool is_writable, Callback<HandleId> callback);
   void release_file(InodeId inode);
-  // Passes the file's loss to `handle`, and the first time also to the file's writable handles.
+  // Passes the file's loss to `handle`, and the first time also to the writable handles of its
+  // process.
   void inherit_loss(HandleId handle);
-  // A write after the report shows that the application has dealt with the loss.
-  void erase_reported_loss(HandleId handle);
-  // Returns a callback that fails if `handle` has inherited a loss by now.
-  [[nodiscard]] Callback<void> add_inherited_loss(HandleId handle, Callback<void> callback) const;
+  // Returns a function to call with the range of a write that starts now, if that succeeds. It is
+  // null if the file has no loss.
+  [[nodiscard]] std::function<void(ByteRange)> make_rewrite_recorder(HandleId handle);
+  [[nodiscard]] Callback<void> track_rewrite(HandleId handle, const ExtentList& extents,
+                                             Callback<void> callback);
+  [[nodiscard]] Callback<uint64_t> track_rewrite(HandleId handle, const Buffer& data,
+                                                 Callback<uint64_t> callback);
+  // Returns a callback that fails if `handle` has inherited a loss by now. A successful
+  // sync also erases the handle's rewritten ranges from the file's loss.
+  [[nodiscard]] Callback<void> add_inherited_loss(HandleId handle, Callback<void> callback);
   void finish_disconnect();
   // As DataClient::flush_all_files(). The handles of the affected files report a loss (P7).
   void flush_all_files(Callback<void> callback);
@@ -215,6 +228,7 @@ class Client {
   std::unique_ptr<LeasedInodes> leases_;
   std::unique_ptr<DirectoryPrefetcher> prefetcher_;
   std::map<HandleId, Handle> handles_;
+  std::map<HandleId, RangeSet> rewritten_ranges_;  // The lost bytes that a handle has written.
   std::map<InodeId, OpenFile> open_files_;
   std::set<InodeId> overdue_refreshes_;  // Open files whose inode the manager has not sent in time.
   HandleId next_handle_ = 1;

@@ -317,11 +317,13 @@ void Client::truncate(InodeId inode, uint64_t size, Callback<void> callback) {
 void Client::send_truncate(Request request, Callback<void> callback, SessionId required_session) {
   Request growth = request;
   growth.mutable_truncate()->set_is_grow_only(true);
-  const bool removes_all_bytes =
-      request.truncate().size() == 0 && !request.truncate().is_grow_only();
-  auto handle_result = [this, growth, required_session, removes_all_bytes,
+  const bool removes_bytes = !request.truncate().is_grow_only();
+  auto handle_result = [this, growth, required_session, removes_bytes,
                         callback = std::move(callback)](Status status) mutable {
-    if (status && removes_all_bytes) sessions_->get_losses().erase_loss(growth.inode());
+    if (status && removes_bytes) {
+      sessions_->get_losses().erase_range(growth.inode(),
+                                          {growth.truncate().size(), kMaxFileBytes});
+    }
     if (status || status.error().code != EPERM) return callback(std::move(status));
     auto grow = [this, growth, required_session, status](const FileAttributes& file,
                                                          Callback<void> done) {

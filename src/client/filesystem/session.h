@@ -37,8 +37,8 @@ class Session final : public SessionView {
     runtime_.defer([on_map = on_map_, snapshot] { on_map(snapshot); });
   }
 
-  void record_loss(InodeId inode, const Error& error) override {
-    losses_.record_loss(inode, error);
+  void record_loss(InodeId inode, ByteRange range, const Error& error) override {
+    losses_.record_loss(inode, range, error);
   }
 
   void record_latency(Phase phase, TimePoint start_time) override {

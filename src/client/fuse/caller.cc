@@ -136,6 +136,10 @@ std::optional<std::string> read_program_name(pid_t thread_id) {
   return line.substr(0, line.size() - 1);
 }
 
+uint32_t read_process_id(pid_t thread_id) {
+  return parse_field(read_proc_file(thread_id, "status"), 10, "Tgid");
+}
+
 std::optional<std::vector<gid_t>> read_groups(pid_t thread_id) {
   constexpr std::string_view kLabel = "\nGroups:";
   const std::string status = read_proc_file(thread_id, "status");

@@ -65,6 +65,9 @@ std::string read_executable_path(pid_t thread_id);
 // Returns the uids of the thread's user namespace if it has CAP_CHOWN or CAP_FOWNER there.
 std::vector<ByteRange> list_overridden_uids(pid_t thread_id);
 
+// Returns the ID of the thread's process, or 0 if /proc hides the thread.
+uint32_t read_process_id(pid_t thread_id);
+
 // Returns the supplementary groups, unless /proc hides the thread.
 std::optional<std::vector<gid_t>> read_groups(pid_t thread_id);
 

@@ -23,6 +23,17 @@ Status close_handle(MountState& mount, InodeId inode, HandleId handle) {
   return mount.client.call(&Client::close, handle);
 }
 
+// Reads /proc only for a file whose loss each process must be told of (P7).
+void record_opening_process(Request& request, InodeId inode, HandleId handle) {
+  bool has_lost_bytes = false;
+  request.mount.client.run_exclusive(
+      [&](Client& client) { has_lost_bytes = client.has_lost_bytes(inode); });
+  if (!has_lost_bytes) return;
+  const uint32_t process_id = read_process_id(request.caller.pid);
+  request.mount.client.run_exclusive(
+      [&](Client& client) { client.set_handle_process(handle, process_id); });
+}
+
 // `send_reply` returns whether the kernel has taken the handle.
 template <typename SendReply>
 Status reply_with_handle(Request& request, InodeId inode, HandleId handle, bool is_sealed,
@@ -31,6 +42,7 @@ Status reply_with_handle(Request& request, InodeId inode, HandleId handle, bool 
   const int access_mode = file->flags & O_ACCMODE;
   if (access_mode != O_WRONLY) mount.refresher.add_handle(inode, handle);
   if (access_mode != O_RDONLY) mount.inodes.get_inode(inode)->size.add_writable_handle(handle);
+  record_opening_process(request, inode, handle);
   file->fh = handle;
   Status status = mount.pages.open_file(inode, is_sealed, *file);
   if (!status || !send_reply()) std::ignore = close_handle(mount, inode, handle);

@@ -92,18 +92,44 @@ bool may_report_superseded_write(const History& history, const FileHistory& file
          });
 }
 
-// True if an earlier handle of the client left bytes of the file waiting for space, and their
-// session has since been lost or had bytes of the file superseded (P7).
-bool may_report_inherited_loss(const History& history, const Operation& call) {
+// True if `session` wrote bytes that were not reported as saved, and that its client had neither
+// replaced nor truncated between `loss` and the open of the handle of `call`.
+bool has_unreplaced_bytes(const FileHistory& file, SessionId session, Tick loss,
+                          const Operation& call) {
+  RangeSet ranges;
+  for (const Update& update : file.updates) {
+    if (!update.is_hole() && update.operation->session == session && update.start < call.start &&
+        update.saved > loss) {
+      ranges.insert(update.range);
+    }
+  }
+  for (const Update& update : file.updates) {
+    if (update.operation != nullptr && update.operation->client == call.client &&
+        update.operation->open->start > loss && update.saved < call.open->start) {
+      ranges.erase(update.range);
+    }
+  }
+  return !ranges.empty();
+}
+
+// True if an earlier handle of the client left bytes of the file waiting for space, their session
+// has since been lost or had bytes of the file superseded, and they are still missing (P7).
+bool may_report_inherited_loss(const History& history, const FileHistory& file,
+                               const Operation& call) {
   if ((call.kind != kSync && call.kind != kClose) || !call.has_failed_with(EIO)) return false;
   return std::ranges::any_of(history.operations, [&](const Operation& sync) {
     if ((sync.kind != kSync && sync.kind != kClose) || !sync.has_failed_with(ENOSPC) ||
         sync.client != call.client || sync.inode != call.inode) {
       return false;
     }
-    const auto is_between = [&](Tick tick) { return sync.start < tick && tick < call.finish; };
+    const auto is_between = [&](Tick tick) {
+      return sync.start < tick && tick < call.finish &&
+             has_unreplaced_bytes(file, sync.session, tick, call);
+    };
+    const Tick session_loss = history.get_session_loss(sync);
     const auto superseded = history.superseded_writes.find({sync.session, sync.inode});
-    return (sync.finish < call.start && history.get_session_loss(sync) < call.start) ||
+    return (sync.finish < call.start && session_loss < call.start &&
+            has_unreplaced_bytes(file, sync.session, session_loss, call)) ||
            (superseded != history.superseded_writes.end() &&
             std::ranges::any_of(superseded->second, is_between));
   });
@@ -223,12 +249,14 @@ Status check_timeouts(const History& history, const FileHistory& file) {
 
 Status check_errors(const History& history) {
   std::map<const Operation*, const Operation*> failed_sync_by_open;
-  auto files =
-      history.suspensions.empty() ? std::map<InodeId, FileHistory>() : split_history(history);
+  auto files = history.suspensions.empty() && history.space_refusals.empty()
+                   ? std::map<InodeId, FileHistory>()
+                   : split_history(history);
   for (const Operation& operation : history.operations) {
     if (operation.finish == kNever) continue;
     if (!operation.has_succeeded() && !is_error_permitted(history, operation) &&
-        !may_lack_fragments(history, operation) && !may_report_inherited_loss(history, operation) &&
+        !may_lack_fragments(history, operation) &&
+        !may_report_inherited_loss(history, files[operation.inode], operation) &&
         !may_report_superseded_write(history, files[operation.inode], operation)) {
       return make_violation("error without a cause\n  {}", operation.describe());
     }

@@ -225,6 +225,24 @@ TEST_F(CheckerTest, RejectsASizeBeyondEveryWrite) {
   EXPECT_THAT(get_violation(), HasSubstr("explains size=101"));
 }
 
+TEST_F(CheckerTest, RejectsTheReportOfALossWhoseBytesWereSavedAgain) {
+  write_range(kWriter, 1);
+  history.record_space_refusal("", 2, time);
+  run_operation(kWriter, {.kind = kClose}, make_error(ENOSPC, "the disks are full"));
+  history.record_session_loss(kWriter);
+  const auto reopen_file = [this] {
+    opens[kOtherWriter] = &run_operation(kOtherWriter, {.kind = kOpen, .file_name = "file"});
+  };
+  reopen_file();
+  run_operation(kOtherWriter, {.kind = kSync}, make_error(EIO, "bytes were lost"));
+  reopen_file();
+  save_range(kOtherWriter, 2);
+  EXPECT_EQ(get_violation(), "");
+  reopen_file();
+  run_operation(kOtherWriter, {.kind = kSync}, make_error(EIO, "bytes were lost"));
+  EXPECT_THAT(get_violation(), HasSubstr("error without a cause"));
+}
+
 TEST_F(CheckerTest, RejectsOverlappingAppends) {
   Operation& first = start_operation(kWriter, {.kind = kAppend, .range = kRecord, .tag = 1});
   run_operation(kOtherWriter, {.kind = kAppend, .range = kRecord, .tag = 2});
@@ -333,6 +351,7 @@ TEST_F(CheckerTest, SpaceRefusalExcusesNoHandleThatIsOpenedAfterTheSettleTime) {
 }
 
 TEST_F(CheckerTest, LaterSessionMayReportALossOnlyAfterARefusedSync) {
+  write_range(kWriter, 1);
   history.record_space_refusal("", 2, time);
   run_operation(kWriter, {.kind = kClose}, make_error(ENOSPC, "full"));
   run_operation(kOtherWriter, {.kind = kSync}, make_error(EIO, "lost"));

@@ -20,7 +20,7 @@ class SessionView {
   // A server has refused the session. Leads to DataClient::handle_session_end().
   virtual void handle_refusal() = 0;
   // Bytes were lost that a sync had reported as waiting for space. Their handle may be closed (P7).
-  virtual void record_loss(InodeId inode, const Error& error) = 0;
+  virtual void record_loss(InodeId inode, ByteRange range, const Error& error) = 0;
   // Records a phase that began at `start_time` and ends now.
   virtual void record_latency(Phase phase, TimePoint start_time) = 0;
 };
