@@ -1,7 +1,5 @@
 // Bytes that full disks refuse stay in the writer's cache (C7).
 
-#include <gtest/gtest-spi.h>
-
 #include "scenarios/scenario.h"
 
 namespace seamfs::simulation {
@@ -63,6 +61,11 @@ class RefusedFlushTest : public ScenarioFixture {
     cluster.get_client_node(kNodeA).get_runtime().run_exclusive(
         [&] { cluster.get_client(kNodeA).set_handle_process(file.get_handle(), process_id); });
     return file;
+  }
+  void lease_first_byte(size_t node, const ScriptedFile& file) {
+    cluster.get_client_node(node).get_runtime().run_exclusive(
+        [&] { cluster.get_client(node).hint_writes(file.get_handle(), {0, 1, kKiB, 2}); });
+    cluster.run_for(10ms);
   }
   Status call_writer(void (Client::*method)(Callback<void>)) {
     return start_client_call<void>(cluster, kNodeA, std::mem_fn(method)).wait_for_result();
@@ -421,7 +424,6 @@ TEST_F(RefusedFlushTest, SealThatWaitsForSpaceBlocksNoSizeQuery) {
   ASSERT_OK(verify_range(file_c, kRecord));
 }
 
-// An open bug, marked as an expected failure. See journal/failed-append-saved-later.md.
 TEST_F(RefusedFlushTest, AppendThatFailsForSpaceIsNotSavedLater) {
   ScriptedFile log = open_file(kNodeB, "log");
   const std::string record = make_bytes({0, kChunkBytes + 100});
@@ -430,7 +432,59 @@ TEST_F(RefusedFlushTest, AppendThatFailsForSpaceIsNotSavedLater) {
   cluster.run_for(5s);
   const auto retry_offset = log.append(record);
   ASSERT_OK(retry_offset);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*retry_offset, 0), "retry_offset");
+  EXPECT_EQ(*retry_offset, 0);
+  ASSERT_OK(log.sync());
+}
+
+TEST_F(RefusedFlushTest, FailedAppendIsInvisibleToItsOwnNode) {
+  ScriptedFile log = open_file(kNodeB, "log");
+  const auto append = log.start_append("abc");
+  ASSERT_TRUE(cluster.run_until([&] { return get_statistics(kNodeB).dirty_bytes > 0; }));
+  const auto read = log.start_read({0, 3});
+  const auto remote_read = open_file(kNodeC, "log").start_read({0, 3});
+  EXPECT_EQ(log.get_size(), 0);
+  EXPECT_EQ(read.wait_for_result(), "");
+  EXPECT_EQ(remote_read.wait_for_result(), "");
+  EXPECT_EQ(get_error_code(append.wait_for_result()), ENOSPC);
+}
+
+TEST_F(RefusedFlushTest, FailedAppendIsWithdrawnFromBehindARewriteOfRefusedBytes) {
+  restore_capacity();
+  ScriptedFile log = open_file(kNodeB, "log");
+  ScriptedFile other = open_file(kNodeC, "log");
+  ASSERT_OK(other.save(0, "0"));
+  set_capacity(kKiB);
+  lease_first_byte(kNodeB, log);
+  const HoldId hold = hold_requests(kNodeB, wire::DataRequest::kListExtents);
+  const auto append = log.start_append("abc");
+  for (const char* header : {"1", "2"}) {
+    cluster.run_for(100ms);
+    ASSERT_OK(log.write(0, header));
+  }
+  cluster.get_fabric().release_messages(hold);
+  EXPECT_EQ(get_error_code(append.wait_for_result()), ENOSPC);
+  restore_capacity();
+  ASSERT_OK(log.sync());
+  EXPECT_EQ(other.read({0, 10}), "2");
+}
+
+TEST_F(RefusedFlushTest, FailedAppendIsWithdrawnFromAFlushWithOtherBytes) {
+  restore_capacity();
+  ScriptedFile log = open_file(kNodeB, "log");
+  ScriptedFile other = open_file(kNodeC, "log");
+  ASSERT_OK(other.save(0, "0"));
+  set_capacity(kKiB);
+  lease_first_byte(kNodeB, log);
+  const HoldId hold = hold_requests(kNodeB, wire::DataRequest::kListExtents);
+  const auto append = log.start_append("abc");
+  cluster.run_for(100ms);
+  ASSERT_OK(log.write(0, "1"));
+  cluster.get_fabric().release_messages(hold);
+  EXPECT_EQ(get_error_code(append.wait_for_result()), ENOSPC);
+  EXPECT_EQ(get_statistics(kNodeB).flush_requests, 1);
+  restore_capacity();
+  ASSERT_OK(log.sync());
+  EXPECT_EQ(other.read({0, 10}), "1");
 }
 
 TEST_F(RefusedFlushTest, FailedAppendKeepsAnotherWriteToItsBytes) {
@@ -445,9 +499,7 @@ TEST_F(RefusedFlushTest, FailedAppendKeepsAnotherWriteToItsBytes) {
   ASSERT_OK(verify_bytes(reader, 1, "x"));
 }
 
-// An open bug, marked as an expected failure: the size should not change after the append has
-// failed.
-TEST_F(RefusedFlushTest, PartlySavedAppendIsStillCompletedAfterItsFailure) {
+TEST_F(RefusedFlushTest, PartlySavedAppendIsNotCompletedAfterItsFailure) {
   restore_capacity();
   ScriptedFile log = open_file(kNodeB, "log");
   const TargetId first_primary = log.get_group(0).primary();
@@ -469,7 +521,7 @@ TEST_F(RefusedFlushTest, PartlySavedAppendIsStillCompletedAfterItsFailure) {
   ASSERT_OK(size_at_failure);
   restore_capacity();
   ASSERT_OK(log.sync());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reader.get_size(), *size_at_failure), "size_at_failure");
+  EXPECT_EQ(reader.get_size(), *size_at_failure);
 }
 
 }  // namespace

@@ -62,6 +62,22 @@ void FileCache::finish_flush(ByteRange range) {
   if (!SEAMFS_RULE("C3")) dirty_.erase(range);
 }
 
+bool FileCache::overlaps_append(ByteRange range) const {
+  return append_range_ && append_range_->overlaps(range);
+}
+
+void FileCache::finish_append() {
+  append_range_.reset();
+  for (Task& task : std::exchange(append_waiters_, {})) task();
+}
+
+ByteRange FileCache::get_dirty_bounds(uint64_t chunk_index) const {
+  RangeSet ranges;
+  dirty_.for_each_overlap(get_chunk_range(chunk_index),
+                          [&](const Extent& extent) { ranges.insert(extent.get_range()); });
+  return ranges.get_bounds();
+}
+
 void FileCache::copy_flush_to_clean(ByteRange range) {
   for (CachedExtent& entry : in_flight_.extract(range)) {
     clean_.insert({entry.extent.crop(entry.extent.get_range().intersect(range)), entry.charge});

@@ -24,6 +24,12 @@ class FileCache {
   void restore_refused(ByteRange range);
   void erase_refused(ByteRange range) { refused_.erase(range); }
 
+  // The bytes of a running append may still be withdrawn, so no call may observe or overwrite them.
+  void set_append_range(ByteRange range) { append_range_ = range; }
+  [[nodiscard]] bool overlaps_append(ByteRange range) const;
+  void wait_for_append(Task task) { append_waiters_.push_back(std::move(task)); }
+  void finish_append();
+
   // The caller holds a read lease on the bytes and has no newer version of them.
   void insert_clean(CachedExtent entry) { clean_.insert(std::move(entry)); }
   // As insert_clean(), for the bytes in flight in `range`, which have been saved.
@@ -41,6 +47,7 @@ class FileCache {
       layer->for_each_overlap(range, [&](const Extent& extent) { visit(extent.get_range()); });
     }
   }
+  [[nodiscard]] ByteRange get_dirty_bounds(uint64_t chunk_index) const;
   [[nodiscard]] uint64_t get_unsaved_end() const {
     return std::max({dirty_.get_end(), in_flight_.get_end(), refused_.get_end()});
   }
@@ -56,6 +63,8 @@ class FileCache {
   ExtentMap in_flight_{budget_.get_node_pool()};
   ExtentMap refused_{budget_.get_node_pool()};
   ExtentMap clean_{budget_.get_node_pool()};
+  std::optional<ByteRange> append_range_;
+  std::vector<Task> append_waiters_;
 };
 
 #ifdef SEAMFS_TEST_HOOKS

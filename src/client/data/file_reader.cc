@@ -23,6 +23,10 @@ void FileReader::read_prefetched(ByteRange range, PrefetchCache::ExtentHandler h
 }
 
 void FileReader::get_size(Callback<FileSize> callback) {
+  if (cache_.overlaps_append(kWholeFile)) {
+    return cache_.wait_for_append(
+        [this, callback = std::move(callback)]() mutable { get_size(std::move(callback)); });
+  }
   // The cache needs no renewal here: the primaries do not answer an expiring session.
   sizes_.query_size(layout_, [this, unsaved_end = cache_.get_unsaved_end(),
                               callback = std::move(callback)](Result<FileSize> size) mutable {
@@ -52,6 +56,9 @@ bool FileReader::record_read(ByteRange range) {
 }
 
 void FileReader::start_round(const ReadPointer& read, const ExtentList& prefetched) {
+  if (cache_.overlaps_append(read->range)) {
+    return cache_.wait_for_append([this, read] { start_round(read); });
+  }
   const size_t old_count = read->extents.size();
   cache_.read(read->missing, read->extents);
   for (const Extent& extent : prefetched) fill_missing_ranges(extent, read->missing, read->extents);

@@ -56,7 +56,7 @@ FileWriter::FileWriter(const Context& context, const FileLayout& layout, FileCac
 bool FileWriter::try_write(ExtentList& extents) {
   const ByteRange range{extents.front().offset, extents.back().get_range().end};
   if (!are_leases_byte_exact() || find_usable_end(range) != range.end ||
-      !context_.gate.try_pass(layout_, range) ||
+      cache_.overlaps_append(range) || !context_.gate.try_pass(layout_, range) ||
       !context_.budget.make_space(get_memory_bytes(extents))) {
     return false;
   }
@@ -110,7 +110,8 @@ void FileWriter::start_write(Write write) {
   pin_prefix(write);
   const bool is_leased = write.pinned_end == range.end;
   // A missing renewal is requested together with a missing lease.
-  if (context_.gate.try_pass(layout_, range) && is_leased && write.hole_check == HoleCheck::kNone) {
+  if (context_.gate.try_pass(layout_, range) && is_leased && write.hole_check == HoleCheck::kNone &&
+      !cache_.overlaps_append(range)) {
     if (is_predictable) speculator_.observe_write(range, true);
     commit_write(write);
     return;
@@ -161,7 +162,8 @@ bool FileWriter::has_unsaved_bytes(ByteRange range) const {
 
 // `write` is pinned. The listing is repeated if it loses its pins before the reply.
 void FileWriter::check_hole(Write& write) {
-  if (write.hole_check != HoleCheck::kRequired) return;
+  if (write.hole_check != HoleCheck::kRequired || cache_.overlaps_append(write.leased_range))
+    return;
   write.hole_check = HoleCheck::kRunning;
   const ByteRange range = extend_under_leases(get_written_range(write.extents));
   hole_ = {has_unsaved_bytes(range) ? ByteRange{} : range, write.id};
@@ -185,7 +187,8 @@ void FileWriter::handle_listing(WriteKey key, int unpin_count,
   const bool is_hole = listing && !has_unsaved_bytes(range) &&
                        (is_empty || listing->entries.front().range().begin() >= range.end);
 
-  if (is_hole && (write->unpin_count != unpin_count || !context_.gate.try_pass(layout_, range))) {
+  if (cache_.overlaps_append(range) ||
+      (is_hole && (write->unpin_count != unpin_count || !context_.gate.try_pass(layout_, range)))) {
     write->hole_check = HoleCheck::kRequired;
     return;
   }
@@ -315,7 +318,7 @@ void FileWriter::advance_writes(std::vector<WriteKey> keys) {
       SEAMFS_COVER("client.write_awaits_renewal");
     } else if (write.hole_check != HoleCheck::kNone) {
       check_hole(write);
-    } else {
+    } else if (!cache_.overlaps_append(write.leased_range)) {
       Write ready = take_write(key);
       commit_write(ready);
     }
@@ -333,8 +336,14 @@ void FileWriter::commit_write(Write& write) {
     return;
   }
   for (CachedExtent& extent : write.extents) cache_.write(std::move(extent));
+  if (write.size_revision) cache_.set_append_range(range);
   record_write(range);
   write.callback({});
+}
+
+void FileWriter::finish_append(ByteRange range) {
+  cache_.finish_append();
+  if (!writes_.empty()) request_retry(range);
 }
 
 void FileWriter::record_write(ByteRange range) {

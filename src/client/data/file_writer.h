@@ -39,9 +39,12 @@ class FileWriter : private Speculator::Listener {
   void release_flushed_ranges(const std::vector<ByteRange>& ranges);
   // The cached bytes of `range` have become dirty, under write leases.
   void record_dirty_range(ByteRange range);
+  // Call once the bytes that an append has written to `range` are saved, lost or withdrawn.
+  void finish_append(ByteRange range);
   // Retries the waiting writes and revokes.
   void advance_waiters() { advance_writes(list_writes(kWholeFile)); }
 
+  [[nodiscard]] bool has_unsaved_bytes(ByteRange range) const;
   [[nodiscard]] bool is_being_revoked(ByteRange piece) const;
   [[nodiscard]] int64_t get_last_write_time_ns() const { return last_write_time_ns_; }
 
@@ -85,7 +88,6 @@ class FileWriter : private Speculator::Listener {
   void start_write(Write write);
   void predict_record(Write& write);
   [[nodiscard]] ByteRange extend_under_leases(ByteRange range) const;
-  [[nodiscard]] bool has_unsaved_bytes(ByteRange range) const;
   void check_hole(Write& write);
   void handle_listing(WriteKey key, int unpin_count, const Result<ExtentListing>& listing);
   [[nodiscard]] uint64_t find_usable_end(ByteRange range) const;

@@ -22,7 +22,9 @@ constexpr int kMaxFailureCount = 12;
 }  // namespace
 
 std::optional<ReadResult> HoleCache::try_read(ByteRange range) {
-  if (!snapshot_ || !snapshot_->is_complete) return std::nullopt;
+  if (!snapshot_ || !snapshot_->is_complete || cache_.overlaps_append(kWholeFile)) {
+    return std::nullopt;
+  }
   Snapshot& snapshot = *snapshot_;
   uint64_t end = range.end;
   if (snapshot.has_tail_lease) {

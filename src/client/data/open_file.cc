@@ -5,6 +5,8 @@
 namespace seamfs::client {
 namespace {
 
+constexpr Duration kWithdrawalRetryDelay = std::chrono::milliseconds(50);
+
 wire::LockRequest make_append_lock_request(uint64_t owner, wire::FileLock::Mode mode) {
   wire::LockRequest request;
   request.set_is_blocking(true);
@@ -106,11 +108,7 @@ void OpenFile::save_at_size(Buffer data, PreviousPiece previous, const SizeSampl
   auto save = [this, data, previous, range,
                callback = std::move(callback)](const Status& status) mutable {
     if (status) {
-      context_.flusher.sync_range(
-          layout_.inode, range,
-          [range, callback = std::move(callback)](const Status& saved) mutable {
-            callback(saved ? Result<uint64_t>(range.begin) : std::unexpected(saved.error()));
-          });
+      save_or_withdraw(range, std::move(callback));
     } else if (status.error().code == EAGAIN ||
                (status.error().code == EEXIST && !previous.is_adjacent)) {
       write_at_end(std::move(data), previous, std::move(callback));
@@ -119,6 +117,28 @@ void OpenFile::save_at_size(Buffer data, PreviousPiece previous, const SizeSampl
     }
   };
   writer_.write(copy_to_extents(range.begin, data.get_bytes()), size.revision, std::move(save));
+}
+
+void OpenFile::save_or_withdraw(ByteRange range, Callback<uint64_t> callback) {
+  auto handle_result = [this, range, callback = std::move(callback)](const Status& status) mutable {
+    // ENOSPC may concern only other bytes of the file.
+    if (status || !writer_.has_unsaved_bytes(range)) {
+      writer_.finish_append(range);
+      return callback(range.begin);
+    }
+    if (context_.flusher.try_withdraw_range(layout_.inode, range)) {
+      has_refused_sync_ &= get_unsaved_byte_count() > 0;
+      writer_.finish_append(range);
+      return callback(
+          make_error(ENOSPC, "the disks are full or reserved: cannot append {} bytes to inode={}",
+                     range.size(), layout_.inode));
+    }
+    context_.runtime.schedule(kWithdrawalRetryDelay, [this, range, scope = scope_.get_token(),
+                                                      callback = std::move(callback)]() mutable {
+      if (!scope.expired()) save_or_withdraw(range, std::move(callback));
+    });
+  };
+  context_.flusher.sync_range(layout_.inode, range, std::move(handle_result));
 }
 
 void OpenFile::get_size(Callback<FileSize> callback) {

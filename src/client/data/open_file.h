@@ -51,11 +51,16 @@ class OpenFile : private FlushSource {
   void finish_flush(const std::vector<ByteRange>& ranges, const Status& status) override;
   void discard_in_flight(ByteRange range) override;
   void discard_dirty(ByteRange range) override;
+  [[nodiscard]] ByteRange get_dirty_bounds(uint64_t chunk_index) const override {
+    return cache_.get_dirty_bounds(chunk_index);
+  }
   void record_loss(ByteRange range, const Error& error);
   void write_at_end(Buffer data, PreviousPiece previous, Callback<uint64_t> callback);
   void check_previous_piece(uint64_t end, Callback<void> callback);
   void save_at_size(Buffer data, PreviousPiece previous, const SizeSample& size,
                     Callback<uint64_t> callback);
+  // Withdraws the unsaved bytes of an append that fails with ENOSPC, because its caller may retry.
+  void save_or_withdraw(ByteRange range, Callback<uint64_t> callback);
 
   const Context& context_;
   HeldLocks& locks_;

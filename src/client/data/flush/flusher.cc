@@ -166,7 +166,7 @@ void Flusher::drop_refused_bytes(InodeId inode, uint64_t offset, GroupId group) 
   Barriers detached;
   for (Batch& batch : chunk.in_flight) {
     if (batch.runs.front().begin >= offset || batch.runs.back().end <= offset ||
-        !space_.crop_flush(inode, group, batch.runs.front().begin, offset)) {
+        !space_.erase_from_flush(inode, group, batch.runs.front().begin, removed)) {
       continue;
     }
     for (ByteRange& run : batch.runs) {
@@ -186,6 +186,53 @@ void Flusher::drop_refused_bytes(InodeId inode, uint64_t offset, GroupId group) 
     flush_chunk(key, chunk);
   }
   count_down_barriers(detached);
+}
+
+bool Flusher::try_withdraw_range(InodeId inode, ByteRange range) {
+  const std::ranges::subrange chunks(chunks_.lower_bound({inode, get_chunk_index(range.begin)}),
+                                     chunks_.upper_bound({inode, get_chunk_index(range.end - 1)}));
+  bool may_be_saved = held_files_.contains(inode);
+  for (const auto& [key, chunk] : chunks) {
+    may_be_saved |= chunk.dirty && chunk.dirty->bounds.overlaps(range) && !chunk.is_blocked;
+    for (const Batch& batch : chunk.in_flight) {
+      may_be_saved |= batch.has_run_in(range) &&
+                      !space_.is_flush_queued(inode, chunk.group, batch.runs.front().begin);
+    }
+  }
+  if (may_be_saved) {
+    space_.skip_next_retry(inode);
+    return false;
+  }
+  SEAMFS_COVER("client.append_withdrawn");
+  Barriers detached;
+  for (auto& [key, chunk] : chunks) withdraw_from_chunk(key, chunk, range, detached);
+  space_.finish_empty_flushes(inode);
+  count_down_barriers(detached);
+  return true;
+}
+
+void Flusher::withdraw_from_chunk(ChunkKey key, Chunk& chunk, ByteRange range, Barriers& detached) {
+  for (Batch& batch : chunk.in_flight) {
+    if (!batch.has_run_in(range)) continue;
+    space_.erase_from_flush(key.first, chunk.group, batch.runs.front().begin, range);
+    RangeSet remaining;
+    for (const ByteRange run : batch.runs) remaining.insert(run);
+    for (const ByteRange run : remaining.list_ranges(range)) chunk.source->discard_in_flight(run);
+    remaining.erase(range);
+    batch.runs = remaining.list_ranges();
+    if (remaining.empty()) continue;
+    batch.bounds = remaining.get_bounds();
+    batch.crop_bounds(batch.bounds.end, detached);
+  }
+  if (!chunk.dirty || !chunk.dirty->bounds.overlaps(range)) return;
+  // The rewrite that blocks the chunk stays dirty.
+  chunk.source->discard_dirty(range.intersect(get_chunk_range(key.second)));
+  chunk.dirty->bounds = chunk.source->get_dirty_bounds(key.second);
+  chunk.dirty->crop_bounds(chunk.dirty->bounds.end, detached);
+}
+
+bool Flusher::Batch::has_run_in(ByteRange range) const {
+  return std::ranges::any_of(runs, [range](ByteRange run) { return run.overlaps(range); });
 }
 
 void Flusher::Batch::crop_bounds(uint64_t end, Barriers& detached) {
@@ -291,7 +338,7 @@ void Flusher::send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue) {
                        extents](const Status& status) mutable {
     queue.in_flight_bytes -= byte_count;
     auto finish_flush = [this, key, batch, &queue, &source](const Status& result) {
-      source.finish_flush(batch->runs, result);
+      if (!batch->runs.empty()) source.finish_flush(batch->runs, result);
       finish_batch(key, batch, queue);
     };
     if (status || status.error().code != ENOSPC || !SEAMFS_RULE("C7")) return finish_flush(status);

@@ -24,9 +24,10 @@ class FlushSource {
   virtual ExtentList begin_flush(uint64_t chunk_index) = 0;
   // `ranges` are those of one begin_flush(). On failure their bytes are lost.
   virtual void finish_flush(const std::vector<ByteRange>& ranges, const Status& status) = 0;
-  // Drop bytes that a pending truncation removes. That is no loss.
+  // Drop bytes that a pending truncation removes, or an append withdraws. That is no loss.
   virtual void discard_in_flight(ByteRange range) = 0;
   virtual void discard_dirty(ByteRange range) = 0;
+  [[nodiscard]] virtual ByteRange get_dirty_bounds(uint64_t chunk_index) const = 0;
 };
 
 // Decides when dirty chunks are written back (C5): on demand, when a batch is full, or on a
@@ -55,6 +56,9 @@ class Flusher {
   // Drops the file's refused bytes in `group` from `offset` on, so that the truncation that removes
   // them, and may be what frees the space, does not wait for them.
   void drop_refused_bytes(InodeId inode, uint64_t offset, GroupId group);
+  // Drops the unsaved bytes of `range`, which are of one write. Returns false, and drops nothing,
+  // while a request may still save some of them.
+  [[nodiscard]] bool try_withdraw_range(InodeId inode, ByteRange range);
   void handle_route_change();
   // A held file has unsaved bytes that cannot be flushed yet (L13). flush_all_files(), and
   // flush_range() without a group, wait for its release and then flush again.
@@ -86,6 +90,7 @@ class Flusher {
     }
     // Moves the barriers that wait only for bytes from `end` on to `detached`.
     void crop_bounds(uint64_t end, Barriers& detached);
+    [[nodiscard]] bool has_run_in(ByteRange range) const;
   };
   struct Chunk {
     FlushSource* source = nullptr;
@@ -104,6 +109,7 @@ class Flusher {
   // `is_lazy`: leaves it to the timer to send the dirty bytes.
   void flush_leased_range(InodeId inode, ByteRange range, std::optional<GroupId> group, Task task,
                           bool is_lazy = false);
+  void withdraw_from_chunk(ChunkKey key, Chunk& chunk, ByteRange range, Barriers& detached);
   void start_timer(Duration delay);
   void handle_timer();
   [[nodiscard]] bool is_batch_growing() const;

@@ -87,17 +87,37 @@ void SpaceWaiter::drop_flushes(InodeId inode, uint64_t offset, GroupId group) {
   }
 }
 
-bool SpaceWaiter::crop_flush(InodeId inode, GroupId group, uint64_t begin, uint64_t end) {
+SpaceWaiter::Flush* SpaceWaiter::find_flush(InodeId inode, GroupId group, uint64_t begin) {
   const auto queue = queues_.find({inode, group});
-  if (queue == queues_.end()) return false;
+  if (queue == queues_.end()) return nullptr;
   for (Flush& flush : queue->second.flushes) {
-    ExtentList& extents = flush.extents;
-    if (extents.front().offset != begin) continue;
-    while (extents.back().offset >= end) extents.pop_back();
-    extents.back() = extents.back().crop(extents.back().get_range().intersect({begin, end}));
-    return true;
+    if (!flush.extents.empty() && flush.extents.front().offset == begin) return &flush;
   }
-  return false;
+  return nullptr;
+}
+
+bool SpaceWaiter::erase_from_flush(InodeId inode, GroupId group, uint64_t begin, ByteRange range) {
+  Flush* flush = find_flush(inode, group, begin);
+  if (flush == nullptr) return false;
+  const RangeSet erased(range);
+  for (const Extent& extent : std::exchange(flush->extents, {})) {
+    for (const ByteRange kept : erased.list_gaps(extent.get_range())) {
+      flush->extents.push_back(extent.crop(kept));
+    }
+  }
+  return true;
+}
+
+void SpaceWaiter::finish_empty_flushes(InodeId inode) {
+  std::deque<Flush> empty_flushes;
+  for (auto& [key, queue] : queues_) {
+    if (key.first != inode) continue;
+    for (Flush& flush : std::exchange(queue.flushes, {})) {
+      auto& destination = flush.extents.empty() ? empty_flushes : queue.flushes;
+      destination.push_back(std::move(flush));
+    }
+  }
+  for (Flush& flush : empty_flushes) finish_flush(std::move(flush), {});
 }
 
 void SpaceWaiter::handle_timer() {
@@ -107,8 +127,11 @@ void SpaceWaiter::handle_timer() {
   if (files_.empty()) return;
   timer_.start(kRetryInterval, [this] { handle_timer(); });
   for (auto& [key, queue] : queues_) {
-    if (queue.in_flight_bytes == 0) resend_first_flush(queue);
+    if (queue.in_flight_bytes == 0 && !skipped_inodes_.contains(key.first)) {
+      resend_first_flush(queue);
+    }
   }
+  skipped_inodes_.clear();
   const bool is_reclaiming =
       std::ranges::any_of(std::views::values(map_.stripe_sets), &wire::StripeSet::is_reclaiming);
   for (auto& [inode, file] : files_) {

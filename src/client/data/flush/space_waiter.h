@@ -38,9 +38,15 @@ class SpaceWaiter {
 
   // Fails the file's queued flushes to `group` that begin at or above `offset`.
   void drop_flushes(InodeId inode, uint64_t offset, GroupId group);
-  // Removes the bytes from `end` on from the flush that starts at `begin`, which is below `end`.
-  // Returns false if that flush is not queued.
-  bool crop_flush(InodeId inode, GroupId group, uint64_t begin, uint64_t end);
+  // Removes the bytes of `range` from the flush that starts at `begin`. Returns false if that flush
+  // is not queued. If no byte remains, the caller must call finish_empty_flushes().
+  bool erase_from_flush(InodeId inode, GroupId group, uint64_t begin, ByteRange range);
+  void finish_empty_flushes(InodeId inode);
+  [[nodiscard]] bool is_flush_queued(InodeId inode, GroupId group, uint64_t begin) {
+    return find_flush(inode, group, begin) != nullptr;
+  }
+  // Lets all flushes of a file that is out of space be queued at once, also with slow replies.
+  void skip_next_retry(InodeId inode) { skipped_inodes_.insert(inode); }
   [[nodiscard]] bool has_flushes(InodeId inode) const { return files_.contains(inode); }
   // As in DataClient.
   void begin_truncation(InodeId inode) { truncating_inodes_.insert(inode); }
@@ -71,6 +77,7 @@ class SpaceWaiter {
     const MemoryBudget* budget = nullptr;  // Set by wait_for_memory().
   };
 
+  Flush* find_flush(InodeId inode, GroupId group, uint64_t begin);
   void handle_timer();
   void resend_first_flush(GroupQueue& queue);
   void finish_flush(Flush flush, const Status& status);
@@ -86,6 +93,7 @@ class SpaceWaiter {
   std::map<InodeId, File> files_;
   std::map<uint64_t, Waiter> waiters_;
   std::multiset<InodeId> truncating_inodes_;
+  std::set<InodeId> skipped_inodes_;
   uint64_t last_waiter_id_ = 0;
   Timer timer_;
 };
