@@ -11,9 +11,12 @@
   only if no truncation has followed the query. If that byte is gone, the call is ordered before the truncate: its remaining pieces
   are discarded, and it returns its full count. This also holds for a truncate by a client of 0.2.0.
 - **A gap in that fix,** found by a third tester: after a truncate and a rewrite the byte existed again, so the rest of the append
-  followed another node's bytes and the call returned its full count. The byte must now be of this session. Otherwise the call ends short,
-  because a plain overwrite looks the same and discarding would then lose bytes. A caller that appends the rest still gets a split
-  record. `test_rewrite_between_two_pieces_ends_the_append` shows the short count.
+  followed another node's bytes and the call returned its full count. Requiring a byte of this session
+  ended the call short instead, also after a plain overwrite, which looks the same. A caller that appended the rest got a split record.
+- **Second fix.** Each target keeps the sizes of its last 16,384 truncations, and the listing returns the least one since the previous
+  piece. The call discards its rest if that cut the piece, and continues otherwise. This adds two optional protocol fields.
+  `test_append_stays_whole_beside_a_truncate_and_rewrite` failed without it. A primary of 0.2.0, or one that took over between the two
+  pieces, returns no size, and the byte must then be of this session.
 - **Rejected.** Ending the append short, because the caller would then append the rest as a torn record. Comparing only sizes,
   which misses a truncate and a regrowth.
 - **Tests.** `test_truncate_between_two_pieces_removes_the_later_ones` and `test_truncate_between_two_pieces_ends_an_untraced_append`

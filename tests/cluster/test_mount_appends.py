@@ -236,22 +236,21 @@ def test_truncate_between_two_pieces_removes_the_later_ones(descriptors, pause_a
     assert hash(os.pread(reader, 20 * MIB, 0)) == hash(expected)
 
 
-def test_rewrite_between_two_pieces_ends_the_append(descriptors, pause_append):
+def test_append_stays_whole_beside_an_overwrite(descriptors, pause_append):
+    appender, other, reader = descriptors
+    with pause_append(appender, other) as result:
+        os.pwritev(other, [b"o" * MIB], 0, os.RWF_DSYNC)
+    assert result.result() == 3 * MIB or (result.may_time_out and result.result() == MIB)
+    assert hash(os.pread(reader, 4 * MIB, 0)) == hash((b"o" * MIB).ljust(result.result(), b"x"))
+
+
+def test_append_stays_whole_beside_a_truncate_and_rewrite(descriptors, pause_append):
     appender, other, reader = descriptors
     with pause_append(appender, other) as result:
         os.ftruncate(other, 0)
         os.pwritev(other, [b"o" * MIB], 0, os.RWF_DSYNC)
-    assert result.result() == MIB
+    assert result.result() == 3 * MIB or (result.may_time_out and result.result() == MIB)
     assert os.fstat(reader).st_size == MIB
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="a truncate and a rewrite end an append short")
-def test_append_stays_whole_beside_a_truncate_and_rewrite(descriptors, pause_append):
-    appender, other, _ = descriptors
-    with pause_append(appender, other) as result:
-        os.ftruncate(other, 0)
-        os.pwritev(other, [b"o" * MIB], 0, os.RWF_DSYNC)
-    assert result.result() == 3 * MIB
 
 
 def test_truncate_between_two_pieces_ends_an_untraced_append(

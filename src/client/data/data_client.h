@@ -35,8 +35,9 @@ struct FileSize {
 
 struct ExtentListing {
   std::vector<wire::ExtentListReply::Entry> entries;
-  uint64_t listed_end = 0;         // The list is complete below this offset.
-  bool has_accepted_loss = false;  // Holes in the range may be lost bytes (R8).
+  uint64_t listed_end = 0;                      // The list is complete below this offset.
+  bool has_accepted_loss = false;               // Holes in the range may be lost bytes (R8).
+  std::optional<uint64_t> min_truncation_size;  // As in wire::ExtentListReply.
 };
 
 // The saved piece that precedes the next one of an append.
@@ -97,8 +98,8 @@ class DataClient {
   virtual void append(HandleId handle, Buffer data, bool is_lock_held,
                       Callback<uint64_t> callback) = 0;
   // As append() with `is_lock_held`. Fails with ENODATA if a truncate has removed the last byte of
-  // `previous`, and with EEXIST if another session has replaced it, or an adjacent piece would
-  // replace bytes.
+  // `previous`, and with EEXIST if an adjacent piece would replace bytes, or if another session has
+  // replaced that byte and its primary cannot rule out a truncate.
   virtual void continue_append(HandleId handle, Buffer data, PreviousPiece previous,
                                Callback<uint64_t> callback) = 0;
   // Succeeds once every earlier write of this client to the file is saved. If accepted bytes of

@@ -15,6 +15,7 @@ struct Listing {
   std::vector<Entry> entries;
   std::optional<Error> error;
   bool has_accepted_loss = false;
+  std::optional<uint64_t> min_truncation_size;
 };
 
 ExtentListing merge_entries(ByteRange range, std::vector<Entry> entries) {
@@ -41,6 +42,7 @@ void handle_reply(Listing& listing, const Result<Reply>& reply) {
     listing.entries.insert(listing.entries.end(), list.entries().begin(), list.entries().end());
     listing.range.end = std::min(listing.range.end, list.listed_end());
     listing.has_accepted_loss |= list.has_accepted_loss();
+    if (list.has_min_truncation_size()) listing.min_truncation_size = list.min_truncation_size();
   } else {
     listing.error = reply.error();
   }
@@ -50,6 +52,7 @@ void handle_reply(Listing& listing, const Result<Reply>& reply) {
   } else {
     ExtentListing result = merge_entries(listing.range, std::move(listing.entries));
     result.has_accepted_loss = listing.has_accepted_loss;
+    result.min_truncation_size = listing.min_truncation_size;
     listing.callback(std::move(result));
   }
 }
@@ -57,7 +60,8 @@ void handle_reply(Listing& listing, const Result<Reply>& reply) {
 }  // namespace
 
 void list_file_extents(Router& router, const RequestScope& scope, const FileLayout& layout,
-                       ByteRange range, bool is_coherent, Callback<ExtentListing> callback) {
+                       ByteRange range, bool is_coherent, Callback<ExtentListing> callback,
+                       Revision base_revision) {
   if (range.empty()) {
     callback(ExtentListing{.listed_end = range.end});
     return;
@@ -72,6 +76,7 @@ void list_file_extents(Router& router, const RequestScope& scope, const FileLayo
     list->set_max_count(
         std::max<uint32_t>(kTotalEntryCount / groups.size(), kMinEntryCountPerGroup));
     list->set_is_coherent(is_coherent);
+    list->set_base_revision(base_revision);
     router.submit(scope, std::move(request),
                   [listing](const Result<Reply>& reply) { handle_reply(*listing, reply); });
   }

@@ -5,7 +5,9 @@
 namespace seamfs::client {
 
 // Implements DataClient::list_extents(): asks the groups of `range` and merges their lists.
+// `base_revision` is as in wire::ExtentListRequest.
 void list_file_extents(Router& router, const RequestScope& scope, const FileLayout& layout,
-                       ByteRange range, bool is_coherent, Callback<ExtentListing> callback);
+                       ByteRange range, bool is_coherent, Callback<ExtentListing> callback,
+                       Revision base_revision = 0);
 
 }  // namespace seamfs::client

@@ -87,15 +87,18 @@ void OpenFile::check_previous_piece(uint64_t end, Callback<void> callback) {
       context_.router, scope_, layout_, {end - 1, end}, /*is_coherent=*/false,
       [this, end, callback = std::move(callback)](const Result<ExtentListing>& listing) mutable {
         if (!listing) return callback(std::unexpected(listing.error()));
-        if (listing->entries.empty()) {
+        if (listing->entries.empty() || listing->min_truncation_size.value_or(end) < end) {
           return callback(make_error(listing->has_accepted_loss ? EIO : ENODATA,
                                      "the appended bytes before offset={} no longer exist", end));
         }
-        if (listing->entries.front().writer_session() == context_.session.get_id())
+        if (listing->min_truncation_size ||
+            listing->entries.front().writer_session() == context_.session.get_id()) {
           return callback({});
-        // A truncate and a rewrite look the same as an overwrite.
+        }
+        // To a new primary, a truncate and a rewrite look the same as an overwrite.
         callback(make_error(EEXIST, "another session has written before offset={}", end));
-      });
+      },
+      append_revision_);
 }
 
 void OpenFile::save_at_size(Buffer data, PreviousPiece previous, const SizeSample& size,
@@ -105,9 +108,10 @@ void OpenFile::save_at_size(Buffer data, PreviousPiece previous, const SizeSampl
   if (range.end > kMaxFileBytes) {
     return callback(make_error(EFBIG, "append beyond the maximum file size: size={}", offset));
   }
-  auto save = [this, data, previous, range,
+  auto save = [this, data, previous, range, revision = size.revision,
                callback = std::move(callback)](const Status& status) mutable {
     if (status) {
+      append_revision_ = revision;
       save_or_withdraw(range, std::move(callback));
     } else if (status.error().code == EAGAIN ||
                (status.error().code == EEXIST && !previous.is_adjacent)) {

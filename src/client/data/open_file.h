@@ -75,6 +75,7 @@ class OpenFile : private FlushSource {
   HoleCache holes_;
   WriteReclaimer reclaimer_{context_, cache_, leases_,
                             writer_,  *this,  std::bind_front(&OpenFile::record_loss, this)};
+  Revision append_revision_ = 0;  // Truncations that began later follow the last appended piece.
   uint64_t loss_count_ = 0;
   Error last_loss_;
   bool has_refused_sync_ = false;  // Since the file last had no unsaved bytes.

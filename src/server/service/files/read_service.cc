@@ -421,6 +421,12 @@ void ReadService::start_listing(Read& read) {
       group_.server.store, group_.id, request.get_inode(), request.message.list_extents());
   response.mutable_extent_list()->set_has_accepted_loss(
       read.range.begin < group_.server.map.get_lost_end(group_.id, request.get_inode()));
+  if (const Revision base = request.message.list_extents().base_revision();
+      base != 0 && base >= start_revision_) {
+    if (const auto size = group_.server.truncation_log.find_min_size(request.get_inode(), base)) {
+      response.mutable_extent_list()->set_min_truncation_size(*size);
+    }
+  }
   auto finish = [this, reference = make_reference(read), response = std::move(response),
                  charge = request.connection->charge_read(kListingBytes)](Status status) mutable {
     if (const Read* finished = check_result(reference, status)) {

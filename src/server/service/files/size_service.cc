@@ -103,6 +103,7 @@ bool SizeService::load_index(Query& query) {
 }
 
 void SizeService::handle_map_change(const MapChange& change) {
+  server_.truncation_log.record_truncations(server_.map);
   // The map's own revision would stall size queries until every server has reached a manager.
   if (change.is_snapshot) server_.thaw_revisions.fill(server_.map.thaw_revision);
   for (const InodeId inode : change.thawed_inodes)
