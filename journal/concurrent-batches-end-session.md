@@ -14,5 +14,7 @@
 - **Cost.** None.
 - **Limit.** A search of the leases is still linear in those of one chunk. 49,152 concurrent writes of 16 bytes within 4 MiB took 8 s of CPU
   time. On an overloaded machine the session was suspended for that, and lost nothing.
-- **Open.** An independent tester, a model, showed that the work is still quadratic once the client is suspended, because each step
-  visits every blocked revoke. On an overloaded machine one run in five lost its session. It has no test.
+- **Second failed attempt.** An independent tester, a model, showed that the work was still quadratic once the client was suspended:
+  each step visited every blocked revoke, and each renewal every write. On an overloaded machine one run in five lost its session.
+  A revoke is now retried when its range loses a pin, and a renewal retries only the writes that wait for it.
+  `WorkOfBlockedRevokesIsLinearInTheirCount` failed without that.

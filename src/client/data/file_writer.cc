@@ -106,11 +106,11 @@ void FileWriter::start_write(Write write) {
   const ByteRange range = get_leased_range(get_written_range(write.extents));
   write.leased_range = range;
   write.record_range = range;
-  write.pinned_end = range.begin;
-  pin_prefix(write);
+  write.pinned_end = find_usable_end(range);
   const bool is_leased = write.pinned_end == range.end;
   // A missing renewal is requested together with a missing lease.
-  if (context_.gate.try_pass(layout_, range) && is_leased && write.hole_check == HoleCheck::kNone &&
+  const bool is_renewed = context_.gate.try_pass(layout_, range);
+  if (is_renewed && is_leased && write.hole_check == HoleCheck::kNone &&
       !cache_.overlaps_append(range)) {
     if (is_predictable) speculator_.observe_write(range, true);
     commit_write(write);
@@ -119,9 +119,11 @@ void FileWriter::start_write(Write write) {
   write.id = next_write_id_++;
   const WriteKey key = write.get_key();
   write_index_.insert(range, write.id, key);
+  if (write.pinned_end > range.begin) pin_index_.insert(range, write.id, key);
   Write& waiting = writes_.emplace(key, std::move(write)).first->second;
   waiting.is_in_stream = is_predictable && speculator_.observe_write(range, is_leased);
   if (is_leased) {
+    if (!is_renewed) renewal_waiters_[layout_.get_group(range.begin)].insert(key);
     check_hole(waiting);
     return;
   }
@@ -203,9 +205,10 @@ void FileWriter::handle_listing(WriteKey key, int unpin_count,
 }
 
 bool FileWriter::is_being_revoked(ByteRange piece) const {
+  const auto index = revoke_index_.find(layout_.get_group(piece.begin));
+  if (index == revoke_index_.end()) return false;
   bool is_found = false;
-  revoke_index_.visit_overlapping(
-      piece, [&](GroupId group) { is_found |= group == layout_.get_group(piece.begin); });
+  index->second.visit_overlapping(piece, [&](GroupId /*group*/) { is_found = true; });
   return is_found;
 }
 
@@ -219,8 +222,36 @@ uint64_t FileWriter::find_usable_end(ByteRange range) const {
   return range.begin;
 }
 
-void FileWriter::pin_prefix(Write& write) const {
+void FileWriter::pin_prefix(Write& write) {
   write.pinned_end = find_usable_end({write.pinned_end, write.leased_range.end});
+  if (write.pinned_end > write.leased_range.begin) {
+    pin_index_.insert(write.leased_range, write.id, write.get_key());
+  }
+}
+
+std::vector<FileWriter::WriteKey> FileWriter::list_pinning_writes(ByteRange range) const {
+  std::vector<WriteKey> keys;
+  pin_index_.visit_overlapping(range, [&](WriteKey key) {
+    const Write& write = writes_.at(key);
+    if (range.overlaps({write.leased_range.begin, write.pinned_end})) keys.push_back(key);
+  });
+  return keys;
+}
+
+bool FileWriter::try_pass_gate(const Write& write) {
+  if (context_.gate.try_pass(layout_, write.leased_range)) return true;
+  renewal_waiters_[layout_.get_group(write.leased_range.begin)].insert(write.get_key());
+  return false;
+}
+
+void FileWriter::advance_waiters() {
+  std::vector<WriteKey> keys;
+  std::erase_if(renewal_waiters_, [&](const auto& entry) {
+    if (!context_.gate.try_pass(entry.first)) return false;
+    std::ranges::copy(entry.second, std::back_inserter(keys));
+    return true;
+  });
+  advance_writes(std::move(keys));
 }
 
 void FileWriter::request_missing_leases(Write& write, ByteRange range) {
@@ -288,6 +319,8 @@ std::vector<FileWriter::WriteKey> FileWriter::list_writes(ByteRange range) const
 FileWriter::Write FileWriter::take_write(WriteKey key) {
   Write write = std::move(writes_.extract(key).mapped());
   write_index_.erase(write.leased_range, write.id);
+  pin_index_.erase(write.leased_range, write.id);
+  if (!revokes_.empty()) unpinned_ranges_.insert(write.leased_range);
   return write;
 }
 
@@ -314,7 +347,7 @@ void FileWriter::advance_writes(std::vector<WriteKey> keys) {
     pin_prefix(write);
     if (write.pinned_end < write.leased_range.end) {
       request_missing_leases(write, get_first_piece({write.pinned_end, write.leased_range.end}));
-    } else if (!context_.gate.try_pass(layout_, write.leased_range)) {
+    } else if (!try_pass_gate(write)) {
       SEAMFS_COVER("client.write_awaits_renewal");
     } else if (write.hole_check != HoleCheck::kNone) {
       check_hole(write);
@@ -323,7 +356,16 @@ void FileWriter::advance_writes(std::vector<WriteKey> keys) {
       commit_write(ready);
     }
   }
-  for (auto next = revokes_.begin(); next != revokes_.end();) advance_revoke(next++);
+  advance_unpinned_revokes();
+}
+
+void FileWriter::advance_unpinned_revokes() {
+  std::map<uint64_t, std::list<Revoke>::iterator> revokes_by_id;
+  for (const ByteRange range : std::exchange(unpinned_ranges_, {}).list_ranges()) {
+    blocked_revoke_index_.visit_overlapping(
+        range, [&](auto revoke) { revokes_by_id[revoke->id] = revoke; });
+  }
+  for (const auto& [id, revoke] : revokes_by_id) advance_revoke(revoke);
 }
 
 void FileWriter::commit_write(Write& write) {
@@ -368,17 +410,17 @@ void FileWriter::revoke(GroupId group, ByteRange range, Task task) {
   // A truncation revokes the whole file and grants nothing until that has completed.
   if (get_first_piece(range) != range && SEAMFS_RULE("C6")) unpin_writes(range);
   const uint64_t id = next_revoke_id_++;
-  revoke_index_.insert(range, id, group);
-  advance_revoke(revokes_.insert(revokes_.end(), {group, range, std::move(task), id}));
+  revoke_index_[group].insert(range, id, group);
+  const auto revoke = revokes_.insert(revokes_.end(), {group, range, std::move(task), id});
+  blocked_revoke_index_.insert(range, id, revoke);
+  advance_revoke(revoke);
 }
 
 void FileWriter::advance_revoke(std::list<Revoke>::iterator revoke) {
-  const std::vector<WriteKey> keys = list_writes(revoke->range);
-  const auto blocker = std::ranges::find_if(keys, [&](WriteKey key) {
-    const Write& write = writes_.at(key);
-    return revoke->range.overlaps({write.leased_range.begin, write.pinned_end});
-  });
-  if (blocker == keys.end()) {
+  SEAMFS_COVER("client.revoke_checked");
+  const std::vector<WriteKey> blockers = list_pinning_writes(revoke->range);
+  if (blockers.empty()) {
+    blocked_revoke_index_.erase(revoke->range, revoke->id);
     flushing_revokes_.splice(flushing_revokes_.end(), revokes_, revoke);
     revoke->unpin_timer.reset();
     context_.flusher.flush_range(layout_.inode, revoke->range, revoke->group,
@@ -388,7 +430,7 @@ void FileWriter::advance_revoke(std::list<Revoke>::iterator revoke) {
   if (revoke->unpin_timer || !SEAMFS_RULE("C6")) return;
   SEAMFS_COVER("client.revoke_waits_for_write");
   revoke->unpin_timer = std::make_unique<Timer>(context_.runtime);
-  const int doublings = std::min(writes_.at(*blocker).unpin_count, kMaxPinTimeoutDoublings);
+  const int doublings = std::min(writes_.at(blockers.front()).unpin_count, kMaxPinTimeoutDoublings);
   revoke->unpin_timer->start(kMinPinTimeout * (1 << doublings), [this, revoke] {
     unpin_writes(revoke->range);
     advance_revoke(revoke);
@@ -396,9 +438,10 @@ void FileWriter::advance_revoke(std::list<Revoke>::iterator revoke) {
 }
 
 void FileWriter::unpin_writes(ByteRange range) {
-  for (const WriteKey& key : list_writes(range)) {
+  for (const WriteKey& key : list_pinning_writes(range)) {
     Write& write = writes_.at(key);
-    if (!range.overlaps({write.leased_range.begin, write.pinned_end})) continue;
+    pin_index_.erase(write.leased_range, write.id);
+    unpinned_ranges_.insert(write.leased_range);
     SEAMFS_COVER("client.write_unpinned");
     write.pinned_end = write.leased_range.begin;
     ++write.unpin_count;
@@ -415,7 +458,7 @@ void FileWriter::finish_revoke(std::list<Revoke>::iterator revoke) {
         return lease.region.overlaps(range) ? std::vector{range} : std::vector<ByteRange>{};
       });
   Task task = std::move(revoke->task);
-  revoke_index_.erase(range, revoke->id);
+  revoke_index_[revoke->group].erase(range, revoke->id);
   flushing_revokes_.erase(revoke);
   task();
   if (!writes_.empty()) request_retry(range);

@@ -41,8 +41,8 @@ class FileWriter : private Speculator::Listener {
   void record_dirty_range(ByteRange range);
   // Call once the bytes that an append has written to `range` are saved, lost or withdrawn.
   void finish_append(ByteRange range);
-  // Retries the waiting writes and revokes.
-  void advance_waiters() { advance_writes(list_writes(kWholeFile)); }
+  // Retries the writes whose awaited renewal has arrived.
+  void advance_waiters();
 
   [[nodiscard]] bool has_unsaved_bytes(ByteRange range) const;
   [[nodiscard]] bool is_being_revoked(ByteRange piece) const;
@@ -91,13 +91,17 @@ class FileWriter : private Speculator::Listener {
   void check_hole(Write& write);
   void handle_listing(WriteKey key, int unpin_count, const Result<ExtentListing>& listing);
   [[nodiscard]] uint64_t find_usable_end(ByteRange range) const;
-  void pin_prefix(Write& write) const;
+  void pin_prefix(Write& write);
+  // Returns the waiting writes that pin a byte of `range`.
+  [[nodiscard]] std::vector<WriteKey> list_pinning_writes(ByteRange range) const;
+  // As SessionGate::try_pass(). After a failure, advance_waiters() retries `write`.
+  bool try_pass_gate(const Write& write);
   void request_missing_leases(Write& write, ByteRange range);
   void handle_grant(WriteKey key, ByteRange piece, const Result<Reply>& reply);
   // Returns the waiting writes whose leased ranges overlap `range`.
   [[nodiscard]] std::vector<WriteKey> list_writes(ByteRange range) const;
-  // Retries those of the writes that still wait, in their order of arrival, and the blocked
-  // revokes.
+  // Retries those of the writes that still wait, in their order of arrival, and the revokes
+  // whose ranges have lost a pin.
   void advance_writes(std::vector<WriteKey> keys);
   void request_retry(ByteRange range);
   void retry_writes();
@@ -106,6 +110,7 @@ class FileWriter : private Speculator::Listener {
   void record_write(ByteRange range);
 
   void advance_revoke(std::list<Revoke>::iterator revoke);
+  void advance_unpinned_revokes();
   void unpin_writes(ByteRange range);
   void finish_revoke(std::list<Revoke>::iterator revoke);
 
@@ -130,7 +135,11 @@ class FileWriter : private Speculator::Listener {
   std::map<GroupId, absl::btree_set<WriteKey>> deferred_writes_;
   std::list<Revoke> revokes_;  // Those that wait for a write's pins.
   std::list<Revoke> flushing_revokes_;
-  IntervalIndex<uint64_t, GroupId> revoke_index_;  // Of both lists.
+  std::map<GroupId, IntervalIndex<uint64_t, GroupId>> revoke_index_;           // Of both lists.
+  IntervalIndex<uint64_t, std::list<Revoke>::iterator> blocked_revoke_index_;  // Of `revokes_`.
+  RangeSet unpinned_ranges_;                     // Since the blocked revokes were last retried.
+  IntervalIndex<uint64_t, WriteKey> pin_index_;  // The writes that pin a prefix, by leased range.
+  std::map<GroupId, absl::btree_set<WriteKey>> renewal_waiters_;  // By their first group.
   uint64_t next_revoke_id_ = 0;
   RangeSet retry_ranges_;  // `advance_task_` retries the writes that overlap these.
   uint64_t next_write_id_ = 1;

@@ -283,5 +283,28 @@ TEST_F(WriteTest, WorkOfContendedWritesIsLinearInTheirCount) {
   EXPECT_LT(test_hooks::path_counts["client.waiting_write_checked"], 10 * kWriteCount);
 }
 
+TEST_F(WriteTest, WorkOfBlockedRevokesIsLinearInTheirCount) {
+  constexpr uint64_t kWriteCount = 512;
+  hold_requests(2, [](const auto& request) { return request.has_flush(); });
+  const auto start_writes = [&](size_t node, uint64_t offset, const std::string& bytes) {
+    Random random(1);
+    for (uint64_t index = 0; index < kWriteCount; ++index) {
+      files[node].start_write(random.draw_integer(0, 1'000'000) * kChunkBytes + offset, bytes);
+    }
+  };
+  start_writes(2, kChunkBytes, "c");
+  cluster.run_for(100ms);
+  start_writes(0, kChunkBytes - 1, "aa");  // Each pins its first byte and waits for the second.
+  cluster.run_for(100ms);
+  test_hooks::path_counts.erase("client.revoke_checked");
+  test_hooks::path_counts.erase("client.revoke_waits_for_write");
+  start_writes(1, kChunkBytes - 1, "b");
+  ASSERT_TRUE(cluster.run_until(
+      [] { return test_hooks::path_counts["client.revoke_waits_for_write"] >= kWriteCount / 2; }));
+  start_writes(0, kKiB, "d");
+  cluster.run_for(100ms);
+  EXPECT_LT(test_hooks::path_counts["client.revoke_checked"], 20 * kWriteCount);
+}
+
 }  // namespace
 }  // namespace seamfs::simulation
