@@ -36,8 +36,9 @@ time stands still within an event, so only `bench/season.py` found it.
 Loaded repair has 0.3 to 0.4 of the idle rate, short of the aim of 0.5. The survey takes about 0.6 of the remaining links, so half of
 0.7 would fill them to 95%, and no p99 stays within twice its value there. The survey has priority.
 
-On six simulated disks, in units of one disk's rate, repair writes 2.9 when idle, 1.1 under a survey at 60%, and 0.57 under
-one that saturates them and keeps over 0.9 of its rate.
+On six simulated disks, in units of one disk's rate, repair writes 2.9 when idle, 1.1 under a survey at 60%, and 0.44 under
+one that saturates them and keeps over 0.9 of its rate. With 2 instead of 1.5 tasks for each member it wrote 0.57, but the survey
+fell below 0.9 with two of five seeds.
 
 ## On 40 machines
 

@@ -24,6 +24,7 @@ constexpr double kMaxGrowthWithWriters = 1.06;
 // Longer tasks wait in queues, unless there are so few that they are merely slow.
 constexpr Duration kMaxTaskDuration = 60ms;
 constexpr double kUnqueuedTasksPerMember = 4;
+constexpr double kUnqueuedTasksWithWriters = 1.5;
 constexpr double kMaxTasksPerMember = 20;
 
 }  // namespace
@@ -69,7 +70,7 @@ void MaintenancePacer::record_task(float slowdown, Duration duration, TimePoint 
   if (has_reached_limit_) {
     const std::chrono::duration<double> mean_duration = duration_sum_ / task_count_ + 1us;
     count = std::max(tasks_per_member_ * std::clamp(kMaxTaskDuration / mean_duration, 0.75, 2.0),
-                     slowdown_count_ > 0 ? kUnqueuedTasksPerMember / 2 : kUnqueuedTasksPerMember);
+                     slowdown_count_ > 0 ? kUnqueuedTasksWithWriters : kUnqueuedTasksPerMember);
   }
   if (slowdown_count_ > 0) {
     const double factor = kMaxSlowdown * slowdown_count_ / slowdown_sum_;
