@@ -1,5 +1,6 @@
 // Each test checks one rule of repair, and that the outcome is wrong without that rule.
 #include "scenarios/stripe_repair_fixture.h"
+#include "server/fragments/fragment_context.h"
 
 namespace seamfs::simulation {
 namespace {
@@ -272,6 +273,22 @@ TEST_P(StripeIntegrityTest, ConversionOfInlineBytesPreservesAnOverwrite) {
   cluster->run_for(1s);
   ScriptedFile reader(*cluster, 1, "survey");
   EXPECT_EQ(verify_range(reader, kRange, 2).has_value(), has_rule());
+}
+
+TEST_P(StripeIntegrityTest, TaskOfAnEarlierEpochHasNoCleanerSession) {
+  start_cluster(6, /*batch_count=*/0);
+  const wire::StripeSet old_set = cluster->get_map().stripe_sets.begin()->second;
+  cluster->start_server(1);
+  ASSERT_OK(wait_for_repair());
+  const ClusterMap map = cluster->get_map();
+  SimulatedNode& node = cluster->get_target(0).node;
+  wire::TargetStatistics counters;
+  const fragments::FragmentContext context{
+      0, node.get_runtime(), node.get_network(), cluster->get_store(0), map, counters};
+  select_rule("S1.epoch");
+  EXPECT_NE(context.get_cleaner_session(old_set.id(), map.stripe_sets.at(old_set.id()).epoch()), 0);
+  EXPECT_EQ(context.get_cleaner_session(old_set.id(), old_set.epoch()) == 0, has_rule());
+  EXPECT_EQ(context.check_membership(old_set.id(), old_set.epoch()).has_value(), !has_rule());
 }
 
 TEST_P(StripeIntegrityTest, CopyThatIsNotDurableIsNotListed) {

@@ -99,8 +99,7 @@ void DiskSwapper::swap_disks() {
 
 void DiskSwapper::swap_disk(TargetId target) {
   swapped_servers_.insert(get_server_id(target));
-  // FaultInjector may have damaged one more server.
-  if (swapped_servers_.size() >= cluster_.get_options().manager.stripes.parity_count &&
+  if (swapped_servers_.size() > cluster_.get_options().manager.stripes.parity_count &&
       !parity_excess_time_) {
     parity_excess_time_ = cluster_.get_time();
   }
