@@ -13,7 +13,17 @@
   `LogStoreFaultTest.UnreadableSectorCostsOnlyItsOwnExtent`.
 - **Cost.** Two new protocol fields. A holder of 0.2.0 still returns only whole chunks.
 - **Limit.** A checksum covers a whole extent of up to 64 KiB, so one that is damaged on all replicas is lost, even in different sectors.
-- **Open.** A reviewer, a model, showed on real processes that an extent stays unreadable if its only intact copy is in an older
-  version of the chunk, on a server that missed a write. That takes corruption on two servers at once. No fix was attempted: nothing
-  records whether the missed writes covered the extent, and [equal checksums prove too little](corrupt-chunk-in-a-group-of-two.md).
-  `ScatteredDamageTest.RepairUsesAnIntactExtentOfAnOlderChunkVersion` is expected to fail.
+
+## The only intact copy is in an older version of the chunk
+
+- **Found by** a reviewer, a model, on real processes.
+- **Symptom.** An extent that was corrupt on two servers stayed unreadable if the third had missed a write to its chunk.
+- **Cause.** Nothing recorded whether the missed writes covered the extent, and
+  [equal checksums prove too little](corrupt-chunk-in-a-group-of-two.md).
+- **Fix.** The index keeps the version of the mutation that stored each inline extent. A repair takes bytes from any version of the
+  chunk if both extents have the same version, or if neither is newer than a commit that both copies know.
+- **Test.** `RepairUsesAnIntactExtentOfAnOlderChunkVersion` and the three cases after it, and
+  `ExtentKeepsItsVersionAcrossCompactionAndRestart`.
+- **Cost.** About 10 bytes for each inline extent in the index on disk. References and fragments are unchanged.
+- **Limit.** An extent that 0.2.0 indexed has no version, and counts as new as its chunk. One that a resync or a repair has copied
+  counts as new as its chunk was then. If that is after the missed write, the read still fails with `EIO`.

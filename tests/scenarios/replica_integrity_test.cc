@@ -2,6 +2,8 @@
 #include <gtest/gtest-spi.h>
 
 #include "scenarios/scenario.h"
+#include "server/replication/log_entry.h"
+#include "server/replication/truncate_history.h"
 #include "simulation/cluster/cluster_operator.h"
 #include "simulation/runner/replica_checker.h"
 
@@ -236,16 +238,153 @@ TEST_P(ReplicaIntegrityTest, BackupKeepsAChunkThatNoTruncateCanHaveRemoved) {
   EXPECT_EQ(cluster.get_store(backup).get_chunk_version({0, inode, 3}) != Version{}, GetParam());
 }
 
-// A known issue, which is expected to fail. See journal/resync-spreads-a-lost-chunk.md.
-TEST_F(ReplicaIntegrityTest, BackupKeepsALostChunkOfAFileThatWasWrittenMeanwhile) {
-  save_chunks(8, kInlineBytes);
-  cluster.run_for(2s);
-  change_store(primary, {.kind = Mutation::Kind::kReplaceChunk, .chunk_index = 3});
+// The file has eight chunks, of which the primary loses some.
+class LostChunkTest : public ReplicaIntegrityTest {
+ protected:
+  void SetUp() override {
+    save_chunks(8, kInlineBytes);
+    cluster.run_for(2s);
+  }
+
+  void delete_from_primary(ByteRange indexes) {
+    for (uint64_t index = indexes.begin; index < indexes.end; ++index) {
+      change_store(primary, {.kind = Mutation::Kind::kReplaceChunk, .chunk_index = index});
+    }
+  }
+
+  // Removes the fields that a primary of version 0.2.0 does not send.
+  void omit_truncate_history() {
+    cluster.add_message_observer([](const MessageView& message) {
+      for (const wire::GroupMessage& item : message.header.peer_message().batch().messages()) {
+        // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast)
+        auto& request = const_cast<wire::GroupMessage&>(item);
+        if (item.has_copy()) request.mutable_copy()->clear_truncate_bound();
+        if (item.has_start_stream()) request.mutable_start_stream()->clear_truncate_history();
+      }
+    });
+  }
+
+  void restart_backup() {
+    cluster.start_server(backup);
+    cluster.run_for(10s);
+    ASSERT_TRUE(cluster.wait_for_full_replication());
+  }
+
+  void write_without_backup(ByteRange range) {
+    cluster.stop_server(backup);
+    ASSERT_OK(save_range(file, range));
+    cluster.run_for(1s);  // The backup also misses the announcement of the commit.
+    restart_backup();
+  }
+
+  uint64_t count_backup_bytes() {
+    return cluster.get_store(backup).get_file_state(0, inode).stored_bytes;
+  }
+};
+
+TEST_F(LostChunkTest, BackupKeepsALostChunkOfAFileThatWasWrittenMeanwhile) {
+  delete_from_primary({3, 4});
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    write_without_backup(get_range(0, kInlineBytes));
+    EXPECT_NE(cluster.get_store(backup).get_chunk_version({0, inode, 3}), Version{});
+    EXPECT_THAT(list_inconsistent_inodes(), ElementsAre(inode));
+  }
+}
+
+TEST_F(LostChunkTest, BackupMergesAWriteToTheLostChunk) {
+  delete_from_primary({3, 4});
+  const ByteRange range = get_range(3, kInlineBytes + 10);
+  write_without_backup({range.end - 20, range.end});
+  EXPECT_EQ(count_backup_bytes(), 8 * kInlineBytes + 10);
+  write_without_backup(get_range(0, kInlineBytes));
+  EXPECT_EQ(count_backup_bytes(), 8 * kInlineBytes + 10);
+}
+
+TEST_F(LostChunkTest, BackupDeletesOnlyTheChunksAboveAMissedTruncate) {
+  delete_from_primary({0, 8});
+  cluster.stop_server(backup);
+  ASSERT_OK(file.truncate(5 * kChunkBytes));
+  ASSERT_OK(file.truncate(20 * kChunkBytes));
+  restart_backup();
+  EXPECT_EQ(count_backup_bytes(), 5 * kInlineBytes);
+}
+
+TEST_F(LostChunkTest, BackupKeepsALostChunkAfterAnInterruptedResync) {
+  delete_from_primary({3, 4});
+  const HoldId hold = cluster.get_fabric().hold_messages([](const MessageView& message) {
+    return std::ranges::any_of(message.header.peer_message().batch().messages(),
+                               &wire::GroupMessage::has_copy);
+  });
   start_resync(/*is_disk_empty=*/false);
-  cluster.run_for(10s);
-  ASSERT_TRUE(cluster.wait_for_full_replication());
-  const bool has_chunk = cluster.get_store(backup).get_chunk_version({0, inode, 3}) != Version{};
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_chunk), "has_chunk");
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_fabric().get_held_count(hold) > 0; }));
+  cluster.run_for(500ms);
+  cluster.stop_server(backup);
+  cluster.get_fabric().release_messages(hold);
+  restart_backup();
+  EXPECT_EQ(count_backup_bytes(), 8 * kInlineBytes);
+}
+
+TEST_F(LostChunkTest, SizeFloorExcludesATruncateWithoutAHistory) {
+  omit_truncate_history();
+  delete_from_primary({3, 8});
+  write_without_backup(get_range(8, kInlineBytes));
+  EXPECT_EQ(count_backup_bytes(), 9 * kInlineBytes);
+}
+
+TEST_F(LostChunkTest, LaterChunkExcludesATruncateWithoutAHistory) {
+  omit_truncate_history();
+  delete_from_primary({3, 4});
+  cluster.stop_server(backup);
+  ASSERT_OK(file.truncate(6 * kChunkBytes));
+  ASSERT_OK(file.truncate(20 * kChunkBytes));
+  restart_backup();
+  EXPECT_EQ(count_backup_bytes(), 6 * kInlineBytes);
+}
+
+TEST_F(LostChunkTest, BackupAppliesATruncateThatHasLeftTheHistory) {
+  ScriptedFile other_file(cluster, 0, "other");
+  cluster.stop_server(backup);
+  ASSERT_OK(file.truncate(2 * kChunkBytes + 10));
+  for (int size = 1; size <= replication::kMaxTruncateHistorySize; ++size) {
+    ASSERT_OK(other_file.truncate(size));
+  }
+  restart_backup();
+  EXPECT_EQ(count_backup_bytes(), 2 * kInlineBytes + 10);
+  ASSERT_OK(check_replicas(cluster));
+}
+
+// A known issue, which is expected to fail. See journal/resync-spreads-a-lost-chunk.md.
+TEST_F(LostChunkTest, BackupKeepsAWhollyLostFileWithoutAHistory) {
+  omit_truncate_history();
+  delete_from_primary({0, 8});
+  write_without_backup(get_range(8, kInlineBytes));
+  const bool has_chunks = count_backup_bytes() == 9 * kInlineBytes;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_chunks), "has_chunks");
+}
+
+TEST(LostChunkTruncateTest, TruncateReachesBackupsOfAPrimaryThatLostTheEndOfTheFile) {
+  ClusterOptions options{.server_count = 4, .client_count = 1};
+  options.manager.group_count = 2;
+  SimulatedCluster cluster(options);
+  ASSERT_OK(cluster.connect_clients());
+  ScriptedFile file(cluster, 0, "survey");
+  uint64_t offset = 0;
+  while (file.get_group(offset).id() == file.get_group(0).id()) {
+    offset += kChunkBytes;
+    ASSERT_LT(offset, 64 * kGiB);
+  }
+  ASSERT_OK(save_range(file, {offset, offset + 100}));
+  const wire::Group group = file.get_group(offset);
+  const ChunkId chunk{group.id(), decode_layout(file.get_inode().layout()).inode,
+                      get_chunk_index(offset)};
+  cluster.get_target(group.primary()).node.get_runtime().run_exclusive([&] {
+    cluster.get_store(group.primary())
+        .append(replication::make_chunk_replacement(chunk, {}, {}), [] {});
+  });
+  ASSERT_OK(file.truncate(0));
+  for (const TargetId target : group.targets()) {
+    EXPECT_EQ(cluster.get_store(target).get_chunk_version(chunk), Version{});
+  }
 }
 
 TEST_F(ReplicaIntegrityTest, ResyncCopiesReferencesInLargePages) {

@@ -4,9 +4,21 @@
 
 #include "server/replication/chunk_digests.h"
 #include "server/replication/file_totals.h"
+#include "server/replication/truncate_history.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::replication {
+namespace {
+
+bool has_bytes_outside(Store& store, ChunkId chunk, const ExtentList& extents) {
+  RangeSet ranges;
+  for (const Extent& extent : extents) ranges.insert(extent.get_range());
+  return std::ranges::any_of(ranges.list_gaps(chunk.get_range()), [&](ByteRange gap) {
+    return !store.list_written_ranges(chunk, gap, 1).empty();
+  });
+}
+
+}  // namespace
 
 Backup::Backup(ReplicationContext& context, GroupLog& log, const wire::Group& view, Route route)
     : context_(context), log_(log), view_(view), route_(route) {}
@@ -67,7 +79,8 @@ bool Backup::load_index(const wire::GroupMessage& request, const MessagePayload&
     if (begin > 0) indexes.push_back(index);
   });
   return store.query_or_load(
-      [&store, chunk, indexes = std::move(indexes)] {
+      [&store, chunk, indexes = std::move(indexes), is_copy = request.has_copy()] {
+        if (is_copy) store.prefetch_chunk(chunk, kWholeFile);
         std::ignore = store.get_file_state(chunk.group, chunk.inode);
         for (const uint64_t index : indexes) {
           std::ignore = store.get_chunk_version({chunk.group, chunk.inode, index});
@@ -105,7 +118,8 @@ Status Backup::apply_request(const wire::GroupMessage& request, MessagePayload p
     case wire::GroupMessage::kStartResync:
       if (state_ != State::kAttached) break;
       state_ = State::kResyncing;
-      if (log_.is_exact() && !view_.has_loss()) known_commit_ = log_.get_state().committed_version;
+      known_commit_ = log_.get_known_commit(view_);
+      was_exact_ = log_.is_exact();
       log_.mark_inexact();
       return {};
     case wire::GroupMessage::kPage:
@@ -152,9 +166,16 @@ Status Backup::start_stream(const wire::StartStream& start) {
   }
   const Version data_version = state_ == State::kResyncing ? decode_version(start.data_version())
                                                            : log_.get_state().data_version;
+  wire::TruncateHistory truncate_history = log_.get_truncate_history();
+  if (state_ == State::kResyncing) {
+    truncate_history =
+        start.has_truncate_history() ? start.truncate_history() : make_truncate_history(version);
+  }
   state_ = State::kStreaming;
   changed_inodes_.clear();
-  log_.mark_exact(version, data_version, make_acknowledger(version, 0));
+  untruncated_end_indexes_.clear();
+  log_.mark_exact(version, data_version, std::move(truncate_history),
+                  make_acknowledger(version, 0));
   return {};
 }
 
@@ -213,12 +234,17 @@ Status Backup::compare_page(const wire::ListingPage& header) {
   const ListingKey end = std::min(expected->end, local.end);
   encode_key(end, difference.mutable_end());
   for (const auto& [key, value] : expected->items) {
-    if (key >= end) break;
-    if (key.position == 0 && value == local.items[key] && !changed_inodes_.contains(key.inode)) {
-      last_unchanged_inode_ = key.inode;
+    if (key >= end && (key.inode != end.inode || end.position == 0)) break;
+    record_truncate_evidence(key, value);
+    if (key >= end) continue;
+    // Each truncate raises the file's modification time.
+    if (key.position == 0 && value == local.items[key] && was_exact_ &&
+        !changed_inodes_.contains(key.inode)) {
+      listed_file_.untruncated_end_index = UINT64_MAX;
     }
     if (value == local.items[key] || context_.map.is_deleted(key.inode)) continue;
-    if (key.inode == last_unchanged_inode_) untruncated_inodes_.insert(key.inode);
+    if (known_commit_ != Version{})
+      untruncated_end_indexes_.try_emplace(key.inode, listed_file_.untruncated_end_index);
     // What the listing lacks is requested like any difference. Only a copy, for which the primary
     // has looked up this very chunk and file, deletes anything (D2).
     const ChunkId chunk{route_.group, key.inode, key.position == 0 ? 0 : key.position - 1};
@@ -234,6 +260,24 @@ Status Backup::compare_page(const wire::ListingPage& header) {
   }
   *context_.channels.add_message(route_).mutable_difference() = std::move(difference);
   return {};
+}
+
+// A truncate removes all chunks above its size. A chunk that the primary has had since
+// `known_commit_` therefore excludes a later truncate below it. If the last truncate, which set the
+// size floor, was below it, there has been no later one at all.
+void Backup::record_truncate_evidence(ListingKey key, const ListingValue& value) {
+  if (key.position == 0 || key.inode != listed_file_.inode) listed_file_ = {.inode = key.inode};
+  if (value == ListingValue{}) return;
+  if (key.position == 0) listed_file_.size_floor = value.size_floor;
+  if (value.chunk_version <= kIncompleteVersion || value.chunk_version > known_commit_) return;
+  const uint64_t index = key.position - 1;
+  uint64_t& end_index = listed_file_.untruncated_end_index;
+  end_index =
+      listed_file_.size_floor <= index * kChunkBytes ? UINT64_MAX : std::max(end_index, index);
+  if (const auto entry = untruncated_end_indexes_.find(key.inode);
+      entry != untruncated_end_indexes_.end()) {
+    entry->second = std::max(entry->second, end_index);
+  }
 }
 
 void Backup::compare_totals(const wire::FileTotalsPage& expected) {
@@ -277,34 +321,45 @@ Status Backup::apply_copy(const wire::ChunkCopy& copy, MessagePayload payload) {
     return {};
   }
   const FileState file = context_.store.get_file_state(route_.group, chunk->inode);
-  const bool keeps_chunk = payload.extents.empty() && may_primary_have_lost(*chunk);
+  const bool keeps_chunk = is_untruncated(*chunk, copy) &&
+                           has_bytes_outside(context_.store, *chunk, payload.extents) &&
+                           SEAMFS_RULE("D2.unchanged");
   if (file.size_floor != copy.size_floor() ||
       file.modification_time_ns != copy.modification_time_ns() ||
       file.stored_layout != copy.stored_layout()) {
     set_file_state(chunk->inode, copy.size_floor(), copy.modification_time_ns(),
                    copy.stored_layout());
   }
+  Mutation mutation =
+      make_chunk_replacement(*chunk, decode_version(copy.version()), std::move(payload));
+  Task send_reply = [&channels = context_.channels, route = route_,
+                     inconsistent_inode = keeps_chunk ? chunk->inode : 0] {
+    wire::GroupMessage& reply = channels.add_message(route);
+    reply.set_is_copy_durable(true);
+    reply.set_inconsistent_inode(inconsistent_inode);
+  };
+  // Only a truncate removes committed bytes, so the primary has lost those that its copy lacks.
   if (keeps_chunk) {
     SEAMFS_COVER("replication.resync_kept_chunk");
-    spdlog::error("inode={} chunk={} differs between replicas: the primary lacks it", chunk->inode,
-                  chunk->index);
+    spdlog::error("inode={} chunk={} differs between replicas: the primary lacks {}", chunk->inode,
+                  chunk->index, mutation.extents.empty() ? "it" : "bytes of it");
     inodes_with_kept_chunks_.insert(chunk->inode);
-    context_.channels.add_message(route_).set_is_copy_durable(true);
-    return {};
+    if (mutation.extents.empty()) {
+      send_reply();
+      return {};
+    }
+    mutation.kind = Mutation::Kind::kWrite;
   }
-  log_.apply_unordered(
-      make_chunk_replacement(*chunk, decode_version(copy.version()), std::move(payload)),
-      [&channels = context_.channels, route = route_] {
-        channels.add_message(route).set_is_copy_durable(true);
-      });
+  log_.apply_unordered(std::move(mutation), std::move(send_reply));
   return {};
 }
 
-// Only a truncate removes a committed chunk, and each one raises the file's modification time.
-bool Backup::may_primary_have_lost(ChunkId chunk) const {
+bool Backup::is_untruncated(ChunkId chunk, const wire::ChunkCopy& copy) const {
   const Version version = context_.store.get_chunk_version(chunk);
-  return untruncated_inodes_.contains(chunk.inode) && version != Version{} &&
-         version <= known_commit_ && SEAMFS_RULE("D2.unchanged");
+  if (version <= kIncompleteVersion || version > known_commit_) return false;
+  const auto end_index = untruncated_end_indexes_.find(chunk.inode);
+  return (end_index != untruncated_end_indexes_.end() && chunk.index < end_index->second) ||
+         (copy.has_truncate_bound() && decode_version(copy.truncate_bound()) <= known_commit_);
 }
 
 void Backup::set_file_state(InodeId inode, uint64_t size_floor, int64_t modification_time_ns,

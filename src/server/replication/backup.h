@@ -22,6 +22,12 @@ class Backup : public std::enable_shared_from_this<Backup> {
 
  private:
   enum class State { kAttached, kResyncing, kStreaming, kFailed };
+  // What the primary's listing has shown of the file that is being compared.
+  struct ListedFile {
+    InodeId inode = 0;
+    uint64_t size_floor = UINT64_MAX;
+    uint64_t untruncated_end_index = 0;  // This copy has missed no truncate of the chunks below it.
+  };
   using HeldRequests = std::deque<std::pair<wire::GroupMessage, MessagePayload>>;
 
   // Returns false if the request must wait for the store, which then resumes `held_requests_`.
@@ -36,7 +42,9 @@ class Backup : public std::enable_shared_from_this<Backup> {
   void compare_totals(const wire::FileTotalsPage& expected);
   void send_digests(uint64_t request_id, ListingKey begin);
   Status apply_copy(const wire::ChunkCopy& copy, MessagePayload payload);
-  [[nodiscard]] bool may_primary_have_lost(ChunkId chunk) const;
+  void record_truncate_evidence(ListingKey key, const ListingValue& value);
+  // True if the local chunk is committed, and the primary has applied no further truncate to it.
+  [[nodiscard]] bool is_untruncated(ChunkId chunk, const wire::ChunkCopy& copy) const;
   void set_file_state(InodeId inode, uint64_t size_floor, int64_t modification_time_ns,
                       uint64_t stored_layout);
   // Returns the task that acknowledges `version`, and counts `byte_count` as backlog until then.
@@ -51,11 +59,12 @@ class Backup : public std::enable_shared_from_this<Backup> {
   State state_ = State::kAttached;
   // Shared with the load in progress, which removes them from the backlog if this backup ends.
   const std::shared_ptr<HeldRequests> held_requests_ = std::make_shared<HeldRequests>();
-  Version known_commit_;                  // Of the copy before its resync, if that was exact.
-  std::set<InodeId> changed_inodes_;      // By the resync.
-  InodeId last_unchanged_inode_ = 0;      // Its state equalled the primary's before the resync.
-  std::set<InodeId> untruncated_inodes_;  // Such files with differing chunks.
-  std::set<InodeId> inodes_with_kept_chunks_;  // Their totals cannot match.
+  Version known_commit_;              // Of the copy before its resync.
+  bool was_exact_ = false;            // Likewise.
+  std::set<InodeId> changed_inodes_;  // By the resync.
+  ListedFile listed_file_;
+  std::map<InodeId, uint64_t> untruncated_end_indexes_;  // Of the files that differ.
+  std::set<InodeId> inodes_with_kept_chunks_;            // Their totals cannot match.
   Version durable_version_;
   bool is_acknowledgement_scheduled_ = false;
   bool is_reported_full_ = false;

@@ -15,6 +15,7 @@ constexpr size_t kMaxWaitingCount = 65536;  // The next scrub finds the rest aga
 constexpr int kMaxAttemptCount = 12;
 constexpr Duration kFetchTimeout = 5s;
 constexpr Duration kRetryDelay = 250ms;
+constexpr size_t kMaxExtentVersionCount = 65536;  // Of one reply, whose header is limited.
 
 // Puts `extents` into `chunk`, and drops its bytes from `end` on.
 void overwrite_bytes(ChunkData& chunk, const ExtentList& extents,
@@ -59,12 +60,46 @@ void apply_entry(const LogEntry& entry, ChunkData& chunk) {
   chunk.version = get_data_end(chunk) == 0 ? Version{} : mutation.version;
 }
 
+// Returns the corrupt ranges of `chunk` in which `source`, of any version, has the same bytes: one
+// mutation stored both, or neither has changed since `shared_commit`.
+RangeSet find_shared_ranges(const ChunkData& chunk, const ChunkData& source,
+                            Version shared_commit) {
+  RangeSet ranges;
+  auto local = chunk.extent_versions.begin();
+  auto remote = source.extent_versions.begin();
+  while (local != chunk.extent_versions.end() && remote != source.extent_versions.end()) {
+    const auto [older, newer] = std::minmax(local->version, remote->version);
+    const bool is_shared = older == newer || newer <= shared_commit;
+    if (is_shared && older > kIncompleteVersion && local->range.overlaps(remote->range)) {
+      for (const ByteRange range :
+           chunk.corrupt_ranges.list_ranges(local->range.intersect(remote->range))) {
+        ranges.insert(range);
+      }
+    }
+    ++(local->range.end < remote->range.end ? local : remote);
+  }
+  return ranges;
+}
+
+void copy_shared_bytes(ChunkData& chunk, const ChunkData& source, Version shared_commit) {
+  const RangeSet ranges = find_shared_ranges(chunk, source, shared_commit);
+  MessagePayload shared;
+  for (size_t index = 0; index < source.extents.size(); ++index) {
+    for (const ByteRange range : ranges.list_ranges(source.extents[index].get_range())) {
+      SEAMFS_COVER("replication.repair_shared_extent");
+      shared.extents.push_back(source.extents[index].crop(range));
+      shared.writers.push_back(source.writers[index]);
+    }
+  }
+  overwrite_bytes(chunk, shared.extents, shared.writers);
+}
+
 }  // namespace
 
 ChunkRepairer::ChunkRepairer(Runtime& runtime, Store& store, const ClusterMap& map,
                              GroupChannels& channels, const PeerMonitor& monitor,
                              TailReader read_tail, VersionFilter can_adopt_version,
-                             AdoptionHandler handle_adoption)
+                             AdoptionHandler handle_adoption, CommitReader get_known_commit)
     : runtime_(runtime),
       store_(store),
       map_(map),
@@ -72,7 +107,8 @@ ChunkRepairer::ChunkRepairer(Runtime& runtime, Store& store, const ClusterMap& m
       monitor_(monitor),
       read_tail_(std::move(read_tail)),
       can_adopt_version_(std::move(can_adopt_version)),
-      handle_adoption_(std::move(handle_adoption)) {}
+      handle_adoption_(std::move(handle_adoption)),
+      get_known_commit_(std::move(get_known_commit)) {}
 
 void ChunkRepairer::repair_chunk(ChunkId chunk, Callback<void> callback) {
   if (!callbacks_.contains(chunk)) ++corrupt_count_;
@@ -149,8 +185,8 @@ Status ChunkRepairer::handle_fetch(const Route& route, const wire::GroupMessage&
   const auto chunk = decode_chunk(route.group, request.fetch());
   SEAMFS_RETURN_IF_ERROR(chunk);
   store_.read_intact_parts(
-      *chunk,
-      [this, route, accepts_corruption = request.accepts_corrupt_ranges()](Result<ChunkData> data) {
+      *chunk, [this, route, accepts_corruption = request.accepts_corrupt_ranges(),
+               known_commit = get_known_commit_(route.group, kMaxVersion)](Result<ChunkData> data) {
         if (data->version == kIncompleteVersion ||
             (!accepts_corruption && !data->corrupt_ranges.empty())) {
           data = ChunkData{};
@@ -159,6 +195,14 @@ Status ChunkRepairer::handle_fetch(const Route& route, const wire::GroupMessage&
         encode_version(data->version, reply.mutable_fetched_version());
         for (const ByteRange range : data->corrupt_ranges.list_ranges()) {
           encode_range(range, reply.add_corrupt_ranges());
+        }
+        encode_version(known_commit, reply.mutable_known_commit());
+        for (const ExtentVersion& extent :
+             std::span(data->extent_versions)
+                 .first(std::min(data->extent_versions.size(), kMaxExtentVersionCount))) {
+          wire::ExtentVersion& output = *reply.add_extent_versions();
+          encode_range(extent.range, output.mutable_range());
+          encode_version(extent.version, output.mutable_version());
         }
       });
   return {};
@@ -175,6 +219,13 @@ Status ChunkRepairer::handle_fetch_reply(const Route& route, const wire::GroupMe
   for (const wire::Range& range : reply.corrupt_ranges()) {
     copy.corrupt_ranges.insert(decode_range(range));
   }
+  for (const wire::ExtentVersion& extent : reply.extent_versions()) {
+    copy.extent_versions.push_back(
+        {decode_range(extent.range()), decode_version(extent.version())});
+  }
+  found->second.fetched_copy = copy;
+  found->second.shared_commit =
+      get_known_commit_(route.group, decode_version(reply.known_commit()));
   accept_copy(found->first, found->second.attempt_count, std::move(copy), /*is_local=*/false);
   return {};
 }
@@ -190,6 +241,7 @@ void ChunkRepairer::accept_copy(ChunkId chunk, int attempt_count, ChunkData copy
     });
   }
 
+  if (is_local) copy_shared_bytes(copy, repair.fetched_copy, repair.shared_commit);
   // Later entries are merged in memory: a crash between two appends would otherwise lose them.
   for (const LogEntry& entry : repair.entries) apply_entry(entry, copy);
   const Version version = copy.version;
@@ -203,8 +255,9 @@ void ChunkRepairer::accept_copy(ChunkId chunk, int attempt_count, ChunkData copy
   }
   if (!is_usable || !copy.corrupt_ranges.empty()) {
     repair.route.reset();
+    const bool may_supply_bytes = is_usable || !copy.extent_versions.empty();
     if (is_usable) repair.intact_parts = std::move(copy);
-    if (is_usable && !is_local && !is_adopted) {
+    if (may_supply_bytes && !is_local && !is_adopted) {
       return store_.read_intact_parts(chunk, [=, this](Result<ChunkData> data) {
         accept_copy(chunk, attempt_count, *std::move(data), /*is_local=*/true);
       });

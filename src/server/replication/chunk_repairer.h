@@ -11,9 +11,11 @@ namespace seamfs::replication {
 
 // The version of a chunk whose content is unknown. No primary issues it.
 inline constexpr Version kIncompleteVersion{0, 1};
+inline constexpr Version kMaxVersion{UINT64_MAX, UINT64_MAX};
 
 // Replaces corrupt chunks by those of other holders (P8). A chunk's version determines its
 // content, so any holder will do, whatever its role, and the intact parts of several add up.
+// Another version of the chunk supplies the extents that both versions provably share.
 class ChunkRepairer {
  public:
   // Returns the entries of the chunk that other holders may lack, because they are not committed.
@@ -22,10 +24,12 @@ class ChunkRepairer {
   using VersionFilter = std::function<bool(GroupId, Version)>;
   // Runs when a chunk of the group has been replaced by such a version.
   using AdoptionHandler = std::function<void(GroupId)>;
+  // Returns GroupLog::get_known_commit() of the local copy.
+  using CommitReader = std::function<Version(GroupId, Version limit)>;
 
   ChunkRepairer(Runtime& runtime, Store& store, const ClusterMap& map, GroupChannels& channels,
                 const PeerMonitor& monitor, TailReader read_tail, VersionFilter can_adopt_version,
-                AdoptionHandler handle_adoption);
+                AdoptionHandler handle_adoption, CommitReader get_known_commit);
 
   // `callback` may be empty. EIO: no holder returned some of its bytes.
   void repair_chunk(ChunkId chunk, Callback<void> callback);
@@ -49,6 +53,8 @@ class ChunkRepairer {
     TimePoint retry_time;
     std::vector<LogEntry> entries;  // Those that the fetched chunk may lack.
     ChunkData intact_parts;         // Of the corrupt copies so far. Follows the entries.
+    ChunkData fetched_copy;         // The last reply, without the entries.
+    Version shared_commit;          // That copy and the local one have the same history up to it.
   };
 
   void start_waiting_repairs();
@@ -65,6 +71,7 @@ class ChunkRepairer {
   const TailReader read_tail_;
   const VersionFilter can_adopt_version_;
   const AdoptionHandler handle_adoption_;
+  const CommitReader get_known_commit_;
   std::map<ChunkId, std::vector<Callback<void>>> callbacks_;  // Of running and waiting repairs.
   std::deque<ChunkId> waiting_;
   std::map<ChunkId, Repair> running_;

@@ -74,20 +74,27 @@ void FollowerTable::synchronize_follower(Follower& follower) {
   SEAMFS_COVER("replication.resync");
   spdlog::info("resync of group={} to target={} begins", state_.group.id(), follower.member.target);
   follower.state = Follower::State::kResyncing;
-  follower.resync = std::make_shared<Resync>(context_, follower.route, [this, &follower] {
-    state_.log.add_findings(follower.resync->get_inconsistent_inodes());
-    follower.resync.reset();
-    start_stream(follower, state_.log.get_version());
-  });
+  follower.resync =
+      std::make_shared<Resync>(context_, state_.log, follower.route, [this, &follower] {
+        state_.log.add_findings(follower.resync->get_inconsistent_inodes());
+        follower.resync.reset();
+        start_stream(follower, state_.log.get_version());
+      });
   context_.resync_scheduler.add_resync(follower.resync);
 }
 
 void FollowerTable::start_stream(Follower& follower, Version version) {
+  const bool ends_resync = follower.state == Follower::State::kResyncing;
   follower.state = Follower::State::kStreaming;
   state_.tracker.add_stream(follower.member);
   wire::StartStream& start = *context_.channels.add_message(follower.route).mutable_start_stream();
   encode_version(version, start.mutable_version());
   encode_version(state_.log.get_state().data_version, start.mutable_data_version());
+  if (ends_resync) {
+    *start.mutable_truncate_history() = state_.log.get_truncate_history();
+    // The backup's next resync needs a commit point, even if the group stays idle until then (D2).
+    send_commit(follower);
+  }
   state_.log.send_tail(version, follower.route);
 }
 
@@ -116,10 +123,13 @@ void FollowerTable::announce_commit() {
   if (announced_version_ == state_.tracker.get_committed_version()) return;
   announced_version_ = state_.tracker.get_committed_version();
   for (const auto& [target, follower] : followers_) {
-    if (follower.state != Follower::State::kStreaming) continue;
-    encode_version(announced_version_,
-                   context_.channels.add_message(follower.route).mutable_committed());
+    if (follower.state == Follower::State::kStreaming) send_commit(follower);
   }
+}
+
+void FollowerTable::send_commit(const Follower& follower) {
+  encode_version(announced_version_,
+                 context_.channels.add_message(follower.route).mutable_committed());
 }
 
 Follower* FollowerTable::find_follower(TargetId target) {

@@ -50,6 +50,7 @@ class FollowerTable {
  private:
   void attach_follower(TargetId target);
   void synchronize_follower(Follower& follower);
+  void send_commit(const Follower& follower);
   void start_stream(Follower& follower, Version version);
 
   LeaderState& state_;

@@ -176,6 +176,7 @@ Status GroupLeader::handle_reply(TargetId target, const Route& route,
   } else if (reply.has_difference() && resync) {
     return resync->handle_difference(reply.difference());
   } else if (reply.has_is_copy_durable() && resync) {
+    if (reply.inconsistent_inode() != 0) state_.log.add_findings({reply.inconsistent_inode()});
     return resync->finish_copy();
   } else if (reply.has_refused_copy() && resync) {
     return resync->handle_refused_copy(reply.refused_copy());

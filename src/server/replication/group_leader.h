@@ -51,6 +51,7 @@ class GroupLeader : public std::enable_shared_from_this<GroupLeader> {
   }
   [[nodiscard]] bool accepts_moves() const;
   [[nodiscard]] bool lacks_space(const Mutation& mutation) const;
+  [[nodiscard]] bool is_inconsistent(InodeId inode) const { return state_.log.has_finding(inode); }
   void submit(Mutation mutation, Callback<void> callback);
   void wait_for_commit(Callback<void> callback);
   void read(ChunkId chunk, ByteRange range, int repair_count, Callback<ChunkData> callback);

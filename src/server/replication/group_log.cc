@@ -1,5 +1,7 @@
 #include "server/replication/group_log.h"
 
+#include "server/replication/truncate_history.h"
+
 namespace seamfs::replication {
 namespace {
 
@@ -17,14 +19,34 @@ GroupLog::GroupLog(ReplicationContext& context, GroupId group) : context_(contex
   exact_disk_id_ = state_.version == Version{} ? get_disk_id() : metadata.disk_id();
   state_.is_partial = !matches_disk(exact_disk_id_, get_disk_id());
   is_exact_ = is_valid && !metadata.is_inexact() && !state_.is_partial;
+  commit_before_resync_ = decode_version(metadata.commit_before_resync());
+  // Format 1 has no data version.
+  truncate_history_ =
+      metadata.has_truncate_history()
+          ? metadata.truncate_history()
+          : make_truncate_history(state_.data_version == Version{} ? state_.version
+                                                                   : state_.data_version);
   scrub_state_ = metadata.scrub();
   saved_scrub_state_ = scrub_state_.SerializeAsString();
 }
 
 DiskId GroupLog::get_disk_id() const { return context_.map.targets.at(context_.target).disk_id(); }
 
+Version GroupLog::get_known_commit(const wire::Group& group, Version limit) const {
+  const Version version =
+      std::min(limit, std::max(state_.committed_version, commit_before_resync_));
+  const bool may_have_diverged = state_.is_partial || group.has_loss() ||
+                                 has_lost_history(group, {.committed_version = version});
+  return may_have_diverged ? Version{} : version;
+}
+
 void GroupLog::append_entry(LogEntry entry, Task on_durable) {
   SEAMFS_CHECK(is_exact_ && entry.previous_version == state_.version, "group={}", group_);
+  if (entry.mutation.kind == Mutation::Kind::kTruncate) {
+    // The history is stored first, so that no crash leaves an unlisted truncate.
+    add_truncate(truncate_history_, entry.mutation);
+    context_.store.append(make_metadata_mutation(state_.version, false), [] {});
+  }
   state_.version = entry.mutation.version;
   if (!is_marker(state_.version)) state_.data_version = state_.version;
   context_.repairer.record_entry(entry);
@@ -40,12 +62,16 @@ void GroupLog::apply_unordered(Mutation mutation, Task on_durable) {
 void GroupLog::mark_inexact() {
   is_exact_ = false;
   tail_.clear();
+  commit_before_resync_ =
+      state_.is_partial ? Version{} : std::max(commit_before_resync_, state_.committed_version);
   // After an accepted loss, the resync may remove what this copy knew to be committed.
   state_.committed_version = saved_commit_point_ = {};
   context_.store.append(make_metadata_mutation(state_.version, false), [] {});
 }
 
-void GroupLog::mark_exact(Version version, Version data_version, Task on_durable) {
+void GroupLog::mark_exact(Version version, Version data_version,
+                          wire::TruncateHistory truncate_history, Task on_durable) {
+  truncate_history_ = std::move(truncate_history);
   is_exact_ = true;
   exact_disk_id_ = get_disk_id();
   state_.is_partial = false;
@@ -72,11 +98,14 @@ void GroupLog::save_commit_point() {
 
 void GroupLog::add_findings(const std::set<InodeId>& inodes) {
   for (const InodeId inode : inodes) {
-    if (scrub_state_.findings_size() < kMaxFindingCount &&
-        std::ranges::count(scrub_state_.findings(), inode, &wire::ChunkAddress::inode) == 0) {
+    if (scrub_state_.findings_size() < kMaxFindingCount && !has_finding(inode)) {
       scrub_state_.add_findings()->set_inode(inode);
     }
   }
+}
+
+bool GroupLog::has_finding(InodeId inode) const {
+  return std::ranges::count(scrub_state_.findings(), inode, &wire::ChunkAddress::inode) > 0;
 }
 
 bool GroupLog::has_tail_from(Version version) const {
@@ -116,6 +145,8 @@ Mutation GroupLog::make_metadata_mutation(Version version, bool sets_group_versi
   encode_version(state_.data_version, metadata.mutable_data_version());
   encode_version(state_.committed_version, metadata.mutable_committed_version());
   *metadata.mutable_scrub() = scrub_state_;
+  *metadata.mutable_truncate_history() = truncate_history_;
+  encode_version(commit_before_resync_, metadata.mutable_commit_before_resync());
   return {.kind = Mutation::Kind::kSetGroupMetadata,
           .group = group_,
           .version = version,

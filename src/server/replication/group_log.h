@@ -24,13 +24,22 @@ class GroupLog {
   [[nodiscard]] Version get_version() const { return state_.version; }
   [[nodiscard]] const CopyState& get_state() const { return state_; }
   [[nodiscard]] bool is_exact() const { return is_exact_; }
+  // Returns a committed version, at most `limit`, up to which the copy has applied the history of
+  // `group`, or the zero version. It outlasts resyncs, also interrupted ones.
+  [[nodiscard]] Version get_known_commit(const wire::Group& group,
+                                         Version limit = kMaxVersion) const;
+  // Requires an exact copy.
+  [[nodiscard]] const wire::TruncateHistory& get_truncate_history() const {
+    return truncate_history_;
+  }
 
   // Requires an exact copy at entry.previous_version.
   void append_entry(LogEntry entry, Task on_durable);
   // Applies a mutation that does not set the group's version. Skips deleted files.
   void apply_unordered(Mutation mutation, Task on_durable);
   void mark_inexact();
-  void mark_exact(Version version, Version data_version, Task on_durable);
+  void mark_exact(Version version, Version data_version, wire::TruncateHistory truncate_history,
+                  Task on_durable);
 
   // Forgets the entries up to `committed`.
   void record_commit(Version committed);
@@ -41,6 +50,7 @@ class GroupLog {
   void set_scrub_state(const wire::GroupScrubState& state) { scrub_state_ = state; }
   // The files are reported until a scrub finds their replicas equal.
   void add_findings(const std::set<InodeId>& inodes);
+  [[nodiscard]] bool has_finding(InodeId inode) const;
   void clear_tail() { tail_.clear(); }
   // True if the entries in memory lead from `version` to get_version().
   [[nodiscard]] bool has_tail_from(Version version) const;
@@ -56,6 +66,8 @@ class GroupLog {
   const GroupId group_;
   CopyState state_;
   Version saved_commit_point_;
+  Version commit_before_resync_;
+  wire::TruncateHistory truncate_history_;
   DiskId exact_disk_id_ = 0;  // The disk's ID when the copy was last exact.
   bool is_exact_ = false;
   std::deque<LogEntry> tail_;

@@ -1,5 +1,6 @@
 #include "server/replication/group_recovery.h"
 
+#include "server/replication/truncate_history.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::replication {
@@ -48,7 +49,8 @@ void GroupRecovery::recover_group(Task on_marker_durable) {
     log.append_entry({log.get_version(), mutation}, std::move(on_marker_durable));
   } else {
     SEAMFS_COVER("replication.inexact_authority");
-    log.mark_exact(marker, log.get_state().data_version, std::move(on_marker_durable));
+    log.mark_exact(marker, log.get_state().data_version, make_truncate_history(marker),
+                   std::move(on_marker_durable));
   }
 }
 

@@ -29,10 +29,12 @@ class ReplicaTable {
                   {.handle_request = std::bind_front(&ReplicaTable::handle_request, this),
                    .handle_reply = std::bind_front(&ReplicaTable::handle_reply, this),
                    .handle_disconnect = [this](TargetId target) { detach_backups(target); }}),
-        repairer_(dependencies.runtime, dependencies.store, dependencies.map, channels_, monitor_,
-                  std::bind_front(&ReplicaTable::list_tail_entries, this),
-                  std::bind_front(&ReplicaTable::can_adopt_version, this),
-                  [this](GroupId group) { find_leader(group)->handle_adopted_version(); }),
+        repairer_(
+            dependencies.runtime, dependencies.store, dependencies.map, channels_, monitor_,
+            std::bind_front(&ReplicaTable::list_tail_entries, this),
+            std::bind_front(&ReplicaTable::can_adopt_version, this),
+            [this](GroupId group) { find_leader(group)->handle_adopted_version(); },
+            std::bind_front(&ReplicaTable::get_known_commit, this)),
         resync_scheduler_(dependencies.runtime),
         context_{
             std::move(dependencies), self, accepted_connections_, monitor_, channels_, repairer_,
@@ -121,6 +123,12 @@ class ReplicaTable {
     const auto replica = replicas_.find(chunk.group);
     if (replica == replicas_.end()) return {};
     return replica->second.get_log().list_tail_entries(chunk);
+  }
+
+  [[nodiscard]] Version get_known_commit(GroupId group, Version limit) const {
+    const auto replica = replicas_.find(group);
+    if (replica == replicas_.end()) return {};
+    return replica->second.get_log().get_known_commit(replica->second.get_view(), limit);
   }
 
   bool can_adopt_version(GroupId group, Version version) {
@@ -277,6 +285,9 @@ class ReplicatorImplementation final : public Replicator {
   bool accepts_moves(GroupId group) override { return get_leader_role(group).accepts_moves(); }
   bool lacks_space(const Mutation& mutation) override {
     return get_leader_role(mutation.group).lacks_space(mutation);
+  }
+  bool is_inconsistent(GroupId group, InodeId inode) override {
+    return get_leader_role(group).is_inconsistent(inode);
   }
 
   void submit(Mutation mutation, Callback<void> callback) override {

@@ -52,13 +52,15 @@ class Replicator {
   // store's metadata may be used. It includes uncommitted mutations: see wait_for_commit().
   [[nodiscard]] virtual bool is_serving(GroupId group) = 0;
 
-  // The next six require is_serving().
+  // The next seven require is_serving().
 
   [[nodiscard]] virtual Version get_committed_version(GroupId group) = 0;
   // False if a member of the group has only the space left that clients' writes need.
   [[nodiscard]] virtual bool accepts_moves(GroupId group) = 0;
   // True if submit() would fail with ENOSPC.
   [[nodiscard]] virtual bool lacks_space(const Mutation& mutation) = 0;
+  // True if a scrub or a resync has found that the file's replicas differ.
+  [[nodiscard]] virtual bool is_inconsistent(GroupId group, InodeId inode) = 0;
   // Orders a kWrite or kTruncate, assigns its version and applies it to the local store before
   // it returns. Succeeds once it is committed. ENOSPC: a member is full and nothing was changed.
   // Successful callbacks of a group run in order.

@@ -4,6 +4,7 @@
 
 #include "server/replication/file_totals.h"
 #include "server/replication/resync_scheduler.h"
+#include "server/replication/truncate_history.h"
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/packed_references.h"
 
@@ -45,8 +46,8 @@ IndexedChunk query_chunk(Store& store, ChunkId chunk) {
 
 }  // namespace
 
-Resync::Resync(ReplicationContext& context, Route route, Task on_finished)
-    : context_(context), route_(route), on_finished_(std::move(on_finished)) {
+Resync::Resync(ReplicationContext& context, const GroupLog& log, Route route, Task on_finished)
+    : context_(context), log_(log), route_(route), on_finished_(std::move(on_finished)) {
   context_.channels.add_message(route_).set_start_resync(true);
 }
 
@@ -339,6 +340,8 @@ void Resync::send_copy(ChunkId chunk, const ChunkData& data, StepPointer step) {
   wire::ChunkCopy& copy = *message.mutable_copy();
   encode_chunk(chunk, copy.mutable_chunk());
   encode_version(data.version, copy.mutable_version());
+  encode_version(get_truncate_bound(log_.get_truncate_history(), chunk),
+                 copy.mutable_truncate_bound());
   copy.set_is_urgent(is_urgent_);
   copy.set_size_floor(file.size_floor);
   copy.set_stored_layout(file.stored_layout);

@@ -7,7 +7,7 @@
 #include <set>
 #include <vector>
 
-#include "server/replication/context.h"
+#include "server/replication/group_log.h"
 #include "server/replication/listing.h"
 
 namespace seamfs::replication {
@@ -21,7 +21,7 @@ namespace seamfs::replication {
 class Resync : public std::enable_shared_from_this<Resync> {
  public:
   // `on_finished` runs when the backup will equal the local copy after what has been sent.
-  Resync(ReplicationContext& context, Route route, Task on_finished);
+  Resync(ReplicationContext& context, const GroupLog& log, Route route, Task on_finished);
 
   void forward_entry(const LogEntry& entry);
   Status handle_difference(const wire::ListingDifference& difference);
@@ -79,6 +79,7 @@ class Resync : public std::enable_shared_from_this<Resync> {
   void finish_step();
 
   ReplicationContext& context_;
+  const GroupLog& log_;
   const Route route_;
   Task on_finished_;
   Phase phase_ = Phase::kListing;

@@ -24,11 +24,23 @@ Extent join_extents(std::span<const ExtentLocation> locations, std::span<const B
   return {chunk_offset + begin, std::move(bytes), checksum};
 }
 
+void append_extent_versions(const ChunkRead& read, std::span<const ExtentLocation> locations,
+                            ChunkData& data) {
+  for (const ExtentLocation& location : locations) {
+    if (location.is_reference()) continue;
+    const uint64_t offset = read.chunk.get_range().begin + location.offset;
+    const Version version = location.get_version();
+    data.extent_versions.push_back(
+        {{offset, offset + location.length}, version == Version{} ? read.version : version});
+  }
+}
+
 // No joined extent is larger than `max_joined_bytes`.
 Status append_extents(const ChunkRead& read, std::span<const ExtentLocation> locations,
                       std::span<const Buffer> payloads, uint64_t max_joined_bytes,
                       ChunkData& data) {
   const ChunkId chunk = read.chunk;
+  if (read.allows_corruption) append_extent_versions(read, locations, data);
   for (size_t begin = 0, end = 0; begin < locations.size(); begin = end) {
     const ExtentLocation& first = locations[begin];
     if (payloads[begin].empty() && !first.is_reference()) {

@@ -94,8 +94,9 @@ const ChunkRow& ChunkTable::write_extents(RowKey key, bool is_new, const LogReco
   chunk.inode = record.inode;
   chunk.version = record.version;
   absl::InlinedVector<ExtentLocation, 4> extents;
+  const Version version = is_fragment_group(record.group) ? Version{} : record.version;
   for (const RecordExtent& extent : record.extents) {
-    extents.push_back(ExtentLocation::from_record(extent, payload_address));
+    extents.push_back(ExtentLocation::from_record(extent, payload_address, version));
     payload_address += extent.length;
   }
   insert_extents(key, chunk, extents);

@@ -16,6 +16,8 @@
 // that its static tie_fields() returns, in order. An index row may also have a static
 // get_extension(), which returns a last member that is encoded only if it is not the default.
 // A struct with a static tie_reference() also has those members, if is_reference() is true.
+// One with a static tie_prefix() begins with kPrefixMarker and those members, if has_prefix() is
+// true. The marker is a value that its first member never has.
 
 namespace seamfs::store {
 
@@ -63,6 +65,12 @@ void encode_value(const T& value, Encoder& output) {
     for (const auto& element : value) encode_value(element, output);
   } else {
     const auto encode_fields = [&](const auto&... fields) { (encode_value(fields, output), ...); };
+    if constexpr (requires { T::tie_prefix(value); }) {
+      if (value.has_prefix()) {
+        encode_value(T::kPrefixMarker, output);
+        std::apply(encode_fields, T::tie_prefix(value));
+      }
+    }
     std::apply(encode_fields, T::tie_fields(value));
     if constexpr (requires { T::tie_reference(value); }) {
       if (value.is_reference()) std::apply(encode_fields, T::tie_reference(value));
@@ -112,6 +120,13 @@ template <typename T>
     const auto decode_fields = [&](auto&... fields) {
       return (decode_value(input, fields) && ...);
     };
+    if constexpr (requires { T::tie_prefix(value); }) {
+      uint64_t marker = 0;
+      if (std::string_view rest = input; decode_value(rest, marker) && marker == T::kPrefixMarker) {
+        input = rest;
+        if (!std::apply(decode_fields, T::tie_prefix(value))) return false;
+      }
+    }
     const bool is_valid = std::apply(decode_fields, T::tie_fields(value));
     if constexpr (requires { T::tie_reference(value); }) {
       if (is_valid && value.is_reference())

@@ -4,10 +4,18 @@
 
 namespace seamfs::store {
 
-ExtentLocation ExtentLocation::from_record(const RecordExtent& extent, LogAddress address) {
+ExtentLocation ExtentLocation::from_record(const RecordExtent& extent, LogAddress address,
+                                           Version version) {
   if (!extent.is_reference()) {
-    return {extent.offset, extent.length, 0, extent.length, extent.checksum,
-            address,       extent.writer};
+    return {.offset = extent.offset,
+            .length = extent.length,
+            .stored_bytes = extent.length,
+            .checksum = extent.checksum,
+            .address = address,
+            .writer = extent.writer,
+            .stripe = version.epoch,
+            .fragment_index = static_cast<uint32_t>(version.sequence >> 32),
+            .position = static_cast<uint32_t>(version.sequence)};
   }
   const StripeReference& reference = extent.reference;
   return {.offset = extent.offset,

@@ -19,14 +19,22 @@ struct ExtentLocation {
   uint32_t checksum = 0;
   LogAddress address = 0;  // Of the first stored byte. 0 for a reference, which has no segment.
   SessionId writer = 0;
-  // The other fields of a StripeReference.
+  // The other fields of a StripeReference. An inline extent keeps its version in `stripe`,
+  // `fragment_index` and `position`, so that a location fits in one cache line.
   StripeId stripe = 0;
   StripeSetId set = 0;
   TargetId holder = 0;
   uint32_t fragment_index = 0;
   uint32_t position = 0;
 
-  static ExtentLocation from_record(const RecordExtent& extent, LogAddress address);
+  static constexpr uint64_t kPrefixMarker = kChunkBytes;
+
+  // A reference ignores `version`.
+  static ExtentLocation from_record(const RecordExtent& extent, LogAddress address,
+                                    Version version);
+  static auto tie_prefix(auto& self) {
+    return std::tie(self.stripe, self.fragment_index, self.position);
+  }
   static auto tie_fields(auto& self) {
     return std::tie(self.offset, self.length, self.skipped_bytes, self.stored_bytes, self.checksum,
                     self.address, self.writer);
@@ -36,6 +44,12 @@ struct ExtentLocation {
   }
 
   [[nodiscard]] bool is_reference() const { return address == 0; }
+  [[nodiscard]] bool has_prefix() const { return get_version() != Version{}; }
+  // Of the mutation that stored the extent. Zero for references, fragments and formats 1 and 2.
+  [[nodiscard]] Version get_version() const {
+    return is_reference() ? Version{}
+                          : Version{stripe, (uint64_t{fragment_index} << 32) | position};
+  }
   [[nodiscard]] StripeReference get_reference() const {
     return {stripe, set, holder, fragment_index, position, stored_bytes, skipped_bytes, length};
   }

@@ -167,7 +167,8 @@ void SpaceReclaimer::relocate_extent(const ExtentScan::LiveExtent& live) {
   const RecordExtent copy{location.offset, location.length, extent.checksum, location.writer};
   const LogAddress address =
       writer_.append_record({.kind = RecordKind::kRelocation, .extents = {copy}}, {extent});
-  catalog_.get_chunks().relocate_extent(live.chunk, ExtentLocation::from_record(copy, address));
+  catalog_.get_chunks().relocate_extent(
+      live.chunk, ExtentLocation::from_record(copy, address, location.get_version()));
   compacted_bytes_ += location.length;
 }
 

@@ -110,11 +110,19 @@ inline std::vector<uint64_t> list_chunk_indexes(const ExtentList& extents) {
   return indexes;
 }
 
+// The chunk has had the same bytes in `range` since it had `version`.
+struct ExtentVersion {
+  ByteRange range;
+  Version version;
+};
+
 struct ChunkData {
   Version version;
   ExtentList extents;              // Ascending, disjoint and verified. Gaps are holes.
   std::vector<SessionId> writers;  // One for each extent.
   RangeSet corrupt_ranges;         // Gaps that are no holes. See Store::read_intact_parts().
+  // From read_intact_parts(): ascending, of the intact and the corrupt inline extents.
+  std::vector<ExtentVersion> extent_versions;
 };
 
 // Counters of the log's completed writes since the store was opened. Between two samples, the mean

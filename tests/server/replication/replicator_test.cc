@@ -81,7 +81,9 @@ class ReplicatorTest : public ::testing::Test {
   }
 
   void stop_all_servers() {
-    for (ServerId server = 0; server < 3; ++server) cluster.stop_server(server, true);
+    for (ServerId server = 0; server < 3; ++server) {
+      if (cluster.get_server(server).process) cluster.stop_server(server, true);
+    }
   }
 
   // Replay skips a frame that a checkpoint covers. Returns the value that was written last.
@@ -489,33 +491,55 @@ TEST(SurplusCopyTest, IsDeletedOnlyWhileThreeMembersRun) {
   }
 }
 
-TEST_F(ReplicatorTest, ColdStartAbandonsNewestCopyIfItIsCorrupt) {
-  commit_write(0, 7);
-  cluster.simulation.run_for(1s);
-  ASSERT_TRUE(cluster.get_server(0).disk.corrupt_payload());
-  fabric.isolate_node("server-0");
-  start_mutation(make_write({0, kInode, 0}, 16, 16, 8));
-  cluster.simulation.run_for(500ms);
-  stop_all_servers();
-  fabric.heal_partitions();
-  for (ServerId server = 0; server < 3; ++server) cluster.start_server(server);
+// All servers restart while only server 0 has the last write to chunk 0.
+class CorruptNewestCopyTest : public ReplicatorTest {
+ protected:
+  void restart_with_corruption(const Mutation& corrupt_write) {
+    ASSERT_EQ(wait_for_error_code(start_mutation(committed_write)), 0);
+    cluster.simulation.run_for(1s);
+    fabric.isolate_node("server-0");
+    start_mutation(uncommitted_write);
+    // Replay would take corruption in the last frame for a torn write.
+    cluster.simulation.run_for(100ms);
+    start_write(1, 9);
+    cluster.simulation.run_for(400ms);
+    stop_all_servers();
+    ASSERT_TRUE(cluster.get_server(0).disk.corrupt_extent(corrupt_write.extents[0].data));
+    fabric.heal_partitions();
+    for (ServerId server = 0; server < 3; ++server) cluster.start_server(server);
+  }
+
+  const Mutation committed_write = make_write({0, kInode, 0}, 0, kWriteBytes, 7);
+  const Mutation uncommitted_write = make_write({0, kInode, 0}, 16, 16, 8);
+};
+
+TEST_F(CorruptNewestCopyTest, ColdStartAbandonsNewestCopyIfItIsCorrupt) {
+  restart_with_corruption(uncommitted_write);
   EXPECT_EQ(read_value(0), 7);
   expect_equal_replicas();
   EXPECT_GT(test_hooks::path_counts["replication.damaged_primary_resigns"], 0);
 }
 
-// A known issue, which is expected to fail. See journal/corrupt-chunk-in-a-group-of-two.md.
-TEST_F(ReplicatorTest, ColdStartOfTwoMembersAbandonsNewestCopyIfItIsCorrupt) {
+TEST_F(CorruptNewestCopyTest, ColdStartRepairsNewestCopy) {
+  restart_with_corruption(committed_write);
+  EXPECT_EQ(read_value(0), 7);
+  expect_equal_replicas();
+}
+
+TEST_F(CorruptNewestCopyTest, ColdStartOfTwoMembersRepairsNewestCopy) {
   cluster.stop_server(2);
-  commit_write(0, 7);
-  cluster.simulation.run_for(1s);
-  ASSERT_TRUE(cluster.get_server(0).disk.corrupt_payload());
-  fabric.isolate_node("server-0");
-  start_mutation(make_write({0, kInode, 0}, 16, 16, 8));
-  cluster.simulation.run_for(500ms);
-  for (const ServerId server : {0, 1}) cluster.stop_server(server, true);
-  fabric.heal_partitions();
-  for (ServerId server = 0; server < 3; ++server) cluster.start_server(server);
+  restart_with_corruption(committed_write);
+  cluster.simulation.run_for(60s);
+  ASSERT_THAT(cluster.list_serving(0), Not(IsEmpty()));
+  EXPECT_EQ(read_value(0), 7);
+  EXPECT_EQ(read_value(1), 9);
+  expect_equal_replicas();
+}
+
+// A known issue, which is expected to fail. See journal/corrupt-chunk-in-a-group-of-two.md.
+TEST_F(CorruptNewestCopyTest, ColdStartOfTwoMembersAbandonsNewestCopyIfItIsCorrupt) {
+  cluster.stop_server(2);
+  restart_with_corruption(uncommitted_write);
   cluster.simulation.run_for(60s);
   const bool is_serving = !cluster.list_serving(0).empty();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_serving), "is_serving");
@@ -549,6 +573,18 @@ class ScatteredDamageTest : public ReplicatorTest {
       ASSERT_TRUE(
           cluster.get_server(server).disk.corrupt_extent(make_extent_write(value).extents[0].data));
     }
+  }
+
+  // Server 2 misses `missed_write`, and the other two lose the bytes of `corrupt_write`.
+  void corrupt_after_missed_write(const Mutation& missed_write, const Mutation& corrupt_write) {
+    cluster.stop_server(2);
+    ASSERT_EQ(wait_for_error_code(start_mutation(missed_write)), 0);
+    cluster.simulation.run_for(1s);
+    for (const ServerId server : {0, 1}) {
+      ASSERT_TRUE(cluster.get_server(server).disk.corrupt_extent(corrupt_write.extents[0].data));
+    }
+    cluster.start_server(2);
+    cluster.simulation.run_for(5s);
   }
 };
 
@@ -596,18 +632,38 @@ TEST_F(ScatteredDamageTest, ResyncCombinesTheIntactExtentsOfTwoReplicas) {
   EXPECT_EQ(read_value(0), 1);
 }
 
-// A known issue, which is expected to fail. See journal/replicas-damaged-in-different-extents.md.
 TEST_F(ScatteredDamageTest, RepairUsesAnIntactExtentOfAnOlderChunkVersion) {
   write_extents();
-  cluster.stop_server(2);
-  ASSERT_EQ(wait_for_error_code(start_mutation(make_extent_write(4))), 0);
+  corrupt_after_missed_write(make_extent_write(4), make_extent_write(1));
+  EXPECT_EQ(read_value(0), 1);
+  expect_equal_replicas();
+}
+
+TEST_F(ScatteredDamageTest, RepairUsesAnExtentWhoseCommitTheOlderCopyHasMissed) {
+  ASSERT_EQ(wait_for_error_code(start_mutation(make_extent_write(1))), 0);
+  corrupt_after_missed_write(make_extent_write(4), make_extent_write(1));
+  EXPECT_EQ(read_value(0), 1);
+  expect_equal_replicas();
+}
+
+TEST_F(ScatteredDamageTest, RepairUsesAnOlderChunkThatWasItselfRepaired) {
+  write_extents();
+  cluster.run_on_server(2, [](auto& process) { process.replicator->repair_chunk({0, kInode, 0}); });
   cluster.simulation.run_for(1s);
-  corrupt_extents(0, {1});
-  corrupt_extents(1, {1});
-  cluster.start_server(2);
+  ASSERT_EQ(test_hooks::path_counts["replication.chunk_repaired"], 1);
+  stop_all_servers();  // The repair has left the chunk in a cache.
+  for (ServerId server = 0; server < 3; ++server) cluster.start_server(server);
   cluster.simulation.run_for(5s);
-  const int64_t value = read_value(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, 1), "Which is: -5");
+  corrupt_after_missed_write(make_extent_write(4), make_extent_write(1));
+  EXPECT_EQ(read_value(0), 1);
+  expect_equal_replicas();
+}
+
+TEST_F(ScatteredDamageTest, RepairRejectsAnExtentThatAMissedWriteReplaced) {
+  write_extents();
+  const Mutation overwrite = make_write({0, kInode, 0}, 0, kWriteBytes, 4);
+  corrupt_after_missed_write(overwrite, overwrite);
+  EXPECT_EQ(read_value(0), -EIO);
 }
 
 TEST_F(ScatteredDamageTest, ExtentThatNoReplicaHasDoesNotBecomeAHole) {

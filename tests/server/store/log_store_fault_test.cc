@@ -315,6 +315,27 @@ TEST_F(LogStoreFaultTest, CompactionDoesNotLegitimizeCorruptBytes) {
   EXPECT_TRUE(has_record(1));
 }
 
+TEST_F(LogStoreFaultTest, ExtentKeepsItsVersionAcrossCompactionAndRestart) {
+  constexpr Version kOldVersion{7, (uint64_t{3} << 32) + 5};
+  constexpr Version kNewVersion{8, 1};
+  Mutation record = make_record(0);
+  record.version = kOldVersion;
+  Mutation overwrite = make_write(0, kInode, 100, generate_bytes(1, 100));
+  overwrite.version = kNewVersion;
+  ASSERT_TRUE(append_durably(record) && append_durably(overwrite));
+  write_records(40, kInode + 1);
+  store->delete_files(RangeSet({kInode + 1, kInode + 2}));
+  simulation.run_for(10s);
+  ASSERT_EQ(store->get_statistics().compacted_bytes, kRecordBytes);
+  ASSERT_TRUE(restart());
+  std::vector<Version> versions;
+  store->read_intact_parts({0, kInode, 0}, [&](const Result<ChunkData>& data) {
+    for (const ExtentVersion& extent : data->extent_versions) versions.push_back(extent.version);
+  });
+  simulation.run_for(1s);
+  EXPECT_THAT(versions, ElementsAre(kOldVersion, kNewVersion, kOldVersion));
+}
+
 TEST_F(LogStoreFaultTest, CompactionBoundsSpaceOfOverwrittenData) {
   for (uint64_t index = 0; index < 40; ++index) {
     ASSERT_TRUE(append_durably(make_record(index)));

@@ -72,7 +72,11 @@ void TruncationService::apply(const wire::Truncation& truncation) {
   const FileState state = server.store.get_file_state(group_.id, inode);
   const uint64_t size =
       truncation.is_grow_only() ? std::max(truncation.size(), state.get_size()) : truncation.size();
-  if (server.map.is_deleted(inode) || (!records_size && state.get_size() <= size)) {
+  // A backup may have bytes beyond the local size, if this copy has lost them (D2).
+  const bool may_drop_bytes =
+      !truncation.is_grow_only() && (state.get_size() > 0 || state.modification_time_ns != 0 ||
+                                     server.replicator.is_inconsistent(group_.id, inode));
+  if (server.map.is_deleted(inode) || (!records_size && !may_drop_bytes)) {
     server.replicator.wait_for_commit(group_.id, start_phase(truncation));
     return;
   }
