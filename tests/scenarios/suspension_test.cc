@@ -9,6 +9,12 @@ namespace {
 constexpr ByteRange kRecord = get_record_range(0);
 constexpr ByteRange kContested{100, 200};
 
+void cut_client_from_servers(SimulatedCluster& cluster, size_t client_index) {
+  for (size_t index = 0; index < cluster.get_server_count(); ++index) {
+    cluster.get_fabric().partition_nodes(get_client_name(client_index), get_server_name(index));
+  }
+}
+
 // A writer that is cut off with version 2 of kRecord unsaved, over the peer's saved version 1.
 struct AbsentWriter {
   void isolate_writer() {
@@ -16,11 +22,7 @@ struct AbsentWriter {
     EXPECT_TRUE(write_range(writer, kRecord, 2));
     cluster.get_fabric().isolate_node(get_client_name(0));
   }
-  void cut_writer_from_servers() {
-    for (size_t index = 0; index < cluster.get_server_count(); ++index) {
-      cluster.get_fabric().partition_nodes(get_client_name(0), get_server_name(index));
-    }
-  }
+  void cut_writer_from_servers() { cut_client_from_servers(cluster, 0); }
   void replace_primary() {
     const ServerId primary = get_server_id(peer.get_group(0).primary());
     cluster.stop_server(primary);
@@ -256,9 +258,7 @@ TEST(SuspensionTest, QueuedTruncationPrecedesTheRevocationOfLocks) {
     // The first truncation waits for the third client's lease, and leaves kRecord writable.
     ScriptedFile tail_writer(test.cluster, 2, "survey");
     EXPECT_TRUE(write_range(tail_writer, get_record_range(2)));
-    for (size_t index = 0; index < test.cluster.get_server_count(); ++index) {
-      fabric.partition_nodes(get_client_name(2), get_server_name(index));
-    }
+    cut_client_from_servers(test.cluster, 2);
     test.peer.start_truncate(kRecord.end);
     test.cluster.run_for(1s);
     test.holder.start_truncate(0);
@@ -532,6 +532,33 @@ TEST(ReachabilityTest, ClientThatReachesOnlyManagersMovesNoPrimaryAndLosesNothin
   ASSERT_OK(test.reconnect_and_sync());
   ASSERT_OK(verify_range(test.peer, kRecord));
   EXPECT_EQ(test.peer.get_group(0).lease_epoch(), lease_epoch);
+}
+
+TEST(ReachabilityTest, ClientThatReachesOnlyManagersLosesANeededLock) {
+  expect_rule_is_needed("L14.locks", [] {
+    AbsentWriter test;
+    EXPECT_TRUE(test.writer.lock(wire::FileLock::EXCLUSIVE, kRecord));
+    test.cut_writer_from_servers();
+    test.cluster.run_for(30s);
+    const auto lock = test.peer.start_lock(wire::FileLock::EXCLUSIVE, kRecord);
+    EXPECT_EQ(get_error_code(lock.wait_for_result(12s)), ETIME);
+    if (!lock.wait_for_result(5s)) return false;
+    test.cluster.run_for(2s);
+    return get_error_code(test.reconnect_and_sync()) == EIO;
+  });
+}
+
+TEST(ReachabilityTest, RequesterThatIsCutOffTooEndsNoSession) {
+  AbsentWriter test;
+  ASSERT_OK(test.writer.lock(wire::FileLock::EXCLUSIVE, kRecord));
+  const auto lock = test.peer.start_lock(wire::FileLock::EXCLUSIVE, kRecord);
+  test.cluster.run_for(30s);
+  ASSERT_OK(write_range(test.writer, kRecord));
+  test.cut_writer_from_servers();
+  cut_client_from_servers(test.cluster, 1);
+  test.cluster.run_for(60s);
+  ASSERT_OK(test.reconnect_and_sync());
+  EXPECT_EQ(get_error_code(lock.wait_for_result(30s)), ETIME);
 }
 
 TEST(ReachabilityTest, PrimaryWithoutManagerHidesNoWriteOfAReturnedClient) {

@@ -248,10 +248,14 @@ void SessionTable::handle_report(const Request& request) {
   for (const SessionId id : report.blocking_sessions()) {
     if (!is_active(id) || state_.is_batch_full()) continue;
     Session& session = sessions_.at(id);
-    if (get_silence(session) <= get_timeout(session.record)) continue;
+    if (get_silence(session) <= get_timeout(session.record) && !reachability_.is_isolated(id)) {
+      continue;
+    }
     if (!servers_.is_in_contact_with_most_servers()) break;
     SEAMFS_COVER("manager.silent_session_needed");
-    start_expiry(session, "it is silent and another client needs its bytes or locks");
+    start_expiry(
+        session,
+        "it is silent or misses most servers, and another client needs its bytes or locks");
   }
   for (const SessionId id : report.overdue_sessions()) {
     if (!is_active(id) || state_.is_batch_full() || !servers_.is_in_contact_with_most_servers())

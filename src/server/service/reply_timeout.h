@@ -8,8 +8,8 @@ namespace seamfs::server {
 
 // The sessions that another client waits for. See wire::SessionReport.
 struct BlockingSessions {
-  std::set<SessionId> lease_holders;  // These two are silent.
-  std::set<SessionId> lock_holders;
+  std::set<SessionId> lease_holders;  // These are silent.
+  std::set<SessionId> lock_holders;   // These are silent, or send nothing to this target.
   std::set<SessionId> overdue;
   std::set<std::pair<SessionId, InodeId>> possibly_locked_files;
 };

@@ -53,6 +53,11 @@ void ReachabilityTable::erase_old_reports(TimePoint now,
   });
 }
 
+bool ReachabilityTable::is_isolated(SessionId session) const {
+  const auto client = clients_.find(session);
+  return client != clients_.end() && client->second.is_isolated;
+}
+
 bool ReachabilityTable::is_unresponsive(SessionId session, TimePoint now) const {
   const auto client = clients_.find(session);
   if (client == clients_.end()) return false;

@@ -24,6 +24,8 @@ class ReachabilityTable {
 
   // True if other clients keep waiting for the session, and more than one node attests the fault.
   [[nodiscard]] bool is_unresponsive(SessionId session, TimePoint now) const;
+  // True if the client's last report says that most of its servers do not answer.
+  [[nodiscard]] bool is_isolated(SessionId session) const;
   // Returns the `max_count` servers that most sessions cannot reach, or recently could not.
   [[nodiscard]] SessionsByServer list_unreachable_servers(size_t max_count, TimePoint now) const;
 

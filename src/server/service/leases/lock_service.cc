@@ -7,6 +7,8 @@ namespace {
 
 // Per session and group. An unlock can split a lock, and is refused only at twice the limit.
 constexpr size_t kMaxLocks = 8192;
+// In addition to the callback timeout. The manager adds as much to an overdue callback.
+constexpr Duration kReconnectTimeout = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -73,6 +75,34 @@ void LockService::check_timeouts(BlockingSessions& blocking_sessions) {
       const std::vector<SessionId> holders = list_silent_holders(request);
       blocking_sessions.lock_holders.insert(holders.begin(), holders.end());
       if (!request.message.lock().is_blocking()) queues_.wake_file(inode);
+    }
+  }
+  if (SEAMFS_RULE("L14.locks")) collect_unreachable_holders(blocking_sessions);
+}
+
+void LockService::collect_unreachable_holders(BlockingSessions& blocking_sessions) {
+  const ServerContext& server = group_.server;
+  const SessionContacts& contacts = server.clients.get_contacts();
+  auto previous_times = std::exchange(wait_time_by_holder_, {});
+  // This target may be the one that is cut off, also if it does not hear the requester.
+  if (!server.manager.is_manager_responsive() || !group_.can_serve()) return;
+  for (const InodeId inode : queues_.list_inodes()) {
+    for (const Request& request : queues_.get_queue(inode)) {
+      const wire::LockRequest& body = request.message.lock();
+      const SessionId requester = request.get_session();
+      if (body.is_test() ||
+          contacts.get_idle_time(requester) > server.options.callback_timeout / 2) {
+        continue;
+      }
+      for (const SessionId holder : table_.list_conflicting_sessions(requester, body.lock())) {
+        if (server.clients.was_congested(holder)) continue;
+        const Duration wait_time = wait_time_by_holder_[holder] =
+            std::min(previous_times[holder] + server.options.heartbeat_interval,
+                     contacts.get_idle_time(holder));
+        if (wait_time > server.options.callback_timeout + kReconnectTimeout) {
+          blocking_sessions.lock_holders.insert(holder);
+        }
+      }
     }
   }
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "server/service/files/wait_queues.h"
 #include "server/service/leases/lock_table.h"
 #include "server/service/reply_timeout.h"
@@ -31,10 +33,13 @@ class LockService {
   // Returns false if the request must wait.
   bool try_to_answer(const Request& request);
   [[nodiscard]] std::vector<SessionId> list_silent_holders(const Request& request) const;
+  // Adds the holders that a request has long waited for, and that send nothing here (L14).
+  void collect_unreachable_holders(BlockingSessions& blocking_sessions);
 
   GroupContext& group_;
   LockTable table_;
   WaitQueues queues_;
+  std::map<SessionId, Duration> wait_time_by_holder_;  // Since the holder's last message.
 };
 
 }  // namespace seamfs::server
