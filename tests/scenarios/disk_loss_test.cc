@@ -161,6 +161,14 @@ TEST_F(DiskLossTest, OlderBytesAndShorterSizeAreServedOnlyAfterSalvage) {
   ASSERT_OK(verify_range(reopened, {50, kFirst.end}, 1));
 }
 
+TEST_F(DiskLossTest, AppendFailsWhileTheSizeIsHidden) {
+  lose_latest_writes();
+  EXPECT_EQ(get_error_code(file.append("record")), EIO);
+  administrator.salvage_files({file.get_inode().id()});
+  ASSERT_OK(file.truncate(kSecond.end));
+  EXPECT_EQ(file.append("record"), kSecond.end);
+}
+
 TEST_F(DiskLossTest, ClientOfFormat2GetsNoShorterSize) {
   lose_latest_writes();
   cluster.get_fabric().set_features(get_client_name(1), 0);

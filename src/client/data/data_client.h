@@ -33,6 +33,12 @@ struct FileSize {
   bool is_hidden = false;  // The file may have been longer, and has not been salvaged (R8).
 };
 
+inline std::unexpected<Error> make_hidden_size_error(InodeId inode, uint64_t size) {
+  return make_error(
+      EIO, "inode={} may have lost its end beyond size={}; `seamfs salvage` makes it readable",
+      inode, size);
+}
+
 struct ExtentListing {
   std::vector<wire::ExtentListReply::Entry> entries;
   uint64_t listed_end = 0;                      // The list is complete below this offset.

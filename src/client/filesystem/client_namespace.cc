@@ -77,9 +77,7 @@ FileAttributes merge_attributes(wire::Inode inode, const FileSize& size) {
 
 Status FileAttributes::check_size() const {
   if (!is_size_hidden) return {};
-  return make_error(
-      EIO, "inode={} may have lost its end beyond size={}; `seamfs salvage` makes it readable",
-      inode.id(), size);
+  return make_hidden_size_error(inode.id(), size);
 }
 
 void Client::call_namespace(Request request, Callback<Reply> callback, SessionId required_session) {

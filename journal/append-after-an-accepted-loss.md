@@ -1,0 +1,8 @@
+# An append landed on a lost record
+
+- **Found by** an independent tester of the operator's tools, a model.
+- **Symptom.** After `accept-loss`, `stat` failed, but an append succeeded at the offset of a lost record. `seamfs holes` then called that record complete.
+- **Cause.** The append used a size that was only a lower bound.
+- **Fix.** It fails with `EIO` for as long as `stat` does.
+- **Test.** `DiskLossTest.AppendFailsWhileTheSizeIsHidden`.
+- **Cost.** Appends need `seamfs salvage` or a truncate after a loss.
