@@ -157,12 +157,22 @@ class MetadataLoss {
     }
   }
 
+  Result<wire::RecoveryReport> run_recovery(const RecoveryCommand::Options& options) {
+    const PendingCall<wire::RecoveryReport> call(cluster_);
+    command_.start(options, call.make_callback());
+    return call.wait_for_result();
+  }
+
+  // Only a leader that refuses to serve decodes an uploaded file.
+  bool is_recovery_needed() { return get_error_code(run_recovery({"invalid"})) == EBADMSG; }
+
   // The operator repeats the command until it finds the metadata intact after the last fault.
   Status recover_cluster() {
     RecoveryCommand::Options options{.accepts_loss = random_.draw_boolean(0.1)};
     if (!backup_files_.empty() && random_.draw_boolean(0.4)) {
       options.backup_file = backup_files_[random_.draw_index(backup_files_.size())];
     }
+    const bool loses_disk_backups = !options.backup_file.empty() && random_.draw_boolean(0.5);
     std::string last_error;
     for (int attempt = 0; attempt < kMaxOperatorAttempts;) {
       cluster_.run_for(random_.draw_duration(0s, 5s));
@@ -170,20 +180,12 @@ class MetadataLoss {
       const bool have_faults_ended = cluster_.get_time() > fault_end_ + 6s;
       attempt += have_faults_ended ? 1 : 0;
       // Otherwise the recovery would prefer a newer backup to the file.
-      if (!options.backup_file.empty()) cluster_.remove_backups();
-      const PendingCall<wire::RecoveryReport> call(cluster_);
-      command_.start(options, call.make_callback());
-      const auto report = call.wait_for_result();
+      if (loses_disk_backups && is_recovery_needed()) cluster_.remove_backups();
+      const auto report = run_recovery(options);
       last_error = report ? report->ShortDebugString() : report.error().message;
       cluster_.print_trace("OPERATOR recover: accepts_loss={}: {}", options.accepts_loss,
                            last_error);
-      if (get_error_code(report) == EALREADY && have_faults_ended) {
-        // A new term replaces the removed backups.
-        for (size_t index = 0; !options.backup_file.empty() && index < kManagerCount; ++index) {
-          cluster_.start_manager(index);
-        }
-        return {};
-      }
+      if (get_error_code(report) == EALREADY && have_faults_ended) return {};
       // The messages ask for this. A blank disk that was filled and then removed stays missing.
       options.accepts_loss |= get_error_code(report) == ENOTRECOVERABLE ||
                               (get_error_code(report) == ENXIO && have_faults_ended);
