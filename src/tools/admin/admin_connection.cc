@@ -1,5 +1,7 @@
 #include "tools/admin/admin_connection.h"
 
+#include <thread>
+
 #include "shared/protocol/conversions.h"
 
 namespace seamfs {
@@ -47,6 +49,18 @@ Result<wire::ManagerResponse> AdminConnection::call(wire::ManagerRequest request
   }
   wire::ManagerResponse response = future.get();
   if (response.has_error()) return std::unexpected(decode_error(response.error()));
+  return response;
+}
+
+Result<wire::ManagerResponse> AdminConnection::call_with_retries(
+    const wire::ManagerRequest& request) {
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(20);
+  auto response = call(request);
+  while (!response && response.error().code == EAGAIN &&
+         std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    response = call(request);
+  }
   return response;
 }
 

@@ -22,6 +22,8 @@ class AdminConnection : private ManagerLink::Listener {
   // The default timeout is the cluster file's connect timeout. The request may be sent twice.
   Result<wire::ManagerResponse> call(wire::ManagerRequest request,
                                      std::optional<Duration> timeout = {});
+  // Repeats call() for up to 20 s while it fails with EAGAIN.
+  Result<wire::ManagerResponse> call_with_retries(const wire::ManagerRequest& request);
   Result<wire::ClusterStatus> get_status(std::optional<Duration> timeout = {});
   // Returns a warning for each manager that refuses connections.
   std::vector<std::string> list_manager_warnings() {

@@ -178,7 +178,8 @@ Result<int> set_maintenance(AdminConnection& admin, const Arguments& arguments) 
 Result<int> remove_server(AdminConnection& admin, const Arguments& arguments) {
   wire::ManagerRequest request;
   request.mutable_remove_server()->set_server(arguments.server);
-  return send_request(admin, request);
+  SEAMFS_RETURN_IF_ERROR(admin.call_with_retries(request));
+  return 0;
 }
 
 Result<int> start_scrub(AdminConnection& admin, const Arguments& /*arguments*/) {

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <thread>
-
 #include "shared/common/range_set.h"
 #include "tools/admin/affected_files.h"
 #include "tools/admin/stripe_report.h"
@@ -11,10 +9,8 @@
 namespace seamfs {
 namespace {
 
-using namespace std::chrono_literals;
 using Disk = wire::WaitingGroup::Disk;
 
-constexpr Duration kReportTimeout = 20s;
 constexpr const char* kLossEffect =
     "In the affected files, stat fails with EIO, and so do reads of bytes that may be missing or "
     "outdated. `seamfs salvage ADMIN_FILE PATH...` serves what remains of a file; its holes and "
@@ -169,13 +165,7 @@ Result<int> preview_accept_loss(AdminConnection& admin, const std::filesystem::p
 Result<int> run_accept_loss(AdminConnection& admin) {
   wire::ManagerRequest request;
   request.mutable_accept_loss();
-  const auto deadline = std::chrono::steady_clock::now() + kReportTimeout;
-  auto response = admin.call(request);
-  while (!response && response.error().code == EAGAIN &&
-         std::chrono::steady_clock::now() < deadline) {
-    std::this_thread::sleep_for(200ms);
-    response = admin.call(request);
-  }
+  const auto response = admin.call_with_retries(request);
   SEAMFS_RETURN_IF_ERROR(response);
   return print_effect(response->accepted_loss());
 }

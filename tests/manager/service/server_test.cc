@@ -142,6 +142,19 @@ TEST_F(ServerTest, SecondProcessWithSameIdIsRefusedAndReported) {
   EXPECT_EQ(get_server(3).incarnation(), 2);
 }
 
+TEST_F(ServerTest, NewLeaderDoesNotRefuseToRemoveADeadServer) {
+  for (ServerId id = 1; id < servers.size(); ++id) servers[id]->node.crash();
+  simulation.run_for(3600ms);  // The leader has resigned after 3 s without most servers.
+  wire::ManagerRequest request;
+  request.mutable_remove_server()->set_server(1);
+  int error_code = EAGAIN;
+  for (int attempt = 0; attempt < 100 && error_code == EAGAIN; ++attempt) {
+    error_code = call_manager(*admin, request).error().code();
+    simulation.run_for(200ms);
+  }
+  EXPECT_EQ(error_code, 0);
+}
+
 TEST_F(ServerTest, AdminSettingsSurviveFailover) {
   wire::ManagerRequest request;
   request.mutable_set_draining()->set_server(1);

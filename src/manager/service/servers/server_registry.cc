@@ -115,6 +115,10 @@ Status ServerRegistry::set_maintenance(const wire::SetMaintenance& request) {
 Status ServerRegistry::remove_server(ServerId id) {
   const auto server = find_server(id);
   SEAMFS_RETURN_IF_ERROR(server);
+  if ((*server)->is_up() && ((*server)->connection == 0 || is_disconnected(**server)) &&
+      state_.get_active_time() <= TimePoint(kUnresponsiveTimeout)) {
+    return make_error(EAGAIN, "the new leading manager has yet to hear from server={}", id);
+  }
   // The manager leaves a silent majority up (L11), so the operator decides.
   if (is_unresponsive(**server) && !is_in_contact_with_most_servers())
     mark_down(**server, "an operator removed it");
