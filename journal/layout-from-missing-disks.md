@@ -7,4 +7,13 @@
 - **Fix.** A recovery lists the chunks of all files if the previous one could not list some disks.
 - **Test.** `LayoutIsCorrectedWhenMissingDisksReturn`. The seed passed with only this change.
 - **Cost.** That recovery takes time in proportion to all chunks.
-- **Limit.** Until the disks return, such a file can still have the wrong layout.
+
+## Until the disks returned
+
+- **Symptom.** Such a file read as zeros or as shorter. A write to it made the next recovery fail with "fit no layout".
+- **Cause.** The recovery used the first layout that fitted the listed chunks, although others fitted too.
+- **Fix.** If another fitting layout includes a group with missing disks or an accepted loss, the map marks the file. Its stored
+  bytes stay readable, its holes and size fail with `EIO`, and writes and truncates fail with `EPERM`. A recovery that lists those
+  groups corrects the layout and clears the mark.
+- **Test.** `LayoutDerivedWithoutSomeDisksReturnsNoZeros`, which failed without the fix.
+- **Cost.** If the disks never return, the file stays read-only, even if its layout is right. Most files of a few chunks are ambiguous.

@@ -7,6 +7,20 @@
   outranked the file.
 - **Fix.** A source does not replace the file if its recoveries skipped the file's revision.
 - **Test.** `test_backup_file_outranks_a_recovery_that_lacked_its_changes`, which failed without the fix.
-- **Cost.** Files that were created between the two recoveries then go to `lost+found`.
-- **Open.** A second recovery from a file that is older than the first gives deleted names back, because the first clears the record
-  of deletions. It has no test, and no fix was attempted.
+- **Cost.** The names that were created between the two recoveries are lost.
+
+## That fix discarded an exact backup without a question
+
+- **Found by** an independent tester of the operator's tools, a model.
+- **Symptom.** `recover --from OLD_FILE` dropped every name since an earlier inexact recovery, and the next term overwrote the backups.
+- **Cause.** Each source has changes that the other lacks, and the file always won.
+- **Fix.** The command fails and names both. The operator omits `--from`, or adds `--accept-loss`.
+- **Test.** `FileDoesNotReplaceANewerBackupThatLacksItsChanges`.
+
+## A second recovery from an older file revived deleted names
+
+- **Cause.** The first recovery moved the trash to `lost+found` and cleared the map's trash marks, which were the only record of
+  those deletions.
+- **Fix.** A mark stays until the file is renamed or purged. An entry that a recovery has created is flagged, so the next one
+  leaves it in place.
+- **Test.** `RepeatedRecoveryRevivesNoDeletedName`, which failed without the fix.

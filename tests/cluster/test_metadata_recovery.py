@@ -153,7 +153,8 @@ def test_backup_file_outranks_a_recovery_that_lacked_its_changes(private_cluster
     cluster.kill_nodes(*nodes)
     delete_etcd_directories(cluster, range(3))
 
-    assert "from the backup file" in start_and_recover(cluster, nodes, "--from", tmp_path / "new")
+    output = start_and_recover(cluster, nodes, "--from", tmp_path / "new", "--accept-loss")
+    assert "from the backup file" in output
     assert read_file(cluster, "/survey") == b"saved"
 
 

@@ -1,10 +1,10 @@
 // Recovery from a lost or old metadata store (M5).
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "scenarios/metadata_recovery_fixture.h"
 #include "shared/cluster/file_layout.h"
+#include "shared/placement/layout_planner.h"
 
 namespace seamfs::simulation {
 namespace {
@@ -63,6 +63,21 @@ TEST_F(MetadataRecoveryTest, OldFileIsReplacedByNewerStore) {
   }
   ASSERT_OK(recover_and_reconnect({backup}));
   ASSERT_OK(verify_file("old"));
+}
+
+TEST_F(MetadataRecoveryTest, FileDoesNotReplaceANewerBackupThatLacksItsChanges) {
+  const std::string first_backup = get_backup();
+  save_file("result");
+  const std::string second_backup = get_backup();
+  lose_store();
+  ASSERT_OK(recover_from_file(first_backup));
+  save_file("result", 2);
+  cluster.run_for(3s);
+  lose_store();
+
+  ASSERT_EQ(get_error_code(run_recovery({second_backup})), ENOTRECOVERABLE);
+  ASSERT_OK(recover_and_reconnect());
+  ASSERT_OK(verify_file("result", 2));
 }
 
 TEST_F(MetadataRecoveryTest, CorruptBackupsAreNotUsed) {
@@ -146,32 +161,70 @@ TEST_F(MetadataRecoveryTest, TruncationInOldBackupDropsNoNewerBytes) {
   ASSERT_OK(verify_file("survey", 2));
 }
 
-// Expected to fail: journal/truncation-partly-applied-after-recovery.md.
-TEST_F(MetadataRecoveryTest, InterruptedTruncationIsAppliedInAllGroupsOrNone) {
-  ScriptedFile file(cluster, 0, "survey");
-  ASSERT_OK(save_range(file, kRange));
-  const std::string backup = get_backup();
-  const TargetId late_primary =
-      cluster.get_map()
-          .groups.at(decode_layout(file.get_inode().layout()).get_group(kRange.end - 1))
-          .primary();
-  const HoldId hold = cluster.get_fabric().hold_messages([&](const MessageView& message) {
-    return message.destination == get_server_name(late_primary) &&
-           std::ranges::count(message.header.manager_response().map_update().truncations(),
-                              wire::Truncation::APPLYING, &wire::Truncation::phase) != 0;
-  });
-  const auto truncation = file.start_truncate(0);
-  cluster.run_for(200ms);
-  ASSERT_FALSE(truncation.is_finished());
-  lose_store();
-  restart_servers();
-  cluster.get_fabric().release_messages(hold);
-  ASSERT_OK(recover_from_file(backup));
+class InterruptedTruncationTest : public MetadataRecoveryTest {
+ protected:
+  // Loses the store while the primary for `late_offset` has not learnt of the APPLYING phase.
+  void check_recovery(uint64_t size, uint64_t late_offset) {
+    ScriptedFile file(cluster, 0, "survey");
+    ASSERT_OK(save_range(file, kRange));
+    const std::string backup = get_backup();
+    const GroupId late_group = decode_layout(file.get_inode().layout()).get_group(late_offset);
+    const TargetId late_primary = cluster.get_map().groups.at(late_group).primary();
+    const HoldId hold = cluster.get_fabric().hold_messages([&](const MessageView& message) {
+      return message.destination == get_server_name(late_primary) &&
+             std::ranges::count(message.header.manager_response().map_update().truncations(),
+                                wire::Truncation::APPLYING, &wire::Truncation::phase) != 0;
+    });
+    const auto truncation = file.start_truncate(size);
+    cluster.run_for(200ms);
+    ASSERT_FALSE(truncation.is_finished());
+    lose_store();
+    restart_servers();
+    cluster.get_fabric().release_messages(hold);
+    ASSERT_OK(recover_from_file(backup));
 
-  ScriptedFile recovered(cluster, 0, "survey");
-  const auto bytes = recovered.read(kRange);
-  ASSERT_OK(bytes);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(bytes->empty() || *bytes == make_bytes(kRange)), "");
+    ScriptedFile recovered(cluster, 0, "survey");
+    const auto bytes = recovered.read(kRange);
+    ASSERT_OK(bytes);
+    EXPECT_TRUE(*bytes == make_bytes({0, size}) || *bytes == make_bytes(kRange));
+  }
+};
+
+TEST_F(InterruptedTruncationTest, InterruptedTruncationIsAppliedInAllGroupsOrNone) {
+  check_recovery(0, kRange.end - 1);
+}
+
+TEST_F(InterruptedTruncationTest, GroupOfTheSizeIsLate) { check_recovery(kChunkBytes + 7, 0); }
+
+class RepeatedRecoveryTest : public MetadataRecoveryTest {
+ protected:
+  RepeatedRecoveryTest()
+      : MetadataRecoveryTest(
+            {.client_count = 1, .manager = {.group_count = 4, .trash_retention = 24h}}) {}
+};
+
+TEST_F(RepeatedRecoveryTest, RepeatedRecoveryRevivesNoDeletedName) {
+  const std::string found_name = save_file("deleted") + "-deleted";
+  const std::string backup = get_backup();
+  ASSERT_OK(remove_entry("deleted"));
+  const auto recover = [this](const std::string& source) {
+    EXPECT_TRUE(start_create(kRootInode, std::to_string(cluster.get_time().count()), S_IFDIR)
+                    .wait_for_result());
+    cluster.run_for(3s);
+    lose_store();
+    restart_servers();
+    const auto report = recover_from_file(source);
+    ASSERT_OK(report);
+    EXPECT_FALSE(report->is_exact());
+    EXPECT_EQ(get_error_code(look_up(kRootInode, "deleted")), ENOENT);
+  };
+  recover(backup);
+  recover(backup);
+  // Later recoveries keep the name in lost+found, and then the name that the user has given.
+  recover(get_backup());
+  ASSERT_OK(verify_found_file(found_name));
+  recover(get_backup());
+  ASSERT_OK(verify_file(found_name));
 }
 
 TEST_F(MetadataRecoveryTest, OrphanInOldBackupKeepsItsData) {
@@ -367,6 +420,53 @@ TEST_F(StripeRecoveryTest, LayoutsAndSetsAreRebuiltFromDisks) {
   EXPECT_GT(sets.at(lost_set.id()).cleaner_session(), lost_set.cleaner_session());
   EXPECT_GE(sets.rbegin()->first, lost_set.id() + 256);
   EXPECT_FALSE(sets.rbegin()->second.is_retired());
+}
+
+TEST_F(StripeRecoveryTest, LayoutDerivedWithoutSomeDisksReturnsNoZeros) {
+  constexpr ByteRange kFirstRange{0, 100};
+  constexpr ByteRange kLastRange{7 * kChunkBytes, 7 * kChunkBytes + 100};
+  const std::string backup = get_backup();
+  std::vector<FileLayout> layouts;
+  for (int index = 0; index < 60; ++index) {
+    ScriptedFile file(cluster, 0, fmt::format("file-{}", index));
+    for (const ByteRange range : {kFirstRange, kLastRange}) ASSERT_OK(save_range(file, range));
+    ASSERT_OK(file.close());
+    layouts.push_back(decode_layout(file.get_inode().layout()));
+  }
+  add_servers(20);
+  cluster.run_for(60s);
+  // The layout that this file would get now fits its first chunk and excludes its last one.
+  const auto layout = std::ranges::find_if(layouts, [&](const FileLayout& actual) {
+    const FileLayout planned =
+        plan_file_layout(cluster.get_map(), cluster.get_options().manager.stripes, actual.inode, 0);
+    return planned.get_group(0) == actual.get_group(0) &&
+           !planned.contains_group(actual.get_group(kLastRange.begin));
+  });
+  ASSERT_NE(layout, layouts.end());
+  const wire::Group missing_group =
+      cluster.get_map().groups.at(layout->get_group(kLastRange.begin));
+  lose_store();
+  for (const wire::Member& member : missing_group.in_sync()) cluster.stop_server(member.target());
+  cluster.run_for(100ms);
+  cluster.remove_backups();
+  ASSERT_OK(recover_and_reconnect({backup, true}));
+
+  const std::string name = std::to_string(layout->inode);
+  ASSERT_OK(rename_entry(look_up(kRootInode, "lost+found")->id(), name, kRootInode, name));
+  ScriptedFile found(cluster, 0, name);
+  ASSERT_OK(verify_range(found, kFirstRange));
+  EXPECT_EQ(get_error_code(found.read(kLastRange)), EIO);
+  EXPECT_EQ(get_error_code(found.get_size()), EIO);
+  // These would change other groups than those of the saved bytes.
+  EXPECT_EQ(get_error_code(found.truncate(0)), EPERM);
+  EXPECT_EQ(get_error_code(save_range(found, kLastRange, 2)), EPERM);
+
+  restart_servers();
+  ASSERT_OK(recover_and_reconnect());
+  ScriptedFile corrected(cluster, 0, name);
+  ASSERT_OK(verify_range(corrected, kLastRange));
+  EXPECT_EQ(corrected.get_size(), kLastRange.end);
+  ASSERT_OK(save_range(corrected, kLastRange, 2));
 }
 
 class SpanRecoveryTest : public StripeRecoveryTest {

@@ -57,6 +57,7 @@ class ManagerSession {
   void handle_response(const wire::ManagerResponse& response, TimePoint heartbeat_time);
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+  MetadataKeeper& get_keeper() { return keeper_; }
   // As compute_write_stamp().
   [[nodiscard]] uint64_t get_write_stamp() const { return write_stamp_; }
   // True once a heartbeat has been answered, unless a recovery has stopped the service since.

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "shared/cluster/checksummed_frame.h"
+#include "shared/placement/evidence.h"
 #include "shared/protocol/conversions.h"
 
 namespace seamfs::server {
@@ -32,6 +33,19 @@ std::string get_first_head(std::string_view backup_start) {
 }
 
 }  // namespace
+
+wire::FilePart describe_file_part(Store& store, GroupId group, InodeId inode) {
+  const FileState state = store.get_file_state(group, inode);
+  wire::FilePart part;
+  part.set_group(group);
+  part.set_size(state.get_size());
+  part.set_modification_time_ns(state.modification_time_ns);
+  if (state.data_end != 0 && state.data_end == part.size()) {
+    encode_version(store.get_chunk_version({group, inode, get_chunk_index(part.size() - 1)}),
+                   part.mutable_last_chunk_version());
+  }
+  return part;
+}
 
 MetadataKeeper::MetadataKeeper(Runtime& runtime, Store& store, const ClusterMap& map,
                                std::function<void(wire::ManagerRequest)> send_to_manager)
@@ -65,6 +79,11 @@ void MetadataKeeper::save_state(Task on_saved) {
   write_state();
 }
 
+void MetadataKeeper::save_map_now(Revision revision, Task on_saved) {
+  revision_waiters_.emplace(revision, std::move(on_saved));
+  save_state(nullptr);
+}
+
 void MetadataKeeper::handle_grant(const wire::ServerGrant& grant) {
   if (grant.revision_key() == grant_.revision_key() &&
       get_last_skipped_revision(grant) == get_last_skipped_revision(grant_) &&
@@ -90,17 +109,26 @@ wire::SavedState MetadataKeeper::make_state() const {
 void MetadataKeeper::write_state() {
   // The first grant follows the first map at once.
   if (is_saving_ || !is_save_due_ || grant_.incarnation() == 0 || map_.revision == 0) return;
+  if (is_pausing_ && revision_waiters_.empty()) return;
   is_saving_ = true;
   is_save_due_ = false;
   store_.get_metadata_files().write_file(
       {kNewStateName, 0, encode_checksummed_frame(make_state()), kStateName},
-      [this, waiters = std::exchange(save_waiters_, {})](const Status& status) mutable {
+      [this, revision = map_.revision,
+       waiters = std::exchange(save_waiters_, {})](const Status& status) mutable {
         if (!status) spdlog::warn("cannot save the map: {}", status.error().message);
+        saved_revision_ = revision;
+        is_saving_ = false;
+        is_pausing_ = true;
         save_timer_.start(kSavePause, [this] {
-          is_saving_ = false;
+          is_pausing_ = false;
           write_state();
         });
         for (Task& waiter : waiters) waiter();
+        while (!revision_waiters_.empty() && has_saved_map(revision_waiters_.begin()->first)) {
+          revision_waiters_.extract(revision_waiters_.begin()).mapped()();
+        }
+        write_state();
       });
 }
 
@@ -126,6 +154,12 @@ void MetadataKeeper::handle_command(const wire::DiskCommand& command) {
     case wire::DiskCommand::kMeasureFiles:
       return query_and_reply(command.id(), [this, request = command.measure_files()] {
         return measure_files(request);
+      });
+    case wire::DiskCommand::kDescribePart:
+      return query_and_reply(command.id(), [this, request = command.describe_part()] {
+        wire::DiskReply reply;
+        *reply.mutable_part() = describe_file_part(store_, request.group(), request.inode());
+        return reply;
       });
     case wire::DiskCommand::BODY_NOT_SET:
       break;

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <vector>
 
 #include "server/store/store.h"
@@ -10,6 +11,9 @@
 #include "shared/protocol/control.pb.h"
 
 namespace seamfs::server {
+
+// Queries the index of `store`.
+wire::FilePart describe_file_part(Store& store, GroupId group, InodeId inode);
 
 // Keeps the map and the manager's backup on one disk, and describes the disk to a recovery (M5).
 class MetadataKeeper {
@@ -24,6 +28,10 @@ class MetadataKeeper {
   [[nodiscard]] uint64_t get_revision_key() const;
   // Saves the map soon. `on_saved` may be empty. It also runs if the write fails.
   void save_state(Task on_saved);
+  // True if a save of a map of at least `revision` has ended, even with a failure.
+  [[nodiscard]] bool has_saved_map(Revision revision) const { return saved_revision_ >= revision; }
+  // Saves the map without the pause between writes. `on_saved` runs once has_saved_map(revision).
+  void save_map_now(Revision revision, Task on_saved);
   void handle_grant(const wire::ServerGrant& grant);
   void handle_command(const wire::DiskCommand& command);
 
@@ -56,7 +64,10 @@ class MetadataKeeper {
   uint64_t stored_revision_key_ = 0;
   wire::ServerGrant grant_;  // The last one that differed enough to be saved.
   bool is_save_due_ = false;
-  bool is_saving_ = false;  // Includes the pause after a write.
+  bool is_saving_ = false;
+  bool is_pausing_ = false;  // After a write.
+  Revision saved_revision_ = 0;
+  std::multimap<Revision, Task> revision_waiters_;
   std::vector<Task> save_waiters_;
   Timer save_timer_;
 

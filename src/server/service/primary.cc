@@ -136,16 +136,19 @@ void Primary::update_groups() {
 
 void Primary::add_truncation_progress(const wire::Truncation& truncation, GroupId group) {
   if (unsent_progress_.empty()) server_.runtime.defer([this] { send_truncation_progress(); });
-  unsent_progress_[{truncation.id(), truncation.phase()}].insert(group);
+  wire::TruncationProgress& progress = unsent_progress_[{truncation.id(), truncation.phase()}];
+  progress.add_groups(group);
+  if (truncation.phase() == wire::Truncation::FREEZING) {
+    progress.mutable_frozen_parts()->MergeFrom(truncation.frozen_parts());
+  }
 }
 
 void Primary::send_truncation_progress() {
-  for (const auto& [phase, groups] : std::exchange(unsent_progress_, {})) {
+  for (auto& [phase, unsent] : std::exchange(unsent_progress_, {})) {
     wire::ManagerRequest request;
-    wire::TruncationProgress& progress = *request.mutable_truncation();
+    wire::TruncationProgress& progress = *request.mutable_truncation() = std::move(unsent);
     progress.set_id(phase.first);
     progress.set_phase(phase.second);
-    progress.mutable_groups()->Add(groups.begin(), groups.end());
     server_.manager.send(std::move(request));
   }
 }

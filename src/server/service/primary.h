@@ -33,7 +33,7 @@ class Primary {
   ServerContext server_;
   PrimaryGroups groups_;
   SizeService sizes_;
-  std::map<std::pair<uint64_t, wire::Truncation::Phase>, std::set<GroupId>> unsent_progress_;
+  std::map<std::pair<uint64_t, wire::Truncation::Phase>, wire::TruncationProgress> unsent_progress_;
   Timer report_timer_;
 };
 

@@ -132,7 +132,26 @@ bool ClusterMap::is_reserved_for_other_files(InodeId inode, TargetId target,
          SEAMFS_RULE("M10");
 }
 
+bool ClusterMap::is_layout_uncertain(InodeId inode) const {
+  const auto limit = loss_limits.find(inode);
+  return limit != loss_limits.end() && limit->second.uncertain_layout_revision() != 0;
+}
+
+Status ClusterMap::check_layout_certain(InodeId inode) const {
+  if (!is_layout_uncertain(inode)) return {};
+  return make_error(EPERM, "inode={} is read-only: it was recovered while disks were missing",
+                    inode);
+}
+
+bool ClusterMap::is_size_hidden(GroupId group, InodeId inode) const {
+  const auto limit = loss_limits.find(inode);
+  return get_unsalvaged_loss(group, inode).hides_sizes() ||
+         (limit != loss_limits.end() &&
+          limit->second.uncertain_layout_revision() > limit->second.salvage_revision());
+}
+
 uint64_t ClusterMap::get_lost_end(GroupId group, InodeId inode) const {
+  if (is_layout_uncertain(inode)) return kMaxFileBytes;
   const wire::AcceptedLoss& loss = groups.at(group).loss();
   if (inode > loss.last_inode() || loss.revision() == 0 || !SEAMFS_RULE("R8")) return 0;
   const auto limit = loss_limits.find(inode);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "shared/common/range_set.h"
+#include "shared/common/result.h"
 #include "shared/common/stripe_reference.h"
 #include "shared/common/target_space.h"
 #include "shared/common/types.h"
@@ -57,6 +58,12 @@ struct ClusterMap {
       ByteRange inodes) const;
   // Returns the offset below which the file's holes in `group` may be lost bytes (R8).
   [[nodiscard]] uint64_t get_lost_end(GroupId group, InodeId inode) const;
+  // See wire::LossLimit.
+  [[nodiscard]] bool is_layout_uncertain(InodeId inode) const;
+  // Fails with EPERM if is_layout_uncertain().
+  [[nodiscard]] Status check_layout_certain(InodeId inode) const;
+  // True if the file's size may be too low after a loss, and no operator has salvaged the file.
+  [[nodiscard]] bool is_size_hidden(GroupId group, InodeId inode) const;
   // Returns the loss in `group`, or an empty one if it does not cover the file or an operator has
   // salvaged the file since (R8).
   [[nodiscard]] const wire::AcceptedLoss& get_unsalvaged_loss(GroupId group, InodeId inode) const;

@@ -72,6 +72,9 @@ AffectedFiles find_affected_files(const std::filesystem::path& cluster_file,
   for (const wire::StripeSet& set : status.map().stripe_sets()) {
     for (const auto& file : set.accepted_loss().files()) damaged_inodes.insert(file.inode());
   }
+  for (const wire::LossLimit& limit : status.map().loss_limits()) {
+    if (limit.uncertain_layout_revision() != 0) damaged_inodes.insert(limit.inode());
+  }
   if (!has_unlisted_loss && waiting_groups.empty() && damaged_inodes.empty() &&
       std::ranges::none_of(status.map().groups(), &wire::Group::has_loss)) {
     return {};

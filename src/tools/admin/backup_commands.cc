@@ -157,7 +157,7 @@ void add_backup_commands(CLI::App& app) {
                    "A file from `seamfs backup`, used if etcd and the servers have nothing newer")
       ->check(CLI::ExistingFile);
   recover->add_flag("--accept-loss", arguments->accepts_loss,
-                    "Continue without the disks that an earlier attempt has named");
+                    "Continue without the disks or changes that an earlier attempt has named");
 }
 
 }  // namespace seamfs

@@ -233,6 +233,10 @@ Result<wire::NamespaceReply> DirectoryTree::rename(const wire::NamespaceRequest&
   if (is_directory) inode.set_parent(rename.new_parent());
   inode.set_change_time_ns(state_.context.runtime.get_wall_time_ns());
   link_entry(new_parent, rename.new_name(), *source->target);
+  // A recovery has moved the file from the trash to lost+found.
+  if (state_.map.trashed_inodes.contains_value(inode.id())) {
+    inodes_.set_mark(inode.id(), wire::InodeMark::TRASHED, false);
+  }
   append_audit_event(state_, {"rename", &request.actor(), inode.id(), *old_path, *new_path});
   return make_reply(*source->target);
 }

@@ -115,11 +115,18 @@ Result<wire::AcceptLossReply> LossTable::accept_loss() {
 }
 
 Status LossTable::salvage_files(const wire::SalvageFiles& request) {
-  if (request.inodes_size() > kMaxSalvagedFilesPerRequest) {
-    return make_error(E2BIG, "file_count={} exceeds {}", request.inodes_size(),
-                      kMaxSalvagedFilesPerRequest);
+  std::vector<InodeId> inodes(request.inodes().begin(), request.inodes().end());
+  for (const auto& [inode, limit] : state_.map.loss_limits) {
+    if (request.includes_all_files() &&
+        limit.uncertain_layout_revision() > limit.salvage_revision()) {
+      inodes.push_back(inode);
+    }
   }
-  for (const InodeId inode : request.inodes()) {
+  if (std::ssize(inodes) > kMaxSalvagedFilesPerRequest) {
+    return make_error(E2BIG, "file_count={} exceeds {}: name the files, in several commands",
+                      inodes.size(), kMaxSalvagedFilesPerRequest);
+  }
+  for (const InodeId inode : inodes) {
     wire::LossLimit limit = get_limit(state_, inode);
     limit.set_salvage_revision(state_.get_next_revision());
     save_limit(state_, limit);

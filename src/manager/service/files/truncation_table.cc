@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kMaxPendingCalls = 100'000;
 constexpr int kMaxCallersPerTruncation = 1000;
 constexpr size_t kMaxOperationsPerBatch = 2000;
+constexpr size_t kMaxFrozenPartsPerBatch = 16'384;  // About 40 bytes each.
 
 }  // namespace
 
@@ -44,6 +45,7 @@ Status TruncationTable::enqueue_truncation(const Request& request) {
   if (const uint32_t mode = record->inode().mode(); !S_ISREG(mode)) {
     return make_error(S_ISDIR(mode) ? EISDIR : EINVAL, "inode={} is not a regular file", inode);
   }
+  SEAMFS_RETURN_IF_ERROR(state_.map.check_layout_certain(inode));
   if (connection_by_call_.size() >= kMaxPendingCalls) {
     return make_error(EAGAIN, "{} truncations are pending", connection_by_call_.size());
   }
@@ -79,14 +81,18 @@ void TruncationTable::handle_progress(TargetId sender, const wire::TruncationPro
     if (!layout.contains_group(id) || group == state_.map.groups.end()) continue;
     if (group->second.lease_epoch() == 0 || group->second.primary() != sender) continue;
     file.completed_groups[id] = group->second.lease_epoch();
+    file.frozen_parts.erase(id);
+    const auto part = std::ranges::find(progress.frozen_parts(), id, &wire::FilePart::group);
+    if (part != progress.frozen_parts().end()) file.frozen_parts[id] = *part;
   }
 }
 
 void TruncationTable::advance_truncations() {
   // These have a budget of their own, so that namespace calls that fill batches delay none.
   const size_t operation_limit = state_.get_operation_count() + kMaxOperationsPerBatch;
-  for (auto next = files_.begin();
-       next != files_.end() && state_.get_operation_count() < operation_limit;) {
+  size_t part_count = 0;
+  for (auto next = files_.begin(); next != files_.end() && part_count < kMaxFrozenPartsPerBatch &&
+                                   state_.get_operation_count() < operation_limit;) {
     auto& [inode, file] = *next;
     if (!file.running) {
       start_truncation(inode, file);
@@ -100,7 +106,7 @@ void TruncationTable::advance_truncations() {
       } else if (truncation.phase() == wire::Truncation::FREEZING) {
         if (truncation.is_grow_only() ||
             sessions_.record_truncation(inode, truncation.size(), operation_limit)) {
-          set_phase(file, wire::Truncation::APPLYING);
+          part_count += start_applying(file);
         }
       } else {
         if (!truncation.is_grow_only()) {
@@ -186,6 +192,17 @@ void TruncationTable::record_start(const QueuedCall& call, const std::string& pa
   inodes_.save_inode(record);
 }
 
+size_t TruncationTable::start_applying(File& file) {
+  wire::Truncation& truncation = *file.running->mutable_truncation();
+  // The change of a single group is atomic.
+  if (file.frozen_parts.size() > 1 && state_.map.is_enabled(kFormat3Feature)) {
+    for (const auto& [group, part] : file.frozen_parts) *truncation.add_frozen_parts() = part;
+    truncation.set_apply_revision(state_.get_next_revision());
+  }
+  set_phase(file, wire::Truncation::APPLYING);
+  return truncation.frozen_parts().size();
+}
+
 void TruncationTable::finish_seal(InodeId inode, File& file) {
   if (file.running->has_max_sealed_size()) {
     const std::optional<uint64_t> size = measure_size(inode, file);
@@ -245,6 +262,7 @@ void TruncationTable::set_phase(File& file, wire::Truncation::Phase phase) {
   wire::Truncation& truncation = *file.running->mutable_truncation();
   truncation.set_phase(phase);
   file.completed_groups.clear();
+  file.frozen_parts.clear();
   const std::string key = keys::make_key(keys::kTruncation, truncation.inode());
   if (phase == wire::Truncation::DONE) {
     state_.delete_record(key);

@@ -162,10 +162,7 @@ ClusterMap recover_image(const DiskInventory& inventory, const wire::RecoverRequ
     SEAMFS_COVER("recovery.inexact");
     recover_map(inventory, image, image.head.revision(), map);
     recover_stripe_sets(inventory, image.head, map);
-    // NamespaceRecovery gives these files names.
-    RangeSet trashed_inodes = std::exchange(map.trashed_inodes, {});
     write_map_records(map, image);
-    map.trashed_inodes = std::move(trashed_inodes);
     keep_running_processes(inventory, image);
     image.erase_records(keys::kSession);
     image.erase_records(keys::kResult);

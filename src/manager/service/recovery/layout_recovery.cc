@@ -20,6 +20,27 @@ bool is_consistent(const FileLayout& layout, std::span<const wire::StoredFile> p
   });
 }
 
+// Returns the copy of `preferred` with the most groups that fits `parts` and `is_accepted`.
+std::optional<FileLayout> find_consistent_layout(const FileLayout& preferred,
+                                                 uint32_t cluster_group_count,
+                                                 std::span<const wire::StoredFile> parts,
+                                                 const auto& is_accepted) {
+  const auto part = std::ranges::find_if(parts, &wire::StoredFile::has_first_chunk);
+  FileLayout layout = preferred;
+  for (layout.group_count = cluster_group_count; layout.group_count > 0; --layout.group_count) {
+    // Any chunk determines first_group. A negative difference wraps around and is rejected.
+    layout.first_group = 0;
+    if (part != parts.end()) {
+      layout.first_group = part->group() - get_first_chunk_group(layout, *part);
+    }
+    if (layout.first_group <= cluster_group_count - layout.group_count &&
+        is_consistent(layout, parts) && is_accepted(layout)) {
+      return layout;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void add_stored_chunk(uint64_t index, wire::StoredFile& part) {
@@ -40,20 +61,23 @@ std::optional<FileLayout> derive_layout(const FileLayout& preferred, uint32_t cl
     return layout;
   }
   if (is_consistent(preferred, parts)) return preferred;
-  const auto part = std::ranges::find_if(parts, &wire::StoredFile::has_first_chunk);
-  FileLayout layout = preferred;
-  for (layout.group_count = cluster_group_count; layout.group_count > 0; --layout.group_count) {
-    // Any chunk determines first_group. A negative difference wraps around and is rejected.
-    layout.first_group = 0;
-    if (part != parts.end()) {
-      layout.first_group = part->group() - get_first_chunk_group(layout, *part);
-    }
-    if (layout.first_group <= cluster_group_count - layout.group_count &&
-        is_consistent(layout, parts)) {
-      return layout;
-    }
+  return find_consistent_layout(preferred, cluster_group_count, parts,
+                                [](const FileLayout& /*layout*/) { return true; });
+}
+
+bool is_layout_ambiguous(const FileLayout& derived, uint32_t cluster_group_count,
+                         std::span<const wire::StoredFile> parts,
+                         const std::set<GroupId>& unlisted_groups) {
+  if (unlisted_groups.empty() || std::ranges::any_of(parts, &wire::StoredFile::stored_layout)) {
+    return false;
   }
-  return std::nullopt;
+  if (std::ranges::none_of(parts, &wire::StoredFile::has_first_chunk)) return true;
+  const auto may_have_other_chunks = [&](const FileLayout& layout) {
+    const auto group = unlisted_groups.lower_bound(layout.first_group);
+    return layout != derived && group != unlisted_groups.end() && layout.contains_group(*group);
+  };
+  return find_consistent_layout(derived, cluster_group_count, parts, may_have_other_chunks)
+      .has_value();
 }
 
 }  // namespace seamfs

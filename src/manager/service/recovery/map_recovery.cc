@@ -148,9 +148,14 @@ void merge_tombstones(const wire::MapUpdate& saved_map, const MetadataImage& ima
 void recover_map(const DiskInventory& inventory, const MetadataImage& image, Revision revision,
                  ClusterMap& map) {
   // A truncation that may have finished would drop the bytes that were written after it.
-  const bool are_truncations_current =
-      inventory.is_map_current(map) && inventory.list_missing_disks(map).empty();
+  const auto missing_disks = inventory.list_missing_disks(map);
+  const bool are_truncations_current = inventory.is_map_current(map) && missing_disks.empty();
+  // A recovery since the map may have abandoned a truncation that a group has not applied.
+  const bool are_parts_conclusive =
+      !may_hide_changes(missing_disks) &&
+      inventory.get_seen_revision() < map.revision + kRecoverySkippedRevisions;
   std::erase_if(map.truncations, [&](const auto& entry) {
+    if (are_parts_conclusive && inventory.has_unapplied_part(entry.second)) return false;
     return !are_truncations_current || entry.second.phase() != wire::Truncation::APPLYING;
   });
   // The lost history may have lifted a seal and changed the file, whose pages a mount has kept.

@@ -16,6 +16,22 @@ using metadata::InodeRecord;
 constexpr size_t kMaxNameBytes = 255;
 constexpr size_t kMaxRecordsPerStep = 10'000;
 
+// Returns the groups that may have had chunks that no present disk lists.
+std::set<GroupId> find_unlisted_groups(const DiskInventory& inventory, const ClusterMap& map) {
+  std::set<GroupId> groups;
+  for (const auto& [id, group] : map.groups) {
+    std::map<TargetId, DiskId> missing_disks;
+    for (const wire::Member& member : group.in_sync()) {
+      if (!inventory.has_disk(member)) missing_disks[member.target()] = member.disk_id();
+    }
+    if (group.has_loss() || may_hide_changes(missing_disks) ||
+        std::ssize(missing_disks) == group.in_sync_size()) {
+      groups.insert(id);
+    }
+  }
+  return groups;
+}
+
 class NamespaceEditor final : public NamespaceRecovery {
  public:
   NamespaceEditor(const DiskInventory& inventory, ClusterMap map, const StripeOptions& options,
@@ -86,7 +102,7 @@ class NamespaceEditor final : public NamespaceRecovery {
     const auto entry = image_.get_record<EntryRecord>(key);
     const InodeId directory = keys::parse_id(keys::kEntry, key);
     const bool is_trashed =
-        map_.trashed_inodes.contains_value(entry.inode()) && directory != lost_and_found_;
+        map_.trashed_inodes.contains_value(entry.inode()) && !entry.is_recovered();
     if (!is_trashed && !map_.is_deleted(entry.inode()) && !map_.is_deleted(directory)) return;
     image_.records.erase(key);
     count_entry(directory, entry.type(), -1);
@@ -103,6 +119,9 @@ class NamespaceEditor final : public NamespaceRecovery {
     const FileLayout recorded = get_stored_layout(record.inode());
     const auto layout = find_layout(recorded, parts);
     SEAMFS_RETURN_IF_ERROR(layout);
+    if (*layout != recorded || get_loss_limit(id).uncertain_layout_revision() != 0) {
+      record_layout_certainty(*layout, parts);
+    }
     if (*layout == recorded) return {};
     encode_layout(*layout, record.mutable_inode()->mutable_layout());
     image_.put_record(keys::make_key(keys::kInode, id), record);
@@ -116,11 +135,28 @@ class NamespaceEditor final : public NamespaceRecovery {
       const auto found = derive_inode(id, parts);
       SEAMFS_RETURN_IF_ERROR(found);
       record = *found;
+      record_layout_certainty(get_stored_layout(record.inode()), parts);
     }
     image_.records.erase(keys::make_key(keys::kOrphan, id));
     record.mutable_inode()->set_link_count(1);
     link_found_inode(std::move(record), "");
     return {};
+  }
+
+  [[nodiscard]] wire::LossLimit get_loss_limit(InodeId id) const {
+    return image_.get_record<wire::LossLimit>(keys::make_key(keys::kLossLimit, id));
+  }
+
+  void record_layout_certainty(const FileLayout& layout,
+                               const std::vector<wire::StoredFile>& parts) {
+    const bool is_ambiguous =
+        is_layout_ambiguous(layout, map_.groups.size(), parts, unlisted_groups_);
+    wire::LossLimit limit = get_loss_limit(layout.inode);
+    if (is_ambiguous == (limit.uncertain_layout_revision() != 0)) return;
+    SEAMFS_COVER("recovery.layout_uncertain");
+    limit.set_inode(layout.inode);
+    limit.set_uncertain_layout_revision(is_ambiguous ? image_.head.revision() : 0);
+    image_.put_record(keys::make_key(keys::kLossLimit, layout.inode), limit);
   }
 
   [[nodiscard]] Result<FileLayout> find_layout(const FileLayout& preferred,
@@ -178,6 +214,7 @@ class NamespaceEditor final : public NamespaceRecovery {
     EntryRecord entry;
     entry.set_inode(inode.id());
     entry.set_type(inode.mode() & S_IFMT);
+    entry.set_is_recovered(true);
     image_.put_record(keys::make_entry_key(directory, name), entry);
     count_entry(directory, entry.type(), 1);
   }
@@ -195,6 +232,7 @@ class NamespaceEditor final : public NamespaceRecovery {
 
   const DiskInventory& inventory_;
   const ClusterMap map_;
+  const std::set<GroupId> unlisted_groups_ = find_unlisted_groups(inventory_, map_);
   const StripeOptions& options_;
   const wire::RecoverRequest& request_;
   int64_t time_ns_;

@@ -121,12 +121,23 @@ Status Recovery::check_source() {
                       inventory_.disks.size());
   }
   const auto missing_disks = inventory_.list_missing_disks(inventory_.find_newest_map(*image_));
+  const std::string conflict = conflicting_source_name_.empty()
+                                   ? ""
+                                   : fmt::format(
+                                         "{} is newer than the backup file, and each has changes "
+                                         "that the other lacks. Omit --from to "
+                                         "use the newer one. With --from and --accept-loss, its "
+                                         "names and attributes are discarded",
+                                         conflicting_source_name_);
   if (may_hide_changes(missing_disks) && !request_.accepts_loss()) {
     return make_error(ENXIO,
                       "these disks are missing: {}. Mount them and start their servers. If they "
-                      "are lost, repeat the command with --accept-loss",
-                      join_disk_names(std::views::keys(missing_disks)));
+                      "are lost, repeat the command with --accept-loss{}",
+                      join_disk_names(std::views::keys(missing_disks)),
+                      conflict.empty() ? "" : ". Also, " + conflict);
   }
+  if (!conflict.empty() && !request_.accepts_loss())
+    return make_error(ENOTRECOVERABLE, "{}", conflict);
   next_step_ = &Recovery::build_image;
   if (is_image_exact(inventory_, *image_)) return {};
 
@@ -144,10 +155,15 @@ Status Recovery::check_source() {
 }
 
 Status Recovery::list_files() {
-  const size_t group_count = inventory_.find_newest_map(*image_).groups.size();
+  const ClusterMap map = inventory_.find_newest_map(*image_);
+  std::map<GroupId, std::vector<InodeId>> frozen_inodes;
+  for (const auto& [inode, truncation] : map.truncations) {
+    for (const auto& part : truncation.frozen_parts()) frozen_inodes[part.group()].push_back(inode);
+  }
   for (const auto& [id, entry] : inventory_.disks) {
     for (const auto& copy : entry.description.copies()) {
-      if (copy.group() < group_count) read_files(id, copy.group(), 0);
+      if (copy.group() < map.groups.size()) read_files(id, copy.group(), 0);
+      for (const InodeId inode : frozen_inodes[copy.group()]) read_part(id, copy.group(), inode);
     }
   }
   request_descriptions();
@@ -302,6 +318,15 @@ void Recovery::read_files(TargetId target, GroupId group, InodeId first_inode) {
   });
 }
 
+void Recovery::read_part(TargetId target, GroupId group, InodeId inode) {
+  wire::DiskCommand command;
+  command.mutable_describe_part()->set_group(group);
+  command.mutable_describe_part()->set_inode(inode);
+  send_command(target, std::move(command), [=, this](const wire::DiskReply& reply) {
+    inventory_.part_copies[{inode, group}].push_back(reply.part());
+  });
+}
+
 void Recovery::read_chunks(TargetId target, InodeId inode, size_t part_index,
                            uint64_t first_chunk) {
   wire::DiskCommand command;
@@ -330,10 +355,12 @@ bool Recovery::consider_source(std::string name) {
     return false;
   }
   const bool is_valid = is_usable(image->head) && !image->list_records(keys::kGroup).empty();
-  // An earlier recovery that lacked the file's changes does not outrank the operator's choice.
+  // After a recovery that lacked the file's changes, only the operator can choose the source.
   const bool lacks_file = image_ && source_name_ == kFileSourceName &&
                           contains_value(image->head.replaced_revisions(), image_->head.revision());
-  if (is_valid && !lacks_file && (!image_ || image->head.revision() >= image_->head.revision())) {
+  if (is_valid && lacks_file) {
+    conflicting_source_name_ = std::move(name);
+  } else if (is_valid && (!image_ || image->head.revision() >= image_->head.revision())) {
     std::swap(image_ ? *image_ : image_.emplace(), *image);
     source_name_ = std::move(name);
   }

@@ -42,6 +42,7 @@ class Recovery {
   void read_store();
   void read_backup(TargetId target);
   void read_files(TargetId target, GroupId group, InodeId first_inode);
+  void read_part(TargetId target, GroupId group, InodeId inode);
   void read_chunks(TargetId target, InodeId inode, size_t part_index, uint64_t first_chunk);
   [[nodiscard]] bool is_usable(const metadata::Head& head) const;
   // Returns false unless source_decoder_ has a backup of the file system on the disks.
@@ -70,6 +71,7 @@ class Recovery {
   std::unique_ptr<NamespaceRecovery> namespace_recovery_;
   static constexpr std::string_view kFileSourceName = "the backup file";
   std::string source_name_{kFileSourceName};
+  std::string conflicting_source_name_;  // Newer than the backup file, but without its changes.
   Lifetime lifetime_;
 };
 

@@ -143,7 +143,7 @@ void SizeService::answer_after_commit(Request request) {
       reply.set_has_accepted_loss(true);
       if (lost_end == kMaxFileBytes) {
         reply.set_is_lower_bound(true);
-        if (server_.map.get_unsalvaged_loss(group, inode).hides_sizes()) reply.set_is_hidden(true);
+        if (server_.map.is_size_hidden(group, inode)) reply.set_is_hidden(true);
       }
     }
     // A client of format 2 would take the lower bound for the size.

@@ -31,7 +31,7 @@ void TruncationService::advance() {
     } else if ((!group_.is_in_grace_period(inode) && leases_.revoke_frozen_range(inode)) ||
                !SEAMFS_RULE("T1")) {
       // Every flush of the frozen bytes is ordered by now, so the truncation will follow it.
-      start_phase(truncation)({});
+      report_freeze(truncation);
     }
   }
 }
@@ -50,6 +50,35 @@ void TruncationService::reset_finished_phases() {
   });
 }
 
+Task TruncationService::make_resume_task(InodeId inode) {
+  return group_.bind_to_lifetime([this, inode] {
+    loading_inodes_.erase(inode);
+    advance();
+  });
+}
+
+void TruncationService::report_freeze(wire::Truncation truncation) {
+  if (truncation.is_grow_only()) return start_phase(truncation)({});
+  const InodeId inode = truncation.inode();
+  Store& store = group_.server.store;
+  const auto query_rows = [&store, group = group_.id, inode] {
+    describe_file_part(store, group, inode);
+  };
+  if (loading_inodes_.contains(inode) ||
+      !store.query_or_load(query_rows, make_resume_task(inode))) {
+    loading_inodes_.insert(inode);
+    return;
+  }
+  const wire::FilePart part = describe_file_part(store, group_.id, inode);
+  const bool records_size = decode_layout(truncation.layout()).get_group(0) == group_.id;
+  if (records_size ? part.size() == truncation.size() : part.size() <= truncation.size()) {
+    return start_phase(truncation)({});
+  }
+  *truncation.add_frozen_parts() = part;
+  // A failover must not undo the reported state.
+  group_.server.replicator.wait_for_commit(group_.id, start_phase(truncation));
+}
+
 void TruncationService::apply(const wire::Truncation& truncation) {
   const ServerContext& server = group_.server;
   const InodeId inode = truncation.inode();
@@ -61,11 +90,15 @@ void TruncationService::apply(const wire::Truncation& truncation) {
       std::ignore = store.get_chunk_version({boundary.group, boundary.inode, index});
     }
   };
-  const auto resume = group_.bind_to_lifetime([this, inode] {
-    loading_inodes_.erase(inode);
-    advance();
-  });
-  if (loading_inodes_.contains(inode) || !server.store.query_or_load(query_rows, resume)) {
+  if (MetadataKeeper& keeper = server.manager.get_keeper();
+      !keeper.has_saved_map(truncation.apply_revision())) {
+    if (loading_inodes_.insert(inode).second) {
+      keeper.save_map_now(truncation.apply_revision(), make_resume_task(inode));
+    }
+    return;
+  }
+  if (loading_inodes_.contains(inode) ||
+      !server.store.query_or_load(query_rows, make_resume_task(inode))) {
     loading_inodes_.insert(inode);
     return;
   }

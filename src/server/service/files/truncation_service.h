@@ -13,6 +13,7 @@ namespace seamfs::server {
 class TruncationService {
  public:
   // Called when the group has completed a phase, and again until the map shows the next one.
+  // After FREEZING, the truncation's frozen_parts has the group's part if APPLYING will change it.
   using ProgressHandler = std::function<void(const wire::Truncation&, GroupId)>;
 
   TruncationService(GroupContext& group, LeaseService& leases, ProgressHandler handle_progress);
@@ -27,6 +28,9 @@ class TruncationService {
     bool is_complete = false;
   };
 
+  void report_freeze(wire::Truncation truncation);
+  // Returns a task that ends the wait of `inode` in loading_inodes_.
+  Task make_resume_task(InodeId inode);
   void apply(const wire::Truncation& truncation);
   // Marks the phase as started and returns the callback that completes it.
   Callback<void> start_phase(const wire::Truncation& truncation);
@@ -35,7 +39,7 @@ class TruncationService {
   LeaseService& leases_;
   ProgressHandler handle_progress_;
   std::map<InodeId, Phase> started_phases_;
-  std::set<InodeId> loading_inodes_;  // Their truncation waits for the store's index.
+  std::set<InodeId> loading_inodes_;  // Their truncation waits for the index or a saved map.
 };
 
 }  // namespace seamfs::server

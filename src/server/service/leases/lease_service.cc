@@ -256,6 +256,10 @@ void LeaseService::grant(Request request) {
   if (access.is_write && group_.server.map.seals.contains(access.inode) && SEAMFS_RULE("M8")) {
     return request.fail(make_error(EPERM, "inode={} is sealed", access.inode).error());
   }
+  if (access.is_write) {
+    const Status status = group_.server.map.check_layout_certain(access.inode);
+    if (!status) return request.fail(status.error());
+  }
   if (const Status status = check_new_lease(key, 1); !status) {
     request.fail(status.error());
     return;
