@@ -20,6 +20,9 @@ constexpr Duration kUnsupervisedTimeout = 10s;
 constexpr Duration kQuorumTimeout = 10s;
 // A member without a log that has started and was then cut off has stopped again after this long.
 constexpr Duration kMaxEmptyRunTime = 2 * kQuorumTimeout;
+// After a start that found no quorum, the next one waits longer for peers on overloaded machines.
+constexpr Duration kRepeatedStartAllowance = 4s;
+constexpr Duration kMaxStartAllowance = 32s;
 
 bool has_kind(const Peers& peers, Kind kind) {
   return std::ranges::any_of(peers, [kind](const auto& peer) { return peer.probe.kind == kind; });
@@ -157,6 +160,15 @@ StartDecision decide_start(const DataSummary& own, const Peers& peers, TimePoint
     return is_announced ? StartDecision::kBootstrap : StartDecision::kWait;
   }
   return decide_cold_start(own, peers, now, is_forced);
+}
+
+// Peers without a log can start only while this member runs, and have no log to compare.
+Duration compute_next_allowance(Duration allowance, const Peers& peers) {
+  const bool has_only_log = std::ranges::all_of(peers, [](const PeerState& peer) {
+    return peer.probe.data && peer.probe.data->log.position.empty();
+  });
+  return has_only_log ? std::clamp(4 * allowance, kRepeatedStartAllowance, kMaxStartAllowance)
+                      : kRepeatedStartAllowance;
 }
 
 bool should_stop(const RunningMember& own, const Peers& peers, TimePoint now) {

@@ -81,6 +81,10 @@ struct RunningMember {
   TimePoint service_time;  // When it last served or made progress, or else started.
 };
 
+// Returns the additional time that the next start gives the peers, if this one, which gave them
+// `allowance`, finds no quorum.
+Duration compute_next_allowance(Duration allowance, const std::vector<PeerState>& peers);
+
 // True if a running member must stop, so that it takes part in a new comparison of the logs.
 bool should_stop(const RunningMember& own, const std::vector<PeerState>& peers, TimePoint now);
 

@@ -25,8 +25,6 @@ constexpr Duration kWaitLogInterval = 10s;
 constexpr Duration kLoadTimePerMiB = 200ms;
 // Far more than the probes and elections of a member without a quorum transfer in its timeout.
 constexpr uint64_t kMinProgressBytes = 4 * kMiB;
-// After a start that found no quorum, the next one waits longer for peers on overloaded machines.
-constexpr Duration kRepeatedStartAllowance = 4s;
 // etcd's leader keeps at least 5,000 entries for a follower before it sends a snapshot instead.
 constexpr uint64_t kMaxUnverifiedCommits = 2000;
 constexpr Duration kForceDuration = 5s;
@@ -114,8 +112,9 @@ class ThreadedSupervisor : public EtcdSupervisor {
                                    kLoadTimePerMiB * (directory_.get_database_bytes() / kMiB)};
     RunningMember own{.is_catching_up = directory_.is_catching_up(),
                       .service_time = get_time() + progress.allowance};
-    start_allowance_ = kRepeatedStartAllowance;
     std::vector<PeerState> peers = create_peer_states();
+    const Duration allowance =
+        std::exchange(start_allowance_, compute_next_allowance(start_allowance_, peers));
     std::set<size_t> missing_peers{0, 1};  // Unreachable at every probe since the start.
     std::optional<uint64_t> verified_sequence;
     while (sleep_unless_stopped(stop_, kPollInterval)) {
@@ -140,6 +139,9 @@ class ThreadedSupervisor : public EtcdSupervisor {
       }
       // One failed read may be due to a pause of this process.
       if ((own.revision || !was_serving) && should_stop(own, peers, get_time())) {
+        if (!own.has_served && !own.is_catching_up) {
+          start_allowance_ = compute_next_allowance(allowance, peers);
+        }
         return stop_member(own.revision ? "another member has newer data" : "it has no quorum",
                            peers);
       }

@@ -45,6 +45,15 @@ TEST(StartDecisionTest, BootstrapsOnlyIfAllMembersAreKnownToBeBlank) {
   EXPECT_EQ(decide_all({kBlank, kBlank, kLagging}, 1h), "www");
 }
 
+TEST(StartDecisionTest, MemberWithTheOnlyLogWaitsLongerAfterEachFailedStart) {
+  const PeerState empty_peer{.probe = {Kind::kUnreachable, kCatchingUp}};
+  const PeerState lagging_peer{.probe = {Kind::kStopped, kLagging}};
+  EXPECT_EQ(compute_next_allowance(0s, {empty_peer, empty_peer}), 4s);
+  EXPECT_EQ(compute_next_allowance(4s, {empty_peer, empty_peer}), 16s);
+  EXPECT_EQ(compute_next_allowance(32s, {empty_peer, empty_peer}), 32s);
+  EXPECT_EQ(compute_next_allowance(16s, {empty_peer, lagging_peer}), 4s);
+}
+
 TEST(StartDecisionTest, StartsTheTwoNewestLogsAndLaterTheThird) {
   EXPECT_EQ(decide_all({kLagging, kNewest, kNewest}), "wss");
   EXPECT_EQ(decide_all({kLagging, kNewest, kNewest}, 10s), "sss");
