@@ -199,6 +199,24 @@ TEST_P(StripeIntegrityTest, RewriteProceedsAfterTheFirstWriteWithoutADisk) {
   EXPECT_EQ(cluster->wait_for_full_replication(15s), has_rule());
 }
 
+TEST_P(StripeIntegrityTest, RestartedServerStartsOnlyAScrubThatItMissed) {
+  select_rule("scrub.missed");
+  start_cluster(4);
+  const auto restart_and_count_scrubbed_bytes = [this] {
+    cluster->start_server(0);
+    cluster->run_for(10s);
+    return administrator->get_status().target_statistics().at(0).scrubbed_bytes_total();
+  };
+  cluster->run_for(2s);
+  cluster->stop_server(0);
+  wire::ManagerRequest request;
+  request.mutable_start_scrub();
+  cluster->send_admin_request(request);
+  cluster->run_for(2s);
+  EXPECT_EQ(restart_and_count_scrubbed_bytes() > 0, has_rule());
+  EXPECT_EQ(restart_and_count_scrubbed_bytes(), 0);
+}
+
 TEST_P(StripeIntegrityTest, NewCoordinatorLearnsOfOverwrittenStripes) {
   select_rule("collection.repeated_report");
   start_cluster(6, /*batch_count=*/0);
@@ -227,6 +245,28 @@ TEST_P(StripeIntegrityTest, SlowTruncateIsReportedWhenItHasEnded) {
   ASSERT_OK(truncate.wait_for_result());
   cluster->run_for(1s);
   EXPECT_EQ(cluster->get_fabric().get_held_count(hold) > 0, has_rule());
+}
+
+TEST_P(StripeIntegrityTest, RewriteAfterAnAcceptedLossDoesNotSupersedeReturnedDisks) {
+  select_rule("S6.accepted_loss");
+  constexpr ByteRange kNewRange{kBatchBytes, kBatchBytes + 100};
+  start_cluster(5, /*batch_count=*/1);
+  const auto targets = file->get_group(0).targets();
+  cluster->stop_server(targets[2]);
+  ASSERT_OK(save_range(*file, kNewRange));
+  cluster->run_for(7s);
+  for (const int index : {0, 1}) cluster->stop_server(targets[index]);
+  cluster->start_server(targets[2]);
+  cluster->run_for(15s);
+  ASSERT_TRUE(administrator->accept_loss());
+  cluster->run_for(60s);  // The stopped servers are out, so the stripe is too wide.
+  for (const int index : {0, 1}) cluster->start_server(targets[index]);
+  cluster->run_for(10s);
+  ASSERT_TRUE(administrator->accept_loss());
+  ASSERT_TRUE(cluster->wait_for_full_replication());
+  administrator->salvage_files();
+  file_size = kNewRange.end;
+  EXPECT_EQ(verify_file().has_value(), has_rule());
 }
 
 TEST_P(StripeIntegrityTest, RewriteDoesNotSupersedeTheNewestDisk) {

@@ -19,7 +19,7 @@ bool may_have_lost_reference(const ClusterMap& map, const FileLayout& layout, ui
     return true;
   }
   return std::ranges::any_of(group.gaps(), [&](const wire::HistoryGap& gap) {
-    return !gap.absent_disks().empty() && gap.data_version().epoch() <= stripe_revision &&
+    return retains_stripes(group, gap) && gap.data_version().epoch() <= stripe_revision &&
            stripe_revision < gap.lease_epoch() && SEAMFS_RULE("S5.gap");
   });
 }

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "shared/common/test_hooks.h"
+#include "shared/placement/evidence.h"
 #include "shared/protocol/conversions.h"
 #include "shared/protocol/error_codes.h"
 
@@ -56,7 +57,7 @@ bool may_have_lost_references(const ClusterMap& map, const wire::Group& group,
   return (stripe.write_epoch < group.loss().revision() &&
           map.get_lost_end(group.id(), stripe.address.inode) > 0) ||
          std::ranges::any_of(group.gaps(), [&](const wire::HistoryGap& gap) {
-           return !gap.absent_disks().empty() && stripe.write_epoch < gap.lease_epoch();
+           return retains_stripes(group, gap) && stripe.write_epoch < gap.lease_epoch();
          });
 }
 

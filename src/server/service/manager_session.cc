@@ -89,6 +89,9 @@ void ManagerSession::handle_grant(const wire::ServerGrant& grant, TimePoint hear
   last_grant_ = grant;
   keeper_.handle_grant(grant);
 
+  if (!scrub_generation_ && SEAMFS_RULE("scrub.missed")) {
+    scrub_generation_ = keeper_.get_stored_scrub_generation();
+  }
   if (scrub_generation_ && grant.scrub_generation() > *scrub_generation_) observer_.start_scrub();
   scrub_generation_ = grant.scrub_generation();
   if (!std::exchange(is_registered_, true)) observer_.handle_registration();

@@ -63,6 +63,9 @@ void MetadataKeeper::load_revision_key(Task on_loaded) {
         wire::SavedState state;
         if (decode_checksummed_frame(bytes, state) && !state.map().groups().empty()) {
           stored_revision_key_ = state.revision_key();
+          wire::ServerGrant grant;
+          stored_scrub_generation_ =
+              decode_checksummed_frame(bytes, grant) ? grant.scrub_generation() : 0;
         }
         on_loaded();
       });
@@ -86,6 +89,7 @@ void MetadataKeeper::save_map_now(Revision revision, Task on_saved) {
 
 void MetadataKeeper::handle_grant(const wire::ServerGrant& grant) {
   if (grant.revision_key() == grant_.revision_key() &&
+      grant.scrub_generation() == grant_.scrub_generation() &&
       get_last_skipped_revision(grant) == get_last_skipped_revision(grant_) &&
       grant.last_inode() < grant_.last_inode() + kMaxUnsavedIdentifiers &&
       grant.last_session() < grant_.last_session() + kMaxUnsavedIdentifiers &&
@@ -112,8 +116,14 @@ void MetadataKeeper::write_state() {
   if (is_pausing_ && revision_waiters_.empty()) return;
   is_saving_ = true;
   is_save_due_ = false;
+  std::string frames = encode_checksummed_frame(make_state());
+  if (grant_.scrub_generation() != 0) {
+    wire::ServerGrant grant;
+    grant.set_scrub_generation(grant_.scrub_generation());
+    frames += encode_checksummed_frame(grant);
+  }
   store_.get_metadata_files().write_file(
-      {kNewStateName, 0, encode_checksummed_frame(make_state()), kStateName},
+      {kNewStateName, 0, std::move(frames), kStateName},
       [this, revision = map_.revision,
        waiters = std::exchange(save_waiters_, {})](const Status& status) mutable {
         if (!status) spdlog::warn("cannot save the map: {}", status.error().message);

@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "server/store/store.h"
@@ -26,6 +27,10 @@ class MetadataKeeper {
   void load_revision_key(Task on_loaded);
   // As in wire::TargetReport.
   [[nodiscard]] uint64_t get_revision_key() const;
+  // Returns the scrub generation that the previous process saved, if any.
+  [[nodiscard]] std::optional<uint64_t> get_stored_scrub_generation() const {
+    return stored_scrub_generation_;
+  }
   // Saves the map soon. `on_saved` may be empty. It also runs if the write fails.
   void save_state(Task on_saved);
   // True if a save of a map of at least `revision` has ended, even with a failure.
@@ -62,6 +67,7 @@ class MetadataKeeper {
   std::function<void(wire::ManagerRequest)> send_to_manager_;
 
   uint64_t stored_revision_key_ = 0;
+  std::optional<uint64_t> stored_scrub_generation_;
   wire::ServerGrant grant_;  // The last one that differed enough to be saved.
   bool is_save_due_ = false;
   bool is_saving_ = false;

@@ -86,6 +86,14 @@ bool update_primary(const ClusterMap& map, Revision revision, PrimaryCounts& pri
   return had_primary;
 }
 
+bool is_pinned(const ClusterMap& map, const wire::Group& group,
+               const std::set<TargetId>& pinned_targets) {
+  return std::ranges::any_of(group.targets(),
+                             [&](TargetId id) { return pinned_targets.contains(id); }) &&
+         std::ranges::none_of(group.targets(),
+                              [&](TargetId id) { return map.targets.at(id).is_out(); });
+}
+
 wire::Group make_empty_group(const ClusterMap& map, GroupId id, const Targets& targets) {
   wire::Group group;
   group.set_id(id);
@@ -120,7 +128,8 @@ bool are_valid_members(const wire::Group& group, const wire::InSyncRequest& requ
 }  // namespace
 
 std::vector<wire::Group> plan_group_changes(const ClusterMap& map, uint32_t group_count,
-                                            Revision revision, const SpaceTable& space) {
+                                            Revision revision, const SpaceTable& space,
+                                            const std::set<TargetId>& pinned_targets) {
   PrimaryCounts primary_counts;
   for (const auto& [id, group] : map.groups) {
     if (has_running_primary(map, group)) ++primary_counts[group.primary()];
@@ -130,7 +139,8 @@ std::vector<wire::Group> plan_group_changes(const ClusterMap& map, uint32_t grou
   for (GroupId id = 0; id < targets.size(); ++id) {
     wire::Group group =
         id < map.groups.size() ? map.groups.at(id) : make_empty_group(map, id, targets[id]);
-    const bool has_new_targets = !std::ranges::equal(group.targets(), targets[id]);
+    const bool has_new_targets =
+        !std::ranges::equal(group.targets(), targets[id]) && !is_pinned(map, group, pinned_targets);
     if (has_new_targets) group.mutable_targets()->Assign(targets[id].begin(), targets[id].end());
     if (update_primary(map, revision, primary_counts, group) || has_new_targets) {
       group.set_epoch(revision);

@@ -25,6 +25,11 @@ Status check_drain(const Health& health, const std::set<TargetId>& new_targets) 
     }
   }
   if (membership_count == 0) return {};
+  if (health.has_differing_replicas) {
+    return make_error(EBUSY,
+                      "the drain cannot complete: the replicas of some files differ, and a move "
+                      "could delete the intact one; `seamfs status` lists the files");
+  }
   if (remaining_domains.size() < kReplicaCount) {
     return make_error(
         EBUSY, "the drain cannot complete: {} failure domains remain, and each group needs {}",
@@ -105,8 +110,8 @@ void assess_maintenance(Health& health) {
   }
   if (const Status drain = check_drain(health); !drain) {
     health.problems.push_back(fmt::format(
-        "A disk is draining, but {}. Add a server, or run `seamfs drain ADMIN_FILE ID --cancel`.",
-        drain.error().message));
+        "A disk is draining, but {}. {}, or run `seamfs drain ADMIN_FILE ID --cancel`.",
+        drain.error().message, health.has_differing_replicas ? "Repair them" : "Add a server"));
   }
 }
 

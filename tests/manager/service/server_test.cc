@@ -155,6 +155,59 @@ TEST_F(ServerTest, NewLeaderDoesNotRefuseToRemoveADeadServer) {
   EXPECT_EQ(error_code, 0);
 }
 
+TEST_F(ServerTest, GroupWithDifferingReplicasKeepsItsTargets) {
+  simulation.run_for(2s);
+  const wire::Group group = client->map.groups.at(0);
+  const auto has_moved = [&] {
+    return !std::ranges::equal(client->map.groups.at(0).targets(), group.targets());
+  };
+  wire::TargetReport& report = *servers[group.primary()]->heartbeat->mutable_targets(0);
+  report.add_inconsistent_inodes(create_inode(kRootInode, "file"));
+  simulation.run_for(2s);
+  wire::ManagerRequest request;
+  request.mutable_set_draining()->set_server(group.targets(1));
+  request.mutable_set_draining()->set_is_draining(true);
+  ASSERT_FALSE(call_manager(*admin, request).has_error());
+  add_server(6);
+  ASSERT_FALSE(simulation.run_until(has_moved, 15s));
+  restart_leader();
+  ASSERT_FALSE(simulation.run_until(has_moved, 15s));
+  report.clear_inconsistent_inodes();
+  EXPECT_TRUE(simulation.run_until(has_moved, 15s));
+}
+
+// Servers 0 to 2 of five share a failure domain.
+class LargeDomainTest : public ManagerTest {
+ protected:
+  void SetUp() override {
+    options.initial_server_count = 5;
+    for (uint32_t index = 0; index < managers.size(); ++index) start_manager(index);
+    for (const ServerId id : {0, 1, 2}) add_server(id).heartbeat->set_host("rack");
+    for (const ServerId id : {3, 4}) add_server(id);
+    client = &add_client("client");
+    simulation.run_for(15s);
+  }
+
+  size_t count_down_targets() {
+    return std::ranges::count_if(client->map.targets,
+                                 [](const auto& entry) { return !entry.second.is_up(); });
+  }
+};
+
+TEST_F(LargeDomainTest, ServersOfOneSilentDomainAreMarkedDown) {
+  const uint32_t leader = wait_for_leader();
+  for (const ServerId id : {0, 1, 2}) servers[id]->node.pause();
+  simulation.run_for(8s);
+  EXPECT_EQ(count_down_targets(), 3);
+  EXPECT_EQ(wait_for_leader(), leader);
+}
+
+TEST_F(LargeDomainTest, ManagerThatHearsOneSmallDomainMarksNoServerDown) {
+  for (const ServerId id : {0, 1, 2, 3}) servers[id]->node.pause();
+  simulation.run_for(30s);
+  EXPECT_EQ(count_down_targets(), 0);
+}
+
 TEST_F(ServerTest, AdminSettingsSurviveFailover) {
   wire::ManagerRequest request;
   request.mutable_set_draining()->set_server(1);

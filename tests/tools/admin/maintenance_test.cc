@@ -5,6 +5,21 @@
 namespace seamfs {
 namespace {
 
+TEST(MaintenanceTest, DrainIsRefusedWhileReplicasDiffer) {
+  Health health;
+  for (ServerId id = 0; id < 4; ++id) {
+    DiskHealth& disk = health.servers[id].disks.emplace_back();
+    disk.target.set_id(id);
+    disk.target.set_host(std::to_string(id));
+    disk.group_count = 1;
+  }
+  EXPECT_TRUE(check_drain(health, {1}));
+  health.has_differing_replicas = true;
+  const Status refusal = check_drain(health, {1});
+  ASSERT_FALSE(refusal);
+  EXPECT_THAT(refusal.error().message, testing::HasSubstr("replicas of some files differ"));
+}
+
 TEST(MaintenanceTest, NoServerIsSafeToStopWhileReplicasDiffer) {
   const auto check_status = [](const wire::ClusterStatus& status) {
     Health health = assess_health(status);

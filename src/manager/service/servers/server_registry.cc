@@ -5,6 +5,7 @@
 #include "manager/service/storage/keys.h"
 #include "shared/common/test_hooks.h"
 #include "shared/placement/group_planner.h"
+#include "shared/placement/membership.h"
 
 namespace seamfs {
 namespace {
@@ -29,6 +30,8 @@ constexpr int kMaxFlapCount = 5;
 constexpr size_t kHostsPerFlappingHost = 10;
 // The time that clients get to reconnect to a target that has returned.
 constexpr Duration kClientReconnectTimeout = 5s;
+// The time that a new primary gets to report the inconsistent inodes of its predecessor.
+constexpr Duration kPinDuration = 10s;
 
 std::string describe_target(const wire::Target& target) {
   return fmt::format("disk {} of server {}", get_disk_index(target.id()), target.server());
@@ -43,6 +46,11 @@ int64_t get_wall_time_s(const ControlState& state) {
 bool ServerRegistry::Server::is_up() const {
   return std::ranges::any_of(
       targets, [](const auto& entry) { return entry.second.record.target().is_up(); });
+}
+
+bool ServerRegistry::Server::is_out() const {
+  return std::ranges::all_of(
+      targets, [](const auto& entry) { return entry.second.record.target().is_out(); });
 }
 
 void ServerRegistry::load_server(const metadata::TargetRecord& record) {
@@ -173,8 +181,29 @@ void ServerRegistry::update_drained_states() {
   for (const auto& [id, set] : state_.map.stripe_sets) clear_drained_states(set.members());
 }
 
+// A move copies the primary's replica and deletes another, which may be the only intact one (P9).
+// Pins the targets that report inconsistent inodes, or have sent no report in this term.
+void ServerRegistry::update_pinned_targets() {
+  const TimePoint now = state_.get_active_time();
+  const auto is_deleted = [this](InodeId inode) { return state_.map.is_deleted(inode); };
+  std::set<TargetId> pinned_targets;
+  for (auto& [id, server] : servers_) {
+    for (auto& [target_id, target] : server.targets) {
+      if (!std::ranges::all_of(target.inconsistent_inodes, is_deleted)) {
+        target.pin_end_time = now + kPinDuration;
+      }
+      if (now < target.pin_end_time || (server.connection == 0 && server.is_up())) {
+        pinned_targets.insert(target_id);
+      }
+    }
+  }
+  needs_plan_ |= !std::ranges::includes(pinned_targets, pinned_targets_);
+  pinned_targets_ = std::move(pinned_targets);
+}
+
 void ServerRegistry::check_timeouts() {
   update_drained_states();
+  update_pinned_targets();
   needs_plan_ |= needs_new_plan(planned_space_, make_space_table());
   const TimePoint now = state_.get_active_time();
   demotions_.update_targets(now);
@@ -263,13 +292,15 @@ void ServerRegistry::update_groups() {
     if (is_unresponsive(server)) mark_down(server, "of failure reports");
     for (const TargetId id : failed_targets) mark_down(server.targets.at(id), "of failure reports");
   }
-  if (!std::exchange(needs_plan_, false)) return;
+  if (!needs_plan_) return;
+  update_pinned_targets();
+  needs_plan_ = false;
   planned_space_ = make_space_table();
   const ManagerOptions& options = state_.context.options;
   if (state_.map.groups.empty() && servers_.size() < options.initial_server_count) return;
   const auto group_count = std::max<uint32_t>(options.group_count, state_.map.groups.size());
-  for (const auto& group :
-       plan_group_changes(state_.map, group_count, state_.get_next_revision(), planned_space_)) {
+  for (const auto& group : plan_group_changes(state_.map, group_count, state_.get_next_revision(),
+                                              planned_space_, pinned_targets_)) {
     save_group(group);
   }
   stripe_sets_.update_sets(planned_space_);
@@ -371,17 +402,30 @@ size_t ServerRegistry::count_up_servers() const {
   return std::ranges::count_if(servers_, [](const auto& entry) { return entry.second.is_up(); });
 }
 
+bool ServerRegistry::is_one_domain_silent(
+    const std::function<bool(const Server&)>& is_heard) const {
+  std::set<std::string_view> heard_domains;
+  std::set<std::string_view> silent_domains;
+  for (const auto& [id, server] : servers_) {
+    if (server.is_drained || server.is_out()) continue;
+    (is_heard(server) ? heard_domains : silent_domains)
+        .insert(server.get_process_record().target().host());
+  }
+  if (silent_domains.size() != 1) return false;
+  heard_domains.erase(*silent_domains.begin());
+  return heard_domains.size() >= kMinInSyncCount;
+}
+
 bool ServerRegistry::hears_minority(const std::function<bool(const Server&)>& is_heard) const {
   size_t expected_count = 0;
   size_t heard_count = 0;
   for (const auto& [id, server] : servers_) {
     if (server.is_drained) continue;
-    const bool is_out = std::ranges::all_of(
-        server.targets, [](const auto& entry) { return entry.second.record.target().is_out(); });
     if (is_heard(server)) ++heard_count;
-    if (is_heard(server) || !is_out) ++expected_count;
+    if (is_heard(server) || !server.is_out()) ++expected_count;
   }
-  return 2 * heard_count < expected_count && SEAMFS_RULE("L11") && SEAMFS_RULE("L11.minority");
+  return 2 * heard_count < expected_count && !is_one_domain_silent(is_heard) &&
+         SEAMFS_RULE("L11") && SEAMFS_RULE("L11.minority");
 }
 
 bool ServerRegistry::can_judge_peers() const {
@@ -392,9 +436,8 @@ bool ServerRegistry::can_judge_peers() const {
 }
 
 bool ServerRegistry::is_in_contact_with_most_servers() const {
-  if (hears_minority([this](const Server& server) { return !is_unresponsive(server); })) {
-    return false;
-  }
+  const auto is_heard = [this](const Server& server) { return !is_unresponsive(server); };
+  if (hears_minority(is_heard)) return false;
   size_t up_count = 0;
   size_t responsive_count = 0;
   for (const auto& [id, server] : servers_) {
@@ -402,7 +445,7 @@ bool ServerRegistry::is_in_contact_with_most_servers() const {
     ++up_count;
     if (!is_unresponsive(server)) ++responsive_count;
   }
-  return 2 * responsive_count > up_count || !SEAMFS_RULE("L11");
+  return 2 * responsive_count > up_count || is_one_domain_silent(is_heard) || !SEAMFS_RULE("L11");
 }
 
 bool ServerRegistry::is_majority_silent() const {
@@ -418,7 +461,8 @@ bool ServerRegistry::is_majority_silent() const {
   if (expected_count == 0) {
     return !servers_.empty() && state_.get_active_time().time_since_epoch() > kIsolationTimeout;
   }
-  return 2 * silent_count > expected_count;
+  return 2 * silent_count > expected_count &&
+         !is_one_domain_silent([this](const Server& server) { return !is_unresponsive(server); });
 }
 
 Duration ServerRegistry::get_silence(const Server& server) const {

@@ -65,6 +65,7 @@ class ServerRegistry {
     metadata::TargetRecord record;
     wire::TargetStatistics statistics;
     std::vector<InodeId> inconsistent_inodes;
+    TimePoint pin_end_time;                  // See update_pinned_targets().
     bool is_running = false;                 // According to its server.
     std::string failure;                     // Why it is not running.
     std::optional<TimePoint> recovery_time;  // When this incarnation was last marked up again.
@@ -94,6 +95,7 @@ class ServerRegistry {
       return targets.begin()->second.record;
     }
     [[nodiscard]] bool is_up() const;
+    [[nodiscard]] bool is_out() const;
   };
 
   // Heartbeats, in server_heartbeats.cc.
@@ -117,6 +119,7 @@ class ServerRegistry {
   void mark_down(Server& server, std::string_view reason);
   void update_out_state(Target& target);
   void update_drained_states();
+  void update_pinned_targets();
   void save_target(const Target& target);
   void save_entry(const wire::Target& entry);
   void save_group(const wire::Group& group);
@@ -126,8 +129,11 @@ class ServerRegistry {
   [[nodiscard]] Duration get_silence(const Server& server) const;
   [[nodiscard]] bool is_disconnected(const Server& server) const;
   [[nodiscard]] bool is_unresponsive(const Server& server) const;
-  // True if `is_heard` holds for fewer than half of the servers that are neither out nor drained
-  // (L11).
+  // True if `is_heard` fails in exactly one failure domain, and holds in at least two others. The
+  // fault model covers the loss of that domain, however many servers it has.
+  [[nodiscard]] bool is_one_domain_silent(const std::function<bool(const Server&)>& is_heard) const;
+  // True if `is_heard` holds for fewer than half of the servers that are neither out nor drained,
+  // and the loss of one failure domain does not explain that (L11).
   [[nodiscard]] bool hears_minority(const std::function<bool(const Server&)>& is_heard) const;
   // True if one server's report may mark another one down (L11).
   [[nodiscard]] bool can_judge_peers() const;
@@ -140,6 +146,7 @@ class ServerRegistry {
                             [this](const wire::Target& entry) { save_entry(entry); }};
   std::map<ServerId, std::string> unreachable_servers_;
   StripeSetTable stripe_sets_{state_};
+  std::set<TargetId> pinned_targets_;
   TimePoint timeouts_resume_time_;
   bool needs_plan_ = true;
   SpaceTable planned_space_;  // The input of the last plan.

@@ -1,0 +1,13 @@
+# A rewrite after an accepted loss outranked returned disks
+
+- **Found by** an independent tester of the operator's tools, a model.
+- **Symptom.** Two servers were given up with `accept-loss` and `remove-server`, and returned intact before any client wrote.
+  The second `accept-loss` kept the stale copy, and 3 of 48 saved records were lost.
+- **Cause.** Accepting a group's loss cleared its absent disks, which lifted S6. Repair then narrowed the stripes, and that raised
+  the stale copy's data version.
+- **Fix.** The group keeps its absent disks, so repair, the cleaner and the inline converter wait for its first write.
+- **Failed attempt.** That alone also kept the stripes of truncated files. Collection now ignores gaps that an accepted loss covers.
+- **Test.** `RewriteAfterAnAcceptedLossDoesNotSupersedeReturnedDisks`, which also runs without its rule. The tester's script loses no record.
+- **Cost.** Stripes that are too wide stay degraded until a write, a new server or another `accept-loss`, for which status asks.
+- **Limit.** Any `accept-loss` while no group waits permits rewrites, also one that is repeated for lost stripes.
+  The stored versions do not tell a rewrite from a client's write.
