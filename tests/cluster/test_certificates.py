@@ -6,6 +6,7 @@ import json
 import os
 import re
 import shutil
+import subprocess
 import time
 
 import pytest
@@ -184,6 +185,16 @@ def test_servers_and_managers_refuse_writer_with_read_only_certificate(private_c
         run_seamfs("evict", cluster.admin_file, session["session"], check=False)
     with seamfs.Client(cluster.client_file) as client, client.open("/survey") as file:
         assert file.pread(100, 0) == b"record"
+
+
+@pytest.mark.xfail(strict=True, reason="nothing maps a serial number to a manager's certificate")
+def test_revoke_refuses_the_serial_of_a_manager(private_cluster):
+    cluster = private_cluster
+    cluster.start()
+    path = cluster.directory / "manager-0" / "seamfs.pem"
+    command = ["openssl", "x509", "-noout", "-serial", "-in", path]
+    serial = int(subprocess.check_output(command, text=True).removeprefix("serial="), 16)
+    assert run_seamfs("revoke", cluster.admin_file, f"{serial:016x}", check=False).returncode != 0
 
 
 def test_server_needs_its_own_valid_certificate(private_cluster):
