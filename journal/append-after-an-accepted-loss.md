@@ -3,6 +3,7 @@
 - **Found by** an independent tester of the operator's tools, a model.
 - **Symptom.** After `accept-loss`, `stat` failed, but an append succeeded at the offset of a lost record. `seamfs holes` then called that record complete.
 - **Cause.** The append used a size that was only a lower bound.
-- **Fix.** It fails with `EIO` for as long as `stat` does.
+- **Fix.** It fails with `EIO` until a truncate has set the size.
+- **Failed attempt.** Failing only until `seamfs salvage`, after which the size is still a lower bound.
 - **Test.** `DiskLossTest.AppendFailsWhileTheSizeIsHidden`.
-- **Cost.** Appends need `seamfs salvage` or a truncate after a loss.
+- **Cost.** Appends need a truncate after a loss.

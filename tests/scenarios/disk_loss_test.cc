@@ -165,6 +165,7 @@ TEST_F(DiskLossTest, AppendFailsWhileTheSizeIsHidden) {
   lose_latest_writes();
   EXPECT_EQ(get_error_code(file.append("record")), EIO);
   administrator.salvage_files({file.get_inode().id()});
+  EXPECT_EQ(get_error_code(file.append("record")), EIO);
   ASSERT_OK(file.truncate(kSecond.end));
   EXPECT_EQ(file.append("record"), kSecond.end);
 }

@@ -71,6 +71,10 @@ void OpenFile::write_at_end(Buffer data, PreviousPiece previous, Callback<uint64
           callback = std::move(callback)](const Result<SizeSample>& size) mutable {
         if (!size) return callback(std::unexpected(size.error()));
         if (size->is_hidden) return callback(make_hidden_size_error(layout_.inode, size->size));
+        if (size->is_lower_bound) {
+          return callback(make_error(EIO, "inode={} may have lost its end; truncate it to append",
+                                     layout_.inode));
+        }
         if (data.empty()) return callback(size->size);
         // The write notices a truncation after the size query, and this check one before it.
         check_previous_piece(previous.end,

@@ -88,9 +88,11 @@ uint64_t TrashPurger::compute_shortage_bytes() {
   });
   const FileCapacity capacity = compute_file_capacity(state_.map, space);
   if (capacity.total_bytes == 0) return 0;  // Servers are missing, not space.
-  const uint64_t reserve_bytes = (has_all_disks ? reservations_.compute_withheld_bytes(space) : 0) +
-                                 std::max(compute_own_capacity(state_.map, space) / kReserveDivisor,
-                                          std::min(capacity.total_bytes / 2, kMinReserveBytes));
+  uint64_t reserve_bytes = compute_own_capacity(state_.map, space) / kReserveDivisor;
+  if (has_all_disks) {
+    reserve_bytes = reservations_.compute_withheld_bytes(space) +
+                    std::max(reserve_bytes, std::min(capacity.total_bytes / 2, kMinReserveBytes));
+  }
   uint64_t shortage_bytes = reserve_bytes - std::min(reserve_bytes, capacity.free_bytes);
   if (const auto shortfall = find_rebuild_shortfall(state_.map, space);
       shortfall && has_all_disks) {
