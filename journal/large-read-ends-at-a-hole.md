@@ -10,3 +10,4 @@
 - **Cost.** A split read that reaches the end of the file sends one listing to each group of its rest. So does a mount's read above 512 KiB of unknown
   length, which then also waits for the writers of the next 2 GiB. Each short read of a mount inspects its caller.
 - **Limit.** A read into more than 63 buffers can have smaller pieces. With `O_DIRECT`, io_uring or an untraced caller, the mount takes those for whole calls.
+  Python's `read()` without a size makes separate calls, and its case of the test is expected to fail.

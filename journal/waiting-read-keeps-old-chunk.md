@@ -7,4 +7,5 @@
 - **Rejected.** Comparing truncation revisions, because an overwrite of the head had the same effect.
 - **Test.** `ClientReadTest.ReadWhenSavedKeepsNoChunkFromBeforeItsWait`.
 - **Cost.** Such a read that has to wait takes two more round trips, and transfers its bytes twice. About one survey record in 22 crosses a boundary.
-- **Limit.** Like any read, the last round is not atomic. The library waits for each 4 MiB of a larger range separately.
+- **Limit.** Like any read, the last round is not atomic. The library waits for each 4 MiB of a larger range separately, so
+  `test_large_waiting_read_keeps_no_truncated_bytes` is expected to fail.

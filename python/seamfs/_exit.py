@@ -84,3 +84,15 @@ def find_wrappers(streams: Sequence[io.IOBase]) -> list[io.IOBase]:
 def flush_wrapper(wrapper: io.IOBase) -> None:
     with contextlib.suppress(ValueError):  # The wrapper is closed or detached.
         wrapper.flush()
+
+
+def close_wrapper(wrapper: io.IOBase) -> None:
+    with contextlib.suppress(ValueError):  # The wrapper is detached.
+        wrapper.close()
+
+
+def check_uninterrupted(wrapper: io.IOBase) -> None:
+    """Raises RuntimeError in a signal handler that has interrupted a call of `wrapper`."""
+    if isinstance(wrapper, io.BufferedIOBase):
+        with contextlib.suppress(ValueError):  # The wrapper is closed or detached.
+            wrapper.write(b"")

@@ -9,7 +9,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import Self
 
-from ._exit import WorkerExit, find_wrappers, flush_wrapper
+from ._exit import WorkerExit, check_uninterrupted, close_wrapper, find_wrappers, flush_wrapper
 from ._handle import Handle
 from ._library import (
     STATISTICS_NAMES,
@@ -21,7 +21,7 @@ from ._library import (
     check_result,
     load_library,
 )
-from .file import File, check_offset, convert_to_milliseconds, stop_wrapper_writes
+from .file import File, check_offset, convert_to_milliseconds
 from .protection import Event, Protection, convert_event
 from .status import FileStatus, read_status
 
@@ -104,15 +104,19 @@ class Client:
         with self._files_lock:
             self._is_closing = True
             files = list(self._files)
-        wrappers = stop_wrapper_writes(files)
+        wrappers = find_wrappers([file for file in files if not file.closed])
+        for wrapper in wrappers:
+            check_uninterrupted(wrapper)
         self._worker_exit.cancel()
         atexit.unregister(self.close)
         with contextlib.ExitStack() as cleanup:
             cleanup.callback(self._handle.close, self._library.seamfs_disconnect_checked)
             for file in files:
                 cleanup.callback(file.close)
-            for wrapper in wrappers:
-                cleanup.callback(flush_wrapper, wrapper)
+            # All are flushed before the first is closed, because two may share a file.
+            for function in (close_wrapper, flush_wrapper):
+                for wrapper in wrappers:
+                    cleanup.callback(function, wrapper)
 
     def __enter__(self) -> Self:
         return self

@@ -1,6 +1,5 @@
 """An open file."""
 
-import contextlib
 import ctypes
 import errno
 import io
@@ -8,7 +7,6 @@ import itertools
 import math
 import os
 import sys
-import threading
 import time
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple, TypeVar
@@ -16,7 +14,6 @@ from typing import Any, NamedTuple, TypeVar
 import numpy as np
 import numpy.typing as npt
 
-from ._exit import find_wrappers
 from ._handle import Handle
 from ._library import BATCH_REQUEST, check_result, load_library
 from .status import FileStatus, read_status
@@ -66,6 +63,11 @@ def _view_bytes(buffer: Buffer, is_output: bool) -> tuple[Any, int]:
     return ctypes.byref(ctypes.c_char.from_buffer(view)), view.nbytes
 
 
+def _is_from_wrapper(data: Buffer) -> bool:
+    """The buffered classes of io pass views that have no underlying object."""
+    return isinstance(data, memoryview) and data.obj is None
+
+
 def _make_requests(
     offsets: npt.ArrayLike, rows: npt.NDArray[Any], *, is_output: bool
 ) -> npt.NDArray[Any]:
@@ -96,7 +98,6 @@ class File(io.RawIOBase):
         self._handle = handle
         self._client_handle = client_handle
         self._flags = flags
-        self._closing_thread_ids: set[int] = set()
         # The offset and bytes of a write() that appended them and then raised an exception.
         self._interrupted_append: tuple[int, bytes] | None = None
         self._position = self.stat().st_size if flags & os.O_APPEND else 0
@@ -243,11 +244,6 @@ class File(io.RawIOBase):
     def stat(self) -> FileStatus:
         return read_status(lambda output: self._handle.call(self._library.seamfs_fstat, output))
 
-    @property
-    def closed(self) -> bool:
-        thread_ids = self._closing_thread_ids
-        return super().closed or bool(thread_ids) and threading.get_ident() not in thread_ids
-
     def _check_open(self) -> None:
         if self.closed:
             raise ValueError("the file is closed")
@@ -284,7 +280,7 @@ class File(io.RawIOBase):
                 )
             except BaseException:
                 # A signal handler raises only after the append, and io's buffers then repeat it.
-                if output_offset.value != _NO_OFFSET:
+                if output_offset.value != _NO_OFFSET and _is_from_wrapper(data):
                     self._interrupted_append = output_offset.value, memoryview(data).tobytes()
                 raise
             self._interrupted_append = None
@@ -296,7 +292,7 @@ class File(io.RawIOBase):
 
     def _find_interrupted_append(self, data: Buffer) -> tuple[int, int] | None:
         """Returns the offset and length of the prefix of `data` that is already appended."""
-        if self._interrupted_append is None:
+        if self._interrupted_append is None or not _is_from_wrapper(data):
             return None
         offset, prefix = self._interrupted_append
         is_repeated = memoryview(data).tobytes().startswith(prefix)
@@ -333,15 +329,3 @@ class File(io.RawIOBase):
 
     def _free(self, pointer: ctypes.c_void_p) -> int:
         return self._client_handle.call(lambda _: int(self._library.seamfs_close(pointer)))
-
-
-def stop_wrapper_writes(files: list[File]) -> list[io.IOBase]:
-    """Returns find_wrappers() of `files`, which all other threads see as closed from now on."""
-    wrappers = find_wrappers([file for file in files if not super(File, file).closed])
-    for wrapper in wrappers:
-        if isinstance(wrapper, io.BufferedIOBase):
-            with contextlib.suppress(ValueError):  # The wrapper is closed or detached.
-                wrapper.write(b"")  # Raises RuntimeError if a signal handler has interrupted it.
-    for file in files:
-        file._closing_thread_ids.add(threading.get_ident())
-    return wrappers

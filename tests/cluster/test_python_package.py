@@ -1,6 +1,7 @@
 import contextlib
 import ctypes
 import errno
+import functools
 import io
 import os
 import stat
@@ -13,7 +14,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import seamfs
-from local_cluster import RECORD_SIZE, expect_errno
+from local_cluster import RECORD_SIZE, expect_errno, wait_until
 from seamfs._library import load_library
 
 pytestmark = pytest.mark.loads_library
@@ -490,7 +491,7 @@ def test_keyboard_interrupt_in_a_call_does_not_block_close(client, unique_name, 
     assert client.open(unique_name).read() == b"data"
 
 
-def test_interrupted_append_of_a_wrapper_is_stored_once(client, unique_name, monkeypatch):
+def interrupt_next_append(monkeypatch):
     library = load_library()
     append = library.seamfs_append
 
@@ -499,9 +500,13 @@ def test_interrupted_append_of_a_wrapper_is_stored_once(client, unique_name, mon
         append(*arguments)
         raise KeyboardInterrupt
 
+    monkeypatch.setattr(library, "seamfs_append", append_and_interrupt)
+
+
+def test_interrupted_append_of_a_wrapper_is_stored_once(client, unique_name, monkeypatch):
     with io.BufferedWriter(client.open(unique_name, "a")) as writer:
         writer.write(b"first")
-        monkeypatch.setattr(library, "seamfs_append", append_and_interrupt)
+        interrupt_next_append(monkeypatch)
         with pytest.raises(KeyboardInterrupt):
             writer.flush()
         writer.write(b"second")
@@ -510,18 +515,47 @@ def test_interrupted_append_of_a_wrapper_is_stored_once(client, unique_name, mon
     assert client.open(unique_name).read() == b"firstsecondfirst"
 
 
-def test_wrapper_refuses_a_write_after_the_last_flush(client, unique_name, monkeypatch):
-    file = client.open(unique_name, "w")
-    writer, close_file, writes = io.BufferedWriter(file), file.close, []
+def test_interrupted_unbuffered_append_shortens_no_later_write(client, unique_name, monkeypatch):
+    with client.open(unique_name, "a") as file:
+        interrupt_next_append(monkeypatch)
+        with pytest.raises(KeyboardInterrupt):
+            file.write(b".")
+        assert file.write(b"..!") == 3
+    assert client.open(unique_name).read() == b"...!"
 
-    def write_and_close():
-        with ThreadPoolExecutor(1) as pool:
-            writes.append(pool.submit(writer.write, b"data"))
-        close_file()
 
-    monkeypatch.setattr(file, "close", write_and_close)
-    client.close()
-    assert isinstance(writes[0].exception(), ValueError)
+def test_close_saves_a_buffered_write_during_the_close_of_another_file(
+    cluster, client, unique_name
+):
+    closing_client = seamfs.Client(cluster.client_file)
+    paths = [unique_name + suffix for suffix in "ab"]
+    writers = [io.BufferedWriter(closing_client.open(path, "w")) for path in paths]
+
+    def write_and_close(writer, other_writer):
+        if not other_writer.closed:
+            other_writer.write(b"data")
+        seamfs.File.close(writer.raw)
+
+    for pair in (writers, writers[::-1]):
+        pair[0].raw.close = functools.partial(write_and_close, *pair)
+    closing_client.close()
+    assert sum(client.stat(path).st_size for path in paths) == 4
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="each 4 MiB waits separately")
+def test_large_waiting_read_keeps_no_truncated_bytes(files):
+    writer, reader = files
+    writer.pwrite(b"a" * (4 << 20), 0)
+    writer.fsync()
+    rows = np.zeros((1, 5 << 20), np.uint8)
+    with ThreadPoolExecutor(1) as pool:
+        read = pool.submit(reader.gather_saved, [0], rows, 120)
+        wait_until(lambda: rows[0, 0])
+        writer.truncate(0)
+        writer.pwrite(b"b" * rows.size, 0)
+        writer.fsync()
+        read.result()
+    assert rows[0, 0] == ord("b")
 
 
 def test_close_flushes_a_frozen_wrapper(client, unique_name, run_program):
@@ -557,7 +591,16 @@ def test_new_file_gets_the_umask_without_proc(client, unique_name, run_program, 
     assert stat.S_IMODE(client.stat(unique_name).st_mode) == 0o640
 
 
-@pytest.mark.parametrize("interface", ["pread", "preadv", "small_buffers", "library"])
+@pytest.mark.parametrize(
+    "interface",
+    [
+        "pread",
+        "preadv",
+        "small_buffers",
+        "library",
+        pytest.param("readall", marks=pytest.mark.xfail(reason="it makes one call per 4 MiB")),
+    ],
+)
 def test_large_read_sees_an_unsaved_record_behind_a_hole(
     cluster, client, descriptors, unique_name, interface
 ):
@@ -574,6 +617,9 @@ def test_large_read_sees_an_unsaved_record_behind_a_hole(
             data = bytearray(hole_size + RECORD_SIZE)
             if interface == "pread":
                 data = os.pread(descriptors[0], len(data), offset)
+            elif interface == "readall":
+                reader.seek(offset)
+                data = reader.read()
             elif interface == "preadv":
                 os.preadv(descriptors[0], [data], offset)
             elif interface == "small_buffers":
@@ -593,4 +639,19 @@ def test_close_during_a_wrappers_write_keeps_its_bytes(client, unique_name, monk
         with pytest.raises(RuntimeError, match="reentrant"):
             writer.flush()
         monkeypatch.undo()
+    assert client.stat(unique_name).st_size == 4
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="io accepts writes after its flush")
+def test_write_after_the_last_flush_of_a_wrapper_is_saved(cluster, client, unique_name):
+    with seamfs.Client(cluster.client_file) as closing_client:
+        file = closing_client.open(unique_name, "w")
+        wrapper = io.TextIOWrapper(file)
+
+        def write_and_close():
+            if not wrapper.closed:
+                wrapper.write("data")  # As another thread could.
+            seamfs.File.close(file)
+
+        file.close = write_and_close
     assert client.stat(unique_name).st_size == 4
