@@ -290,9 +290,35 @@ TEST_F(RefusedFlushTest, FailedWriteAcknowledgesNoLoss) {
 TEST_F(RefusedFlushTest, LossEndsWhenAllItsBytesAreSavedAgainOrTruncated) {
   lose_bytes_of_closed_file();
   ASSERT_OK(open_for_process(1).truncate(kRecord.begin + 2));
+  EXPECT_EQ(get_error_code(open_for_process(3).sync()), EIO);
   EXPECT_EQ(get_error_code(open_for_process(2).save(kRecord.begin, "x")), EIO);
   ASSERT_OK(open_for_process(3).save(kRecord.begin + 1, "y"));
   ASSERT_OK(open_for_process(4).sync());
+}
+
+TEST_F(RefusedFlushTest, AppendOverTheLostRangeKeepsTheLoss) {
+  lose_bytes_of_closed_file();
+  EXPECT_EQ(get_error_code(open_for_process(1).sync()), EIO);
+  ScriptedFile appender = open_for_process(1);
+  EXPECT_EQ(appender.append(std::string(kRecord.end, 'x')), 0U);
+  ASSERT_OK(appender.sync());
+  EXPECT_EQ(get_error_code(open_for_process(2).sync()), EIO);
+}
+
+// The offset of such a write may come from lseek(SEEK_END), whose result the loss has lowered.
+TEST_F(RefusedFlushTest, RewriteBeforeTheFirstReportKeepsTheLoss) {
+  lose_bytes_of_closed_file();
+  ScriptedFile writer = open_for_process(1);
+  EXPECT_EQ(get_error_code(save_range(writer, kRecord)), EIO);
+  EXPECT_EQ(get_error_code(open_for_process(2).sync()), EIO);
+}
+
+TEST_F(RefusedFlushTest, RewriteAfterAnotherProcessesReportFailsOnceAndEndsTheLoss) {
+  lose_bytes_of_closed_file();
+  EXPECT_EQ(get_error_code(open_for_process(1).sync()), EIO);
+  ScriptedFile writer = open_for_process(2);
+  EXPECT_EQ(get_error_code(save_range(writer, kRecord)), EIO);
+  ASSERT_OK(open_for_process(3).sync());
 }
 
 TEST_F(RefusedFlushTest, RewriteThatIsLostTooKeepsTheLoss) {

@@ -221,7 +221,8 @@ void Client::inherit_loss(HandleId handle) {
     return rewritten_ranges_[handle].contains(range);
   };
   if (loss == nullptr || loss->acknowledging_process_ids.contains(found->process_id) ||
-      std::ranges::all_of(loss->ranges.list_ranges(), is_rewritten)) {
+      (loss->notified_process_ids.contains(found->process_id) &&
+       std::ranges::all_of(loss->ranges.list_ranges(), is_rewritten))) {
     return;
   }
   handles_.at(handle).inherited_loss = std::unexpected(loss->error);
@@ -237,7 +238,8 @@ std::function<void(ByteRange)> Client::make_rewrite_recorder(HandleId handle) {
   if (!losses.has_losses()) return nullptr;
   const Result<Handle> found = find_handle(handle);
   const UnreportedLosses::Loss* initial_loss = found ? losses.find_loss(found->inode) : nullptr;
-  if (initial_loss == nullptr) return nullptr;
+  // Before the first report, a write into the lost range may be new data at the lowered file size.
+  if (initial_loss == nullptr || initial_loss->notified_process_ids.empty()) return nullptr;
   const bool is_notified =
       found->process_id != 0 && initial_loss->notified_process_ids.contains(found->process_id);
   return [this, handle, is_notified](ByteRange range) {
@@ -270,9 +272,9 @@ Callback<uint64_t> Client::track_rewrite(HandleId handle, const Buffer& data,
                                          Callback<uint64_t> callback) {
   auto record_rewrite = make_rewrite_recorder(handle);
   if (!record_rewrite || data.empty()) return callback;
-  return [record_rewrite, length = data.size(),
-          callback = std::move(callback)](Result<uint64_t> offset) mutable {
-    if (offset) record_rewrite({*offset, *offset + length});
+  return [record_rewrite, callback = std::move(callback)](Result<uint64_t> offset) mutable {
+    // An append acknowledges the loss, but replaces no lost bytes even if it gets their offset.
+    if (offset) record_rewrite({});
     callback(std::move(offset));
   };
 }

@@ -189,7 +189,7 @@ class Client {
   // process.
   void inherit_loss(HandleId handle);
   // Returns a function to call with the range of a write that starts now, if that succeeds. It is
-  // null if the file has no loss.
+  // null if the file has no reported loss.
   [[nodiscard]] std::function<void(ByteRange)> make_rewrite_recorder(HandleId handle);
   [[nodiscard]] Callback<void> track_rewrite(HandleId handle, const ExtentList& extents,
                                              Callback<void> callback);

@@ -12,7 +12,7 @@ namespace seamfs {
 
 // The losses of SessionView::record_loss(), which outlive handles and sessions (P7). A report does
 // not end one, because it may have gone to another program than the writer. It ends when
-// this client has replaced or truncated all of its ranges.
+// this client has truncated all of its ranges, or overwritten them after a report.
 class UnreportedLosses {
  public:
   struct Loss {

@@ -103,9 +103,16 @@ bool has_unreplaced_bytes(const FileHistory& file, SessionId session, Tick loss,
       ranges.insert(update.range);
     }
   }
+  const auto follows_report = [&](const Update& write) {
+    return std::ranges::any_of(file.operations, [&](const Operation* sync) {
+      return sync->kind == kSync && sync->client == call.client && sync->has_failed_with(EIO) &&
+             sync->open->start > loss && sync->finish < write.start;
+    });
+  };
   for (const Update& update : file.updates) {
     if (update.operation != nullptr && update.operation->client == call.client &&
-        update.operation->open->start > loss && update.saved < call.open->start) {
+        update.operation->open->start > loss && update.saved < call.open->start &&
+        (update.is_hole() || (update.operation->kind != kAppend && follows_report(update)))) {
       ranges.erase(update.range);
     }
   }
