@@ -9,7 +9,8 @@
 - **Fix.** Until an append has ended, its node's size queries, and reads and writes of its range, wait. Before it fails, it waits
   for the replies to its flushes and removes its unsaved bytes from the cache and from the refused flushes, which may carry other
   bytes too. An append whose own bytes are saved succeeds, even if other bytes of the file are out of space.
-- **Tests.** `AppendThatFailsForSpaceIsNotSavedLater` and `PartlySavedAppendIsNotCompletedAfterItsFailure` failed without the fix.
+- **Tests.** `AppendThatFailsForSpaceIsNotSavedLater` failed without the fix.
   `FailedAppendIsInvisibleToItsOwnNode` covers the fault of the first attempt.
 - **Cost.** Those calls wait for one flush, or about 2 s on full disks. Each append to full disks takes 2 s to fail.
-- **Limit.** Groups save their chunks independently. If one has accepted its part of a failed append, that part stays.
+- **Limit.** Groups save their chunks independently. If one has accepted its part of a failed append, [the rest is saved later](withdrawn-append-leaves-a-torn-record.md).
+  `RetryOfAPartlySavedAppendStoresOneRecord` is expected to fail.

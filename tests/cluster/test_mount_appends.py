@@ -244,6 +244,14 @@ def test_append_stays_whole_beside_an_overwrite(descriptors, pause_append):
     assert hash(os.pread(reader, 4 * MIB, 0)) == hash((b"o" * MIB).ljust(result.result(), b"x"))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the append returns a short count")
+def test_append_stays_whole_beside_a_write_into_its_next_piece(descriptors, pause_append):
+    appender, other, _ = descriptors
+    with pause_append(appender, other) as result:
+        os.pwritev(other, [b"o"], MIB + 100, os.RWF_DSYNC)
+    assert result.result() == 3 * MIB
+
+
 def test_append_stays_whole_beside_a_truncate_and_rewrite(descriptors, pause_append):
     appender, other, reader = descriptors
     with pause_append(appender, other) as result:

@@ -1,5 +1,7 @@
 // Bytes that full disks refuse stay in the writer's cache (C7).
 
+#include <gtest/gtest-spi.h>
+
 #include "scenarios/scenario.h"
 
 namespace seamfs::simulation {
@@ -66,6 +68,26 @@ class RefusedFlushTest : public ScenarioFixture {
     cluster.get_client_node(node).get_runtime().run_exclusive(
         [&] { cluster.get_client(node).hint_writes(file.get_handle(), {0, 1, kKiB, 2}); });
     cluster.run_for(10ms);
+  }
+  // Appends "bc" across a chunk boundary, where only one group has space. Returns the offset, after
+  // it has restored the capacity.
+  uint64_t append_with_refused_part(ScriptedFile& log, bool is_head_saved) {
+    restore_capacity();
+    const TargetId first_primary = log.get_group(0).primary();
+    uint64_t boundary = 0;
+    while (log.get_group(boundary).primary() == first_primary) boundary += kChunkBytes;
+    EXPECT_TRUE(log.save(boundary - 2, "a"));
+    const HoldId hold = cluster.get_fabric().hold_messages([=](const MessageView& message) {
+      return (message.destination != get_server_name(first_primary)) == is_head_saved &&
+             has_request(message, wire::DataRequest::kFlush);
+    });
+    const auto append = log.start_append("bc");
+    cluster.run_for(100ms);
+    set_capacity(kKiB);
+    cluster.get_fabric().release_messages(hold);
+    EXPECT_EQ(get_error_code(append.wait_for_result()), ENOSPC);
+    restore_capacity();
+    return boundary - 1;
   }
   Status call_writer(void (Client::*method)(Callback<void>)) {
     return start_client_call<void>(cluster, kNodeA, std::mem_fn(method)).wait_for_result();
@@ -525,29 +547,24 @@ TEST_F(RefusedFlushTest, FailedAppendKeepsAnotherWriteToItsBytes) {
   ASSERT_OK(verify_bytes(reader, 1, "x"));
 }
 
-TEST_F(RefusedFlushTest, PartlySavedAppendIsNotCompletedAfterItsFailure) {
-  restore_capacity();
+TEST_F(RefusedFlushTest, PartlySavedAppendLeavesNoTornRecord) {
+  for (const bool is_head_saved : {true, false}) {
+    const std::string name = is_head_saved ? "head" : "tail";
+    ScriptedFile log = open_file(kNodeB, name);
+    const uint64_t offset = append_with_refused_part(log, is_head_saved);
+    ASSERT_OK(log.sync());
+    EXPECT_EQ(open_file(kNodeC, name).read({offset, offset + 10}), "bc");
+  }
+}
+
+// An open bug, marked as an expected failure. See journal/failed-append-saved-later.md.
+TEST_F(RefusedFlushTest, RetryOfAPartlySavedAppendStoresOneRecord) {
   ScriptedFile log = open_file(kNodeB, "log");
-  const TargetId first_primary = log.get_group(0).primary();
-  uint64_t boundary = 0;
-  while (log.get_group(boundary).primary() == first_primary) boundary += kChunkBytes;
-  ASSERT_OK(log.save(boundary - 2, "a"));
-  const HoldId hold =
-      cluster.get_fabric().hold_messages([first_primary](const MessageView& message) {
-        return message.destination != get_server_name(first_primary) &&
-               has_request(message, wire::DataRequest::kFlush);
-      });
-  const auto append = log.start_append("bc");
-  cluster.run_for(100ms);
-  set_capacity(kKiB);
-  cluster.get_fabric().release_messages(hold);
-  ASSERT_EQ(get_error_code(append.wait_for_result()), ENOSPC);
-  ScriptedFile reader = open_file(kNodeC, "log");
-  const auto size_at_failure = reader.get_size();
-  ASSERT_OK(size_at_failure);
-  restore_capacity();
+  const uint64_t offset = append_with_refused_part(log, /*is_head_saved=*/true);
   ASSERT_OK(log.sync());
-  EXPECT_EQ(reader.get_size(), *size_at_failure);
+  const auto retry_offset = log.append("bc");
+  ASSERT_OK(retry_offset);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*retry_offset, offset), "retry_offset");
 }
 
 }  // namespace

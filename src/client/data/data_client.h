@@ -100,7 +100,7 @@ class DataClient {
   virtual void write_exclusive(HandleId handle, ExtentList extents, Callback<void> callback) = 0;
   // Writes `data` at the end of the file, atomically across nodes, saves it and returns its offset.
   // With `is_lock_held` the caller has the file's APPEND lock, which keeps several calls adjacent.
-  // After ENOSPC none of its bytes is saved later.
+  // After ENOSPC none of its bytes is saved later, unless some already are.
   virtual void append(HandleId handle, Buffer data, bool is_lock_held,
                       Callback<uint64_t> callback) = 0;
   // As append() with `is_lock_held`. Fails with ENODATA if a truncate has removed the last byte of

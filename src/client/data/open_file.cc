@@ -135,6 +135,13 @@ void OpenFile::save_or_withdraw(ByteRange range, Callback<uint64_t> callback) {
       writer_.finish_append(range);
       return callback(range.begin);
     }
+    RangeSet unsaved_ranges;
+    cache_.for_each_unsaved_range(range, [&](ByteRange part) { unsaved_ranges.insert(part); });
+    // Withdrawing the rest of a partly saved append would leave a torn record.
+    if (!unsaved_ranges.contains(range)) {
+      writer_.finish_append(range);
+      return callback(std::unexpected(status.error()));
+    }
     if (context_.flusher.try_withdraw_range(layout_.inode, range)) {
       has_refused_sync_ &= get_unsaved_byte_count() > 0;
       writer_.finish_append(range);
