@@ -1,6 +1,7 @@
 import contextlib
 import ctypes
 import errno
+import fcntl
 import functools
 import io
 import os
@@ -599,12 +600,20 @@ def test_new_file_gets_the_umask_without_proc(client, unique_name, run_program, 
         "small_buffers",
         "library",
         pytest.param("readall", marks=pytest.mark.xfail(reason="it makes one call per 4 MiB")),
+        pytest.param(
+            "direct_small_buffers",
+            marks=pytest.mark.xfail(
+                strict=False, raises=AssertionError, reason="the read ends at the hole"
+            ),
+        ),
     ],
 )
 def test_large_read_sees_an_unsaved_record_behind_a_hole(
     cluster, client, descriptors, unique_name, interface
 ):
     path, hole_size = f"{unique_name}/file", 25 << 20
+    if interface == "direct_small_buffers":
+        fcntl.fcntl(descriptors[0], fcntl.F_SETFL, os.O_DIRECT)
     reader = client.open(path)
     with contextlib.ExitStack() as stack:
         clients = [stack.enter_context(seamfs.Client(cluster.client_file)) for _ in range(5)]
@@ -622,7 +631,7 @@ def test_large_read_sees_an_unsaved_record_behind_a_hole(
                 data = reader.read()
             elif interface == "preadv":
                 os.preadv(descriptors[0], [data], offset)
-            elif interface == "small_buffers":
+            elif interface.endswith("small_buffers"):
                 buffers = [bytearray(1) for _ in range(300)] + [memoryview(data)[300:]]
                 os.preadv(descriptors[0], buffers, offset)
             else:

@@ -567,5 +567,24 @@ TEST_F(RefusedFlushTest, RetryOfAPartlySavedAppendStoresOneRecord) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*retry_offset, offset), "retry_offset");
 }
 
+// An open bug, marked as an expected failure. See journal/failed-append-saved-later.md.
+TEST_F(RefusedFlushTest, SavedAppendSucceedsIfOnlyItsResendIsRefused) {
+  restore_capacity();
+  ScriptedFile log = open_file(kNodeB, "log");
+  Fabric& fabric = cluster.get_fabric();
+  const HoldId hold = hold_requests(kNodeB, wire::DataRequest::kFlush);
+  const auto append = log.start_append("abc");
+  ASSERT_TRUE(wait_until_held(hold));
+  fabric.block_direction("", get_client_name(kNodeB));
+  fabric.release_messages(hold);
+  cluster.run_for(100ms);
+  set_capacity(kKiB);
+  fabric.reset_connections(get_client_name(kNodeB));
+  fabric.heal_partitions();
+  const bool has_succeeded = append.wait_for_result().has_value();
+  EXPECT_EQ(open_file(kNodeC, "log").read({0, 10}), "abc");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_succeeded), "has_succeeded");
+}
+
 }  // namespace
 }  // namespace seamfs::simulation
