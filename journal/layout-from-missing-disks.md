@@ -17,3 +17,11 @@
   groups corrects the layout and clears the mark.
 - **Test.** `LayoutDerivedWithoutSomeDisksReturnsNoZeros`, which failed without the fix.
 - **Cost.** If the disks never return, the file stays read-only, even if its layout is right. Most files of a few chunks are ambiguous.
+
+## That fix marked intact files after an earlier loss
+
+- **Found by** an independent tester of the operator's tools, a model.
+- **Symptom.** Long after an `accept-loss`, an inexact recovery with all disks made new files read-only, and their `stat` failed.
+- **Cause.** Every group with an accepted loss counted as unlisted, also for files that were created after the loss.
+- **Fix.** A loss counts only for the inodes that it covers.
+- **Test.** `EarlierAcceptedLossDoesNotAffectAFoundFile`, which failed without the fix.

@@ -10,3 +10,4 @@
   `ManagerThatHearsOneSmallDomainMarksNoServerDown`. Both testers' scripts pass.
 - **Cost.** Managers that are cut off from a large rack mark it down and count its clients' silence, as with a small rack.
 - **Limit.** L11 still applies if a server of another domain is silent too, and not out.
+  `SilentDomainIsMarkedDownBesideAnotherSilentServer` is expected to fail.

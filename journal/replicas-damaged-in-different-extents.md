@@ -27,3 +27,4 @@
 - **Cost.** About 10 bytes for each inline extent in the index on disk. References and fragments are unchanged.
 - **Limit.** An extent that 0.2.0 indexed has no version, and counts as new as its chunk. One that a resync or a repair has copied
   counts as new as its chunk was then. If that is after the missed write, the read still fails with `EIO`.
+  `RepairUsesAnOlderChunkForAnExtentWithoutItsOwnVersion` is expected to fail.

@@ -11,3 +11,4 @@
 - **Cost.** Stripes that are too wide stay degraded until a write, a new server or another `accept-loss`, for which status asks.
 - **Limit.** Any `accept-loss` while no group waits permits rewrites, also one that is repeated for lost stripes.
   The stored versions do not tell a rewrite from a client's write.
+  `RepeatedAcceptLossDoesNotSupersedeReturnedDisks` is expected to fail.

@@ -17,3 +17,4 @@
 - **Limit.** Without proof the truncation is still abandoned, because resuming it could drop saved bytes. Proof is lacking if disks of
   two servers are missing, if no present disk saved the map, or if each late group took a write below the new size and has no whole
   chunk to drop at its end. Closing the last case needs a truncation ID in each group's log and index.
+  `TruncationIsAtomicIfTheLateGroupWasWritten` is expected to fail.

@@ -1,10 +1,12 @@
 // Recovery from a lost or old metadata store (M5).
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "scenarios/metadata_recovery_fixture.h"
 #include "shared/cluster/file_layout.h"
 #include "shared/placement/layout_planner.h"
+#include "simulation/cluster/cluster_operator.h"
 
 namespace seamfs::simulation {
 namespace {
@@ -163,8 +165,15 @@ TEST_F(MetadataRecoveryTest, TruncationInOldBackupDropsNoNewerBytes) {
 
 class InterruptedTruncationTest : public MetadataRecoveryTest {
  protected:
+  // The servers see a later revision than that of their saved maps.
+  void advance_revision() {
+    ASSERT_OK(ScriptedFile(cluster, 1, "other").close());
+    cluster.run_for(2s);
+  }
+
   // Loses the store while the primary for `late_offset` has not learnt of the APPLYING phase.
-  void check_recovery(uint64_t size, uint64_t late_offset) {
+  void check_recovery(uint64_t size, uint64_t late_offset,
+                      const std::function<void()>& before_loss = {}) {
     ScriptedFile file(cluster, 0, "survey");
     ASSERT_OK(save_range(file, kRange));
     const std::string backup = get_backup();
@@ -177,6 +186,7 @@ class InterruptedTruncationTest : public MetadataRecoveryTest {
     });
     const auto truncation = file.start_truncate(size);
     cluster.run_for(200ms);
+    if (before_loss) before_loss();
     ASSERT_FALSE(truncation.is_finished());
     lose_store();
     restart_servers();
@@ -195,6 +205,24 @@ TEST_F(InterruptedTruncationTest, InterruptedTruncationIsAppliedInAllGroupsOrNon
 }
 
 TEST_F(InterruptedTruncationTest, GroupOfTheSizeIsLate) { check_recovery(kChunkBytes + 7, 0); }
+
+TEST_F(InterruptedTruncationTest, TruncationIsResumedFromAnOutdatedMap) {
+  ASSERT_OK(cluster.connect_client(1));
+  check_recovery(3 * kChunkBytes + 7, 3 * kChunkBytes, [this] { advance_revision(); });
+}
+
+// Expected to fail: journal/truncation-partly-applied-after-recovery.md.
+TEST_F(InterruptedTruncationTest, TruncationIsAtomicIfTheLateGroupWasWritten) {
+  constexpr ByteRange kKeptRange{3 * kChunkBytes, 3 * kChunkBytes + 7};
+  ASSERT_OK(cluster.connect_client(1));
+  ScriptedFile writer(cluster, 1, "survey");
+  const auto write_late_group = [&] {
+    ASSERT_OK(save_range(writer, kKeptRange));
+    advance_revision();
+  };
+  EXPECT_NONFATAL_FAILURE(check_recovery(kKeptRange.end, kKeptRange.begin, write_late_group),
+                          "make_bytes");
+}
 
 class RepeatedRecoveryTest : public MetadataRecoveryTest {
  protected:
@@ -237,6 +265,19 @@ TEST_F(MetadataRecoveryTest, OrphanInOldBackupKeepsItsData) {
   ASSERT_OK(recover_from_file(backup));
   cluster.run_for(30s);
   ASSERT_OK(verify_found_file(std::to_string(file.get_inode().id())));
+}
+
+// Expected to fail: without a trash, the map has no record of an unlinked file that is open.
+TEST_F(MetadataRecoveryTest, NameOfADeletedOpenFileDoesNotReturn) {
+  ScriptedFile file(cluster, 0, "survey");
+  ASSERT_OK(save_range(file, kRange));
+  const std::string backup = get_backup();
+  ASSERT_OK(remove_entry("survey"));
+  cluster.run_for(3s);
+  lose_store();
+  ASSERT_OK(recover_from_file(backup));
+  const int error_code = get_error_code(look_up(kRootInode, "survey"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_code, ENOENT), "error_code");
 }
 
 TEST_F(MetadataRecoveryTest, MembershipFollowsDisksWhenAllMapsAreOld) {
@@ -334,6 +375,36 @@ TEST_F(MetadataRecoveryTest, LayoutIsCorrectedWhenMissingDisksReturn) {
   restart_servers();
   ASSERT_OK(recover_and_reconnect());
   ASSERT_OK(verify_file("survey"));
+}
+
+TEST_F(MetadataRecoveryTest, EarlierAcceptedLossDoesNotAffectAFoundFile) {
+  constexpr ByteRange kRecordRange{0, 100};
+  cluster.stop_server(0);
+  save_file("lost");
+  cluster.run_for(7s);
+  for (const size_t server : {1, 2}) {
+    cluster.stop_server(server);
+    cluster.get_disk(server).restore_image({});
+  }
+  restart_servers();
+  cluster.run_for(15s);
+  ASSERT_TRUE(ClusterOperator(cluster).accept_loss());
+  ASSERT_TRUE(cluster.wait_for_full_replication());
+  ASSERT_TRUE(
+      std::ranges::any_of(std::views::values(cluster.get_map().groups), &wire::Group::has_loss));
+  const std::string backup = get_backup();
+  ScriptedFile file(cluster, 0, "survey");
+  ASSERT_OK(save_range(file, kRecordRange));
+  ASSERT_OK(file.close());
+  lose_store();
+  ASSERT_OK(recover_from_file(backup));
+
+  const std::string name = std::to_string(file.get_inode().id());
+  ASSERT_OK(rename_entry(look_up(kRootInode, "lost+found")->id(), name, kRootInode, name));
+  ScriptedFile found(cluster, 0, name);
+  ASSERT_OK(verify_range(found, kRecordRange));
+  EXPECT_EQ(found.get_size(), kRecordRange.end);
+  ASSERT_OK(save_range(found, kRecordRange, 2));
 }
 
 TEST_F(MetadataRecoveryTest, Format1IsMigrated) {

@@ -362,6 +362,26 @@ TEST_F(LostChunkTest, BackupKeepsAWhollyLostFileWithoutAHistory) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_chunks), "has_chunks");
 }
 
+// Expected to fail: journal/resync-drops-bytes-of-a-changed-chunk.md.
+TEST_F(LostChunkTest, BackupKeepsLostBytesBelowATruncateInTheirChunk) {
+  delete_from_primary({7, 8});
+  cluster.stop_server(backup);
+  ASSERT_OK(file.truncate(get_range(7, 2 * kInlineBytes).end));
+  restart_backup();
+  const bool has_bytes = count_backup_bytes() == 8 * kInlineBytes;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_bytes), "has_bytes");
+}
+
+// Expected to fail: journal/resync-drops-bytes-of-a-changed-chunk.md.
+TEST_F(LostChunkTest, BackupKeepsLostBytesBesideAWriteWhoseCommitItMissed) {
+  delete_from_primary({3, 4});
+  const uint64_t offset = get_range(3, 2 * kInlineBytes).end;
+  ASSERT_OK(save_range(file, {offset, offset + kInlineBytes}));
+  write_without_backup({offset, offset + kInlineBytes});
+  const bool has_bytes = count_backup_bytes() == 9 * kInlineBytes;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_bytes), "has_bytes");
+}
+
 TEST(LostChunkTruncateTest, TruncateReachesBackupsOfAPrimaryThatLostTheEndOfTheFile) {
   ClusterOptions options{.server_count = 4, .client_count = 1};
   options.manager.group_count = 2;

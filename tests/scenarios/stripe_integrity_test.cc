@@ -1,4 +1,6 @@
 // Each test checks one rule of repair, and that the outcome is wrong without that rule.
+#include <gtest/gtest-spi.h>
+
 #include "scenarios/stripe_repair_fixture.h"
 #include "server/fragments/fragment_context.h"
 
@@ -56,6 +58,29 @@ class StripeIntegrityTest : public StripeRepairTest, public testing::WithParamIn
     cluster->get_fabric().release_messages(hold);
     cluster->run_for(10s);
     return removed_disks;
+  }
+
+  // Runs `accept-loss` `acceptance_count` times while the disks with the last write are absent.
+  void return_disks_after_accepted_loss(int acceptance_count) {
+    constexpr ByteRange kNewRange{kBatchBytes, kBatchBytes + 100};
+    start_cluster(5, /*batch_count=*/1);
+    const auto targets = file->get_group(0).targets();
+    cluster->stop_server(targets[2]);
+    ASSERT_OK(save_range(*file, kNewRange));
+    cluster->run_for(7s);
+    for (const int index : {0, 1}) cluster->stop_server(targets[index]);
+    cluster->start_server(targets[2]);
+    cluster->run_for(15s);
+    for (int index = 0; index < acceptance_count; ++index) {
+      ASSERT_TRUE(administrator->accept_loss());
+      cluster->run_for(60s);  // The stopped servers are out, so the stripe is too wide.
+    }
+    for (const int index : {0, 1}) cluster->start_server(targets[index]);
+    cluster->run_for(10s);
+    ASSERT_TRUE(administrator->accept_loss());
+    ASSERT_TRUE(cluster->wait_for_full_replication());
+    administrator->salvage_files();
+    file_size = kNewRange.end;
   }
 
   void run_scrub() {
@@ -249,24 +274,15 @@ TEST_P(StripeIntegrityTest, SlowTruncateIsReportedWhenItHasEnded) {
 
 TEST_P(StripeIntegrityTest, RewriteAfterAnAcceptedLossDoesNotSupersedeReturnedDisks) {
   select_rule("S6.accepted_loss");
-  constexpr ByteRange kNewRange{kBatchBytes, kBatchBytes + 100};
-  start_cluster(5, /*batch_count=*/1);
-  const auto targets = file->get_group(0).targets();
-  cluster->stop_server(targets[2]);
-  ASSERT_OK(save_range(*file, kNewRange));
-  cluster->run_for(7s);
-  for (const int index : {0, 1}) cluster->stop_server(targets[index]);
-  cluster->start_server(targets[2]);
-  cluster->run_for(15s);
-  ASSERT_TRUE(administrator->accept_loss());
-  cluster->run_for(60s);  // The stopped servers are out, so the stripe is too wide.
-  for (const int index : {0, 1}) cluster->start_server(targets[index]);
-  cluster->run_for(10s);
-  ASSERT_TRUE(administrator->accept_loss());
-  ASSERT_TRUE(cluster->wait_for_full_replication());
-  administrator->salvage_files();
-  file_size = kNewRange.end;
+  ASSERT_NO_FATAL_FAILURE(return_disks_after_accepted_loss(1));
   EXPECT_EQ(verify_file().has_value(), has_rule());
+}
+
+// Expected to fail: journal/rewrite-after-an-accepted-loss.md.
+TEST_F(StripeIntegrityTest, RepeatedAcceptLossDoesNotSupersedeReturnedDisks) {
+  ASSERT_NO_FATAL_FAILURE(return_disks_after_accepted_loss(2));
+  const bool is_intact = verify_file().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_intact), "is_intact");
 }
 
 TEST_P(StripeIntegrityTest, RewriteDoesNotSupersedeTheNewestDisk) {

@@ -136,7 +136,13 @@ void Primary::update_groups() {
 
 void Primary::add_truncation_progress(const wire::Truncation& truncation, GroupId group) {
   if (unsent_progress_.empty()) server_.runtime.defer([this] { send_truncation_progress(); });
-  wire::TruncationProgress& progress = unsent_progress_[{truncation.id(), truncation.phase()}];
+  auto& messages = unsent_progress_[{truncation.id(), truncation.phase()}];
+  if (messages.empty() || messages.back().groups_size() == kMaxGroupsPerProgress) {
+    messages.emplace_back();
+  }
+  wire::TruncationProgress& progress = messages.back();
+  progress.set_id(truncation.id());
+  progress.set_phase(truncation.phase());
   progress.add_groups(group);
   if (truncation.phase() == wire::Truncation::FREEZING) {
     progress.mutable_frozen_parts()->MergeFrom(truncation.frozen_parts());
@@ -144,12 +150,12 @@ void Primary::add_truncation_progress(const wire::Truncation& truncation, GroupI
 }
 
 void Primary::send_truncation_progress() {
-  for (auto& [phase, unsent] : std::exchange(unsent_progress_, {})) {
-    wire::ManagerRequest request;
-    wire::TruncationProgress& progress = *request.mutable_truncation() = std::move(unsent);
-    progress.set_id(phase.first);
-    progress.set_phase(phase.second);
-    server_.manager.send(std::move(request));
+  for (auto& [phase, messages] : std::exchange(unsent_progress_, {})) {
+    for (wire::TruncationProgress& progress : messages) {
+      wire::ManagerRequest request;
+      *request.mutable_truncation() = std::move(progress);
+      server_.manager.send(std::move(request));
+    }
   }
 }
 

@@ -8,6 +8,9 @@ namespace seamfs::server {
 // have to tell the manager.
 class Primary {
  public:
+  // A group takes up to 64 bytes, and the manager refuses a request above 128 KiB.
+  static constexpr int kMaxGroupsPerProgress = 256;
+
   explicit Primary(ServerContext server)
       : server_(std::move(server)), sizes_(server_, groups_), report_timer_(server_.runtime) {}
 
@@ -33,7 +36,8 @@ class Primary {
   ServerContext server_;
   PrimaryGroups groups_;
   SizeService sizes_;
-  std::map<std::pair<uint64_t, wire::Truncation::Phase>, wire::TruncationProgress> unsent_progress_;
+  std::map<std::pair<uint64_t, wire::Truncation::Phase>, std::vector<wire::TruncationProgress>>
+      unsent_progress_;
   Timer report_timer_;
 };
 

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "manager/service/manager_fixture.h"
 
@@ -206,6 +207,16 @@ TEST_F(LargeDomainTest, ManagerThatHearsOneSmallDomainMarksNoServerDown) {
   for (const ServerId id : {0, 1, 2, 3}) servers[id]->node.pause();
   simulation.run_for(30s);
   EXPECT_EQ(count_down_targets(), 0);
+}
+
+// Expected to fail: journal/loss-of-a-large-rack.md.
+TEST_F(LargeDomainTest, SilentDomainIsMarkedDownBesideAnotherSilentServer) {
+  add_server(5).heartbeat->set_host("rack");
+  add_server(6);
+  simulation.run_for(15s);
+  for (const ServerId id : {0, 1, 2, 5, 6}) servers[id]->node.pause();
+  simulation.run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_down_targets(), 5), "count_down_targets");
 }
 
 TEST_F(ServerTest, AdminSettingsSurviveFailover) {

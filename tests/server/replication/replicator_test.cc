@@ -659,6 +659,28 @@ TEST_F(ScatteredDamageTest, RepairUsesAnOlderChunkThatWasItselfRepaired) {
   expect_equal_replicas();
 }
 
+// Expected to fail: journal/replicas-damaged-in-different-extents.md. A copied extent has the
+// version of its chunk, as has one that 0.2.0 indexed.
+TEST_F(ScatteredDamageTest, RepairUsesAnOlderChunkForAnExtentWithoutItsOwnVersion) {
+  write_extents();
+  cluster.stop_server(2);
+  ASSERT_EQ(wait_for_error_code(start_mutation(make_extent_write(4))), 0);
+  for (const ServerId server : {0, 1}) {
+    cluster.run_on_server(server,
+                          [](auto& process) { process.replicator->repair_chunk({0, kInode, 0}); });
+    cluster.simulation.run_for(1s);
+  }
+  ASSERT_EQ(test_hooks::path_counts["replication.chunk_repaired"], 2);
+  for (const ServerId server : {0, 1}) {
+    corrupt_extents(server, {1});
+    cluster.stop_server(server);  // The repair has left the chunk in a cache.
+  }
+  for (ServerId server = 0; server < 3; ++server) cluster.start_server(server);
+  cluster.simulation.run_for(5s);
+  const bool is_readable = read_value(0) == 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+}
+
 TEST_F(ScatteredDamageTest, RepairRejectsAnExtentThatAMissedWriteReplaced) {
   write_extents();
   const Mutation overwrite = make_write({0, kInode, 0}, 0, kWriteBytes, 4);

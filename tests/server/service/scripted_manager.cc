@@ -53,6 +53,7 @@ void ScriptedManager::handle_message(ReceivedMessage message) {
     }
   } else if (request.has_truncation()) {
     const auto& groups = request.truncation().groups();
+    max_groups_per_progress = std::max(max_groups_per_progress, groups.size());
     truncation_progress[request.truncation().phase()].insert(groups.begin(), groups.end());
   } else if (request.has_in_sync() && subscribers_.contains(message.connection)) {
     const auto group = apply_in_sync_request(map_, subscribers_.at(message.connection),

@@ -31,6 +31,7 @@ class ScriptedManager : private ConnectionHandler {
   std::set<SessionId> unresponsive_sessions;
   std::set<SessionId> fenced_sessions;  // In any group.
   std::map<wire::Truncation::Phase, std::set<GroupId>> truncation_progress;
+  int max_groups_per_progress = 0;
 
  private:
   void handle_accept(ConnectionId connection, Role peer_role) override;

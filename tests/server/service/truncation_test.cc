@@ -1,3 +1,4 @@
+#include "server/service/primary.h"
 #include "server/service/server_fixture.h"
 
 namespace seamfs::server {
@@ -63,6 +64,25 @@ TEST_F(TruncationTest, FreezeRevokesLeasesAcceptsFlushesAndHoldsTheRest) {
   EXPECT_EQ(head.get_error(lease), 0);
   EXPECT_EQ(head.get_bytes(read), "ab");
   EXPECT_EQ(head.get_response(size).size().size(), 2);
+}
+
+class WideTruncationTest : public ServerFixture {
+ protected:
+  static constexpr uint32_t kGroupCount = kReplicaCount * (Primary::kMaxGroupsPerProgress + 1);
+
+  WideTruncationTest() : ServerFixture(kGroupCount) {}
+};
+
+TEST_F(WideTruncationTest, ProgressOfManyGroupsIsSplit) {
+  wire::MapUpdate update;
+  Truncation& truncation = *update.add_truncations();
+  truncation.set_inode(kInode);
+  encode_layout({kInode, kGroupCount}, truncation.mutable_layout());
+  truncation.set_phase(Truncation::FREEZING);
+  manager.publish(std::move(update));
+  simulation.run_for(1s);
+  EXPECT_EQ(manager.truncation_progress[Truncation::FREEZING].size(), kGroupCount);
+  EXPECT_LE(manager.max_groups_per_progress, Primary::kMaxGroupsPerProgress);
 }
 
 TEST_F(TruncationTest, ShrinksAndExtends) {

@@ -16,7 +16,7 @@ using metadata::InodeRecord;
 constexpr size_t kMaxNameBytes = 255;
 constexpr size_t kMaxRecordsPerStep = 10'000;
 
-// Returns the groups that may have had chunks that no present disk lists.
+// Returns the groups whose missing disks may have chunks that no present disk lists.
 std::set<GroupId> find_unlisted_groups(const DiskInventory& inventory, const ClusterMap& map) {
   std::set<GroupId> groups;
   for (const auto& [id, group] : map.groups) {
@@ -24,8 +24,7 @@ std::set<GroupId> find_unlisted_groups(const DiskInventory& inventory, const Clu
     for (const wire::Member& member : group.in_sync()) {
       if (!inventory.has_disk(member)) missing_disks[member.target()] = member.disk_id();
     }
-    if (group.has_loss() || may_hide_changes(missing_disks) ||
-        std::ssize(missing_disks) == group.in_sync_size()) {
+    if (may_hide_changes(missing_disks) || std::ssize(missing_disks) == group.in_sync_size()) {
       groups.insert(id);
     }
   }
@@ -149,8 +148,11 @@ class NamespaceEditor final : public NamespaceRecovery {
 
   void record_layout_certainty(const FileLayout& layout,
                                const std::vector<wire::StoredFile>& parts) {
-    const bool is_ambiguous =
-        is_layout_ambiguous(layout, map_.groups.size(), parts, unlisted_groups_);
+    std::set<GroupId> groups = unlisted_groups_;
+    for (const auto& [id, group] : map_.groups) {
+      if (layout.inode <= group.loss().last_inode()) groups.insert(id);
+    }
+    const bool is_ambiguous = is_layout_ambiguous(layout, map_.groups.size(), parts, groups);
     wire::LossLimit limit = get_loss_limit(layout.inode);
     if (is_ambiguous == (limit.uncertain_layout_revision() != 0)) return;
     SEAMFS_COVER("recovery.layout_uncertain");

@@ -9,6 +9,18 @@ bool is_same_phase(const wire::Truncation& left, const wire::Truncation& right) 
   return left.id() == right.id() && left.phase() == right.phase();
 }
 
+// In APPLYING, frozen_parts has an entry for each group, so a copy per group would be quadratic.
+wire::Truncation copy_progress_fields(const wire::Truncation& truncation) {
+  wire::Truncation copy;
+  copy.set_id(truncation.id());
+  copy.set_inode(truncation.inode());
+  copy.set_phase(truncation.phase());
+  if (truncation.phase() == wire::Truncation::FREEZING) {
+    *copy.mutable_frozen_parts() = truncation.frozen_parts();
+  }
+  return copy;
+}
+
 }  // namespace
 
 TruncationService::TruncationService(GroupContext& group, LeaseService& leases,
@@ -125,8 +137,9 @@ void TruncationService::apply(const wire::Truncation& truncation) {
 }
 
 Callback<void> TruncationService::start_phase(const wire::Truncation& truncation) {
-  started_phases_[truncation.inode()] = {.truncation = truncation};
-  return group_.bind_to_lifetime([this, truncation](const Status& status) {
+  started_phases_[truncation.inode()] = {.truncation = copy_progress_fields(truncation)};
+  return group_.bind_to_lifetime([this, truncation = copy_progress_fields(truncation)](
+                                     const Status& status) {
     const auto phase = started_phases_.find(truncation.inode());
     if (phase == started_phases_.end() || !is_same_phase(phase->second.truncation, truncation)) {
       return;
