@@ -24,3 +24,14 @@
 - **Fix.** A mark stays until the file is renamed or purged. An entry that a recovery has created is flagged, so the next one
   leaves it in place.
 - **Test.** `RepeatedRecoveryRevivesNoDeletedName`, which failed without the fix.
+
+## That fix revived deleted names that a recovery had created
+
+- **Found by** an independent tester of the operator's tools, a model.
+- **Cause.** Every entry of a recovery had the flag, which also hides the mark of a later deletion.
+- **Fix.** An entry gets the flag only if its file is marked already.
+- **Test.** `DeletedNameOfAFoundFileDoesNotReturn`, which failed without the fix.
+- **Open.** If a recovery takes a file from the trash and it is deleted again without a rename, an inexact recovery from a backup
+  between the two revives its name in the first recovery's directory. The map needs a second kind of mark to tell the deletions
+  apart. `NameOfAFileThatWasDeletedTwiceDoesNotReturn` is expected to fail.
+- **Rejected.** Undoing the earlier fix, which revives names anywhere. Ignoring the flag, which moves files that nobody deleted.

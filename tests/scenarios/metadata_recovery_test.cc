@@ -229,7 +229,40 @@ class RepeatedRecoveryTest : public MetadataRecoveryTest {
   RepeatedRecoveryTest()
       : MetadataRecoveryTest(
             {.client_count = 1, .manager = {.group_count = 4, .trash_retention = 24h}}) {}
+
+  // Deletes `name` from lost+found after a backup, recovers from that backup, and looks it up.
+  Result<wire::Inode> look_up_deleted_found_file(const std::string& name) {
+    const auto directory = look_up(kRootInode, "lost+found");
+    SEAMFS_RETURN_IF_ERROR(directory);
+    const std::string backup = get_backup();
+    EXPECT_TRUE(start_call<void>(&Client::remove, directory->id(), name, false).wait_for_result());
+    cluster.run_for(3s);
+    lose_store();
+    EXPECT_TRUE(recover_from_file(backup));
+    return look_up(directory->id(), name);
+  }
 };
+
+TEST_F(RepeatedRecoveryTest, DeletedNameOfAFoundFileDoesNotReturn) {
+  const std::string backup = get_backup();
+  const std::string found_name = save_file("survey");
+  lose_store();
+  ASSERT_OK(recover_from_file(backup));
+  ASSERT_OK(look_up(kRootInode, "lost+found"));
+  EXPECT_EQ(get_error_code(look_up_deleted_found_file(found_name)), ENOENT);
+}
+
+// Expected to fail: journal/repeated-recovery.md.
+TEST_F(RepeatedRecoveryTest, NameOfAFileThatWasDeletedTwiceDoesNotReturn) {
+  const std::string found_name = save_file("deleted") + "-deleted";
+  const std::string backup = get_backup();
+  ASSERT_OK(remove_entry("deleted"));
+  cluster.run_for(3s);
+  lose_store();
+  ASSERT_OK(recover_from_file(backup));
+  const int error_code = get_error_code(look_up_deleted_found_file(found_name));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_code, ENOENT), "error_code");
+}
 
 TEST_F(RepeatedRecoveryTest, RepeatedRecoveryRevivesNoDeletedName) {
   const std::string found_name = save_file("deleted") + "-deleted";

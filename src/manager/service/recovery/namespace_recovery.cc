@@ -216,7 +216,8 @@ class NamespaceEditor final : public NamespaceRecovery {
     EntryRecord entry;
     entry.set_inode(inode.id());
     entry.set_type(inode.mode() & S_IFMT);
-    entry.set_is_recovered(true);
+    // Without the flag, the next recovery takes the mark for that of a later deletion.
+    entry.set_is_recovered(map_.trashed_inodes.contains_value(inode.id()));
     image_.put_record(keys::make_entry_key(directory, name), entry);
     count_entry(directory, entry.type(), 1);
   }
