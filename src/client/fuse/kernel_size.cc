@@ -37,6 +37,7 @@ KernelSize::Snapshot KernelSize::take_snapshot() {
           .min_cached_size = sizes_.get_min_current_size(),
           .may_be_smaller = is_pending || sizes_.has_current_size({0, known_size_}),
           .may_be_larger = sizes_.has_current_size({known_size_ + 1, UINT64_MAX}),
+          .is_lowering_pending = forced_size_ && forced_size_->replaces_larger_size,
           .sequence = sizes_.advance_sequence()};
 }
 
@@ -164,6 +165,7 @@ bool KernelSize::start_truncation(RequestOrigin origin, HandleId handle, uint64_
 void KernelSize::record_setattr_reply(RequestOrigin origin, uint64_t size) {
   const std::lock_guard lock(mutex_);
   forced_size_ = {.size = size, .can_lower = true, .thread_id = origin.thread_id, .is_limit = true};
+  forced_size_->replaces_larger_size = sizes_.has_current_size({size + 1, UINT64_MAX});
   supersede_sizes({0, UINT64_MAX}, sizes_.advance_sequence());
   sizes_.erase_superseded();
   last_piece_.reset();

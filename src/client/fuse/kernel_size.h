@@ -31,6 +31,7 @@ class KernelSize {
     uint64_t min_cached_size = 0;
     bool may_be_smaller = false;
     bool may_be_larger = false;
+    bool is_lowering_pending = false;  // It may be larger until a reply to SETATTR is applied.
     PossibleSizes::Sequence sequence = 0;
   };
 
@@ -95,6 +96,7 @@ class KernelSize {
     pid_t thread_id = 0;
     bool is_limit = false;
     bool is_reached = false;  // By a notification.
+    bool replaces_larger_size = false;
   };
 
   struct Barrier {

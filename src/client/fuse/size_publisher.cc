@@ -79,7 +79,7 @@ uint64_t SizePublisher::raise_size_locked(KernelInode& inode) {
 
 Status SizePublisher::lower_size(KernelInode& inode, bool waits_for_root) {
   KernelSize::Snapshot snapshot = inode.size.take_snapshot();
-  if (!snapshot.may_be_larger) return {};
+  if (!snapshot.may_be_larger && !(snapshot.is_lowering_pending && inode.has_pages)) return {};
   return repeat_lookup(inode.id, waits_for_root, [&](const struct statx& cached) {
     const KernelSize::Snapshot previous = std::exchange(snapshot, inode.size.take_snapshot());
     if (cached.stx_size <= previous.known_size) inode.size.record_lowering(previous);

@@ -1,0 +1,1 @@
+seamfs_add_test(fuse_test seamfs_fuse)
