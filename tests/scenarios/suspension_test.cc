@@ -1,5 +1,9 @@
 // Clients that lose their leases and keep their sessions, and broken links (L11 to L14, L16).
 
+#include <gtest/gtest-spi.h>
+
+#include <deque>
+
 #include "scenarios/scenario.h"
 #include "shared/protocol/conversions.h"
 
@@ -241,6 +245,10 @@ struct GuardedSurvey {
     request.mutable_evict_session()->set_session(cluster.get_client(0).get_session_id());
     cluster.send_admin_request(std::move(request));
   }
+  PendingCall<void> disconnect_holder() {
+    return start_client_call<void>(
+        cluster, 0, [](Client& client, auto callback) { client.disconnect(std::move(callback)); });
+  }
 
   SimulatedCluster cluster{{.client_count = 3, .server = {.callback_timeout = 100s}}};
   Status connection_status = cluster.connect_clients();
@@ -278,27 +286,53 @@ TEST(SuspensionTest, QueuedTruncationPrecedesTheRevocationOfLocks) {
   });
 }
 
-TEST(SuspensionTest, RunningTruncationPrecedesTheEndOfItsSession) {
-  expect_rule_is_needed("L12.truncation", [] {
-    GuardedSurvey test;
-    Fabric& fabric = test.cluster.get_fabric();
-    EXPECT_TRUE(write_range(test.peer, kRecord, 1));
-    const HoldId hold = fabric.hold_messages([](const MessageView& message) {
-      return std::ranges::any_of(message.header.server_batch().responses(),
-                                 &wire::DataResponse::has_callback);
-    });
-    test.holder.start_truncate(0);
-    EXPECT_TRUE(test.cluster.run_until([&] { return fabric.get_held_count(hold) > 0; }));
-    test.evict_holder();
-    const auto lock = test.peer_guard.start_lock(wire::FileLock::EXCLUSIVE, kRecord);
-    if (!lock.wait_for_result(3s)) fabric.release_messages(hold);
-    EXPECT_TRUE(lock.wait_for_result(3s));
-    EXPECT_TRUE(write_range(test.peer, kRecord, 2));
-    fabric.release_messages(hold);
-    EXPECT_TRUE(test.peer.sync());
-    test.cluster.run_for(3s);
-    return verify_range(test.peer, kRecord, 2).has_value();
+bool is_next_holders_record_kept(const std::function<void(GuardedSurvey&)>& end_session) {
+  GuardedSurvey test;
+  Fabric& fabric = test.cluster.get_fabric();
+  EXPECT_TRUE(write_range(test.peer, kRecord, 1));
+  const HoldId hold = fabric.hold_messages([](const MessageView& message) {
+    return std::ranges::any_of(message.header.server_batch().responses(),
+                               &wire::DataResponse::has_callback);
   });
+  test.holder.start_truncate(0);
+  EXPECT_TRUE(test.cluster.run_until([&] { return fabric.get_held_count(hold) > 0; }));
+  end_session(test);
+  const auto lock = test.peer_guard.start_lock(wire::FileLock::EXCLUSIVE, kRecord);
+  if (!lock.wait_for_result(3s)) fabric.release_messages(hold);
+  EXPECT_TRUE(lock.wait_for_result(3s));
+  EXPECT_TRUE(write_range(test.peer, kRecord, 2));
+  fabric.release_messages(hold);
+  EXPECT_TRUE(test.peer.sync());
+  test.cluster.run_for(3s);
+  return verify_range(test.peer, kRecord, 2).has_value();
+}
+
+TEST(SuspensionTest, RunningTruncationPrecedesTheEndOfItsSession) {
+  expect_rule_is_needed("L12.truncation",
+                        [] { return is_next_holders_record_kept(&GuardedSurvey::evict_holder); });
+}
+
+TEST(SuspensionTest, RunningTruncationPrecedesADisconnect) {
+  expect_rule_is_needed("L12.disconnect", [] {
+    return is_next_holders_record_kept(&GuardedSurvey::disconnect_holder);
+  });
+}
+
+TEST(SuspensionTest, DisconnectSavesWritesWhileItWaitsForATruncation) {
+  for (const Duration delay : {5s, 40s}) {
+    GuardedSurvey test;
+    ASSERT_OK(write_range(test.holder_guard, kContested, 1));
+    for (size_t index = 0; index < kManagerCount; ++index) test.cluster.stop_manager(index);
+    test.holder.start_truncate(0);
+    ASSERT_OK(write_range(test.holder_guard, kContested, 2));
+    const auto disconnect = test.disconnect_holder();
+    test.cluster.run_for(delay);
+    EXPECT_EQ(get_error_code(write_range(test.holder_guard, kContested, 3)), ENOTCONN);
+    for (size_t index = 0; index < kManagerCount; ++index) test.cluster.start_manager(index);
+    EXPECT_EQ(get_error_code(disconnect.wait_for_result(30s)), delay == 5s ? 0 : ETIMEDOUT);
+    ASSERT_OK(test.peer_guard.start_lock(wire::FileLock::EXCLUSIVE, kRecord).wait_for_result(30s));
+    ASSERT_OK(verify_range(test.peer_guard, kContested, 2));
+  }
 }
 
 TEST(SuspensionTest, TruncationGetsTheLeasesOfItsExpiringSession) {
@@ -546,6 +580,51 @@ TEST(ReachabilityTest, ClientThatReachesOnlyManagersLosesANeededLock) {
     test.cluster.run_for(2s);
     return get_error_code(test.reconnect_and_sync()) == EIO;
   });
+}
+
+TEST(ReachabilityTest, PartitionBelowTheSessionTimeoutEndsNoLockHolder) {
+  for (const Duration timeout : {10s, 60s}) {
+    // Varies the time between the holder's last idle probe and the partition.
+    for (Duration delay = 8s; delay < 13s; delay += 1s) {
+      SimulatedCluster cluster({.manager = {.group_count = 4, .session_timeout = timeout}});
+      ASSERT_OK(cluster.connect_clients());
+      ScriptedFile holder(cluster, 0, "survey");
+      ScriptedFile peer(cluster, 1, "survey");
+      ASSERT_OK(holder.lock(wire::FileLock::EXCLUSIVE, kRecord));
+      const auto lock = peer.start_lock(wire::FileLock::EXCLUSIVE, kRecord);
+      for (int partition_index = 0; partition_index < 2; ++partition_index) {
+        cluster.run_for(delay);
+        cut_client_from_servers(cluster, 0);
+        cluster.run_for(timeout - 500ms);
+        cluster.get_fabric().heal_partitions();
+        ASSERT_EQ(get_error_code(lock.wait_for_result(15s)), ETIME) << timeout / 1s;
+      }
+      ASSERT_OK(save_range(holder, kRecord));
+    }
+  }
+}
+
+// An open bug, marked as an expected failure. See journal/lock-holder-misses-three-servers.md.
+TEST(ReachabilityTest, HolderThatMissesHalfOfTheServersBlocksNoLock) {
+  constexpr int kFileCount = 24;
+  SimulatedCluster cluster({.server_count = 6, .manager = {.group_count = 24}});
+  ASSERT_OK(cluster.connect_clients());
+  std::deque<ScriptedFile> files;
+  for (int index = 0; index < kFileCount; ++index) {
+    files.emplace_back(cluster, 0, std::to_string(index));
+    ASSERT_OK(files.back().lock(wire::FileLock::EXCLUSIVE, kRecord));
+  }
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.get_fabric().partition_nodes(get_client_name(0), get_server_name(index));
+  }
+  for (ScriptedFile& file : files) file.start_lock(wire::FileLock::UNLOCKED, kRecord);
+  bool is_granted = true;
+  for (int index = 0; index < kFileCount && is_granted; ++index) {
+    ScriptedFile peer(cluster, 1, std::to_string(index));
+    is_granted =
+        peer.start_lock(wire::FileLock::EXCLUSIVE, kRecord).wait_for_result(70s).has_value();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_granted), "is_granted");
 }
 
 TEST(ReachabilityTest, RequesterThatIsCutOffTooEndsNoSession) {

@@ -39,6 +39,22 @@ void Client::disconnect(Callback<void> callback) {
                                     open_files_.size(), kDisconnectTimeout.count());
     finish_disconnect();
   });
+  if (pending_truncation_count_ == 0 || open_files_.empty() || !SEAMFS_RULE("L12.disconnect")) {
+    return close_all_handles();
+  }
+  // A close releases locks, and the truncation could then erase the next holder's writes (L12).
+  deferred_handles_ = std::exchange(handles_, {});
+  flush_all_files([](const Status&) {});  // The closes or the timeout report a failure.
+}
+
+void Client::finish_truncation() {
+  if (--pending_truncation_count_ > 0 || !deferred_handles_ || !disconnect_callback_) return;
+  handles_ = std::move(*deferred_handles_);
+  deferred_handles_.reset();
+  close_all_handles();
+}
+
+void Client::close_all_handles() {
   while (!handles_.empty()) {
     close(handles_.begin()->first, [this](Status status) {
       if (!status && disconnect_status_) disconnect_status_ = std::move(status);

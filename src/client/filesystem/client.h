@@ -198,6 +198,8 @@ class Client {
   // Returns a callback that fails if `handle` has inherited a loss by now. A successful
   // sync also erases the handle's rewritten ranges from the file's loss.
   [[nodiscard]] Callback<void> add_inherited_loss(HandleId handle, Callback<void> callback);
+  void finish_truncation();
+  void close_all_handles();
   void finish_disconnect();
   // As DataClient::flush_all_files(). The handles of the affected files report a loss (P7).
   void flush_all_files(Callback<void> callback);
@@ -234,6 +236,9 @@ class Client {
   HandleId next_handle_ = 1;
   bool is_admin_ = false;  // Known once the manager has returned an inode.
 
+  size_t pending_truncation_count_ = 0;
+  // The handles that disconnect() closes once pending_truncation_count_ is 0.
+  std::optional<std::map<HandleId, Handle>> deferred_handles_;
   bool is_disconnecting_ = false;
   Callback<void> disconnect_callback_;
   Status disconnect_status_;

@@ -316,8 +316,10 @@ void Client::send_truncate(Request request, Callback<void> callback, SessionId r
   Request growth = request;
   growth.mutable_truncate()->set_is_grow_only(true);
   const bool removes_bytes = !request.truncate().is_grow_only();
+  if (removes_bytes) ++pending_truncation_count_;
   auto handle_result = [this, growth, required_session, removes_bytes,
                         callback = std::move(callback)](Status status) mutable {
+    if (removes_bytes) finish_truncation();
     if (status && removes_bytes) {
       sessions_->get_losses().erase_range(growth.inode(),
                                           {growth.truncate().size(), kMaxFileBytes});

@@ -248,9 +248,8 @@ void SessionTable::handle_report(const Request& request) {
   for (const SessionId id : report.blocking_sessions()) {
     if (!is_active(id) || state_.is_batch_full()) continue;
     Session& session = sessions_.at(id);
-    if (get_silence(session) <= get_timeout(session.record) && !reachability_.is_isolated(id)) {
-      continue;
-    }
+    const Duration isolation = reachability_.get_isolation_duration(id, state_.get_active_time());
+    if (std::max(get_silence(session), isolation) <= get_timeout(session.record)) continue;
     if (!servers_.is_in_contact_with_most_servers()) break;
     SEAMFS_COVER("manager.silent_session_needed");
     start_expiry(

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "shared/common/test_hooks.h"
 
@@ -16,6 +17,8 @@ constexpr Duration kMaxReportInterval = 1500ms;
 // A client that was cut off from everything may reach the manager before it reaches the servers.
 constexpr Duration kMinOverdueDuration = 3s;
 constexpr Duration kHandoverTimeout = 3s;
+// Shorter than a client needs to detect an isolation, so that two isolations are not added up.
+constexpr Duration kIsolationReportLifetime = 4s;
 
 }  // namespace
 
@@ -26,6 +29,11 @@ void ReachabilityTable::add_client_report(SessionId session, bool is_isolated,
                                           TimePoint now) {
   if (!is_isolated && unreachable_servers.empty() && !clients_.contains(session)) return;
   Client& client = clients_[session];
+  const Duration interval = now - std::exchange(client.report_time, now);
+  const bool is_continued =
+      is_isolated && client.is_isolated && interval <= kIsolationReportLifetime;
+  client.isolation_duration =
+      is_continued ? client.isolation_duration + interval : Duration::zero();
   client.is_isolated = is_isolated;
   for (const ServerId server : unreachable_servers) {
     Link& link = client.links[server];
@@ -53,9 +61,12 @@ void ReachabilityTable::erase_old_reports(TimePoint now,
   });
 }
 
-bool ReachabilityTable::is_isolated(SessionId session) const {
+Duration ReachabilityTable::get_isolation_duration(SessionId session, TimePoint now) const {
   const auto client = clients_.find(session);
-  return client != clients_.end() && client->second.is_isolated;
+  if (client == clients_.end() || now - client->second.report_time > kIsolationReportLifetime) {
+    return Duration::zero();
+  }
+  return client->second.isolation_duration;
 }
 
 bool ReachabilityTable::is_unresponsive(SessionId session, TimePoint now) const {

@@ -24,8 +24,8 @@ class ReachabilityTable {
 
   // True if other clients keep waiting for the session, and more than one node attests the fault.
   [[nodiscard]] bool is_unresponsive(SessionId session, TimePoint now) const;
-  // True if the client's last report says that most of its servers do not answer.
-  [[nodiscard]] bool is_isolated(SessionId session) const;
+  // Returns for how long the client has been reporting that most of its servers do not answer.
+  [[nodiscard]] Duration get_isolation_duration(SessionId session, TimePoint now) const;
   // Returns the `max_count` servers that most sessions cannot reach, or recently could not.
   [[nodiscard]] SessionsByServer list_unreachable_servers(size_t max_count, TimePoint now) const;
 
@@ -41,6 +41,8 @@ class ReachabilityTable {
   struct Client {
     std::map<ServerId, Link> links;
     bool is_isolated = false;
+    TimePoint report_time;
+    Duration isolation_duration{};  // Covered by consecutive reports with is_isolated.
   };
 
   std::map<SessionId, Client> clients_;
