@@ -14,6 +14,7 @@ from typing import Any, NamedTuple, TypeVar
 import numpy as np
 import numpy.typing as npt
 
+from ._exit import find_wrappers
 from ._handle import Handle
 from ._library import BATCH_REQUEST, check_result, load_library
 from .status import FileStatus, read_status
@@ -282,6 +283,8 @@ class File(io.RawIOBase):
                 # A signal handler raises only after the append, and io's buffers then repeat it.
                 if output_offset.value != _NO_OFFSET and _is_from_wrapper(data):
                     self._interrupted_append = output_offset.value, memoryview(data).tobytes()
+                    if self._is_pass_through(byte_count):
+                        self._interrupted_append = None
                 raise
             self._interrupted_append = None
             self._position = offset
@@ -295,10 +298,23 @@ class File(io.RawIOBase):
         if self._interrupted_append is None or not _is_from_wrapper(data):
             return None
         offset, prefix = self._interrupted_append
+        if self._is_pass_through(len(prefix)):  # A second signal can abort this check in write().
+            return None
         is_repeated = memoryview(data).tobytes().startswith(prefix)
         if is_repeated and self.stat().st_size >= offset + len(prefix):
             return offset, len(prefix)
         return None
+
+    def _is_pass_through(self, byte_count: int) -> bool:
+        """Returns whether a write of `byte_count` bypasses an io buffer, which never retries it."""
+        max_buffered_size = sys.maxsize
+        for wrapper in find_wrappers([self]):
+            if isinstance(wrapper, io.BufferedIOBase) and getattr(wrapper, "raw", None) is self:
+                buffer_size = wrapper.__sizeof__() - type(wrapper).__basicsize__
+                max_buffered_size = min(max_buffered_size, buffer_size)
+        if sys.version_info >= (3, 13):  # A write of exactly buffer_size bypasses the buffer too.
+            max_buffered_size -= 1
+        return byte_count > max_buffered_size
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
         self._check_open()

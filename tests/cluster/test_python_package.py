@@ -516,6 +516,32 @@ def test_interrupted_append_of_a_wrapper_is_stored_once(client, unique_name, mon
     assert client.open(unique_name).read() == b"firstsecondfirst"
 
 
+@pytest.mark.parametrize("wrapper_type", [io.BufferedWriter, io.BufferedRandom])
+@pytest.mark.parametrize("buffer_size", [16, 1 << 16])
+@pytest.mark.parametrize("excess_size", [-1, 0, 1])
+def test_equal_record_after_an_interrupted_append_is_stored(
+    client, unique_name, monkeypatch, wrapper_type, buffer_size, excess_size
+):
+    record = b"r" * (buffer_size + excess_size)
+    with wrapper_type(client.open(unique_name, "a+"), buffer_size) as writer:
+        interrupt_next_append(monkeypatch)
+        with pytest.raises(KeyboardInterrupt):
+            writer.write(record)
+            writer.flush()
+        assert writer.write(record) == len(record)
+    assert client.stat(unique_name).st_size == 2 * len(record)
+
+
+def test_interrupted_append_drops_no_write_of_the_next_wrapper(client, unique_name, monkeypatch):
+    first_writer = io.BufferedWriter(client.open(unique_name, "a"), 2)
+    interrupt_next_append(monkeypatch)
+    with pytest.raises(KeyboardInterrupt):
+        first_writer.write(b"data")
+    with io.BufferedWriter(first_writer.detach()) as second_writer:
+        second_writer.write(b"data")
+    assert client.open(unique_name).read() == b"datadata"
+
+
 def test_interrupted_unbuffered_append_shortens_no_later_write(client, unique_name, monkeypatch):
     with client.open(unique_name, "a") as file:
         interrupt_next_append(monkeypatch)
