@@ -81,6 +81,22 @@ def find_wrappers(streams: Sequence[io.IOBase]) -> list[io.IOBase]:
     return wrappers
 
 
+def get_stream(wrapper: object) -> object:
+    """Returns the stream directly below `wrapper`, or None if `wrapper` is detached."""
+    return getattr(wrapper, "buffer" if isinstance(wrapper, io.TextIOWrapper) else "raw", None)
+
+
+def group_wrappers(wrappers: Sequence[io.IOBase]) -> dict[int, list[io.IOBase]]:
+    """Groups `wrappers` by the id() of their innermost stream, and keeps their order."""
+    wrappers_by_stream_id: dict[int, list[io.IOBase]] = {}
+    for wrapper in wrappers:
+        stream = get_stream(wrapper)
+        while isinstance(stream, _WRAPPER_TYPES):
+            stream = get_stream(stream)
+        wrappers_by_stream_id.setdefault(id(stream), []).append(wrapper)
+    return wrappers_by_stream_id
+
+
 def flush_wrapper(wrapper: io.IOBase) -> None:
     with contextlib.suppress(ValueError):  # The wrapper is closed or detached.
         wrapper.flush()

@@ -9,7 +9,14 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import Self
 
-from ._exit import WorkerExit, check_uninterrupted, close_wrapper, find_wrappers, flush_wrapper
+from ._exit import (
+    WorkerExit,
+    check_uninterrupted,
+    close_wrapper,
+    find_wrappers,
+    flush_wrapper,
+    group_wrappers,
+)
 from ._handle import Handle
 from ._library import (
     STATISTICS_NAMES,
@@ -82,6 +89,8 @@ class Client:
         # Reentrant, because a signal handler may call close().
         self._files_lock = threading.RLock()
         self._is_closing = False
+        # Keeps the wrappers of these files alive for the next close() if one is aborted.
+        self._closing_files: list[File] = []
         atexit.register(self.close)
         self._worker_exit = WorkerExit(self._save_files, self.close)
 
@@ -104,12 +113,23 @@ class Client:
         with self._files_lock:
             self._is_closing = True
             files = list(self._files)
+        for file in files:
+            file._enter_close()
         wrappers = find_wrappers([file for file in files if not file.closed])
+        wrappers_by_file_id = group_wrappers(wrappers)
+        # This precedes every use of a buffer's lock: a TextIOWrapper that waits for the lock and
+        # then finds the file closed discards its pending text.
+        for file in files:
+            if id(file) in wrappers_by_file_id:
+                self._closing_files.append(file)
+                file._stop_wrapper_writes(wrappers_by_file_id[id(file)])
         for wrapper in wrappers:
             check_uninterrupted(wrapper)
-        self._worker_exit.cancel()
-        atexit.unregister(self.close)
         with contextlib.ExitStack() as cleanup:
+            # Last, so that an exit waits for the close() of a daemon thread.
+            cleanup.callback(self._worker_exit.cancel)
+            cleanup.callback(atexit.unregister, self.close)
+            cleanup.callback(self._closing_files.clear)
             cleanup.callback(self._handle.close, self._library.seamfs_disconnect_checked)
             for file in files:
                 cleanup.callback(file.close)
@@ -117,6 +137,8 @@ class Client:
             for function in (close_wrapper, flush_wrapper):
                 for wrapper in wrappers:
                     cleanup.callback(function, wrapper)
+            for file in files:
+                cleanup.callback(file._flush_closing_wrappers)
 
     def __enter__(self) -> Self:
         return self

@@ -2,19 +2,23 @@
 
 import ctypes
 import errno
+import functools
 import io
 import itertools
 import math
+import operator
 import os
 import sys
+import threading
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from types import SimpleNamespace
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 import numpy.typing as npt
 
-from ._exit import find_wrappers
+from ._exit import check_uninterrupted, find_wrappers, flush_wrapper, get_stream
 from ._handle import Handle
 from ._library import BATCH_REQUEST, check_result, load_library
 from .status import FileStatus, read_status
@@ -31,6 +35,14 @@ _READ_ALL_BYTES = 4 << 20
 _FOLLOW_BATCH_BYTES = 8 << 20
 _MAX_FOLLOW_BATCH_RECORDS = 1024
 _NO_OFFSET = 2**64 - 1
+_OPEN_STATE = SimpleNamespace(is_closed=False)
+_CLOSED_STATE = SimpleNamespace(is_closed=True)
+
+
+class _ClosingState(threading.local):
+    """A file in this state is open only for the threads that flush its wrappers to close it."""
+
+    is_closed = True
 
 
 class Record(NamedTuple):
@@ -94,7 +106,15 @@ class File(io.RawIOBase):
     Timeouts are in seconds, and None waits without limit.
     """
 
+    # Runs no bytecode, and thus no signal handler, whose exception io would replace.
+    closed: Any = property(operator.attrgetter("_state.is_closed"))
+
     def __init__(self, handle: Handle, client_handle: Handle, flags: int) -> None:
+        self._state: SimpleNamespace | _ClosingState = _OPEN_STATE
+        self._closing_state = _ClosingState()
+        self._closing_wrappers: list[io.IOBase] = []
+        self._has_closing_text_wrapper = False  # One without a buffer below it.
+        self._flush_lock = threading.RLock()
         self._library = load_library()
         self._handle = handle
         self._client_handle = client_handle
@@ -246,7 +266,7 @@ class File(io.RawIOBase):
         return read_status(lambda output: self._handle.call(self._library.seamfs_fstat, output))
 
     def _check_open(self) -> None:
-        if self.closed:
+        if self._state is _CLOSED_STATE:
             raise ValueError("the file is closed")
 
     def readable(self) -> bool:
@@ -291,6 +311,9 @@ class File(io.RawIOBase):
         else:
             self.pwrite(data, self._position)
         self._position += byte_count
+        if self._has_closing_text_wrapper and self.closed and isinstance(data, bytes):
+            # The wrapper would now accept the text of its running write(), after the last flush.
+            raise ValueError("the file is closed")
         return byte_count
 
     def _find_interrupted_append(self, data: Buffer) -> tuple[int, int] | None:
@@ -309,7 +332,7 @@ class File(io.RawIOBase):
         """Returns whether a write of `byte_count` bypasses an io buffer, which never retries it."""
         max_buffered_size = sys.maxsize
         for wrapper in find_wrappers([self]):
-            if isinstance(wrapper, io.BufferedIOBase) and getattr(wrapper, "raw", None) is self:
+            if isinstance(wrapper, io.BufferedIOBase) and get_stream(wrapper) is self:
                 buffer_size = wrapper.__sizeof__() - type(wrapper).__basicsize__
                 max_buffered_size = min(max_buffered_size, buffer_size)
         if sys.version_info >= (3, 13):  # A write of exactly buffer_size bypasses the buffer too.
@@ -340,8 +363,51 @@ class File(io.RawIOBase):
 
     def close(self) -> None:
         """Saves the writes, after the calls of other threads have returned."""
-        super().close()
-        self._handle.close(self._free)
+        try:
+            self._flush_closing_wrappers()
+        finally:
+            self._state = _CLOSED_STATE
+            self._closing_wrappers = []
+            super().close()
+            self._handle.close(self._free)
+
+    def _stop_wrapper_writes(self, wrappers: list[io.IOBase]) -> None:
+        """Makes other threads' writes to `wrappers` raise ValueError. close() flushes them."""
+        self._closing_wrappers = wrappers
+        for wrapper in wrappers:
+            # io's close() would return without a flush in a thread for which `closed` is true.
+            vars(wrapper)["close"] = functools.partial(self._close_wrapper, wrapper, wrapper.close)
+            if isinstance(wrapper, io.TextIOWrapper) and get_stream(wrapper) is self:
+                self._has_closing_text_wrapper = True
+        if self._state is _OPEN_STATE:
+            self._state = self._closing_state
+
+    def _enter_close(self) -> None:
+        """Lets this thread flush the wrappers after _stop_wrapper_writes()."""
+        self._closing_state.is_closed = False
+
+    def _flush_closing_wrappers(self) -> None:
+        self._enter_close()
+        wrappers = self._closing_wrappers
+        if not wrappers or self._handle.is_inherited():
+            return
+        try:
+            for wrapper in wrappers:
+                check_uninterrupted(wrapper)  # Also waits for another thread's running write.
+        except RuntimeError:
+            return  # The caller is the close() of a buffer, which has flushed and holds its lock.
+        # A TextIOWrapper has no lock, so its flush() does not wait for a concurrent one.
+        with self._flush_lock:
+            for wrapper in reversed(wrappers):
+                flush_wrapper(wrapper)
+
+    def _close_wrapper(self, wrapper: io.IOBase, original_close: Callable[[], None]) -> None:
+        self._flush_closing_wrappers()
+        if type(wrapper) in (io.BufferedWriter, io.BufferedRandom) and get_stream(wrapper) is self:
+            check_uninterrupted(wrapper)
+            self.close()  # original_close() would hold its lock while this flushes other wrappers.
+        else:
+            original_close()
 
     def _free(self, pointer: ctypes.c_void_p) -> int:
         return self._client_handle.call(lambda _: int(self._library.seamfs_close(pointer)))

@@ -551,6 +551,104 @@ def test_interrupted_unbuffered_append_shortens_no_later_write(client, unique_na
     assert client.open(unique_name).read() == b"...!"
 
 
+def test_wrapper_refuses_a_write_after_the_last_flush(client, unique_name, monkeypatch):
+    file = client.open(unique_name, "w")
+    writer, close_file, writes = io.BufferedWriter(file), file.close, []
+
+    def write_and_close():
+        with ThreadPoolExecutor(1) as pool:
+            writes.append(pool.submit(writer.write, b"data"))
+        close_file()
+
+    monkeypatch.setattr(file, "close", write_and_close)
+    client.close()
+    assert isinstance(writes[0].exception(), ValueError)
+
+
+@pytest.mark.parametrize("layer", ["text", "buffer", "file", "client"])
+def test_close_in_another_thread_during_client_close_saves_the_buffers(
+    cluster, client, unique_name, monkeypatch, layer
+):
+    closing_client = seamfs.Client(cluster.client_file)
+    text = io.TextIOWrapper(io.BufferedWriter(closing_client.open(unique_name, "a")))
+    text.write("data")
+    layers = {
+        "text": text,
+        "buffer": text.buffer,
+        "file": text.buffer.raw,
+        "client": closing_client,
+    }
+    contents = []
+
+    def close_in_thread(wrapper):
+        monkeypatch.undo()
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(layers[layer].close).result()
+        contents.append(client.open(unique_name).read())
+
+    monkeypatch.setattr("seamfs.client.check_uninterrupted", close_in_thread)
+    closing_client.close()
+    assert contents[0] == b"data"
+
+
+def test_buffered_write_runs_no_python_code(client, unique_name):
+    """io replaces the exception of a signal handler that runs inside File.closed."""
+    events = []
+    with io.BufferedWriter(client.open(unique_name, "w")) as writer:
+        sys.setprofile(lambda frame, event, argument: events.append((event, frame.f_code.co_name)))
+        writer.write(b"data")
+        sys.setprofile(None)
+    assert ("call", "closed") not in events
+
+
+def test_client_close_calls_the_close_of_a_wrapper_subclass(cluster, client, unique_name):
+    class TrailerWriter(io.BufferedWriter):
+        def close(self):
+            self.write(b"trailer")
+            super().close()
+
+    with seamfs.Client(cluster.client_file) as closing_client:
+        writer = TrailerWriter(closing_client.open(unique_name, "w"))
+    assert writer.closed
+    assert client.open(unique_name).read() == b"trailer"
+
+
+def test_text_write_that_overlaps_client_close_is_refused(cluster, client, unique_name):
+    closing_client = seamfs.Client(cluster.client_file)
+    file = closing_client.open(unique_name, "w")
+    wrapper = io.TextIOWrapper(file)
+    accepted_count = 0
+
+    def write_and_close(data, offset):
+        seamfs.File.pwrite(file, data, offset)
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(closing_client.close).result()
+
+    file.pwrite = write_and_close
+    with pytest.raises(ValueError, match="closed"):
+        while True:
+            accepted_count += wrapper.write("x" * 50)
+    assert client.stat(unique_name).st_size >= accepted_count
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="io.TextIOWrapper has no lock")
+def test_client_close_during_an_unbuffered_text_flush_saves_the_text(cluster, client, unique_name):
+    closing_client = seamfs.Client(cluster.client_file)
+    file = closing_client.open(unique_name, "w")
+    wrapper = io.TextIOWrapper(file)
+    wrapper.write("data")
+
+    def close_and_write(data):
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(closing_client.close).result()
+        return seamfs.File.write(file, data)
+
+    file.write = close_and_write
+    with contextlib.suppress(ValueError):
+        wrapper.flush()
+    assert client.stat(unique_name).st_size == 4
+
+
 def test_close_saves_a_buffered_write_during_the_close_of_another_file(
     cluster, client, unique_name
 ):
@@ -677,7 +775,6 @@ def test_close_during_a_wrappers_write_keeps_its_bytes(client, unique_name, monk
     assert client.stat(unique_name).st_size == 4
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="io accepts writes after its flush")
 def test_write_after_the_last_flush_of_a_wrapper_is_saved(cluster, client, unique_name):
     with seamfs.Client(cluster.client_file) as closing_client:
         file = closing_client.open(unique_name, "w")
