@@ -667,20 +667,30 @@ def test_close_saves_a_buffered_write_during_the_close_of_another_file(
     assert sum(client.stat(path).st_size for path in paths) == 4
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="each 4 MiB waits separately")
-def test_large_waiting_read_keeps_no_truncated_bytes(files):
+@pytest.mark.parametrize("read_size", [5 << 20, 25 << 20])
+def test_large_waiting_read_keeps_no_truncated_bytes(files, read_size):
     writer, reader = files
     writer.pwrite(b"a" * (4 << 20), 0)
     writer.fsync()
-    rows = np.zeros((1, 5 << 20), np.uint8)
+    reader.stat()  # Connects to every server, so that no part of the read starts late.
+    rows = np.zeros((1, read_size), np.uint8)
     with ThreadPoolExecutor(1) as pool:
         read = pool.submit(reader.gather_saved, [0], rows, 120)
         wait_until(lambda: rows[0, 0])
         writer.truncate(0)
         writer.pwrite(b"b" * rows.size, 0)
         writer.fsync()
-        read.result()
-    assert rows[0, 0] == ord("b")
+        assert read.result().all()
+    assert (rows == ord("b")).all()
+
+
+def test_large_waiting_reads_have_separate_results(files):
+    writer, reader = files
+    writer.pwrite(b"a" * (6 << 20), 0)
+    writer.fsync()
+    rows = np.zeros((2, 5 << 20), np.uint8)
+    assert list(reader.gather_saved([2 << 20, 0], rows, 3)) == [False, True]
+    assert (rows[1] == ord("a")).all()
 
 
 def test_close_flushes_a_frozen_wrapper(client, unique_name, run_program):

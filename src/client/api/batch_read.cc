@@ -3,6 +3,8 @@
 #include <array>
 #include <cstring>
 
+#include "shared/protocol/features.h"
+
 namespace seamfs {
 namespace {
 
@@ -120,10 +122,54 @@ class BatchReader {
   Status status_;
 };
 
+bool has_several_pieces(const seamfs_read_request& request) {
+  return request.length > kMaxPieceBytes;
+}
+
+// The pieces of a request wait separately, so one can be older than the wait of another. A request
+// of several pieces therefore succeeds only in a pass with a timeout of 0.
+Status read_large_saved_ranges(BlockingClient& client, HandleId handle,
+                               std::span<seamfs_read_request> requests, Duration timeout) {
+  using RequestList = std::vector<seamfs_read_request*>;
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  Status last_error;
+  const auto run_pass = [&](const RequestList& pass_requests, Duration pass_timeout) {
+    BatchReader reader(client, handle, pass_timeout);
+    for (seamfs_read_request* request : pass_requests) reader.add_request(*request);
+    if (Status status = reader.finish(); !status) last_error = std::move(status);
+  };
+  RequestList large_requests;
+  RequestList waiting_requests;
+  for (seamfs_read_request& request : requests) {
+    (has_several_pieces(request) ? large_requests : waiting_requests).push_back(&request);
+  }
+  while (!large_requests.empty()) {
+    run_pass(large_requests, Duration{});
+    std::erase_if(large_requests,
+                  [](const auto* request) { return request->result != -ETIMEDOUT; });
+    const Duration remaining = deadline - std::chrono::steady_clock::now();
+    if (remaining <= Duration{}) large_requests.clear();
+    waiting_requests.insert(waiting_requests.end(), large_requests.begin(), large_requests.end());
+    run_pass(std::exchange(waiting_requests, {}),
+             std::max(remaining, std::min(timeout, kMinRoundTimeout)));
+    std::erase_if(large_requests, [](const auto* request) { return request->result < 0; });
+  }
+  const bool has_failed =
+      std::ranges::any_of(requests, [](const auto& request) { return request.result < 0; });
+  return has_failed ? last_error : Status{};
+}
+
 }  // namespace
 
 Status read_batch(BlockingClient& client, HandleId handle, std::span<seamfs_read_request> requests,
                   std::optional<Duration> timeout) {
+  if (timeout && std::ranges::any_of(requests, has_several_pieces)) {
+    // With a timeout of 0, a server of format 2 also cancels a read of saved bytes.
+    const auto map = client.call(&Client::get_cluster_map);
+    if (!map || map->is_enabled(kFormat3Feature)) {
+      return read_large_saved_ranges(client, handle, requests, *timeout);
+    }
+  }
   BatchReader reader(client, handle, timeout);
   for (seamfs_read_request& request : requests) reader.add_request(request);
   return reader.finish();
