@@ -10,4 +10,6 @@
 - **Cost.** A split read that reaches the end of the file sends one listing to each group of its rest. So does a mount's read above 512 KiB of unknown
   length, which then also waits for the writers of the next 2 GiB. Each short read of a mount inspects its caller.
 - **Limit.** A read into more than 63 buffers can have smaller pieces. With `O_DIRECT`, io_uring or an untraced caller, the mount takes those for whole calls.
-  Python's `read()` without a size makes separate calls, and its case of the test is expected to fail.
+- **Python.** `read()` without a size makes one call per 4 MiB, and ended at the first empty one. It now calls `seamfs_seek_data` for the rest of the file, and
+  reads again if that finds bytes. This costs 11 listings per group: a file of 4 bytes took 6.3 ms instead of 1.9 ms, in a test build under load.
+  Below the end of an accepted loss the seek fails, so `read()` can still end at a hole there.

@@ -287,8 +287,21 @@ class File(io.RawIOBase):
         return byte_count
 
     def readall(self) -> bytes:
-        # The size omits other nodes' unsaved writes, so only a short read marks the end.
-        return b"".join(iter(lambda: self.read(_READ_ALL_BYTES) or b"", b""))
+        return b"".join(iter(self._read_next_block, b""))
+
+    def _read_next_block(self) -> bytes:
+        """Returns b"" only if no node has written beyond the position."""
+        if block := self.read(_READ_ALL_BYTES):
+            return block
+        # The size omits other nodes' unsaved writes beyond that range. seek_data saves the first.
+        try:
+            self._handle.call(self._library.seamfs_seek_data, self._position + _READ_ALL_BYTES)
+        except OSError as error:
+            if error.errno == errno.ENXIO:
+                return b""
+            if error.errno != errno.EIO:  # Every seek fails with EIO after an accepted loss.
+                raise
+        return self.read(_READ_ALL_BYTES) or b""
 
     def write(self, data: Buffer) -> int:
         byte_count = memoryview(data).nbytes

@@ -733,7 +733,7 @@ def test_new_file_gets_the_umask_without_proc(client, unique_name, run_program, 
         "preadv",
         "small_buffers",
         "library",
-        pytest.param("readall", marks=pytest.mark.xfail(reason="it makes one call per 4 MiB")),
+        "readall",
         pytest.param(
             "direct_small_buffers",
             marks=pytest.mark.xfail(
