@@ -187,14 +187,27 @@ def test_servers_and_managers_refuse_writer_with_read_only_certificate(private_c
         assert file.pread(100, 0) == b"record"
 
 
-@pytest.mark.xfail(strict=True, reason="nothing maps a serial number to a manager's certificate")
 def test_revoke_refuses_the_serial_of_a_manager(private_cluster):
     cluster = private_cluster
     cluster.start()
-    path = cluster.directory / "manager-0" / "seamfs.pem"
-    command = ["openssl", "x509", "-noout", "-serial", "-in", path]
-    serial = int(subprocess.check_output(command, text=True).removeprefix("serial="), 16)
-    assert run_seamfs("revoke", cluster.admin_file, f"{serial:016x}", check=False).returncode != 0
+    cluster.wait_until_healthy()
+    for node in ("manager-0", "manager-1", "manager-2"):
+        path = cluster.directory / node / "seamfs.pem"
+        command = ["openssl", "x509", "-noout", "-serial", "-in", path]
+        serial = int(subprocess.check_output(command, text=True).removeprefix("serial="), 16)
+        result = run_seamfs("revoke", cluster.admin_file, f"{serial:016x}", check=False)
+        assert result.returncode != 0
+        assert f"the certificate of {node}, which cannot be revoked" in result.stderr
+
+
+def test_revoke_works_while_a_manager_is_down(private_cluster):
+    cluster = private_cluster
+    cluster.start()
+    cluster.wait_until_healthy()
+    cluster.kill_nodes("manager-2")
+    arguments = ("revoke", cluster.admin_file, "0123456789abcdef")
+    wait_until(lambda: run_seamfs(*arguments, check=False).returncode == 0)
+    assert "manager-2 is unreachable" in run_seamfs(*arguments, check=False).stderr
 
 
 def test_server_needs_its_own_valid_certificate(private_cluster):

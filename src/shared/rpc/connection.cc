@@ -59,6 +59,7 @@ void Connection::start(Result<AuthenticatedSocket> socket) {
   if (error) return fail({error.value(), error.message()});
   socket->socket.release();
   peer_role_ = socket->parameters.peer_role;
+  peer_serial_ = socket->parameters.peer_certificate.serial;
   features_ = socket->parameters.features;
   process_requests();
 }

@@ -26,6 +26,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Writes on the calling thread what the socket takes at once, and leaves the rest to the loop.
   void write_directly();
   [[nodiscard]] size_t get_queued_bytes() const { return queued_bytes_; }
+  [[nodiscard]] uint64_t get_peer_serial() const { return peer_serial_; }
 
   // These run on the loop's thread, or after it has stopped.
   void start(Result<AuthenticatedSocket> socket);
@@ -52,6 +53,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::mutex outbox_mutex_;
   std::vector<OutgoingFrame> outbox_;
   std::atomic<size_t> queued_bytes_ = 0;
+  std::atomic<uint64_t> peer_serial_ = 0;
   std::atomic<bool> is_send_pending_ = false;
   std::atomic<bool> is_paused_ = false;
   std::atomic<bool> is_close_requested_ = false;

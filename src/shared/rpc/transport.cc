@@ -75,6 +75,10 @@ class TcpTransport final : public Transport, private FrameInbox::Receiver {
     const Entry* entry = find_entry(id);
     return entry != nullptr && entry->peer ? &*entry->peer : nullptr;
   }
+  [[nodiscard]] uint64_t get_peer_serial(ConnectionId id) const override {
+    const Entry* entry = find_entry(id);
+    return entry != nullptr ? entry->connection->get_peer_serial() : 0;
+  }
   [[nodiscard]] CertificateInfo get_own_certificate() const override {
     return certificate_->get_info();
   }

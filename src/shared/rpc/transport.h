@@ -24,6 +24,10 @@ class Transport : public Runtime, public Network {
   // Has the same effect on the later messages of the current run_exclusive(). Requires the lock.
   virtual void send_directly() = 0;
 
+  // Requires the lock. Returns the serial number of the peer's certificate, or 0 unless
+  // `connection` is established.
+  [[nodiscard]] virtual uint64_t get_peer_serial(ConnectionId connection) const = 0;
+
   // Requires the lock. Closes all connections and accepts no more. No task or handler runs after
   // the current one.
   virtual void halt() = 0;

@@ -29,6 +29,10 @@ class AdminConnection : private ManagerLink::Listener {
   std::vector<std::string> list_manager_warnings() {
     return probe_managers(*transport_, manager_addresses_);
   }
+  // Returns the serial number of each manager's certificate, or 0 for an unreachable manager.
+  std::vector<uint64_t> list_manager_serials() {
+    return fetch_manager_serials(*transport_, manager_addresses_, default_timeout_);
+  }
   // Sends `request` to every manager, leading or not, without a response. May lose it.
   void broadcast_request(const wire::ManagerRequest& request) {
     probe_managers(*transport_, manager_addresses_, request);

@@ -7,6 +7,7 @@ namespace seamfs {
 namespace {
 
 constexpr Duration kProbeDuration = std::chrono::milliseconds(100);
+constexpr Duration kHandshakePollInterval = std::chrono::milliseconds(5);
 
 class CloseRecorder final : public ConnectionHandler {
  public:
@@ -47,6 +48,36 @@ std::vector<std::string> probe_managers(Transport& transport,
     }
   });
   return warnings;
+}
+
+std::vector<uint64_t> fetch_manager_serials(Transport& transport,
+                                            const std::vector<std::string>& addresses,
+                                            Duration timeout) {
+  CloseRecorder recorder;
+  std::vector<ConnectionId> connections;
+  transport.run_exclusive([&] {
+    for (const std::string& address : addresses) {
+      connections.push_back(
+          transport.connect(address, Role::kManager, TrafficClass::kControl, recorder));
+    }
+  });
+  std::vector<uint64_t> serials(connections.size());
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  bool is_pending = true;
+  while (is_pending && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kHandshakePollInterval);
+    is_pending = false;
+    transport.run_exclusive([&] {
+      for (size_t index = 0; index < connections.size(); ++index) {
+        if (serials[index] == 0) serials[index] = transport.get_peer_serial(connections[index]);
+        is_pending |= serials[index] == 0 && !recorder.reasons.contains(connections[index]);
+      }
+    });
+  }
+  transport.run_exclusive([&] {
+    for (const ConnectionId connection : connections) transport.close(connection);
+  });
+  return serials;
 }
 
 }  // namespace seamfs

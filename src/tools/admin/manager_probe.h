@@ -15,4 +15,10 @@ std::vector<std::string> probe_managers(Transport& transport,
                                         const std::vector<std::string>& addresses,
                                         const std::optional<wire::ManagerRequest>& request = {});
 
+// Returns the serial number of each manager's certificate, or 0 if its handshake fails or takes
+// longer than `timeout`. Blocks.
+std::vector<uint64_t> fetch_manager_serials(Transport& transport,
+                                            const std::vector<std::string>& addresses,
+                                            Duration timeout);
+
 }  // namespace seamfs
