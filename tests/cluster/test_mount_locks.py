@@ -13,7 +13,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from local_cluster import RECORD_SIZE, expect_errno, wait_until
+from local_cluster import RECORD_SIZE, SEAMFS, expect_errno, wait_until
 
 FLOCK_FORMAT = "hhqqi4x"
 LOCK_FUNCTIONS = ["lockf", "flock"]
@@ -213,3 +213,27 @@ def test_lock_survives_restart_of_all_servers(private_cluster):
             fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
         fcntl.lockf(holder, fcntl.LOCK_UN)
         fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+@pytest.mark.skipif(
+    not {"asan", "tsan"}.isdisjoint(Path(SEAMFS).parts),
+    reason="a sanitizer needs too much memory for 4,096 threads",
+)
+def test_lock_waiters_leave_workers_for_the_unlock(small_mount):
+    max_waiter_count = 4096
+    with (
+        open(small_mount / "file", "w+b") as holder,
+        open(small_mount / "file", "rb") as waiter,
+        open(small_mount / "other", "w+b") as uncontended,
+        ThreadPoolExecutor(max_waiter_count + 1) as pool,
+    ):
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        try:
+            calls = [
+                pool.submit(fcntl.flock, waiter, fcntl.LOCK_SH) for _ in range(max_waiter_count + 1)
+            ]
+            wait_until(lambda: any(call.done() for call in calls))
+            fcntl.flock(uncontended, fcntl.LOCK_EX)
+        finally:
+            fcntl.flock(holder, fcntl.LOCK_UN)
+    assert [call.exception().errno for call in calls if call.exception()] == [errno.ENOLCK]

@@ -30,18 +30,30 @@ void wait_before_unlock(Request& request, const LockOwner& owner) {
 }
 
 // A signal to the calling process ends a blocked request with EINTR.
+Status send_lock_request(Request& request, HandleId handle, wire::LockRequest lock_request,
+                         bool is_blocking) {
+  MountState& mount = request.mount;
+  const bool is_waiter = is_blocking && mount.locks.try_add_waiter();
+  lock_request.set_is_blocking(is_waiter);
+  const auto result = mount.client.lock(handle, std::move(lock_request),
+                                        is_waiter ? request.watch_interrupts() : std::stop_token());
+  if (is_waiter) mount.locks.remove_waiter();
+  if (is_blocking && !is_waiter && !result && result.error().code == EAGAIN) {
+    return make_error(ENOLCK, "too many calls wait for locks on this mount");
+  }
+  SEAMFS_RETURN_IF_ERROR(result);
+  return {};
+}
+
 Status set_lock(Request& request, InodeId inode, HandleId handle, wire::LockRequest lock_request,
                 bool is_blocking) {
-  lock_request.set_is_blocking(is_blocking);
   const wire::FileLock lock = lock_request.lock();
   MountState& mount = request.mount;
   const LockOwner owner{inode, lock.kind(), lock.owner()};
   const ByteRange range = decode_range(lock.range());
   if (lock.mode() != wire::FileLock::EXCLUSIVE) wait_before_unlock(request, owner);
   if (lock.mode() != wire::FileLock::UNLOCKED) mount.locks.insert(owner, handle, range);
-  SEAMFS_RETURN_IF_ERROR(
-      mount.client.lock(handle, std::move(lock_request),
-                        is_blocking ? request.watch_interrupts() : std::stop_token()));
+  SEAMFS_RETURN_IF_ERROR(send_lock_request(request, handle, std::move(lock_request), is_blocking));
   mount.locks.record_grant(owner, handle, range, lock.mode(), request.origin.request_id);
   if (lock.mode() != wire::FileLock::UNLOCKED) {
     SEAMFS_RETURN_IF_ERROR(refresh_size(request, inode));

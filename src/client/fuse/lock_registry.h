@@ -51,9 +51,25 @@ class LockRegistry {
   // not requested through another handle. insert() waits meanwhile, so later requests follow.
   void release_handle(InodeId inode, HandleId handle, const StartUnlock& start_unlock);
 
+  // Returns false if kMaxWaiterCount requests are registered. Otherwise call remove_waiter() later.
+  [[nodiscard]] bool try_add_waiter() {
+    const std::lock_guard lock(mutex_);
+    if (waiter_count_ == kMaxWaiterCount) return false;
+    ++waiter_count_;
+    return true;
+  }
+  void remove_waiter() {
+    const std::lock_guard lock(mutex_);
+    --waiter_count_;
+  }
+
  private:
+  // Each waiter occupies one of the mount's workers, and the holder's unlock needs another.
+  static constexpr size_t kMaxWaiterCount = 4096;
+
   mutable std::mutex mutex_;
   std::map<LockOwner, std::map<HandleId, Entry>> entries_;
+  size_t waiter_count_ = 0;
 };
 
 }  // namespace seamfs
