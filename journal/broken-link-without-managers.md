@@ -14,3 +14,5 @@
   managers a client probes each idle link every 4 s, also in a large cluster. Two messages have a new field, which 0.2.0 ignores.
 - **Limits.** A writer that reaches no target that shares a group with the primary still counts as absent there. A client of 0.2.0 asks
   for no relay.
+- **Open.** `WriterThatMissesAWholeGroupWithoutManagersIsNotSkipped` is expected to fail. No fix was attempted: it needs a relay between
+  servers that exchange no heartbeats, which is a protocol change.

@@ -506,6 +506,29 @@ TEST(ReachabilityTest, BrokenLinkWithoutManagersHidesNoWrite) {
   EXPECT_TRUE(is_write_read_without_managers(2, /*is_one_way=*/false));
 }
 
+// An open bug, marked as an expected failure. See journal/broken-link-without-managers.md.
+TEST(ReachabilityTest, WriterThatMissesAWholeGroupWithoutManagersIsNotSkipped) {
+  SimulatedCluster cluster{{.server_count = 6, .client_count = 2, .manager = {.group_count = 1}}};
+  ASSERT_OK(cluster.connect_clients());
+  ScriptedFile writer{cluster, 0, "survey"};
+  ScriptedFile reader{cluster, 1, "survey"};
+  ASSERT_OK(save_range(reader, kRecord, 1));
+  ASSERT_OK(write_range(writer, kRecord, 2));
+  const auto group = reader.get_group(0);
+  for (const TargetId member : group.targets()) {
+    cluster.get_fabric().partition_nodes(get_client_name(0),
+                                         get_server_name(get_server_id(member)));
+  }
+  for (size_t index = 0; index < kManagerCount; ++index) cluster.stop_manager(index);
+  const auto read = reader.start_read(kRecord);
+  cluster.run_for(60s);
+  cluster.get_fabric().heal_partitions();
+  const bool is_write_visible = read.wait_for_result() == make_bytes(kRecord, 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_write_visible), "is_write_visible");
+  ASSERT_OK(writer.sync());
+  EXPECT_EQ(reader.start_read(kRecord).wait_for_result(), make_bytes(kRecord, 2));
+}
+
 TEST(ReachabilityTest, ReadWithoutManagersSkipsAWriterThatNoPeerHearsAnyMore) {
   AbsentWriter test;
   ASSERT_OK(write_range(test.writer, kRecord));
