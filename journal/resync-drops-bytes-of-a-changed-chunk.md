@@ -1,12 +1,19 @@
-# A resync drops lost bytes of a chunk that has changed (open)
+# A resync dropped lost bytes of a chunk that had changed
 
 - **Found by** an independent tester of replication, a model. A patched build made one server lack chunks, as 0.2.0 could.
 - **Symptom.** A primary lacked a chunk, and status reported it. Both backups crashed in turn and lost their intact record in it,
   if a client wrote other bytes of that chunk across each crash, or truncated the file inside that chunk, above the record.
-- **Cause.** A backup decides [what it keeps](resync-spreads-a-lost-chunk.md) for a whole chunk. It keeps nothing if the chunk's
-  last write is newer than the commit that it knows, or if a missed truncate ends below the chunk's end.
-- **Possible fix, not attempted.** Keep each extent whose own version is committed, below the smallest size of the missed truncates.
-  The primary would have to send that size, and references would need versions of their own.
+- **Cause.** A backup decided [what it keeps](resync-spreads-a-lost-chunk.md) for a whole chunk. It kept nothing if the chunk's
+  last write was newer than the commit that it knew, or if a missed truncate ended below the chunk's end.
+- **Fix.** A write also counts as committed if the primary's copy has that or a later version of the same epoch. Otherwise the backup
+  decides for each inline extent by its version. The primary sends the sizes of truncates inside the chunk, and the backup keeps the
+  bytes below the smallest that it has missed.
+- **Tests.** `BackupKeepsLostBytesBesideAWriteWhoseCommitItMissed`, `BackupKeepsALostReferenceBesideAWriteWhoseCommitItMissed`,
+  `BackupDropsOnlyTheUncommittedWriteOfALostChunk`, `BackupKeepsLostBytesBelowATruncateInTheirChunk` and
+  `BackupCropsALostReferenceAtTheSmallestMissedTruncate`.
+- **Cost.** A resync first reads the backup's chunk if it may keep a part of it, as after an uncommitted write into a hole.
+- **Open.** References and extents of 0.2.0 have no version of their own. They are still deleted if the chunk's last change is not
+  known to be committed, as after a failover during that write, or if a truncate crops the chunk during the resync. Keeping them all
+  could apply an unacknowledged write late, and versions for them need a new disk format.
+  `BackupKeepsALostReferenceBesideAnUncommittedWrite` is expected to fail.
 - **Workaround.** Repair [replicas that differ](../docs/troubleshooting.md#replicas-that-differ) before writing to their files.
-- **Tests.** `BackupKeepsLostBytesBesideAWriteWhoseCommitItMissed` and `BackupKeepsLostBytesBelowATruncateInTheirChunk` are
-  expected to fail.

@@ -277,6 +277,24 @@ class LostChunkTest : public ReplicaIntegrityTest {
     restart_backup();
   }
 
+  // Gives the backup a write that no other member has.
+  void add_uncommitted_write(uint64_t chunk_index) {
+    Version version = cluster.get_store(backup).get_group_version(0);
+    ++version.sequence;
+    const auto source = std::make_shared<ChunkData>();
+    cluster.get_target(backup).node.get_runtime().run_exclusive([&] {
+      cluster.get_store(backup).read({0, inode, 0}, {0, 10},
+                                     [source](Result<ChunkData> data) { *source = data.value(); });
+    });
+    ASSERT_TRUE(cluster.run_until([&] { return !source->extents.empty(); }));
+    source->extents.front().offset = get_range(chunk_index, 2 * kStripedBytes).end;
+    change_store(backup, {.version = version,
+                          .chunk_index = chunk_index,
+                          .extents = source->extents,
+                          .writers = source->writers});
+    cluster.run_for(1s);
+  }
+
   uint64_t count_backup_bytes() {
     return cluster.get_store(backup).get_file_state(0, inode).stored_bytes;
   }
@@ -362,23 +380,61 @@ TEST_F(LostChunkTest, BackupKeepsAWhollyLostFileWithoutAHistory) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_chunks), "has_chunks");
 }
 
-// Expected to fail: journal/resync-drops-bytes-of-a-changed-chunk.md.
 TEST_F(LostChunkTest, BackupKeepsLostBytesBelowATruncateInTheirChunk) {
   delete_from_primary({7, 8});
   cluster.stop_server(backup);
   ASSERT_OK(file.truncate(get_range(7, 2 * kInlineBytes).end));
   restart_backup();
-  const bool has_bytes = count_backup_bytes() == 8 * kInlineBytes;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_bytes), "has_bytes");
+  EXPECT_EQ(count_backup_bytes(), 8 * kInlineBytes);
 }
 
-// Expected to fail: journal/resync-drops-bytes-of-a-changed-chunk.md.
+TEST_F(LostChunkTest, BackupCropsALostReferenceAtTheSmallestMissedTruncate) {
+  ASSERT_OK(save_range(file, get_range(7, kStripedBytes)));
+  cluster.run_for(2s);
+  delete_from_primary({7, 8});
+  cluster.stop_server(backup);
+  ASSERT_OK(file.truncate(get_range(7, 30).end));
+  ASSERT_OK(file.truncate(get_range(7, 60).end));
+  restart_backup();
+  EXPECT_EQ(count_backup_bytes(), 7 * kInlineBytes + 30);
+  EXPECT_THAT(list_inconsistent_inodes(), ElementsAre(inode));
+  write_without_backup(get_range(7, 10));
+  EXPECT_EQ(count_backup_bytes(), 7 * kInlineBytes + 30);
+}
+
 TEST_F(LostChunkTest, BackupKeepsLostBytesBesideAWriteWhoseCommitItMissed) {
   delete_from_primary({3, 4});
   const uint64_t offset = get_range(3, 2 * kInlineBytes).end;
   ASSERT_OK(save_range(file, {offset, offset + kInlineBytes}));
   write_without_backup({offset, offset + kInlineBytes});
-  const bool has_bytes = count_backup_bytes() == 9 * kInlineBytes;
+  EXPECT_EQ(count_backup_bytes(), 9 * kInlineBytes);
+}
+
+TEST_F(LostChunkTest, BackupKeepsALostReferenceBesideAWriteWhoseCommitItMissed) {
+  ASSERT_OK(save_range(file, get_range(3, kStripedBytes)));
+  cluster.run_for(2s);
+  delete_from_primary({3, 4});
+  const uint64_t offset = get_range(3, kStripedBytes).end;
+  ASSERT_OK(save_range(file, {offset, offset + kInlineBytes}));
+  write_without_backup({offset, offset + kInlineBytes});
+  EXPECT_EQ(count_backup_bytes(), 8 * kInlineBytes + kStripedBytes);
+}
+
+TEST_F(LostChunkTest, BackupDropsOnlyTheUncommittedWriteOfALostChunk) {
+  delete_from_primary({3, 4});
+  add_uncommitted_write(3);
+  write_without_backup(get_range(0, kInlineBytes));
+  EXPECT_EQ(count_backup_bytes(), 8 * kInlineBytes);
+}
+
+// Expected to fail: journal/resync-drops-bytes-of-a-changed-chunk.md.
+TEST_F(LostChunkTest, BackupKeepsALostReferenceBesideAnUncommittedWrite) {
+  ASSERT_OK(save_range(file, get_range(3, kStripedBytes)));
+  cluster.run_for(2s);
+  delete_from_primary({3, 4});
+  add_uncommitted_write(3);
+  write_without_backup(get_range(0, kInlineBytes));
+  const bool has_bytes = count_backup_bytes() == 7 * kInlineBytes + kStripedBytes;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_bytes), "has_bytes");
 }
 

@@ -6,16 +6,15 @@
 #include "server/replication/file_totals.h"
 #include "server/replication/truncate_history.h"
 #include "shared/common/test_hooks.h"
+#include "shared/protocol/conversions.h"
 
 namespace seamfs::replication {
 namespace {
 
-bool has_bytes_outside(Store& store, ChunkId chunk, const ExtentList& extents) {
-  RangeSet ranges;
-  for (const Extent& extent : extents) ranges.insert(extent.get_range());
-  return std::ranges::any_of(ranges.list_gaps(chunk.get_range()), [&](ByteRange gap) {
-    return !store.list_written_ranges(chunk, gap, 1).empty();
-  });
+RangeSet find_holes(ByteRange range, const ExtentList& extents) {
+  RangeSet holes(range);
+  for (const Extent& extent : extents) holes.erase(extent.get_range());
+  return holes;
 }
 
 }  // namespace
@@ -78,7 +77,7 @@ bool Backup::load_index(const wire::GroupMessage& request, const MessagePayload&
   for_each_chunk_run(payload.extents, [&](uint64_t index, size_t begin, size_t /*end*/) {
     if (begin > 0) indexes.push_back(index);
   });
-  return store.query_or_load(
+  const bool is_loaded = store.query_or_load(
       [&store, chunk, indexes = std::move(indexes), is_copy = request.has_copy()] {
         if (is_copy) store.prefetch_chunk(chunk, kWholeFile);
         std::ignore = store.get_file_state(chunk.group, chunk.inode);
@@ -87,6 +86,15 @@ bool Backup::load_index(const wire::GroupMessage& request, const MessagePayload&
         }
       },
       resume);
+  if (!is_loaded || !request.has_copy() || replaced_chunk_ ||
+      select_retention(chunk, request, payload.extents) != Retention::kPartial) {
+    return is_loaded;
+  }
+  store.read_intact_parts(chunk, [weak = weak_from_this(), resume](Result<ChunkData> data) {
+    if (const auto backup = weak.lock()) backup->replaced_chunk_ = *std::move(data);
+    resume();
+  });
+  return false;
 }
 
 void Backup::resume_held_requests() {
@@ -139,7 +147,7 @@ Status Backup::apply_request(const wire::GroupMessage& request, MessagePayload p
     case wire::GroupMessage::kCopy:
       if (state_ != State::kResyncing) break;
       check_space();
-      return apply_copy(request.copy(), std::move(payload));
+      return apply_copy(request, std::move(payload));
     default:
       break;
   }
@@ -307,7 +315,9 @@ void Backup::send_digests(uint64_t request_id, ListingKey begin) {
       });
 }
 
-Status Backup::apply_copy(const wire::ChunkCopy& copy, MessagePayload payload) {
+Status Backup::apply_copy(const wire::GroupMessage& request, MessagePayload payload) {
+  const wire::ChunkCopy& copy = request.copy();
+  const std::optional<ChunkData> local = std::exchange(replaced_chunk_, std::nullopt);
   const auto chunk = decode_chunk(route_.group, copy.chunk());
   SEAMFS_RETURN_IF_ERROR(chunk);
   SEAMFS_RETURN_IF_ERROR(check_payload(*chunk, payload));
@@ -321,9 +331,7 @@ Status Backup::apply_copy(const wire::ChunkCopy& copy, MessagePayload payload) {
     return {};
   }
   const FileState file = context_.store.get_file_state(route_.group, chunk->inode);
-  const bool keeps_chunk = is_untruncated(*chunk, copy) &&
-                           has_bytes_outside(context_.store, *chunk, payload.extents) &&
-                           SEAMFS_RULE("D2.unchanged");
+  const bool keeps_chunk = select_retention(*chunk, request, payload.extents) == Retention::kAll;
   if (file.size_floor != copy.size_floor() ||
       file.modification_time_ns != copy.modification_time_ns() ||
       file.stored_layout != copy.stored_layout()) {
@@ -332,18 +340,21 @@ Status Backup::apply_copy(const wire::ChunkCopy& copy, MessagePayload payload) {
   }
   Mutation mutation =
       make_chunk_replacement(*chunk, decode_version(copy.version()), std::move(payload));
+  const bool keeps_bytes = keeps_chunk || (local && add_lost_bytes(*local, request, mutation));
   Task send_reply = [&channels = context_.channels, route = route_,
-                     inconsistent_inode = keeps_chunk ? chunk->inode : 0] {
+                     inconsistent_inode = keeps_bytes ? chunk->inode : 0] {
     wire::GroupMessage& reply = channels.add_message(route);
     reply.set_is_copy_durable(true);
     reply.set_inconsistent_inode(inconsistent_inode);
   };
   // Only a truncate removes committed bytes, so the primary has lost those that its copy lacks.
-  if (keeps_chunk) {
+  if (keeps_bytes) {
     SEAMFS_COVER("replication.resync_kept_chunk");
     spdlog::error("inode={} chunk={} differs between replicas: the primary lacks {}", chunk->inode,
                   chunk->index, mutation.extents.empty() ? "it" : "bytes of it");
     inodes_with_kept_chunks_.insert(chunk->inode);
+  }
+  if (keeps_chunk) {
     if (mutation.extents.empty()) {
       send_reply();
       return {};
@@ -354,12 +365,79 @@ Status Backup::apply_copy(const wire::ChunkCopy& copy, MessagePayload payload) {
   return {};
 }
 
-bool Backup::is_untruncated(ChunkId chunk, const wire::ChunkCopy& copy) const {
-  const Version version = context_.store.get_chunk_version(chunk);
-  if (version <= kIncompleteVersion || version > known_commit_) return false;
+ByteRange Backup::get_untruncated_range(ChunkId chunk, const wire::GroupMessage& request) const {
+  const wire::ChunkCopy& copy = request.copy();
   const auto end_index = untruncated_end_indexes_.find(chunk.inode);
-  return (end_index != untruncated_end_indexes_.end() && chunk.index < end_index->second) ||
-         (copy.has_truncate_bound() && decode_version(copy.truncate_bound()) <= known_commit_);
+  if ((end_index != untruncated_end_indexes_.end() && chunk.index < end_index->second) ||
+      (copy.has_truncate_bound() && decode_version(copy.truncate_bound()) <= known_commit_)) {
+    return chunk.get_range();
+  }
+  uint64_t end = chunk.get_range().begin;
+  for (const wire::ExtentVersion& bound : request.extent_versions()) {
+    if (decode_version(bound.version()) <= known_commit_)
+      end = std::max(end, decode_range(bound.range()).end);
+  }
+  return {chunk.get_range().begin, std::min(end, chunk.get_range().end)};
+}
+
+bool Backup::precedes_copy(Version version, const wire::ChunkCopy& copy) const {
+  // One primary orders all mutations of an epoch, and each history has a prefix of them.
+  const Version copy_version = decode_version(copy.version());
+  return version > kIncompleteVersion &&
+         (version <= known_commit_ ||
+          (version.epoch == copy_version.epoch && version <= copy_version));
+}
+
+Backup::Retention Backup::select_retention(ChunkId chunk, const wire::GroupMessage& request,
+                                           const ExtentList& extents) const {
+  const ByteRange range = get_untruncated_range(chunk, request);
+  const auto has_local_bytes = [&](ByteRange hole) {
+    return !context_.store.list_written_ranges(chunk, hole, 1).empty();
+  };
+  if (known_commit_ == Version{} || range.empty() ||
+      std::ranges::none_of(find_holes(range, extents).list_ranges(), has_local_bytes) ||
+      !SEAMFS_RULE("D2.unchanged")) {
+    return Retention::kNone;
+  }
+  const Version version = context_.store.get_chunk_version(chunk);
+  return range == chunk.get_range() && precedes_copy(version, request.copy()) ? Retention::kAll
+                                                                              : Retention::kPartial;
+}
+
+bool Backup::add_lost_bytes(const ChunkData& local, const wire::GroupMessage& request,
+                            Mutation& replacement) const {
+  const ChunkId chunk = get_affected_chunk(replacement);
+  const RangeSet holes = find_holes(get_untruncated_range(chunk, request), replacement.extents);
+  RangeSet lost_ranges;
+  Version newest_version;
+  const auto add_lost_ranges = [&](const ExtentVersion& part) {
+    if (!precedes_copy(part.version, request.copy())) return;
+    for (const ByteRange range : holes.list_ranges(part.range)) lost_ranges.insert(range);
+    newest_version = std::max(newest_version, part.version);
+  };
+  // Only the chunk's version covers references and extents of formats 1 and 2.
+  add_lost_ranges({chunk.get_range(), local.version});
+  std::ranges::for_each(local.extent_versions, add_lost_ranges);
+
+  std::map<uint64_t, std::pair<Extent, SessionId>> extents_by_offset;
+  for (size_t index = 0; index < local.extents.size(); ++index) {
+    for (const ByteRange range : lost_ranges.list_ranges(local.extents[index].get_range())) {
+      extents_by_offset[range.begin] = {local.extents[index].crop(range), local.writers[index]};
+    }
+  }
+  if (extents_by_offset.empty()) return false;
+  if (replacement.extents.empty()) replacement.version = newest_version;
+  for (size_t index = 0; index < replacement.extents.size(); ++index) {
+    const Extent& extent = replacement.extents[index];
+    extents_by_offset[extent.offset] = {extent, replacement.writers[index]};
+  }
+  replacement.extents.clear();
+  replacement.writers.clear();
+  for (auto& [offset, written] : extents_by_offset) {
+    replacement.extents.push_back(std::move(written.first));
+    replacement.writers.push_back(written.second);
+  }
+  return true;
 }
 
 void Backup::set_file_state(InodeId inode, uint64_t size_floor, int64_t modification_time_ns,

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 
 #include "server/replication/group_log.h"
 #include "server/replication/listing.h"
@@ -41,10 +42,20 @@ class Backup : public std::enable_shared_from_this<Backup> {
   Status compare_page(const wire::ListingPage& header);
   void compare_totals(const wire::FileTotalsPage& expected);
   void send_digests(uint64_t request_id, ListingKey begin);
-  Status apply_copy(const wire::ChunkCopy& copy, MessagePayload payload);
+  Status apply_copy(const wire::GroupMessage& request, MessagePayload payload);
   void record_truncate_evidence(ListingKey key, const ListingValue& value);
-  // True if the local chunk is committed, and the primary has applied no further truncate to it.
-  [[nodiscard]] bool is_untruncated(ChunkId chunk, const wire::ChunkCopy& copy) const;
+  // Returns the part of `chunk` of which this copy is known to have missed no truncate.
+  [[nodiscard]] ByteRange get_untruncated_range(ChunkId chunk,
+                                                const wire::GroupMessage& request) const;
+  // True if the local mutation `version` is known to precede `copy` in the primary's history.
+  [[nodiscard]] bool precedes_copy(Version version, const wire::ChunkCopy& copy) const;
+  // Which of the local bytes that the copy in `request` lacks may stay.
+  enum class Retention { kNone, kPartial, kAll };
+  [[nodiscard]] Retention select_retention(ChunkId chunk, const wire::GroupMessage& request,
+                                           const ExtentList& extents) const;
+  // Adds the bytes of `local` that the primary has lost. Returns false if there are none.
+  bool add_lost_bytes(const ChunkData& local, const wire::GroupMessage& request,
+                      Mutation& replacement) const;
   void set_file_state(InodeId inode, uint64_t size_floor, int64_t modification_time_ns,
                       uint64_t stored_layout);
   // Returns the task that acknowledges `version`, and counts `byte_count` as backlog until then.
@@ -65,6 +76,8 @@ class Backup : public std::enable_shared_from_this<Backup> {
   ListedFile listed_file_;
   std::map<InodeId, uint64_t> untruncated_end_indexes_;  // Of the files that differ.
   std::set<InodeId> inodes_with_kept_chunks_;            // Their totals cannot match.
+  // The chunk that the first held request replaces, if its retention is kPartial.
+  std::optional<ChunkData> replaced_chunk_;
   Version durable_version_;
   bool is_acknowledgement_scheduled_ = false;
   bool is_reported_full_ = false;

@@ -6,6 +6,7 @@
 #include "server/replication/resync_scheduler.h"
 #include "server/replication/truncate_history.h"
 #include "shared/common/test_hooks.h"
+#include "shared/protocol/conversions.h"
 #include "shared/protocol/packed_references.h"
 
 namespace seamfs::replication {
@@ -340,8 +341,14 @@ void Resync::send_copy(ChunkId chunk, const ChunkData& data, StepPointer step) {
   wire::ChunkCopy& copy = *message.mutable_copy();
   encode_chunk(chunk, copy.mutable_chunk());
   encode_version(data.version, copy.mutable_version());
-  encode_version(get_truncate_bound(log_.get_truncate_history(), chunk),
+  const wire::TruncateHistory& history = log_.get_truncate_history();
+  encode_version(get_truncate_bound(history, chunk.inode, chunk.get_range().end),
                  copy.mutable_truncate_bound());
+  for (const ExtentVersion& bound : list_partial_truncate_bounds(history, chunk)) {
+    wire::ExtentVersion& output = *message.add_extent_versions();
+    encode_range(bound.range, output.mutable_range());
+    encode_version(bound.version, output.mutable_version());
+  }
   copy.set_is_urgent(is_urgent_);
   copy.set_size_floor(file.size_floor);
   copy.set_stored_layout(file.stored_layout);

@@ -28,14 +28,27 @@ void add_truncate(wire::TruncateHistory& history, const Mutation& truncate) {
   entry.set_size(truncate.truncate_size);
 }
 
-Version get_truncate_bound(const wire::TruncateHistory& history, ChunkId chunk) {
+Version get_truncate_bound(const wire::TruncateHistory& history, InodeId inode, uint64_t end) {
   Version bound = decode_version(history.start_version());
   for (const wire::TruncateHistory::Entry& entry : history.entries()) {
-    if (entry.inode() == chunk.inode && entry.size() < chunk.get_range().end) {
+    if (entry.inode() == inode && entry.size() < end) {
       bound = std::max(bound, decode_version(entry.version()));
     }
   }
   return bound;
+}
+
+std::vector<ExtentVersion> list_partial_truncate_bounds(const wire::TruncateHistory& history,
+                                                        ChunkId chunk) {
+  const ByteRange range = chunk.get_range();
+  std::vector<ExtentVersion> bounds;
+  for (const wire::TruncateHistory::Entry& entry : history.entries()) {
+    if (entry.inode() == chunk.inode && entry.size() > range.begin && entry.size() < range.end) {
+      bounds.push_back(
+          {{range.begin, entry.size()}, get_truncate_bound(history, chunk.inode, entry.size())});
+    }
+  }
+  return bounds;
 }
 
 }  // namespace seamfs::replication
