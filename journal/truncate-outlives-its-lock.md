@@ -12,4 +12,7 @@
 - **Tests.** `QueuedTruncationPrecedesTheRevocationOfLocks` and `RunningTruncationPrecedesTheEndOfItsSession` lose the record without
   the rule `L12.truncation`. `TruncationGetsTheLeasesOfItsExpiringSession` covers the suspension.
 - **Cost.** The next holder, and an eviction, wait for that truncate.
-- **Limit.** A client of 0.2.0 cannot be suspended, so its session still ends beside its running truncate.
+- **The same mistake elsewhere.** The session of a client of 0.2.0 was never suspended, and `CloseSession` ended any session at once.
+  Every expiring session can now be suspended, and one that is closed during its truncate expires instead:
+  `OldClientTest.RunningTruncationPrecedesTheEndOfItsSession`.
+- **Limit.** Servers of 0.2.0 know no suspension, so the session ends beside its truncate until the upgrade is complete.

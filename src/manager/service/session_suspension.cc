@@ -34,7 +34,10 @@ bool add_truncation(InodeId inode, uint64_t size, wire::Suspension& suspension) 
 }  // namespace
 
 bool SessionTable::can_suspend(const Session& session) const {
-  return session.record.supports_suspension() && state_.map.is_enabled(kFormat3Feature) &&
+  // Servers refuse the client of an expiring session, so it takes no part in the suspension.
+  const bool is_expiring = session.record.session().state() == wire::Session::EXPIRING;
+  return (session.record.supports_suspension() || is_expiring) &&
+         state_.map.is_enabled(kFormat3Feature) &&
          state_.head.last_session() < kMaxLeaseGeneration && SEAMFS_RULE("L12");
 }
 

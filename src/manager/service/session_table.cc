@@ -124,6 +124,11 @@ Status SessionTable::renew_session(const Request& request) {
 void SessionTable::close_session(SessionId id) {
   const auto session = sessions_.find(id);
   if (session == sessions_.end()) return;
+  if (is_active(id) && has_pending_truncation_(id) && SEAMFS_RULE("L12.disconnect")) {
+    start_expiry(session->second, "its client has closed it during a truncation");
+  }
+  if (!is_active(id) && must_keep_locks(session->second))
+    return;  // check_timeouts() ends it later.
   save_session(session->second, wire::Session::ENDED);
   const auto nonce = session_by_nonce_.find(session->second.record.open_nonce());
   if (nonce != session_by_nonce_.end() && nonce->second == id) session_by_nonce_.erase(nonce);
