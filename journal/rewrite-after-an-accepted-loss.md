@@ -9,6 +9,8 @@
 - **Failed attempt.** That alone also kept the stripes of truncated files. Collection now ignores gaps that an accepted loss covers.
 - **Test.** `RewriteAfterAnAcceptedLossDoesNotSupersedeReturnedDisks`, which also runs without its rule. The tester's script loses no record.
 - **Cost.** Stripes that are too wide stay degraded until a write, a new server or another `accept-loss`, for which status asks.
-- **Limit.** Any `accept-loss` while no group waits permits rewrites, also one that is repeated for lost stripes.
-  The stored versions do not tell a rewrite from a client's write.
+- **The same mistake elsewhere.** Any repeated `accept-loss` permitted rewrites. It now does so only while repair waits for one:
+  `RepeatedAcceptLossPermitsNoRewriteUnlessRepairWaits`.
+- **Limit.** Those rewrites still outrank a returned disk, because the stored versions do not tell them from a client's write.
+  Never permitting them would leave the stripes of an idle group degraded without end.
   `RepeatedAcceptLossDoesNotSupersedeReturnedDisks` is expected to fail.

@@ -61,7 +61,7 @@ class StripeIntegrityTest : public StripeRepairTest, public testing::WithParamIn
   }
 
   // Runs `accept-loss` `acceptance_count` times while the disks with the last write are absent.
-  void return_disks_after_accepted_loss(int acceptance_count) {
+  void return_disks_after_accepted_loss(int acceptance_count, Duration interval = 60s) {
     constexpr ByteRange kNewRange{kBatchBytes, kBatchBytes + 100};
     start_cluster(5, /*batch_count=*/1);
     const auto targets = file->get_group(0).targets();
@@ -72,9 +72,10 @@ class StripeIntegrityTest : public StripeRepairTest, public testing::WithParamIn
     cluster->start_server(targets[2]);
     cluster->run_for(15s);
     for (int index = 0; index < acceptance_count; ++index) {
+      if (index > 0) cluster->run_for(interval);
       ASSERT_TRUE(administrator->accept_loss());
-      cluster->run_for(60s);  // The stopped servers are out, so the stripe is too wide.
     }
+    cluster->run_for(60s);  // The stopped servers are out, so the stripe is too wide.
     for (const int index : {0, 1}) cluster->start_server(targets[index]);
     cluster->run_for(10s);
     ASSERT_TRUE(administrator->accept_loss());
@@ -278,11 +279,52 @@ TEST_P(StripeIntegrityTest, RewriteAfterAnAcceptedLossDoesNotSupersedeReturnedDi
   EXPECT_EQ(verify_file().has_value(), has_rule());
 }
 
+TEST_F(StripeIntegrityTest, RepeatedAcceptLossPermitsNoRewriteUnlessRepairWaits) {
+  ASSERT_NO_FATAL_FAILURE(return_disks_after_accepted_loss(2, /*interval=*/2s));
+  ASSERT_OK(verify_file());
+}
+
 // Expected to fail: journal/rewrite-after-an-accepted-loss.md.
 TEST_F(StripeIntegrityTest, RepeatedAcceptLossDoesNotSupersedeReturnedDisks) {
   ASSERT_NO_FATAL_FAILURE(return_disks_after_accepted_loss(2));
   const bool is_intact = verify_file().has_value();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_intact), "is_intact");
+}
+
+TEST_F(StripeIntegrityTest, DrainWaitsForADestinationForFragmentsOfLostStripes) {
+  static constexpr ServerId kDrainedServer = 7;
+  start_cluster(9, /*batch_count=*/0, /*data_count=*/6);
+  file_size = 6 * kKiB;
+  ASSERT_OK(save_range(*file, {0, file_size}));
+  const auto [address, fragments] = read_stripe();
+  ASSERT_EQ(fragments.size(), 9);
+  const HoldId hold = cluster->get_fabric().hold_messages(
+      [](const MessageView& message) { return message.header.has_fragment_requests(); });
+  for (ServerId server = 0; server <= fragments[0].shape.parity_count; ++server) {
+    cluster->stop_server(server);
+    cluster->run_for(40s);  // The groups recover.
+  }
+  cluster->get_fabric().release_messages(hold);
+  cluster->run_for(30s);
+  ASSERT_TRUE(reports_loss());
+  ASSERT_TRUE(administrator->accept_loss());
+  const auto is_member = [this, set = address.set] {
+    return std::ranges::count(cluster->get_map().stripe_sets.at(set).members(), kDrainedServer,
+                              &wire::StripeSet::Member::target) > 0;
+  };
+  drain_server(kDrainedServer);
+  cluster->run_for(60s);
+  ASSERT_TRUE(is_member());
+  EXPECT_FALSE(reports_loss());
+  ASSERT_OK(save_range(*file, {file_size, file_size + kBatchBytes}));
+  file_size += kBatchBytes;
+
+  cluster->start_server(9);
+  ASSERT_TRUE(cluster->run_until([&] { return !is_member(); }, 60s));
+  cluster->stop_server(kDrainedServer);
+  cluster->start_server(0);
+  cluster->run_for(60s);
+  ASSERT_OK(verify_file());
 }
 
 TEST_P(StripeIntegrityTest, RewriteDoesNotSupersedeTheNewestDisk) {

@@ -137,7 +137,10 @@ Status ControlService::dispatch_request(const Request& request) {
       break;
     case ManagerRequest::kAcceptLoss: {
       SEAMFS_RETURN_IF_ERROR(servers_.check_loss_acceptance());
-      auto reply = losses_.accept_loss();
+      const bool is_repair_blocked =
+          std::ranges::any_of(stripe_repairs_.list_degraded_sets(),
+                              [](const auto& set) { return set.progress().awaits_absent_disk(); });
+      auto reply = losses_.accept_loss(is_repair_blocked);
       SEAMFS_RETURN_IF_ERROR(reply);
       stripe_repairs_.accept_loss(*reply);
       servers_.request_plan();

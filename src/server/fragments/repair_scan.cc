@@ -140,6 +140,13 @@ void RepairScan::record_result(const StripeState& state,
   if (!result) {
     progress_.set_last_error(result.error().message);
     pass_->needs_repetition = true;
+  } else if (result->is_lost() && result->awaits_absent_disk()) {
+    // A complete pass would remove the member whose fragment a returning disk needs.
+    progress_.set_last_error(fmt::format(
+        "no server can take a draining disk's fragment of a lost stripe of inode={}: add a "
+        "server, cancel the drain, or delete the file",
+        state.stripe.address.inode));
+    pass_->needs_repetition = true;
   } else if (result->awaits_absent_disk()) {
     pass_->awaits_absent_disk = pass_->needs_repetition = true;
   } else if (was_incomplete) {

@@ -140,7 +140,7 @@ class StripePlanner {
     // The corrupt parts of an undecodable stripe may hold only dead bytes.
     const bool has_dead_bytes = state_.liveness->live_bytes < state_.liveness->total_bytes;
     if (!is_decodable() && (state_.has_written || !has_dead_bytes || !allows_replacement())) {
-      return {kReportLoss};
+      return {.kind = kReportLoss, .needs_leaving_member = needs_leaving_member()};
     }
     if (!allows_replacement()) return {kWaitForDisk};
     return {state_.has_written ? kWaitForMember : kRewrite};
@@ -270,6 +270,16 @@ class StripePlanner {
       if (kept == nullptr || kept->is_corrupt) return false;
     }
     return true;
+  }
+
+  [[nodiscard]] bool needs_leaving_member() const {
+    IndexSet indexes = intact_indexes_;
+    for (const ListedFragment& fragment : stripe_.fragments) {
+      if (!fragment.is_corrupt && !members_.running_members.at(fragment.holder).is_leaving) {
+        indexes.reset(fragment.index);
+      }
+    }
+    return indexes.any();
   }
 
   [[nodiscard]] bool is_narrow() const {

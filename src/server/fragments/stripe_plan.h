@@ -57,6 +57,8 @@ struct StripeAction {
   std::vector<Rebuild> rebuilds;
   TargetId duplicate_holder = 0;
   TargetId kept_holder = 0;
+  // With kReportLoss: only a leaving member has some intact fragment, which has no destination.
+  bool needs_leaving_member = false;
 };
 
 // `seed` selects the destinations.

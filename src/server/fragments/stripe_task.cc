@@ -35,7 +35,7 @@ class StripeTask : public std::enable_shared_from_this<StripeTask> {
       case kReportLoss:
       case kWaitForDisk:
         result_.set_is_lost(action.kind == kReportLoss);
-        result_.set_awaits_absent_disk(action.kind == kWaitForDisk);
+        result_.set_awaits_absent_disk(action.kind == kWaitForDisk || action.needs_leaving_member);
         return finish_task();
       case kWaitForMember:
         return callback_(make_error(EHOSTUNREACH, "a server or disk is down"));

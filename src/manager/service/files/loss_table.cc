@@ -85,7 +85,7 @@ void LossTable::record_present_disk(TargetId sender, const wire::GroupReport& re
   for (const wire::Group& group : changes) save_group(group);
 }
 
-Result<wire::AcceptLossReply> LossTable::accept_loss() {
+Result<wire::AcceptLossReply> LossTable::accept_loss(bool is_repair_blocked) {
   const ClusterMap& map = state_.map;
   wire::AcceptLossReply reply;
   std::vector<wire::Group> changes;
@@ -103,6 +103,10 @@ Result<wire::AcceptLossReply> LossTable::accept_loss() {
   // The command also lets collection continue, but not in the call that restarts groups.
   for (GroupId id = 0; reply.groups().empty() && id < map.groups.size(); ++id) {
     wire::Group group = map.groups.at(id);
+    // After an accepted loss it would permit only rewrites, which outrank a returning disk (S6).
+    const bool blocks_collection = std::ranges::any_of(
+        group.gaps(), [&](const auto& gap) { return retains_stripes(group, gap); });
+    if (!blocks_collection && !is_repair_blocked && may_supersede_absent_disk(group)) continue;
     if (remove_absent_disks(group, std::nullopt)) save_group(group);
   }
   for (const wire::Group& group : changes) {

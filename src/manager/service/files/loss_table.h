@@ -18,7 +18,8 @@ class LossTable {
 
   void handle_report(TargetId sender, const wire::GroupReport& report);
   // EAGAIN: a target has not described its copies yet, and nothing was changed.
-  Result<wire::AcceptLossReply> accept_loss();
+  // `is_repair_blocked`: a stripe set waits for a rewrite that S6 forbids.
+  Result<wire::AcceptLossReply> accept_loss(bool is_repair_blocked);
   Status salvage_files(const wire::SalvageFiles& request);
   // Stores the commit points, and deletes the limits of deleted files. Called periodically.
   void save_changes();
