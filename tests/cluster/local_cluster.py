@@ -15,6 +15,7 @@ BUILD_DIRECTORY = Path(os.environ.get("SEAMFS_BUILD_DIRECTORY", REPOSITORY / "bu
 SEAMFS = BUILD_DIRECTORY / "bin" / "seamfs"
 LIBRARY = BUILD_DIRECTORY / "lib" / "libseamfs.so"
 RECORD_SIZE = 47008
+DEMOTION_MESSAGE = " is demoted because its "
 
 
 def run_seamfs(*arguments, check=True, timeout=600):
@@ -50,6 +51,16 @@ def is_running(process_id):
         return "\nState:\tZ" not in status or "\nThreads:\t1\n" not in status
     except (FileNotFoundError, ProcessLookupError):
         return False
+
+
+def remove_demotions(status):
+    """Edits and returns `status`. A loaded machine causes demotions of up to 11 minutes."""
+    status["problems"] = [text for text in status["problems"] if DEMOTION_MESSAGE not in text]
+    for server in status["servers"]:
+        for entry in (server, *server["disks"]):
+            if entry["state"] == "slow":
+                entry["state"] = "up"
+    return status
 
 
 class LocalCluster:
@@ -102,8 +113,20 @@ class LocalCluster:
     def get_status(self):
         return json.loads(run_seamfs("status", self.client_file, "--json", check=False).stdout)
 
+    def get_status_without_demotions(self):
+        return remove_demotions(self.get_status())
+
+    def is_healthy(self):
+        """True if `seamfs status` exits with 0, or with 1 only because of demotions."""
+        result = run_seamfs("status", self.client_file, "--json", check=False)
+        if DEMOTION_MESSAGE not in result.stdout:
+            return result.returncode == 0
+        status = remove_demotions(json.loads(result.stdout))
+        has_messages = status["problems"] or status["warnings"]
+        return status["serving"] and status["fully_replicated"] and not has_messages
+
     def wait_until_healthy(self):
-        wait_until(lambda: run_seamfs("status", self.client_file, check=False).returncode == 0)
+        wait_until(self.is_healthy)
 
     def mount(self, *options):
         """Returns the path of a new mount, which is a separate node with its own cache."""

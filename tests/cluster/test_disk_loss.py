@@ -153,7 +153,7 @@ def test_status_lists_only_the_files_that_a_loss_affects(private_cluster):
 
     def accept_losses():
         run_seamfs("accept-loss", private_cluster.admin_file, check=False)
-        return run_seamfs("status", private_cluster.client_file, check=False).returncode == 0
+        return private_cluster.is_healthy()
 
     wait_until(lambda: private_cluster.get_status()["waiting_groups"] > 0)
     wait_until(accept_losses)

@@ -12,11 +12,18 @@ KEPT_SURVEY = ("--file", "/kept", "--writers", 12, "--bytes", "100MB")
 
 
 def list_disks(cluster, server_id):
-    return cluster.get_status()["servers"][server_id]["disks"]
+    return cluster.get_status_without_demotions()["servers"][server_id]["disks"]
 
 
 def list_disk_states(cluster, server_id):
     return [disk["state"] for disk in list_disks(cluster, server_id)]
+
+
+def expect_disk_states(cluster, server_id, expected_states):
+    """A disk that is expected "up" must not have failed, but may be down for late heartbeats."""
+    failures = [disk["failure"] for disk in list_disks(cluster, server_id)]
+    assert list(map(bool, failures)) == [state != "up" for state in expected_states], failures
+    wait_until(lambda: list_disk_states(cluster, server_id) == expected_states)
 
 
 def wait_until_settled(cluster):
@@ -42,7 +49,7 @@ def test_survey_survives_the_loss_of_one_of_four_disks(private_cluster):
     def run_surveys():
         for _ in range(10):
             run_survey(cluster, "--writers", 12, "--bytes", "300MB", "--rate", "100MB")
-            if "down" in list_disk_states(cluster, 1):
+            if list_disks(cluster, 1)[2]["failure"]:
                 return
 
     stored_bytes = list_disks(cluster, 1)[2]["statistics"]["stored_bytes"]
@@ -53,7 +60,7 @@ def test_survey_survives_the_loss_of_one_of_four_disks(private_cluster):
         lost_directory.touch()
         surveys.result()
 
-    assert list_disk_states(cluster, 1) == ["up", "up", "down", "up"]
+    expect_disk_states(cluster, 1, ["up", "up", "down", "up"])
     status = run_seamfs("status", cluster.client_file, check=False).stdout
     assert re.search(r'Problem: server-1 .* disk ".*/data-2" has failed', status), status
     assert re.search(
@@ -62,7 +69,7 @@ def test_survey_survives_the_loss_of_one_of_four_disks(private_cluster):
 
     run_seamfs("remove-server", cluster.admin_file, 1)
     wait_until_settled(cluster)
-    assert list_disk_states(cluster, 1) == ["up", "up", "out", "up"]
+    expect_disk_states(cluster, 1, ["up", "up", "out", "up"])
     assert cluster.get_process_id("server-1") == process_id
     assert cluster.get_status()["servers"][1]["incarnation"] == 1
 

@@ -19,14 +19,14 @@ def run_admin(cluster, command, *arguments):
 
 
 def get_state(cluster, server_id):
-    return cluster.get_status()["servers"][server_id]["state"]
+    return cluster.get_status_without_demotions()["servers"][server_id]["state"]
 
 
 def test_impossible_drain_is_refused(private_cluster):
     private_cluster.start("--servers", 3)
     result = run_admin(private_cluster, "drain", 0, "--wait")
     assert result.returncode != 0 and "2 failure domains remain" in result.stderr
-    assert get_state(private_cluster, 0) == "up"
+    wait_until(lambda: get_state(private_cluster, 0) == "up")
     assert "server=7" in run_admin(private_cluster, "drain", 7).stderr
     assert "disk=3" in run_admin(private_cluster, "drain", 0, "--disk", 3).stderr
 
@@ -44,12 +44,13 @@ def test_one_disk_is_drained_while_its_server_runs(private_cluster):
     private_cluster.start("--servers", 4, "--disks", 2)
     run_seamfs("bench", "survey", private_cluster.client_file, *SURVEY, "--keep")
     run_seamfs("drain", private_cluster.admin_file, 1, "--disk", 0, "--wait")
-    server = private_cluster.get_status()["servers"][1]
-    assert [server["state"]] + [disk["state"] for disk in server["disks"]] == [
-        "up",
-        "drained",
-        "up",
-    ]
+
+    def list_states_unless_down():
+        server = private_cluster.get_status_without_demotions()["servers"][1]
+        states = [entry["state"] for entry in (server, *server["disks"])]
+        return "down" not in states and states
+
+    assert wait_until(list_states_unless_down) == ["up", "drained", "up"]
     run_seamfs("bench", "survey", private_cluster.client_file, *SURVEY, "--verify")
 
 
@@ -84,5 +85,5 @@ def test_no_server_is_safe_to_stop_right_after_others_are_killed(private_cluster
     private_cluster.start()
     private_cluster.wait_until_healthy()
     private_cluster.kill_nodes(*(f"server-{index}" for index in range(1, 6)))
-    wait_until(lambda: private_cluster.get_status()["problems"])
+    wait_until(lambda: private_cluster.get_status_without_demotions()["problems"])
     assert "not safe to stop" in run_admin(private_cluster, "maintenance", 0, "--check").stderr

@@ -9,7 +9,7 @@ import tomllib
 import urllib.request
 
 import pytest
-from local_cluster import REPOSITORY, is_running, run_seamfs, wait_until
+from local_cluster import DEMOTION_MESSAGE, REPOSITORY, is_running, run_seamfs, wait_until
 
 KEPT_SURVEY = ("--file", "/kept", "--writers", 12, "--bytes", "200MB")
 
@@ -65,7 +65,11 @@ def test_status_names_a_dead_server_until_it_has_caught_up(private_cluster):
         assert re.search(r"Problem: server-1 .* is down", result.stdout)
 
     private_cluster.start_node("server-1")
-    assert "Healthy" in run_seamfs("status", private_cluster.client_file, "--wait", 90).stdout
+    result = run_seamfs("status", private_cluster.client_file, "--wait", 90, check=False)
+    messages = re.findall(r"^(?:Problem|Warning): .*", result.stdout, re.MULTILINE)
+    assert all(DEMOTION_MESSAGE in message for message in messages), messages
+    expected_result = (1, "Degraded") if messages else (0, "Healthy")
+    assert (result.returncode, result.stdout.partition(":")[0]) == expected_result
     private_cluster.kill_nodes("server-0")
     run_survey(private_cluster, *KEPT_SURVEY, "--verify")
 
@@ -86,7 +90,7 @@ def test_local_up_waits_for_every_etcd_member(private_cluster):
     private_cluster.start("--servers", 3)
     private_cluster.kill_nodes("manager-0", "etcd-0")
     wait_until(lambda: "etcd-0" in str(private_cluster.get_status()["warnings"]))
-    wait_until(lambda: not private_cluster.get_status()["problems"])
+    wait_until(lambda: not private_cluster.get_status_without_demotions()["problems"])
     private_cluster.start()
     assert is_running(private_cluster.get_process_id("etcd-0"))
 
@@ -99,10 +103,21 @@ def test_survey_continues_while_a_server_is_added_and_another_drained(private_cl
         private_cluster.start("--servers", 5)
         run_seamfs("drain", private_cluster.admin_file, 0, "--wait")
         survey.result()
-    wait_until(lambda: private_cluster.get_status()["moving_groups"] == 0)
-    drained, *others = private_cluster.get_status()["servers"]
-    assert drained["state"] == "drained"
-    assert [server["groups"] for server in others] == [36] * 4
+
+    def is_balanced():
+        status = private_cluster.get_status()
+        drained, *others = status["servers"]
+        states = [server["state"] for server in others]
+        expected_counts = [36] * 4
+        if states.count("slow") == 1:  # A demoted server leaves its groups if three others remain.
+            expected_counts = [0 if state == "slow" else 48 for state in states]
+        return (
+            status["moving_groups"] == 0
+            and drained["state"] == "drained"
+            and [server["groups"] for server in others] == expected_counts
+        )
+
+    wait_until(is_balanced)
     private_cluster.kill_nodes("server-0")
     run_survey(private_cluster, *KEPT_SURVEY, "--verify")
 

@@ -90,4 +90,4 @@ def test_disk_of_another_installation_is_refused(private_cluster, release):
     problem = f'disk 0 of server-0 ("{directory}") holds the data of another installation'
     wait_until(lambda: problem in run_seamfs("status", cluster.client_file, check=False).stdout)
     run_survey(cluster, *survey, "--verify")
-    assert cluster.get_status()["servers"][0]["disks"][0]["state"] != "up"
+    assert cluster.get_status()["servers"][0]["disks"][0]["state"] in ("down", "out")

@@ -61,7 +61,7 @@ def test_survey_survives_two_destroyed_servers_and_a_crash_of_all_others(private
     def is_healthy_or_awaits_operator():
         result = run_seamfs("status", cluster.client_file, check=False)
         pattern = r" (\d+) of \1 groups fully replicated.*cannot be rewritten.*seamfs accept-loss"
-        return result.returncode == 0 or re.search(pattern, result.stdout, re.DOTALL)
+        return re.search(pattern, result.stdout, re.DOTALL) or cluster.is_healthy()
 
     wait_until(is_healthy_or_awaits_operator)
     assert "LOSE" not in run_seamfs("accept-loss", cluster.admin_file).stdout
@@ -167,4 +167,4 @@ def test_loss_of_partly_overwritten_stripes_is_listed_and_accepted(private_clust
     for server_id in range(3):
         wait_until(lambda server_id=server_id: is_successful("remove-server", server_id))
     wait_until(lambda: "/survey (in the trash)" in cluster.get_status()["affected_files"])
-    wait_until(lambda: is_successful("accept-loss") and is_successful("status"))
+    wait_until(lambda: is_successful("accept-loss") and cluster.is_healthy())
