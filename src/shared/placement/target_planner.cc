@@ -201,10 +201,16 @@ class TargetPlanner {
     for (const size_t member : groups_[group]) {
       if (!get_target(member).is_out()) hosts.insert(nodes_[member].host);
     }
+    return hosts.size() < 2 ? choose_up_target(hosts) : std::nullopt;
+  }
+
+  // Returns the least loaded target that is up and not out, whether or not it is eligible.
+  [[nodiscard]] std::optional<size_t> choose_up_target(
+      const std::set<size_t>& excluded_hosts) const {
     std::optional<size_t> best;
-    for (size_t node = 0; node < nodes_.size() && hosts.size() < 2; ++node) {
+    for (size_t node = 0; node < nodes_.size(); ++node) {
       if (!get_target(node).is_up() || get_target(node).is_out() ||
-          hosts.contains(nodes_[node].host))
+          excluded_hosts.contains(nodes_[node].host))
         continue;
       if (!best || get_load(node, 1) < get_load(*best, 1)) best = node;
     }
@@ -287,6 +293,20 @@ class TargetPlanner {
     for (const size_t node : groups_[group.id()]) {
       if (get_target(node).is_up()) continue;
       const auto holder = choose_holder(group.id(), node);
+      if (holder) return move_replica(group.id(), node, *holder);
+    }
+    // No eligible target is up, so a draining one qualifies. replace_replicas() would use it only
+    // once the others are out, which a manager in a minority never decides (L11).
+    for (const size_t node : groups_[group.id()]) {
+      if (get_target(node).is_up()) continue;
+      std::set<size_t> hosts;
+      for (const size_t member : groups_[group.id()]) {
+        if (member != node) hosts.insert(nodes_[member].host);
+      }
+      for (const auto& other : nodes_) {
+        if (holders.contains(other.id)) hosts.insert(other.host);
+      }
+      const auto holder = choose_up_target(hosts);
       if (holder) return move_replica(group.id(), node, *holder);
     }
   }

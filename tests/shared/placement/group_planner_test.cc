@@ -206,6 +206,20 @@ TEST(GroupPlannerTest, DrainedServerTakesSecondCopyIfNoOtherCan) {
   }
 }
 
+TEST(GroupPlannerTest, DrainedServerTakesSecondCopyOnlyWhileTwoHoldersAreDown) {
+  PlannedCluster cluster(4, 4, 8);
+  cluster.map.targets[1].set_is_draining(true);
+  cluster.converge();
+  for (const bool is_up : {false, false, true}) {
+    for (const TargetId target : {2, 3}) cluster.map.targets[target].set_is_up(is_up);
+    cluster.apply_plan();
+    for (const auto& [id, group] : cluster.map.groups) {
+      EXPECT_EQ(std::ranges::count(group.targets(), 0), 1);
+      EXPECT_EQ(std::ranges::count(group.targets(), 1), is_up ? 0 : 1);
+    }
+  }
+}
+
 TEST(GroupPlannerTest, FailoverChangesOnlyThePrimariesOfTheFailedServer) {
   PlannedCluster cluster(6, 6, 48);
   const auto old_groups = cluster.map.groups;

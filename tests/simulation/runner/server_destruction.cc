@@ -48,14 +48,25 @@ Status FaultInjector::destroy_servers(size_t count) {
                  return std::ranges::any_of(entry.second.targets(), is_on_server);
                });
       });
+  // A drained server counts toward no majority, so fewer losses can leave a lost server up.
+  size_t counted_server_count = 0;
+  bool is_lost_server_up = false;
+  for (size_t server = 0; server < cluster_.get_server_count(); ++server) {
+    if (!cluster_.get_map().targets.contains(server)) continue;
+    const wire::Target& target = cluster_.get_map().targets.at(server);
+    if (destroyed.contains(server) || !target.is_draining()) ++counted_server_count;
+    is_lost_server_up |= destroyed.contains(server) && target.is_up();
+  }
+  const bool is_majority_lost =
+      2 * destroyed.size() >
+      (is_lost_server_up ? counted_server_count : cluster_.get_server_count());
   ClusterOperator administrator(cluster_);
   const auto advises_removal = [&administrator] {
     return std::ranges::any_of(
         administrator.get_status().problems(),
         [](const std::string& problem) { return problem.contains("remove-server"); });
   };
-  if ((2 * destroyed.size() > cluster_.get_server_count() || is_half_unreported) &&
-      advises_removal()) {
+  if ((is_majority_lost || is_half_unreported) && advises_removal()) {
     for (const size_t server : destroyed) {
       wire::ManagerRequest request;
       request.mutable_remove_server()->set_server(server);
