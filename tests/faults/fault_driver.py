@@ -23,6 +23,7 @@ from namespace_cluster import (
     ETCD_MEMBERS,
     HOSTS,
     MANAGERS,
+    RUNNING_STATES,
     SERVERS,
     get_network_prefix,
     partition_host,
@@ -157,7 +158,7 @@ class Fault:
             status = self.cluster.get_status()
             return (
                 status.get(field)
-                and status["servers"][SERVERS.index(missing_host)]["state"] != "up"
+                and status["servers"][SERVERS.index(missing_host)]["state"] not in RUNNING_STATES
             )
 
         wait_until(has_status, f"the cluster is {field} without {missing_host}")
@@ -215,6 +216,7 @@ class Fault:
         run_command(*prefix, "tc", "qdisc", "add", "dev", device, "root", *SLOW_LINK_QDISC)
         try:
             wait_until(is_reported_slow, f"`seamfs status` reports {self.host} as slow")
+            self.cluster.throttled_servers.add(self.host)
             time.sleep(self.duration)
         finally:
             run_command(*prefix, "tc", "qdisc", "delete", "dev", device, "root")
@@ -394,7 +396,10 @@ class FaultDriver:
         rounds = self._generate_rounds()
         with concurrent.futures.ThreadPoolExecutor(3) as executor:
             while len(self.records) < fault_count:
+                sequences = next(rounds)
+                if sequences[0][0].kind == "slow_link":  # Each level takes only one of six hosts.
+                    self._cluster.wait_until_no_server_is_demoted()
                 self._cluster.check_disk_space(SERVERS + MANAGERS)
                 self._cluster.wait_for_client_progress()
-                list(executor.map(self._inject_sequence, next(rounds)))
+                list(executor.map(self._inject_sequence, sequences))
                 self._cluster.wait_until_healthy()

@@ -32,6 +32,9 @@ ADDRESSES = {host: f"10.213.0.{index + 10}" for index, host in enumerate(HOSTS)}
 DISK_SIZE = "4g"
 ETCD_CLIENT_PORT = 7402
 PROGRESS_TIMEOUT_SECONDS = 90
+DEMOTION_MESSAGE = " is demoted because its "
+FIRST_DEMOTION_SECONDS, MAX_DEMOTION_SECONDS = 30, 660  # With the probation, rounded up.
+RUNNING_STATES = ("up", "slow")
 OLD_VERSION_SECONDS = 10
 RECORDER = Path(__file__).with_name("recorder.py")
 
@@ -48,11 +51,11 @@ def run_command(*arguments, **options):
     return subprocess.run(list(map(str, arguments)), check=True, text=True, **options)
 
 
-def wait_until(condition, description):
-    deadline = time.monotonic() + PROGRESS_TIMEOUT_SECONDS
+def wait_until(condition, description, timeout=PROGRESS_TIMEOUT_SECONDS):
+    deadline = time.monotonic() + timeout
     while not condition():
         if time.monotonic() > deadline:
-            raise ProgressError(f"timeout after {PROGRESS_TIMEOUT_SECONDS} s: {description}")
+            raise ProgressError(f"timeout after {timeout} s: {description}")
         time.sleep(0.15)
 
 
@@ -110,6 +113,7 @@ class NamespaceCluster:
         self.state_directory = output_directory / "state"
         self.client_file = self.state_directory / "client.toml"
         self.problems = []
+        self.throttled_servers = set()  # Demoted by an injected fault, and not yet "up" again.
         self._seamfs = binary_directory / "seamfs"
         self._library = binary_directory / "libseamfs.so"
         self._seed, self._rate = seed, rate
@@ -321,9 +325,17 @@ class NamespaceCluster:
         )
 
     def get_status(self):
+        """Adds "is_healthy", which disregards demotions, because a loaded machine causes them."""
         result = self.run_seamfs("status", self.client_file, "--json")
         status = json.loads(result.stdout) if result.stdout.startswith("{") else {}
-        return {**status, "is_healthy": result.returncode == 0}
+        has_only_demotions = bool(
+            status.get("problems")
+            and all(DEMOTION_MESSAGE in problem for problem in status["problems"])
+            and status["serving"]
+            and status["fully_replicated"]
+            and not status["warnings"]
+        )
+        return {**status, "is_healthy": result.returncode == 0 or has_only_demotions}
 
     def is_etcd_healthy(self):
         """Returns whether three voting members each answer a linearizable read."""
@@ -359,12 +371,24 @@ class NamespaceCluster:
         time.sleep(1.5)  # The request and the statistics travel with heartbeats.
         wait_until(is_scrub_finished, "the scrub finishes")
 
+    def wait_until_no_server_is_demoted(self):
+        def are_all_servers_up():
+            return {server["state"] for server in self.get_status().get("servers", [])} == {"up"}
+
+        wait_until(are_all_servers_up, "no server is demoted", MAX_DEMOTION_SECONDS)
+
     def wait_until_healthy(self):
+        """After FIRST_DEMOTION_SECONDS, accepts demoted servers except `throttled_servers`."""
+        demotion_deadline = time.monotonic() + FIRST_DEMOTION_SECONDS
+
         def is_healthy():
             status = self.get_status()
-            return status["is_healthy"] and all(
-                server["state"] == "up" for server in status["servers"]
-            )
+            if not status["is_healthy"]:
+                return False
+            states = {SERVERS[server["id"]]: server["state"] for server in status["servers"]}
+            self.throttled_servers -= {host for host, state in states.items() if state == "up"}
+            accepted_states = RUNNING_STATES if time.monotonic() > demotion_deadline else ("up",)
+            return not self.throttled_servers and set(states.values()).issubset(accepted_states)
 
         wait_until(self.is_etcd_healthy, "etcd has three voting members")
         wait_until(is_healthy, "`seamfs status` is healthy and every server is up")
