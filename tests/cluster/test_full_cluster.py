@@ -50,14 +50,15 @@ def write_refused_bytes(cluster, path):
         path.write_bytes(b"r" * 3 * MIB)
 
 
-def test_fsync_reports_lost_bytes_of_a_closed_file(private_cluster, small_mount, tmp_path):
+def test_fsync_reports_lost_bytes_of_a_closed_file(private_cluster, small_mount, tmp_path, capfd):
     with start_mount_process(private_cluster, tmp_path) as process:
         write_refused_bytes(private_cluster, tmp_path / "file")
         process.send_signal(signal.SIGSTOP)
         run_seamfs("seal", private_cluster.client_file, "file")
         run_seamfs("unreserve", private_cluster.client_file, "reserved")
         process.send_signal(signal.SIGCONT)
-        time.sleep(6)  # The mount must detect the loss before the open.
+        wait_until(lambda: " are lost" in capfd.readouterr().err)
+        time.sleep(6)  # The mount must detect the loss of the other ranges before the open.
         run_seamfs("unseal", private_cluster.admin_file, "file")
         assert (tmp_path / "file").read_bytes().count(b"r") < 3 * MIB
         assert subprocess.run(["sync", tmp_path / "file"], check=False).returncode == 1

@@ -248,7 +248,10 @@ def test_fatal_signal_ends_call_while_servers_are_down(private_cluster):
         "write": ("os.write(file, b'killed')", signal.SIGTERM),
         "lock": ("fcntl.lockf(file, fcntl.LOCK_EX)", signal.SIGKILL),
         "truncate": ("os.ftruncate(file, 0)", signal.SIGKILL),
-        "handled": ("import signal; signal.signal(10, print); os.fstat(file)", signal.SIGUSR1),
+        "handled": (
+            "import signal; signal.signal(10, print); print(); os.fstat(file)",
+            signal.SIGUSR1,
+        ),
     }
     for name in cases:
         (mount / name).write_bytes(b"old")
@@ -256,6 +259,7 @@ def test_fatal_signal_ends_call_while_servers_are_down(private_cluster):
     private_cluster.kill_nodes(*(f"server-{index}" for index in range(3)))
     for process in processes.values():
         process.stdin.write(b"\n")
+    processes["handled"].stdout.readline()  # Its signal handler is installed.
     time.sleep(2)
     for name, process in processes.items():
         process.send_signal(cases[name][1])

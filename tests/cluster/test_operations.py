@@ -181,8 +181,9 @@ def test_alert_rules_use_exported_metrics(cluster):
     assert used and used <= exported
 
 
-def test_benchmark_reports_each_phase(cluster):
-    report = run_survey(cluster, "--writers", 4, "--readers", 1, "--bytes", "30MB")
+def test_benchmark_reports_each_phase(private_cluster):
+    private_cluster.start("--servers", 6)  # Four servers write no stripes while one is demoted.
+    report = run_survey(private_cluster, "--writers", 4, "--readers", 1, "--bytes", "30MB")
     for phase in ("lease_request", "stripe_write", "reference_commit", "lookup", "fragment_read"):
         latency = report[f"{phase}_ms"]
         assert latency["count"] > 0 and 0 < latency["p50"] <= latency["max"], phase

@@ -138,8 +138,14 @@ def test_follow_never_yields_a_partial_record(files):
     writer.pwrite(records[1, :240], 3600 + RECORD_SIZE)
     writer.pwrite(records[2], 3600 + 2 * RECORD_SIZE)
     writer.fsync()
-    survey = reader.follow(RECORD_SIZE, header_size=3600, timeout=2)
-    assert np.array_equal(next(survey).data, records[0])
+
+    def read_first_record():
+        survey = reader.follow(RECORD_SIZE, header_size=3600, timeout=2)
+        with contextlib.suppress(TimeoutError):  # A loaded machine can stall the transfer.
+            return next(survey), survey
+
+    first_record, survey = wait_until(read_first_record)
+    assert np.array_equal(first_record.data, records[0])
     with pytest.raises(TimeoutError):
         next(survey)
 
