@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "shared/cluster/installation_id.h"
 #include "shared/protocol/conversions.h"
 #include "shared/protocol/limits.h"
 
@@ -141,7 +142,9 @@ void SessionKeeper::send_session_request() {
   wire::ManagerRequest request;
   request.set_lowest_pending_request_id(calls_.get_lowest_pending_id());
   request.set_request_id(calls_.allocate_request_id());
-  if (closing_session_ != 0) {
+  if (!is_manager_accepted_) {
+    request.mutable_renew_session();  // A probe: no installation has session 0.
+  } else if (closing_session_ != 0) {
     request.set_session(closing_session_);
     request.mutable_close_session();
   } else if (session_) {
@@ -168,7 +171,7 @@ void SessionKeeper::send_session_request() {
 void SessionKeeper::handle_renewal_timer() {
   if (session_ && unanswered_renewal_count_++ > 0 && !keepalive_timer_.is_pending())
     send_keepalives();
-  files_.withdraw_unused_files();
+  if (is_manager_accepted_) files_.withdraw_unused_files();
   send_session_request();
 }
 
@@ -180,6 +183,10 @@ void SessionKeeper::send_keepalives() {
 }
 
 void SessionKeeper::handle_manager_connect() {
+  is_manager_accepted_ = link_.get_installation_id() != kPendingInstallationId &&
+                         (installation_id_ == kUnknownInstallationId ||
+                          link_.get_installation_id() == kUnknownInstallationId ||
+                          link_.get_installation_id() == installation_id_);
   link_.offer_placement(map_);
   files_.handle_reconnect();
   send_time_by_request_id_.clear();
@@ -188,7 +195,27 @@ void SessionKeeper::handle_manager_connect() {
   if (has_valid_session()) calls_.send_queued(session_->get_id());
 }
 
+void SessionKeeper::handle_probe_response(const wire::ManagerResponse& response) {
+  if (send_time_by_request_id_.erase(response.request_id()) == 0) return;
+  if (closing_session_ != 0) return finish_stop();
+  if (response.error().code() != ESHUTDOWN) {
+    // The manager does not serve, and a recovery may restore this client's installation.
+    open_error_ = decode_error(response.error());
+  } else if (link_.get_installation_id() == kPendingInstallationId) {
+    // The next greeting has the installation ID.
+    link_.stop();
+    link_.start();
+  } else {
+    stop_error_ = {ESTALE,
+                   "the cluster is another installation than the one that this client joined: "
+                   "mount again or create a new client"};
+    spdlog::error("{}", stop_error_.message);
+    stop(/*is_clean=*/false, [] {});
+  }
+}
+
 void SessionKeeper::handle_manager_response(wire::ManagerResponse response) {
+  if (!is_manager_accepted_) return handle_probe_response(response);
   if (response.has_map_update()) return handle_map_update(response.map_update());
   const bool is_session_ended = response.error().code() == ESHUTDOWN;
   const auto session_request = send_time_by_request_id_.extract(response.request_id());
@@ -225,6 +252,7 @@ void SessionKeeper::handle_map_update(const wire::MapUpdate& update) {
 }
 
 void SessionKeeper::handle_grant(const wire::SessionGrant& grant, TimePoint send_time) {
+  if (installation_id_ == kUnknownInstallationId) installation_id_ = link_.get_installation_id();
   const Duration timeout = std::chrono::milliseconds(grant.timeout_ms());
   const TimePoint valid_until = send_time + timeout - timeout / kDriftMarginDivisor;
   if (!session_) {

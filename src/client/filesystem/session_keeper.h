@@ -48,6 +48,7 @@ class SessionKeeper final : private ManagerLink::Listener {
  private:
   void handle_manager_connect() override;
   void handle_manager_response(wire::ManagerResponse response) override;
+  void handle_probe_response(const wire::ManagerResponse& response);
   void handle_map_update(const wire::MapUpdate& update);
   void handle_grant(const wire::SessionGrant& grant, TimePoint send_time);
   void handle_expiry(SessionId session);
@@ -59,7 +60,9 @@ class SessionKeeper final : private ManagerLink::Listener {
   void end_session();
   void resume_waiters();
   void finish_stop();
-  [[nodiscard]] bool has_valid_session() const { return session_ && session_->is_valid(); }
+  [[nodiscard]] bool has_valid_session() const {
+    return is_manager_accepted_ && session_ && session_->is_valid();
+  }
 
   Runtime& runtime_;
   Network& network_;
@@ -71,6 +74,10 @@ class SessionKeeper final : private ManagerLink::Listener {
   PhaseLatencies latencies_;
   UnreportedLosses losses_;
   ActivityMeter activity_meter_;
+
+  uint64_t installation_id_ = 0;  // Of the first grant. See installation_id.h.
+  // False if the manager may belong to another installation. It then receives only probes.
+  bool is_manager_accepted_ = true;
 
   std::unique_ptr<Session> session_;
   std::vector<std::unique_ptr<Session>> ended_sessions_;

@@ -45,12 +45,13 @@ std::vector<CertificateInfo> ConnectionTable::list_certificates() const {
   return certificates;
 }
 
-void ConnectionTable::announce_leadership() {
+void ConnectionTable::announce_leadership(uint64_t installation_id) {
   for (auto& [id, connection] : connections_) {
     if (connection.greeting_sequence != 0) continue;
     connection.greeting_sequence = ++last_greeting_sequence_;
     wire::Envelope greeting;
     greeting.mutable_manager_response()->set_is_leader(true);
+    greeting.mutable_manager_response()->set_request_id(installation_id);
     network_.send(id, std::move(greeting));
   }
 }

@@ -21,7 +21,7 @@ class ConnectionTable {
   }
 
   // Tells the connections that do not know it yet that this manager leads.
-  void announce_leadership();
+  void announce_leadership(uint64_t installation_id);
   void close_greeted_connections();
   // Returns 0 if the connection has not been greeted. A peer uses a connection only after its
   // greeting and one at a time, so the higher sequence is that of the peer's newer connection.

@@ -4,6 +4,7 @@
 
 #include "manager/service/certificate_report.h"
 #include "manager/service/storage/keys.h"
+#include "shared/cluster/installation_id.h"
 
 namespace seamfs {
 namespace {
@@ -121,7 +122,7 @@ void Leader::run_step() {
   }
   // Without the lease a greeting could draw peers away from a newer leader.
   if (committer_.has_lease() && std::exchange(has_ungreeted_connections_, false)) {
-    context_.connections.announce_leadership();
+    context_.connections.announce_leadership(derive_installation_id(state_.head.revision_key()));
   }
   // Two clusters that were formatted with one cluster ID must not share revisions.
   if (state_.head.is_serving() && !state_.map.groups.empty() &&

@@ -69,6 +69,7 @@ void ManagerLink::handle_message(ReceivedMessage message) {
   }
   if (response.is_leader()) {
     disconnect_all_except(message.connection);
+    installation_id_ = response.request_id();
     listener_.handle_manager_connect();
   } else if (message.connection == leader_) {
     if (response.request_id() != 0) unanswered_since_.reset();

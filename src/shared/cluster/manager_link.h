@@ -33,6 +33,8 @@ class ManagerLink : private ConnectionHandler {
   // Drops the request if there is no connection. A request_id other than 0 expects a response.
   void send(wire::ManagerRequest request);
   [[nodiscard]] bool is_connected() const { return leader_ != 0; }
+  // Returns that of the last greeting. See installation_id.h.
+  [[nodiscard]] uint64_t get_installation_id() const { return installation_id_; }
   // True if the last attempt at every manager failed with an error other than a timeout.
   [[nodiscard]] bool is_rejected_by_all() const;
   // Describes why no leader has been reached, for error messages.
@@ -57,6 +59,7 @@ class ManagerLink : private ConnectionHandler {
   Listener& listener_;
   std::vector<Manager> managers_;
   ConnectionId leader_ = 0;
+  uint64_t installation_id_ = 0;
   std::optional<TimePoint> unanswered_since_;
   std::optional<wire::MapUpdate> offered_placement_;  // Until the snapshot arrives.
   uint64_t offered_hash_ = 0;
