@@ -21,9 +21,25 @@ DataPath::DataPath(Runtime& runtime, Network& network, SessionView& session,
       close_task_(runtime, [this] { close_unused_files(); }) {}
 
 void DataPath::handle_map_change() {
-  if (!router_.apply_map()) return;
-  flusher_.handle_route_change();
-  sizes_.handle_route_change();
+  if (router_.apply_map()) {
+    flusher_.handle_route_change();
+    sizes_.handle_route_change();
+  }
+  // An accepted loss replaces a group's bytes without a write, so no primary revokes the leases.
+  for (const auto& [id, group] : session_.get_map().groups) {
+    const Revision revision = group.loss().revision();
+    if (revision != 0 && std::exchange(loss_revisions_[id], revision) != revision) {
+      revoke_group_leases(id);
+    }
+  }
+}
+
+void DataPath::revoke_group_leases(GroupId group) {
+  for (FileEntry& entry : std::views::values(files_)) {
+    if (std::ranges::count(entry.file->get_layout().list_all_groups(), group) == 0) continue;
+    ++entry.reference_count;
+    entry.file->revoke(group, kWholeFile, [this, &entry] { release_file(entry); });
+  }
 }
 
 void DataPath::report_lost_files() {

@@ -54,6 +54,7 @@ class DataPath : private Router::Listener {
   [[nodiscard]] bool has_lost_locks(const wire::Session& session) const;
   void resume_session(uint64_t lease_generation);
   void send_callback_reply(CallbackKey key, InodeId inode, bool is_complete);
+  void revoke_group_leases(GroupId group);
   void handle_renewal();
   void close_unused_files();
 
@@ -70,6 +71,7 @@ class DataPath : private Router::Listener {
   SavedReads saved_reads_;
   HeldLocks locks_;
   std::map<InodeId, FileEntry> files_;
+  std::map<GroupId, Revision> loss_revisions_;  // Of the accepted losses in the last map.
   std::vector<InodeId> unused_files_;
   absl::btree_set<CallbackKey> running_callbacks_;
   CoalescedTask close_task_;
