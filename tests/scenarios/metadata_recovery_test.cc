@@ -224,6 +224,57 @@ TEST_F(InterruptedTruncationTest, TruncationIsAtomicIfTheLateGroupWasWritten) {
                           "make_bytes");
 }
 
+class DivergedHistoryTest : public MetadataRecoveryTest {
+ protected:
+  static constexpr size_t kServerCount = 6;
+
+  DivergedHistoryTest()
+      : MetadataRecoveryTest(
+            {.server_count = kServerCount, .client_count = 1, .manager = {.group_count = 12}}) {}
+};
+
+TEST_F(DivergedHistoryTest, TruncationThatFinishedInALostHistoryIsNotRepeated) {
+  constexpr ByteRange kRecordRange{0, 100};
+  ScriptedFile file(cluster, 0, "survey");
+  ASSERT_OK(save_range(file, kRecordRange));
+  cluster.run_for(10s);
+  const wire::Group group = file.get_group(0);
+  std::vector<TargetId> other_targets;
+  for (TargetId target = 0; target < kServerCount; ++target) {
+    if (std::ranges::count(group.targets(), target) == 0) other_targets.push_back(target);
+  }
+  const HoldId hold = cluster.get_fabric().hold_messages([&](const MessageView& message) {
+    return message.source == get_server_name(group.primary()) &&
+           message.header.manager_request().truncation().phase() == wire::Truncation::APPLYING;
+  });
+  const auto truncation = file.start_truncate(0);
+  cluster.run_for(1s);
+  ASSERT_FALSE(truncation.is_finished());
+  const auto old_contents = cluster.get_metadata().get_contents();
+
+  // Only the members of `group` see the end of the truncation.
+  for (const TargetId target : other_targets) cluster.stop_server(target);
+  cluster.get_fabric().release_messages(hold);
+  ASSERT_OK(truncation.wait_for_result());
+  ASSERT_OK(save_range(file, kRecordRange, 2));
+  for (const TargetId target : group.targets()) cluster.stop_server(target);
+
+  cluster.get_metadata().restore(old_contents);
+  for (size_t index = 0; index < kManagerCount; ++index) cluster.start_manager(index);
+  for (const TargetId target : other_targets) cluster.start_server(target);
+  cluster.run_for(30s);
+  ASSERT_EQ(cluster.get_map().truncations.size(), 1);
+  for (const TargetId target : group.targets()) cluster.start_server(target);
+  ASSERT_EQ(get_error_code(run_recovery()), ENOTRECOVERABLE);
+  ASSERT_OK(recover_and_reconnect({.accepts_loss = true}));
+
+  ScriptedFile recovered(cluster, 0, "survey");
+  const auto bytes = recovered.read(kRecordRange);
+  ASSERT_OK(bytes);
+  // Expected to fail: journal/truncate-repeated-after-a-recovery.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(*bytes == make_bytes(kRecordRange, 2)), "make_bytes");
+}
+
 class RepeatedRecoveryTest : public MetadataRecoveryTest {
  protected:
   RepeatedRecoveryTest()
@@ -571,6 +622,45 @@ TEST_F(StripeRecoveryTest, LayoutDerivedWithoutSomeDisksReturnsNoZeros) {
   ASSERT_OK(verify_range(corrected, kLastRange));
   EXPECT_EQ(corrected.get_size(), kLastRange.end);
   ASSERT_OK(save_range(corrected, kLastRange, 2));
+}
+
+// Expected to fail: journal/recovery-adds-removed-servers-to-a-stripe-set.md.
+TEST_F(StripeRecoveryTest, RemovedServersDoNotRejoinASet) {
+  constexpr ServerId kRemovedCount = 3;
+  add_servers(8);
+  save_file("survey");
+  for (ServerId server = 0; server < kRemovedCount; ++server) {
+    wire::ManagerRequest request;
+    request.mutable_set_draining()->set_server(server);
+    request.mutable_set_draining()->set_is_draining(true);
+    cluster.send_admin_request(request);
+    cluster.run_for(60s);
+    cluster.stop_server(server);
+    cluster.run_for(10s);
+    request.mutable_remove_server()->set_server(server);
+    cluster.send_admin_request(request);
+  }
+  const auto count_removed_members = [this] {
+    ptrdiff_t member_count = 0;
+    for (const auto& [id, set] : cluster.get_map().stripe_sets) {
+      member_count += std::ranges::count_if(
+          set.members(), [](const auto& member) { return member.target() < kRemovedCount; });
+    }
+    return member_count;
+  };
+  cluster.run_for(10s);
+  ASSERT_EQ(count_removed_members(), 0);
+  const auto old_contents = cluster.get_metadata().get_contents();
+  save_file("later");
+  cluster.get_metadata().restore(old_contents);
+  for (size_t server = kRemovedCount; server < cluster.get_server_count(); ++server) {
+    edit_metadata_files(server, [](RecordMap& files) { files.clear(); });
+  }
+  ASSERT_OK(recover_and_reconnect());
+  ASSERT_OK(verify_file("survey"));
+  cluster.run_for(120s);
+  const ptrdiff_t removed_member_count = count_removed_members();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(removed_member_count, 0), "removed_member_count");
 }
 
 class SpanRecoveryTest : public StripeRecoveryTest {

@@ -438,6 +438,43 @@ TEST_F(LostChunkTest, BackupKeepsALostReferenceBesideAnUncommittedWrite) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_bytes), "has_bytes");
 }
 
+// Only the backups have the reference to the stripe of chunk 3.
+class LostReferenceTest : public ReplicaIntegrityTest {
+ protected:
+  static constexpr size_t kStripeCount = 8;
+
+  void SetUp() override {
+    close_hold = cluster.get_fabric().hold_messages([](const MessageView& message) {
+      return std::ranges::any_of(message.header.fragment_requests().requests(),
+                                 &wire::FragmentRequest::has_close);
+    });
+    save_chunks(kStripeCount, kStripedBytes);
+    change_store(primary, {.kind = Mutation::Kind::kReplaceChunk, .chunk_index = 3});
+  }
+
+  // Returns the number of stripes that remain.
+  size_t run_collection() {
+    cluster.get_fabric().release_messages(close_hold);
+    cluster.run_for(300s);
+    return read_stored_stripes(cluster).size();
+  }
+
+  HoldId close_hold{};
+};
+
+// Expected to fail: journal/collection-of-a-stripe-that-backups-refer-to.md.
+TEST_F(LostReferenceTest, CollectionKeepsTheStripesOfAnInconsistentFile) {
+  ASSERT_THAT(run_scrub(), ElementsAre(inode));
+  const size_t stripe_count = run_collection();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stripe_count, kStripeCount), "stripe_count");
+}
+
+// Expected to fail: journal/collection-of-a-stripe-that-backups-refer-to.md.
+TEST_F(LostReferenceTest, CollectionKeepsAStripeOfTheBackupsBeforeAScrub) {
+  const size_t stripe_count = run_collection();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stripe_count, kStripeCount), "stripe_count");
+}
+
 TEST(LostChunkTruncateTest, TruncateReachesBackupsOfAPrimaryThatLostTheEndOfTheFile) {
   ClusterOptions options{.server_count = 4, .client_count = 1};
   options.manager.group_count = 2;

@@ -1,0 +1,8 @@
+# A recovery applied a finished truncate again
+
+- **Found by** a sweep of the simulator: seed 50008568 with `--mode beyond`, at commit 9edc1f7.
+- **Symptom.** A write that was saved after a truncate was gone after `recover --accept-loss`, and the file had the truncate's size.
+- **Cause.** etcd was rolled back to a revision in which the truncation was `APPLYING`, and the cluster served from it while the write's
+  servers were down. That cold start skipped their revisions, so its map had a higher revision than any disk had seen. The recovery
+  took the map for current and resumed the truncation.
+- **Test.** `DivergedHistoryTest.TruncationThatFinishedInALostHistoryIsNotRepeated`.
