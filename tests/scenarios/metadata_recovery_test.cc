@@ -269,10 +269,7 @@ TEST_F(DivergedHistoryTest, TruncationThatFinishedInALostHistoryIsNotRepeated) {
   ASSERT_OK(recover_and_reconnect({.accepts_loss = true}));
 
   ScriptedFile recovered(cluster, 0, "survey");
-  const auto bytes = recovered.read(kRecordRange);
-  ASSERT_OK(bytes);
-  // Expected to fail: journal/truncate-repeated-after-a-recovery.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(*bytes == make_bytes(kRecordRange, 2)), "make_bytes");
+  ASSERT_OK(verify_range(recovered, kRecordRange, 2));
 }
 
 class RepeatedRecoveryTest : public MetadataRecoveryTest {

@@ -53,6 +53,25 @@ void add_later_skipped_revisions(const DiskInventory& inventory, const metadata:
   }
 }
 
+// Returns the highest revision that a disk has seen and that a later history has skipped, or 0.
+Revision find_diverged_revision(const DiskInventory& inventory, const metadata::Head& head) {
+  std::set<ByteRange> skipped_ranges;
+  const auto add_ranges = [&](const auto& source) {
+    if (source.revision_key() != head.revision_key()) return;
+    for (const auto& range : source.skipped_revisions()) skipped_ranges.insert(decode_range(range));
+  };
+  add_ranges(head);
+  for (const auto& [id, entry] : inventory.disks) add_ranges(entry.description.state());
+  Revision revision = 0;
+  for (const auto& [id, entry] : inventory.disks) {
+    const Revision seen = entry.description.seen_revision();
+    for (const ByteRange range : skipped_ranges) {
+      if (range.contains({seen, seen + 1})) revision = std::max(revision, seen);
+    }
+  }
+  return revision;
+}
+
 // Every revision that a present disk has seen becomes valid. A missing disk that has seen a later
 // one ends the service when it returns (M3), so that a second recovery adds what it knows.
 void skip_revisions(const DiskInventory& inventory, Runtime& runtime,
@@ -151,6 +170,7 @@ ClusterMap recover_image(const DiskInventory& inventory, const wire::RecoverRequ
   report.set_nonce(request.nonce());
   report.set_is_exact(is_image_exact(inventory, image));
   report_missing_disks(inventory.list_missing_disks(map), image.head, report);
+  const Revision diverged_revision = find_diverged_revision(inventory, image.head);
   skip_revisions(inventory, runtime, store_head, image.head);
   skip_identifiers(inventory, runtime, image.head);
   report.set_revision(image.head.revision());
@@ -160,7 +180,7 @@ ClusterMap recover_image(const DiskInventory& inventory, const wire::RecoverRequ
     forget_open_files(image);
   } else {
     SEAMFS_COVER("recovery.inexact");
-    recover_map(inventory, image, image.head.revision(), map);
+    recover_map(inventory, image, image.head.revision(), diverged_revision, map);
     recover_stripe_sets(inventory, image.head, map);
     write_map_records(map, image);
     keep_running_processes(inventory, image);

@@ -146,7 +146,7 @@ void merge_tombstones(const wire::MapUpdate& saved_map, const MetadataImage& ima
 }  // namespace
 
 void recover_map(const DiskInventory& inventory, const MetadataImage& image, Revision revision,
-                 ClusterMap& map) {
+                 Revision diverged_revision, ClusterMap& map) {
   // A truncation that may have finished would drop the bytes that were written after it.
   const auto missing_disks = inventory.list_missing_disks(map);
   const bool are_truncations_current = inventory.is_map_current(map) && missing_disks.empty();
@@ -156,6 +156,8 @@ void recover_map(const DiskInventory& inventory, const MetadataImage& image, Rev
       inventory.get_seen_revision() < map.revision + kRecoverySkippedRevisions;
   std::erase_if(map.truncations, [&](const auto& entry) {
     if (are_parts_conclusive && inventory.has_unapplied_part(entry.second)) return false;
+    // The lost history may have finished it, at a revision below map.revision.
+    if (diverged_revision > entry.second.start_revision()) return true;
     return !are_truncations_current || entry.second.phase() != wire::Truncation::APPLYING;
   });
   // The lost history may have lifted a seal and changed the file, whose pages a mount has kept.
