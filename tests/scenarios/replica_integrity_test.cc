@@ -462,11 +462,22 @@ class LostReferenceTest : public ReplicaIntegrityTest {
   HoldId close_hold{};
 };
 
-// Expected to fail: journal/collection-of-a-stripe-that-backups-refer-to.md.
 TEST_F(LostReferenceTest, CollectionKeepsTheStripesOfAnInconsistentFile) {
   ASSERT_THAT(run_scrub(), ElementsAre(inode));
-  const size_t stripe_count = run_collection();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stripe_count, kStripeCount), "stripe_count");
+  EXPECT_EQ(run_collection(), kStripeCount);
+  cluster.stop_server(primary);
+  ASSERT_OK(cluster.connect_client(1));
+  ScriptedFile reader(cluster, 1, "survey");
+  ASSERT_OK(verify_range(reader, get_range(3, kStripedBytes)));
+}
+
+TEST_F(LostReferenceTest, CollectionResumesWhenTheReplicasAreEqual) {
+  ASSERT_THAT(run_scrub(), ElementsAre(inode));
+  ASSERT_EQ(run_collection(), kStripeCount);
+  ASSERT_OK(save_range(file, get_range(3, kStripedBytes), 2));
+  ASSERT_THAT(run_scrub(), IsEmpty());
+  cluster.run_for(300s);
+  EXPECT_EQ(read_stored_stripes(cluster).size(), kStripeCount);
 }
 
 // Expected to fail: journal/collection-of-a-stripe-that-backups-refer-to.md.

@@ -57,6 +57,8 @@ struct ReferenceClient::Join {
     ExtentList& references = result->references;
     references.insert(references.end(), reply->extents.begin(), reply->extents.end());
     result->liveness.live_bytes += count_bytes(reply->extents);
+    // In the response to a Close, `is_lost` means that the primary may have lost references.
+    result->liveness.may_have_lost_references |= reply->response->maintenance().is_lost();
     result->is_fragmented |= references.size() > stripe::kMaxStripeExtentCount;
     if (result->is_fragmented) merge_references(references);
   }
@@ -104,6 +106,7 @@ void ReferenceClient::close_stripe(const ListedStripe& stripe, Callback<LiveExte
           live.references = std::move(found->references);
           live.is_fragmented = found->is_fragmented;
           live.liveness.live_bytes = found->liveness.live_bytes;
+          live.liveness.may_have_lost_references |= found->liveness.may_have_lost_references;
           live.liveness.may_supersede_absent_disk =
               std::ranges::any_of(live.references, [&](const Extent& extent) {
                 return may_supersede_absent_disk(

@@ -34,6 +34,9 @@ void search_group(const std::shared_ptr<Search>& search, TargetId primary,
       if (const uint64_t offset = reply->response->next_offset(); offset != 0) {
         ranges.push_back(get_first_piece({offset, kMaxFileBytes}));
       }
+      if (search->result && reply->response->maintenance().is_lost()) {
+        search->result->liveness.may_have_lost_references = true;
+      }
       if (search->result && !reply->extents.empty()) {
         search->result->references = reply->extents;
         search->result->liveness.live_bytes = count_bytes(reply->extents);

@@ -51,7 +51,11 @@ class GroupLeader : public std::enable_shared_from_this<GroupLeader> {
   }
   [[nodiscard]] bool accepts_moves() const;
   [[nodiscard]] bool lacks_space(const Mutation& mutation) const;
-  [[nodiscard]] bool is_inconsistent(InodeId inode) const { return state_.log.has_finding(inode); }
+  [[nodiscard]] bool is_inconsistent(InodeId inode) const {
+    // A full list of findings may omit any inode.
+    return state_.log.has_finding(inode) ||
+           state_.log.get_scrub_state().findings_size() >= kMaxFindingCount;
+  }
   void submit(Mutation mutation, Callback<void> callback);
   void wait_for_commit(Callback<void> callback);
   void read(ChunkId chunk, ByteRange range, int repair_count, Callback<ChunkData> callback);

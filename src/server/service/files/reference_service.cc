@@ -132,6 +132,10 @@ Status ReferenceService::start_request(const wire::FragmentRequest& request, Ext
                         request.close().group_epoch());
     }
     close_stripe(request.stripe());
+    // A backup may have references that this copy lacks.
+    if (server.replicator.is_inconsistent(group_.id, request.inode())) {
+      response.mutable_maintenance()->set_is_lost(true);
+    }
     for (const Extent& extent : current.extents) {
       if (extent.reference.stripe == request.stripe())
         encode_extent(extent, response.add_extents());
