@@ -132,6 +132,38 @@ def test_accepted_loss_reads_as_eio_until_the_file_is_repaired(survey_cluster):
     assert path.read_bytes() == CONTENT
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="these calls omit the EIO")
+def test_sendfile_and_waiting_read_report_an_accepted_loss(survey_cluster):
+    survey_cluster.kill_nodes("server-2")
+    save_range(survey_cluster, 4 * MIB, 8 * MIB)
+    mount = survey_cluster.mount()
+    (mount / "new").write_bytes(CONTENT[:MIB])
+    unexpected_results = {}
+
+    def check_eio(name, function, *arguments):
+        try:
+            unexpected_results[name] = function(*arguments)
+        except OSError as error:
+            if error.errno != errno.EIO:
+                unexpected_results[name] = error
+
+    with open(mount / "survey", "rb") as source, open(os.devnull, "wb") as sink:
+        survey_cluster.kill_nodes(*SERVERS[:2])
+        restart_with_blank_disks(survey_cluster, SERVERS[:2])
+        run_seamfs("accept-loss", survey_cluster.admin_file)
+        survey_cluster.wait_until_healthy()
+        wait_until(lambda: not os.access(mount / "survey", os.R_OK))
+        check_eio("old descriptor", os.sendfile, sink.fileno(), source.fileno(), 6 * MIB, MIB)
+        run_seamfs("salvage", survey_cluster.admin_file, "new")
+        wait_until(lambda: os.access(mount / "new", os.R_OK))
+        with open(mount / "new", "rb") as salvaged:
+            check_eio("salvaged file", os.sendfile, sink.fileno(), salvaged.fileno(), 0, MIB)
+    with seamfs.Client(survey_cluster.client_file) as client, client.open("new") as file:
+        check_eio("pread_wait", file.pread_wait, bytearray(4), 100, 2)
+    if unexpected_results:
+        pytest.fail(f"expected EIO: {unexpected_results}")
+
+
 def test_status_lists_only_the_files_that_a_loss_affects(private_cluster):
     private_cluster.start("--servers", 9)
     paths = [f"/file-{index}" for index in range(24)]

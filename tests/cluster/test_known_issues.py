@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import fcntl
 import functools
 import os
 import random
@@ -113,3 +114,29 @@ def test_mount_that_is_killed_while_it_drops_pages_exits(private_cluster, tmp_pa
         stop_during_a_blocked_notification(process)
         process.kill()
         process.wait(5)
+
+
+@pytest.fixture
+def child_descriptors(directories):
+    """The new subdirectory "child" of `directories`, open on two mounts."""
+    (directories[0] / "child").mkdir()
+    opened = [os.open(directory / "child", os.O_RDONLY) for directory in directories[:2]]
+    yield opened
+    for descriptor in opened:
+        os.close(descriptor)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the kernel locks locally")
+def test_flock_of_a_directory_excludes_another_node(child_descriptors):
+    fcntl.flock(child_descriptors[0], fcntl.LOCK_EX)
+    with pytest.raises(BlockingIOError):
+        fcntl.flock(child_descriptors[1], fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the dentry keeps its old parent")
+def test_parent_of_an_open_directory_follows_a_remote_rename(directories, child_descriptors):
+    new_parent = directories[1] / "new_parent"
+    new_parent.mkdir()
+    (directories[1] / "child").rename(new_parent / "child")
+    time.sleep(3)  # Exceeds the timeouts of the kernel's entries and attributes.
+    assert os.stat("..", dir_fd=child_descriptors[0]).st_ino == new_parent.stat().st_ino

@@ -61,6 +61,17 @@ def test_sticky_bit_of_another_node_protects_entries(directories, directory_desc
             os.rename(*names, src_dir_fd=directory_descriptor, dst_dir_fd=directory_descriptor)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only open clears set-ID bits")
+def test_write_by_another_user_clears_set_id_bits(descriptors):
+    os.fchmod(descriptors[0], 0o6755)
+    os.seteuid(CALLER_UID)
+    try:
+        os.write(descriptors[0], b"new")
+    finally:
+        os.seteuid(0)
+    assert os.fstat(descriptors[0]).st_mode & 0o7777 == 0o755
+
+
 def test_root_of_a_user_namespace_overrides_a_mapped_owner(directories, directory_descriptor):
     directories[0].chmod(0o1777)
     (directories[0] / "file").touch()

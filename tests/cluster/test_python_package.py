@@ -803,3 +803,35 @@ def test_write_after_the_last_flush_of_a_wrapper_is_saved(cluster, client, uniqu
 
         file.close = write_and_close
     assert client.stat(unique_name).st_size == 4
+
+
+LATE_FINALIZER_PROGRAM = """
+import multiprocessing, multiprocessing.util, sys, threading
+import seamfs
+
+def write_record():
+    for thread in threading.enumerate():
+        if not thread.daemon:
+            thread.join(120)  # Returns early if the client's exit thread omits the main thread.
+    file.write(b"record")
+
+def open_file():
+    global file
+    multiprocessing.util.Finalize(None, write_record, exitpriority=0)
+    file = seamfs.Client(sys.argv[1]).open(sys.argv[2], "c")
+
+def run_worker():
+    process = multiprocessing.get_context("fork").Process(target=open_file)
+    process.start()
+    process.join()
+
+thread = threading.Thread(target=run_worker, daemon=True)
+thread.start()
+thread.join()
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client closes too early")
+def test_worker_of_a_daemon_thread_saves_a_late_finalizer_write(client, unique_name, run_program):
+    run_program(LATE_FINALIZER_PROGRAM)
+    assert client.stat(unique_name).st_size == len(b"record")

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "client/data/cluster_fixture.h"
 
 namespace seamfs::simulation {
@@ -12,6 +14,15 @@ class AttributeTest : public ClientClusterTest {
       client.get_file_attributes(files[index].get_handle(), std::move(done));
     };
     return start_client_call<FileAttributes>(cluster, index, start).wait_for_result().value();
+  }
+
+  // Pauses client 0 with an unsaved write at offset 0, until its leases have expired.
+  void pause_writer() {
+    const HoldId hold = hold_requests(0, &wire::DataRequest::has_flush);
+    ASSERT_TRUE(files[0].write(0, "abc"));
+    cluster.get_client_node(0).pause();
+    cluster.run_for(15s);
+    cluster.get_fabric().release_messages(hold);
   }
 };
 
@@ -44,6 +55,35 @@ TEST_F(AttributeTest, FlushDoesNotMoveTheModificationTime) {
   ASSERT_TRUE(files[0].sync());
   EXPECT_EQ(get_attributes(0).inode.modification_time_ns(), write_time);
   EXPECT_EQ(get_attributes(1).inode.modification_time_ns(), write_time);
+}
+
+// Expected failure: journal/late-save-keeps-the-modification-time.md.
+TEST_F(AttributeTest, LateSaveOfAnAbsentWriterAdvancesTheModificationTime) {
+  pause_writer();
+  ASSERT_TRUE(files[1].save(3, "def"));
+  ASSERT_EQ(files[2].read({0, 3}), std::string(3, '\0'));
+  const int64_t old_time_ns = get_attributes(2).inode.modification_time_ns();
+  cluster.run_for(1s);
+  cluster.get_client_node(0).resume();
+  ASSERT_TRUE(files[0].sync());
+  ASSERT_EQ(files[2].read({0, 6}), "abcdef");
+  const Duration time_change(get_attributes(2).inode.modification_time_ns() - old_time_ns);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(time_change, 1s), "time_change");
+}
+
+// Expected failure: journal/absent-writer-supersedes-utimens.md.
+TEST_F(AttributeTest, AbsentWriterKeepsTheModificationTimeThatAnotherNodeSet) {
+  pause_writer();
+  const auto change = start_client_call<void>(cluster, 1, [&](Client& client, Callback<void> done) {
+    wire::NamespaceRequest::SetAttributes changes;
+    changes.set_modification_time_ns(12345);
+    client.set_attributes(files[1].get_inode().id(), changes, std::move(done));
+  });
+  ASSERT_TRUE(change.wait_for_result());
+  cluster.get_client_node(0).resume();
+  ASSERT_TRUE(files[0].sync());
+  const int64_t time_ns = get_attributes(1).inode.modification_time_ns();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(time_ns, 12345), "time_ns");
 }
 
 TEST_F(AttributeTest, SizeIncludesTheUnsavedWriteOfAnotherNode) {

@@ -1,0 +1,10 @@
+# A late save changes no modification time
+
+- **Found by** an independent tester of the clients, a model.
+- **Symptom.** A mount pauses for 12 s with one accepted record. Another node writes, and `rsync -a` copies the file. The mount
+  then saves its record, but size, `mtime` and `ctime` stay, so later runs of rsync leave zeros in the copy. A writer whose
+  clock is 30 s slow has the same effect without a pause.
+- **Cause.** The primary stamps a flush with the client's time of the write, which may be 5 minutes old, and stored times only
+  rise. [The fix for a moving time](coherent-size.md#modification-time) introduced this.
+- **Status.** Open. Adding 1 ns is no fix, because rsync compares whole seconds.
+- **Test.** `LateSaveOfAnAbsentWriterAdvancesTheModificationTime` is expected to fail.

@@ -1,0 +1,10 @@
+# A Python worker that a thread has forked loses late writes
+
+- **Found by** an independent tester of the clients, a model.
+- **Symptom.** A `multiprocessing` worker that a daemon thread has forked closes its client too early: writes of later finalizers
+  and of executors fail, and it exits with 0. A worker that a thread pool has forked loses a later finalizer's accepted write,
+  and exits with 1.
+- **Cause.** The main thread of the first worker inherits the daemon flag, so the exit thread does not wait for it. The second
+  worker joins no thread, and nothing saves after the client's finalizer.
+- **Status.** Open.
+- **Test.** `test_worker_of_a_daemon_thread_saves_a_late_finalizer_write` is expected to fail.
