@@ -1,0 +1,9 @@
+# `salvage --all` fails above 2,000 files of uncertain layout
+
+- **Found by** an independent tester of the operator's tools, a model.
+- **Symptom.** After a recovery with missing disks left 2,290 files of uncertain layout, `salvage --all` failed with `E2BIG` and salvaged
+  nothing. With 1,923 files it succeeded.
+- **Cause.** `LossTable::salvage_files` adds all such files to one request and then applies `kMaxSalvagedFilesPerRequest`.
+- **State.** Open, with no attempt. The error message's workaround works: name the files in several commands, then repeat `salvage --all`.
+- **Test.** `Salvages2001UncertainFiles` is expected to fail, and `Salvages2000UncertainFiles` passes. Both store the files' records
+  directly instead of running a recovery.

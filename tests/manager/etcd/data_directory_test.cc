@@ -1,0 +1,30 @@
+#include "manager/etcd/data_directory.h"
+
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "shared/common/temporary_directory.h"
+
+namespace seamfs {
+namespace {
+
+// An open bug, marked as an expected failure. See journal/exchanged-etcd-directories.md.
+TEST(EtcdDirectoryTest, DirectoryOfAnotherMemberIsDetected) {
+  const std::filesystem::path directory = create_temporary_directory();
+  EtcdOptions options{.members = std::vector<EtcdMember>(3),
+                      .data_directory = directory / "etcd-0"};
+  ASSERT_TRUE(EtcdDirectory(options).record_identity());
+  ASSERT_FALSE(EtcdDirectory(options).read_summary().is_restored);
+
+  options.member_index = 1;
+  options.data_directory = directory / "etcd-1";
+  std::filesystem::rename(directory / "etcd-0", options.data_directory);
+  EtcdDirectory foreign_directory(options);
+  const bool is_detected =
+      foreign_directory.read_summary().is_restored || !foreign_directory.record_identity();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_detected), "is_detected");
+  std::filesystem::remove_all(directory);
+}
+
+}  // namespace
+}  // namespace seamfs

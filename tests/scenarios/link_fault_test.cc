@@ -1,0 +1,178 @@
+// Open bugs under lasting link faults. Each test has an expected failure and a passing control.
+
+#include <gtest/gtest-spi.h>
+
+#include <deque>
+
+#include "scenarios/scenario.h"
+
+namespace seamfs::simulation {
+namespace {
+
+constexpr ByteRange kRecord{0, 1000};
+constexpr size_t kWriter = 0;
+constexpr size_t kReader = 1;
+
+// Files in which the writer has version 2 of kRecord unsaved, over the saved version 1.
+struct UnsavedRecords {
+  static constexpr uint32_t kFileCount = 24;
+
+  explicit UnsavedRecords(size_t server_count, std::optional<size_t> stopped_server = std::nullopt)
+      : cluster({.server_count = server_count,
+                 .client_count = 2,
+                 .manager = {.group_count = kFileCount}}) {
+    EXPECT_TRUE(cluster.connect_clients());
+    if (stopped_server) cluster.stop_server(*stopped_server);
+    cluster.run_for(10s);
+    for (uint32_t index = 0; index < kFileCount; ++index) {
+      writers.emplace_back(cluster, kWriter, std::to_string(index));
+      readers.emplace_back(cluster, kReader, std::to_string(index));
+      EXPECT_TRUE(save_range(writers.back(), kRecord, 1));
+    }
+    for (ScriptedFile& writer : writers) EXPECT_TRUE(write_range(writer, kRecord, 2));
+  }
+
+  void partition_writer_from_servers(const std::set<ServerId>& servers) {
+    for (const ServerId server : servers) {
+      cluster.get_fabric().partition_nodes(get_client_name(kWriter), get_server_name(server));
+    }
+  }
+
+  void expect_writes_saved_after_reconnect() {
+    cluster.get_fabric().heal_partitions();
+    for (ScriptedFile& writer : writers) ASSERT_OK(writer.sync());
+    for (ScriptedFile& reader : readers) ASSERT_OK(verify_range(reader, kRecord, 2));
+  }
+
+  SimulatedCluster cluster;
+  std::deque<ScriptedFile> writers;
+  std::deque<ScriptedFile> readers;
+};
+
+// Reads only the files whose group has an in-sync member outside `unreachable_servers`.
+int count_stale_reads(size_t server_count, const std::set<ServerId>& unreachable_servers,
+                      std::optional<size_t> stopped_server = std::nullopt) {
+  UnsavedRecords test(server_count, stopped_server);
+  test.partition_writer_from_servers(unreachable_servers);
+  const auto is_reachable = [&](const wire::Member& member) {
+    return !unreachable_servers.contains(get_server_id(member.target()));
+  };
+  std::vector<PendingCall<std::string>> reads;
+  for (ScriptedFile& reader : test.readers) {
+    if (std::ranges::any_of(reader.get_group(0).in_sync(), is_reachable)) {
+      reads.push_back(reader.start_read(kRecord));
+    }
+  }
+  EXPECT_FALSE(reads.empty());
+  int stale_read_count = 0;
+  for (const auto& read : reads) {
+    const auto bytes = read.wait_for_result();
+    if (bytes == make_bytes(kRecord, 2)) continue;
+    EXPECT_TRUE(bytes == make_bytes(kRecord, 1));
+    ++stale_read_count;
+  }
+  test.expect_writes_saved_after_reconnect();
+  return stale_read_count;
+}
+
+// See journal/writer-misses-half-of-the-servers.md.
+TEST(LinkFaultTest, ReadSeesWriterThatMissesHalfOfTheServers) {
+  EXPECT_EQ(count_stale_reads(6, {0, 2}), 0);
+  const int stale_read_count = count_stale_reads(6, {0, 2, 4});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stale_read_count, 0), "stale_read_count");
+}
+
+// See journal/writer-misses-half-of-the-servers.md.
+TEST(LinkFaultTest, ReadSeesWriterThatMissesOneOfTwoRunningServers) {
+  EXPECT_EQ(count_stale_reads(3, {0}), 0);
+  const int stale_read_count = count_stale_reads(3, {0}, /*stopped_server=*/2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stale_read_count, 0), "stale_read_count");
+}
+
+// The writer reaches one of six servers for 80 s.
+int64_t count_blocked_reads(bool are_managers_reachable) {
+  UnsavedRecords test(6);
+  test.partition_writer_from_servers({1, 2, 3, 4, 5});
+  for (size_t index = 0; !are_managers_reachable && index < kManagerCount; ++index) {
+    test.cluster.get_fabric().partition_nodes(get_client_name(kWriter), get_manager_name(index));
+  }
+  std::deque<PendingCall<std::string>> reads;
+  for (ScriptedFile& reader : test.readers) reads.push_back(reader.start_read(kRecord));
+  test.cluster.run_for(80s);
+  const int64_t blocked_read_count =
+      std::ranges::count(reads, false, &PendingCall<std::string>::is_finished);
+  test.expect_writes_saved_after_reconnect();
+  return blocked_read_count;
+}
+
+// See journal/client-reaches-one-server-and-no-manager.md.
+TEST(LinkFaultTest, WriterThatReachesOneServerAndNoManagerBlocksNoRead) {
+  EXPECT_EQ(count_blocked_reads(/*are_managers_reachable=*/true), 0);
+  const int64_t blocked_read_count = count_blocked_reads(/*are_managers_reachable=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(blocked_read_count, 0), "blocked_read_count");
+}
+
+// Calls `inject_fault` with the leading manager's name, then lists a directory whose reply exceeds
+// 1,500 bytes. Returns false if that takes over 60 s.
+bool can_list_directory(const std::function<void(Fabric&, const std::string&)>& inject_fault) {
+  SimulatedCluster cluster({.client_count = 1});
+  EXPECT_TRUE(cluster.connect_clients());
+  for (char letter = 'a'; letter <= 'z'; ++letter) {
+    EXPECT_TRUE(ScriptedFile(cluster, 0, std::string(200, letter)).close());
+  }
+  inject_fault(cluster.get_fabric(), get_manager_name(cluster.find_leader().value()));
+  const auto read_directory = [](Client& client, auto callback) {
+    client.read_directory(kRootInode, "", std::move(callback));
+  };
+  const auto page =
+      start_client_call<DirectoryPage>(cluster, 0, read_directory).wait_for_result(60s);
+  EXPECT_TRUE(page || page.error().code == ETIME);
+  return page.has_value();
+}
+
+void isolate_leader(Fabric& fabric, const std::string& leader) { fabric.isolate_node(leader); }
+
+// See journal/leader-unreachable-for-clients.md.
+TEST(LinkFaultTest, LeaderThatNoClientReachesIsReplaced) {
+  EXPECT_TRUE(can_list_directory(isolate_leader));
+  const bool is_available = can_list_directory([](Fabric& fabric, const std::string& leader) {
+    fabric.partition_nodes(leader, get_client_name(0));
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_available), "is_available");
+}
+
+// See journal/mtu-mismatch-at-the-leader.md. The fault does not affect the simulated etcd.
+TEST(LinkFaultTest, LeaderWhoseLinkDropsLargePacketsIsReplaced) {
+  static constexpr size_t kMtuBytes = 1500;
+  EXPECT_TRUE(can_list_directory(isolate_leader));
+  const bool is_available = can_list_directory([](Fabric& fabric, const std::string& leader) {
+    fabric.hold_messages([leader](const MessageView& message) {
+      return (message.source == leader || message.destination == leader) &&
+             message.header.ByteSizeLong() + message.payload_bytes > kMtuBytes;
+    });
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_available), "is_available");
+}
+
+// Returns false if an fsync of 4.7 MB takes over 90 s.
+bool can_sync_over_uplink(uint64_t bits_per_second) {
+  constexpr uint64_t kRecordCount = 100;
+  SimulatedCluster cluster({.client_count = 2});
+  EXPECT_TRUE(cluster.connect_clients());
+  ScriptedFile writer(cluster, kWriter, "survey");
+  cluster.get_fabric().set_link_rates(get_client_name(kWriter), bits_per_second / 8, 0);
+  EXPECT_TRUE(write_range(writer, {0, kRecordCount * kRecordBytes}));
+  const Status status = writer.start_sync().wait_for_result(90s);
+  EXPECT_TRUE(status || status.error().code == ETIME);
+  return status.has_value();
+}
+
+// See journal/slow-uplink-livelock.md. The transfer needs 19 s at 2 Mbit/s.
+TEST(LinkFaultTest, SyncCompletesOverASlowUplink) {
+  EXPECT_TRUE(can_sync_over_uplink(50'000'000));
+  const bool is_synced = can_sync_over_uplink(2'000'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_synced), "is_synced");
+}
+
+}  // namespace
+}  // namespace seamfs::simulation
