@@ -8,7 +8,8 @@
   none if fewer than three are up. `ReachabilityTable::is_unresponsive` then treats the handover as failed although none was tried,
   and the writer is suspended.
 - **State.** Open.
-- **Attempt.** A limit of half of the running servers, and of one if two run, made both tests below read the new bytes. It was not kept:
+- **Attempt.** A limit of half of the running servers, and of one if two run, made both tests below read the new bytes, and
+  passed simulator seeds 1 to 1,000. It was not kept:
   - `TimeoutOfOnePrimaryHidesNoWrite` and `SuspensionWaitsForTheRenewalsOfOtherPrimaries` failed. They stop a server so that no
     primary may move, and need another way to prevent the move.
   - No limit helps a group whose three members the writer all misses. The resulting suspension takes its leases in every group.
