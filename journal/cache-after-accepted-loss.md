@@ -6,5 +6,7 @@
 - **Cause.** An accepted loss changes a group's bytes without a write. Clients reported their leases to the new primary and kept
   their caches.
 - **Fix.** A client revokes its own leases in a group when the revision of the group's accepted loss changes.
-- **Test.** None in the suite yet: a cluster test timed out in four of five runs. The original reproducer passes.
+- **Test.** `DiskLossTest.CachedBytesAreDroppedWhenReturnedDiskRestoresItsWrites` fails without the fix.
+  `DiskLossTest.UnsavedWriteIsSavedAfterAcceptedLoss` checks that the revocation discards no write.
+- **Failed attempt.** A cluster test timed out in four of five runs, and is not in the suite.
 - **Cost.** After `accept-loss`, clients read the affected groups' bytes again, and lost bytes are no longer readable from a cache.

@@ -193,6 +193,40 @@ TEST_F(DiskLossTest, DiskThatReturnsAfterAcceptedLossRestoresItsWrites) {
   ASSERT_OK(verify_range(file, kSecond));
 }
 
+TEST_F(DiskLossTest, CachedBytesAreDroppedWhenReturnedDiskRestoresItsWrites) {
+  DiskImage returned_image = lose_latest_writes();
+  administrator.salvage_files();
+  ASSERT_OK(file.close());
+  ASSERT_OK(cluster.connect_client(1));
+  ScriptedFile reader(cluster, 1, "survey");
+  for (int index = 0; index < 4; ++index) {
+    ASSERT_OK(verify_range(reader, kFirst, 1));
+    cluster.run_for(200ms);
+  }
+  cluster.get_client_node(1).get_runtime().run_exclusive(
+      [this] { EXPECT_GT(cluster.get_client(1).get_statistics().cache_hit_bytes, 0); });
+
+  replace_disk(0, std::move(returned_image));
+  accept_loss();
+  administrator.salvage_files();
+  ASSERT_OK(verify_range(reader, kFirst, 2));
+}
+
+TEST_F(DiskLossTest, UnsavedWriteIsSavedAfterAcceptedLoss) {
+  cluster.stop_server(2);
+  ASSERT_OK(save_range(file, kFirst, 2));
+  ASSERT_OK(write_range(file, kFirst, 3));
+  stop_servers();
+  for (const TargetId id : {0, 1}) cluster.get_disk(id).restore_image({});
+  start_servers({0, 1, 2});
+  accept_loss();
+  ASSERT_OK(file.sync());
+  administrator.salvage_files();
+  ASSERT_OK(cluster.connect_client(1));
+  ScriptedFile reader(cluster, 1, "survey");
+  ASSERT_OK(verify_range(reader, kFirst, 3));
+}
+
 TEST_F(DiskLossTest, ReturnedDiskDoesNotExtendAcceptedLossToLaterFiles) {
   DiskImage returned_image = lose_latest_writes();
   ScriptedFile later_file(cluster, 0, "later");
