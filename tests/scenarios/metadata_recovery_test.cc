@@ -31,6 +31,25 @@ TEST_F(MetadataRecoveryTest, CurrentBackupKeepsSessionsAndOpenFiles) {
   EXPECT_EQ(get_error_code(look_up(kRootInode, "lost+found")), ENOENT);
 }
 
+// The blank server lets the empty store serve, under a new revision key and without groups.
+TEST_F(MetadataRecoveryTest, ClientContinuesIfBlankServerRegistersFirst) {
+  save_file("survey");
+  cluster.run_for(3s);
+  for (size_t index = 0; index < kManagerCount; ++index) cluster.stop_manager(index);
+  for (size_t index = 0; index < cluster.get_server_count(); ++index) cluster.stop_server(index);
+  cluster.run_for(1s);
+  lose_store();
+  cluster.get_disk(0).restore_image({});
+  for (size_t index = 0; index < kManagerCount; ++index) cluster.start_manager(index);
+  cluster.start_server(0);
+  cluster.run_for(15s);
+  for (const size_t index : {1, 2}) cluster.start_server(index);
+
+  ASSERT_OK(run_recovery());
+  cluster.run_for(10s);  // The client replaces its session.
+  ASSERT_OK(verify_file("survey"));
+}
+
 TEST_F(MetadataRecoveryTest, OldStoreIsReplacedByNewerBackup) {
   const auto old_contents = cluster.get_metadata().get_contents();
   save_file("survey");

@@ -45,7 +45,9 @@ Leader::Leader(const ManagerContext& context, const ElectionResult& election,
 
 void Leader::enqueue_request(Request request) {
   const wire::ManagerRequest& message = request.message;
-  RequestQueue& queue = message.has_namespace_request() || message.has_open_session()
+  // A store without groups may be a lost one, so its answer must not stop a probing client (M12).
+  const bool is_probe = message.has_renew_session() && message.session() == 0;
+  RequestQueue& queue = message.has_namespace_request() || message.has_open_session() || is_probe
                             ? client_queue_
                             : control_queue_;
   if (queue.count_requests(request.connection) + held_queue_.count_requests(request.connection) >=

@@ -24,7 +24,14 @@ std::vector<TargetId> DiskInventory::compare_histories(const metadata::Head& sto
     }
   }
   std::set<TargetId> diverged_disks;
+  const uint64_t revision_key = find_revision_key();
   for (const auto& [id, entry] : disks) {
+    // A blank disk that registered with an empty store has seen only that store's revisions.
+    const uint64_t disk_key = entry.description.state().revision_key();
+    if (revision_key != 0 && disk_key != 0 && disk_key != revision_key &&
+        entry.description.copies().empty()) {
+      continue;
+    }
     const Revision seen = entry.description.seen_revision();
     for (const ByteRange range : skipped_ranges) {
       if (!range.contains({seen, seen + 1})) continue;

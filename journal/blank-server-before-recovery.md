@@ -1,0 +1,12 @@
+# A blank server that started first blocked a recovery and stopped the clients
+
+- **Found by** an independent tester of the installation check, a model.
+- **Symptom.** All etcd directories and one server's disk were lost, and that server started before the others. `seamfs recover`
+  then found no intact backup, although two disks had one. Running clients failed with `ESTALE`, even after a recovery.
+- **Cause.** The blank server let the empty store serve under a new revision key. The recovery found that server's revision in a
+  skipped range of the original history, and excluded every later backup. Clients took the new key for another installation, which
+  was a regression of [the installation check](client-of-another-installation.md).
+- **Fix.** The comparison of histories ignores a disk that has another key and no group. A leader answers a client's probe only
+  once it has groups or refuses to serve.
+- **Test.** `MetadataRecoveryTest.ClientContinuesIfBlankServerRegistersFirst` fails without either change.
+- **Limit.** This recovery is not exact, so sessions end and open files fail with `EIO`.
