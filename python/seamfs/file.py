@@ -151,7 +151,12 @@ class File(io.RawIOBase):
 
     def pwrite_batch(self, writes: Iterable[tuple[Buffer, int]]) -> None:
         """As scatter(), for (buffer, offset) pairs of any lengths."""
-        views = [(*_view_bytes(buffer, False), check_offset(offset)) for buffer, offset in writes]
+        views = []
+        for buffer, offset in writes:
+            pointer, length = _view_bytes(buffer, False)
+            if type(writes) not in (list, tuple):  # An iterator may refill its buffer.
+                pointer = memoryview(buffer).tobytes()
+            views.append((pointer, length, check_offset(offset)))
         requests = [
             (ctypes.cast(pointer, ctypes.c_void_p).value or 0, length, offset, 0)
             for pointer, length, offset in views

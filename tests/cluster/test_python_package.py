@@ -111,6 +111,18 @@ def test_scatter(files):
         writer.scatter([0, 1], records)
 
 
+def test_pwrite_batch_stores_each_content_of_a_reused_buffer(files):
+    def generate_writes():
+        buffer = bytearray(1)
+        for offset, value in enumerate(b"abc"):
+            buffer[0] = value
+            yield buffer, offset
+
+    writer, reader = files
+    writer.pwrite_batch(generate_writes())
+    assert reader.pread(3, 0) == b"abc"
+
+
 def test_pwrite_batch_applies_overlapping_writes_in_order(files):
     writer, reader = files
     large = bytes(5 << 20)
