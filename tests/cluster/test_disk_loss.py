@@ -8,7 +8,7 @@ import tomllib
 
 import pytest
 import seamfs
-from local_cluster import expect_errno, run_seamfs, wait_until
+from local_cluster import RECORD_SIZE, expect_errno, run_seamfs, wait_until
 
 pytestmark = pytest.mark.loads_library
 
@@ -162,6 +162,44 @@ def test_sendfile_and_waiting_read_report_an_accepted_loss(survey_cluster):
         check_eio("pread_wait", file.pread_wait, bytearray(4), 100, 2)
     if unexpected_results:
         pytest.fail(f"expected EIO: {unexpected_results}")
+
+
+def test_holes_lists_the_collected_stripe_of_an_old_copy(private_cluster):
+    cluster = private_cluster
+    cluster.start("--servers", 10)
+    wait_until(lambda: cluster.get_status()["moving_groups"] == 0)
+    cluster.wait_until_healthy()
+    save_range(cluster, 0, 3 * RECORD_SIZE)
+    layout = json.loads(run_seamfs("layout", cluster.client_file, "survey", "--json").stdout)
+    (group,) = (group for group in layout["groups"] if group["group"] == layout["span"]["group"])
+    old_server, *lost_servers = (f"server-{server}" for server in group["in_sync_servers"])
+    cluster.kill_nodes(old_server)
+    save_range(cluster, 0, 3 * RECORD_SIZE)
+
+    def is_stripe_collected():
+        statistics = (server["statistics"] for server in cluster.get_status()["servers"])
+        return any(entry["collected_stripes_total"] for entry in statistics)
+
+    def accept_losses():
+        run_seamfs("accept-loss", cluster.admin_file, check=False)
+        return cluster.is_healthy()
+
+    wait_until(is_stripe_collected)
+    cluster.kill_nodes(*lost_servers)
+    for server in lost_servers:
+        shutil.rmtree(cluster.directory / server / "data")
+    for server in (old_server, *lost_servers):
+        cluster.start_node(server)
+    wait_until(lambda: cluster.get_status()["waiting_groups"] > 0)
+    wait_until(lambda: all(server["state"] != "down" for server in cluster.get_status()["servers"]))
+    wait_until(accept_losses)
+    run_seamfs("salvage", cluster.admin_file, "survey")
+
+    with expect_errno(errno.EIO):
+        read_range(cluster, 0, 3 * RECORD_SIZE)
+    command = ("holes", cluster.client_file, "survey", "--records", 3, "--json")
+    result = run_seamfs(*command, check=False)
+    assert result.returncode == 2 and json.loads(result.stdout)["missing_record_count"] > 0
 
 
 def test_status_lists_only_the_files_that_a_loss_affects(private_cluster):

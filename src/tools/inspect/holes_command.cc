@@ -108,7 +108,8 @@ Result<int> run_holes(const HolesArguments& arguments) {
   const auto add_page = [&](const InspectedFile::ExtentPage& page) -> Status {
     for (const auto& entry : page) {
       const ByteRange extent = decode_range(entry.range());
-      if (*may_lack_stripes) {
+      // A group that continues from an old copy can refer to stripes that have been collected.
+      if (*may_lack_stripes || file->has_accepted_loss) {
         SEAMFS_RETURN_IF_ERROR(add_readable_records(*file, layout, extent, audit));
       } else {
         audit.add_extent(extent);
