@@ -11,4 +11,5 @@
   `RewriteAfterAnotherProcessesReportFailsOnceAndEndsTheLoss`, which failed without the fix.
 - **Cost.** A new process that repairs the file gets `EIO` although its bytes are saved. Its next run succeeds, or the one after
   that if it had the first report.
-- **Limit.** If another program gets the report and overwrites all lost bytes without `O_APPEND`, the first writer gets no report.
+- **Limit.** If another program gets the report and overwrites all lost bytes without `O_APPEND`, the first writer
+  [gets no report](overwrite-erases-the-writers-loss-report.md).

@@ -343,6 +343,30 @@ TEST_F(RefusedFlushTest, RewriteAfterAnotherProcessesReportFailsOnceAndEndsTheLo
   ASSERT_OK(open_for_process(3).sync());
 }
 
+// Expected to fail: journal/truncate-erases-an-unreported-loss.md.
+TEST_F(RefusedFlushTest, TruncateThatRemovesNoByteKeepsTheLoss) {
+  lose_bytes_of_closed_file();
+  ASSERT_OK(file_b.save(0, "a"));
+  ASSERT_EQ(file_b.get_size(), 1U);
+  ASSERT_OK(start_client_call<void>(cluster, kNodeA, [this](Client& client, auto callback) {
+              client.truncate(file_b.get_inode().id(), 1, std::move(callback));
+            }).wait_for_result());
+  const int sync_error = get_error_code(open_for_process(1).sync());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sync_error, EIO), "Which is: 0");
+}
+
+// Expected to fail: journal/overwrite-erases-the-writers-loss-report.md.
+TEST_F(RefusedFlushTest, WriterGetsItsReportAfterAnotherProcessOverwritesTheLoss) {
+  cluster.get_client_node(kNodeA).get_runtime().run_exclusive(
+      [&] { cluster.get_client(kNodeA).set_handle_process(file_a.get_handle(), 1); });
+  lose_bytes_of_closed_file();
+  EXPECT_EQ(get_error_code(open_for_process(2).sync()), EIO);
+  ScriptedFile other_writer = open_for_process(2);
+  ASSERT_OK(save_range(other_writer, kRecord, 2));
+  const int sync_error = get_error_code(open_for_process(1).sync());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sync_error, EIO), "Which is: 0");
+}
+
 TEST_F(RefusedFlushTest, RewriteThatIsLostTooKeepsTheLoss) {
   lose_bytes_of_closed_file();
   set_capacity(kKiB);

@@ -1,4 +1,4 @@
-// `seamfs salvage --all` with many files of uncertain layout.
+// `seamfs salvage`, and the truncate that completes the repair of a file.
 
 #include <gtest/gtest-spi.h>
 
@@ -52,6 +52,48 @@ TEST_F(SalvageAllTest, Salvages2001UncertainFiles) {
   ASSERT_NO_FATAL_FAILURE(create_uncertain_files(2001));
   ClusterOperator(cluster).salvage_files();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_uncertain_files(), 0), "count_uncertain_files");
+}
+
+class SalvagedFileTest : public testing::Test {
+ protected:
+  // Loses the second of two bytes with two disks, salvages the file, and rewrites that byte.
+  void SetUp() override {
+    ASSERT_OK(file.save(0, "a"));
+    cluster.stop_server(2);
+    ASSERT_OK(file.save(1, "b"));
+    for (const TargetId target : {0, 1}) {
+      cluster.stop_server(target);
+      cluster.get_disk(target).restore_image({});
+    }
+    for (const TargetId target : {0, 1, 2}) cluster.start_server(target);
+    cluster.run_for(20s);
+    ASSERT_TRUE(administrator.accept_loss());
+    ASSERT_TRUE(cluster.wait_for_full_replication());
+    administrator.salvage_files();
+    ASSERT_OK(file.save(1, "b"));
+    ASSERT_EQ(get_error_code(file.read({0, 100})), EIO);
+  }
+
+  SimulatedCluster cluster{{.client_count = 1, .manager = {.group_count = 1}}};
+  ClusterOperator administrator{cluster};
+  const Status connection_status = cluster.connect_clients();
+  ScriptedFile file{cluster, 0, "survey"};
+};
+
+TEST_F(SalvagedFileTest, TruncateConfirmsTheSize) {
+  ASSERT_OK(file.truncate(2));
+  EXPECT_EQ(file.read({0, 100}), "ab");
+}
+
+// An open bug, marked as an expected failure. See journal/protected-file-after-an-accepted-loss.md.
+TEST_F(SalvagedFileTest, TruncateConfirmsTheSizeOfAProtectedFile) {
+  wire::NamespaceRequest request;
+  request.set_inode(file.get_inode().id());
+  request.mutable_set_protection()->set_is_protected(true);
+  ASSERT_OK(execute_call(cluster, 0, request));
+  ASSERT_OK(file.truncate(2));
+  const int read_error = get_error_code(file.read({0, 100}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_error, 0), "Which is: " + std::to_string(EIO));
 }
 
 }  // namespace
