@@ -7,5 +7,6 @@
   cannot be rewritten. Repair counted such a stripe as finished, so the manager removed the member.
 - **Fix.** The stripe stays incomplete, so the drain waits. `seamfs status` names the inode and the remedies.
 - **Test.** `DrainWaitsForADestinationForFragmentsOfLostStripes`.
-- **Cost.** Such a drain needs another server, a returned disk or the deletion of the file. Until then, or until the drain is
-  cancelled, `accept-loss` reports the set's repair as still running.
+- **Cost.** Such a drain needs another server, a returned disk or the deletion of the file, also from the trash.
+- **Regressions.** The fix [blocked `accept-loss`](drain-blocks-accept-loss.md) and gave [incomplete advice](drain-advice-omits-the-trash.md).
+- **Limit.** It does not cover the [stripes of a lost group](drain-after-a-lost-group.md).

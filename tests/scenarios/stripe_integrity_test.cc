@@ -84,6 +84,60 @@ class StripeIntegrityTest : public StripeRepairTest, public testing::WithParamIn
     file_size = kNewRange.end;
   }
 
+  // Stops parity_count + 1 of 9 servers, each of which has a fragment of the only stripe.
+  void lose_full_width_stripe() {
+    start_cluster(9, /*batch_count=*/0, /*data_count=*/6);
+    file_size = 6 * kKiB;
+    ASSERT_OK(save_range(*file, {0, file_size}));
+    const auto [address, fragments] = read_stripe();
+    ASSERT_EQ(fragments.size(), 9);
+    const HoldId hold = cluster->get_fabric().hold_messages(
+        [](const MessageView& message) { return message.header.has_fragment_requests(); });
+    for (ServerId server = 0; server <= fragments[0].shape.parity_count; ++server) {
+      cluster->stop_server(server);
+      cluster->run_for(40s);  // The groups recover.
+    }
+    cluster->get_fabric().release_messages(hold);
+    cluster->run_for(30s);
+    ASSERT_TRUE(reports_loss());
+  }
+
+  bool is_set_member(TargetId target) {
+    return std::ranges::any_of(cluster->get_map().stripe_sets, [target](const auto& entry) {
+      return std::ranges::count(entry.second.members(), target, &wire::StripeSet::Member::target) >
+             0;
+    });
+  }
+
+  // Accepts the loss of a group's 3 servers and of a fourth, and then restarts one of the 3. With
+  // `has_drain`, a fifth server is drained before that, and stopped if its drain completes.
+  void return_disk_after_group_loss(bool has_drain) {
+    start_cluster(9, /*batch_count=*/0, /*data_count=*/6);
+    file_size = 6 * kKiB;
+    ASSERT_OK(save_range(*file, {0, file_size}));
+    cluster->run_for(7s);
+    const auto targets = file->get_group(0).targets();
+    std::vector<ServerId> other_servers;
+    for (ServerId server = 0; server < 9; ++server) {
+      if (std::ranges::count(targets, server) == 0) other_servers.push_back(server);
+    }
+    for (const TargetId target : targets) cluster->stop_server(target);
+    cluster->stop_server(other_servers.front());
+    cluster->run_for(60s);
+    for (int index = 0; index < 2; ++index) {  // For the groups, and then for the stripe set.
+      ASSERT_TRUE(administrator->accept_loss());
+      cluster->run_for(30s);
+    }
+    if (has_drain) drain_server(other_servers.back());
+    cluster->run_for(60s);
+    if (!is_set_member(other_servers.back())) cluster->stop_server(other_servers.back());
+    cluster->start_server(targets[0]);
+    cluster->run_for(30s);
+    ASSERT_TRUE(administrator->accept_loss());
+    cluster->run_for(30s);
+    administrator->salvage_files();
+  }
+
   void run_scrub() {
     wire::ManagerRequest request;
     request.mutable_start_scrub();
@@ -293,38 +347,57 @@ TEST_F(StripeIntegrityTest, RepeatedAcceptLossDoesNotSupersedeReturnedDisks) {
 
 TEST_F(StripeIntegrityTest, DrainWaitsForADestinationForFragmentsOfLostStripes) {
   static constexpr ServerId kDrainedServer = 7;
-  start_cluster(9, /*batch_count=*/0, /*data_count=*/6);
-  file_size = 6 * kKiB;
-  ASSERT_OK(save_range(*file, {0, file_size}));
-  const auto [address, fragments] = read_stripe();
-  ASSERT_EQ(fragments.size(), 9);
-  const HoldId hold = cluster->get_fabric().hold_messages(
-      [](const MessageView& message) { return message.header.has_fragment_requests(); });
-  for (ServerId server = 0; server <= fragments[0].shape.parity_count; ++server) {
-    cluster->stop_server(server);
-    cluster->run_for(40s);  // The groups recover.
-  }
-  cluster->get_fabric().release_messages(hold);
-  cluster->run_for(30s);
-  ASSERT_TRUE(reports_loss());
+  ASSERT_NO_FATAL_FAILURE(lose_full_width_stripe());
   ASSERT_TRUE(administrator->accept_loss());
-  const auto is_member = [this, set = address.set] {
-    return std::ranges::count(cluster->get_map().stripe_sets.at(set).members(), kDrainedServer,
-                              &wire::StripeSet::Member::target) > 0;
-  };
   drain_server(kDrainedServer);
   cluster->run_for(60s);
-  ASSERT_TRUE(is_member());
+  ASSERT_TRUE(is_set_member(kDrainedServer));
   EXPECT_FALSE(reports_loss());
   ASSERT_OK(save_range(*file, {file_size, file_size + kBatchBytes}));
   file_size += kBatchBytes;
 
   cluster->start_server(9);
-  ASSERT_TRUE(cluster->run_until([&] { return !is_member(); }, 60s));
+  ASSERT_TRUE(cluster->run_until([&] { return !is_set_member(kDrainedServer); }, 60s));
   cluster->stop_server(kDrainedServer);
   cluster->start_server(0);
   cluster->run_for(60s);
   ASSERT_OK(verify_file());
+}
+
+TEST_F(StripeIntegrityTest, PendingDrainDoesNotBlockAcceptLoss) {
+  static constexpr ServerId kDrainedServer = 7;
+  ASSERT_NO_FATAL_FAILURE(lose_full_width_stripe());
+  drain_server(kDrainedServer);
+  cluster->run_for(60s);
+  ASSERT_TRUE(administrator->accept_loss());
+  ASSERT_FALSE(reports_loss());
+  cluster->run_for(60s);
+  EXPECT_EQ(get_error_code(verify_file()), EIO);
+  ASSERT_TRUE(is_set_member(kDrainedServer));
+  const wire::ClusterStatus status = administrator->get_status();
+  ASSERT_EQ(status.degraded_stripe_sets_size(), 1);
+  EXPECT_TRUE(status.degraded_stripe_sets(0).progress().last_error().contains("from the trash"));
+
+  cluster->stop_server(kDrainedServer);
+  cluster->run_for(10s);  // Less than replacement_timeout.
+  ASSERT_TRUE(is_set_member(kDrainedServer));
+  cluster->start_server(kDrainedServer);
+  cluster->start_server(0);
+  ASSERT_TRUE(cluster->run_until([&] { return !is_set_member(kDrainedServer); }, 120s));
+  cluster->stop_server(kDrainedServer);
+  ASSERT_OK(verify_file());
+}
+
+TEST_F(StripeIntegrityTest, ReturnedDiskRestoresStripesOfALostGroup) {
+  ASSERT_NO_FATAL_FAILURE(return_disk_after_group_loss(/*has_drain=*/false));
+  ASSERT_OK(verify_file());
+}
+
+// Expected to fail: journal/drain-after-a-lost-group.md.
+TEST_F(StripeIntegrityTest, DrainPreservesStripesOfALostGroup) {
+  ASSERT_NO_FATAL_FAILURE(return_disk_after_group_loss(/*has_drain=*/true));
+  const bool is_intact = verify_file().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_intact), "is_intact");
 }
 
 TEST_P(StripeIntegrityTest, RewriteDoesNotSupersedeTheNewestDisk) {

@@ -141,11 +141,12 @@ void RepairScan::record_result(const StripeState& state,
     progress_.set_last_error(result.error().message);
     pass_->needs_repetition = true;
   } else if (result->is_lost() && result->awaits_absent_disk()) {
-    // A complete pass would remove the member whose fragment a returning disk needs.
+    // With `last_error`, the manager keeps the member whose fragment a returning disk needs.
     progress_.set_last_error(fmt::format(
         "no server can take a draining disk's fragment of a lost stripe of inode={}: add a "
-        "server, cancel the drain, or delete the file",
+        "server, cancel the drain, or delete the file and purge it from the trash",
         state.stripe.address.inode));
+    if (was_incomplete) ++pass_->undrainable_count;
     pass_->needs_repetition = true;
   } else if (result->awaits_absent_disk()) {
     pass_->awaits_absent_disk = pass_->needs_repetition = true;
@@ -164,11 +165,12 @@ void RepairScan::finish_pass_if_done(TimePoint now) {
   if (!pass.is_listed || !pass.urgent_queue.empty() || !pass.queue.empty() || running_count_ > 0) {
     return;
   }
-  progress_.set_is_complete(pass.incomplete_count == 0 && !needs_pass_ && !pass.may_miss_stripes);
+  progress_.set_is_complete(pass.incomplete_count == pass.undrainable_count && !needs_pass_ &&
+                            !pass.may_miss_stripes);
   progress_.set_incomplete_count(pass.incomplete_count);
   progress_.set_awaits_absent_disk(pass.awaits_absent_disk);
   *progress_.mutable_lost() = std::move(pass.lost);
-  if (progress_.is_complete()) progress_.clear_last_error();
+  if (progress_.is_complete() && pass.undrainable_count == 0) progress_.clear_last_error();
   const bool is_degraded = pass.has_absent_member || progress_.lost().stripe_count() > 0;
   if (pass.incomplete_count == 0 && !is_degraded) may_have_domain_conflict_ = false;
   const Duration idle_interval =

@@ -47,6 +47,7 @@ class RepairScan final : public StripeScan {
     std::deque<Entry> queue;
     std::map<StripeKey, bool> running_stripes;  // With Entry::is_incomplete.
     uint64_t incomplete_count = 0;
+    uint64_t undrainable_count = 0;  // Of `incomplete_count`: lost, and need a leaving member.
     wire::LostStripes lost;
     bool awaits_absent_disk = false;
   };

@@ -28,6 +28,14 @@ bool is_accepted(const wire::LostStripes& lost, const wire::LostStripes& accepte
          });
 }
 
+// True if a leaving member may have fragments of lost stripes that no other member can take.
+bool is_drain_blocked(const ClusterMap& map, const Member& member,
+                      const wire::RepairProgress& progress) {
+  const wire::Target& target = map.targets.at(member.target());
+  return member.is_leaving() && !progress.last_error().empty() &&
+         (target.is_up() || !target.is_out());
+}
+
 }  // namespace
 
 bool StripeRepairTable::handle_report(TargetId sender, const wire::StripeReport& report) {
@@ -140,8 +148,12 @@ std::vector<wire::DegradedStripeSet> StripeRepairTable::list_degraded_sets() con
   std::vector<wire::DegradedStripeSet> degraded_sets;
   for (const auto& [id, set] : state_.map.stripe_sets) {
     wire::DegradedStripeSet degraded = assess_set(set);
+    const bool has_blocked_drain = std::ranges::any_of(set.members(), [&](const Member& member) {
+      return is_drain_blocked(state_.map, member, degraded.progress());
+    });
     if (set.repaired_epoch() != set.epoch() || !degraded.disks().empty() || degraded.has_loss() ||
-        !degraded.progress().is_complete() || degraded.progress().incomplete_count() > 0) {
+        !degraded.progress().is_complete() || degraded.progress().incomplete_count() > 0 ||
+        has_blocked_drain) {
       degraded_sets.push_back(std::move(degraded));
     }
   }
@@ -189,7 +201,10 @@ bool StripeRepairTable::complete_repair(const wire::RepairProgress& progress) {
     const wire::Target& target = state_.map.targets.at(member.target());
     // The set gets a new epoch at the end of this transaction.
     if (target.incarnation() != member.incarnation()) return false;
-    if (member.is_leaving() && member.target() != set.coordinator()) continue;
+    if (member.is_leaving() && member.target() != set.coordinator() &&
+        !is_drain_blocked(state_.map, member, progress)) {
+      continue;
+    }
     if (member.is_outdated() || is_disk_replaced(member, target)) member.clear_watermark();
     member.clear_is_outdated();
     member.set_disk_id(target.disk_id());
