@@ -12,3 +12,14 @@
 
 The rate is unchanged, but the readers lag further. The cause of that was not examined. Each run writes for 3.5 s, so a cost of a few
 percent would not show. The figures are the net effect of all changes since 0.2.0, and cover neither mounts nor real disks.
+
+## On one disk
+
+The same survey ran with all six servers on one virtual disk, alternately and without a warm-up. No byte was wrong.
+
+| | cf04e5a (0.2.0) | c68ba94 |
+|---|---|---|
+| Saved GB/s | 0.67, 0.85, 1.36 | 0.48, 0.46, 0.44 |
+| fsync p99, ms | 2,349, 2,483, 856 | 3,959, 3,691, 3,691 |
+
+The median rate is 46% lower. The cause was not examined. The default stripes of 0.3.0 are narrower and write more bytes, which may explain a part.

@@ -667,6 +667,40 @@ def test_client_close_during_an_unbuffered_text_flush_saves_the_text(cluster, cl
     assert client.stat(unique_name).st_size == 4
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="`closed` also refuses the writes")
+def test_wrapper_is_saved_once_another_thread_sees_it_closed(cluster, client, unique_name):
+    closing_client = seamfs.Client(cluster.client_file)
+    file = closing_client.open(unique_name, "w")
+    wrapper = io.BufferedWriter(file)
+    wrapper.write(b"data")
+    closed_states = []
+
+    def record_state_and_write(data):
+        with ThreadPoolExecutor(1) as pool:
+            closed_states.append(pool.submit(getattr, wrapper, "closed").result())
+        return seamfs.File.write(file, data)
+
+    file.write = record_state_and_write
+    closing_client.close()
+    assert closed_states == [False]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="io.TextIOWrapper drops its text")
+def test_interrupted_text_write_keeps_earlier_text(client, unique_name):
+    file = client.open(unique_name, "w")
+
+    def interrupt_once(_data):
+        del file.write
+        raise KeyboardInterrupt
+
+    with io.TextIOWrapper(file) as wrapper:
+        wrapper.write("data")
+        file.write = interrupt_once
+        with pytest.raises(KeyboardInterrupt):
+            wrapper.write("x" * 100_000)
+    assert client.stat(unique_name).st_size >= 4
+
+
 def test_close_saves_a_buffered_write_during_the_close_of_another_file(
     cluster, client, unique_name
 ):
