@@ -9,4 +9,4 @@
 - **Test.** `DrainWaitsForADestinationForFragmentsOfLostStripes`.
 - **Cost.** Such a drain needs another server, a returned disk or the deletion of the file, also from the trash.
 - **Regressions.** The fix [blocked `accept-loss`](drain-blocks-accept-loss.md) and gave [incomplete advice](drain-advice-omits-the-trash.md).
-- **Limit.** It does not cover the [stripes of a lost group](drain-after-a-lost-group.md).
+- **Later fixes** cover the [stripes of a lost group](drain-after-a-lost-group.md) and a [stopped server](drain-of-a-stopped-server.md).

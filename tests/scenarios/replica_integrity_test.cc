@@ -480,10 +480,29 @@ TEST_F(LostReferenceTest, CollectionResumesWhenTheReplicasAreEqual) {
   EXPECT_EQ(read_stored_stripes(cluster).size(), kStripeCount);
 }
 
-// Expected to fail: journal/collection-of-a-stripe-that-backups-refer-to.md.
 TEST_F(LostReferenceTest, CollectionKeepsAStripeOfTheBackupsBeforeAScrub) {
-  const size_t stripe_count = run_collection();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stripe_count, kStripeCount), "stripe_count");
+  EXPECT_EQ(run_collection(), kStripeCount);
+}
+
+TEST_F(LostReferenceTest, CollectionWaitsForTheOnlyBackupWithAReference) {
+  const auto targets = cluster.get_map().groups.at(0).targets();
+  for (const TargetId target : targets) {
+    if (target != backup)
+      change_store(target, {.kind = Mutation::Kind::kReplaceChunk, .chunk_index = 3});
+  }
+  cluster.run_for(2s);
+  wire::ManagerRequest request;
+  request.mutable_set_maintenance()->add_servers(backup);
+  request.mutable_set_maintenance()->set_duration_s(3600);
+  cluster.send_admin_request(request);
+  cluster.stop_server(backup);
+  ASSERT_EQ(run_collection(), kStripeCount);
+  cluster.start_server(backup);
+  cluster.run_for(60s);
+  for (const auto& [address, fragments] : read_stored_stripes(cluster)) {
+    EXPECT_GT(fragments.size(), fragments.front().shape.data_count);
+  }
+  EXPECT_EQ(read_stored_stripes(cluster).size(), kStripeCount);
 }
 
 TEST(LostChunkTruncateTest, TruncateReachesBackupsOfAPrimaryThatLostTheEndOfTheFile) {

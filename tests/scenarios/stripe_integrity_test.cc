@@ -364,6 +364,28 @@ TEST_F(StripeIntegrityTest, DrainWaitsForADestinationForFragmentsOfLostStripes) 
   ASSERT_OK(verify_file());
 }
 
+TEST_F(StripeIntegrityTest, BlockedDrainOfAStoppedServerWaitsForItsRemoval) {
+  static constexpr ServerId kDrainedServer = 7;
+  ASSERT_NO_FATAL_FAILURE(lose_full_width_stripe());
+  ASSERT_TRUE(administrator->accept_loss());
+  drain_server(kDrainedServer);
+  cluster->run_for(30s);
+  cluster->stop_server(kDrainedServer);
+  cluster->run_for(60s);
+  ASSERT_TRUE(cluster->get_map().targets.at(kDrainedServer).is_out());
+  ASSERT_TRUE(is_set_member(kDrainedServer));
+  const wire::ClusterStatus status = administrator->get_status();
+  ASSERT_EQ(status.degraded_stripe_sets_size(), 1);
+  EXPECT_TRUE(status.degraded_stripe_sets(0).progress().last_error().contains("start its server"));
+
+  wire::ManagerRequest request;
+  request.mutable_remove_server()->set_server(kDrainedServer);
+  cluster->send_admin_request(request);
+  EXPECT_TRUE(cluster->run_until([&] { return !is_set_member(kDrainedServer); }, 60s));
+  cluster->run_for(20s);
+  EXPECT_EQ(administrator->get_status().degraded_stripe_sets_size(), 0);
+}
+
 TEST_F(StripeIntegrityTest, PendingDrainDoesNotBlockAcceptLoss) {
   static constexpr ServerId kDrainedServer = 7;
   ASSERT_NO_FATAL_FAILURE(lose_full_width_stripe());
@@ -393,11 +415,16 @@ TEST_F(StripeIntegrityTest, ReturnedDiskRestoresStripesOfALostGroup) {
   ASSERT_OK(verify_file());
 }
 
-// Expected to fail: journal/drain-after-a-lost-group.md.
 TEST_F(StripeIntegrityTest, DrainPreservesStripesOfALostGroup) {
   ASSERT_NO_FATAL_FAILURE(return_disk_after_group_loss(/*has_drain=*/true));
-  const bool is_intact = verify_file().has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_intact), "is_intact");
+  ASSERT_OK(verify_file());
+  for (const ServerId server : {9, 10}) cluster->start_server(server);
+  EXPECT_TRUE(cluster->run_until(
+      [&] {
+        return std::ranges::none_of(cluster->get_map().stripe_sets.begin()->second.members(),
+                                    &wire::StripeSet::Member::is_leaving);
+      },
+      60s));
 }
 
 TEST_P(StripeIntegrityTest, RewriteDoesNotSupersedeTheNewestDisk) {

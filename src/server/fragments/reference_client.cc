@@ -24,6 +24,15 @@ bool may_have_lost_reference(const ClusterMap& map, const FileLayout& layout, ui
   });
 }
 
+bool has_absent_backup(const ClusterMap& map, const FileLayout& layout, const ExtentList& extents) {
+  std::set<GroupId> groups;
+  for (const Extent& extent : extents) groups.insert(layout.get_group(extent.offset));
+  return std::ranges::any_of(groups, [&](GroupId group) {
+    return std::ranges::any_of(list_backups(map, map.groups.at(group)),
+                               [&](TargetId backup) { return !map.targets.at(backup).is_up(); });
+  });
+}
+
 // Leaves one reference for each stored extent. `references` name one stripe.
 void merge_references(ExtentList& references) {
   std::ranges::sort(references, {}, &Extent::offset);
@@ -48,6 +57,15 @@ Callback<LiveExtents> discard_extents(Callback<void> callback) {
 }
 
 }  // namespace
+
+std::vector<TargetId> list_backups(const ClusterMap& map, const wire::Group& group) {
+  std::vector<TargetId> backups;
+  for (const TargetId id : list_holders(group)) {
+    const wire::Target& target = map.targets.at(id);
+    if (id != group.primary() && (target.is_up() || !target.is_out())) backups.push_back(id);
+  }
+  return backups;
+}
 
 // Collects the references in the replies for all chunks of a stripe, or an error.
 struct ReferenceClient::Join {
@@ -90,6 +108,7 @@ void ReferenceClient::close_stripe(const ListedStripe& stripe, Callback<LiveExte
     ExtentList extents = stripe::list_references(fetched->manifest, address.set, address.stripe);
     LiveExtents live{.layout = layout, .liveness = {.total_bytes = count_bytes(extents)}};
     live.liveness.may_have_lost_references =
+        !map_.is_enabled(kFormat3Feature) ||
         std::ranges::any_of(extents, [&](const Extent& extent) {
           return may_have_lost_reference(map_, layout, extent.offset, fetched->manifest.revision());
         });
@@ -99,9 +118,10 @@ void ReferenceClient::close_stripe(const ListedStripe& stripe, Callback<LiveExte
                       return layout.get_group(extent.offset) != first;
                     });
     }
-    send_to_primaries(
-        std::move(request), layout, extents,
-        [this, live, callback = std::move(callback)](Result<LiveExtents> found) mutable {
+    send_to_groups(
+        Receivers::kPrimaries, request, layout, extents,
+        [this, request, extents, live,
+         callback = std::move(callback)](Result<LiveExtents> found) mutable {
           if (!found) return callback(std::unexpected(found.error()));
           live.references = std::move(found->references);
           live.is_fragmented = found->is_fragmented;
@@ -112,10 +132,36 @@ void ReferenceClient::close_stripe(const ListedStripe& stripe, Callback<LiveExte
                 return may_supersede_absent_disk(
                     map_.groups.at(live.layout.get_group(extent.offset)));
               });
+          live.liveness.has_absent_backup = has_absent_backup(map_, live.layout, extents);
+          // The backups also reveal an uncommitted overwrite and an absent disk.
+          if (live.references.empty() && !live.liveness.may_have_lost_references &&
+              SEAMFS_RULE("S5.commit") && SEAMFS_RULE("S5.gap")) {
+            return check_backups(std::move(request), extents, std::move(live), std::move(callback));
+          }
           callback(std::move(live));
         });
   };
   fetch_manifest(client_, stripe.address, std::move(holders), std::move(close_in_groups));
+}
+
+void ReferenceClient::check_backups(wire::FragmentRequest request, const ExtentList& extents,
+                                    LiveExtents live, Callback<LiveExtents> callback) {
+  const FileLayout layout = live.layout;
+  auto handle_references = [this, live = std::move(live), callback = std::move(callback)](
+                               const Result<LiveExtents>& found) mutable {
+    if (!found) return callback(std::unexpected(found.error()));
+    for (const Extent& extent : found->references) {
+      const wire::Group& group = map_.groups.at(live.layout.get_group(extent.offset));
+      // The resync either removes the reference or reports the file.
+      if (std::ssize(list_backups(map_, group)) >= group.in_sync_size()) {
+        return callback(make_error(EAGAIN, "a backup of group {} is not in sync", group.id()));
+      }
+    }
+    live.liveness.may_have_lost_references = !found->references.empty();
+    callback(std::move(live));
+  };
+  send_to_groups(Receivers::kBackups, std::move(request), layout, extents,
+                 std::move(handle_references));
 }
 
 void ReferenceClient::rewrite_extents(const stripe::StripeAddress& address, uint64_t epoch,
@@ -178,15 +224,16 @@ void ReferenceClient::write_bytes(Rewrite rewrite, const ExtentList& bytes) {
 }
 
 void ReferenceClient::replace_references(Rewrite rewrite, const ExtentList& extents) {
-  send_to_primaries(std::move(rewrite.request), rewrite.layout, extents,
-                    discard_extents(std::move(rewrite.callback)));
+  send_to_groups(Receivers::kPrimaries, std::move(rewrite.request), rewrite.layout, extents,
+                 discard_extents(std::move(rewrite.callback)));
 }
 
-void ReferenceClient::send_to_primaries(wire::FragmentRequest request, const FileLayout& layout,
-                                        const ExtentList& extents, Callback<LiveExtents> callback) {
+void ReferenceClient::send_to_groups(Receivers receivers, wire::FragmentRequest request,
+                                     const FileLayout& layout, const ExtentList& extents,
+                                     Callback<LiveExtents> callback) {
   std::map<uint64_t, ExtentList> chunks;
   for (const Extent& extent : extents) chunks[get_chunk_index(extent.offset)].push_back(extent);
-  const auto join = std::make_shared<Join>(std::move(callback), chunks.size());
+  const auto join = std::make_shared<Join>(std::move(callback));
   request.set_accepts_pages(true);
   for (auto& [index, chunk] : chunks) {
     const wire::Group& group = map_.groups.at(layout.get_group(chunk.front().offset));
@@ -196,11 +243,18 @@ void ReferenceClient::send_to_primaries(wire::FragmentRequest request, const Fil
     } else {
       request.mutable_replace()->set_group(group.id());
     }
-    send_pages(group.primary(), request, std::move(chunk), 0, join);
+    for (const TargetId target : receivers == Receivers::kBackups
+                                     ? list_backups(map_, group)
+                                     : std::vector<TargetId>{group.primary()}) {
+      ++join->unfinished_count;
+      send_pages(target, request, chunk, 0, join);
+    }
   }
+  if (join->unfinished_count == 0)
+    join->callback(make_error(EAGAIN, "inode {} has no backup", layout.inode));
 }
 
-void ReferenceClient::send_pages(TargetId primary, wire::FragmentRequest request,
+void ReferenceClient::send_pages(TargetId receiver, wire::FragmentRequest request,
                                  ExtentList extents, uint64_t offset, std::shared_ptr<Join> join) {
   std::erase_if(extents, [&](const Extent& extent) { return extent.get_range().end <= offset; });
   extents.front() = extents.front().crop({offset, kMaxFileBytes});
@@ -212,7 +266,7 @@ void ReferenceClient::send_pages(TargetId primary, wire::FragmentRequest request
   } else {
     encode_extents(extents, page.mutable_replace()->mutable_extents(), payload);
   }
-  auto handle_reply = [this, primary, range, request = std::move(request),
+  auto handle_reply = [this, receiver, range, request = std::move(request),
                        extents = std::move(extents),
                        join = std::move(join)](const Result<stripe::FragmentReply>& reply) mutable {
     join->add_reply(reply);
@@ -223,9 +277,9 @@ void ReferenceClient::send_pages(TargetId primary, wire::FragmentRequest request
                                  range.begin, range.end));
       return join->finish_chunk();
     }
-    send_pages(primary, std::move(request), std::move(extents), next_offset, std::move(join));
+    send_pages(receiver, std::move(request), std::move(extents), next_offset, std::move(join));
   };
-  client_.submit(primary, std::move(page), std::move(handle_reply), std::move(payload));
+  client_.submit(receiver, std::move(page), std::move(handle_reply), std::move(payload));
 }
 
 }  // namespace seamfs::fragments

@@ -16,6 +16,11 @@ struct LiveExtents {
   Liveness liveness;
 };
 
+// Returns the holders of `group` that must confirm its primary's answer before a stripe is deleted,
+// because version 0.2.0 may have left the primary without a chunk. That version answers a Close
+// only as a primary.
+std::vector<TargetId> list_backups(const ClusterMap& map, const wire::Group& group);
+
 // A member's requests to the groups that refer to its set's stripes. Callbacks run after
 // their calls have returned. A call that has failed may be repeated.
 class ReferenceClient {
@@ -47,15 +52,20 @@ class ReferenceClient {
   };
 
   struct Join;
+  enum class Receivers { kPrimaries, kBackups };
 
+  // Returns `live`, with `may_have_lost_references` if a backup refers to the stripe of `request`.
+  // The primaries must have answered `request` without references.
+  void check_backups(wire::FragmentRequest request, const ExtentList& extents, LiveExtents live,
+                     Callback<LiveExtents> callback);
   void write_bytes(Rewrite rewrite, const ExtentList& bytes);
   void replace_references(Rewrite rewrite, const ExtentList& extents);
   // Sends `request`, a Close or a Replace, for each chunk of `extents`, and joins the results.
-  void send_to_primaries(wire::FragmentRequest request, const FileLayout& layout,
-                         const ExtentList& extents, Callback<LiveExtents> callback);
+  void send_to_groups(Receivers receivers, wire::FragmentRequest request, const FileLayout& layout,
+                      const ExtentList& extents, Callback<LiveExtents> callback);
   // Sends `request` for the parts of `extents` from `offset` on, which are in one chunk, until the
-  // primary has covered all of them.
-  void send_pages(TargetId primary, wire::FragmentRequest request, ExtentList extents,
+  // receiver has covered all of them.
+  void send_pages(TargetId receiver, wire::FragmentRequest request, ExtentList extents,
                   uint64_t offset, std::shared_ptr<Join> join);
 
   stripe::FragmentClient& client_;

@@ -45,6 +45,15 @@ void add_lost_stripe(InodeId inode, wire::LostStripes& lost) {
   if (files.size() > kMaxLostFileCount) files.RemoveLast();
 }
 
+std::string describe_blocked_drain(InodeId inode, bool is_interrupted) {
+  return fmt::format(
+      "{} fragment of a lost or retained stripe of inode={}: {}, cancel the drain, or delete the "
+      "file and purge it from the trash",
+      is_interrupted ? "a draining disk is down and may have a"
+                     : "no server can take a draining disk's",
+      inode, is_interrupted ? "start its server, remove it if the disk is lost" : "add a server");
+}
+
 }  // namespace
 
 void RepairScan::handle_member_change(const MemberTable& members, TimePoint now) {
@@ -75,6 +84,7 @@ std::optional<ListingRange> RepairScan::select_range(const MemberTable& members,
     pass_ = Pass{.first_key = cursor_,
                  .may_postpone = std::exchange(is_first_pass_, false),
                  .has_absent_member = members.absent_domain_count > 0,
+                 .has_interrupted_drain = members.has_interrupted_drain,
                  .may_miss_stripes = members.absent_domain_count >= kMinStripeWidth};
   }
   if (pass_->is_listed || pass_->urgent_queue.size() >= kMaxQueuedCount ||
@@ -137,16 +147,15 @@ void RepairScan::record_result(const StripeState& state,
   --running_count_;
   if (!pass_) return;
   const bool was_incomplete = pass_->running_stripes.extract(state.stripe.get_key()).mapped();
-  if (!result) {
-    progress_.set_last_error(result.error().message);
-    pass_->needs_repetition = true;
-  } else if (result->is_lost() && result->awaits_absent_disk()) {
+  if (result ? result->is_lost() && result->awaits_absent_disk()
+             : result.error().code == kDrainBlocked) {
     // With `last_error`, the manager keeps the member whose fragment a returning disk needs.
-    progress_.set_last_error(fmt::format(
-        "no server can take a draining disk's fragment of a lost stripe of inode={}: add a "
-        "server, cancel the drain, or delete the file and purge it from the trash",
-        state.stripe.address.inode));
+    progress_.set_last_error(
+        describe_blocked_drain(state.stripe.address.inode, pass_->has_interrupted_drain));
     if (was_incomplete) ++pass_->undrainable_count;
+    pass_->needs_repetition = true;
+  } else if (!result) {
+    progress_.set_last_error(result.error().message);
     pass_->needs_repetition = true;
   } else if (result->awaits_absent_disk()) {
     pass_->awaits_absent_disk = pass_->needs_repetition = true;

@@ -37,6 +37,7 @@ class RepairScan final : public StripeScan {
     StripeKey first_key;
     bool may_postpone = false;
     bool has_absent_member = false;
+    bool has_interrupted_drain = false;
     bool may_miss_stripes = false;  // All holders of one may be absent.
     bool has_wrapped = false;
     bool is_listed = false;
@@ -47,7 +48,7 @@ class RepairScan final : public StripeScan {
     std::deque<Entry> queue;
     std::map<StripeKey, bool> running_stripes;  // With Entry::is_incomplete.
     uint64_t incomplete_count = 0;
-    uint64_t undrainable_count = 0;  // Of `incomplete_count`: lost, and need a leaving member.
+    uint64_t undrainable_count = 0;  // Of `incomplete_count`: those that need a leaving member.
     wire::LostStripes lost;
     bool awaits_absent_disk = false;
   };

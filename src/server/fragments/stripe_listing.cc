@@ -134,6 +134,7 @@ MemberTable::MemberTable(const ClusterMap& map, const wire::StripeSet& entry)
     const wire::Target& target = map.targets.at(member.target());
     const size_t domain = domains.try_emplace(target.host(), domains.size()).first->second;
     has_new_domains |= member.host_checksum() != compute_host_checksum(target);
+    has_interrupted_drain |= is_drain_interrupted(target);
     if (target.is_up()) {
       running_members[target.id()] = {domain, member.is_leaving(), member.weight()};
       if (!member.is_leaving() && member.weight() > 0 && !target.is_slow()) {

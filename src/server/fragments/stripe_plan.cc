@@ -115,8 +115,12 @@ class StripePlanner {
   StripeAction plan_action() {
     if (stripe_.fragments.empty()) return {kKeep};
     if (state_.liveness && state_.liveness->live_bytes == 0) {
-      return {!state_.liveness->may_have_lost_references || is_corrupt_remainder() ? kDeleteStripe
-                                                                                   : kKeep};
+      if (!state_.liveness->may_have_lost_references || is_corrupt_remainder()) {
+        return {kDeleteStripe};
+      }
+      return {.kind = kKeep,
+              .needs_leaving_member =
+                  state_.goal == wire::MaintenanceTask::REPAIR && needs_leaving_member()};
     }
     switch (state_.goal) {
       case wire::MaintenanceTask::SCRUB:
@@ -200,7 +204,8 @@ class StripePlanner {
     const double max_dead_ratio = members_.absent_domain_count > 0 ? 1 : state_.max_dead_ratio;
     const bool allows_rewrite =
         !state_.has_written && !state_.liveness->may_have_lost_references && allows_replacement();
-    return {allows_rewrite && (dead > live * max_dead_ratio || is_narrow()) ? kRewrite : kKeep};
+    if (!allows_rewrite || (dead <= live * max_dead_ratio && !is_narrow())) return {kKeep};
+    return {state_.liveness->has_absent_backup ? kWaitForMember : kRewrite};
   }
 
   // The source is then a duplicate on a fuller disk.
@@ -272,14 +277,16 @@ class StripePlanner {
     return true;
   }
 
+  // False if the other members' fragments are decodable after one more failure.
   [[nodiscard]] bool needs_leaving_member() const {
-    IndexSet indexes = intact_indexes_;
+    IndexSet indexes;
     for (const ListedFragment& fragment : stripe_.fragments) {
       if (!fragment.is_corrupt && !members_.running_members.at(fragment.holder).is_leaving) {
-        indexes.reset(fragment.index);
+        indexes.set(fragment.index);
       }
     }
-    return indexes.any();
+    return indexes.count() <= stripe_.data_count &&
+           (indexes != intact_indexes_ || members_.has_interrupted_drain);
   }
 
   [[nodiscard]] bool is_narrow() const {

@@ -11,6 +11,9 @@ namespace seamfs::fragments {
 
 using Goal = wire::MaintenanceTask::Goal;
 
+// The error of a task that ends with kKeep and StripeAction::needs_leaving_member.
+inline constexpr int kDrainBlocked = ENOTEMPTY;
+
 // What the groups have answered after they closed a stripe (S5).
 struct Liveness {
   uint64_t live_bytes = 0;
@@ -20,6 +23,7 @@ struct Liveness {
   // A replacement is a write. As the first one after a recovery, it would make `accept-loss` prefer
   // the present history to that of a disk which returns with saved data (R7).
   bool may_supersede_absent_disk = false;
+  bool has_absent_backup = false;  // It delays the deletion, so a rewrite would free no space.
 };
 
 // What a task knows about its stripe.
@@ -57,7 +61,7 @@ struct StripeAction {
   std::vector<Rebuild> rebuilds;
   TargetId duplicate_holder = 0;
   TargetId kept_holder = 0;
-  // With kReportLoss: only a leaving member has some intact fragment, which has no destination.
+  // With kReportLoss or kKeep: a leaving member may have a necessary fragment that cannot be moved.
   bool needs_leaving_member = false;
 };
 

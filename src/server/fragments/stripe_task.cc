@@ -32,6 +32,11 @@ class StripeTask : public std::enable_shared_from_this<StripeTask> {
     using enum StripeAction::Kind;
     switch (action.kind) {
       case kKeep:
+        if (action.needs_leaving_member) {
+          return callback_(make_error(kDrainBlocked, "retained stripe {} needs a leaving member",
+                                      stripe_.address.stripe));
+        }
+        [[fallthrough]];
       case kReportLoss:
       case kWaitForDisk:
         result_.set_is_lost(action.kind == kReportLoss);

@@ -30,6 +30,11 @@ Status Primary::start_reference_request(const wire::FragmentRequest& request, Ex
   const GroupId id = request.has_close() ? request.close().group() : request.replace().group();
   const auto group = groups_.find(id);
   if (group == groups_.end()) {
+    const auto entry = server_.map.groups.find(id);
+    if (request.has_close() && entry != server_.map.groups.end() &&
+        entry->second.primary() != server_.target) {
+      return list_backup_references(server_, request, std::move(callback));
+    }
     return make_error(EAGAIN, "target {} is not the primary of group {}", server_.target, id);
   }
   return group->second->get_references().start_request(request, std::move(extents),

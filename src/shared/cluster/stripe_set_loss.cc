@@ -30,6 +30,10 @@ bool is_disk_replaced(const wire::StripeSet::Member& member, const wire::Target&
   return member.disk_id() != 0 && member.disk_id() != target.disk_id();
 }
 
+bool is_drain_interrupted(const wire::Target& target) {
+  return target.is_draining() && !target.is_up() && !target.is_removed();
+}
+
 bool has_more_losses_than_parity(const ClusterMap& map, const wire::StripeSet& set) {
   return count_missing_domains(map, set, /*includes_down=*/false) > set.min_parity_count();
 }

@@ -17,4 +17,8 @@ bool may_hide_stripes(const ClusterMap& map, const wire::StripeSet& set);
 
 uint32_t compute_host_checksum(const wire::Target& target);
 
+// True if `target` is draining and down, and no operator has removed it. While it is a member of a
+// set, it may have any fragment that the running members lack.
+bool is_drain_interrupted(const wire::Target& target);
+
 }  // namespace seamfs

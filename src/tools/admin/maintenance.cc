@@ -15,6 +15,14 @@ Status check_drain(const Health& health, const std::set<TargetId>& new_targets) 
   for (const auto& [id, server] : health.servers) {
     for (const DiskHealth& disk : server.disks) {
       if (disk.target.is_draining() || new_targets.contains(disk.target.id())) {
+        // Such a disk has left its stripe sets without a copy of its fragments of lost stripes.
+        if (health.has_accepted_stripe_loss && !disk.target.is_draining() && !disk.target.is_up() &&
+            disk.target.is_out() && !disk.target.is_removed()) {
+          return make_error(EBUSY,
+                            "the drain cannot complete: a disk of server-{} is down and may have "
+                            "fragments of lost stripes; start it, or remove it if it is lost",
+                            id);
+        }
         moving_bytes += disk.statistics.stored_bytes();
         membership_count += disk.group_count + disk.stripe_set_count;
       } else if (!disk.target.is_out()) {

@@ -97,6 +97,7 @@ void assess_stripes(const wire::ClusterStatus& status, Health& health) {
     accepted_count += set.accepted_loss().stripe_count();
   }
   if (accepted_count > 0) {
+    health.has_accepted_stripe_loss = true;
     health.notes.push_back(
         fmt::format("The loss of {} stripes was accepted. {}", accepted_count, kLossEffect));
   }

@@ -20,6 +20,17 @@ TEST(MaintenanceTest, DrainIsRefusedWhileReplicasDiffer) {
   EXPECT_THAT(refusal.error().message, testing::HasSubstr("replicas of some files differ"));
 }
 
+TEST(MaintenanceTest, DrainOfAReplacedDiskIsRefusedWhileStripesAreLost) {
+  wire::ClusterStatus status;
+  status.mutable_map()->add_stripe_sets()->mutable_accepted_loss()->set_stripe_count(1);
+  Health health = assess_health(status);
+  wire::Target& target = health.servers[0].disks.emplace_back().target;
+  target.set_is_out(true);
+  EXPECT_FALSE(check_drain(health, {0}));
+  target.set_is_removed(true);
+  EXPECT_TRUE(check_drain(health, {0}));
+}
+
 TEST(MaintenanceTest, NoServerIsSafeToStopWhileReplicasDiffer) {
   const auto check_status = [](const wire::ClusterStatus& status) {
     Health health = assess_health(status);

@@ -28,12 +28,12 @@ bool is_accepted(const wire::LostStripes& lost, const wire::LostStripes& accepte
          });
 }
 
-// True if a leaving member may have fragments of lost stripes that no other member can take.
+// True if a leaving member may have fragments of lost or retained stripes that cannot be moved.
 bool is_drain_blocked(const ClusterMap& map, const Member& member,
                       const wire::RepairProgress& progress) {
   const wire::Target& target = map.targets.at(member.target());
   return member.is_leaving() && !progress.last_error().empty() &&
-         (target.is_up() || !target.is_out());
+         (target.is_up() || !target.is_out() || is_drain_interrupted(target));
 }
 
 }  // namespace

@@ -39,6 +39,49 @@ ChunkData query_page(Store& store, ChunkId chunk, ByteRange range, bool accepts_
   return store.list_references(chunk, find_page(store, chunk, range, accepts_pages));
 }
 
+// Returns the part of `range` in the only chunk of it that `group` stores, or else in its first.
+Result<ByteRange> crop_to_stored_chunk(Store& store, GroupId group, InodeId inode,
+                                       ByteRange range) {
+  if (get_first_piece(range) == range) return range;
+  std::vector<ChunkInfo> chunks =
+      store.list_chunks({group, inode, get_chunk_index(range.begin)}, 2);
+  std::erase_if(chunks, [&](const ChunkInfo& chunk) {
+    return !get_chunk_range(chunk.index).overlaps(range);
+  });
+  if (chunks.size() > 1) {
+    return make_error(kRangeHasSeveralChunks, "range [{}, {}) has several stored chunks",
+                      range.begin, range.end);
+  }
+  return chunks.empty() ? get_first_piece(range)
+                        : range.intersect(get_chunk_range(chunks.front().index));
+}
+
+void encode_references(const ChunkData& chunk, StripeId stripe, wire::FragmentResponse& response) {
+  for (const Extent& extent : chunk.extents) {
+    if (extent.reference.stripe == stripe) encode_extent(extent, response.add_extents());
+  }
+}
+
+Status check_group_epoch(const ClusterMap& map, const wire::FragmentRequest::Close& close) {
+  if (close.group_epoch() == map.groups.at(close.group()).epoch()) return {};
+  return make_error(EAGAIN, "group {} is not at epoch {}", close.group(), close.group_epoch());
+}
+
+Result<wire::FragmentResponse> query_backup_references(Store& store,
+                                                       const wire::FragmentRequest& request) {
+  const GroupId group = request.close().group();
+  const auto range =
+      crop_to_stored_chunk(store, group, request.inode(), decode_range(request.close().range()));
+  SEAMFS_RETURN_IF_ERROR(range);
+  const ChunkId chunk{group, request.inode(), get_chunk_index(range->begin)};
+  wire::FragmentResponse response;
+  encode_references(query_page(store, chunk, *range, /*accepts_pages=*/true), request.stripe(),
+                    response);
+  const ByteRange page = find_page(store, chunk, *range, /*accepts_pages=*/true);
+  if (page.end < range->end) response.set_next_offset(page.end);
+  return response;
+}
+
 Callback<void> make_responder(wire::FragmentResponse response,
                               Callback<wire::FragmentResponse> callback) {
   return [response = std::move(response),
@@ -49,6 +92,20 @@ Callback<void> make_responder(wire::FragmentResponse response,
 }
 
 }  // namespace
+
+Status list_backup_references(ServerContext& server, const wire::FragmentRequest& request,
+                              Callback<wire::FragmentResponse> callback) {
+  // At another epoch, the sender may take this target for the primary.
+  SEAMFS_RETURN_IF_ERROR(check_group_epoch(server.map, request.close()));
+  const ByteRange range = decode_range(request.close().range());
+  if (range.empty() || range.end > kMaxFileBytes) {
+    return make_error(EINVAL, "range [{}, {}) is invalid", range.begin, range.end);
+  }
+  const auto query = std::bind_front(query_backup_references, std::ref(server.store), request);
+  server.store.load_index([query] { std::ignore = query(); },
+                          [query, callback = std::move(callback)]() mutable { callback(query()); });
+  return {};
+}
 
 Status ReferenceService::check_references(const ExtentList& extents,
                                           Revision stripe_revision) const {
@@ -126,20 +183,16 @@ Status ReferenceService::start_request(const wire::FragmentRequest& request, Ext
   }
   if (request.has_close()) {
     // The sender judges from its map whether the group may have lost references.
-    if (request.close().group_epoch() != server.map.groups.at(group_.id).epoch() &&
-        SEAMFS_RULE("S5.group_epoch")) {
-      return make_error(EAGAIN, "group {} is not at epoch {}", group_.id,
-                        request.close().group_epoch());
+    if (Status status = check_group_epoch(server.map, request.close());
+        !status && SEAMFS_RULE("S5.group_epoch")) {
+      return status;
     }
     close_stripe(request.stripe());
     // A backup may have references that this copy lacks.
     if (server.replicator.is_inconsistent(group_.id, request.inode())) {
       response.mutable_maintenance()->set_is_lost(true);
     }
-    for (const Extent& extent : current.extents) {
-      if (extent.reference.stripe == request.stripe())
-        encode_extent(extent, response.add_extents());
-    }
+    encode_references(current, request.stripe(), response);
     auto respond = make_responder(std::move(response), std::move(callback));
     // A failover may undo an overwrite that is not committed.
     if (SEAMFS_RULE("S5.commit")) {
@@ -189,26 +242,20 @@ Status ReferenceService::close_in_stored_chunk(wire::FragmentRequest request,
                                                Callback<wire::FragmentResponse> callback) {
   Store& store = group_.server.store;
   const ByteRange range = decode_range(request.close().range());
-  const ChunkId first{group_.id, request.inode(), get_chunk_index(range.begin)};
-  const auto query_chunks = [&store, first] { std::ignore = store.list_chunks(first, 2); };
+  const auto query_chunks = [&store, group = group_.id, inode = request.inode(), range] {
+    std::ignore = crop_to_stored_chunk(store, group, inode, range);
+  };
   if (!store.can_query(query_chunks)) {
     store.load_index(query_chunks, [callback = std::move(callback)]() mutable {
       callback(make_error(kIndexMiss, "the index rows were not in memory"));
     });
     return {};
   }
-  std::vector<ChunkInfo> chunks = store.list_chunks(first, 2);
-  std::erase_if(chunks, [&](const ChunkInfo& chunk) {
-    return !get_chunk_range(chunk.index).overlaps(range);
-  });
-  if (chunks.size() > 1) {
-    return make_error(kRangeHasSeveralChunks, "range [{}, {}) has several stored chunks",
-                      range.begin, range.end);
-  }
-  const uint64_t index = chunks.empty() ? first.index : chunks.front().index;
+  const auto stored_range = crop_to_stored_chunk(store, group_.id, request.inode(), range);
+  SEAMFS_RETURN_IF_ERROR(stored_range);
   // No other chunk may get a reference while the narrowed request waits for the index.
   close_stripe(request.stripe());
-  encode_range(range.intersect(get_chunk_range(index)), request.mutable_close()->mutable_range());
+  encode_range(*stored_range, request.mutable_close()->mutable_range());
   return start_request(request, {}, std::move(callback));
 }
 

@@ -41,4 +41,9 @@ class ReferenceService {
   std::map<SessionId, StripeId> closed_stripes_;
 };
 
+// Answers a Close with the references of a copy that is not the group's primary, and closes
+// nothing. `callback` runs later, unless the result is an error.
+Status list_backup_references(ServerContext& server, const wire::FragmentRequest& request,
+                              Callback<wire::FragmentResponse> callback);
+
 }  // namespace seamfs::server
