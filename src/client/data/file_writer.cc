@@ -389,7 +389,8 @@ void FileWriter::finish_append(ByteRange range) {
 }
 
 void FileWriter::record_write(ByteRange range) {
-  last_write_time_ns_ = context_.runtime.get_wall_time_ns();
+  last_write_time_ns_ =
+      context_.gate.is_wall_clock_slow() ? 0 : context_.runtime.get_wall_time_ns();
   context_.statistics.written_bytes += range.size();
   record_dirty_range(range);
 }

@@ -12,6 +12,7 @@ namespace {
 constexpr int kUsablePercent = 95;
 constexpr int kDuePercent = 33;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+constexpr Duration kMaxClockLag = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -68,6 +69,9 @@ void SessionGate::request_renewal(GroupId group, bool is_lazy) {
 void SessionGate::apply_renewal(const wire::Renewal& grant, TimePoint send_time) {
   const Duration timeout = std::chrono::milliseconds(grant.timeout_ms());
   if (!SEAMFS_RULE("L6.send_time")) send_time = runtime_.get_time();
+  if (grant.wall_time_ns() <= runtime_.get_wall_time_ns() + kMaxClockLag.count()) {
+    clock_confirmation_end_ = runtime_.get_time() + timeout;
+  }
   for (const GroupId group : grant.groups()) {
     Renewal& renewal = renewals_[group];
     renewal.end_time = std::max(renewal.end_time, send_time + timeout * kUsablePercent / 100);

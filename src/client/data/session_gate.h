@@ -33,6 +33,10 @@ class SessionGate {
   void release_group(GroupId group);
   // Runs `task` once, when a try_pass() that has just failed should be repeated.
   void wait_for_renewal(Task task) { waiting_tasks_.push_back(std::move(task)); }
+  // True if the wall clock was over 1 s behind that of every primary whose renewal is valid.
+  [[nodiscard]] bool is_wall_clock_slow() const {
+    return runtime_.get_time() >= clock_confirmation_end_;
+  }
 
  private:
   struct Renewal {
@@ -53,6 +57,7 @@ class SessionGate {
   absl::flat_hash_map<GroupId, Renewal> renewals_;
   absl::flat_hash_set<TargetId> lazily_asked_primaries_;
   std::vector<Task> waiting_tasks_;
+  TimePoint clock_confirmation_end_ = TimePoint::min();
   Timer retry_timer_;
 };
 

@@ -6,13 +6,17 @@
 namespace seamfs::server {
 namespace {
 
-// Returns the client's time of the write, unless its clock is evidently wrong.
-int64_t get_write_time_ns(const wire::FlushRequest& flush, const Runtime& runtime) {
+// Returns the client's time of the write, unless its clock is evidently wrong or it has been absent
+// since. Readers may then have seen a later modification time without these bytes.
+int64_t get_write_time_ns(const Request& request, const ServerContext& server) {
   constexpr int64_t kMaxAgeNs = Duration(std::chrono::minutes(5)).count();
-  constexpr int64_t kMaxLeadNs = Duration(std::chrono::seconds(1)).count();
-  const int64_t now_ns = runtime.get_wall_time_ns();
-  const int64_t time_ns = flush.write_time_ns();
-  return time_ns >= now_ns - kMaxAgeNs && time_ns <= now_ns + kMaxLeadNs ? time_ns : now_ns;
+  constexpr int64_t kMaxSkewNs = Duration(std::chrono::seconds(1)).count();
+  const int64_t now_ns = server.runtime.get_wall_time_ns();
+  const int64_t contact_start_ns =
+      server.clients.get_contacts().get_contact_start_ns(request.get_session());
+  const int64_t min_time_ns = std::max(now_ns - kMaxAgeNs, contact_start_ns - kMaxSkewNs);
+  const int64_t time_ns = request.message.flush().write_time_ns();
+  return time_ns >= min_time_ns && time_ns <= now_ns + kMaxSkewNs ? time_ns : now_ns;
 }
 
 }  // namespace
@@ -234,6 +238,7 @@ void PrimaryGroup::renew_session(const Request& request) {
   wire::Renewal& renewal = *response.mutable_renewal();
   renewal.set_timeout_ms(server.clients.get_contacts().renew_session(request.get_session()) /
                          std::chrono::milliseconds(1));
+  renewal.set_wall_time_ns(server.runtime.get_wall_time_ns());
   for (const GroupId group : server.led_groups) {
     if (server.replicator.is_serving(group) || !SEAMFS_RULE("L6.server")) renewal.add_groups(group);
   }
@@ -277,14 +282,13 @@ void PrimaryGroup::submit_flush(Request request) {
   std::vector<Request> overwritten = leases_.take_overwritten_requests(request);
   // This only schedules the waiting reads, so they run after the mutation.
   for (const Extent& extent : request.extents) reads_.handle_flush(inode, extent.get_range());
-  Mutation mutation{
-      .group = id,
-      .inode = inode,
-      .chunk_index = get_chunk_index(request.extents.front().offset),
-      .extents = std::move(request.extents),
-      .modification_time_ns = get_write_time_ns(request.message.flush(), server.runtime),
-      .is_cached = true,
-      .stored_layout = pack_layout(layout)};
+  Mutation mutation{.group = id,
+                    .inode = inode,
+                    .chunk_index = get_chunk_index(request.extents.front().offset),
+                    .extents = std::move(request.extents),
+                    .modification_time_ns = get_write_time_ns(request, server),
+                    .is_cached = true,
+                    .stored_layout = pack_layout(layout)};
   mutation.writers.assign(mutation.extents.size(),
                           stamp_writer(session, server.manager.get_write_stamp()));
   auto finish = [&server = server, request = std::move(request), byte_count,

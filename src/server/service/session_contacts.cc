@@ -11,11 +11,17 @@ constexpr int kRenewalBoundPercent = 103;
 constexpr Duration kMinManagerAbsence = std::chrono::seconds(8);
 // A client requests a relay every second, and needs a few to replace a peer that fails too.
 constexpr Duration kRelayLifetime = std::chrono::seconds(10);
+// Of the session's timeout. The manager's count of a silence may run ahead of this target's.
+constexpr int kMinAbsencePercent = 75;
 
 }  // namespace
 
 void SessionContacts::record_message(SessionId session, bool is_suspended) {
   Contact& contact = contacts_[session];
+  const Duration idle_time = counted_time_ - contact.message_time;
+  if (contact.start_time_ns == 0 || idle_time > get_timeout(session) * kMinAbsencePercent / 100) {
+    contact.start_time_ns = runtime_.get_wall_time_ns();
+  }
   contact.message_time = counted_time_;
   contact.message_revision = map_.revision;
   contact.is_suspected = false;
@@ -73,6 +79,10 @@ bool SessionContacts::has_renewal(SessionId session) const {
 
 Duration SessionContacts::get_idle_time(SessionId session) const {
   return counted_time_ - get_contact(session).message_time;
+}
+
+int64_t SessionContacts::get_contact_start_ns(SessionId session) const {
+  return get_contact(session).start_time_ns;
 }
 
 bool SessionContacts::is_marked_silent(SessionId session) const {

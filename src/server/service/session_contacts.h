@@ -34,6 +34,9 @@ class SessionContacts {
   [[nodiscard]] Duration get_renewal_bound(SessionId session) const;
   [[nodiscard]] bool has_renewal(SessionId session) const;
   [[nodiscard]] Duration get_idle_time(SessionId session) const;
+  // Returns the wall time of the session's first message, or of that which ended its last absence.
+  // Earlier reads, here or at an earlier primary, may have missed its unsaved writes (L9).
+  [[nodiscard]] int64_t get_contact_start_ns(SessionId session) const;
   // True if the manager has found the session silent, and it has sent nothing here since then,
   // or for its timeout.
   [[nodiscard]] bool is_marked_silent(SessionId session) const;
@@ -45,6 +48,7 @@ class SessionContacts {
     Duration message_time{};             // A value of counted_time_.
     std::optional<Duration> relay_time;  // Likewise, when a peer last relayed its contact.
     Revision message_revision = 0;
+    int64_t start_time_ns = 0;
     bool is_suspected = false;
     bool is_suspended = false;  // The connection of its last message.
   };

@@ -57,7 +57,27 @@ TEST_F(AttributeTest, FlushDoesNotMoveTheModificationTime) {
   EXPECT_EQ(get_attributes(1).inode.modification_time_ns(), write_time);
 }
 
-// Expected failure: journal/late-save-keeps-the-modification-time.md.
+TEST_F(AttributeTest, SlowFlushOfAWriterInContactDoesNotMoveTheModificationTime) {
+  cluster.get_client_node(0).get_runtime().set_wall_clock_skew(-300ms);
+  cluster.run_for(30s);
+  const HoldId hold = hold_requests(0, &wire::DataRequest::has_flush);
+  ASSERT_TRUE(files[0].write(0, "abc"));
+  const int64_t write_time_ns = get_attributes(0).inode.modification_time_ns();
+  cluster.run_for(20s);
+  cluster.get_fabric().release_messages(hold);
+  ASSERT_TRUE(files[0].sync());
+  EXPECT_EQ(get_attributes(1).inode.modification_time_ns(), write_time_ns);
+}
+
+TEST_F(AttributeTest, WriterWithASlowClockAdvancesTheModificationTime) {
+  cluster.get_client_node(0).get_runtime().set_wall_clock_skew(-30s);
+  ASSERT_TRUE(files[1].save(3, "def"));
+  const int64_t old_time_ns = get_attributes(2).inode.modification_time_ns();
+  cluster.run_for(2s);
+  ASSERT_TRUE(files[0].save(0, "abc"));
+  EXPECT_GE(Duration(get_attributes(2).inode.modification_time_ns() - old_time_ns), 1s);
+}
+
 TEST_F(AttributeTest, LateSaveOfAnAbsentWriterAdvancesTheModificationTime) {
   pause_writer();
   ASSERT_TRUE(files[1].save(3, "def"));
@@ -68,7 +88,7 @@ TEST_F(AttributeTest, LateSaveOfAnAbsentWriterAdvancesTheModificationTime) {
   ASSERT_TRUE(files[0].sync());
   ASSERT_EQ(files[2].read({0, 6}), "abcdef");
   const Duration time_change(get_attributes(2).inode.modification_time_ns() - old_time_ns);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(time_change, 1s), "time_change");
+  EXPECT_GE(time_change, 1s);
 }
 
 // Expected failure: journal/absent-writer-supersedes-utimens.md.

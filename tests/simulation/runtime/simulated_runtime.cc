@@ -24,7 +24,8 @@ TimePoint SimulatedRuntime::get_time() const {
 }
 
 int64_t SimulatedRuntime::get_wall_time_ns() const {
-  return kWallTimeAtStartNs + (convert_to_local(loop_.get_time()) - clock_.offset).count();
+  return kWallTimeAtStartNs +
+         (convert_to_local(loop_.get_time()) - clock_.offset + wall_clock_skew_).count();
 }
 
 TimerId SimulatedRuntime::schedule(Duration delay, Task task) {

@@ -32,6 +32,7 @@ class SimulatedRuntime : public Runtime {
   // The clock continues while the runtime is paused.
   void pause() { events_.is_suspended = true; }
   void resume() { loop_.resume_group(events_); }
+  void set_wall_clock_skew(Duration skew) { wall_clock_skew_ = skew; }
   // Drops all pending and future tasks.
   void stop();
   [[nodiscard]] bool is_paused() const { return events_.is_suspended; }
@@ -43,6 +44,7 @@ class SimulatedRuntime : public Runtime {
 
   EventLoop& loop_;
   ClockOptions clock_;
+  Duration wall_clock_skew_{};
   EventLoop::EventGroup events_;
   std::deque<Task> deferred_tasks_;
   bool is_locked_ = false;
