@@ -6,5 +6,7 @@
   and exits with 1.
 - **Cause.** The main thread of the first worker inherits the daemon flag, so the exit thread does not wait for it. The second
   worker joins no thread, and nothing saves after the client's finalizer.
-- **Status.** Open.
-- **Test.** `test_worker_of_a_daemon_thread_saves_a_late_finalizer_write` is expected to fail.
+- **Fix.** The exit thread also joins the main thread. The finalizer removes the main thread from the thread pool's inherited
+  registry, so that Python's shutdown does not fail while it joins that thread.
+- **Limit.** Python cannot join a thread that it has not started, so a worker that such a thread has forked still closes early.
+- **Tests.** `test_worker_of_a_daemon_thread_saves_a_late_finalizer_write` and `test_worker_of_a_thread_pool_saves_a_late_finalizer_write`.

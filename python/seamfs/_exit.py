@@ -5,6 +5,7 @@ import gc
 import io
 import multiprocessing
 import multiprocessing.util
+import sys
 import threading
 from collections.abc import Callable, Sequence
 
@@ -12,14 +13,17 @@ _WRAPPER_TYPES = (io.BufferedWriter, io.BufferedRandom, io.TextIOWrapper)
 
 
 class _ExitThread(threading.Thread):
-    """Runs its target after the application's non-daemon threads have ended."""
+    """Runs its target after the main thread and the application's non-daemon threads have ended."""
 
     def run(self) -> None:
         joined_threads: set[threading.Thread] = set()
         while threads := [
             thread
             for thread in threading.enumerate()
-            if not (thread.daemon or isinstance(thread, _ExitThread) or thread in joined_threads)
+            # The main thread of a worker inherits `daemon` from the thread that forked it.
+            if (not thread.daemon or thread is threading.main_thread())
+            and not isinstance(thread, (_ExitThread, threading._DummyThread))
+            and thread not in joined_threads
         ]:
             for thread in threads:
                 with contextlib.suppress(RuntimeError):  # The thread is still starting.
@@ -28,11 +32,16 @@ class _ExitThread(threading.Thread):
         super().run()
 
 
+def _remove_main_thread_from_pool() -> None:
+    """A worker that a thread pool has forked would fail to join itself, and join no thread."""
+    pool_module = sys.modules.get("concurrent.futures.thread")
+    getattr(pool_module, "_threads_queues", {}).pop(threading.main_thread(), None)
+
+
 class WorkerExit:
     """Runs `save` when this multiprocessing worker ends, and `close` after its threads have ended.
 
-    A forked worker skips atexit, and runs its finalizers before it joins its threads. It does not
-    join them at all if a thread pool has forked it.
+    A forked worker skips atexit, and runs its finalizers before it joins its threads.
     """
 
     def __init__(self, save: Callable[[], None], close: Callable[[], None]) -> None:
@@ -60,6 +69,7 @@ class WorkerExit:
         save, close = self._callbacks
         # A spawned worker's atexit handlers may still write. The application can change this value.
         is_spawned = multiprocessing.get_start_method(allow_none=True) == "spawn"
+        _remove_main_thread_from_pool()
         try:
             save()
         finally:

@@ -870,14 +870,21 @@ def run_worker():
     process = multiprocessing.get_context("fork").Process(target=open_file)
     process.start()
     process.join()
-
-thread = threading.Thread(target=run_worker, daemon=True)
-thread.start()
-thread.join()
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client closes too early")
 def test_worker_of_a_daemon_thread_saves_a_late_finalizer_write(client, unique_name, run_program):
-    run_program(LATE_FINALIZER_PROGRAM)
+    run_program(
+        LATE_FINALIZER_PROGRAM
+        + "thread = threading.Thread(target=run_worker, daemon=True); thread.start(); thread.join()"
+    )
+    assert client.stat(unique_name).st_size == len(b"record")
+
+
+def test_worker_of_a_thread_pool_saves_a_late_finalizer_write(client, unique_name, run_program):
+    run_program(
+        LATE_FINALIZER_PROGRAM
+        + "from concurrent.futures import ThreadPoolExecutor\n"
+        + "with ThreadPoolExecutor(1) as pool: pool.submit(run_worker).result()"
+    )
     assert client.stat(unique_name).st_size == len(b"record")
