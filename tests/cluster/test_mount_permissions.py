@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from local_cluster import expect_errno
+from local_cluster import expect_errno, wait_until
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="changing the user needs root")
 CALLER_UID, OTHER_UID = 1001, 1002
@@ -16,14 +16,20 @@ CLONE_NEWUSER = 0x10000000
 
 
 @contextlib.contextmanager
-def expect_refusal():
-    """Runs the body as CALLER_UID, and expects EPERM."""
+def switch_user():
+    """Runs the body as CALLER_UID."""
     os.seteuid(CALLER_UID)
     try:
-        with expect_errno(errno.EPERM):
-            yield
+        yield
     finally:
         os.seteuid(0)
+
+
+@contextlib.contextmanager
+def expect_refusal():
+    """Runs the body as CALLER_UID, and expects EPERM."""
+    with switch_user(), expect_errno(errno.EPERM):
+        yield
 
 
 @pytest.fixture
@@ -61,15 +67,65 @@ def test_sticky_bit_of_another_node_protects_entries(directories, directory_desc
             os.rename(*names, src_dir_fd=directory_descriptor, dst_dir_fd=directory_descriptor)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only open clears set-ID bits")
 def test_write_by_another_user_clears_set_id_bits(descriptors):
     os.fchmod(descriptors[0], 0o6755)
-    os.seteuid(CALLER_UID)
-    try:
+    os.write(descriptors[0], b"root")
+    assert os.fstat(descriptors[0]).st_mode & 0o7777 == 0o6755
+    with switch_user():
         os.write(descriptors[0], b"new")
-    finally:
-        os.seteuid(0)
     assert os.fstat(descriptors[0]).st_mode & 0o7777 == 0o755
+
+
+def test_write_by_the_creator_clears_set_id_bits(directory_descriptor):
+    os.fchmod(directory_descriptor, 0o777)
+    flags = os.O_WRONLY | os.O_CREAT
+    with (
+        switch_user(),
+        open(os.open("new", flags, 0o6700, dir_fd=directory_descriptor), "wb") as file,
+    ):
+        os.write(file.fileno(), b"new")
+        assert os.fstat(file.fileno()).st_mode & 0o7777 == 0o700
+
+
+def test_truncate_by_path_clears_the_set_gid_bit(descriptors, directories, monkeypatch):
+    directories[0].chmod(0o755)
+    monkeypatch.chdir(directories[0])
+    os.fchmod(descriptors[0], 0o2666)
+    with switch_user():
+        os.truncate("file", 1)
+    assert os.fstat(descriptors[0]).st_mode & 0o7777 == 0o666
+
+
+def test_write_clears_the_set_id_bits_of_another_node(directories, directory_descriptor):
+    os.fchmod(directory_descriptor, 0o777)
+    with switch_user():
+        descriptor = os.open("new", os.O_WRONLY | os.O_CREAT, dir_fd=directory_descriptor)
+
+    def write_and_check_mode():
+        with switch_user():
+            os.write(descriptor, b"new")
+        return (directories[1] / "new").stat().st_mode & 0o7777 == 0o755
+
+    with open(descriptor, "wb"):
+        (directories[1] / "new").chmod(0o4755)
+        wait_until(write_and_check_mode)
+
+
+def test_set_id_file_is_writable_without_managers(private_cluster):
+    managers = [f"manager-{index}" for index in range(3)]
+    private_cluster.start("--servers", 3)
+    path = private_cluster.mount() / "file"
+    with open(path, "wb", buffering=0) as file:
+        file.write(b"root")
+        os.fchmod(file.fileno(), 0o4755)
+        private_cluster.kill_nodes(*managers)
+        with switch_user():
+            file.write(b"new")
+            os.fsync(file.fileno())
+    for manager in managers:
+        private_cluster.start_node(manager)
+    wait_until(lambda: path.stat().st_mode & 0o7777 == 0o755)
+    assert path.read_bytes() == b"rootnew"
 
 
 def test_root_of_a_user_namespace_overrides_a_mapped_owner(directories, directory_descriptor):

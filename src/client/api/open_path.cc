@@ -69,14 +69,19 @@ Status check_seal(const wire::Inode& inode, int flags) {
   return make_error(EPERM, "inode={} is sealed, and cannot be opened for writing", inode.id());
 }
 
+std::optional<wire::NamespaceRequest::SetAttributes> make_set_id_removal(const wire::Inode& inode) {
+  if ((inode.mode() & (S_ISUID | S_ISGID)) == 0) return std::nullopt;
+  wire::NamespaceRequest::SetAttributes changes;
+  changes.set_mode(inode.mode() & ALLPERMS & ~(S_ISUID | S_ISGID));
+  return changes;
+}
+
 Status clear_set_id_bits(BlockingClient& client, InodeId inode, int flags) {
   if ((get_required_access(flags) & W_OK) == 0) return {};
   const auto file = client.call(&Client::get_inode, inode);
   SEAMFS_RETURN_IF_ERROR(file);
-  if ((file->mode() & (S_ISUID | S_ISGID)) == 0) return {};
-  wire::NamespaceRequest::SetAttributes changes;
-  changes.set_mode(file->mode() & ALLPERMS & ~(S_ISUID | S_ISGID));
-  return client.call(&Client::set_attributes, inode, changes);
+  const auto changes = make_set_id_removal(*file);
+  return changes ? client.call(&Client::set_attributes, inode, *changes) : Status{};
 }
 
 }  // namespace seamfs

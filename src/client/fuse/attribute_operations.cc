@@ -13,6 +13,7 @@ constexpr double kDirectoryAttributeSeconds = 1;
 
 int send_attributes(fuse_req_t request, KernelInode& inode, const FileAttributes& attributes) {
   inode.modification_time_ns = attributes.inode.modification_time_ns();
+  inode.observe_mode(attributes.inode.mode());
   const struct stat result = make_stat(attributes);
   return fuse_reply_attr(request, &result, get_attribute_timeout(attributes));
 }
@@ -117,6 +118,7 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
   if (const auto changes = make_changes(*values, fields); changes.ByteSizeLong() > 0) {
     SEAMFS_RETURN_IF_ERROR(call_for_caller(request, &Client::set_attributes, inode, changes));
   }
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0) remove_set_id_bits(request, kernel_inode);
   auto attributes = request.mount.sizes.query_attributes(*kernel_inode);
   SEAMFS_RETURN_IF_ERROR(attributes);
   // No notification of an older size may follow the reply.

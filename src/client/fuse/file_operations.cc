@@ -40,7 +40,9 @@ Status reply_with_handle(Request& request, InodeId inode, HandleId handle, bool 
                          fuse_file_info* file, SendReply send_reply) {
   MountState& mount = request.mount;
   const int access_mode = file->flags & O_ACCMODE;
-  if (access_mode != O_WRONLY) mount.refresher.add_handle(inode, handle);
+  if (access_mode != O_WRONLY || request.caller.uid != 0) {
+    mount.refresher.add_handle(inode, handle, /*is_readable=*/access_mode != O_WRONLY);
+  }
   if (access_mode != O_RDONLY) mount.inodes.get_inode(inode)->size.add_writable_handle(handle);
   record_opening_process(request, inode, handle);
   file->fh = handle;
@@ -220,6 +222,7 @@ Status handle_fallocate(Request& request, fuse_ino_t inode, int mode, off_t offs
   if (mode != 0 && !keeps_size) return make_error(EOPNOTSUPP, "fallocate mode {:#x}", mode);
   SEAMFS_RETURN_IF_ERROR(
       allocate_range(request.mount.client, file->fh, offset, length, keeps_size));
+  remove_set_id_bits(request, request.mount.inodes.get_inode(inode));
   if (keeps_size) return {};
   const uint64_t end = offset + length;
   const auto kernel_inode = record_locked_request(request, inode);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <sys/stat.h>
 
 #include <atomic>
 #include <memory>
@@ -31,7 +32,13 @@ class KernelInode {
   std::atomic<bool> has_pages = false;
   // Of the last reply with attributes, or 0. The kernel drops all pages when it changes.
   std::atomic<int64_t> modification_time_ns = 0;
+  // Whether a mode had set-ID bits since the last start of their removal, and whether that runs.
+  std::atomic<bool> may_have_set_id_bits = false;
+  std::atomic<bool> is_removing_set_id_bits = false;
 
+  void observe_mode(mode_t mode) {
+    if ((mode & (S_ISUID | S_ISGID)) != 0) may_have_set_id_bits = true;
+  }
   // Records what the kernel is known to have cached.
   void set_permissions(const Permissions& permissions);
   [[nodiscard]] bool has_permissions(const Permissions& permissions) const;

@@ -118,6 +118,7 @@ fuse_entry_param make_probe_directory_entry() {
 fuse_entry_param register_entry(MountState& mount, FileAttributes attributes) {
   const auto inode = mount.inodes.add_lookup(attributes.inode);
   if (S_ISREG(attributes.inode.mode())) {
+    inode->observe_mode(attributes.inode.mode());
     attributes.size = inode->size.get_known_size();
     if (const int64_t time_ns = inode->modification_time_ns) {
       attributes.inode.set_modification_time_ns(time_ns);

@@ -26,7 +26,7 @@ struct MountState {
   LockRegistry locks;
   KernelInodes inodes;
   SizePublisher sizes{client, notifier, probe};
-  SizeRefresher refresher{inodes, sizes};
+  SizeRefresher refresher{client, inodes, sizes};
   PageCache pages{client, notifier, sizes};
   Appender appender{client};
   NameResolver names{client};
@@ -76,6 +76,10 @@ Status call_for_caller(Request& request, const Arguments&... arguments) {
   SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
   return request.mount.client.call_for(process, arguments...);
 }
+
+// For a change of the file's content. Does nothing if the caller is root. Without managers it
+// returns after a timeout, and the removal stays queued.
+void remove_set_id_bits(Request& request, const std::shared_ptr<KernelInode>& inode);
 
 // For close(): releases the fcntl locks of the closing process.
 void release_process_locks(Request& request, InodeId inode, const fuse_file_info& file);
