@@ -139,6 +139,7 @@ class Client:
                     cleanup.callback(function, wrapper)
             for file in files:
                 cleanup.callback(file._flush_closing_wrappers)
+                cleanup.callback(file._save_only_buffer)
 
     def __enter__(self) -> Self:
         return self

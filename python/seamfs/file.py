@@ -1,5 +1,6 @@
 """An open file."""
 
+import contextlib
 import ctypes
 import errno
 import functools
@@ -37,6 +38,8 @@ _MAX_FOLLOW_BATCH_RECORDS = 1024
 _NO_OFFSET = 2**64 - 1
 _OPEN_STATE = SimpleNamespace(is_closed=False)
 _CLOSED_STATE = SimpleNamespace(is_closed=True)
+# The `size` by which truncate() recognizes a call from _save_only_buffer().
+_SAVE_SENTINEL: Any = object()
 
 
 class _ClosingState(threading.local):
@@ -369,6 +372,10 @@ class File(io.RawIOBase):
         return self._position
 
     def truncate(self, size: int | None = None) -> int:
+        if size is _SAVE_SENTINEL:
+            self.fsync()
+            self._set_closing_state()
+            return 0
         size = self._position if size is None else check_offset(size)
         self._handle.call(self._library.seamfs_ftruncate, size)
         return size
@@ -390,15 +397,39 @@ class File(io.RawIOBase):
             self._handle.close(self._free)
 
     def _stop_wrapper_writes(self, wrappers: list[io.IOBase]) -> None:
-        """Makes other threads' writes to `wrappers` raise ValueError. close() flushes them."""
+        """Makes other threads' writes to `wrappers` raise ValueError. close() flushes them.
+
+        For a single binary buffer, that starts in _save_only_buffer().
+        """
         self._closing_wrappers = wrappers
         for wrapper in wrappers:
             # io's close() would return without a flush in a thread for which `closed` is true.
             vars(wrapper)["close"] = functools.partial(self._close_wrapper, wrapper, wrapper.close)
             if isinstance(wrapper, io.TextIOWrapper) and get_stream(wrapper) is self:
                 self._has_closing_text_wrapper = True
+        if self._get_only_buffer() is None:
+            self._set_closing_state()
+
+    def _set_closing_state(self) -> None:
         if self._state is _OPEN_STATE:
             self._state = self._closing_state
+
+    def _get_only_buffer(self) -> io.IOBase | None:
+        wrappers = self._closing_wrappers
+        if len(wrappers) == 1 and type(wrappers[0]) in (io.BufferedWriter, io.BufferedRandom):
+            return wrappers[0]
+        return None
+
+    def _save_only_buffer(self) -> None:
+        """Saves the bytes of a single binary buffer before other threads see it as closed."""
+        if (buffer := self._get_only_buffer()) is None:
+            return
+        try:
+            # Only truncate() holds the buffer's lock from its flush through a call of this file.
+            with contextlib.suppress(ValueError):  # The buffer is closed or detached.
+                buffer.truncate(_SAVE_SENTINEL)
+        finally:
+            self._set_closing_state()
 
     def _enter_close(self) -> None:
         """Lets this thread flush the wrappers after _stop_wrapper_writes()."""

@@ -667,12 +667,25 @@ def test_client_close_during_an_unbuffered_text_flush_saves_the_text(cluster, cl
     assert client.stat(unique_name).st_size == 4
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="`closed` also refuses the writes")
-def test_wrapper_is_saved_once_another_thread_sees_it_closed(cluster, client, unique_name):
+@pytest.mark.parametrize(
+    "is_text",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=True, reason="`closed` also refuses the writes"
+            ),
+        ),
+    ],
+)
+def test_wrapper_is_saved_once_another_thread_sees_it_closed(cluster, client, unique_name, is_text):
     closing_client = seamfs.Client(cluster.client_file)
     file = closing_client.open(unique_name, "w")
     wrapper = io.BufferedWriter(file)
     wrapper.write(b"data")
+    if is_text:
+        wrapper = io.TextIOWrapper(wrapper)
     closed_states = []
 
     def record_state_and_write(data):
@@ -852,13 +865,17 @@ def test_write_after_the_last_flush_of_a_wrapper_is_saved(cluster, client, uniqu
 
 
 LATE_FINALIZER_PROGRAM = """
-import multiprocessing, multiprocessing.util, sys, threading
+import multiprocessing, multiprocessing.util, sys, threading, time, traceback
 import seamfs
 
+def is_joining(frame):
+    return any(entry.name == "join" for entry in traceback.extract_stack(frame))
+
 def write_record():
-    for thread in threading.enumerate():
-        if not thread.daemon:
-            thread.join(120)  # Returns early if the client's exit thread omits the main thread.
+    # Waits until the client's exit thread has ended or joins this thread.
+    for thread in set(threading.enumerate()) - {threading.current_thread()}:
+        while (frame := sys._current_frames().get(thread.ident)) and not is_joining(frame):
+            time.sleep(0.01)
     file.write(b"record")
 
 def open_file():
