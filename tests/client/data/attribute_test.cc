@@ -71,6 +71,7 @@ TEST_F(AttributeTest, SlowFlushOfAWriterInContactDoesNotMoveTheModificationTime)
 
 TEST_F(AttributeTest, WriterWithASlowClockAdvancesTheModificationTime) {
   cluster.get_client_node(0).get_runtime().set_wall_clock_skew(-30s);
+  cluster.run_for(60s);  // The slow clock passes the time of the first contact.
   ASSERT_TRUE(files[1].save(3, "def"));
   const int64_t old_time_ns = get_attributes(2).inode.modification_time_ns();
   cluster.run_for(2s);
