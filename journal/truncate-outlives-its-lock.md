@@ -15,4 +15,8 @@
 - **The same mistake elsewhere.** The session of a client of 0.2.0 was never suspended, and `CloseSession` ended any session at once.
   Every expiring session can now be suspended, and one that is closed during its truncate expires instead:
   `OldClientTest.RunningTruncationPrecedesTheEndOfItsSession`.
-- **Limit.** Servers of 0.2.0 know no suspension, so the session ends beside its truncate until the upgrade is complete.
+- **During an upgrade.** Servers of 0.2.0 know no suspension, so the session ended beside its truncate. Until format 3 is enabled, the
+  manager now cancels a freezing truncation whose callers have all expired, and primaries do not tell clients to drop refused bytes.
+  After the freeze, no lease allows a write that the truncation could erase. `TruncationOfAnEndedSessionErasesNoLaterWrite` loses
+  the record without the rule `L12.cancel`.
+- **Limit.** A leading manager that runs 0.2.0 still has the bug.

@@ -276,57 +276,71 @@ TEST_F(RenewalRuleTest, ReplacedPrimaryRenewsNothing) {
   EXPECT_TRUE(is_write_missed_behind_old_primary());
 }
 
+// The session of a lock holder ends during its truncate, and the next holder writes the file.
+bool is_write_of_next_holder_kept(bool is_closed, FeatureSet initial_features) {
+  SCOPED_TRACE(is_closed ? "CloseSession" : "EvictSession");
+  constexpr ByteRange kRange{0, 1000};
+  bool sends_close = false;
+  SimulatedCluster cluster(
+      {.server = {.callback_timeout = 100s}, .initial_features = initial_features});
+  // Removes the fields that a client of version 0.2.0 does not send.
+  cluster.add_message_observer([&sends_close](const MessageView& message) {
+    if (message.source != get_client_name(0) || !message.header.has_manager_request()) return;
+    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast)
+    auto& request = const_cast<wire::ManagerRequest&>(message.header.manager_request());
+    if (request.has_open_session()) request.mutable_open_session()->clear_supports_suspension();
+    if (!request.has_renew_session()) return;
+    request.mutable_renew_session()->clear_data_path();
+    if (std::exchange(sends_close, false)) request.mutable_close_session();
+  });
+  EXPECT_TRUE(cluster.connect_clients());
+  ScriptedFile holder(cluster, 0, "survey");
+  ScriptedFile peer(cluster, 1, "survey");
+  std::string guard_name = "guard";
+  while (ScriptedFile(cluster, 0, guard_name).get_group(0).primary() ==
+         peer.get_group(0).primary()) {
+    guard_name += '+';
+  }
+  ScriptedFile holder_guard(cluster, 0, guard_name);
+  ScriptedFile peer_guard(cluster, 1, guard_name);
+  EXPECT_TRUE(holder_guard.lock(wire::FileLock::EXCLUSIVE, kRange));
+  EXPECT_TRUE(write_range(peer, kRange, 1));
+  Fabric& fabric = cluster.get_fabric();
+  const HoldId hold = fabric.hold_messages([](const MessageView& message) {
+    return std::ranges::any_of(message.header.server_batch().responses(),
+                               &wire::DataResponse::has_callback);
+  });
+  holder.start_truncate(0);
+  EXPECT_TRUE(cluster.run_until([&] { return fabric.get_held_count(hold) > 0; }));
+  if (is_closed) {
+    sends_close = true;
+    EXPECT_TRUE(cluster.run_until([&] { return !sends_close; }));
+  } else {
+    wire::ManagerRequest request;
+    request.mutable_evict_session()->set_session(cluster.get_client(0).get_session_id());
+    cluster.send_admin_request(std::move(request));
+  }
+  const auto lock = peer_guard.start_lock(wire::FileLock::EXCLUSIVE, kRange);
+  if (!lock.wait_for_result(3s)) fabric.release_messages(hold);
+  EXPECT_TRUE(lock.wait_for_result(3s));
+  EXPECT_TRUE(write_range(peer, kRange, 2));
+  fabric.release_messages(hold);
+  EXPECT_TRUE(peer.sync());
+  cluster.run_for(3s);
+  return verify_range(peer, kRange, 2).has_value();
+}
+
 TEST(OldClientTest, RunningTruncationPrecedesTheEndOfItsSession) {
   for (const bool is_closed : {false, true}) {
-    SCOPED_TRACE(is_closed ? "CloseSession" : "EvictSession");
-    constexpr ByteRange kRange{0, 1000};
-    bool sends_close = false;
-    SimulatedCluster cluster({.server = {.callback_timeout = 100s}});
-    // Removes the fields that a client of version 0.2.0 does not send.
-    cluster.add_message_observer([&sends_close](const MessageView& message) {
-      if (message.source != get_client_name(0) || !message.header.has_manager_request()) return;
-      // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast)
-      auto& request = const_cast<wire::ManagerRequest&>(message.header.manager_request());
-      if (request.has_open_session()) request.mutable_open_session()->clear_supports_suspension();
-      if (!request.has_renew_session()) return;
-      request.mutable_renew_session()->clear_data_path();
-      if (std::exchange(sends_close, false)) request.mutable_close_session();
-    });
-    ASSERT_OK(cluster.connect_clients());
-    ScriptedFile holder(cluster, 0, "survey");
-    ScriptedFile peer(cluster, 1, "survey");
-    std::string guard_name = "guard";
-    while (ScriptedFile(cluster, 0, guard_name).get_group(0).primary() ==
-           peer.get_group(0).primary()) {
-      guard_name += '+';
-    }
-    ScriptedFile holder_guard(cluster, 0, guard_name);
-    ScriptedFile peer_guard(cluster, 1, guard_name);
-    ASSERT_OK(holder_guard.lock(wire::FileLock::EXCLUSIVE, kRange));
-    ASSERT_OK(write_range(peer, kRange, 1));
-    Fabric& fabric = cluster.get_fabric();
-    const HoldId hold = fabric.hold_messages([](const MessageView& message) {
-      return std::ranges::any_of(message.header.server_batch().responses(),
-                                 &wire::DataResponse::has_callback);
-    });
-    holder.start_truncate(0);
-    ASSERT_TRUE(cluster.run_until([&] { return fabric.get_held_count(hold) > 0; }));
-    if (is_closed) {
-      sends_close = true;
-      ASSERT_TRUE(cluster.run_until([&] { return !sends_close; }));
-    } else {
-      wire::ManagerRequest request;
-      request.mutable_evict_session()->set_session(cluster.get_client(0).get_session_id());
-      cluster.send_admin_request(std::move(request));
-    }
-    const auto lock = peer_guard.start_lock(wire::FileLock::EXCLUSIVE, kRange);
-    if (!lock.wait_for_result(3s)) fabric.release_messages(hold);
-    ASSERT_OK(lock.wait_for_result(3s));
-    ASSERT_OK(write_range(peer, kRange, 2));
-    fabric.release_messages(hold);
-    ASSERT_OK(peer.sync());
-    cluster.run_for(3s);
-    EXPECT_TRUE(verify_range(peer, kRange, 2));
+    EXPECT_TRUE(is_write_of_next_holder_kept(is_closed, kSupportedFeatures));
+  }
+}
+
+TEST(OldServerTest, TruncationOfAnEndedSessionErasesNoLaterWrite) {
+  for (const bool is_closed : {false, true}) {
+    EXPECT_TRUE(is_write_of_next_holder_kept(is_closed, /*initial_features=*/0));
+    const DisabledRule rule("L12.cancel");
+    EXPECT_FALSE(is_write_of_next_holder_kept(is_closed, /*initial_features=*/0));
   }
 }
 

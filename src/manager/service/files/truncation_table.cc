@@ -16,6 +16,18 @@ constexpr int kMaxCallersPerTruncation = 1000;
 constexpr size_t kMaxOperationsPerBatch = 2000;
 constexpr size_t kMaxFrozenPartsPerBatch = 16'384;  // About 40 bytes each.
 
+// Servers of 0.2.0 know no suspension, so an expiring session cannot keep its locks until its
+// truncation ends (L12). The next holder could write under a lease that is not revoked yet.
+bool must_cancel_truncation(const metadata::TruncationRecord& record, const ClusterMap& map,
+                            const SessionTable& sessions) {
+  const auto is_active = [&](const auto& caller) {
+    return sessions.check_active(caller.session()).has_value();
+  };
+  return !map.is_enabled(kFormat3Feature) &&
+         record.truncation().phase() == wire::Truncation::FREEZING &&
+         std::ranges::none_of(record.callers(), is_active) && SEAMFS_RULE("L12.cancel");
+}
+
 }  // namespace
 
 void TruncationTable::load_truncation(const metadata::TruncationRecord& record) {
@@ -99,6 +111,9 @@ void TruncationTable::advance_truncations() {
     } else if (state_.map.is_deleted(inode)) {
       SEAMFS_COVER("manager.truncation_of_deleted_file");
       finish_truncation(file, make_error(ESTALE, "inode={} was deleted", inode));
+    } else if (must_cancel_truncation(*file.running, state_.map, sessions_)) {
+      finish_truncation(
+          file, make_error(ESHUTDOWN, "the session that truncates inode={} has ended", inode));
     } else if (is_phase_complete(file)) {
       const wire::Truncation& truncation = file.running->truncation();
       if (file.running->has_is_sealed()) {
