@@ -7,6 +7,6 @@
 - **Cause,** from the code and the manager's log. Relayed keepalives keep the session alive but carry no `is_isolated`.
   `ReachabilityTable::list_unreachable_servers` therefore marks the servers that report the client as overdue in turn. Each move restarts
   the new primary's timeout of 10 s, so the suspension never completes.
-- **State.** Open, with no attempt of its own. The [higher limit of unreachable servers](writer-misses-half-of-the-servers.md) unblocked
-  the test's reads, but does not remove the cause.
-- **Test.** `WriterThatReachesOneServerAndNoManagerBlocksNoRead` is expected to fail. It covers the reads.
+- **Fix.** Once most running servers report a client as overdue, no primary moves for it.
+- **Test.** `WriterThatReachesOneServerAndNoManagerBlocksNoRead`.
+- **Open.** Its locks still block other nodes, and so do its bytes if at most half of the servers wait for them.

@@ -1,4 +1,4 @@
-// Open bugs under lasting link faults. Each test has an expected failure and a passing control.
+// Lasting link faults. The test of an open bug has an expected failure and a passing control.
 
 #include <gtest/gtest-spi.h>
 
@@ -75,18 +75,37 @@ int count_stale_reads(size_t server_count, const std::set<ServerId>& unreachable
   return stale_read_count;
 }
 
-// See journal/writer-misses-half-of-the-servers.md.
 TEST(LinkFaultTest, ReadSeesWriterThatMissesHalfOfTheServers) {
   EXPECT_EQ(count_stale_reads(6, {0, 2}), 0);
-  const int stale_read_count = count_stale_reads(6, {0, 2, 4});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stale_read_count, 0), "stale_read_count");
+  EXPECT_EQ(count_stale_reads(6, {0, 2, 4}), 0);
 }
 
-// See journal/writer-misses-half-of-the-servers.md.
 TEST(LinkFaultTest, ReadSeesWriterThatMissesOneOfTwoRunningServers) {
   EXPECT_EQ(count_stale_reads(3, {0}), 0);
-  const int stale_read_count = count_stale_reads(3, {0}, /*stopped_server=*/2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stale_read_count, 0), "stale_read_count");
+  EXPECT_EQ(count_stale_reads(3, {0}, /*stopped_server=*/2), 0);
+}
+
+// With one group, the writer has links only to servers that it misses.
+TEST(LinkFaultTest, ReadWaitsForWriterThatMissesAWholeGroup) {
+  for (const uint32_t group_count : {1, 24}) {
+    SimulatedCluster cluster(
+        {.server_count = 6, .client_count = 2, .manager = {.group_count = group_count}});
+    ASSERT_OK(cluster.connect_clients());
+    ScriptedFile writer(cluster, kWriter, "survey");
+    ScriptedFile reader(cluster, kReader, "survey");
+    ASSERT_OK(save_range(writer, kRecord, 1));
+    ASSERT_OK(write_range(writer, kRecord, 2));
+    const wire::Group group = reader.get_group(0);
+    for (const TargetId member : group.targets()) {
+      cluster.get_fabric().partition_nodes(get_client_name(kWriter),
+                                           get_server_name(get_server_id(member)));
+    }
+    const auto read = reader.start_read(kRecord);
+    cluster.run_for(150s);
+    cluster.get_fabric().heal_partitions();
+    EXPECT_TRUE(read.wait_for_result() == make_bytes(kRecord, 2)) << "group_count=" << group_count;
+    ASSERT_OK(writer.sync());
+  }
 }
 
 // The writer reaches one of six servers for 80 s.
@@ -105,11 +124,9 @@ int64_t count_blocked_reads(bool are_managers_reachable) {
   return blocked_read_count;
 }
 
-// See journal/client-reaches-one-server-and-no-manager.md.
 TEST(LinkFaultTest, WriterThatReachesOneServerAndNoManagerBlocksNoRead) {
   EXPECT_EQ(count_blocked_reads(/*are_managers_reachable=*/true), 0);
-  const int64_t blocked_read_count = count_blocked_reads(/*are_managers_reachable=*/false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(blocked_read_count, 0), "blocked_read_count");
+  EXPECT_EQ(count_blocked_reads(/*are_managers_reachable=*/false), 0);
 }
 
 // Calls `inject_fault` with the leading manager's name, then lists a directory whose reply exceeds
@@ -154,24 +171,57 @@ TEST(LinkFaultTest, LeaderWhoseLinkDropsLargePacketsIsReplaced) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_available), "is_available");
 }
 
-// Returns false if an fsync of 4.7 MB takes over 90 s.
+// 4.7 MB, which need 19 s at 2 Mbit/s.
+constexpr ByteRange kLargeRange{0, 100 * kRecordBytes};
+
+// Returns false if an fsync of kLargeRange takes over 90 s.
 bool can_sync_over_uplink(uint64_t bits_per_second) {
-  constexpr uint64_t kRecordCount = 100;
   SimulatedCluster cluster({.client_count = 2});
   EXPECT_TRUE(cluster.connect_clients());
   ScriptedFile writer(cluster, kWriter, "survey");
   cluster.get_fabric().set_link_rates(get_client_name(kWriter), bits_per_second / 8, 0);
-  EXPECT_TRUE(write_range(writer, {0, kRecordCount * kRecordBytes}));
+  EXPECT_TRUE(write_range(writer, kLargeRange));
   const Status status = writer.start_sync().wait_for_result(90s);
   EXPECT_TRUE(status || status.error().code == ETIME);
   return status.has_value();
 }
 
-// See journal/slow-uplink-livelock.md. The transfer needs 19 s at 2 Mbit/s.
 TEST(LinkFaultTest, SyncCompletesOverASlowUplink) {
   EXPECT_TRUE(can_sync_over_uplink(50'000'000));
-  const bool is_synced = can_sync_over_uplink(2'000'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_synced), "is_synced");
+  EXPECT_TRUE(can_sync_over_uplink(2'000'000));
+}
+
+// A chunk needs 42 s, which exceeds every timeout of a connection.
+constexpr uint64_t kSlowBytesPerSecond = 25'000;
+
+TEST(LinkFaultTest, ReadSeesWriterWithASlowUplink) {
+  SimulatedCluster cluster({.client_count = 2});
+  ASSERT_OK(cluster.connect_clients());
+  ScriptedFile writer(cluster, kWriter, "survey");
+  ScriptedFile reader(cluster, kReader, "survey");
+  ASSERT_OK(save_range(writer, kLargeRange, 1));
+  const uint64_t lease_epoch = reader.get_group(0).lease_epoch();
+  cluster.get_fabric().set_link_rates(get_client_name(kWriter), kSlowBytesPerSecond, 0);
+  ASSERT_OK(write_range(writer, {0, kChunkBytes}, 2));
+  EXPECT_TRUE(reader.start_read(kRecord).wait_for_result(60s) == make_bytes(kRecord, 2));
+  EXPECT_EQ(reader.get_group(0).lease_epoch(), lease_epoch);
+}
+
+TEST(LinkFaultTest, ReadSeesWriterWithASlowDownlink) {
+  SimulatedCluster cluster({.client_count = 2, .manager = {.group_count = 1}});
+  ASSERT_OK(cluster.connect_clients());
+  ScriptedFile writer(cluster, kWriter, "survey");
+  ScriptedFile reader(cluster, kReader, "survey");
+  constexpr ByteRange kChunk{kChunkBytes, 2 * kChunkBytes};
+  ASSERT_OK(save_range(reader, kChunk));
+  const uint64_t lease_epoch = reader.get_group(0).lease_epoch();
+  ASSERT_OK(write_range(writer, kRecord, 2));
+  cluster.get_fabric().set_link_rates(get_client_name(kWriter), 0, kSlowBytesPerSecond);
+  const auto slow_read = writer.start_read(kChunk);
+  cluster.run_for(20ms);  // The callback for the next read is queued behind the chunk.
+  EXPECT_TRUE(reader.start_read(kRecord).wait_for_result(60s) == make_bytes(kRecord, 2));
+  EXPECT_TRUE(slow_read.wait_for_result(1s) == make_bytes(kChunk));
+  EXPECT_EQ(reader.get_group(0).lease_epoch(), lease_epoch);
 }
 
 }  // namespace

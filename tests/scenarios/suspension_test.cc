@@ -542,13 +542,15 @@ TEST(ReachabilityTest, ReadWithoutManagersSkipsAWriterThatNoPeerHearsAnyMore) {
 }
 
 bool is_single_report_ignored() {
-  AbsentWriter test;
+  AbsentWriter test{.cluster = SimulatedCluster({.server_count = 6, .client_count = 2})};
   EXPECT_TRUE(write_range(test.writer, kRecord));
-  // With one server down, no primary may move.
-  const ServerId primary = get_server_id(test.peer.get_group(0).primary());
-  test.cluster.get_fabric().partition_nodes(get_client_name(0), get_server_name(primary));
-  test.cluster.stop_server((primary + 1) % kReplicaCount);
-  return get_error_code(test.peer.start_read(kRecord).wait_for_result(15500ms)) == ETIME;
+  // The writer misses every member, so no handover helps.
+  const wire::Group group = test.peer.get_group(0);
+  for (const TargetId member : group.targets()) {
+    test.cluster.get_fabric().partition_nodes(get_client_name(0),
+                                              get_server_name(get_server_id(member)));
+  }
+  return get_error_code(test.peer.start_read(kRecord).wait_for_result(60s)) == ETIME;
 }
 
 TEST(ReachabilityTest, TimeoutOfOnePrimaryHidesNoWrite) {
@@ -560,15 +562,17 @@ TEST(ReachabilityTest, SuspensionWaitsForTheRenewalsOfOtherPrimaries) {
   expect_rule_is_needed("L12.fence", [] {
     AbsentWriter test;
     const TargetId primary = test.peer.get_group(0).primary();
-    test.cluster.stop_server((primary + 1) % kReplicaCount);  // No further primary may move.
-    test.cluster.run_for(2s);
     ByteRange cached = kRecord;
     while (test.peer.get_group(cached.begin).primary() == primary) {
       cached = {cached.begin + kChunkBytes, cached.end + kChunkBytes};
     }
     EXPECT_TRUE(save_range(test.peer, cached, 1));
     EXPECT_TRUE(write_range(test.writer, kRecord));
-    test.cluster.get_fabric().partition_nodes(get_client_name(0), get_server_name(primary));
+    // The writer reaches only the primary that renews its cached bytes.
+    for (ServerId server = 0; server < kReplicaCount; ++server) {
+      if (server == get_server_id(test.peer.get_group(cached.begin).primary())) continue;
+      test.cluster.get_fabric().partition_nodes(get_client_name(0), get_server_name(server));
+    }
     const auto blocked_read = test.peer.start_read(kRecord);
     for (int count = 0; count < 100 && !blocked_read.wait_for_result(500ms); ++count) {
       test.writer.start_read(cached);

@@ -141,7 +141,11 @@ void SessionTable::handle_data_path_report(Session& session, const wire::DataPat
 
 void SessionTable::handle_overdue_session(Session& session, ServerId server) {
   const SessionId id = session.record.session().id();
-  reachability_.add_overdue_report(id, server, state_.get_active_time());
+  // A suspension hides the client's unsaved writes (P6). A client of 0.2.0 reports no isolation,
+  // and the end of its session fails its writes instead (P7).
+  const size_t max_overdue_count =
+      session.record.supports_suspension() ? servers_.count_up_servers() / 2 : 1;
+  reachability_.add_overdue_report(id, server, max_overdue_count, state_.get_active_time());
   if (!reachability_.is_unresponsive(id, state_.get_active_time())) return;
   SEAMFS_COVER("manager.session_unresponsive");
   if (can_suspend(session)) return start_suspension(session);
@@ -153,10 +157,10 @@ void SessionTable::update_unreachable_servers() {
   reachability_.erase_old_reports(
       now, [this](ServerId id) { return !servers_.is_server_up(id) && SEAMFS_RULE("L14.outage"); });
   std::map<ServerId, std::string> client_names;
-  // Most servers must remain to lead the groups, or at least one member of each.
+  // Half of the servers must remain to lead the groups, or at least one member of each.
   const size_t up_count = servers_.count_up_servers();
   const size_t max_count =
-      up_count < kReplicaCount ? 0 : std::max<size_t>((up_count - 1) / 2, kReplicaCount - 1);
+      std::max<size_t>(up_count / 2, up_count < kReplicaCount ? 0 : kReplicaCount - 1);
   for (const auto& [server, sessions] : reachability_.list_unreachable_servers(max_count, now)) {
     std::string& names = client_names[server] =
         fmt::format("client {:?}", sessions_.at(*sessions.begin()).record.node_name());

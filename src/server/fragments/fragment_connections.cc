@@ -2,6 +2,7 @@
 
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
+#include "shared/protocol/receive_progress.h"
 
 namespace seamfs::fragments {
 namespace {
@@ -85,16 +86,18 @@ void FragmentConnections::start_keepalive_timer() {
   keepalive_timer_.start(kKeepaliveInterval, [this] { send_keepalives(); });
 }
 
-// A target that answers nobody stays silent, so that its senders time out.
+// A target that answers nobody stays silent once the requests have arrived, so that their senders
+// time out.
 void FragmentConnections::send_keepalives() {
-  if (pending_bytes_ > 0) start_keepalive_timer();
+  if (!connections_.empty()) start_keepalive_timer();
   const bool is_advancing =
       std::exchange(has_recent_response_, false) && SEAMFS_RULE("S9.keepalive");
   for (auto& [id, connection] : connections_) {
-    if (std::exchange(connection.has_recent_message, false) || !is_advancing ||
-        (connection.pending_bytes == 0 && !connection.is_paused)) {
-      continue;
-    }
+    const bool is_waiting = !std::exchange(connection.has_recent_message, false) &&
+                            (connection.pending_bytes > 0 || connection.is_paused);
+    const bool needs_keepalive =
+        take_receive_progress(network_, id) || (is_waiting && is_advancing);
+    if (!needs_keepalive) continue;
     wire::Envelope keepalive;
     keepalive.mutable_fragment_responses();
     network_.send(id, std::move(keepalive));

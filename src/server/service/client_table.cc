@@ -4,6 +4,7 @@
 
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/packed_references.h"
+#include "shared/protocol/receive_progress.h"
 
 namespace seamfs::server {
 namespace {
@@ -18,6 +19,8 @@ constexpr uint64_t kMaxUnsentBytes = 64 * kMiB;
 constexpr uint64_t kMinReadBudget = 2 * kMiB;
 constexpr uint64_t kMaxReadBudget = 32 * kMiB;
 constexpr Duration kInactiveTimeout = std::chrono::seconds(30);
+// Covers the interval of a client's progress reports, and TCP's retransmissions on a full link.
+constexpr Duration kTransferProgressLifetime = std::chrono::seconds(3);
 
 bool is_usable(const ClientConnection& connection) {
   return connection.get_state() == State::kActive || connection.get_state() == State::kAwaitingMap;
@@ -27,6 +30,11 @@ uint64_t count_payload_bytes(const wire::DataRequest& message) {
   uint64_t byte_count = 0;
   for (const auto& extent : message.flush().extents()) byte_count += get_payload_bytes(extent);
   return byte_count;
+}
+
+// A client sends an empty batch while a frame from this target arrives slowly.
+bool is_progress_report(const wire::ClientBatch& batch) {
+  return batch.requests().empty() && batch.ByteSizeLong() == 0;
 }
 
 Status validate_batch(const ReceivedMessage& message, const ClientConnection& connection) {
@@ -73,6 +81,7 @@ void ClientTable::handle_message(ReceivedMessage message) {
     return;
   }
   if (!message.payload.empty()) client->second.is_congested = true;
+  if (is_progress_report(message.header.client_batch())) record_transfer_progress(client->second);
   connection->set_read_budget(
       std::clamp(options_.max_pending_bytes / clients_.size(), kMinReadBudget, kMaxReadBudget));
 
@@ -179,14 +188,30 @@ void ClientTable::resume_after_map_change() {
   }
 }
 
+void ClientTable::record_transfer_progress(Client& client) {
+  client.transfer_expiry_time = runtime_.get_time() + kTransferProgressLifetime;
+}
+
+void ClientTable::acknowledge_partial_frame(Client& client) {
+  ClientConnection& connection = *client.connection;
+  if (connection.get_state() == State::kRefused) return;
+  record_transfer_progress(client);
+  if (connection.is_active()) contacts_.record_message(connection.get_session());
+  // A connection for fragment requests has this state until its first frame is complete.
+  if (connection.get_state() == State::kAwaitingHello) client.inactive_time = {};
+  connection.answer_probe();  // The client's probe is queued behind the frame.
+}
+
 void ClientTable::check_timeouts() {
   contacts_.count_interval(options_.heartbeat_interval, is_manager_responsive_);
   std::vector<ConnectionId> timed_out;
   for (auto& [id, client] : clients_) {
+    if (take_receive_progress(network_, id)) acknowledge_partial_frame(client);
     const uint64_t unsent_bytes = client.connection->get_unsent_bytes();
     const bool is_draining = unsent_bytes < client.previous_unsent_bytes;
     client.previous_unsent_bytes = unsent_bytes;
-    client.was_congested = client.is_congested || is_draining;
+    client.was_congested =
+        client.is_congested || is_draining || runtime_.get_time() < client.transfer_expiry_time;
     client.is_congested = false;
 
     client.inactive_time += options_.heartbeat_interval;

@@ -67,6 +67,7 @@ class ClientTable {
     bool is_congested = false;
     bool was_congested = false;
     uint64_t previous_unsent_bytes = 0;
+    TimePoint transfer_expiry_time = TimePoint::min();  // Of the last progress within a frame.
   };
   struct SessionState {
     uint64_t generation = 0;
@@ -76,6 +77,8 @@ class ClientTable {
   [[nodiscard]] const Client* find_client(SessionId session) const;
   void activate_if_ready(ClientConnection& connection);
   void handle_keepalive(const ClientConnection& connection, const wire::Keepalive& keepalive);
+  void record_transfer_progress(Client& client);
+  void acknowledge_partial_frame(Client& client);
   void refuse(ClientConnection& connection);
   void suspend(ClientConnection& connection);
   // Tells the client if its session may resume. Returns false while it may not.

@@ -137,6 +137,7 @@ void Connection::read_frames() {
   std::vector<Frame> frames;
   for (int count = 0; count < kMaxTransfersPerTurn && !is_closed_ && !is_paused_; ++count) {
     const Result<bool> has_more = reader_.read_from_socket(socket_.native_handle(), frames);
+    if (reader_.take_received_size() > 0) has_receive_progress_ = frames.empty();
     if (!frames.empty()) inbox_.add_frames(id_, peer_role_, features_, std::exchange(frames, {}));
     if (!has_more) return fail(has_more.error());
     if (!*has_more) return;

@@ -27,6 +27,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void write_directly();
   [[nodiscard]] size_t get_queued_bytes() const { return queued_bytes_; }
   [[nodiscard]] uint64_t get_peer_serial() const { return peer_serial_; }
+  bool take_receive_progress() { return has_receive_progress_.exchange(false); }
 
   // These run on the loop's thread, or after it has stopped.
   void start(Result<AuthenticatedSocket> socket);
@@ -55,6 +56,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::atomic<size_t> queued_bytes_ = 0;
   std::atomic<uint64_t> peer_serial_ = 0;
   std::atomic<bool> is_send_pending_ = false;
+  std::atomic<bool> has_receive_progress_ = false;
   std::atomic<bool> is_paused_ = false;
   std::atomic<bool> is_close_requested_ = false;
 

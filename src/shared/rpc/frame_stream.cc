@@ -124,6 +124,7 @@ Result<bool> FrameReader::read_plaintext(int socket, std::vector<Frame>& frames)
                    iovec{lookahead.data(), lookahead.size()}};
   const auto size = receive_parts(socket, parts);
   SEAMFS_RETURN_IF_ERROR(size);
+  received_size_ += *size;
   const size_t direct_size = std::min(*size, destination.size());
   SEAMFS_RETURN_IF_ERROR(parser_.commit_bytes(direct_size, frames));
   SEAMFS_RETURN_IF_ERROR(parser_.parse_bytes(lookahead.first(*size - direct_size), frames));
@@ -136,6 +137,7 @@ Result<bool> FrameReader::read_ciphertext(int socket, std::vector<Frame>& frames
   const auto size = receive_parts(socket, {&part, 1});
   SEAMFS_RETURN_IF_ERROR(size);
   if (*size == 0) return false;
+  received_size_ += *size;
   std::copy_n(partial_record_.data(), partial_record_.size(), scratch.data());
 
   std::span<std::byte> input = scratch.first(partial_record_.size() + *size);

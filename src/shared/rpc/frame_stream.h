@@ -52,6 +52,8 @@ class FrameReader {
   // Makes one system call, appends complete frames to `frames`, also on failure, and returns
   // false if it emptied the socket. The end of the stream is ECONNRESET.
   Result<bool> read_from_socket(int socket, std::vector<Frame>& frames);
+  // Returns the bytes that were read from the socket since the last call.
+  size_t take_received_size() { return std::exchange(received_size_, 0); }
 
  private:
   Result<bool> read_plaintext(int socket, std::vector<Frame>& frames);
@@ -61,6 +63,7 @@ class FrameReader {
   FrameParser parser_;
   std::optional<RecordDecryptor> decryptor_;
   Buffer partial_record_;
+  size_t received_size_ = 0;
 };
 
 }  // namespace seamfs::rpc

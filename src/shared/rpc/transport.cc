@@ -3,6 +3,7 @@
 #include <map>
 
 #include "shared/common/address.h"
+#include "shared/protocol/receive_progress.h"
 #include "shared/rpc/connection.h"
 #include "shared/rpc/listener_table.h"
 #include "shared/rpc/node_certificate.h"
@@ -19,7 +20,9 @@ ConnectionId allocate_connection_id() {
   return ++last_id;
 }
 
-class TcpTransport final : public Transport, private FrameInbox::Receiver {
+class TcpTransport final : public Transport,
+                           public ReceiveProgressSource,
+                           private FrameInbox::Receiver {
  public:
   // Without `parent_listeners`, the transport has listening sockets of its own.
   static Result<std::unique_ptr<Transport>> start(const TransportOptions& options,
@@ -159,6 +162,11 @@ class TcpTransport final : public Transport, private FrameInbox::Receiver {
   [[nodiscard]] size_t get_queued_bytes(ConnectionId id) const override {
     const Entry* entry = find_entry(id);
     return entry != nullptr ? entry->connection->get_queued_bytes() : 0;
+  }
+
+  bool take_receive_progress(ConnectionId id) override {
+    const Entry* entry = find_entry(id);
+    return entry != nullptr && entry->connection->take_receive_progress();
   }
 
   void set_receive_paused(ConnectionId id, bool is_paused) override {

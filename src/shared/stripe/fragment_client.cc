@@ -2,6 +2,7 @@
 
 #include "shared/cluster/target_address.h"
 #include "shared/protocol/conversions.h"
+#include "shared/protocol/receive_progress.h"
 
 namespace seamfs::stripe {
 namespace {
@@ -227,7 +228,8 @@ void FragmentClient::close_link(TargetId target, std::string_view reason) {
 void FragmentClient::check_timeouts() {
   const TimePoint now = runtime_.get_time();
   std::vector<TargetId> expired_targets;
-  for (const auto& [target, link] : links_) {
+  for (auto& [target, link] : links_) {
+    if (take_receive_progress(network_, link.connection)) link.last_progress_time = now;
     const bool is_idle = link.pending.empty();
     // A task takes as long as its stripe is fragmented, and each of its requests has a timeout.
     const auto oldest = std::ranges::find_if(link.pending, [](const auto& entry) {

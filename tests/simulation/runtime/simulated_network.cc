@@ -3,6 +3,8 @@
 namespace seamfs::simulation {
 namespace {
 
+constexpr size_t kSegmentBytes = 1460;
+
 Buffer concatenate_buffers(BufferList buffers) {
   if (buffers.empty()) return {};
   if (buffers.size() == 1) return std::move(buffers.front());
@@ -91,6 +93,20 @@ size_t SimulatedNetwork::get_queued_bytes(ConnectionId connection) const {
   if (found == endpoints_.end()) return 0;
   const size_t byte_count = found->second.get_peer()->inbound_bytes;
   return byte_count - std::min(byte_count, fabric_.options_.socket_buffer_bytes);
+}
+
+// TCP shares a limited link among its connections, so each one's first message makes progress.
+bool SimulatedNetwork::take_receive_progress(ConnectionId connection) {
+  const auto found = endpoints_.find(connection);
+  if (fabric_.links_.empty() || found == endpoints_.end()) return false;
+  const Fabric::EndpointHandle& local = found->second;
+  const std::string& sender_name = fabric_.get_node_name(local.get_peer());
+  const bool is_rate_limited = fabric_.links_[name_].inbound.bytes_per_second != 0 ||
+                               fabric_.links_[sender_name].outbound.bytes_per_second != 0;
+  return is_rate_limited && !local->inbound.empty() &&
+         local->inbound.front().byte_count > kSegmentBytes &&
+         local->inbound.front().arrival_time > fabric_.loop_.get_time() &&
+         !fabric_.is_delivery_stalled(local);
 }
 
 void SimulatedNetwork::set_receive_paused(ConnectionId connection, bool is_paused) {

@@ -2,12 +2,13 @@
 
 #include <optional>
 
+#include "shared/protocol/receive_progress.h"
 #include "simulation/runtime/fabric.h"
 
 namespace seamfs::simulation {
 
 // The Network of one simulated process. An address is any string.
-class SimulatedNetwork : public Network {
+class SimulatedNetwork : public Network, public ReceiveProgressSource {
  public:
   SimulatedNetwork(Fabric& fabric, SimulatedRuntime& runtime, std::string name, Role role);
 
@@ -17,6 +18,7 @@ class SimulatedNetwork : public Network {
   void send(ConnectionId connection, wire::Envelope header, BufferList payload = {}) override;
   void close(ConnectionId connection) override;
   [[nodiscard]] size_t get_queued_bytes(ConnectionId connection) const override;
+  bool take_receive_progress(ConnectionId connection) override;
   void set_receive_paused(ConnectionId connection, bool is_paused) override;
   [[nodiscard]] const PeerIdentity* find_peer(ConnectionId connection) const override;
 

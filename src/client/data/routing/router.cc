@@ -98,6 +98,8 @@ void Router::update_links(const std::vector<GroupId>& changed_groups) {
   for (const auto& [id, target] : session_.get_map().targets) {
     if (target.is_unreachable() && target.is_up()) primaries.insert(id);
   }
+  // These are the evidence of an isolation.
+  for (const TargetId target : reachability_.get_failing_targets()) primaries.insert(target);
   ServerLink::Listener& link_listener = *this;
   for (const TargetId server : primaries) {
     links_.try_emplace(server, runtime_, network_, session_, link_listener, server);
@@ -421,8 +423,10 @@ void Router::start_liveness_timer() {
       const bool is_busy = busy_servers.contains(server) || reachability_.has_failing_link();
       if (is_busy || is_idle_probing_) link.check_liveness(is_busy ? kBusyProbeDelay : idle_delay);
     }
-    reachability_.check_links(links_);
-    if (reachability_.needs_more_links()) send_keepalive();
+    reachability_.check_links(links_, session_.get_map());
+    for (const TargetId target : reachability_.get_unprobed_targets()) {
+      if (ServerLink* link = connect_link(target)) link->send_probe();
+    }
     request_relays();
     start_liveness_timer();
   });

@@ -5,6 +5,7 @@
 #include "client/data/routing/lookups.h"
 #include "shared/cluster/target_address.h"
 #include "shared/common/test_hooks.h"
+#include "shared/protocol/receive_progress.h"
 
 namespace seamfs::client {
 namespace {
@@ -84,6 +85,8 @@ bool ServerLink::has_server_restarted() const {
 }
 
 void ServerLink::send(wire::DataRequest request, const BufferList& payload) {
+  // The server needs the hello to credit the session with the progress of a large frame.
+  if (!payload.empty() && batch_.client_batch().has_hello()) send_batch();
   for (const Buffer& buffer : payload) {
     payload_bytes_ += buffer.size();
     payload_.push_back(buffer);
@@ -114,6 +117,13 @@ void ServerLink::request_relay(TargetId primary) {
 }
 
 void ServerLink::check_liveness(int probe_delay) {
+  if (take_receive_progress(network_, connection_)) {
+    record_contact();
+    // A callback may be queued behind that frame. An empty batch stops the server's timeout.
+    send_batch();
+    batch_.mutable_client_batch();
+    send_batch();
+  }
   const bool is_unanswered = is_in_use() && (probe_age_ || failure_count_ > 0);
   unanswered_interval_count_ = is_unanswered ? unanswered_interval_count_ + 1 : 0;
   if (!is_connected()) return;
@@ -125,10 +135,21 @@ void ServerLink::check_liveness(int probe_delay) {
     ++failure_count_;
     connect();
   } else if (++silent_interval_count_ >= probe_delay) {
-    probe_age_ = 0;
-    batch_.mutable_client_batch()->set_is_probe(true);
-    send_batch();
+    send_probe();
   }
+}
+
+void ServerLink::send_probe() {
+  if (!probe_age_) probe_age_ = 0;
+  batch_.mutable_client_batch()->set_is_probe(true);
+  send_batch();
+}
+
+void ServerLink::record_contact() {
+  failure_count_ = 0;
+  unanswered_interval_count_ = 0;
+  silent_interval_count_ = 0;
+  probe_age_.reset();
 }
 
 void ServerLink::handle_message(ReceivedMessage message) {
@@ -136,10 +157,7 @@ void ServerLink::handle_message(ReceivedMessage message) {
     handle_close(message.connection, {EPROTO, "expected a ServerBatch"});
     return;
   }
-  failure_count_ = 0;
-  unanswered_interval_count_ = 0;
-  silent_interval_count_ = 0;
-  probe_age_.reset();
+  record_contact();
   if (!message.payload.empty()) last_payload_time_ = runtime_.get_time();
   listener_.handle_batch(server_, message.header.server_batch(), std::move(message.payload));
 }

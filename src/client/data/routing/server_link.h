@@ -9,7 +9,8 @@
 namespace seamfs::client {
 
 // The connection of one session to one target of a storage server. Batches requests, reconnects
-// with exponential back-off and replaces a connection that does not answer probes.
+// with exponential back-off and replaces a connection that does not answer probes. Any part of a
+// frame counts as an answer.
 class ServerLink : private ConnectionHandler {
  public:
   class Listener {
@@ -46,7 +47,8 @@ class ServerLink : private ConnectionHandler {
   // remain.
   bool send_overdue_batch(TimePoint deadline);
 
-  // Both require is_connected().
+  // These require is_connected().
+  void send_probe();
   void send_keepalive();
   // Asks the target to tell `primary` that the session is live (L9).
   void request_relay(TargetId primary);
@@ -57,6 +59,7 @@ class ServerLink : private ConnectionHandler {
  private:
   void handle_message(ReceivedMessage message) override;
   void handle_close(ConnectionId connection, const Error& reason) override;
+  void record_contact();
   void add_request(wire::DataRequest request);
   void send_batch();
 

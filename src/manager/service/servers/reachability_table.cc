@@ -24,6 +24,11 @@ constexpr Duration kIsolationReportLifetime = 4s;
 
 bool ReachabilityTable::Link::is_overdue() const { return overdue_duration >= kMinOverdueDuration; }
 
+bool ReachabilityTable::Client::exceeds_overdue_limit() const {
+  return std::cmp_greater(std::ranges::count_if(std::views::values(links), &Link::is_overdue),
+                          max_overdue_count);
+}
+
 void ReachabilityTable::add_client_report(SessionId session, bool is_isolated,
                                           const std::set<ServerId>& unreachable_servers,
                                           TimePoint now) {
@@ -42,8 +47,11 @@ void ReachabilityTable::add_client_report(SessionId session, bool is_isolated,
   }
 }
 
-void ReachabilityTable::add_overdue_report(SessionId session, ServerId server, TimePoint now) {
-  Link& link = clients_[session].links[server];
+void ReachabilityTable::add_overdue_report(SessionId session, ServerId server,
+                                           size_t max_overdue_count, TimePoint now) {
+  Client& client = clients_[session];
+  client.max_overdue_count = max_overdue_count;
+  Link& link = client.links[server];
   if (now - link.overdue_time <= kMaxReportInterval)
     link.overdue_duration += now - link.overdue_time;
   link.report_time = link.overdue_time = now;
@@ -73,17 +81,15 @@ bool ReachabilityTable::is_unresponsive(SessionId session, TimePoint now) const 
   const auto client = clients_.find(session);
   if (client == clients_.end()) return false;
   const auto links = std::views::values(client->second.links);
-  int overdue_count = 0;
   TimePoint start_time = now;
   for (const Link& link : links | std::views::filter(&Link::is_overdue)) {
-    ++overdue_count;
     start_time = std::min(start_time, link.overdue_time - link.overdue_duration);
   }
   const bool has_handover_failed = now - start_time >= kMinOverdueDuration + kHandoverTimeout;
   return std::ranges::any_of(links, [&](const Link& link) {
     if (!link.is_overdue() || now - link.overdue_time > kMaxReportInterval) return false;
     return client->second.is_isolated || !SEAMFS_RULE("L14.witness") ||
-           (has_handover_failed && (link.is_reported_by_client || overdue_count >= 2));
+           (has_handover_failed && client->second.exceeds_overdue_limit());
   });
 }
 
@@ -92,7 +98,8 @@ ReachabilityTable::SessionsByServer ReachabilityTable::list_unreachable_servers(
   SessionsByServer servers;
   std::map<ServerId, int> current_report_counts;
   for (const auto& [session, client] : clients_) {
-    if (client.is_isolated) continue;
+    // Each handover would restart the fence of that client's suspension.
+    if (client.is_isolated || client.exceeds_overdue_limit()) continue;
     for (const auto& [server, link] : client.links) {
       if (!link.is_reported_by_client && !link.is_overdue()) continue;
       servers[server].insert(session);
