@@ -149,13 +149,12 @@ bool can_list_directory(const std::function<void(Fabric&, const std::string&)>& 
 
 void isolate_leader(Fabric& fabric, const std::string& leader) { fabric.isolate_node(leader); }
 
-// See journal/leader-unreachable-for-clients.md.
 TEST(LinkFaultTest, LeaderThatNoClientReachesIsReplaced) {
   EXPECT_TRUE(can_list_directory(isolate_leader));
   const bool is_available = can_list_directory([](Fabric& fabric, const std::string& leader) {
     fabric.partition_nodes(leader, get_client_name(0));
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_available), "is_available");
+  EXPECT_TRUE(is_available);
 }
 
 // See journal/mtu-mismatch-at-the-leader.md. The fault does not affect the simulated etcd.

@@ -33,6 +33,7 @@ class ControlService {
   void complete_batch();
 
   [[nodiscard]] const ServerRegistry& get_servers() const { return servers_; }
+  [[nodiscard]] const SessionTable& get_sessions() const { return sessions_; }
   [[nodiscard]] const LossTable& get_losses() const { return losses_; }
   [[nodiscard]] const ReservationTable& get_reservations() const { return reservations_; }
   [[nodiscard]] const StripeRepairTable& get_stripe_repairs() const { return stripe_repairs_; }

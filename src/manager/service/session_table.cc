@@ -18,6 +18,8 @@ constexpr Duration kMinSavedSilence = 2s;
 // A new leader gives a client at least this long to find it.
 constexpr Duration kMinReconnectTimeout = 2s;
 constexpr Duration kMaxCheckInterval = 1s;
+constexpr Duration kMaxRelayInterval = 3s;
+constexpr Duration kMaxRelayDuration = 15s;
 constexpr size_t kMaxOpenFileCount = 1'000'000;
 // A session with more open files counts as having all files open in a grace period.
 constexpr size_t kMaxListedFilesPerSession = 16'384;
@@ -245,7 +247,15 @@ void SessionTable::handle_keepalives(const wire::SessionReport& report) {
     if (!is_active(id) || !SEAMFS_RULE("L10.relay")) continue;
     SEAMFS_COVER("manager.keepalive_relayed");
     record_contact(sessions_.at(id));
+    const TimePoint now = state_.get_active_time();
+    const Duration interval = now - std::exchange(last_relay_time_, now);
+    relay_duration_ = interval <= kMaxRelayInterval ? relay_duration_ + interval : Duration::zero();
   }
+}
+
+bool SessionTable::is_unreachable_for_clients() const {
+  return relay_duration_ > kMaxRelayDuration &&
+         state_.get_active_time() - last_relay_time_ <= kMaxRelayInterval;
 }
 
 void SessionTable::handle_report(const Request& request) {
@@ -400,6 +410,7 @@ void SessionTable::record_contact(Session& session) {
 
 void SessionTable::grant_session(Session& session, const Request& request, bool is_urgent) {
   record_contact(session);  // Commits before the grant is sent.
+  relay_duration_ = {};
   session.connection_sequence = std::max(session.connection_sequence, request.connection_sequence);
   wire::ManagerResponse response;
   wire::SessionGrant& grant = *response.mutable_session();

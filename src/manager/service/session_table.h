@@ -54,6 +54,9 @@ class SessionTable {
   // Fails with ESHUTDOWN unless the session is active.
   Status check_active(SessionId id) const;
 
+  // True if clients have long been heard only through servers, and none directly.
+  [[nodiscard]] bool is_unreachable_for_clients() const;
+
   // Performs both steps of expiry and of suspension. Called periodically.
   void check_timeouts();
 
@@ -107,6 +110,8 @@ class SessionTable {
   std::map<SessionId, Session> sessions_;
   std::map<uint64_t, SessionId> session_by_nonce_;
   TimePoint last_check_time_;
+  TimePoint last_relay_time_;
+  Duration relay_duration_{};  // Covered by relayed keepalives since the last direct renewal.
 };
 
 }  // namespace seamfs
