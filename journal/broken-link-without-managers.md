@@ -12,7 +12,7 @@
   `ReadWithoutManagersSkipsAWriterThatNoPeerHearsAnyMore` shows that a dead client still stops no read.
 - **Cost.** Reads under that writer's leases, and size queries that need its flush, wait until the link or a manager returns. Without
   managers a client probes each idle link every 4 s, also in a large cluster. Two messages have a new field, which 0.2.0 ignores.
-- **Limits.** A writer that reaches no target that shares a group with the primary still counts as absent there. A client of 0.2.0 asks
-  for no relay.
-- **Open.** `WriterThatMissesAWholeGroupWithoutManagersIsNotSkipped` is expected to fail. No fix was attempted: it needs a relay between
-  servers that exchange no heartbeats, which is a protocol change.
+- **The same mistake elsewhere.** A writer that reached no target that shares a group with the primary still counted as absent there.
+  It now also asks two servers that answer it. One that gets no heartbeats from the primary connects to it (`ContactRelay`):
+  `WriterThatMissesAWholeGroupWithoutManagersIsNotSkipped`.
+- **Limits.** A client of 0.2.0 asks for no relay, and the second kind of relay needs format 3.

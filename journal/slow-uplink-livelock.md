@@ -17,3 +17,5 @@
   processes, 4.7 MB took 40 s at 1 Mbit/s with three servers, and 45 s at 2 Mbit/s with six. No read was stale.
 - **Cost.** Readers wait for a slow writer as long as its transfer takes. A client that stops within a frame is overdue up to 3 s later.
 - **Limits.** A server of 0.2.0 does not acknowledge parts. A flow that packet loss stalls for 5 s still counts as a broken link.
+  On a slow downlink every holder of a stripe seems late, so the reader also decodes. A read of 4.7 MB at 3 Mbit/s took 63 s and
+  caused ten times that traffic.

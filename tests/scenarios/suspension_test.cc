@@ -506,7 +506,6 @@ TEST(ReachabilityTest, BrokenLinkWithoutManagersHidesNoWrite) {
   EXPECT_TRUE(is_write_read_without_managers(2, /*is_one_way=*/false));
 }
 
-// An open bug, marked as an expected failure. See journal/broken-link-without-managers.md.
 TEST(ReachabilityTest, WriterThatMissesAWholeGroupWithoutManagersIsNotSkipped) {
   SimulatedCluster cluster{{.server_count = 6, .client_count = 2, .manager = {.group_count = 1}}};
   ASSERT_OK(cluster.connect_clients());
@@ -523,8 +522,7 @@ TEST(ReachabilityTest, WriterThatMissesAWholeGroupWithoutManagersIsNotSkipped) {
   const auto read = reader.start_read(kRecord);
   cluster.run_for(60s);
   cluster.get_fabric().heal_partitions();
-  const bool is_write_visible = read.wait_for_result() == make_bytes(kRecord, 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_write_visible), "is_write_visible");
+  EXPECT_TRUE(read.wait_for_result() == make_bytes(kRecord, 2));
   ASSERT_OK(writer.sync());
   EXPECT_EQ(reader.start_read(kRecord).wait_for_result(), make_bytes(kRecord, 2));
 }

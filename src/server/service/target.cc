@@ -86,6 +86,7 @@ void Target::run_periodic_work() {
   manager_.send_heartbeat();
   clients_.set_manager_responsive(manager_.is_manager_responsive());
   clients_.check_timeouts();
+  contact_relay_.send_relays();
   primary_->check_timeouts();
   fragments_.get_maintenance().run_periodic_work();
 }
@@ -191,7 +192,13 @@ void Target::handle_message(ReceivedMessage message) {
     fragments_.add_connection(message.connection);
     fragments_.handle_message(std::move(message));
   } else if (message.peer_role == Role::kClient) {
+    contact_relay_.record_requests(message.header.client_batch());
     clients_.handle_message(std::move(message));
+  } else if (message.peer_role == Role::kServer &&
+             message.header.peer_message().has_heartbeat_reply()) {
+    // From a ContactRelay. The replies to this target's heartbeats arrive on its own connections.
+    clients_.get_contacts().record_relayed_contacts(
+        message.header.peer_message().heartbeat_reply());
   } else if (message.peer_role == Role::kServer && message.header.has_peer_message()) {
     replicator_->handle_peer_message(std::move(message));
   } else {

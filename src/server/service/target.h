@@ -7,6 +7,7 @@
 
 #include "server/fragments/fragment_service.h"
 #include "server/fragments/stripe_locator.h"
+#include "server/service/contact_relay.h"
 #include "server/service/disk.h"
 #include "server/service/performance_monitor.h"
 #include "server/service/primary.h"
@@ -76,6 +77,7 @@ class Target final : private ConnectionHandler,
   wire::TargetStatistics counters_;
   ManagerSession manager_;
   ClientTable clients_;
+  ContactRelay contact_relay_{runtime_, network_, manager_.get_map(), clients_.get_contacts(), id_};
   std::unique_ptr<Replicator> replicator_;
   std::optional<Primary> primary_;
   std::optional<PerformanceMonitor> performance_monitor_;  // From the first map on.

@@ -19,6 +19,7 @@ constexpr Duration kMaxLazyDelay = std::chrono::milliseconds(1500);
 constexpr int kBusyProbeDelay = 2;
 constexpr int kMinIdleProbeDelay = 4;
 constexpr int kMaxIdleProbesPerInterval = 5;
+constexpr size_t kFurtherRelayCount = 2;
 
 const wire::Lease* find_granted_lease(const wire::DataResponse& response) {
   if (response.has_lease()) return &response.lease();
@@ -30,6 +31,18 @@ std::optional<Phase> get_phase(const wire::DataRequest& request, bool has_payloa
   if (request.has_read()) return Phase::kLookup;
   if (request.has_lease()) return Phase::kLeaseRequest;
   return std::nullopt;
+}
+
+// Returns targets of up to kFurtherRelayCount servers, whose links have no unanswered probe.
+std::set<TargetId> select_responsive_targets(const std::map<TargetId, ServerLink>& links) {
+  std::set<TargetId> targets;
+  std::set<ServerId> servers;
+  for (const auto& [target, link] : links) {
+    if (!link.is_connected() || link.get_unanswered_interval_count() > 0) continue;
+    if (servers.insert(get_server_id(target)).second) targets.insert(target);
+    if (targets.size() == kFurtherRelayCount) break;
+  }
+  return targets;
 }
 
 }  // namespace
@@ -148,8 +161,9 @@ ServerLink* Router::connect_link(TargetId target) {
 // A primary without a manager would otherwise let reads skip this client's unsaved writes (L9).
 void Router::request_relays() {
   if (is_stopped_ || !is_idle_probing_) return;
-  const auto relays = select_relay_targets(session_.get_map(), reachability_.get_failing_targets());
-  for (const auto& [primary, peers] : relays) {
+  auto relays = select_relay_targets(session_.get_map(), reachability_.get_failing_targets());
+  for (auto& [primary, peers] : relays) {
+    peers.merge(select_responsive_targets(links_));  // The client may miss all of those peers too.
     for (const TargetId peer : peers) {
       if (ServerLink* link = connect_link(peer)) link->request_relay(primary);
     }
