@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 from local_cluster import RECORD_SIZE
@@ -83,6 +84,25 @@ def test_late_append_reply_exposes_no_zeros_beyond_the_end(private_cluster, priv
         with delay_reply(private_cluster, "server", lambda: caller.append_write(b"+")):
             assert caller.read_splice(100, 0) in (b"f", b"f+")
         assert caller.read_splice(100, 0) == b"f+"
+
+
+def test_splices_beside_an_append_at_an_outdated_size_return_no_zeros(directories, descriptors):
+    """The read-ahead of a splice covers the page at which the kernel places the append."""
+
+    def check_content(caller):
+        assert caller.read_splice(100, 0) in (b"f", b"f+")
+
+    with contextlib.ExitStack() as stack:
+        path = directories[0] / "file"
+        callers = [stack.enter_context(Caller(path, is_traceable=True)) for _ in range(4)]
+        pool = stack.enter_context(ThreadPoolExecutor(1))
+        for _ in range(100):
+            os.pwrite(descriptors[0], b"f" * INITIAL_SIZE, 0)
+            os.fsync(descriptors[0])
+            os.ftruncate(descriptors[1], 1)
+            append = pool.submit(callers[0].append_write, b"+")
+            with repeat_in_background(*(partial(check_content, caller) for caller in callers)):
+                assert append.result() == 1
 
 
 @pytest.mark.parametrize("writer_index", [0, 1])

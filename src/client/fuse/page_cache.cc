@@ -13,6 +13,7 @@ constexpr Duration kMinFillTimeout = std::chrono::milliseconds(20);
 constexpr Duration kMaxFillTimeout = std::chrono::seconds(2);
 // Lets the caller of a READ use its pages, which it would otherwise request again.
 constexpr Duration kMinPageLifetime = std::chrono::milliseconds(1);
+constexpr int kMaxShortReadCount = 1000;
 
 }  // namespace
 
@@ -130,15 +131,24 @@ Result<ReadResult> PageCache::read_under_lease(KernelInode& inode, HandleId hand
     SEAMFS_RETURN_IF_ERROR(client_.call(&Client::lease_for_external_cache, handle,
                                         get_first_piece(rest), static_cast<ExternalCache*>(this)));
   }
-  auto result = client_.call(&Client::read, handle, range);
-  if (result && result->length == range.size() && range.end == inode.size.get_known_size()) {
-    // The kernel reads nothing past the size, so the last page must report a lost end (R8).
-    SEAMFS_RETURN_IF_ERROR(
-        client_.call(&Client::read, handle, ByteRange{range.end, range.end + 1}));
+  for (int count = 0; count < kMaxShortReadCount; ++count) {
+    const KernelSize::Snapshot sizes = inode.size.take_snapshot();
+    auto result = client_.call(&Client::read, handle, range);
+    if (result && result->length == range.size() && range.end == inode.size.get_known_size()) {
+      // The kernel reads nothing past the size, so the last page must report a lost end (R8).
+      SEAMFS_RETURN_IF_ERROR(
+          client_.call(&Client::read, handle, ByteRange{range.end, range.end + 1}));
+    }
+    if (!result || result->length == range.size()) return result;
+    const uint64_t end = range.begin + result->length;
+    SEAMFS_RETURN_IF_ERROR(sizes_.prepare_short_read(inode, end));
+    // A larger cached size falls only to the known one, which a write may have raised since the
+    // read.
+    const bool has_shrunk =
+        sizes.known_size > end || sizes.may_be_larger || sizes.is_lowering_pending;
+    if (!has_shrunk || inode.size.get_known_size() <= end) return result;
   }
-  if (!result || result->length == range.size()) return result;
-  SEAMFS_RETURN_IF_ERROR(sizes_.prepare_short_read(inode, range.begin + result->length));
-  return result;
+  return make_error(ESTALE, "reads of inode={} keep ending below its size", inode.id);
 }
 
 void PageCache::drop_written_pages(const KernelInode& inode, ByteRange range) {

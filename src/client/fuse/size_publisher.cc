@@ -1,6 +1,7 @@
 #include "client/fuse/size_publisher.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <thread>
@@ -36,6 +37,16 @@ void SizePublisher::record_growth(KernelInode& inode, uint64_t end) {
   if (!inode.has_pages) return;
   const uint64_t old_size = inode.size.take_snapshot().min_cached_size;
   if (old_size < end) prepare_growth(inode, old_size, end);
+}
+
+// The kernel drops the pages of a write before it applies `end`. A READ that held one of them would
+// time out in prepare_short_read(), and its earlier pages would keep their zeros. So no READ may
+// extend beyond the file's last page.
+void SizePublisher::prepare_write_reply(KernelInode& inode, uint64_t end) {
+  const uint64_t known_size = inode.size.get_known_size();
+  if (end <= known_size) return;
+  std::ignore = lower_size(inode);
+  notifier_.invalidate_pages(inode.id, {known_size + getpagesize() - 1, kMaxFileBytes + 1});
 }
 
 // The pages from `old_size` on may hold zeros that are no file content: from a short READ, or from

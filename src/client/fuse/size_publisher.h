@@ -23,6 +23,9 @@ class SizePublisher {
   Result<FileAttributes> query_attributes(KernelInode& inode);
   // This node has written up to `end`. Call before the reply. May wait for a READ request.
   void record_growth(KernelInode& inode, uint64_t end);
+  // Call before a reply to WRITE whose `end` may exceed the known size. May wait for a READ
+  // request.
+  void prepare_write_reply(KernelInode& inode, uint64_t end);
   // Gives the kernel the known size, by the next two calls.
   Status publish_size(KernelInode& inode, bool waits_for_root = false);
   // May wait for a READ request.

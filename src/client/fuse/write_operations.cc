@@ -84,6 +84,8 @@ Status handle_write(Request& request, fuse_ino_t inode_id, const char* data, siz
   if (evidence.may_be_append && mount.appender.is_next_piece(piece)) evidence.is_locked = true;
 
   const auto call = classify_write(request, piece, evidence);
+  // Earlier replies belong to calls that have ended, so no READ needs to wait for this one.
+  if (call && call->byte_count == size && evidence.is_locked) inode->size.record_locked_request();
   const auto file_range =
       call ? write_piece(mount, *inode, piece, *call) : std::unexpected(call.error());
   if (file_range && !file_range->empty()) record_written_range(mount, *inode, *file_range);
@@ -97,6 +99,7 @@ Status handle_write(Request& request, fuse_ino_t inode_id, const char* data, siz
   if (!call || call->kind != WriteKind::kPositioned) {
     inode->size.record_append_piece(end, !file_range);
   }
+  if (file_range) mount.sizes.prepare_write_reply(*inode, end);
   const bool is_answered = request.reply([&](fuse_req_t fuse_request) {
     if (!file_range) return fuse_reply_err(fuse_request, file_range.error().code);
     inode->size.record_write_reply(request.origin, end, evidence.is_locked);
