@@ -8,10 +8,10 @@ add_test(NAME simulator.metadata_loss
 add_test(NAME simulator.beyond_fault_model
          COMMAND seamfs_simulator --mode beyond --seeds 1..300 --jobs 6)
 add_test(NAME simulator.seeds_that_failed
-         COMMAND seamfs_simulator --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/failed_seeds.txt --jobs 2)
+         COMMAND seamfs_simulator --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/failed_seeds.txt --jobs 6)
 add_test(NAME simulator.seeds_that_failed_beyond_fault_model
          COMMAND seamfs_simulator --mode beyond
-                 --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/failed_seeds.txt --jobs 2)
+                 --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/failed_seeds.txt --jobs 6)
 add_test(NAME simulator.absent_managers
          COMMAND seamfs_simulator --seeds 1..40 --faults manager_absence --jobs 2)
 add_test(NAME simulator.broken_links COMMAND seamfs_simulator --seeds 1..40 --faults links_ --jobs 2)
