@@ -6,10 +6,12 @@
   for the other until the read gave up after 2 s, and the size then exposed its zeros.
 - **A second cause,** which the new test showed. A short read lowered the kernel's size only to the known one. A write that landed after
   the read had raised that, so the written bytes read as zeros.
+- **A third cause,** once in 5,000 rounds of that test. A notification that had waited for page reads then raised the kernel's size to the one from before the truncate.
 - **Wrong guess.** That load had delayed the appending thread for over 2 s. A longer busy loop did not reproduce the failure.
 - **Fix.** Before such a reply the mount lowers the kernel's size, and waits for the reads beyond the last page. A short read of a file
-  that has shrunk is repeated if the file has grown since. An append of one piece proves that earlier replies are applied, so reads no longer wait for it.
+  that has shrunk is repeated if the file has grown since. A notification checks its size again after the wait, and a short read waits for one in progress.
+  An append of one piece proves that earlier replies are applied, so reads no longer wait for it.
 - **Failed attempt.** Waiting for the read of the last page too, which added seconds to each such append.
-- **Test.** `test_splices_beside_an_append_at_an_outdated_size_return_no_zeros` repeats both races and forces neither. It failed in 4 of 4 runs without the fix.
+- **Test.** `test_splices_beside_an_append_at_an_outdated_size_return_no_zeros` repeats these races and forces none. It failed in 4 of 4 runs without the fix.
 - **Limit,** from reading. A thread that the scheduler delays for over 2 s between the reply and the kernel's update could still expose the zeros.
 - **Cost.** One lookup for an append at an outdated, larger size.

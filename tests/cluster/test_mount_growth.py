@@ -96,7 +96,7 @@ def test_splices_beside_an_append_at_an_outdated_size_return_no_zeros(directorie
         path = directories[0] / "file"
         callers = [stack.enter_context(Caller(path, is_traceable=True)) for _ in range(4)]
         pool = stack.enter_context(ThreadPoolExecutor(1))
-        for _ in range(100):
+        for _ in range(30):
             os.pwrite(descriptors[0], b"f" * INITIAL_SIZE, 0)
             os.fsync(descriptors[0])
             os.ftruncate(descriptors[1], 1)

@@ -29,6 +29,7 @@ class KernelInode {
   KernelSize size;
   SharedQuery attribute_query;
   std::mutex raise_mutex;  // Held from reading the known size until the kernel has it.
+  std::atomic<uint64_t> notified_size = 0;  // Of the notification in progress, or 0.
   std::atomic<bool> has_pages = false;
   // Of the last reply with attributes, or 0. The kernel drops all pages when it changes.
   std::atomic<int64_t> modification_time_ns = 0;

@@ -80,12 +80,20 @@ void SizePublisher::raise_size(KernelInode& inode) {
 }
 
 uint64_t SizePublisher::raise_size_locked(KernelInode& inode) {
-  const KernelSize::Snapshot snapshot = inode.size.take_snapshot();
-  if (!snapshot.may_be_smaller || snapshot.size_limit == 0) return snapshot.size_limit;
-  prepare_growth(inode, snapshot.min_cached_size, snapshot.size_limit);
-  notifier_.raise_size(inode.id, snapshot.size_limit);
-  inode.size.record_raise(snapshot);
-  return snapshot.size_limit;
+  while (true) {
+    const KernelSize::Snapshot snapshot = inode.size.take_snapshot();
+    if (!snapshot.may_be_smaller || snapshot.size_limit == 0) return snapshot.size_limit;
+    prepare_growth(inode, snapshot.min_cached_size, snapshot.size_limit);
+    // A short READ that finds a smaller size after this check waits for the notification.
+    inode.notified_size = snapshot.size_limit;
+    const bool is_current = snapshot.size_limit <= inode.size.get_known_size();
+    if (is_current) {
+      notifier_.raise_size(inode.id, snapshot.size_limit);
+      inode.size.record_raise(snapshot);
+    }
+    inode.notified_size = 0;
+    if (is_current) return snapshot.size_limit;
+  }
 }
 
 Status SizePublisher::lower_size(KernelInode& inode, bool waits_for_root) {
@@ -106,6 +114,12 @@ void SizePublisher::publish_under_lock(KernelInode& inode) {
 // The kernel fills the rest with zeros, which are file content if its cached size covers them.
 Status SizePublisher::prepare_short_read(KernelInode& inode, uint64_t end) {
   if (end < inode.size.get_known_size()) SEAMFS_RETURN_IF_ERROR(query_attributes(inode));
+  // The notification may wait for this READ's page, but only after it has raised the size.
+  for (Duration elapsed{};
+       elapsed < kProbeTimeout && inode.notified_size > inode.size.get_known_size();
+       elapsed += kMinProbeTimeout) {
+    std::this_thread::sleep_for(kMinProbeTimeout);
+  }
   if (inode.size.has_excess_reply()) probe_.lock_inode(inode.id, kProbeTimeout);
   Status status = lower_size(inode);
   for (int count = 1; count < kMaxPageAttemptCount && !status && status.error().code == EBUSY;
