@@ -244,36 +244,85 @@ TEST_P(StripedReservationTest, TrashGivesWayBeforeTheSurveyWrites) {
   EXPECT_TRUE(cluster.get_map().is_deleted(filler.get_inode().id()));
 }
 
-TEST(ReservedTrashTest, AbsentServerPurgesNoTrash) {
-  ClusterOptions options;
-  options.server_count = 4;
-  options.manager.trash_retention = 24h;
-  SimulatedCluster cluster(options);
-  ASSERT_OK(cluster.connect_clients());
-  ScriptedFile result(cluster, kWriterNode, "result");
-  ASSERT_OK(save_batches(result, 0, 1));
-  ASSERT_OK(result.close());
-  Call call;
-  call.set_inode(kRootInode);
-  call.set_name("result");
-  call.mutable_remove();
-  ASSERT_OK(execute_call(cluster, kWriterNode, call));
-  cluster.run_for(2s);
-  call = {};
-  call.mutable_get_capacity();
-  const uint64_t free_bytes = execute_call(cluster, kWriterNode, call).value().free_bytes();
+// Four nearly empty servers with one file in the trash.
+class ReservedTrashTest : public testing::Test {
+ protected:
+  static ClusterOptions make_options() {
+    ClusterOptions options;
+    options.server_count = 4;
+    options.manager.trash_retention = 24h;
+    return options;
+  }
+
+  void SetUp() override {
+    ASSERT_OK(cluster.connect_clients());
+    ScriptedFile result(cluster, kWriterNode, "result");
+    result_inode = result.get_inode().id();
+    ASSERT_OK(save_batches(result, 0, 1));
+    ASSERT_OK(result.close());
+    Call call;
+    call.set_inode(kRootInode);
+    call.set_name("result");
+    call.mutable_remove();
+    ASSERT_OK(execute_call(cluster, kWriterNode, call));
+    cluster.run_for(2s);
+  }
+
+  void reserve_free_space(const ScriptedFile& survey, uint64_t percent) {
+    Call call;
+    call.mutable_get_capacity();
+    const uint64_t free_bytes = execute_call(cluster, kWriterNode, call).value().free_bytes();
+    call.set_inode(survey.get_inode().id());
+    call.mutable_reserve()->mutable_range()->set_end(free_bytes / 100 * percent);
+    ASSERT_OK(execute_call(cluster, kWriterNode, call));
+    cluster.run_for(10s);
+  }
+
+  bool is_purged() { return cluster.get_map().is_deleted(result_inode); }
+
+  ClusterOptions options = make_options();
+  SimulatedCluster cluster{options};
+  InodeId result_inode = 0;
+};
+
+TEST_F(ReservedTrashTest, AbsentServerPurgesNoTrash) {
   const ScriptedFile survey(cluster, kWriterNode, "survey");
-  call.set_inode(survey.get_inode().id());
-  call.mutable_reserve()->mutable_range()->set_end(free_bytes / 100 * 75);
-  ASSERT_OK(execute_call(cluster, kWriterNode, call));
-  cluster.run_for(10s);
-  ASSERT_FALSE(cluster.get_map().is_deleted(result.get_inode().id()));
+  reserve_free_space(survey, 75);
+  ASSERT_FALSE(is_purged());
 
   cluster.stop_server(0);
   for (size_t index = 0; index < kManagerCount; ++index) cluster.start_manager(index);
   cluster.run_for(options.manager.replacement_timeout + 20s);
   ASSERT_TRUE(cluster.get_map().targets.at(0).is_out());
-  EXPECT_FALSE(cluster.get_map().is_deleted(result.get_inode().id()));
+  EXPECT_FALSE(is_purged());
+}
+
+TEST_F(ReservedTrashTest, CrashLoopPurgesNoTrash) {
+  const ScriptedFile survey(cluster, kWriterNode, "survey");
+  reserve_free_space(survey, 75);
+  for (Duration elapsed{}; elapsed < options.manager.replacement_timeout + 60s; elapsed += 15s) {
+    cluster.stop_server(0);
+    cluster.start_server(0);
+    cluster.run_for(15s);
+  }
+  ASSERT_TRUE(cluster.get_map().targets.at(0).is_up());
+  ASSERT_TRUE(cluster.get_map().targets.at(0).is_out());
+  EXPECT_FALSE(is_purged());
+}
+
+TEST_F(ReservedTrashTest, ReservationPurgesTrashBesideAStoppedDrainedServer) {
+  wire::ManagerRequest request;
+  request.mutable_set_draining()->set_server(0);
+  request.mutable_set_draining()->set_is_draining(true);
+  cluster.send_admin_request(request);
+  cluster.run_for(30s);
+  cluster.stop_server(0);
+  cluster.run_for(10s);
+  ASSERT_TRUE(cluster.get_map().targets.at(0).is_draining());
+  ASSERT_FALSE(is_purged());
+  const ScriptedFile survey(cluster, kWriterNode, "survey");
+  reserve_free_space(survey, 99);
+  EXPECT_TRUE(is_purged());
 }
 
 TEST_P(StripedReservationTest, SurveyWithAmpleSpaceChangesTheMapRarely) {

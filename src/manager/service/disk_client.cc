@@ -14,7 +14,7 @@ constexpr const char* kForeignDiskReason = "holds the data of another installati
 
 }  // namespace
 
-void DiskClient::record_heartbeat(const Request& request) {
+void DiskClient::record_heartbeat(const Request& request, bool is_duplicate) {
   const wire::ServerHeartbeat& heartbeat = request.message.heartbeat();
   for (const wire::TargetReport& report : heartbeat.targets()) {
     if (report.state() == wire::TargetReport::OPENING) {
@@ -26,6 +26,10 @@ void DiskClient::record_heartbeat(const Request& request) {
     }
     const TargetId id = make_target_id(heartbeat.server(), report.disk_index());
     Disk& disk = disks_[id];
+    if (is_duplicate && !is_foreign(heartbeat.server(), report)) {
+      if (disk.connection == 0 || disk.process_nonce == heartbeat.process_nonce()) disks_.erase(id);
+      continue;
+    }
     if (request.connection_sequence < disk.connection_sequence) continue;
     disk.connection = request.connection;
     disk.connection_sequence = request.connection_sequence;

@@ -21,7 +21,8 @@ class DiskClient {
 
   explicit DiskClient(ControlState& state) : state_(state) {}
 
-  void record_heartbeat(const Request& request);
+  // With `is_duplicate`, another process is the server, so this one's disks get no commands.
+  void record_heartbeat(const Request& request, bool is_duplicate);
   // Turns the reports of foreign disks into failures without a revision. Fails with EXDEV if the
   // server has such a disk and no other that runs.
   Status exclude_foreign_disks(wire::ServerHeartbeat& heartbeat) const;

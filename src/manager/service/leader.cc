@@ -188,7 +188,9 @@ void Leader::execute_request(Request request) {
   if (request.message.has_get_status()) return respond_with_status(request.get_caller());
   if (request.message.has_disk_reply()) return disks_.handle_reply(std::move(request));
   if (request.message.has_heartbeat()) {
-    disks_.record_heartbeat(request);
+    // No process registers while service is refused, and the recovery needs all their disks.
+    disks_.record_heartbeat(request, !refusal_ && service_.get_servers().has_other_process(
+                                                      request.message.heartbeat()));
     if (const Status status = disks_.exclude_foreign_disks(*request.message.mutable_heartbeat());
         !status) {
       return state_.respond_with_error(request.get_caller(), status.error());

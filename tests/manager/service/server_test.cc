@@ -143,6 +143,65 @@ TEST_F(ServerTest, SecondProcessWithSameIdIsRefusedAndReported) {
   EXPECT_EQ(get_server(3).incarnation(), 2);
 }
 
+TEST(DiskCommandTest, SecondProcessWithSameIdGetsNoDiskCommand) {
+  ManagerCluster cluster;
+  cluster.options.trash_retention = 24h;
+  cluster.start_cluster();
+  cluster.add_server(3, "duplicate");
+  cluster.simulation.run_for(2s);
+  std::set<std::string> recipients;
+  cluster.simulation.get_fabric().set_observer([&recipients](const MessageView& message) {
+    if (message.header.manager_response().disk_command().has_measure_files()) {
+      recipients.emplace(message.destination);
+    }
+  });
+  cluster.create_inode(kRootInode, "file");
+  ASSERT_EQ(cluster.get_error_code(make_remove(kRootInode, "file")), 0);
+  cluster.simulation.run_for(10s);
+  EXPECT_TRUE(recipients.contains("server-3"));
+  EXPECT_FALSE(recipients.contains("duplicate"));
+}
+
+TEST_F(ServerTest, SecondProcessWithSameIdReplacesNoServerAtAFailover) {
+  add_server(3, "duplicate");
+  for (int count = 0; count < 10; ++count) {
+    restart_leader();
+    simulation.run_for(5s);
+    ASSERT_EQ(get_server(3).address(), "server-3");
+  }
+}
+
+TEST_F(ServerTest, NewDiskAtTheIndexOfARemovedOneIsNotDrained) {
+  auto& reports = *servers[3]->heartbeat->mutable_targets();
+  const auto add_disk = [&](uint64_t disk_id) {
+    wire::TargetReport& report = *reports.Add();
+    report.set_disk_index(1);
+    report.set_disk_id(disk_id);
+    simulation.run_for(20s);
+  };
+  const auto remove_disk = [&] {
+    reports.RemoveLast();
+    simulation.run_for(5s);
+    wire::ManagerRequest request;
+    request.mutable_remove_server()->set_server(3);
+    EXPECT_FALSE(call_manager(*admin, request).has_error());
+  };
+  const auto get_disk = [&] { return client->map.targets.at(make_target_id(3, 1)); };
+  add_disk(1);
+  wire::ManagerRequest request;
+  request.mutable_set_draining()->set_server(3);
+  request.mutable_set_draining()->set_disk_index(1);
+  request.mutable_set_draining()->set_is_draining(true);
+  ASSERT_FALSE(call_manager(*admin, request).has_error());
+  remove_disk();
+  add_disk(1);
+  EXPECT_TRUE(get_disk().is_draining());
+  remove_disk();
+  add_disk(2);
+  ASSERT_TRUE(get_disk().is_up());
+  EXPECT_FALSE(get_disk().is_draining());
+}
+
 TEST_F(ServerTest, NewLeaderDoesNotRefuseToRemoveADeadServer) {
   for (ServerId id = 1; id < servers.size(); ++id) servers[id]->node.crash();
   simulation.run_for(3600ms);  // The leader has resigned after 3 s without most servers.

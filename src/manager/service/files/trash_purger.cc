@@ -83,8 +83,9 @@ uint64_t TrashPurger::compute_shortage_bytes() {
   const SpaceTable space = servers_.make_space_table();
   if (!has_all_reports(state_.map, space)) return 0;
   // A disk that may return lowers the capacity, so only the space that writes lack now counts.
-  const bool has_all_disks = std::ranges::all_of(state_.map.targets, [&space](const auto& entry) {
-    return entry.second.is_up() || entry.second.is_removed();
+  const bool has_all_disks = std::ranges::all_of(state_.map.targets, [](const auto& entry) {
+    const wire::Target& target = entry.second;
+    return (target.is_up() && !target.is_out()) || target.is_draining() || target.is_removed();
   });
   const FileCapacity capacity = compute_file_capacity(state_.map, space);
   if (capacity.total_bytes == 0) return 0;  // Servers are missing, not space.

@@ -90,9 +90,14 @@ Status ServerRegistry::handle_heartbeat(const Request& request) {
                            });
   for (const TargetReport& report : heartbeat.targets()) {
     const TargetId target = make_target_id(id, report.disk_index());
-    if (!is_running(report) || server.targets.contains(target)) continue;
-    const auto sibling = is_known ? server.get_process_record() : metadata::TargetRecord();
-    server.targets[target].record = make_target_record(target, sibling);
+    if (!is_running(report)) continue;
+    if (const auto known = server.targets.find(target); known == server.targets.end()) {
+      const auto sibling = is_known ? server.get_process_record() : metadata::TargetRecord();
+      server.targets[target].record = make_target_record(target, sibling);
+    } else if (const wire::Target& entry = known->second.record.target();
+               !entry.is_removed() || entry.disk_id() == report.disk_id()) {
+      continue;
+    }
     server.targets[target].record.mutable_target()->set_is_draining(is_draining);
   }
   if (is_new_process) start_incarnation(server, heartbeat);
@@ -119,6 +124,12 @@ Status ServerRegistry::handle_heartbeat(const Request& request) {
   return {};
 }
 
+bool ServerRegistry::has_other_process(const wire::ServerHeartbeat& heartbeat) const {
+  const auto server = servers_.find(heartbeat.server());
+  return server != servers_.end() &&
+         server->second.get_process_record().process_nonce() != heartbeat.process_nonce();
+}
+
 Status ServerRegistry::admit_process(Server& server, const Request& request) {
   const wire::ServerHeartbeat& heartbeat = request.message.heartbeat();
   const metadata::TargetRecord& record = server.get_process_record();
@@ -130,7 +141,9 @@ Status ServerRegistry::admit_process(Server& server, const Request& request) {
                       heartbeat.server());
   }
   if (record.process_nonce() == heartbeat.process_nonce()) return {};
-  if (is_replaced || (server.connection != 0 && !is_unresponsive(server))) {
+  // A process at another address may not have reached a new leader yet.
+  const bool may_run = server.connection != 0 || record.target().address() != heartbeat.address();
+  if (is_replaced || (may_run && !is_unresponsive(server))) {
     SEAMFS_COVER("manager.duplicate_server");
     server.conflict_time = state_.get_active_time();
     server.conflict_address = heartbeat.address();

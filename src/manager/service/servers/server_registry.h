@@ -22,6 +22,8 @@ class ServerRegistry {
   void load_group(const wire::Group& group) { state_.map.groups[group.id()] = group; }
 
   Status handle_heartbeat(const Request& request);
+  // True if another process than the sender is registered for its server.
+  [[nodiscard]] bool has_other_process(const wire::ServerHeartbeat& heartbeat) const;
   void handle_failure_report(TargetId sender, const wire::FailureReport& report);
   void handle_in_sync_request(TargetId sender, const wire::InSyncRequest& request);
   void handle_performance_report(TargetId sender, const wire::PerformanceReport& report) {
