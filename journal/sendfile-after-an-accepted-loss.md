@@ -3,8 +3,11 @@
 - **Found by** independent testers, both models.
 - **Symptom.** After `accept-loss` and before `salvage`, `sendfile` and `copy_file_range` on an older descriptor return 0 at a lost
   offset. After `salvage` of a file with no surviving byte, `shutil.copyfile` makes an empty copy. `pread_wait` times out there.
-  `pread` fails with `EIO`, as all of them should.
-- **Likely cause.** The kernel ends these copies at its cached size without a request, and the mount lowers that to the surviving
+  `pread` fails with `EIO`.
+- **Cause.** The kernel ends these copies at its cached size without a request, and the mount lowers that to the surviving
   size. A waiting read treats lost bytes as not yet written.
-- **Status.** Open.
-- **Test.** `test_sendfile_and_waiting_read_report_an_accepted_loss` is expected to fail.
+- **Fix.** The mount does not lower the kernel's size before `salvage`, and keeps it above 0 afterwards. `stat` still gives the lower bound.
+  `pread_wait` is unchanged: R8 promises that it waits, and `EIO` would stop the readers of a survey that goes on writing.
+- **Cost.** `SEEK_END` in a salvaged file without bytes fails with `EIO`.
+- **Limit.** A copy that starts at or beyond the kernel's size still returns 0. A larger size would break `SEEK_END` in every salvaged file.
+- **Test.** `test_sendfile_reports_an_accepted_loss`.

@@ -132,8 +132,7 @@ def test_accepted_loss_reads_as_eio_until_the_file_is_repaired(survey_cluster):
     assert path.read_bytes() == CONTENT
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="these calls omit the EIO")
-def test_sendfile_and_waiting_read_report_an_accepted_loss(survey_cluster):
+def test_sendfile_reports_an_accepted_loss(survey_cluster):
     survey_cluster.kill_nodes("server-2")
     save_range(survey_cluster, 4 * MIB, 8 * MIB)
     mount = survey_cluster.mount()
@@ -158,8 +157,16 @@ def test_sendfile_and_waiting_read_report_an_accepted_loss(survey_cluster):
         wait_until(lambda: os.access(mount / "new", os.R_OK))
         with open(mount / "new", "rb") as salvaged:
             check_eio("salvaged file", os.sendfile, sink.fileno(), salvaged.fileno(), 0, MIB)
-    with seamfs.Client(survey_cluster.client_file) as client, client.open("new") as file:
-        check_eio("pread_wait", file.pread_wait, bytearray(4), 100, 2)
+            assert os.fstat(salvaged.fileno()).st_size == 0
+            check_eio("SEEK_END", os.lseek, salvaged.fileno(), 0, os.SEEK_END)
+            with open(mount / "copy", "wb") as copy:
+                check_eio("copy", os.copy_file_range, salvaged.fileno(), copy.fileno(), MIB)
+        check_eio("copyfile", shutil.copyfile, mount / "new", mount / "copy")
+    with seamfs.Client(survey_cluster.client_file) as client, client.open("new", "r+") as file:
+        with pytest.raises(TimeoutError):  # R8: it waits until the lost bytes are written again.
+            file.pread_wait(bytearray(4), 100, 2)
+        file.truncate(0)
+    assert (mount / "new").read_bytes() == b""
     if unexpected_results:
         pytest.fail(f"expected EIO: {unexpected_results}")
 

@@ -131,12 +131,3 @@ def test_flock_of_a_directory_excludes_another_node(child_descriptors):
     fcntl.flock(child_descriptors[0], fcntl.LOCK_EX)
     with pytest.raises(BlockingIOError):
         fcntl.flock(child_descriptors[1], fcntl.LOCK_EX | fcntl.LOCK_NB)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the dentry keeps its old parent")
-def test_parent_of_an_open_directory_follows_a_remote_rename(directories, child_descriptors):
-    new_parent = directories[1] / "new_parent"
-    new_parent.mkdir()
-    (directories[1] / "child").rename(new_parent / "child")
-    time.sleep(3)  # Exceeds the timeouts of the kernel's entries and attributes.
-    assert os.stat("..", dir_fd=child_descriptors[0]).st_ino == new_parent.stat().st_ino

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import seamfs
-from local_cluster import RECORD_SIZE, expect_errno
+from local_cluster import RECORD_SIZE, expect_errno, wait_until
 
 MIB = 1 << 20
 OTHER_USER = 54321
@@ -285,3 +285,14 @@ def test_reader_always_finds_a_file_that_is_renamed_over(directories):
         while not writer.done():
             assert (second / "current").stat().st_size == 4
         writer.result()
+
+
+def test_parent_of_an_open_directory_follows_a_remote_rename(directories, request):
+    (directories[0] / "child").mkdir()
+    descriptor = os.open(directories[0] / "child", os.O_RDONLY)
+    request.addfinalizer(lambda: os.close(descriptor))
+    new_parent = directories[1] / "new_parent"
+    new_parent.mkdir()
+    (directories[1] / "child").rename(new_parent / "renamed")
+    wait_until(lambda: os.stat("..", dir_fd=descriptor).st_ino == new_parent.stat().st_ino)
+    assert os.readlink(f"/proc/self/fd/{descriptor}").endswith("/new_parent/renamed")

@@ -41,6 +41,12 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* file) 
                               : refresh_size(request, inode);
   SEAMFS_RETURN_IF_ERROR(attributes);
   SEAMFS_RETURN_IF_ERROR(attributes->check_size());
+  if (file != nullptr && attributes->has_accepted_loss && attributes->size == 0) {
+    // SEEK_END would return the kernel's size, which SizePublisher keeps at 1.
+    return make_error(EIO, "inode={} may have lost all its bytes", inode);
+  }
+  if (S_ISDIR(attributes->inode.mode()))
+    refresh_parent(request.mount, *kernel_inode, attributes->inode);
   request.reply(send_attributes, std::ref(*kernel_inode), std::cref(*attributes));
   return {};
 }

@@ -59,6 +59,16 @@ Result<struct statx> InodeProbe::look_up_inode(InodeId inode, Duration timeout) 
   return attributes;
 }
 
+Status InodeProbe::look_up_path(const std::filesystem::path& path, Duration timeout) {
+  const auto call = [full_path = mount_point_ / path](const char* /*secret_path*/,
+                                                      struct statx* attributes) {
+    return statx(AT_FDCWD, full_path.c_str(), AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW, STATX_TYPE,
+                 attributes);
+  };
+  SEAMFS_RETURN_IF_ERROR(run_call(call, "", timeout));
+  return {};
+}
+
 uint64_t InodeProbe::RunningLookups::get_min_size(InodeId inode) const {
   uint64_t min_size = UINT64_MAX;
   for (const auto& [name, size] : sizes) {

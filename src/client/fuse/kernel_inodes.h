@@ -33,6 +33,7 @@ class KernelInode {
   std::atomic<bool> has_pages = false;
   // Of the last reply with attributes, or 0. The kernel drops all pages when it changes.
   std::atomic<int64_t> modification_time_ns = 0;
+  std::atomic<InodeId> parent = 0;  // Of a directory, as of its last entry.
   // Whether a mode had set-ID bits since the last start of their removal, and whether that runs.
   std::atomic<bool> may_have_set_id_bits = false;
   std::atomic<bool> is_removing_set_id_bits = false;

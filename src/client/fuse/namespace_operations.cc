@@ -2,11 +2,39 @@
 #include <linux/fs.h>
 #include <unistd.h>
 
+#include "client/api/directory_reader.h"
 #include "client/api/posix_types.h"
 #include "client/fuse/operations.h"
 
 namespace seamfs {
 namespace {
+
+constexpr Duration kPathLookupTimeout = std::chrono::seconds(2);
+
+Result<std::string> find_name(BlockingClient& client, const wire::Inode& directory) {
+  DirectoryReader reader(client, directory.parent());
+  for (uint64_t index = 0;; ++index) {
+    const auto entry = reader.get_entry(index);
+    SEAMFS_RETURN_IF_ERROR(entry);
+    if (*entry == nullptr) return make_error(ENOENT, "inode={} has moved again", directory.id());
+    if ((*entry)->inode() == directory.id()) return (*entry)->name();
+  }
+}
+
+// Returns the path from the root. Concurrent renames can make it wrong.
+Result<std::string> find_path(BlockingClient& client, InodeId id) {
+  std::string path;
+  while (id != kRootInode) {
+    const auto directory = client.call(&Client::refresh_inode, id);
+    SEAMFS_RETURN_IF_ERROR(directory);
+    const auto name = find_name(client, *directory);
+    SEAMFS_RETURN_IF_ERROR(name);
+    path.insert(0, path.empty() ? *name : *name + "/");
+    if (path.size() >= PATH_MAX) return make_error(ENAMETOOLONG, "the path exceeds PATH_MAX");
+    id = directory->parent();
+  }
+  return path;
+}
 
 // Creates `name` for the request's user. Fails with EEXIST.
 Result<FileAttributes> create_entry(Request& request, InodeId parent, const char* name, mode_t mode,
@@ -117,6 +145,7 @@ fuse_entry_param make_probe_directory_entry() {
 
 fuse_entry_param register_entry(MountState& mount, FileAttributes attributes) {
   const auto inode = mount.inodes.add_lookup(attributes.inode);
+  inode->parent = attributes.inode.parent();
   if (S_ISREG(attributes.inode.mode())) {
     inode->observe_mode(attributes.inode.mode());
     attributes.size = inode->size.get_known_size();
@@ -129,6 +158,18 @@ fuse_entry_param register_entry(MountState& mount, FileAttributes attributes) {
           .attr = make_stat(attributes),
           .attr_timeout = get_attribute_timeout(attributes),
           .entry_timeout = 0};
+}
+
+void refresh_parent(MountState& mount, KernelInode& inode, const wire::Inode& directory) {
+  const InodeId old_parent = inode.parent;
+  if (inode.id == kRootInode || old_parent == directory.parent()) return;
+  const auto path = find_path(mount.client, inode.id);
+  if (!path) return;
+  const Status status = mount.probe.look_up_path(*path, kPathLookupTimeout);
+  // The kernel reports ESTALE if it cannot take the locks for the move at once.
+  const bool needs_retry =
+      !status && (status.error().code == ETIMEDOUT || status.error().code == ESTALE);
+  inode.parent = needs_retry ? old_parent : directory.parent();
 }
 
 void add_namespace_operations(fuse_lowlevel_ops& operations) {

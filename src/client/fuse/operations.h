@@ -63,6 +63,9 @@ double get_attribute_timeout(const FileAttributes& attributes);
 fuse_entry_param make_probe_directory_entry();
 // Returns the entry for a reply, and counts the reference that the kernel takes with it.
 fuse_entry_param register_entry(MountState& mount, FileAttributes attributes);
+// Moves the dentry of a `directory` that has a new parent. The kernel resolves ".." from dentries,
+// after a permission check that sends GETATTR once the attributes have expired.
+void refresh_parent(MountState& mount, KernelInode& inode, const wire::Inode& directory);
 
 // Makes a change whose ownership check the manager repeats. Reads the caller's capabilities only
 // after a refusal.

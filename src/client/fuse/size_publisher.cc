@@ -19,16 +19,26 @@ constexpr int kMaxIgnoredCount = 3;
 // The lookups pause for a part of their duration so far, because a truncate may last very long.
 constexpr int kPauseDivisor = 16;
 
+// The kernel ends a splice or copy at its size without a request, which would hide the EIO (R8).
+bool needs_larger_kernel_size(const FileAttributes& attributes) {
+  return attributes.is_size_hidden || (attributes.has_accepted_loss && attributes.size == 0);
+}
+
 }  // namespace
 
 Result<FileAttributes> SizePublisher::query_attributes(KernelInode& inode) {
   auto attributes = inode.attribute_query.run_query([&] {
     inode.size.start_query();
     auto result = client_.call(&Client::get_attributes, inode.id);
-    if (result) inode.size.finish_query(result->size);
+    if (!result) return result;
+    uint64_t min_size = needs_larger_kernel_size(*result) ? 1 : 0;
+    if (result->is_size_hidden) min_size = std::max(min_size, inode.size.get_known_size());
+    inode.size.finish_query(std::max(result->size, min_size));
     return result;
   });
-  if (attributes) attributes->size = inode.size.get_known_size();
+  if (attributes && !needs_larger_kernel_size(*attributes)) {
+    attributes->size = inode.size.get_known_size();
+  }
   return attributes;
 }
 
