@@ -11,5 +11,4 @@
   `RewriteAfterAnotherProcessesReportFailsOnceAndEndsTheLoss`, which failed without the fix.
 - **Cost.** A new process that repairs the file gets `EIO` although its bytes are saved. Its next run succeeds, or the one after
   that if it had the first report.
-- **Limit.** If another program gets the report and overwrites all lost bytes without `O_APPEND`, the first writer
-  [gets no report](overwrite-erases-the-writers-loss-report.md).
+- **Later.** The first writer [keeps its report](overwrite-erases-the-writers-loss-report.md) after another program's overwrite.

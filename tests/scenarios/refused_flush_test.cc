@@ -60,9 +60,12 @@ class RefusedFlushTest : public ScenarioFixture {
   }
   ScriptedFile open_for_process(uint32_t process_id) {
     ScriptedFile file = open_file(kNodeA);
+    set_process(file, process_id);
+    return file;
+  }
+  void set_process(const ScriptedFile& file, uint32_t process_id) {
     cluster.get_client_node(kNodeA).get_runtime().run_exclusive(
         [&] { cluster.get_client(kNodeA).set_handle_process(file.get_handle(), process_id); });
-    return file;
   }
   void lease_first_byte(size_t node, const ScriptedFile& file) {
     cluster.get_client_node(node).get_runtime().run_exclusive(
@@ -343,7 +346,6 @@ TEST_F(RefusedFlushTest, RewriteAfterAnotherProcessesReportFailsOnceAndEndsTheLo
   ASSERT_OK(open_for_process(3).sync());
 }
 
-// Expected to fail: journal/truncate-erases-an-unreported-loss.md.
 TEST_F(RefusedFlushTest, TruncateThatRemovesNoByteKeepsTheLoss) {
   lose_bytes_of_closed_file();
   ASSERT_OK(file_b.save(0, "a"));
@@ -351,20 +353,35 @@ TEST_F(RefusedFlushTest, TruncateThatRemovesNoByteKeepsTheLoss) {
   ASSERT_OK(start_client_call<void>(cluster, kNodeA, [this](Client& client, auto callback) {
               client.truncate(file_b.get_inode().id(), 1, std::move(callback));
             }).wait_for_result());
-  const int sync_error = get_error_code(open_for_process(1).sync());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sync_error, EIO), "Which is: 0");
+  EXPECT_EQ(get_error_code(open_for_process(1).sync()), EIO);
 }
 
-// Expected to fail: journal/overwrite-erases-the-writers-loss-report.md.
+TEST_F(RefusedFlushTest, TruncateAfterAReportEndsTheLossExceptForItsWriter) {
+  set_process(file_a, 1);
+  lose_bytes_of_closed_file();
+  EXPECT_EQ(get_error_code(open_for_process(2).sync()), EIO);
+  ASSERT_OK(open_for_process(2).truncate(1));
+  ASSERT_OK(open_for_process(3).sync());
+  EXPECT_EQ(get_error_code(open_for_process(1).sync()), EIO);
+}
+
+TEST_F(RefusedFlushTest, WriterGetsItsReportAfterAnotherProcessEmptiesTheFile) {
+  set_process(file_a, 1);
+  lose_bytes_of_closed_file();
+  ASSERT_OK(open_for_process(2).truncate(0));
+  ASSERT_OK(open_for_process(2).sync());
+  EXPECT_EQ(get_error_code(open_for_process(1).sync()), EIO);
+}
+
 TEST_F(RefusedFlushTest, WriterGetsItsReportAfterAnotherProcessOverwritesTheLoss) {
-  cluster.get_client_node(kNodeA).get_runtime().run_exclusive(
-      [&] { cluster.get_client(kNodeA).set_handle_process(file_a.get_handle(), 1); });
+  set_process(file_a, 1);
   lose_bytes_of_closed_file();
   EXPECT_EQ(get_error_code(open_for_process(2).sync()), EIO);
   ScriptedFile other_writer = open_for_process(2);
   ASSERT_OK(save_range(other_writer, kRecord, 2));
-  const int sync_error = get_error_code(open_for_process(1).sync());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sync_error, EIO), "Which is: 0");
+  ASSERT_OK(open_for_process(3).sync());
+  EXPECT_EQ(get_error_code(open_for_process(1).sync()), EIO);
+  ASSERT_OK(open_for_process(1).sync());
 }
 
 TEST_F(RefusedFlushTest, RewriteThatIsLostTooKeepsTheLoss) {

@@ -229,6 +229,15 @@ void Client::set_handle_process(HandleId handle, uint32_t process_id) {
   }
 }
 
+void Client::record_refused_writer(InodeId inode, uint32_t process_id) {
+  sessions_->get_losses().record_refused_writer(inode, process_id,
+                                                std::bind_front(&Client::is_file_in_use, this));
+}
+
+void Client::erase_exited_writers(InodeId inode, const std::function<bool(uint32_t)>& has_exited) {
+  sessions_->get_losses().erase_writers(inode, has_exited);
+}
+
 void Client::inherit_loss(HandleId handle) {
   const Result<Handle> found = find_handle(handle);
   if (!found) return;
@@ -237,6 +246,7 @@ void Client::inherit_loss(HandleId handle) {
     return rewritten_ranges_[handle].contains(range);
   };
   if (loss == nullptr || loss->acknowledging_process_ids.contains(found->process_id) ||
+      (loss->ranges.empty() && !loss->unnotified_writer_ids.contains(found->process_id)) ||
       (loss->notified_process_ids.contains(found->process_id) &&
        std::ranges::all_of(loss->ranges.list_ranges(), is_rewritten))) {
     return;
@@ -247,6 +257,8 @@ void Client::inherit_loss(HandleId handle) {
     if (other.inode == found->inode && other.is_writable && other.process_id == found->process_id)
       other.inherited_loss = std::unexpected(loss->error);
   }
+  sessions_->get_losses().erase_writers(
+      found->inode, [&](uint32_t writer_id) { return writer_id == found->process_id; });
 }
 
 std::function<void(ByteRange)> Client::make_rewrite_recorder(HandleId handle) {
@@ -299,6 +311,15 @@ Callback<void> Client::add_inherited_loss(HandleId handle, Callback<void> callba
   const auto entry = handles_.find(handle);
   if (entry == handles_.end()) return callback;
   const Handle& file = entry->second;
+  // Only a mount has handles of other processes.
+  if (file.process_id != calling_process_.process_id) {
+    callback = [this, file, callback = std::move(callback)](const Status& status) mutable {
+      if (!status && status.error().code == ENOSPC) {
+        record_refused_writer(file.inode, file.process_id);
+      }
+      callback(status);
+    };
+  }
   if (file.inherited_loss && !rewritten_ranges_.contains(handle)) return callback;
   return [this, inode = file.inode, loss = file.inherited_loss,
           ranges = rewritten_ranges_[handle].list_ranges(),

@@ -136,6 +136,11 @@ class Client {
   [[nodiscard]] bool has_lost_bytes(InodeId inode) const;
   // Such a loss is reported to each process. With `process_id` 0, no write acknowledges it.
   void set_handle_process(HandleId handle, uint32_t process_id);
+  // A sync of the process has failed with ENOSPC. If the file loses bytes, that process gets a
+  // report even after another one has replaced them.
+  void record_refused_writer(InodeId inode, uint32_t process_id);
+  // Cancels those reports for processes that have exited, because their IDs may be reused.
+  void erase_exited_writers(InodeId inode, const std::function<bool(uint32_t)>& has_exited);
   void hint_writes(HandleId handle, const StridedRange& pattern);
   void read(HandleId handle, ByteRange range, Callback<ReadResult> callback);
   void lease_for_external_cache(HandleId handle, ByteRange piece, ExternalCache* cache,
@@ -196,7 +201,8 @@ class Client {
   [[nodiscard]] Callback<uint64_t> track_rewrite(HandleId handle, const Buffer& data,
                                                  Callback<uint64_t> callback);
   // Returns a callback that fails if `handle` has inherited a loss by now. A successful
-  // sync also erases the handle's rewritten ranges from the file's loss.
+  // sync also erases the handle's rewritten ranges from the file's loss, and one that fails with
+  // ENOSPC records the handle's process.
   [[nodiscard]] Callback<void> add_inherited_loss(HandleId handle, Callback<void> callback);
   void finish_truncation();
   void close_all_handles();

@@ -318,11 +318,13 @@ void Client::send_truncate(Request request, Callback<void> callback, SessionId r
   const bool removes_bytes = !request.truncate().is_grow_only();
   if (removes_bytes) ++pending_truncation_count_;
   auto handle_result = [this, growth, required_session, removes_bytes,
+                        process_id = calling_process_.process_id,
+                        follows_report = sessions_->get_losses().is_reported(request.inode()),
                         callback = std::move(callback)](Status status) mutable {
     if (removes_bytes) finish_truncation();
     if (status && removes_bytes) {
-      sessions_->get_losses().erase_range(growth.inode(),
-                                          {growth.truncate().size(), kMaxFileBytes});
+      sessions_->get_losses().record_truncation(growth.inode(), growth.truncate().size(),
+                                                process_id, follows_report);
     }
     if (status || status.error().code != EPERM) return callback(std::move(status));
     auto grow = [this, growth, required_session, status](const FileAttributes& file,

@@ -30,8 +30,23 @@ void record_opening_process(Request& request, InodeId inode, HandleId handle) {
       [&](Client& client) { has_lost_bytes = client.has_lost_bytes(inode); });
   if (!has_lost_bytes) return;
   const uint32_t process_id = read_process_id(request.caller.pid);
+  request.mount.client.run_exclusive([&](Client& client) {
+    client.set_handle_process(handle, process_id);
+    client.erase_exited_writers(inode, [](uint32_t writer_id) {
+      return getpgid(static_cast<pid_t>(writer_id)) < 0 && errno == ESRCH;
+    });
+  });
+}
+
+// Calls the sync `method`. A handle that is older than the loss does not know its process.
+Status sync_for_caller(Request& request, InodeId inode, HandleId handle,
+                       void (Client::*method)(HandleId, Callback<void>)) {
+  Status status = request.mount.client.call(method, handle);
+  if (status || status.error().code != ENOSPC) return status;
+  const uint32_t process_id = read_process_id(request.caller.pid);
   request.mount.client.run_exclusive(
-      [&](Client& client) { client.set_handle_process(handle, process_id); });
+      [&](Client& client) { client.record_refused_writer(inode, process_id); });
+  return status;
 }
 
 // `send_reply` returns whether the kernel has taken the handle.
@@ -198,13 +213,12 @@ Status handle_fsyncdir(Request& request, fuse_ino_t /*inode*/, int /*is_data_onl
 Status handle_fsync(Request& request, fuse_ino_t inode, int /*is_data_only*/,
                     fuse_file_info* file) {
   record_locked_request(request, inode);
-  return request.mount.client.call(&Client::sync, file->fh);
+  return sync_for_caller(request, inode, file->fh, &Client::sync);
 }
 
 // Comes with every close(), and is the last chance to report lost writes (P7).
 Status handle_flush(Request& request, fuse_ino_t inode, fuse_file_info* file) {
-  MountState& mount = request.mount;
-  Status status = mount.client.call(&Client::sync_before_close, file->fh);
+  Status status = sync_for_caller(request, inode, file->fh, &Client::sync_before_close);
   release_process_locks(request, inode, *file);
   return status;
 }

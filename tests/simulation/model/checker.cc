@@ -112,7 +112,8 @@ bool has_unreplaced_bytes(const FileHistory& file, SessionId session, Tick loss,
   for (const Update& update : file.updates) {
     if (update.operation != nullptr && update.operation->client == call.client &&
         update.operation->open->start > loss && update.saved < call.open->start &&
-        (update.is_hole() || (update.operation->kind != kAppend && follows_report(update)))) {
+        ((update.is_hole() && update.range.begin == 0) ||
+         (update.operation->kind != kAppend && follows_report(update)))) {
       ranges.erase(update.range);
     }
   }
