@@ -85,15 +85,25 @@ TEST_F(SalvagedFileTest, TruncateConfirmsTheSize) {
   EXPECT_EQ(file.read({0, 100}), "ab");
 }
 
-// An open bug, marked as an expected failure. See journal/protected-file-after-an-accepted-loss.md.
+TEST_F(SalvagedFileTest, ExtensionConfirmsTheSizeOnlyOnRequest) {
+  for (const auto method : {&Client::extend_file, &Client::confirm_file_size}) {
+    EXPECT_EQ(get_error_code(file.read({0, 100})), EIO);
+    ASSERT_OK(start_client_call<void>(cluster, 0, [&](Client& client, auto callback) {
+                (client.*method)(file.get_handle(), 2, std::move(callback));
+              }).wait_for_result());
+    cluster.run_for(1s);
+  }
+  EXPECT_EQ(file.read({0, 100}), "ab");
+}
+
 TEST_F(SalvagedFileTest, TruncateConfirmsTheSizeOfAProtectedFile) {
   wire::NamespaceRequest request;
   request.set_inode(file.get_inode().id());
   request.mutable_set_protection()->set_is_protected(true);
   ASSERT_OK(execute_call(cluster, 0, request));
   ASSERT_OK(file.truncate(2));
-  const int read_error = get_error_code(file.read({0, 100}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_error, 0), "Which is: " + std::to_string(EIO));
+  EXPECT_EQ(file.read({0, 100}), "ab");
+  EXPECT_EQ(file.append("c"), 2U);
 }
 
 }  // namespace

@@ -418,22 +418,26 @@ void Client::get_file_attributes(HandleId handle, Callback<FileAttributes> callb
 }
 
 void Client::truncate_file(HandleId handle, uint64_t size, Callback<void> callback) {
-  resize_file(handle, size, false, std::move(callback));
+  resize_file(handle, size, ResizeMode::kTruncate, std::move(callback));
 }
 
 void Client::extend_file(HandleId handle, uint64_t size, Callback<void> callback) {
-  resize_file(handle, size, true, std::move(callback));
+  resize_file(handle, size, ResizeMode::kExtend, std::move(callback));
 }
 
-void Client::resize_file(HandleId handle, uint64_t size, bool is_grow_only,
-                         Callback<void> callback) {
+void Client::confirm_file_size(HandleId handle, uint64_t size, Callback<void> callback) {
+  resize_file(handle, size, ResizeMode::kConfirm, std::move(callback));
+}
+
+void Client::resize_file(HandleId handle, uint64_t size, ResizeMode mode, Callback<void> callback) {
   const Result<Handle> found = find_handle(handle);
   if (!found) return make_deferred(runtime_, std::move(callback))(std::unexpected(found.error()));
   wire::NamespaceRequest request;
   request.set_inode(found->inode);
   request.mutable_truncate()->set_size(size);
-  request.mutable_truncate()->set_is_grow_only(is_grow_only);
-  if (!is_grow_only) {
+  request.mutable_truncate()->set_is_grow_only(mode != ResizeMode::kTruncate);
+  request.mutable_truncate()->set_confirms_size(mode == ResizeMode::kConfirm);
+  if (mode == ResizeMode::kTruncate) {
     get_data_client().begin_truncation(found->inode);
     callback = [this, file = *found, callback = std::move(callback)](Status status) mutable {
       if (file.session == get_session_id()) get_data_client().end_truncation(file.inode);

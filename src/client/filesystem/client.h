@@ -156,6 +156,8 @@ class Client {
   void truncate_file(HandleId handle, uint64_t size, Callback<void> callback);
   // Atomically raises the size to `size`, unless it is larger already.
   void extend_file(HandleId handle, uint64_t size, Callback<void> callback);
+  // As extend_file(). Like a truncate, it also declares that no lost byte lies above `size` (R8).
+  void confirm_file_size(HandleId handle, uint64_t size, Callback<void> callback);
 
   [[nodiscard]] bool is_open(InodeId inode) const { return open_files_.contains(inode); }
   // As DataClient::is_file_in_use().
@@ -167,6 +169,8 @@ class Client {
   [[nodiscard]] const PhaseLatencies& get_latencies() const;
 
  private:
+  enum class ResizeMode { kTruncate, kExtend, kConfirm };
+
   struct Handle {
     InodeId inode = 0;
     SessionId session = 0;
@@ -216,7 +220,7 @@ class Client {
                               Callback<wire::NamespaceReply> callback, SessionId required_session);
   void change_namespace(wire::NamespaceRequest request, Callback<void> callback,
                         SessionId required_session = 0);
-  void resize_file(HandleId handle, uint64_t size, bool is_grow_only, Callback<void> callback);
+  void resize_file(HandleId handle, uint64_t size, ResizeMode mode, Callback<void> callback);
   void send_truncate(wire::NamespaceRequest request, Callback<void> callback,
                      SessionId required_session = 0);
   void query_attributes(InodeId inode, Callback<FileAttributes> callback);

@@ -316,6 +316,7 @@ void Client::send_truncate(Request request, Callback<void> callback, SessionId r
   Request growth = request;
   growth.mutable_truncate()->set_is_grow_only(true);
   const bool removes_bytes = !request.truncate().is_grow_only();
+  if (removes_bytes) growth.mutable_truncate()->set_confirms_size(true);
   if (removes_bytes) ++pending_truncation_count_;
   auto handle_result = [this, growth, required_session, removes_bytes,
                         process_id = calling_process_.process_id,

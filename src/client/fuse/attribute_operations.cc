@@ -78,16 +78,32 @@ bool may_be_write_rollback(Request& request, KernelInode& inode, HandleId handle
   return !call || call->number != SYS_ftruncate || call->arguments[1] != size;
 }
 
+// A truncate declares that no lost byte lies above `size` (R8), which a rollback must not do.
+// truncate(1) never writes. The call of any other program fails with EIO.
+Status limit_accepted_loss(Request& request, InodeId inode, HandleId handle, uint64_t size) {
+  BlockingClient& client = request.mount.client;
+  const bool is_truncate_program = read_program_name(request.caller.pid) == "truncate";
+  SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
+  if (!is_truncate_program) {
+    return make_error(EIO, "inode={} may have lost its end; truncate it by path", inode);
+  }
+  return client.call_for(request.get_process(), &Client::confirm_file_size, handle, size);
+}
+
 // Fails unless the file has that `size`. The kernel then gets the true size, after which the retry
 // of an ftruncate() is unambiguous.
 Status confirm_size(Request& request, KernelInode& inode, HandleId handle, uint64_t size) {
   MountState& mount = request.mount;
   // The listing saves other nodes' writes beyond `size`.
-  SEAMFS_RETURN_IF_ERROR(
-      mount.client.call(&Client::list_extents, handle, ByteRange{size, kMaxFileBytes}, true));
+  const auto listing =
+      mount.client.call(&Client::list_extents, handle, ByteRange{size, kMaxFileBytes}, true);
+  SEAMFS_RETURN_IF_ERROR(listing);
   const auto attributes = mount.sizes.query_attributes(inode);
   SEAMFS_RETURN_IF_ERROR(attributes);
-  if (attributes->size == size) return {};
+  if (attributes->size == size) {
+    return listing->has_accepted_loss ? limit_accepted_loss(request, inode.id, handle, size)
+                                      : Status{};
+  }
   mount.sizes.raise_size(inode);
   record_locked_request(request, inode.id);
   request.reply(fuse_reply_err, ESTALE);

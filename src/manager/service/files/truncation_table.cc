@@ -67,6 +67,7 @@ Status TruncationTable::enqueue_truncation(const Request& request) {
       call.has_set_protection() ? std::optional(call.set_protection().is_sealed()) : std::nullopt;
   files_[inode].queue.push_back(
       {id, size, call.truncate().is_grow_only() || is_sealed.has_value(), is_sealed, call.actor()});
+  files_[inode].queue.back().confirms_size = call.truncate().confirms_size();
   if (call.set_protection().is_sealed() && call.set_protection().has_max_sealed_size()) {
     files_[inode].queue.back().max_sealed_size = call.set_protection().max_sealed_size();
   }
@@ -124,10 +125,10 @@ void TruncationTable::advance_truncations() {
           part_count += start_applying(file);
         }
       } else {
-        if (!truncation.is_grow_only()) {
+        if (!truncation.is_grow_only() || file.running->confirms_size()) {
           limit_file_loss(state_, inode, truncation.size());
-          reservations_.handle_truncation(inode, truncation.size());
         }
+        if (!truncation.is_grow_only()) reservations_.handle_truncation(inode, truncation.size());
         finish_truncation(file, file.running->reply());
       }
     }
@@ -144,7 +145,8 @@ void TruncationTable::start_truncation(InodeId inode, File& file) {
   wire::Truncation& truncation = *running.mutable_truncation();
   for (; !file.queue.empty() && running.callers_size() < kMaxCallersPerTruncation;
        file.queue.pop_front()) {
-    const auto& [id, size, is_grow_only, is_sealed, actor, max_sealed_size] = file.queue.front();
+    const auto& [id, size, is_grow_only, is_sealed, actor, max_sealed_size, confirms_size] =
+        file.queue.front();
     if (!running.callers().empty() && (is_sealed.has_value() || running.has_is_sealed())) break;
     Status status = path ? sessions_.check_active(id.first) : std::unexpected(path.error());
     if (status && !is_sealed.has_value()) {
@@ -161,6 +163,7 @@ void TruncationTable::start_truncation(InodeId inode, File& file) {
       if (max_sealed_size && !record->inode().is_sealed()) {
         running.set_max_sealed_size(*max_sealed_size);
       }
+      if (confirms_size) running.set_confirms_size(true);
       truncation.set_size(size);
       truncation.set_is_grow_only(is_grow_only);
       metadata::TruncationRecord::Caller& caller = *running.add_callers();

@@ -47,6 +47,7 @@ class TruncationTable {
     std::optional<bool> is_sealed;  // As in TruncationRecord.
     wire::Actor actor;
     std::optional<uint64_t> max_sealed_size;
+    bool confirms_size = false;
   };
   struct File {
     std::optional<metadata::TruncationRecord> running;
