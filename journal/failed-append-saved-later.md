@@ -12,8 +12,4 @@
 - **Tests.** `AppendThatFailsForSpaceIsNotSavedLater` failed without the fix.
   `FailedAppendIsInvisibleToItsOwnNode` covers the fault of the first attempt.
 - **Cost.** Those calls wait for one flush, or about 2 s on full disks. Each append to full disks takes 2 s to fail.
-- **Limit.** Groups save their chunks independently. If one has accepted its part of a failed append, [the rest is saved later](withdrawn-append-leaves-a-torn-record.md).
-  `RetryOfAPartlySavedAppendStoresOneRecord` is expected to fail.
-- **Open.** If a flush is saved, its reply is lost and its resend is refused, the append takes those bytes for unsaved. It fails although
-  they stay, and withdraws any other part. An independent reviewer, a model, found that. No fix has been tried: one could list the range
-  before the withdrawal. `SavedAppendSucceedsIfOnlyItsResendIsRefused` is expected to fail.
+- **Later.** [Two other cases](retried-append-stored-twice.md) still stored a record twice.

@@ -7,5 +7,5 @@
 - **Fix.** An append withdraws its bytes only if none is saved. Otherwise it fails with `ENOSPC` and its rest is saved later, as in 0.2.0.
 - **Rejected.** Returning success, because an append is saved on return. Waiting for space, because the kernel's inode lock
   would keep that node from truncating or deleting the file that fills the disks.
-- **Test.** `PartlySavedAppendLeavesNoTornRecord` failed without the fix. It replaces a test that required the torn record.
-- **Cost.** A retry of such an append stores the record twice. `RetryOfAPartlySavedAppendStoresOneRecord` is expected to fail.
+- **Cost.** A retry of such an append stored the record twice, until [the next fix](retried-append-stored-twice.md).
+- **Test.** `PartlySavedAppendWaitsForSpaceAndStoresOneRecord` checks that the record is whole.

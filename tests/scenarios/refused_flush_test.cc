@@ -1,7 +1,5 @@
 // Bytes that full disks refuse stay in the writer's cache (C7).
 
-#include <gtest/gtest-spi.h>
-
 #include "scenarios/scenario.h"
 
 namespace seamfs::simulation {
@@ -72,9 +70,10 @@ class RefusedFlushTest : public ScenarioFixture {
         [&] { cluster.get_client(node).hint_writes(file.get_handle(), {0, 1, kKiB, 2}); });
     cluster.run_for(10ms);
   }
-  // Appends "bc" across a chunk boundary, where only one group has space. Returns the offset, after
-  // it has restored the capacity.
-  uint64_t append_with_refused_part(ScriptedFile& log, bool is_head_saved) {
+  // Appends "bc" across a chunk boundary. Once one part is saved, it fills the disks, by default
+  // including their reserves. Returns the expected offset and the call.
+  std::pair<uint64_t, PendingCall<uint64_t>> start_append_with_refused_part(
+      ScriptedFile& log, bool is_head_saved, const std::function<void()>& fill_disks = nullptr) {
     restore_capacity();
     const TargetId first_primary = log.get_group(0).primary();
     uint64_t boundary = 0;
@@ -84,13 +83,15 @@ class RefusedFlushTest : public ScenarioFixture {
       return (message.destination != get_server_name(first_primary)) == is_head_saved &&
              has_request(message, wire::DataRequest::kFlush);
     });
-    const auto append = log.start_append("bc");
+    auto append = log.start_append("bc");
     cluster.run_for(100ms);
-    set_capacity(kKiB);
+    if (fill_disks) {
+      fill_disks();
+    } else {
+      set_capacity(kKiB);
+    }
     cluster.get_fabric().release_messages(hold);
-    EXPECT_EQ(get_error_code(append.wait_for_result()), ENOSPC);
-    restore_capacity();
-    return boundary - 1;
+    return {boundary - 1, std::move(append)};
   }
   Status call_writer(void (Client::*method)(Callback<void>)) {
     return start_client_call<void>(cluster, kNodeA, std::mem_fn(method)).wait_for_result();
@@ -588,27 +589,46 @@ TEST_F(RefusedFlushTest, FailedAppendKeepsAnotherWriteToItsBytes) {
   ASSERT_OK(verify_bytes(reader, 1, "x"));
 }
 
-TEST_F(RefusedFlushTest, PartlySavedAppendLeavesNoTornRecord) {
+// A failure would make the caller repeat the record.
+TEST_F(RefusedFlushTest, PartlySavedAppendWaitsForSpaceAndStoresOneRecord) {
   for (const bool is_head_saved : {true, false}) {
     const std::string name = is_head_saved ? "head" : "tail";
     ScriptedFile log = open_file(kNodeB, name);
-    const uint64_t offset = append_with_refused_part(log, is_head_saved);
+    const auto [offset, append] = start_append_with_refused_part(log, is_head_saved);
+    cluster.run_for(20s);
+    EXPECT_FALSE(append.is_finished());
+    restore_capacity();
+    EXPECT_EQ(append.wait_for_result(), offset);
+    EXPECT_EQ(get_statistics(kNodeB).dirty_bytes, 0);
     ASSERT_OK(log.sync());
     EXPECT_EQ(open_file(kNodeC, name).read({offset, offset + 10}), "bc");
   }
 }
 
-// An open bug, marked as an expected failure. See journal/failed-append-saved-later.md.
-TEST_F(RefusedFlushTest, RetryOfAPartlySavedAppendStoresOneRecord) {
+TEST_F(RefusedFlushTest, PartlySavedAppendCompletesFromTheReserve) {
   ScriptedFile log = open_file(kNodeB, "log");
-  const uint64_t offset = append_with_refused_part(log, /*is_head_saved=*/true);
-  ASSERT_OK(log.sync());
-  const auto retry_offset = log.append("bc");
-  ASSERT_OK(retry_offset);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*retry_offset, offset), "retry_offset");
+  const auto [offset, append] = start_append_with_refused_part(log, /*is_head_saved=*/true, [&] {
+    for (size_t index = 0; index < cluster.get_server_count(); ++index) {
+      SimulatedDisk& disk = cluster.get_disk(index);
+      disk.set_capacity(disk.get_used_bytes() + cluster.get_options().disk.store.min_reserve_bytes);
+    }
+    cluster.run_for(2s);
+  });
+  EXPECT_EQ(append.wait_for_result(), offset);
+  EXPECT_EQ(get_error_code(log.append("d")), ENOSPC);
+  EXPECT_EQ(open_file(kNodeC, "log").read({offset, offset + 10}), "bc");
 }
 
-// An open bug, marked as an expected failure. See journal/failed-append-saved-later.md.
+TEST_F(RefusedFlushTest, PartlySavedAppendBlocksNoSizeQueryOrTruncate) {
+  ScriptedFile log = open_file(kNodeB, "log");
+  const auto [offset, append] = start_append_with_refused_part(log, /*is_head_saved=*/true);
+  EXPECT_EQ(log.get_size(), offset + 2);
+  ASSERT_OK(log.truncate(0));
+  EXPECT_EQ(append.wait_for_result(), offset);
+  restore_capacity();
+  EXPECT_EQ(log.append("d"), 0U);
+}
+
 TEST_F(RefusedFlushTest, SavedAppendSucceedsIfOnlyItsResendIsRefused) {
   restore_capacity();
   ScriptedFile log = open_file(kNodeB, "log");
@@ -622,9 +642,10 @@ TEST_F(RefusedFlushTest, SavedAppendSucceedsIfOnlyItsResendIsRefused) {
   set_capacity(kKiB);
   fabric.reset_connections(get_client_name(kNodeB));
   fabric.heal_partitions();
-  const bool has_succeeded = append.wait_for_result().has_value();
+  EXPECT_EQ(append.wait_for_result(), 0U);
+  ASSERT_OK(log.sync());
+  EXPECT_EQ(log.read({0, 10}), "abc");
   EXPECT_EQ(open_file(kNodeC, "log").read({0, 10}), "abc");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_succeeded), "has_succeeded");
 }
 
 }  // namespace

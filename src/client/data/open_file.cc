@@ -6,6 +6,9 @@ namespace seamfs::client {
 namespace {
 
 constexpr Duration kWithdrawalRetryDelay = std::chrono::milliseconds(50);
+// Doubles whenever it expires before the listing, which may itself wait for a paused flush.
+constexpr Duration kMinRetryPause = std::chrono::seconds(1);
+constexpr Duration kMaxRetryPause = std::chrono::seconds(16);
 
 wire::LockRequest make_append_lock_request(uint64_t owner, wire::FileLock::Mode mode) {
   wire::LockRequest request;
@@ -117,7 +120,7 @@ void OpenFile::save_at_size(Buffer data, PreviousPiece previous, const SizeSampl
                callback = std::move(callback)](const Status& status) mutable {
     if (status) {
       append_revision_ = revision;
-      save_or_withdraw(range, std::move(callback));
+      save_or_withdraw(range, kMinRetryPause, std::move(callback));
     } else if (status.error().code == EAGAIN ||
                (status.error().code == EEXIST && !previous.is_adjacent)) {
       write_at_end(std::move(data), previous, std::move(callback));
@@ -128,33 +131,75 @@ void OpenFile::save_at_size(Buffer data, PreviousPiece previous, const SizeSampl
   writer_.write(copy_to_extents(range.begin, data.get_bytes()), size.revision, std::move(save));
 }
 
-void OpenFile::save_or_withdraw(ByteRange range, Callback<uint64_t> callback) {
-  auto handle_result = [this, range, callback = std::move(callback)](const Status& status) mutable {
+void OpenFile::save_or_withdraw(ByteRange range, Duration pause, Callback<uint64_t> callback) {
+  auto handle_result = [this, range, pause,
+                        callback = std::move(callback)](const Status& status) mutable {
     // ENOSPC may concern only other bytes of the file.
     if (status || !writer_.has_unsaved_bytes(range)) {
       writer_.finish_append(range);
       return callback(range.begin);
     }
-    RangeSet unsaved_ranges;
-    cache_.for_each_unsaved_range(range, [&](ByteRange part) { unsaved_ranges.insert(part); });
-    // Withdrawing the rest of a partly saved append would leave a torn record.
-    if (!unsaved_ranges.contains(range)) {
-      writer_.finish_append(range);
-      return callback(std::unexpected(status.error()));
+    if (!reclaimer_.is_active()) {  // A reclaim may wait for a revoke, and that for a retry.
+      context_.flusher.get_space_waiter().pause_retries(layout_.inode, pause);
     }
-    if (context_.flusher.try_withdraw_range(layout_.inode, range)) {
-      has_refused_sync_ &= get_unsaved_byte_count() > 0;
-      writer_.finish_append(range);
-      return callback(
-          make_error(ENOSPC, "the disks are full or reserved: cannot append {} bytes to inode={}",
-                     range.size(), layout_.inode));
+    if (context_.flusher.can_withdraw_range(layout_.inode, range)) {
+      return list_refused_append(range, pause, std::move(callback));
     }
-    context_.runtime.schedule(kWithdrawalRetryDelay, [this, range, scope = scope_.get_token(),
-                                                      callback = std::move(callback)]() mutable {
-      if (!scope.expired()) save_or_withdraw(range, std::move(callback));
-    });
+    context_.runtime.schedule(
+        kWithdrawalRetryDelay,
+        [this, range, pause, scope = scope_.get_token(), callback = std::move(callback)]() mutable {
+          if (!scope.expired()) save_or_withdraw(range, pause, std::move(callback));
+        });
   };
   context_.flusher.sync_range(layout_.inode, range, std::move(handle_result));
+}
+
+// A refused flush may be the resend of a saved one whose reply was lost.
+void OpenFile::list_refused_append(ByteRange range, Duration pause, Callback<uint64_t> callback) {
+  auto handle_listing = [this, range, pause, callback = std::move(callback)](
+                            const Result<ExtentListing>& listing) mutable {
+    SpaceWaiter& space = context_.flusher.get_space_waiter();
+    const bool is_current =
+        space.is_paused(layout_.inode) && context_.flusher.can_withdraw_range(layout_.inode, range);
+    space.pause_retries(layout_.inode, Duration::zero());
+    if (!listing) {
+      writer_.finish_append(range);
+      return callback(std::unexpected(listing.error()));
+    }
+    if (is_current) return resolve_refused_append(range, *listing, std::move(callback));
+    save_or_withdraw(range, std::min(2 * pause, kMaxRetryPause), std::move(callback));
+  };
+  list_file_extents(context_.router, scope_, layout_, range, /*is_coherent=*/false,
+                    std::move(handle_listing));
+}
+
+void OpenFile::resolve_refused_append(ByteRange range, const ExtentListing& listing,
+                                      Callback<uint64_t> callback) {
+  Flusher& flusher = context_.flusher;
+  // `range` was a hole, so this session's saved bytes in it are those of the append.
+  for (const auto& entry : listing.entries) {
+    const ByteRange saved = decode_range(entry.range());
+    if (entry.writer_session() == context_.session.get_id() && writer_.has_unsaved_bytes(saved) &&
+        flusher.can_withdraw_range(layout_.inode, saved)) {
+      flusher.withdraw_range(layout_.inode, saved);
+    }
+  }
+  RangeSet unsaved_ranges;
+  cache_.for_each_unsaved_range(range, [&](ByteRange part) { unsaved_ranges.insert(part); });
+  const bool is_unsaved = unsaved_ranges.contains(range);
+  if (is_unsaved) flusher.withdraw_range(layout_.inode, range);
+  has_refused_sync_ &= get_unsaved_byte_count() > 0;
+  writer_.finish_append(range);
+  if (is_unsaved) {
+    return callback(make_error(ENOSPC,
+                               "the disks are full or reserved: cannot append {} bytes to inode={}",
+                               range.size(), layout_.inode));
+  }
+  if (unsaved_ranges.empty()) return callback(range.begin);
+  // A failure would leave a torn record, or one that the caller's retry repeats.
+  flusher.get_space_waiter().set_incomplete_append(layout_.inode, range);
+  flusher.flush_range(layout_.inode, range, std::nullopt,
+                      [range, callback = std::move(callback)]() mutable { callback(range.begin); });
 }
 
 void OpenFile::get_size(Callback<FileSize> callback) {

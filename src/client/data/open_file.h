@@ -60,7 +60,12 @@ class OpenFile : private FlushSource {
   void save_at_size(Buffer data, PreviousPiece previous, const SizeSample& size,
                     Callback<uint64_t> callback);
   // Withdraws the unsaved bytes of an append that fails with ENOSPC, because its caller may retry.
-  void save_or_withdraw(ByteRange range, Callback<uint64_t> callback);
+  // To find out whether any is saved, it suspends the file's retries for up to `pause`.
+  void save_or_withdraw(ByteRange range, Duration pause, Callback<uint64_t> callback);
+  void list_refused_append(ByteRange range, Duration pause, Callback<uint64_t> callback);
+  // No flush of `range` has been in flight since `listing` was requested.
+  void resolve_refused_append(ByteRange range, const ExtentListing& listing,
+                              Callback<uint64_t> callback);
 
   const Context& context_;
   HeldLocks& locks_;

@@ -157,6 +157,7 @@ Status Backup::apply_request(const wire::GroupMessage& request, MessagePayload p
 
 void Backup::check_space() {
   if (context_.store.has_space(route_.group) == is_reported_full_ ||
+      context_.store.has_spare_reserve() != is_spare_reserve_reported_ ||
       refuses_moves() != is_move_refusal_reported_) {
     schedule_acknowledgement();
   }
@@ -470,11 +471,13 @@ void Backup::schedule_acknowledgement() {
     if (weak.expired()) return;
     is_acknowledgement_scheduled_ = false;
     is_reported_full_ = !context_.store.has_space(route_.group);
+    is_spare_reserve_reported_ = context_.store.has_spare_reserve();
     is_move_refusal_reported_ = refuses_moves();
     wire::Acknowledgement& reply = *context_.channels.add_message(route_).mutable_acknowledgement();
     encode_version(durable_version_, reply.mutable_durable_version());
     reply.set_view_epoch(view_.epoch());
     reply.set_is_full(is_reported_full_);
+    reply.set_has_spare_reserve(is_spare_reserve_reported_);
     reply.set_refuses_moves(is_move_refusal_reported_);
   });
 }

@@ -81,6 +81,7 @@ class Backup : public std::enable_shared_from_this<Backup> {
   Version durable_version_;
   bool is_acknowledgement_scheduled_ = false;
   bool is_reported_full_ = false;
+  bool is_spare_reserve_reported_ = true;
   bool is_move_refusal_reported_ = false;
 };
 

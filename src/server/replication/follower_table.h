@@ -23,6 +23,7 @@ struct Follower {
   bool is_exact = false;
   uint64_t view_epoch = 0;
   bool is_full = false;
+  bool is_reserve_low = false;
   bool refuses_moves = false;
   std::shared_ptr<Resync> resync;
 };

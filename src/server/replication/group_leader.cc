@@ -100,8 +100,11 @@ bool GroupLeader::accepts_moves() const {
 }
 
 bool GroupLeader::lacks_space(const Mutation& mutation) const {
-  const bool is_full = !context_.store.has_space(state_.group.id()) ||
-                       followers_.has_stream_with(&Follower::is_full);
+  const bool is_full = mutation.may_use_reserve
+                           ? !context_.store.has_spare_reserve() ||
+                                 followers_.has_stream_with(&Follower::is_reserve_low)
+                           : !context_.store.has_space(state_.group.id()) ||
+                                 followers_.has_stream_with(&Follower::is_full);
   // References use the reserve until the manager has moved the group. Their bytes are stored.
   return is_full && mutation.kind == Mutation::Kind::kWrite &&
          count_inline_bytes(mutation.extents) > 0;
@@ -198,6 +201,7 @@ Status GroupLeader::handle_acknowledgement(Follower& follower,
   if (tracker.is_streaming(follower.member)) tracker.record_durable(follower.member, version);
   follower.view_epoch = acknowledgement.view_epoch();
   follower.is_full = acknowledgement.is_full();
+  follower.is_reserve_low = follower.is_full && !acknowledgement.has_spare_reserve();
   follower.refuses_moves = acknowledgement.refuses_moves();
   if (tracker.get_in_sync().contains(follower.member)) {
     advance_commit();

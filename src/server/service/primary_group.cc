@@ -272,7 +272,9 @@ void PrimaryGroup::submit_flush(Request request) {
       !status) {
     return request.fail(status.error());
   }
-  if (const Status status = references_.check_inline_space(inode, request.extents); !status) {
+  const bool completes_append = request.message.flush().completes_append();
+  if (const Status status = references_.check_inline_space(inode, request.extents);
+      !status && !completes_append) {
     return request.fail(status.error());
   }
   const Status recorded =
@@ -288,7 +290,8 @@ void PrimaryGroup::submit_flush(Request request) {
                     .extents = std::move(request.extents),
                     .modification_time_ns = get_write_time_ns(request, server),
                     .is_cached = true,
-                    .stored_layout = pack_layout(layout)};
+                    .stored_layout = pack_layout(layout),
+                    .may_use_reserve = completes_append};
   mutation.writers.assign(mutation.extents.size(),
                           stamp_writer(session, server.manager.get_write_stamp()));
   auto finish = [&server = server, request = std::move(request), byte_count,

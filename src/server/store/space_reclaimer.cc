@@ -68,6 +68,12 @@ uint64_t SpaceReclaimer::get_available_bytes(uint64_t queued_bytes) const {
   return usable_bytes - std::min(usable_bytes, get_reserve_bytes(space) + queued_bytes);
 }
 
+bool SpaceReclaimer::has_spare_reserve(uint64_t queued_bytes) const {
+  const DiskSpace space = get_space();
+  return space.free_bytes > get_reserve_bytes(space) / 4 * 3 + queued_bytes ||
+         has_space(queued_bytes);
+}
+
 bool SpaceReclaimer::must_wait_for_space() {
   if (const DiskSpace space = get_space(); space.free_bytes > get_reserve_bytes(space)) {
     wait_start_time_.reset();

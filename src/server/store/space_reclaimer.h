@@ -22,6 +22,7 @@ class SpaceReclaimer {
   [[nodiscard]] bool has_space(uint64_t queued_bytes) const {
     return get_available_bytes(queued_bytes) > 0;
   }
+  [[nodiscard]] bool has_spare_reserve(uint64_t queued_bytes) const;
   [[nodiscard]] uint64_t get_available_bytes(uint64_t queued_bytes) const;
   // True if only the reserve is free and reclamation will change that. Hastens it.
   [[nodiscard]] bool must_wait_for_space();

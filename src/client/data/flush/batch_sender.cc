@@ -185,6 +185,7 @@ void BatchSender::send_inline(const FileLayout& layout, Flushes flushes) {
     wire::DataRequest request =
         make_request(layout.get_group(flush.extents.front().offset), layout);
     request.mutable_flush()->set_write_time_ns(flush.write_time_ns);
+    request.mutable_flush()->set_completes_append(flush.completes_append);
     BufferList payload;
     encode_extents(flush.extents, request.mutable_flush()->mutable_extents(), payload);
     auto handle_reply = [this, layout, flush = std::move(flush),

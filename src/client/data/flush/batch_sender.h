@@ -14,8 +14,9 @@ struct ChunkFlush {
   ExtentList extents;
   Callback<void> callback;  // An error means that the bytes are lost.
   int64_t write_time_ns = 0;
-  int stripe_count = 0;        // Stripes that were written for these bytes.
-  bool is_group_full = false;  // They were refused inline, so a stripe of any size is tried.
+  bool completes_append = false;  // As in wire::FlushRequest.
+  int stripe_count = 0;           // Stripes that were written for these bytes.
+  bool is_group_full = false;     // They were refused inline, so a stripe of any size is tried.
 };
 
 // Sends the chunk flushes that one event starts. Those of one file form a batch, which travels as

@@ -37,6 +37,11 @@ std::vector<ByteRange> list_runs(const ExtentList& extents) {
   return runs;
 }
 
+auto select_chunks(auto& chunks, InodeId inode, ByteRange range) {
+  return std::ranges::subrange(chunks.lower_bound({inode, get_chunk_index(range.begin)}),
+                               chunks.upper_bound({inode, get_chunk_index(range.end - 1)}));
+}
+
 }  // namespace
 
 void Flusher::add_write(FlushSource& source, ByteRange range) {
@@ -188,27 +193,26 @@ void Flusher::drop_refused_bytes(InodeId inode, uint64_t offset, GroupId group) 
   count_down_barriers(detached);
 }
 
-bool Flusher::try_withdraw_range(InodeId inode, ByteRange range) {
-  const std::ranges::subrange chunks(chunks_.lower_bound({inode, get_chunk_index(range.begin)}),
-                                     chunks_.upper_bound({inode, get_chunk_index(range.end - 1)}));
+bool Flusher::can_withdraw_range(InodeId inode, ByteRange range) {
   bool may_be_saved = held_files_.contains(inode);
-  for (const auto& [key, chunk] : chunks) {
+  for (const auto& [key, chunk] : select_chunks(chunks_, inode, range)) {
     may_be_saved |= chunk.dirty && chunk.dirty->bounds.overlaps(range) && !chunk.is_blocked;
     for (const Batch& batch : chunk.in_flight) {
       may_be_saved |= batch.has_run_in(range) &&
                       !space_.is_flush_queued(inode, chunk.group, batch.runs.front().begin);
     }
   }
-  if (may_be_saved) {
-    space_.skip_next_retry(inode);
-    return false;
-  }
+  return !may_be_saved;
+}
+
+void Flusher::withdraw_range(InodeId inode, ByteRange range) {
   SEAMFS_COVER("client.append_withdrawn");
   Barriers detached;
-  for (auto& [key, chunk] : chunks) withdraw_from_chunk(key, chunk, range, detached);
+  for (auto& [key, chunk] : select_chunks(chunks_, inode, range)) {
+    withdraw_from_chunk(key, chunk, range, detached);
+  }
   space_.finish_empty_flushes(inode);
   count_down_barriers(detached);
-  return true;
 }
 
 void Flusher::withdraw_from_chunk(ChunkKey key, Chunk& chunk, ByteRange range, Barriers& detached) {

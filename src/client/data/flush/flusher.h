@@ -56,9 +56,10 @@ class Flusher {
   // Drops the file's refused bytes in `group` from `offset` on, so that the truncation that removes
   // them, and may be what frees the space, does not wait for them.
   void drop_refused_bytes(InodeId inode, uint64_t offset, GroupId group);
-  // Drops the unsaved bytes of `range`, which are of one write. Returns false, and drops nothing,
-  // while a request may still save some of them.
-  [[nodiscard]] bool try_withdraw_range(InodeId inode, ByteRange range);
+  // False while a request may still save some of the unsaved bytes of `range`.
+  [[nodiscard]] bool can_withdraw_range(InodeId inode, ByteRange range);
+  // Drops the unsaved bytes of `range`, which are of one write. Requires can_withdraw_range().
+  void withdraw_range(InodeId inode, ByteRange range);
   void handle_route_change();
   // A held file has unsaved bytes that cannot be flushed yet (L13). flush_all_files(), and
   // flush_range() without a group, wait for its release and then flush again.

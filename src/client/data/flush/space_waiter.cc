@@ -120,6 +120,18 @@ void SpaceWaiter::finish_empty_flushes(InodeId inode) {
   for (Flush& flush : empty_flushes) finish_flush(std::move(flush), {});
 }
 
+void SpaceWaiter::pause_retries(InodeId inode, Duration duration) {
+  if (has_flushes(inode)) files_.at(inode).pause_end_time = runtime_.get_time() + duration;
+}
+
+bool SpaceWaiter::is_paused(InodeId inode) const {
+  return has_flushes(inode) && runtime_.get_time() < files_.at(inode).pause_end_time;
+}
+
+void SpaceWaiter::set_incomplete_append(InodeId inode, ByteRange range) {
+  if (has_flushes(inode)) files_.at(inode).incomplete_append = range;
+}
+
 void SpaceWaiter::handle_timer() {
   std::erase_if(queues_, [](const auto& entry) {
     return entry.second.flushes.empty() && entry.second.in_flight_bytes == 0;
@@ -127,11 +139,10 @@ void SpaceWaiter::handle_timer() {
   if (files_.empty()) return;
   timer_.start(kRetryInterval, [this] { handle_timer(); });
   for (auto& [key, queue] : queues_) {
-    if (queue.in_flight_bytes == 0 && !skipped_inodes_.contains(key.first)) {
+    if (queue.in_flight_bytes == 0 && !is_paused(key.first)) {
       resend_first_flush(queue);
     }
   }
-  skipped_inodes_.clear();
   const bool is_reclaiming =
       std::ranges::any_of(std::views::values(map_.stripe_sets), &wire::StripeSet::is_reclaiming);
   for (auto& [inode, file] : files_) {
@@ -150,18 +161,23 @@ void SpaceWaiter::resend_first_flush(GroupQueue& queue) {
   const FileLayout layout = flush.layout;
   ExtentList extents = flush.extents;
   const int64_t write_time_ns = flush.write_time_ns;
+  const bool completes_append = std::ranges::any_of(extents, [&](const Extent& extent) {
+    return extent.get_range().overlaps(files_.at(layout.inode).incomplete_append);
+  });
   const uint64_t byte_count = kKiB + count_bytes(extents);
   queue.in_flight_bytes += byte_count;
   auto handle_reply = [this, &queue, byte_count,
                        flush = std::move(flush)](const Status& status) mutable {
     queue.in_flight_bytes -= byte_count;
     if (!status && status.error().code == ENOSPC) return queue.flushes.push_back(std::move(flush));
-    while (!queue.flushes.empty() && queue.in_flight_bytes < kMaxInFlightBytes) {
+    while (!queue.flushes.empty() && queue.in_flight_bytes < kMaxInFlightBytes &&
+           !is_paused(flush.layout.inode)) {
       resend_first_flush(queue);
     }
     finish_flush(std::move(flush), status);
   };
-  sender_.send_flush(layout, {std::move(extents), std::move(handle_reply), write_time_ns});
+  sender_.send_flush(
+      layout, {std::move(extents), std::move(handle_reply), write_time_ns, completes_append});
 }
 
 void SpaceWaiter::finish_flush(Flush flush, const Status& status) {

@@ -45,8 +45,11 @@ class SpaceWaiter {
   [[nodiscard]] bool is_flush_queued(InodeId inode, GroupId group, uint64_t begin) {
     return find_flush(inode, group, begin) != nullptr;
   }
-  // Lets all flushes of a file that is out of space be queued at once, also with slow replies.
-  void skip_next_retry(InodeId inode) { skipped_inodes_.insert(inode); }
+  // Resends none of the file's flushes for `duration`. It replaces an earlier pause.
+  void pause_retries(InodeId inode, Duration duration);
+  [[nodiscard]] bool is_paused(InodeId inode) const;
+  // Marks the file's refused flushes that overlap `range` as the rest of a partly saved append.
+  void set_incomplete_append(InodeId inode, ByteRange range);
   [[nodiscard]] bool has_flushes(InodeId inode) const { return files_.contains(inode); }
   // As in DataClient.
   void begin_truncation(InodeId inode) { truncating_inodes_.insert(inode); }
@@ -70,6 +73,8 @@ class SpaceWaiter {
     size_t flush_count = 0;  // Queued or in flight.
     TimePoint refusal_time;
     bool is_out_of_space = false;
+    TimePoint pause_end_time;
+    ByteRange incomplete_append;
   };
   struct Waiter {
     InodeId inode = 0;
@@ -93,7 +98,6 @@ class SpaceWaiter {
   std::map<InodeId, File> files_;
   std::map<uint64_t, Waiter> waiters_;
   std::multiset<InodeId> truncating_inodes_;
-  std::set<InodeId> skipped_inodes_;
   uint64_t last_waiter_id_ = 0;
   Timer timer_;
 };
