@@ -7,6 +7,7 @@
 - **Cause,** from the code and the manager's log. Relayed keepalives keep the session alive but carry no `is_isolated`.
   `ReachabilityTable::list_unreachable_servers` therefore marks the servers that report the client as overdue in turn. Each move restarts
   the new primary's timeout of 10 s, so the suspension never completes.
-- **Fix.** Once most running servers report a client as overdue, no primary moves for it.
-- **Test.** `WriterThatReachesOneServerAndNoManagerBlocksNoRead`.
-- **Open.** Its locks still block other nodes, and so do its bytes if at most half of the servers wait for them.
+- **Fix.** Keepalives carry `is_isolated`, and servers relay it, so the client is treated as one that reaches a manager. Also, no
+  primary moves for a client that most running servers report as overdue.
+- **Tests.** `WriterThatReachesOneServerAndNoManagerBlocksNoRead` and `HolderThatReachesOneServerAndNoManagerLosesANeededLeaseAndLock`.
+- **Cost.** Such a client loses its session if another node has waited 13 s for its lock. Two messages have a new field, which 0.2.0 ignores.

@@ -129,6 +129,28 @@ TEST(LinkFaultTest, WriterThatReachesOneServerAndNoManagerBlocksNoRead) {
   EXPECT_EQ(count_blocked_reads(/*are_managers_reachable=*/false), 0);
 }
 
+// With one group, too few primaries wait for the holder to attribute the fault to it.
+TEST(LinkFaultTest, HolderThatReachesOneServerAndNoManagerLosesANeededLeaseAndLock) {
+  SimulatedCluster cluster({.server_count = 6, .client_count = 2, .manager = {.group_count = 1}});
+  ASSERT_OK(cluster.connect_clients());
+  ScriptedFile holder(cluster, kWriter, "survey");
+  ScriptedFile peer(cluster, kReader, "survey");
+  ASSERT_OK(holder.lock(wire::FileLock::EXCLUSIVE, kRecord));
+  ASSERT_OK(write_range(holder, kRecord));
+  const wire::Group group = peer.get_group(0);
+  ServerId relay = 0;
+  while (std::ranges::count(group.targets(), relay, get_server_id) > 0) ++relay;
+  Fabric& fabric = cluster.get_fabric();
+  for (size_t index = 0; index < cluster.get_server_count(); ++index) {
+    if (index != relay) fabric.partition_nodes(get_client_name(kWriter), get_server_name(index));
+  }
+  for (size_t index = 0; index < kManagerCount; ++index) {
+    fabric.partition_nodes(get_client_name(kWriter), get_manager_name(index));
+  }
+  EXPECT_EQ(peer.start_read(kRecord).wait_for_result(20s), "");
+  ASSERT_OK(peer.start_lock(wire::FileLock::EXCLUSIVE, kRecord).wait_for_result(20s));
+}
+
 // Calls `inject_fault` with the leading manager's name, then lists a directory whose reply exceeds
 // 1,500 bytes. Returns false if that takes over 60 s.
 bool can_list_directory(const std::function<void(Fabric&, const std::string&)>& inject_fault) {

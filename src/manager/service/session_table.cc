@@ -246,8 +246,10 @@ void SessionTable::handle_keepalives(const wire::SessionReport& report) {
   for (const SessionId id : report.live_sessions()) {
     if (!is_active(id) || !SEAMFS_RULE("L10.relay")) continue;
     SEAMFS_COVER("manager.keepalive_relayed");
-    record_contact(sessions_.at(id));
     const TimePoint now = state_.get_active_time();
+    const bool is_isolated = std::ranges::count(report.isolated_sessions(), id) > 0;
+    reachability_.add_client_report(id, is_isolated, {}, now);
+    record_contact(sessions_.at(id));
     const Duration interval = now - std::exchange(last_relay_time_, now);
     relay_duration_ = interval <= kMaxRelayInterval ? relay_duration_ + interval : Duration::zero();
   }

@@ -86,12 +86,14 @@ void Primary::send_session_report(const BlockingSessions& blocking_sessions) {
   for (const auto& [id, group] : groups_) {
     group->get_grace_period().collect_unlisted_sessions(unreported);
   }
-  const std::set<SessionId> live = server_.clients.take_keepalives();
   const auto& [lease_holders, lock_holders, overdue, possibly_locked_files] = blocking_sessions;
 
   wire::ManagerRequest request;
   wire::SessionReport& report = *request.mutable_session_report();
-  report.mutable_live_sessions()->Add(live.begin(), live.end());
+  for (const auto& [session, is_isolated] : server_.clients.take_keepalives()) {
+    report.add_live_sessions(session);
+    if (is_isolated) report.add_isolated_sessions(session);
+  }
   report.mutable_blocking_sessions()->Add(lock_holders.begin(), lock_holders.end());
   for (const SessionId id : lease_holders) {
     // Only a session that cannot be suspended must end for its leases.

@@ -145,8 +145,10 @@ void Router::set_idle_probing(bool is_enabled) {
 
 void Router::send_keepalive() {
   has_sent_keepalive_ = true;
+  wire::DataPathReport report;
+  reachability_.fill_report(report);
   for (const TargetId target : keepalive_targets_.select_targets(runtime_, session_.get_map())) {
-    if (ServerLink* link = connect_link(target)) link->send_keepalive();
+    if (ServerLink* link = connect_link(target)) link->send_keepalive(report.is_isolated());
   }
 }
 
