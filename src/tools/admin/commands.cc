@@ -247,7 +247,7 @@ void add_admin_commands(CLI::App& app) {
   maintenance->add_flag("--check", arguments->is_dry_run, "Change nothing")
       ->excludes(maintenance->add_flag("--cancel", arguments->cancels, "End the maintenance"));
 
-  add_command("remove-server", "ADMIN_FILE", "Retire a server and rebuild its data now",
+  add_command("remove-server", "ADMIN_FILE", "Retire a server's down disks and rebuild them now",
               remove_server)
       ->add_option("SERVER_ID", arguments->server)
       ->required();
