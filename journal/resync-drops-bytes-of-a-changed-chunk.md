@@ -16,4 +16,6 @@
   known to be committed, as after a failover during that write, or if a truncate crops the chunk during the resync. Keeping them all
   could apply an unacknowledged write late, and versions for them need a new disk format.
   `BackupKeepsALostReferenceBesideAnUncommittedWrite` is expected to fail.
+- **Rejected designs.** Keeping all such bytes only in reported files would still apply a dead client's write late. Treating the
+  stripes of ended sessions as committed would miss those of every mount that is older than the upgrade.
 - **Workaround.** Repair [replicas that differ](../docs/troubleshooting.md#replicas-that-differ) before writing to their files.

@@ -11,6 +11,10 @@
 - **Cost.** Stripes that are too wide stay degraded until a write, a new server or another `accept-loss`, for which status asks.
 - **The same mistake elsewhere.** Any repeated `accept-loss` permitted rewrites. It now does so only while repair waits for one:
   `RepeatedAcceptLossPermitsNoRewriteUnlessRepairWaits`.
-- **Limit.** Those rewrites still outrank a returned disk, because the stored versions do not tell them from a client's write.
-  Never permitting them would leave the stripes of an idle group degraded without end.
-  `RepeatedAcceptLossDoesNotSupersedeReturnedDisks` is expected to fail.
+- **Second fix.** Those rewrites still outranked a returned disk. Their log entries now have `keeps_data_version` until the group's
+  first write after the loss, and each copy stores `data_version_limit` before such an entry. The loss retains the old stripes, to which
+  the returned disk refers. `RepeatedAcceptLossDoesNotSupersedeReturnedDisks` and `RewriteDoesNotSupersedeReturnedDisksAfterARestart`
+  show it.
+- **Its cost.** One more metadata record for each such entry. A disk that lacks only these entries passes for a witness, though any
+  copy with them outranks it.
+- **Limit.** In a group that recovered without recording a loss, `accept-loss` releases the old stripes, so a rewrite stays a write.

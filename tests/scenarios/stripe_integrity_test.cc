@@ -1,6 +1,4 @@
 // Each test checks one rule of repair, and that the outcome is wrong without that rule.
-#include <gtest/gtest-spi.h>
-
 #include "scenarios/stripe_repair_fixture.h"
 #include "server/fragments/fragment_context.h"
 
@@ -61,7 +59,8 @@ class StripeIntegrityTest : public StripeRepairTest, public testing::WithParamIn
   }
 
   // Runs `accept-loss` `acceptance_count` times while the disks with the last write are absent.
-  void return_disks_after_accepted_loss(int acceptance_count, Duration interval = 60s) {
+  void return_disks_after_accepted_loss(int acceptance_count, Duration interval = 60s,
+                                        bool has_restart = false) {
     constexpr ByteRange kNewRange{kBatchBytes, kBatchBytes + 100};
     start_cluster(5, /*batch_count=*/1);
     const auto targets = file->get_group(0).targets();
@@ -76,6 +75,15 @@ class StripeIntegrityTest : public StripeRepairTest, public testing::WithParamIn
       ASSERT_TRUE(administrator->accept_loss());
     }
     cluster->run_for(60s);  // The stopped servers are out, so the stripe is too wide.
+    for (ServerId server = 0; has_restart && server < 5; ++server) {
+      if (server == targets[0] || server == targets[1]) continue;
+      if (server == targets[2]) {
+        swap_disk(server);
+      } else {
+        cluster->start_server(server);
+      }
+      cluster->run_for(10s);
+    }
     for (const int index : {0, 1}) cluster->start_server(targets[index]);
     cluster->run_for(10s);
     ASSERT_TRUE(administrator->accept_loss());
@@ -338,11 +346,14 @@ TEST_F(StripeIntegrityTest, RepeatedAcceptLossPermitsNoRewriteUnlessRepairWaits)
   ASSERT_OK(verify_file());
 }
 
-// Expected to fail: journal/rewrite-after-an-accepted-loss.md.
 TEST_F(StripeIntegrityTest, RepeatedAcceptLossDoesNotSupersedeReturnedDisks) {
   ASSERT_NO_FATAL_FAILURE(return_disks_after_accepted_loss(2));
-  const bool is_intact = verify_file().has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_intact), "is_intact");
+  ASSERT_OK(verify_file());
+}
+
+TEST_F(StripeIntegrityTest, RewriteDoesNotSupersedeReturnedDisksAfterARestart) {
+  ASSERT_NO_FATAL_FAILURE(return_disks_after_accepted_loss(2, 60s, /*has_restart=*/true));
+  ASSERT_OK(verify_file());
 }
 
 TEST_F(StripeIntegrityTest, DrainWaitsForADestinationForFragmentsOfLostStripes) {

@@ -121,6 +121,11 @@ void GroupLeader::submit(Mutation mutation, Callback<void> callback) {
   }
   mutation.version = {state_.group.lease_epoch(), state_.log.get_version().sequence + 1};
   mutation.sets_group_version = true;
+  // A returned disk may undo a rewrite only if an accepted loss retains the old stripe (S5).
+  mutation.keeps_data_version &=
+      context_.map.is_enabled(kFormat3Feature) &&
+      state_.log.get_state().data_version.epoch < state_.group.loss().revision() &&
+      SEAMFS_RULE("S6.accepted_loss");
   if (mutation.kind == Mutation::Kind::kTruncate) {
     truncate_version_ = mutation.version;
     scrubber_.record_truncate(mutation.version);

@@ -13,8 +13,10 @@ GroupLog::GroupLog(ReplicationContext& context, GroupId group) : context_(contex
   wire::ReplicaMetadata metadata;
   const bool is_valid = metadata.ParseFromString(context.store.get_group_metadata(group));
   state_.version = context.store.get_group_version(group);
-  state_.data_version =
-      is_marker(state_.version) ? decode_version(metadata.data_version()) : state_.version;
+  data_version_limit_ = decode_version(metadata.data_version_limit());
+  state_.data_version = is_marker(state_.version) || state_.version <= data_version_limit_
+                            ? decode_version(metadata.data_version())
+                            : state_.version;
   state_.committed_version = saved_commit_point_ = decode_version(metadata.committed_version());
   exact_disk_id_ = state_.version == Version{} ? get_disk_id() : metadata.disk_id();
   state_.is_partial = !matches_disk(exact_disk_id_, get_disk_id());
@@ -47,8 +49,14 @@ void GroupLog::append_entry(LogEntry entry, Task on_durable) {
     add_truncate(truncate_history_, entry.mutation);
     context_.store.append(make_metadata_mutation(state_.version, false), [] {});
   }
+  if (entry.mutation.keeps_data_version) {
+    // The limit is stored first, so that no crash turns the entry into a write.
+    data_version_limit_ = entry.mutation.version;
+    context_.store.append(make_metadata_mutation(state_.version, false), [] {});
+  }
   state_.version = entry.mutation.version;
-  if (!is_marker(state_.version)) state_.data_version = state_.version;
+  if (!is_marker(state_.version) && !entry.mutation.keeps_data_version)
+    state_.data_version = state_.version;
   context_.repairer.record_entry(entry);
   apply_mutation(entry.mutation, std::move(on_durable));
   tail_.push_back(std::move(entry));
@@ -77,6 +85,7 @@ void GroupLog::mark_exact(Version version, Version data_version,
   state_.is_partial = false;
   state_.version = version;
   state_.data_version = data_version;
+  data_version_limit_ = version;
   context_.store.append(make_metadata_mutation(version, true), std::move(on_durable));
 }
 
@@ -143,6 +152,9 @@ Mutation GroupLog::make_metadata_mutation(Version version, bool sets_group_versi
   metadata.set_is_inexact(!is_exact_);
   metadata.set_disk_id(exact_disk_id_);
   encode_version(state_.data_version, metadata.mutable_data_version());
+  if (data_version_limit_ > state_.data_version) {
+    encode_version(data_version_limit_, metadata.mutable_data_version_limit());
+  }
   encode_version(state_.committed_version, metadata.mutable_committed_version());
   *metadata.mutable_scrub() = scrub_state_;
   *metadata.mutable_truncate_history() = truncate_history_;

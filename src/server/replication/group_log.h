@@ -65,6 +65,8 @@ class GroupLog {
   ReplicationContext& context_;
   const GroupId group_;
   CopyState state_;
+  Version
+      data_version_limit_;  // Up to it, no mutation after `state_.data_version` counts as a write.
   Version saved_commit_point_;
   Version commit_before_resync_;
   wire::TruncateHistory truncate_history_;

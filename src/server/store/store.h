@@ -92,6 +92,8 @@ struct Mutation {
   bool is_cached = false;        // Keep the bytes in the payload cache, because reads will follow.
   uint64_t stored_layout = 0;    // Unless 0, it is kept with the file. See pack_layout().
   bool may_use_reserve = false;  // The primary admits it by has_spare_reserve(). Not stored.
+  // For replication only: this kWrite moves bytes, and does not count as a write of the group (R7).
+  bool keeps_data_version = false;
 };
 
 // Calls `visit(chunk_index, begin, end)` for each run extents[begin, end) in one chunk of a file.

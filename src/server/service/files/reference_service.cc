@@ -286,7 +286,10 @@ Result<Mutation> ReferenceService::make_replacement(const wire::FragmentRequest&
         server.replicator.accepts_moves(group_.id))) {
     return make_error(ENOSPC, "target {} has no space for rewritten bytes", server.target);
   }
-  Mutation mutation{.group = chunk.group, .inode = chunk.inode, .chunk_index = chunk.index};
+  Mutation mutation{.group = chunk.group,
+                    .inode = chunk.inode,
+                    .chunk_index = chunk.index,
+                    .keeps_data_version = !request.replace().has_chunk_version()};
   if (const auto& replace = request.replace(); replace.has_chunk_version()) {
     if ((decode_version(replace.chunk_version()) != current.version && SEAMFS_RULE("S6.version")) ||
         replace.writers_size() != std::ssize(extents)) {
