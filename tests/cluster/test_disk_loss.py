@@ -180,7 +180,11 @@ def test_holes_lists_the_collected_stripe_of_an_old_copy(private_cluster):
     layout = json.loads(run_seamfs("layout", cluster.client_file, "survey", "--json").stdout)
     (group,) = (group for group in layout["groups"] if group["group"] == layout["span"]["group"])
     old_server, *lost_servers = (f"server-{server}" for server in group["in_sync_servers"])
+    # Collection waits for a backup that is down, so the old copy is a snapshot.
+    data_directory = cluster.directory / old_server / "data"
     cluster.kill_nodes(old_server)
+    snapshot = shutil.copytree(data_directory, data_directory.with_name("data-snapshot"))
+    cluster.start_node(old_server)
     save_range(cluster, 0, 3 * RECORD_SIZE)
 
     def is_stripe_collected():
@@ -192,9 +196,11 @@ def test_holes_lists_the_collected_stripe_of_an_old_copy(private_cluster):
         return cluster.is_healthy()
 
     wait_until(is_stripe_collected)
-    cluster.kill_nodes(*lost_servers)
-    for server in lost_servers:
+    cluster.wait_until_healthy()
+    cluster.kill_nodes(old_server, *lost_servers)
+    for server in (old_server, *lost_servers):
         shutil.rmtree(cluster.directory / server / "data")
+    snapshot.rename(data_directory)
     for server in (old_server, *lost_servers):
         cluster.start_node(server)
     wait_until(lambda: cluster.get_status()["waiting_groups"] > 0)
