@@ -8,6 +8,7 @@ import time
 
 import pytest
 import seamfs
+from local_cluster import DEMOTION_MESSAGE, run_seamfs, wait_until
 
 SESSION_TIMEOUT_SECONDS = 2
 
@@ -59,3 +60,22 @@ def test_open_files_work_without_managers(short_timeout_cluster):
         client.mkdir("after")
         file.pwrite(b"!", 7)
         assert os.pread(descriptor, 9, 0) == b"mounapi!"
+
+
+def test_status_warns_of_each_paused_manager(private_cluster):
+    cluster = private_cluster
+    cluster.start("--servers", 3)
+    cluster.wait_until_healthy()
+    nodes = ("manager-1", "manager-2")
+
+    def has_warnings():
+        result = run_seamfs("status", cluster.client_file, check=False)
+        assert result.returncode != 0, result.stdout
+        # A loaded machine causes demotions, which are reported without waiting for handshakes.
+        return DEMOTION_MESSAGE in result.stdout or all(
+            f"{node} is unreachable" in result.stdout for node in nodes
+        )
+
+    with pause_processes([cluster.get_process_id(node) for node in nodes]):
+        wait_until(has_warnings)
+    cluster.wait_until_healthy()

@@ -25,9 +25,11 @@ class AdminConnection : private ManagerLink::Listener {
   // Repeats call() for up to 20 s while it fails with EAGAIN.
   Result<wire::ManagerResponse> call_with_retries(const wire::ManagerRequest& request);
   Result<wire::ClusterStatus> get_status(std::optional<Duration> timeout = {});
-  // Returns a warning for each manager that refuses connections.
-  std::vector<std::string> list_manager_warnings() {
-    return probe_managers(*transport_, manager_addresses_);
+  // Returns a warning for each manager that refuses connections. With `awaits_handshakes`, also
+  // for each that completes no handshake within the connect timeout.
+  std::vector<std::string> list_manager_warnings(bool awaits_handshakes) {
+    return probe_managers(*transport_, manager_addresses_,
+                          awaits_handshakes ? std::optional(default_timeout_) : std::nullopt);
   }
   // Returns the serial number of each manager's certificate, or 0 for an unreachable manager.
   std::vector<uint64_t> list_manager_serials() {
@@ -35,7 +37,7 @@ class AdminConnection : private ManagerLink::Listener {
   }
   // Sends `request` to every manager, leading or not, without a response. May lose it.
   void broadcast_request(const wire::ManagerRequest& request) {
-    probe_managers(*transport_, manager_addresses_, request);
+    probe_managers(*transport_, manager_addresses_, /*handshake_timeout=*/std::nullopt, request);
   }
 
  private:

@@ -42,7 +42,9 @@ auto poll_status(AdminConnection& admin, std::chrono::seconds timeout) {
   while (true) {
     auto status = admin.get_status();
     if (status) {
-      for (const std::string& warning : admin.list_manager_warnings())
+      // A manager that hangs must not delay the report of another problem.
+      const bool awaits_handshakes = !assess_health(*status).needs_attention();
+      for (const std::string& warning : admin.list_manager_warnings(awaits_handshakes))
         status->add_warnings(warning);
       if (!assess_health(*status).needs_attention()) return status;
     }
