@@ -11,7 +11,7 @@ import time
 
 import pytest
 import seamfs
-from local_cluster import LocalCluster, expect_errno, run_seamfs, wait_until
+from local_cluster import LocalCluster, expect_errno, is_running, run_seamfs, wait_until
 from test_operations import fetch_metrics, run_survey
 
 
@@ -22,6 +22,16 @@ def run_init(cluster, *options, check=True):
 
 def list_clients(cluster):
     return json.loads(run_seamfs("clients", cluster.admin_file, "--json").stdout)
+
+
+def get_warning(cluster):
+    return "".join(text for text in cluster.get_status()["warnings"] if "certificate" in text)
+
+
+def get_remaining_days(cluster, node):
+    metrics = fetch_metrics(cluster, node)
+    expiry_time = re.search(r"^seamfs_certificate_expiry_time_seconds (\S+)", metrics, re.M)[1]
+    return round((float(expiry_time) - time.time()) / 86400)
 
 
 def test_init_renews_named_clients_and_needs_its_authority(tmp_path):
@@ -57,26 +67,24 @@ def test_expiry_warning_ends_with_renewal_and_no_restart(private_cluster):
     spec = cluster.directory / "cluster.toml"
     original_spec = spec.read_text()
 
-    def get_warning():
-        return "".join(text for text in cluster.get_status()["warnings"] if "certificate" in text)
-
-    def get_remaining_days(node):
-        metrics = fetch_metrics(cluster, node)
-        expiry_time = re.search(r"^seamfs_certificate_expiry_time_seconds (\S+)", metrics, re.M)[1]
-        return round((float(expiry_time) - time.time()) / 86400)
-
     with seamfs.Client(cluster.directory / "boat.toml") as client:
-        assert not get_warning()
+        assert not get_warning(cluster)
         (first_session,) = list_clients(cluster)
         spec.write_text("certificate_days = 5\n" + original_spec)
         run_init(cluster, "--renew")
-        wait_until(lambda: re.search("boat.*manager-.*server-2", get_warning()))
-        wait_until(lambda: get_remaining_days("server-0") == get_remaining_days("manager-1") == 5)
+        wait_until(lambda: re.search("boat.*manager-.*server-2", get_warning(cluster)))
+        wait_until(
+            lambda: (
+                get_remaining_days(cluster, "server-0")
+                == get_remaining_days(cluster, "manager-1")
+                == 5
+            )
+        )
 
         spec.write_text(original_spec)
         run_init(cluster, "--renew")
-        wait_until(lambda: not get_warning())
-        wait_until(lambda: get_remaining_days("server-0") == 3650)
+        wait_until(lambda: not get_warning(cluster))
+        wait_until(lambda: get_remaining_days(cluster, "server-0") == 3650)
 
         # The client must now connect to every node with its new certificate.
         nodes = [node for node in cluster.list_nodes() if not node.startswith("etcd")]
@@ -226,3 +234,63 @@ def test_server_needs_its_own_valid_certificate(private_cluster):
         cluster.start_node(node)
     result = run_seamfs("server", cluster.directory / "server-2" / "node.toml", check=False)
     assert 'certificate "server-1" is not that of server=2' in result.stderr
+
+
+def run_init_with_short_validity(cluster, *options):
+    spec = cluster.directory / "cluster.toml"
+    original_spec = spec.read_text()
+    spec.write_text("certificate_days = 5\n" + original_spec)
+    run_init(cluster, *options)
+    spec.write_text(original_spec)
+
+
+def test_etcd_certificate_is_monitored_and_renewed_with_its_manager(private_cluster):
+    cluster = private_cluster
+    cluster.start("--servers", 3)
+    managers = [f"manager-{index}" for index in range(3)]
+    for node in managers:
+        (cluster.directory / node / "etcd.pem").unlink()
+    run_init_with_short_validity(cluster)
+    wait_until(lambda: all(get_remaining_days(cluster, node) == 5 for node in managers))
+    wait_until(lambda: "/etcd.pem" in run_seamfs("status", cluster.admin_file, check=False).stdout)
+
+    for node in managers:
+        (cluster.directory / node / "seamfs.pem").unlink()
+    run_init(cluster)
+    wait_until(lambda: all(get_remaining_days(cluster, node) == 3650 for node in managers))
+    cluster.wait_until_healthy()
+
+
+@pytest.mark.loads_library
+def test_revocation_follows_a_renewal_without_a_restart(private_cluster, tmp_path):
+    cluster = private_cluster
+    cluster.start("--servers", 3)
+    run_init_with_short_validity(cluster, "--renew", "--client", "boat")
+    servers = [f"server-{index}" for index in range(3)]
+    process_ids = [cluster.get_process_id(node) for node in servers]
+    old_certificates = [
+        shutil.copy(cluster.directory / node / "seamfs.pem", tmp_path / f"{node}.pem")
+        for node in ("boat", *servers)
+    ]
+    with seamfs.Client(cluster.directory / "boat.toml") as client:
+        with client.open("/survey", "wb") as file:
+            file.pwrite(b"first", 0)
+            file.fsync()
+            wait_until(lambda: re.search(".*".join(["boat", *servers]), get_warning(cluster)))
+            old_serial = list_clients(cluster)[0]["certificate_serial"]
+            run_init(cluster, "--renew")
+            wait_until(lambda: list_clients(cluster)[0]["certificate_serial"] != old_serial)
+            cluster.wait_until_healthy()  # No connection to the manager has an old certificate.
+            file.pwrite(b"second", 5)
+            for path in old_certificates:
+                run_seamfs("revoke", cluster.admin_file, path)
+            file.fsync()
+        with seamfs.Client(cluster.client_file) as reader, reader.open("/survey") as file:
+            assert file.pread(100, 0) == b"firstsecond"
+        cluster.wait_until_healthy()
+        assert all(map(is_running, process_ids))
+
+        run_seamfs("revoke", cluster.admin_file, cluster.directory / "boat" / "seamfs.pem")
+        wait_until(lambda: not list_clients(cluster))
+    run_seamfs("revoke", cluster.admin_file, cluster.directory / "server-0" / "seamfs.pem")
+    wait_until(lambda: not is_running(process_ids[0]))

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "shared/common/interruptible_sleep.h"
+#include "shared/rpc/certificates.h"
 
 namespace seamfs {
 namespace {
@@ -59,6 +60,9 @@ std::vector<MemberMonitor::ServingMember> MemberMonitor::update_report() {
       report.used_bytes = std::max(report.used_bytes, status->used_bytes);
       if (quota_bytes_ == 0) quota_bytes_ = client_.read_quota_bytes(member).value_or(0);
     }
+  }
+  if (const auto certificate = read_certificate_file(options_.tls.certificate)) {
+    report.certificate_expiry_time = certificate->info.expiry_time;
   }
   report.quota_bytes = quota_bytes_;
   const uint64_t used_percent = quota_bytes_ == 0 ? 0 : 100 * report.used_bytes / quota_bytes_;

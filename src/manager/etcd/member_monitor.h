@@ -19,6 +19,7 @@ class MemberMonitor {
     uint64_t quota_bytes = 0;  // 0 until a member has answered.
     // The remaining space is reserved for sessions, the cluster map and deletions.
     bool is_full = false;
+    int64_t certificate_expiry_time = 0;  // Of the local member. 0 if its file is unreadable.
   };
 
   explicit MemberMonitor(EtcdOptions options);

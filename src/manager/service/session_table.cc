@@ -114,7 +114,6 @@ Status SessionTable::renew_session(const Request& request) {
   const bool is_new_connection = session != sessions_.end() &&
                                  session->second.connection_sequence != request.connection_sequence;
   SEAMFS_RETURN_IF_ERROR(check_request(request));
-  if (is_new_connection) set_peer(request.peer, session->second.record);
   session->second.activity = request.message.renew_session().activity();
   if (request.message.renew_session().has_data_path()) {
     handle_data_path_report(session->second, request.message.renew_session().data_path());
@@ -324,6 +323,12 @@ Status SessionTable::check_request(const Request& request) {
   if (request.connection_sequence < session.connection_sequence) {
     SEAMFS_COVER("manager.request_on_old_connection");
     return make_error(ECONNRESET, "session={} has a newer connection to the manager", id);
+  }
+  const bool is_renewed = session.record.certificate_serial() != request.peer.certificate.serial;
+  if (is_renewed || request.connection_sequence > session.connection_sequence) {
+    set_peer(request.peer, session.record);
+    // The next leader must not end the session if the previous certificate is revoked.
+    if (is_renewed) state_.put_record(keys::make_key(keys::kSession, id), session.record);
   }
   session.connection_sequence = request.connection_sequence;
   return {};

@@ -35,7 +35,9 @@ void ManagerLink::send(wire::ManagerRequest request) {
   if (leader_ == 0) return;
   if (request.request_id() != 0 && !unanswered_since_) unanswered_since_ = runtime_.get_time();
   if (offered_placement_) request.set_placement_hash(offered_hash_);
-  request.set_certificate_expiry_time(network_.get_own_certificate().expiry_time);
+  // The expiry warning lasts until the connection with the previous certificate is replaced.
+  if (!is_leader_connection_outdated_)
+    request.set_certificate_expiry_time(certificate_.expiry_time);
   wire::Envelope envelope;
   *envelope.mutable_manager_request() = std::move(request);
   network_.send(leader_, std::move(envelope));
@@ -95,11 +97,26 @@ void ManagerLink::handle_close(ConnectionId connection, const Error& reason) {
   if (connection == leader_) disconnect_all_except(0);
 }
 
+void ManagerLink::check_certificate_renewal() {
+  CertificateInfo certificate = network_.get_own_certificate();
+  if (certificate.serial == certificate_.serial) return;
+  const bool was_read_only = std::exchange(certificate_, std::move(certificate)).is_read_only;
+  // A read-only certificate would end a writable session, whose unsaved writes would be lost.
+  if (certificate_.is_read_only && !was_read_only) return;
+  // The leader's connection carries the requests until its replacement is greeted.
+  is_leader_connection_outdated_ = leader_ != 0;
+  for (Manager& manager : managers_) {
+    const ConnectionId connection = std::exchange(manager.connection, 0);
+    if (connection != leader_) network_.close(connection);
+  }
+}
+
 void ManagerLink::check_connections() {
   const TimePoint now = runtime_.get_time();
   const Duration silence = now - unanswered_since_.value_or(now);
   if (silence > kSilenceTimeout) disconnect_all_except(0);
-  const bool needs_probes = leader_ == 0 || silence > kProbeDelay;
+  check_certificate_renewal();
+  const bool needs_probes = leader_ == 0 || is_leader_connection_outdated_ || silence > kProbeDelay;
 
   for (Manager& manager : managers_) {
     if (leader_ != 0 && manager.connection == leader_) continue;
@@ -120,6 +137,7 @@ void ManagerLink::disconnect_all_except(ConnectionId kept) {
   for (Manager& manager : managers_) {
     if (manager.connection != kept) network_.close(std::exchange(manager.connection, 0));
   }
+  if (std::exchange(is_leader_connection_outdated_, false)) network_.close(leader_);
   leader_ = kept;
   unanswered_since_.reset();
 }

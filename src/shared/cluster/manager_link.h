@@ -11,7 +11,8 @@
 namespace seamfs {
 
 // Keeps a connection to the leading manager. While it has no leader, or the leader leaves a
-// request unanswered, it connects to all managers and takes the one that greets it.
+// request unanswered, it connects to all managers and takes the one that greets it. It does
+// the same after a renewal of the certificate, so that the leader knows the new serial number.
 class ManagerLink : private ConnectionHandler {
  public:
   class Listener {
@@ -45,6 +46,7 @@ class ManagerLink : private ConnectionHandler {
   void handle_close(ConnectionId connection, const Error& reason) override;
   void complete_snapshot(wire::MapUpdate& snapshot);
   void check_connections();
+  void check_certificate_renewal();
   void disconnect_all_except(ConnectionId kept);
 
   struct Manager {
@@ -59,6 +61,9 @@ class ManagerLink : private ConnectionHandler {
   Listener& listener_;
   std::vector<Manager> managers_;
   ConnectionId leader_ = 0;
+  // `leader_` has the previous certificate, and is not in `managers_`.
+  bool is_leader_connection_outdated_ = false;
+  CertificateInfo certificate_;  // Of the connections in `managers_`.
   uint64_t installation_id_ = 0;
   std::optional<TimePoint> unanswered_since_;
   std::optional<wire::MapUpdate> offered_placement_;  // Until the snapshot arrives.

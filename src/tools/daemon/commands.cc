@@ -9,6 +9,7 @@
 #include "manager/etcd/etcd_store.h"
 #include "manager/etcd/member_monitor.h"
 #include "manager/etcd/supervisor.h"
+#include "manager/service/certificate_report.h"
 #include "manager/service/manager.h"
 #include "server/service/storage_server.h"
 #include "shared/common/durable_file.h"
@@ -88,7 +89,17 @@ Status run_manager(const ManagerConfig& config, Transport& transport,
   SEAMFS_RETURN_IF_ERROR(store);
   const MemberMonitor monitor(config.etcd);
   ManagerOptions options = config.manager;
-  options.list_store_warnings = [&monitor] { return monitor.get_report().warnings; };
+  options.list_store_warnings = [&] {
+    MemberMonitor::Report report = monitor.get_report();
+    const CertificateInfo certificate{
+        .name = fmt::format("manager-{}/etcd.pem", config.manager.index),
+        .expiry_time = report.certificate_expiry_time};
+    if (auto warning = describe_expiring_certificates(
+            {certificate}, transport.get_wall_time_ns() / std::nano::den)) {
+      report.warnings.push_back(*std::move(warning));
+    }
+    return report.warnings;
+  };
   options.is_store_full = [&monitor] { return monitor.get_report().is_full; };
   std::unique_ptr<EtcdSupervisor> supervisor;  // Guarded by the runtime lock.
   options.force_store_quorum = [&supervisor] {
@@ -105,7 +116,11 @@ Status run_manager(const ManagerConfig& config, Transport& transport,
     metrics.push_back({"seamfs_manager_etcd_database_bytes", report.database_bytes});
     metrics.push_back({"seamfs_manager_etcd_used_bytes", report.used_bytes});
     metrics.push_back({"seamfs_manager_etcd_quota_bytes", report.quota_bytes});
-    metrics.push_back(make_certificate_metric(transport.get_own_certificate().expiry_time));
+    int64_t expiry_time = transport.get_own_certificate().expiry_time;
+    if (report.certificate_expiry_time != 0) {
+      expiry_time = std::min(expiry_time, report.certificate_expiry_time);
+    }
+    metrics.push_back(make_certificate_metric(expiry_time));
     return metrics;
   });
   SEAMFS_RETURN_IF_ERROR(exporter);

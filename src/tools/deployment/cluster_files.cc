@@ -121,7 +121,9 @@ class ClusterFileWriter {
     const fs::path output = directory_ / request.name;
     const TlsFiles files{output / (authority + "-authority.pem"), output / (authority + ".pem"),
                          output / (authority + ".key")};
-    if (options_.renews_certificates || !fs::exists(files.certificate)) {
+    // Deleting seamfs.pem renews all of a node's certificates, so that file is issued last.
+    if (options_.renews_certificates || !fs::exists(files.certificate) ||
+        !fs::exists(output / "seamfs.pem")) {
       request.validity_days = static_cast<int>(spec_.certificate_days);
       SEAMFS_RETURN_IF_ERROR(issue_certificate(get_authority(authority), request, files));
     }
