@@ -438,6 +438,124 @@ TEST_F(LostChunkTest, BackupKeepsALostReferenceBesideAnUncommittedWrite) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_bytes), "has_bytes");
 }
 
+// The backup misses a second truncate to the same size. Its uncommitted write is then resent to a
+// primary with a slow wall clock, so that both copies end with the modification time of that write.
+class RepeatedTruncateTest : public LostChunkTest {
+ protected:
+  void set_modification_time(TargetId target, int64_t time_ns) {
+    const FileState state = cluster.get_store(target).get_file_state(0, inode);
+    change_store(target, {.kind = Mutation::Kind::kSetFileState,
+                          .size_floor = state.size_floor,
+                          .modification_time_ns = time_ns,
+                          .stored_layout = state.stored_layout});
+  }
+
+  void check_missed_truncate(uint64_t chunk_count, uint64_t uncommitted_chunk_index) {
+    ASSERT_OK(file.truncate(kInlineBytes));
+    save_chunks(chunk_count, kInlineBytes);
+    cluster.run_for(2s);
+    const int64_t write_time_ns =
+        cluster.get_server_node(backup).get_runtime().get_wall_time_ns() + Duration(20s).count();
+    set_modification_time(backup, write_time_ns);
+    add_uncommitted_write(uncommitted_chunk_index);
+    Version version = cluster.get_store(backup).get_group_version(0);
+    ++version.sequence;
+    cluster.get_target(backup).node.get_runtime().run_exclusive([&] {
+      Store& store = cluster.get_store(backup);
+      store.append({.kind = Mutation::Kind::kSetGroupMetadata,
+                    .version = version,
+                    .group_metadata = store.get_group_metadata(0)},
+                   [] {});
+    });
+    cluster.run_for(1s);
+    cluster.stop_server(backup);
+    ASSERT_OK(file.truncate(kInlineBytes));
+    ASSERT_OK(save_range(file, get_range(uncommitted_chunk_index, kInlineBytes)));
+    for (const TargetId target : {primary, file.get_group(0).targets(1)}) {
+      set_modification_time(target, write_time_ns);
+    }
+    restart_backup();
+    EXPECT_EQ(count_backup_bytes(), 2 * kInlineBytes);
+    EXPECT_THAT(list_inconsistent_inodes(), IsEmpty());
+  }
+};
+
+TEST_F(RepeatedTruncateTest, BackupAppliesItDespiteEqualModificationTimes) {
+  check_missed_truncate(8, 1);
+}
+
+TEST_F(RepeatedTruncateTest, BackupAppliesItWithoutAHistory) {
+  omit_truncate_history();
+  check_missed_truncate(8, 7);
+}
+
+TEST_F(RepeatedTruncateTest, BackupAppliesItIfTheUncommittedWriteIsInALaterPage) {
+  check_missed_truncate(1100, 1099);
+}
+
+TEST_F(LostChunkTest, EqualModificationTimeExcludesATruncateWithoutAHistory) {
+  omit_truncate_history();
+  delete_from_primary({0, 8});
+  ScriptedFile other_file(cluster, 0, "other");
+  ASSERT_OK(save_range(other_file, get_range(0, kInlineBytes)));
+  cluster.stop_server(backup);  // It misses the announcement of that commit.
+  ASSERT_OK(save_range(other_file, get_range(0, kInlineBytes)));
+  restart_backup();
+  EXPECT_EQ(count_backup_bytes(), 8 * kInlineBytes);
+}
+
+TEST_F(LostChunkTest, FindingOutlastsTheHandover) {
+  for (const TargetId target : {backup, file.get_group(0).targets(1)}) {
+    change_store(target, {.kind = Mutation::Kind::kReplaceChunk, .chunk_index = 3});
+  }
+  cluster.stop_server(primary);
+  ASSERT_OK(save_range(file, get_range(0, kInlineBytes)));
+  cluster.start_server(primary);
+  cluster.run_for(10s);
+  ASSERT_EQ(cluster.get_map().groups.at(0).primary(), primary);
+  EXPECT_THAT(list_inconsistent_inodes(), ElementsAre(inode));
+}
+
+TEST_F(LostChunkTest, FindingOutlastsAScrubDuringTheResync) {
+  delete_from_primary({3, 4});
+  change_store(file.get_group(0).targets(1),
+               {.kind = Mutation::Kind::kReplaceChunk, .chunk_index = 3});
+  const HoldId hold = cluster.get_fabric().hold_messages([](const MessageView& message) {
+    return std::ranges::any_of(message.header.peer_message().batch().messages(),
+                               &wire::GroupMessage::has_totals);
+  });
+  start_resync(/*is_disk_empty=*/false);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_fabric().get_held_count(hold) > 0; }));
+  start_scrub();
+  ASSERT_TRUE(
+      cluster.run_until([] { return test_hooks::path_counts["scrub.group_complete"] > 0; }));
+  cluster.get_fabric().release_messages(hold);
+  cluster.run_for(10s);
+  EXPECT_THAT(list_inconsistent_inodes(), ElementsAre(inode));
+}
+
+TEST_F(LostChunkTest, FindingOutlastsAScrubWithoutTheMemberThatDiffers) {
+  delete_from_primary({3, 4});
+  change_store(file.get_group(0).targets(1),
+               {.kind = Mutation::Kind::kReplaceChunk, .chunk_index = 3});
+  ASSERT_THAT(run_scrub(), ElementsAre(inode));
+  cluster.stop_server(backup);
+  cluster.run_for(5s);
+  run_scrub();
+  restart_backup();
+  EXPECT_THAT(list_inconsistent_inodes(), ElementsAre(inode));
+}
+
+TEST_F(LostChunkTest, EveryMemberStoresTheFindingOfAResync) {
+  delete_from_primary({3, 4});
+  write_without_backup(get_range(0, kInlineBytes));
+  for (const TargetId target : cluster.get_map().groups.at(0).targets()) {
+    wire::ReplicaMetadata metadata;
+    ASSERT_TRUE(metadata.ParseFromString(cluster.get_store(target).get_group_metadata(0)));
+    EXPECT_EQ(metadata.scrub().findings_size(), 1) << "target=" << target;
+  }
+}
+
 // Only the backups have the reference to the stripe of chunk 3.
 class LostReferenceTest : public ReplicaIntegrityTest {
  protected:

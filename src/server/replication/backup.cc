@@ -27,6 +27,12 @@ void Backup::reply_to_attach(const wire::Attach& attach) {
   if (attach.has_version() && log_.has_tail_from(primary_version)) {
     log_.send_tail(primary_version, route_);
   }
+  for (const wire::ChunkAddress& finding : log_.get_scrub_state().findings()) {
+    // A primary of version 0.2.0 accepts an empty acknowledgement, and ignores the finding.
+    wire::GroupMessage& message = context_.channels.add_message(route_);
+    message.mutable_acknowledgement();
+    message.set_inconsistent_inode(finding.inode());
+  }
   wire::AttachReply& reply = *context_.channels.add_message(route_).mutable_attach_reply();
   encode_copy_state(log_.get_state(), reply.mutable_copy());
   reply.set_is_exact(log_.is_exact());
@@ -128,6 +134,9 @@ Status Backup::apply_request(const wire::GroupMessage& request, MessagePayload p
       state_ = State::kResyncing;
       known_commit_ = log_.get_known_commit(view_);
       was_exact_ = log_.is_exact();
+      for (const wire::TruncateHistory::Entry& entry : log_.get_truncate_history().entries()) {
+        if (decode_version(entry.version()) > known_commit_) changed_inodes_.insert(entry.inode());
+      }
       log_.mark_inexact();
       return {};
     case wire::GroupMessage::kPage:
@@ -237,20 +246,22 @@ Status Backup::compare_page(const wire::ListingPage& header) {
   SEAMFS_RETURN_IF_ERROR(expected);
   ListingPage local =
       read_listing_page(context_.store, context_.map, route_.group, expected->begin);
-  for (const auto& [key, value] : local.items) expected->items.try_emplace(key);
+  const ListingKey end = std::min(expected->end, local.end);
+  for (const auto& [key, value] : local.items) {
+    const ListingValue& expected_value = expected->items.try_emplace(key).first->second;
+    if (key < end && value.chunk_version > known_commit_ && value != expected_value) {
+      changed_inodes_.insert(key.inode);
+    }
+  }
 
   wire::ListingDifference difference;
-  const ListingKey end = std::min(expected->end, local.end);
   encode_key(end, difference.mutable_end());
   for (const auto& [key, value] : expected->items) {
     if (key >= end && (key.inode != end.inode || end.position == 0)) break;
     record_truncate_evidence(key, value);
     if (key >= end) continue;
-    // Each truncate raises the file's modification time.
-    if (key.position == 0 && value == local.items[key] && was_exact_ &&
-        !changed_inodes_.contains(key.inode)) {
-      listed_file_.untruncated_end_index = UINT64_MAX;
-    }
+    if (key.position == 0) listed_file_.has_equal_state = value == local.items[key];
+    if (is_listed_file_unchanged(end)) raise_untruncated_end_index(UINT64_MAX);
     if (value == local.items[key] || context_.map.is_deleted(key.inode)) continue;
     if (known_commit_ != Version{})
       untruncated_end_indexes_.try_emplace(key.inode, listed_file_.untruncated_end_index);
@@ -280,10 +291,21 @@ void Backup::record_truncate_evidence(ListingKey key, const ListingValue& value)
   if (key.position == 0) listed_file_.size_floor = value.size_floor;
   if (value.chunk_version <= kIncompleteVersion || value.chunk_version > known_commit_) return;
   const uint64_t index = key.position - 1;
-  uint64_t& end_index = listed_file_.untruncated_end_index;
-  end_index =
-      listed_file_.size_floor <= index * kChunkBytes ? UINT64_MAX : std::max(end_index, index);
-  if (const auto entry = untruncated_end_indexes_.find(key.inode);
+  raise_untruncated_end_index(listed_file_.size_floor <= index * kChunkBytes ? UINT64_MAX : index);
+}
+
+// Each truncate raises the modification time within one history. An uncommitted mutation can have
+// any time, so equal times exclude a truncate only if this copy of the file is known to have none.
+bool Backup::is_listed_file_unchanged(ListingKey compared_end) const {
+  return listed_file_.has_equal_state && was_exact_ &&
+         !changed_inodes_.contains(listed_file_.inode) &&
+         (listed_file_.inode < compared_end.inode ||
+          log_.get_state().data_version <= known_commit_);
+}
+
+void Backup::raise_untruncated_end_index(uint64_t end_index) {
+  listed_file_.untruncated_end_index = std::max(listed_file_.untruncated_end_index, end_index);
+  if (const auto entry = untruncated_end_indexes_.find(listed_file_.inode);
       entry != untruncated_end_indexes_.end()) {
     entry->second = std::max(entry->second, end_index);
   }
@@ -333,6 +355,9 @@ Status Backup::apply_copy(const wire::GroupMessage& request, MessagePayload payl
   }
   const FileState file = context_.store.get_file_state(route_.group, chunk->inode);
   const bool keeps_chunk = select_retention(*chunk, request, payload.extents) == Retention::kAll;
+  if (context_.store.get_chunk_version(*chunk) > known_commit_) {
+    changed_inodes_.insert(chunk->inode);
+  }
   if (file.size_floor != copy.size_floor() ||
       file.modification_time_ns != copy.modification_time_ns() ||
       file.stored_layout != copy.stored_layout()) {
@@ -354,6 +379,7 @@ Status Backup::apply_copy(const wire::GroupMessage& request, MessagePayload payl
     spdlog::error("inode={} chunk={} differs between replicas: the primary lacks {}", chunk->inode,
                   chunk->index, mutation.extents.empty() ? "it" : "bytes of it");
     inodes_with_kept_chunks_.insert(chunk->inode);
+    log_.add_findings({chunk->inode});
   }
   if (keeps_chunk) {
     if (mutation.extents.empty()) {

@@ -27,6 +27,7 @@ class Backup : public std::enable_shared_from_this<Backup> {
   struct ListedFile {
     InodeId inode = 0;
     uint64_t size_floor = UINT64_MAX;
+    bool has_equal_state = false;  // The size floor and the modification time equal this copy's.
     uint64_t untruncated_end_index = 0;  // This copy has missed no truncate of the chunks below it.
   };
   using HeldRequests = std::deque<std::pair<wire::GroupMessage, MessagePayload>>;
@@ -44,6 +45,8 @@ class Backup : public std::enable_shared_from_this<Backup> {
   void send_digests(uint64_t request_id, ListingKey begin);
   Status apply_copy(const wire::GroupMessage& request, MessagePayload payload);
   void record_truncate_evidence(ListingKey key, const ListingValue& value);
+  [[nodiscard]] bool is_listed_file_unchanged(ListingKey compared_end) const;
+  void raise_untruncated_end_index(uint64_t end_index);
   // Returns the part of `chunk` of which this copy is known to have missed no truncate.
   [[nodiscard]] ByteRange get_untruncated_range(ChunkId chunk,
                                                 const wire::GroupMessage& request) const;
@@ -72,7 +75,7 @@ class Backup : public std::enable_shared_from_this<Backup> {
   const std::shared_ptr<HeldRequests> held_requests_ = std::make_shared<HeldRequests>();
   Version known_commit_;              // Of the copy before its resync.
   bool was_exact_ = false;            // Likewise.
-  std::set<InodeId> changed_inodes_;  // By the resync.
+  std::set<InodeId> changed_inodes_;  // By the resync, or by a possibly uncommitted mutation.
   ListedFile listed_file_;
   std::map<InodeId, uint64_t> untruncated_end_indexes_;  // Of the files that differ.
   std::set<InodeId> inodes_with_kept_chunks_;            // Their totals cannot match.

@@ -74,9 +74,11 @@ void FollowerTable::synchronize_follower(Follower& follower) {
   SEAMFS_COVER("replication.resync");
   spdlog::info("resync of group={} to target={} begins", state_.group.id(), follower.member.target);
   follower.state = Follower::State::kResyncing;
+  follower.inconsistent_inodes.clear();  // The resync finds the differences that remain.
   follower.resync =
       std::make_shared<Resync>(context_, state_.log, follower.route, [this, &follower] {
-        state_.log.add_findings(follower.resync->get_inconsistent_inodes());
+        const std::set<InodeId>& inodes = follower.resync->get_inconsistent_inodes();
+        follower.inconsistent_inodes.insert(inodes.begin(), inodes.end());
         follower.resync.reset();
         start_stream(follower, state_.log.get_version());
       });
@@ -87,6 +89,7 @@ void FollowerTable::start_stream(Follower& follower, Version version) {
   const bool ends_resync = follower.state == Follower::State::kResyncing;
   follower.state = Follower::State::kStreaming;
   state_.tracker.add_stream(follower.member);
+  state_.log.add_findings(follower.inconsistent_inodes);
   wire::StartStream& start = *context_.channels.add_message(follower.route).mutable_start_stream();
   encode_version(version, start.mutable_version());
   encode_version(state_.log.get_state().data_version, start.mutable_data_version());

@@ -26,6 +26,8 @@ struct Follower {
   bool is_reserve_low = false;
   bool refuses_moves = false;
   std::shared_ptr<Resync> resync;
+  // The findings that it had stored when it was attached, or else those of its resync.
+  std::set<InodeId> inconsistent_inodes;
 };
 
 // Attaches the reachable holders of a group, and brings each to the primary's version.

@@ -168,6 +168,10 @@ Status GroupLeader::handle_reply(TargetId target, const Route& route,
   Follower& follower = *found;
   // Keeps the resync alive while it finishes.
   const std::shared_ptr<Resync> resync = follower.resync;
+  if (const InodeId inode = reply.inconsistent_inode(); inode != 0) {
+    follower.inconsistent_inodes.insert(inode);
+    if (resync) state_.log.add_findings({inode});
+  }
   if (reply.has_acknowledgement()) {
     return handle_acknowledgement(follower, reply.acknowledgement());
   }
@@ -184,7 +188,6 @@ Status GroupLeader::handle_reply(TargetId target, const Route& route,
   } else if (reply.has_difference() && resync) {
     return resync->handle_difference(reply.difference());
   } else if (reply.has_is_copy_durable() && resync) {
-    if (reply.inconsistent_inode() != 0) state_.log.add_findings({reply.inconsistent_inode()});
     return resync->finish_copy();
   } else if (reply.has_refused_copy() && resync) {
     return resync->handle_refused_copy(reply.refused_copy());

@@ -28,7 +28,7 @@ class GroupLog {
   // `group`, or the zero version. It outlasts resyncs, also interrupted ones.
   [[nodiscard]] Version get_known_commit(const wire::Group& group,
                                          Version limit = kMaxVersion) const;
-  // Requires an exact copy.
+  // The history is complete only in an exact copy.
   [[nodiscard]] const wire::TruncateHistory& get_truncate_history() const {
     return truncate_history_;
   }

@@ -34,6 +34,11 @@ void GroupScrubber::resume_scrub() {
     if (!step_ && !timer_.is_pending()) start_step();
     return;
   }
+  // Findings are only added between scrubs, so their count shows a change.
+  const int finding_count = state_.log.get_scrub_state().findings_size();
+  if (std::exchange(informed_finding_count_, finding_count) != finding_count) {
+    informed_routes_.clear();
+  }
   for (const auto& [target, follower] : followers_.get_followers()) {
     if (informed_routes_[target] != follower.route) send_state(follower);
   }
@@ -151,7 +156,14 @@ void GroupScrubber::finish_check() {
   std::map<InodeId, uint64_t> chunk_indexes;
   for (const wire::ChunkAddress& finding : state_.log.get_scrub_state().findings()) {
     const ListingKey key{finding.inode(), finding.index() + 1};
-    if (key < step->begin || key >= step->end) chunk_indexes[key.inode] = finding.index();
+    const bool has_uncompared_copy =
+        std::ranges::any_of(followers_.get_followers(), [&](const auto& entry) {
+          return !step->pages.contains(entry.first) &&
+                 entry.second.inconsistent_inodes.contains(key.inode);
+        });
+    if (key < step->begin || key >= step->end || has_uncompared_copy) {
+      chunk_indexes[key.inode] = finding.index();
+    }
   }
   for (const auto& [key, description] : step->findings) {
     if (context_.map.is_deleted(key.inode)) continue;

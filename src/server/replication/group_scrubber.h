@@ -58,6 +58,7 @@ class GroupScrubber {
   Timer timer_;
   std::shared_ptr<Step> step_;
   std::map<TargetId, Route> informed_routes_;
+  int informed_finding_count_ = 0;
   uint64_t request_id_ = 0;
   Version truncate_version_;
 };
