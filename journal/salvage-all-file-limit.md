@@ -4,6 +4,5 @@
 - **Symptom.** After a recovery with missing disks left 2,290 files of uncertain layout, `salvage --all` failed with `E2BIG` and salvaged
   nothing. With 1,923 files it succeeded.
 - **Cause.** `LossTable::salvage_files` adds all such files to one request and then applies `kMaxSalvagedFilesPerRequest`.
-- **State.** Open, with no attempt. The error message's workaround works: name the files in several commands, then repeat `salvage --all`.
-- **Test.** `Salvages2001UncertainFiles` is expected to fail, and `Salvages2000UncertainFiles` passes. Both store the files' records
-  directly instead of running a recovery.
+- **Fix.** The leader salvages 1,000 of them per transaction, and answers after the last. The limit applies only to named files.
+- **Test.** `Salvages2001UncertainFiles`, which stores the files' records directly instead of running a recovery.

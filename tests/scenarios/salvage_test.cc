@@ -47,11 +47,10 @@ TEST_F(SalvageAllTest, Salvages2000UncertainFiles) {
   EXPECT_EQ(count_uncertain_files(), 0);
 }
 
-// An open bug, marked as an expected failure. See journal/salvage-all-file-limit.md.
 TEST_F(SalvageAllTest, Salvages2001UncertainFiles) {
   ASSERT_NO_FATAL_FAILURE(create_uncertain_files(2001));
   ClusterOperator(cluster).salvage_files();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_uncertain_files(), 0), "count_uncertain_files");
+  EXPECT_EQ(count_uncertain_files(), 0);
 }
 
 class SalvagedFileTest : public testing::Test {

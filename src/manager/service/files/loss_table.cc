@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kSaveInterval = std::chrono::seconds(5);
 constexpr size_t kMaxDeletionsPerSave = 500;
 constexpr int kMaxSalvagedFilesPerRequest = 2000;
+constexpr size_t kMaxUncertainFilesPerBatch = 1000;
 
 wire::LossLimit get_limit(const ControlState& state, InodeId inode) {
   const auto entry = state.map.loss_limits.find(inode);
@@ -119,22 +120,24 @@ Result<wire::AcceptLossReply> LossTable::accept_loss(bool is_repair_blocked) {
 }
 
 Status LossTable::salvage_files(const wire::SalvageFiles& request) {
-  std::vector<InodeId> inodes(request.inodes().begin(), request.inodes().end());
+  if (request.inodes_size() > kMaxSalvagedFilesPerRequest) {
+    return make_error(E2BIG, "file_count={} exceeds {}: name the files in several commands",
+                      request.inodes_size(), kMaxSalvagedFilesPerRequest);
+  }
+  std::vector<InodeId> inodes;
   for (const auto& [inode, limit] : state_.map.loss_limits) {
-    if (request.includes_all_files() &&
-        limit.uncertain_layout_revision() > limit.salvage_revision()) {
-      inodes.push_back(inode);
-    }
+    if (!request.includes_all_files() || inodes.size() == kMaxUncertainFilesPerBatch) break;
+    if (limit.uncertain_layout_revision() > limit.salvage_revision()) inodes.push_back(inode);
   }
-  if (std::ssize(inodes) > kMaxSalvagedFilesPerRequest) {
-    return make_error(E2BIG, "file_count={} exceeds {}: name the files, in several commands",
-                      inodes.size(), kMaxSalvagedFilesPerRequest);
-  }
+  const bool is_last_batch = inodes.size() < kMaxUncertainFilesPerBatch;
+  if (is_last_batch) inodes.insert(inodes.end(), request.inodes().begin(), request.inodes().end());
   for (const InodeId inode : inodes) {
     wire::LossLimit limit = get_limit(state_, inode);
     limit.set_salvage_revision(state_.get_next_revision());
     save_limit(state_, limit);
   }
+  // With this code, the leader executes the request again after the commit.
+  if (!is_last_batch) return make_error(kCacheMiss, "the salvage continues in the next batch");
   for (GroupId id = 0; request.includes_all_files() && id < state_.map.groups.size(); ++id) {
     wire::Group group = state_.map.groups.at(id);
     if (!group.has_loss()) continue;
