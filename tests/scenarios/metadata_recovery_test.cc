@@ -640,7 +640,6 @@ TEST_F(StripeRecoveryTest, LayoutDerivedWithoutSomeDisksReturnsNoZeros) {
   ASSERT_OK(save_range(corrected, kLastRange, 2));
 }
 
-// Expected to fail: journal/recovery-adds-removed-servers-to-a-stripe-set.md.
 TEST_F(StripeRecoveryTest, RemovedServersDoNotRejoinASet) {
   constexpr ServerId kRemovedCount = 3;
   add_servers(8);
@@ -675,8 +674,7 @@ TEST_F(StripeRecoveryTest, RemovedServersDoNotRejoinASet) {
   ASSERT_OK(recover_and_reconnect());
   ASSERT_OK(verify_file("survey"));
   cluster.run_for(120s);
-  const ptrdiff_t removed_member_count = count_removed_members();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(removed_member_count, 0), "removed_member_count");
+  EXPECT_EQ(count_removed_members(), 0);
 }
 
 class SpanRecoveryTest : public StripeRecoveryTest {

@@ -27,7 +27,10 @@ void recover_stripe_sets(const DiskInventory& inventory, metadata::Head& head, C
   const bool is_map_current = inventory.is_map_current(map);
   for (auto& [id, set] : map.stripe_sets) {
     for (const auto& [target_id, target] : map.targets) {
-      if (!is_map_current && !inventory.disks.contains(target_id)) add_member(target, set);
+      // A removed target that the lost history has used again is like one that it has added: it
+      // joins the set when it reports its fragments.
+      if (is_map_current || target.is_removed() || inventory.disks.contains(target_id)) continue;
+      add_member(target, set);
     }
     // The lost history may have written wider stripes.
     const auto width = std::min<uint32_t>(set.members_size(), kMaxDataCount + kMaxParityCount);
