@@ -31,7 +31,12 @@
 - **Cause.** Every entry of a recovery had the flag, which also hides the mark of a later deletion.
 - **Fix.** An entry gets the flag only if its file is marked already.
 - **Test.** `DeletedNameOfAFoundFileDoesNotReturn`, which failed without the fix.
-- **Open.** If a recovery takes a file from the trash and it is deleted again without a rename, an inexact recovery from a backup
-  between the two revives its name in the first recovery's directory. The map needs a second kind of mark to tell the deletions
-  apart. `NameOfAFileThatWasDeletedTwiceDoesNotReturn` is expected to fail.
-- **Rejected.** Undoing the earlier fix, which revives names anywhere. Ignoring the flag, which moves files that nobody deleted.
+
+## The name of a file that was deleted twice returned
+
+- **Symptom.** A recovery took a file from the trash, and it was deleted again. An inexact recovery from a backup between the two
+  revived its name in `lost+found`.
+- **Cause.** The map had one mark for both deletions, which the entry's flag hides.
+- **Fix.** A recovery also marks the trashed files as recovered, and a deletion clears that mark. The flag counts only with it.
+- **Test.** `NameOfAFileThatWasDeletedTwiceDoesNotReturn`.
+- **Limit.** A further recovery from the same backup leaves the file in the first `lost+found` instead of a new one.

@@ -319,7 +319,6 @@ TEST_F(RepeatedRecoveryTest, DeletedNameOfAFoundFileDoesNotReturn) {
   EXPECT_EQ(get_error_code(look_up_deleted_found_file(found_name)), ENOENT);
 }
 
-// Expected to fail: journal/repeated-recovery.md.
 TEST_F(RepeatedRecoveryTest, NameOfAFileThatWasDeletedTwiceDoesNotReturn) {
   const std::string found_name = save_file("deleted") + "-deleted";
   const std::string backup = get_backup();
@@ -327,8 +326,7 @@ TEST_F(RepeatedRecoveryTest, NameOfAFileThatWasDeletedTwiceDoesNotReturn) {
   cluster.run_for(3s);
   lose_store();
   ASSERT_OK(recover_from_file(backup));
-  const int error_code = get_error_code(look_up_deleted_found_file(found_name));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_code, ENOENT), "error_code");
+  EXPECT_EQ(get_error_code(look_up_deleted_found_file(found_name)), ENOENT);
 }
 
 TEST_F(RepeatedRecoveryTest, RepeatedRecoveryRevivesNoDeletedName) {
@@ -367,7 +365,6 @@ TEST_F(MetadataRecoveryTest, OrphanInOldBackupKeepsItsData) {
   ASSERT_OK(verify_found_file(std::to_string(file.get_inode().id())));
 }
 
-// Expected to fail: without a trash, the map has no record of an unlinked file that is open.
 TEST_F(MetadataRecoveryTest, NameOfADeletedOpenFileDoesNotReturn) {
   ScriptedFile file(cluster, 0, "survey");
   ASSERT_OK(save_range(file, kRange));
@@ -376,8 +373,7 @@ TEST_F(MetadataRecoveryTest, NameOfADeletedOpenFileDoesNotReturn) {
   cluster.run_for(3s);
   lose_store();
   ASSERT_OK(recover_from_file(backup));
-  const int error_code = get_error_code(look_up(kRootInode, "survey"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_code, ENOENT), "error_code");
+  EXPECT_EQ(get_error_code(look_up(kRootInode, "survey")), ENOENT);
 }
 
 TEST_F(MetadataRecoveryTest, MembershipFollowsDisksWhenAllMapsAreOld) {

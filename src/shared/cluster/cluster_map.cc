@@ -58,11 +58,14 @@ void ClusterMap::apply_update(const wire::MapUpdate& update) {
     deleted_inodes.insert(decode_range(inodes));
     trashed_inodes.erase(decode_range(inodes));
     protected_inodes.erase(decode_range(inodes));
+    recovered_inodes.erase(decode_range(inodes));
   }
 }
 
 void ClusterMap::apply_mark(const wire::InodeMark& mark) {
-  RangeSet& inodes = mark.kind() == wire::InodeMark::TRASHED ? trashed_inodes : protected_inodes;
+  RangeSet& inodes = mark.kind() == wire::InodeMark::TRASHED     ? trashed_inodes
+                     : mark.kind() == wire::InodeMark::RECOVERED ? recovered_inodes
+                                                                 : protected_inodes;
   if (mark.is_cleared()) return inodes.erase(decode_range(mark.inodes()));
   inodes.insert(decode_range(mark.inodes()));
 }
@@ -70,6 +73,7 @@ void ClusterMap::apply_mark(const wire::InodeMark& mark) {
 google::protobuf::RepeatedPtrField<wire::InodeMark> ClusterMap::list_marks(ByteRange inodes) const {
   google::protobuf::RepeatedPtrField<wire::InodeMark> marks;
   for (const auto& [kind, set] : {std::pair(wire::InodeMark::TRASHED, &trashed_inodes),
+                                  std::pair(wire::InodeMark::RECOVERED, &recovered_inodes),
                                   std::pair(wire::InodeMark::PROTECTED, &protected_inodes)}) {
     for (const ByteRange range : set->list_ranges(inodes)) {
       wire::InodeMark& mark = *marks.Add();

@@ -25,6 +25,7 @@ struct ClusterMap {
   std::map<InodeId, wire::Truncation> truncations;
   RangeSet deleted_inodes;
   RangeSet trashed_inodes;  // See wire::InodeMark.
+  RangeSet recovered_inodes;
   RangeSet protected_inodes;
   std::map<InodeId, wire::LossLimit> loss_limits;
   std::set<uint64_t> revoked_certificates;  // Serial numbers.

@@ -5,13 +5,17 @@
 namespace seamfs {
 
 void TrashTable::add_file(const wire::AuditEvent& deletion, bool skips_trash) {
-  if (skips_trash || deletion.id() == 0 ||
-      state_.context.options.trash_retention == Duration::zero()) {
+  if (deletion.id() == 0) return inodes_.add_orphan(deletion.inode());
+  // An orphan gets its tombstone only after its last close, so it needs the mark too (M5).
+  inodes_.set_mark(deletion.inode(), wire::InodeMark::TRASHED, true);
+  if (state_.map.recovered_inodes.contains_value(deletion.inode())) {
+    inodes_.set_mark(deletion.inode(), wire::InodeMark::RECOVERED, false);
+  }
+  if (skips_trash || state_.context.options.trash_retention == Duration::zero()) {
     return inodes_.add_orphan(deletion.inode());
   }
   state_.put_record(keys::make_key(keys::kTrash, deletion.id()), deletion);
   state_.head.set_last_trashed_event(deletion.id());
-  inodes_.set_mark(deletion.inode(), wire::InodeMark::TRASHED, true);
 }
 
 Result<TrashTable::Entry> TrashTable::find_entry(uint64_t id) {

@@ -182,7 +182,10 @@ ClusterMap recover_image(const DiskInventory& inventory, const wire::RecoverRequ
     SEAMFS_COVER("recovery.inexact");
     recover_map(inventory, image, image.head.revision(), diverged_revision, map);
     recover_stripe_sets(inventory, image.head, map);
+    // NamespaceRecovery links every trashed file, and needs the marks of the previous recoveries.
+    RangeSet recovered_inodes = std::exchange(map.recovered_inodes, map.trashed_inodes);
     write_map_records(map, image);
+    map.recovered_inodes = std::move(recovered_inodes);
     keep_running_processes(inventory, image);
     image.erase_records(keys::kSession);
     image.erase_records(keys::kResult);

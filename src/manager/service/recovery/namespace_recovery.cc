@@ -100,8 +100,10 @@ class NamespaceEditor final : public NamespaceRecovery {
   void remove_entry_if_deleted(const std::string& key) {
     const auto entry = image_.get_record<EntryRecord>(key);
     const InodeId directory = keys::parse_id(keys::kEntry, key);
-    const bool is_trashed =
-        map_.trashed_inodes.contains_value(entry.inode()) && !entry.is_recovered();
+    if (directory == lost_and_found_) return;
+    const bool is_recovered =
+        entry.is_recovered() && map_.recovered_inodes.contains_value(entry.inode());
+    const bool is_trashed = map_.trashed_inodes.contains_value(entry.inode()) && !is_recovered;
     if (!is_trashed && !map_.is_deleted(entry.inode()) && !map_.is_deleted(directory)) return;
     image_.records.erase(key);
     count_entry(directory, entry.type(), -1);
