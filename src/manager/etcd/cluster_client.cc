@@ -33,15 +33,16 @@ uint64_t get_integer(const Json& document, const char* pointer) {
 }  // namespace
 
 MemberProbe EtcdClusterClient::probe_member(const EtcdMember& member) {
-  return send_probe(member, kSummaryPath, false);
+  return send_probe(member, kSummaryPath, false, 1);
 }
 
-MemberProbe EtcdClusterClient::probe_peer(const EtcdMember& member, bool was_stopped) {
-  return send_probe(member, make_summary_path(options_.member_index), was_stopped);
+MemberProbe EtcdClusterClient::probe_peer(const EtcdMember& member, bool was_stopped,
+                                          int timeout_factor) {
+  return send_probe(member, make_summary_path(options_.member_index), was_stopped, timeout_factor);
 }
 
 MemberProbe EtcdClusterClient::send_probe(const EtcdMember& member, std::string_view summary_path,
-                                          bool was_stopped) {
+                                          bool was_stopped, int timeout_factor) {
   using Kind = MemberProbe::Kind;
   const auto entries = list_entries(member);
   if (entries) {
@@ -51,7 +52,8 @@ MemberProbe EtcdClusterClient::send_probe(const EtcdMember& member, std::string_
     return {.kind = Kind::kServing, .head = std::move(*head)};
   }
   if (entries.error().code != ECONNREFUSED) return {};
-  const auto summary = client_.send_request(member.client_address, summary_path, {}, kQueryTimeout);
+  const auto summary =
+      client_.send_request(member.client_address, summary_path, {}, timeout_factor * kQueryTimeout);
   const auto data = summary ? decode_summary(*summary) : std::nullopt;
   return {.kind = data ? Kind::kStopped : Kind::kUnreachable, .data = data};
 }

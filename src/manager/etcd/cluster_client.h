@@ -25,8 +25,8 @@ class EtcdClusterClient {
   MemberProbe probe_member(const EtcdMember& member);
   // Also tells the supervisor of a stopped `member` that the local supervisor has its summary.
   // A member that `was_stopped` at the previous probe is not asked for its head, because that
-  // request would time out before its first quorum.
-  MemberProbe probe_peer(const EtcdMember& member, bool was_stopped);
+  // request would time out before its first quorum. `timeout_factor` extends the summary request.
+  MemberProbe probe_peer(const EtcdMember& member, bool was_stopped, int timeout_factor = 1);
   // Fails unless `member` has a quorum and has caught up. With `is_serializable` it answers from
   // its own database instead, if it has had a quorum since it started.
   Result<metadata::Head> read_head(const EtcdMember& member, bool is_serializable = false);
@@ -55,7 +55,8 @@ class EtcdClusterClient {
     bool is_learner = false;
   };
 
-  MemberProbe send_probe(const EtcdMember& member, std::string_view summary_path, bool was_stopped);
+  MemberProbe send_probe(const EtcdMember& member, std::string_view summary_path, bool was_stopped,
+                         int timeout_factor);
   Result<std::vector<Entry>> list_entries(const EtcdMember& source);
   Status remove_entry(const EtcdMember& recipient, const Entry& entry);
   Status restore_local_vote(const EtcdMember& leader);

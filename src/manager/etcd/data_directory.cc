@@ -46,6 +46,15 @@ DataSummary EtcdDirectory::read_summary() const {
           .is_restored = !identity.empty() && identity != compute_identity(path_)};
 }
 
+Status EtcdDirectory::check_member_index() const {
+  std::string identity;
+  uint32_t member_index = 0;  // Absent in formats 1 and 2.
+  std::ifstream file(path_ / kIdentity);
+  if (!(file >> identity >> member_index) || member_index == member_index_) return {};
+  return make_error(EXDEV, "{} belongs to member_index={}, expected {}. {}", path_.string(),
+                    member_index, member_index_, kForeignDirectoryAdvice);
+}
+
 bool EtcdDirectory::is_catching_up() const {
   std::error_code error;
   return fs::exists(path_ / kPrevious, error);
@@ -81,8 +90,10 @@ Status EtcdDirectory::prepare_bootstrap() try {
 }
 
 Status EtcdDirectory::record_identity() {
+  SEAMFS_RETURN_IF_ERROR(check_member_index());
   SEAMFS_RETURN_IF_ERROR(create_synced_directories(path_));
-  return replace_file(path_ / kIdentity, compute_identity(path_) + "\n", 0600);
+  return replace_file(path_ / kIdentity,
+                      fmt::format("{} {}\n", compute_identity(path_), member_index_), 0600);
 }
 
 Status EtcdDirectory::finish_catch_up(const metadata::Head& head) try {

@@ -5,18 +5,26 @@
 
 namespace seamfs {
 
+inline constexpr std::string_view kForeignDirectoryAdvice =
+    "Mount the right directory or an empty one in its place.";
+
 // The data directory of the local etcd member:
 //   member/           etcd's files
 //   member.previous/  the data that was moved aside, until the member has caught up
 //   member.kept-N/    data that is not known to be contained in the cluster's history
-//   identity          the inode number and creation time of the directory, which a copy lacks
+//   identity          the inode number and creation time of the directory, which a copy lacks,
+//                     and the member index
 // All changes are durable. Those of member/ require that the member is stopped.
 class EtcdDirectory {
  public:
   explicit EtcdDirectory(const EtcdOptions& options)
-      : path_(options.data_directory), member_count_(options.members.size()) {}
+      : path_(options.data_directory),
+        member_count_(options.members.size()),
+        member_index_(options.member_index) {}
 
   [[nodiscard]] DataSummary read_summary() const;
+  // Fails with EXDEV for the directory of another member, whose ID etcd would take from the log.
+  [[nodiscard]] Status check_member_index() const;
   [[nodiscard]] bool is_catching_up() const;
   [[nodiscard]] uint64_t get_database_bytes() const;  // 0 if there is none.
 
@@ -35,6 +43,7 @@ class EtcdDirectory {
 
   const std::filesystem::path path_;
   const size_t member_count_;
+  const uint32_t member_index_;
 };
 
 }  // namespace seamfs

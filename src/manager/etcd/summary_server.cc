@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 using asio::ip::tcp;
 
 constexpr size_t kMaxRequestBytes = 4096;
-constexpr auto kConnectionTimeout = 2s;
+constexpr auto kConnectionTimeout = 3s;  // Above the longest timeout of a summary request.
 constexpr auto kAcceptRetryDelay = 100ms;
 
 std::string format_response(std::string_view status, std::string_view body) {

@@ -21,6 +21,8 @@ using Kind = MemberProbe::Kind;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kServiceCheckInterval = 500ms;
 constexpr Duration kWaitLogInterval = 10s;
+// After kWaitLogInterval. Each summary needs a TLS handshake, which is slow on a starved machine.
+constexpr int kLateSummaryTimeoutFactor = 4;
 // A member reads its whole database before it votes, and a peer may take longer for that.
 constexpr Duration kLoadTimePerMiB = 200ms;
 // Far more than the probes and elections of a member without a quorum transfer in its timeout.
@@ -31,9 +33,6 @@ constexpr Duration kForceDuration = 5s;
 // The restart delay doubles while the member exits within kStableRunTime.
 constexpr Duration kMaxRestartDelay = 2s;
 constexpr Duration kStableRunTime = 10s;
-
-constexpr std::string_view kForeignDirectoryAdvice =
-    "Mount the right directory or an empty one in its place.";
 
 TimePoint get_time() { return std::chrono::steady_clock::now(); }
 
@@ -213,13 +212,14 @@ class ThreadedSupervisor : public EtcdSupervisor {
     own.service_time = get_time();
   }
 
-  // To the other members, a directory of another cluster is a missing member.
+  // To the other members, a directory of another cluster or member is a missing member.
   Result<std::unique_ptr<SummaryServer>> start_summary_server(const DataSummary& data) const {
     if (!data.log.cluster_id.empty() && data.log.cluster_id != options_.cluster_id) {
       return make_error(EXDEV, "{} belongs to cluster_id={}, expected {}. {}",
                         options_.data_directory.string(), data.log.cluster_id, options_.cluster_id,
                         kForeignDirectoryAdvice);
     }
+    SEAMFS_RETURN_IF_ERROR(directory_.check_member_index());
     return SummaryServer::start(options_, data);
   }
 
@@ -270,8 +270,9 @@ class ThreadedSupervisor : public EtcdSupervisor {
     std::vector<PeerState> peers = create_peer_states();
     TimePoint log_time = get_time();
     bool is_conflict_logged = false;
+    int timeout_factor = 1;
     do {
-      probe_peers(peers, &server);
+      probe_peers(peers, &server, timeout_factor);
       const TimePoint now = get_time();
       const StartDecision decision = decide_start(data, peers, now, now < force_end_time_.load());
       if (decision != StartDecision::kWait) return decision;
@@ -281,6 +282,7 @@ class ThreadedSupervisor : public EtcdSupervisor {
       spdlog::warn("{} is {}{}. Start every manager, with its etcd directory mounted.", get_name(),
                    describe_probe({.kind = Kind::kStopped, .data = data}), describe_peers(peers));
       log_time = now;
+      timeout_factor = kLateSummaryTimeoutFactor;
     } while (sleep_unless_stopped(stop_, kPollInterval));
     return StartDecision::kWait;
   }
@@ -310,14 +312,14 @@ class ThreadedSupervisor : public EtcdSupervisor {
   }
 
   // `server` is null while the local member runs.
-  void probe_peers(std::vector<PeerState>& peers, SummaryServer* server) {
+  void probe_peers(std::vector<PeerState>& peers, SummaryServer* server, int timeout_factor = 1) {
     for (size_t peer_index = 0; peer_index < peers.size(); ++peer_index) {
       const size_t index = get_member_index(peer_index);
       PeerState& peer = peers[peer_index];
       const bool was_stopped = peer.probe.data && peer.probe.kind != Kind::kRunning;
-      MemberProbe probe = server != nullptr
-                              ? client_.probe_peer(options_.members[index], was_stopped)
-                              : client_.probe_member(options_.members[index]);
+      MemberProbe probe = server != nullptr ? client_.probe_peer(options_.members[index],
+                                                                 was_stopped, timeout_factor)
+                                            : client_.probe_member(options_.members[index]);
       peer.record_probe(std::move(probe), server != nullptr && server->take_read_flag(index),
                         get_time());
       peer.has_lower_index = index < options_.member_index;

@@ -1,6 +1,5 @@
 #include "manager/etcd/data_directory.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "shared/common/temporary_directory.h"
@@ -8,7 +7,6 @@
 namespace seamfs {
 namespace {
 
-// An open bug, marked as an expected failure. See journal/exchanged-etcd-directories.md.
 TEST(EtcdDirectoryTest, DirectoryOfAnotherMemberIsDetected) {
   const std::filesystem::path directory = create_temporary_directory();
   EtcdOptions options{.members = std::vector<EtcdMember>(3),
@@ -22,7 +20,8 @@ TEST(EtcdDirectoryTest, DirectoryOfAnotherMemberIsDetected) {
   EtcdDirectory foreign_directory(options);
   const bool is_detected =
       foreign_directory.read_summary().is_restored || !foreign_directory.record_identity();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_detected), "is_detected");
+  EXPECT_TRUE(is_detected);
+  EXPECT_FALSE(foreign_directory.check_member_index());
   std::filesystem::remove_all(directory);
 }
 

@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include <asio.hpp>
 #include <csignal>
 #include <fstream>
 #include <thread>
@@ -10,11 +11,62 @@
 #include "manager/etcd/summary_server.h"
 #include "manager/etcd/transaction_client.h"
 #include "manager/service/storage/keys.h"
+#include "shared/common/address.h"
 
 namespace seamfs {
 namespace {
 
 namespace fs = std::filesystem;
+
+// Forwards each TCP connection to `destination` one second after it has accepted it.
+class DelayProxy {
+ public:
+  explicit DelayProxy(const std::string& destination)
+      : destination_(asio::ip::make_address(parse_address(destination)->host),
+                     parse_address(destination)->port),
+        acceptor_(context_, {destination_.address(), 0}),
+        address_(fmt::format("{}:{}", destination_.address().to_string(),
+                             acceptor_.local_endpoint().port())) {
+    asio::co_spawn(context_, accept_connections(), asio::detached);
+    thread_ = std::jthread([this] { context_.run(); });
+  }
+  ~DelayProxy() { context_.stop(); }
+
+  [[nodiscard]] const std::string& get_address() const { return address_; }
+
+ private:
+  using Socket = std::shared_ptr<asio::ip::tcp::socket>;
+
+  asio::awaitable<void> accept_connections() {
+    while (true) {
+      const auto client = std::make_shared<asio::ip::tcp::socket>(context_);
+      co_await acceptor_.async_accept(*client, asio::use_awaitable);
+      asio::co_spawn(context_, forward_connection(client), asio::detached);
+    }
+  }
+  asio::awaitable<void> forward_connection(Socket client) {
+    asio::steady_timer timer(context_, std::chrono::seconds(1));
+    co_await timer.async_wait(asio::use_awaitable);
+    const auto server = std::make_shared<asio::ip::tcp::socket>(context_);
+    co_await server->async_connect(destination_, asio::use_awaitable);
+    asio::co_spawn(context_, copy_bytes(client, server), asio::detached);
+    co_await copy_bytes(server, client);
+  }
+  static asio::awaitable<void> copy_bytes(Socket source, Socket destination) {
+    std::array<char, 4096> bytes{};
+    while (true) {
+      const size_t size =
+          co_await source->async_read_some(asio::buffer(bytes), asio::use_awaitable);
+      co_await asio::async_write(*destination, asio::buffer(bytes, size), asio::use_awaitable);
+    }
+  }
+
+  const asio::ip::tcp::endpoint destination_;
+  asio::io_context context_;
+  asio::ip::tcp::acceptor acceptor_;
+  const std::string address_;
+  std::jthread thread_;
+};
 
 class SupervisorTest : public EtcdTest {
  protected:
@@ -365,6 +417,15 @@ TEST_F(SupervisorTest, MemberWithoutQuorumRunsWhileItTransfersData) {
   const pid_t pid = read_pid(1);
   std::this_thread::sleep_for(std::chrono::seconds(15));
   EXPECT_EQ(read_pid(1), pid);
+}
+
+TEST_F(SupervisorTest, MemberStartsBesideAPeerWithSlowSummaries) {
+  wait_for_all_voters();
+  supervisors = {};
+  const DelayProxy proxy(options[0].members[1].client_address);
+  options[0].members[1].client_address = proxy.get_address();
+  restart_supervisors({0, 1});
+  EXPECT_TRUE(wait_until([&] { return is_serving(0); }));
 }
 
 TEST_F(SupervisorTest, ColdStartWithOneEmptyDisk) {
