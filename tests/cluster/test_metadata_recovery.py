@@ -121,6 +121,66 @@ def test_backup_file_restores_names_and_newer_files_are_found(private_cluster, t
 
 
 @pytest.mark.loads_library
+def test_recovery_from_an_older_file_is_not_exact(private_cluster, tmp_path):
+    cluster = private_cluster
+    cluster.start("--servers", 3)
+    nodes = cluster.list_nodes()
+    with seamfs.Client(cluster.client_file) as client:
+        client.mkdir("/old")
+        wait_for_backup(cluster)
+        run_seamfs("backup", cluster.admin_file, tmp_path / "backup")
+        client.mkdir("/new")
+        cluster.kill_nodes(*nodes)
+        delete_etcd_directories(cluster, range(3))
+        delete_server_backups(cluster)
+        output = start_and_recover(cluster, nodes, "--from", tmp_path / "backup")
+    assert "every acknowledged change" not in output
+
+
+def exchange_directories(first, second):
+    temporary = first.rename(first.with_suffix(".exchanged"))
+    second.rename(first)
+    temporary.rename(second)
+
+
+def test_blank_server_of_an_empty_etcd_does_not_stop_the_real_one(private_cluster):
+    cluster = private_cluster
+    cluster.start("--servers", 3)
+    cluster.stop()
+    shutil.rmtree(cluster.directory / "server-0" / "data")
+    for index in range(3):
+        member = cluster.directory / f"etcd-{index}"
+        (member / "data").rename(member / "real")
+        cluster.start_node(f"manager-{index}")
+    cluster.start_node("server-0")
+    # Each command raises the revision, into the range that the real store has skipped.
+    for _ in range(20):
+        wait_until(lambda: run_seamfs("scrub", cluster.admin_file, check=False).returncode == 0)
+    cluster.stop()
+
+    for member in cluster.directory.glob("etcd-*"):
+        exchange_directories(member / "data", member / "real")
+    cluster.start()
+    cluster.wait_until_healthy()
+
+
+def test_exchanged_etcd_directories_are_refused(private_cluster):
+    cluster = private_cluster
+    cluster.start("--servers", 3)
+    cluster.stop()
+    directories = [cluster.directory / f"etcd-{index}" / "data" for index in (0, 1)]
+    exchange_directories(*directories)
+    cluster.start_node("manager-0")
+    log = cluster.directory / "manager-0" / "log"
+    wait_until(lambda: "belongs to member_index=1, expected 0" in log.read_text())
+    cluster.stop()
+
+    exchange_directories(*directories)
+    cluster.start()
+    cluster.wait_until_healthy()
+
+
+@pytest.mark.loads_library
 def test_newer_backup_on_the_servers_replaces_the_backup_file(private_cluster, tmp_path):
     private_cluster.start("--servers", 3)
     write_file(private_cluster, "/old", b"saved")

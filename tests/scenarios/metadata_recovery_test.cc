@@ -4,6 +4,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "scenarios/metadata_recovery_fixture.h"
+#include "shared/cluster/checksummed_frame.h"
 #include "shared/cluster/file_layout.h"
 #include "shared/placement/layout_planner.h"
 #include "simulation/cluster/cluster_operator.h"
@@ -48,6 +49,116 @@ TEST_F(MetadataRecoveryTest, ClientContinuesIfBlankServerRegistersFirst) {
   ASSERT_OK(run_recovery());
   cluster.run_for(10s);  // The client replaces its session.
   ASSERT_OK(verify_file("survey"));
+}
+
+class BlankServerTest : public MetadataRecoveryTest {
+ protected:
+  // Registers `blank_server` with an empty store until that has reached a revision that the real
+  // store has skipped. Then starts the managers on the real store, and the other servers.
+  void register_with_empty_store(size_t blank_server) {
+    save_file("survey");
+    cluster.run_for(3s);
+    for (size_t index = 0; index < kManagerCount; ++index) cluster.stop_manager(index);
+    for (size_t index = 0; index < 3; ++index) cluster.stop_server(index);
+    cluster.run_for(1s);
+    const RecordMap contents = cluster.get_metadata().get_contents();
+    const auto head = decode_head(contents.at(keys::kHead)).value();
+    lose_store();
+    if (blank_server < 3) cluster.get_disk(blank_server).restore_image({});
+    for (size_t index = 0; index < kManagerCount; ++index) cluster.start_manager(index);
+    cluster.start_server(blank_server);
+    cluster.run_for(15s);
+    wire::ManagerRequest request;
+    request.mutable_start_scrub();
+    for (Revision count = 0; count < head.skipped_revisions(0).begin(); ++count) {
+      cluster.send_admin_request(request);
+      cluster.run_for(1s);
+    }
+    cluster.start_server(cluster.get_server_count());  // Changes the map.
+    cluster.run_for(3s);
+    cluster.stop_server(cluster.get_server_count() - 1);
+    edit_store([&](RecordMap& records) { records = contents; });
+    for (size_t index = 0; index < 3; ++index) {
+      if (index != blank_server) cluster.start_server(index);
+    }
+  }
+
+  void expect_service(size_t blank_server) {
+    cluster.run_for(15s);
+    ASSERT_OK(verify_file("survey"));
+    EXPECT_TRUE(cluster.wait_for_full_replication());
+    EXPECT_TRUE(cluster.get_map().targets.at(blank_server).is_up());
+  }
+};
+
+TEST_F(BlankServerTest, RestartedServerDoesNotStopTheRealStore) {
+  register_with_empty_store(0);
+  cluster.start_server(0);
+  expect_service(0);
+}
+
+TEST_F(BlankServerTest, RunningServerDoesNotStopTheRealStore) {
+  register_with_empty_store(3);
+  expect_service(3);
+}
+
+TEST_F(BlankServerTest, FirstMapWithGroupsIsSavedWithItsOwnKey) {
+  register_with_empty_store(3);
+  ASSERT_TRUE(cluster.run_until([this] {
+    std::string_view bytes = cluster.get_disk(3).get_image().metadata_files.at("state");
+    wire::SavedState state;
+    return decode_checksummed_frame(bytes, state) && !state.map().groups().empty();
+  }));
+  cluster.start_server(3);
+  expect_service(3);
+}
+
+class WitnessTest : public MetadataRecoveryTest {
+ protected:
+  void lose_power_after_change() {
+    ASSERT_OK(start_create(kRootInode, "directory", S_IFDIR).wait_for_result());
+    for (size_t index = 0; index < 3; ++index) cluster.stop_server(index, StopMode::kPowerLoss);
+    lose_store();
+  }
+  void expect_inexact_recovery(const std::string& backup) {
+    const auto report = recover_from_file(backup);
+    ASSERT_OK(report);
+    ASSERT_EQ(get_error_code(look_up(kRootInode, "directory")), ENOENT);
+    EXPECT_FALSE(report->is_exact());
+  }
+};
+
+TEST_F(WitnessTest, ChangeBeforeAPowerLossIsReportedAsMissing) {
+  const std::string backup = get_backup();
+  lose_power_after_change();
+  restart_servers();
+  expect_inexact_recovery(backup);
+}
+
+TEST_F(WitnessTest, ChangeThatOnlyAMissingServerHasStoredIsReportedAsMissing) {
+  const std::string backup = get_backup();
+  std::map<size_t, DiskImage> images;
+  for (const size_t index : {1, 2}) {
+    cluster.get_disk(index).set_hung(true);
+    images[index] = cluster.get_disk(index).get_image();
+  }
+  lose_power_after_change();
+  for (const auto& [index, image] : images) {
+    cluster.get_disk(index).restore_image(image);  // No hung write has reached the disk.
+    cluster.get_disk(index).set_hung(false);
+    cluster.start_server(index);
+  }
+  expect_inexact_recovery(backup);
+}
+
+TEST_F(WitnessTest, ChangeWaitsUntilOneDiskHasStoredItsRevision) {
+  cluster.run_for(3s);
+  for (size_t index = 0; index < 3; ++index) cluster.get_disk(index).set_hung(true);
+  const auto creation = start_create(kRootInode, "directory", S_IFDIR);
+  cluster.run_for(2s);
+  EXPECT_FALSE(creation.is_finished());
+  cluster.get_disk(0).set_hung(false);
+  ASSERT_OK(creation.wait_for_result());
 }
 
 TEST_F(MetadataRecoveryTest, OldStoreIsReplacedByNewerBackup) {
@@ -606,8 +717,17 @@ TEST_F(StripeRecoveryTest, LayoutDerivedWithoutSomeDisksReturnsNoZeros) {
   const auto layout = std::ranges::find_if(layouts, [&](const FileLayout& actual) {
     const FileLayout planned =
         plan_file_layout(cluster.get_map(), cluster.get_options().manager.stripes, actual.inode, 0);
+    const auto& groups = cluster.get_map().groups;
+    const auto& stopped_targets = groups.at(actual.get_group(kLastRange.begin)).targets();
+    const auto is_stopped = [&](TargetId target) {
+      return std::ranges::count(stopped_targets, target) != 0;
+    };
+    // Calls wait for a group of the layout that has lost two servers.
     return planned.get_group(0) == actual.get_group(0) &&
-           !planned.contains_group(actual.get_group(kLastRange.begin));
+           std::ranges::none_of(groups, [&](const auto& entry) {
+             return planned.contains_group(entry.first) &&
+                    std::ranges::count_if(entry.second.targets(), is_stopped) >= 2;
+           });
   });
   ASSERT_NE(layout, layouts.end());
   const wire::Group missing_group =

@@ -222,9 +222,7 @@ Status Leader::dispatch_request(const Request& request) {
 void Leader::check_heartbeat(const wire::ServerHeartbeat& heartbeat) {
   // A newer leader also explains a higher revision. Then the next transaction ends this term.
   refuse_service(RevisionCheck::check_heartbeat(heartbeat, state_.head, state_.map));
-  if (state_.head.is_serving()) {
-    return backup_.record_seen_revision(heartbeat.server(), heartbeat.newest_seen_revision());
-  }
+  if (state_.head.is_serving()) return backup_.record_heartbeat(heartbeat);
   for (const wire::TargetReport& report : heartbeat.targets()) {
     const TargetId target = make_target_id(heartbeat.server(), report.disk_index());
     if (report.state() == wire::TargetReport::RUNNING) {

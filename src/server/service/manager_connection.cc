@@ -31,7 +31,7 @@ void ManagerConnection::send_heartbeat(wire::ServerHeartbeat heartbeat) {
   heartbeat.set_address(options_.advertised_address);
   heartbeat.set_host(options_.host);
   heartbeat.set_process_nonce(process_nonce_);
-  heartbeat.set_applied_revision(map_.revision);
+  heartbeat.set_applied_revision(map_.get_witnessed_revision());
   wire::ManagerRequest request;
   request.set_request_id(++last_request_id_);
   *request.mutable_heartbeat() = std::move(heartbeat);
@@ -80,7 +80,7 @@ bool ManagerConnection::accept_grant(uint64_t request_id) {
 
 // A disk that the manager has never marked up may have the revision of another installation (M12).
 Revision ManagerConnection::find_seen_revision(const wire::MapUpdate& update) const {
-  Revision revision = map_.revision;
+  Revision revision = map_.get_witnessed_revision();
   if (!first_heartbeat_) return revision;
   for (const wire::TargetReport& report : first_heartbeat_->targets()) {
     const auto is_marked_up = [&](const wire::Target& target) {

@@ -48,6 +48,7 @@ void ManagerSession::send_heartbeat() {
   wire::TargetReport& report = *heartbeat.add_targets() = observer_.make_report();
   report.set_applied_revision(map_.revision);
   report.set_seen_revision(store_.get_seen_revision());
+  report.set_durable_seen_revision(store_.get_durable_seen_revision());
   report.set_revision_key(keeper_.get_revision_key());
   if (map_.revision == 0) {
     for (const GroupId group : store_.list_groups()) report.add_stored_groups(group);
@@ -101,12 +102,13 @@ void ManagerSession::apply_map_update(const wire::MapUpdate& update) {
   MapChange change = describe_update(map_, update);
   std::map<SessionId, wire::Session> previous_sessions;
   if (update.is_snapshot()) previous_sessions = std::move(map_.sessions);
+  if (update.is_snapshot() && map_.groups.empty()) keeper_.discard_grant();
   map_.apply_update(update);
   for (const auto& [id, session] : previous_sessions) {
     if (!map_.sessions.contains(id)) change.ended_sessions.push_back(id);
   }
   if (update.is_snapshot() || !update.sessions().empty()) write_stamp_ = compute_write_stamp(map_);
-  store_.raise_seen_revision(map_.revision);
+  store_.raise_seen_revision(map_.get_witnessed_revision());
   save_map(update, change.deleted_inodes);
   observer_.handle_map_change(change);
 }

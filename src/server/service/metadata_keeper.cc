@@ -195,8 +195,10 @@ void MetadataKeeper::start_backup_write() {
       {is_unfinished ? kNewBackupName : kBackupName, write.offset(),
        std::move(*write.mutable_frame()), is_renamed ? kBackupName : ""},
       [this, &destination, result](const Status& status) {
-        if (status) destination = result;
-        finish_backup_write(status);
+        if (!status) return finish_backup_write(status);
+        destination = result;
+        // A recovery must find the revision even if the backup is deleted or corrupt (M7).
+        store_.flush_seen_revision([this] { finish_backup_write({}); });
       });
 }
 
@@ -220,10 +222,8 @@ void MetadataKeeper::read_backup(uint64_t id, uint64_t offset) {
 
 // An unreadable file counts as absent, because other disks have copies.
 void MetadataKeeper::describe_disk(uint64_t id, std::vector<std::string> contents) {
-  constexpr std::array<std::pair<const char*, uint64_t>, 3> kReads{
-      {{kStateName, kMaxHeaderBytes},
-       {kBackupName, kMaxFirstFrameBytes},
-       {kNewBackupName, kMaxFirstFrameBytes}}};
+  constexpr std::array<std::pair<const char*, uint64_t>, 2> kReads{
+      {{kStateName, kMaxHeaderBytes}, {kBackupName, kMaxFirstFrameBytes}}};
   if (contents.size() < kReads.size()) {
     const auto [name, max_size] = kReads.at(contents.size());
     return store_.get_metadata_files().read_file(
@@ -238,7 +238,6 @@ void MetadataKeeper::describe_disk(uint64_t id, std::vector<std::string> content
     wire::DiskDescription& description = *reply.mutable_description() =
         make_description(contents[0]);
     description.set_backup_head(get_first_head(contents[1]));
-    description.set_unfinished_backup_head(get_first_head(contents[2]));
     return reply;
   });
 }
@@ -251,8 +250,9 @@ wire::DiskDescription MetadataKeeper::make_description(std::string_view state_fi
   } else if (!decode_checksummed_frame(state_file, *description.mutable_state())) {
     description.clear_state();
   }
+  const wire::MapUpdate& map = description.state().map();
   description.set_seen_revision(
-      std::max(store_.get_seen_revision(), description.state().map().revision()));
+      std::max(store_.get_seen_revision(), map.groups().empty() ? 0 : map.revision()));
   for (const GroupId group : store_.list_groups()) {
     const Version version = store_.get_group_version(group);
     wire::DiskDescription::Copy& copy = *description.add_copies();

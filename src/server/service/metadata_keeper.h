@@ -38,6 +38,8 @@ class MetadataKeeper {
   // Saves the map without the pause between writes. `on_saved` runs once has_saved_map(revision).
   void save_map_now(Revision revision, Task on_saved);
   void handle_grant(const wire::ServerGrant& grant);
+  // Saves no map until the next grant, which may have the revision key of another store.
+  void discard_grant() { grant_.Clear(); }
   void handle_command(const wire::DiskCommand& command);
 
  private:

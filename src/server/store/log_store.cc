@@ -232,6 +232,12 @@ class LogStore final : public Store {
 
   void raise_seen_revision(Revision revision) override { writer_.raise_seen_revision(revision); }
   [[nodiscard]] Revision get_seen_revision() const override { return writer_.get_seen_revision(); }
+  [[nodiscard]] Revision get_durable_seen_revision() const override {
+    return writer_.get_durable_seen_revision();
+  }
+  void flush_seen_revision(Task on_durable) override {
+    writer_.flush_seen_revision(std::move(on_durable));
+  }
   MetadataFiles& get_metadata_files() override { return device_->get_metadata_files(); }
   void start_scrub() override { scrubber_.start_scrub(); }
 

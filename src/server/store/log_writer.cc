@@ -22,6 +22,7 @@ LogWriter::LogWriter(StoreContext& context, SegmentTable& segments, Task handle_
 void LogWriter::start(LogPosition position, uint64_t nonce, Revision seen_revision) {
   nonce_ = nonce;
   seen_revision_ = seen_revision;
+  durable_seen_revision_ = seen_revision;
   tail_address_ = position.address;
   durable_sequence_ = position.sequence - 1;
   allocated_end_ = get_tail_segment();
@@ -121,6 +122,7 @@ void LogWriter::write_next_frame() {
                            .durable_sequence = durable_sequence_,
                            .seen_revision = seen_revision_};
   needs_marker_ = false;
+  frame.seen_revision = seen_revision_;
   frame.start_time = context_.runtime.get_time();
   if (write_count_++ == 0) busy_start_time_ = frame.start_time;
   context_.device.write(
@@ -146,6 +148,7 @@ void LogWriter::finish_write(uint64_t sequence, const Status& status) {
     frames_.pop_front();
     --submitted_count_;
     ++durable_sequence_;
+    durable_seen_revision_ = frame.seen_revision;
     durable_bytes_ += get_padded_size(frame.unpadded_size);
     needs_marker_ |= !frame.records.empty();
     for (Task& waiter : frame.waiters) {
@@ -162,6 +165,13 @@ void LogWriter::raise_seen_revision(Revision revision) {
   seen_revision_ = revision;
   needs_marker_ = true;
   schedule_marker();
+}
+
+void LogWriter::flush_seen_revision(Task on_durable) {
+  const Revision submitted_revision =
+      frames_.empty() ? durable_seen_revision_ : frames_.back().seen_revision;
+  if (submitted_count_ == frames_.size() && submitted_revision < seen_revision_) extend_frame(0);
+  wait_for_durability(std::move(on_durable));
 }
 
 // Without a marker, replay could not tell corruption of the last frames from a torn write.

@@ -34,6 +34,8 @@ class LogWriter {
 
   void raise_seen_revision(Revision revision);
   [[nodiscard]] Revision get_seen_revision() const { return seen_revision_; }
+  [[nodiscard]] Revision get_durable_seen_revision() const { return durable_seen_revision_; }
+  void flush_seen_revision(Task on_durable);
 
   // Returns the extent at `address` if it is not durable yet, else null.
   [[nodiscard]] const Buffer* find_pending_payload(LogAddress address) const;
@@ -60,6 +62,7 @@ class LogWriter {
     std::string records;
     std::vector<Task> waiters;
     TimePoint start_time;
+    Revision seen_revision = 0;  // Set when the write starts.
     bool is_written = false;
   };
 
@@ -94,6 +97,7 @@ class LogWriter {
   TimePoint busy_start_time_;  // Of the busy time that `statistics_` does not have yet.
 
   Revision seen_revision_ = 0;
+  Revision durable_seen_revision_ = 0;
   bool needs_marker_ = false;  // No frame header has the current watermark and revision yet.
   Timer marker_timer_;
 

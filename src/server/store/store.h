@@ -243,6 +243,9 @@ class Store {
   // than any mutation appended afterwards, and soon without one.
   virtual void raise_seen_revision(Revision revision) = 0;
   [[nodiscard]] virtual Revision get_seen_revision() const = 0;
+  [[nodiscard]] virtual Revision get_durable_seen_revision() const = 0;
+  // Writes the seen revision without delay. `on_durable` runs from a later task.
+  virtual void flush_seen_revision(Task on_durable) = 0;
   [[nodiscard]] virtual MetadataFiles& get_metadata_files() = 0;
 
   virtual void start_scrub() = 0;

@@ -33,6 +33,8 @@ struct ClusterMap {
   std::set<InodeId> reserved_inodes;
   std::map<TargetId, uint64_t> reserved_bytes;  // Lacks the targets that have none.
 
+  // Returns 0 for a map without groups, whose store has no file and may stand in for another (M3).
+  [[nodiscard]] Revision get_witnessed_revision() const { return groups.empty() ? 0 : revision; }
   void apply_update(const wire::MapUpdate& update);
   // Returns the targets, groups and stripe sets.
   [[nodiscard]] wire::MapUpdate make_client_snapshot() const;

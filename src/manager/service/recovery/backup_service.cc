@@ -38,10 +38,32 @@ void BackupService::advance_backup() {
   }
 }
 
-void BackupService::record_seen_revision(ServerId server, Revision revision) {
+void BackupService::record_heartbeat(const wire::ServerHeartbeat& heartbeat) {
+  Revision durable_revision = 0;
+  for (const wire::TargetReport& report : heartbeat.targets()) {
+    const auto target =
+        state_.map.targets.find(make_target_id(heartbeat.server(), report.disk_index()));
+    // A recovery does not count a target that is down as missing.
+    if (report.state() != wire::TargetReport::RUNNING || target == state_.map.targets.end() ||
+        !target->second.is_up()) {
+      continue;
+    }
+    durable_revision = std::max(durable_revision, report.has_durable_seen_revision()
+                                                      ? report.durable_seen_revision()
+                                                      : heartbeat.newest_seen_revision());
+  }
+  record_seen_revision(heartbeat.server(), heartbeat.newest_seen_revision(), durable_revision);
+}
+
+void BackupService::record_seen_revision(ServerId server, Revision revision,
+                                         Revision durable_revision) {
   const auto [newest_revision, newest_server] = newest_witness_;
-  if (server != newest_server) state_.confirm_backup(std::min(revision, newest_revision));
+  if (server != newest_server) {
+    replicated_revision_ = std::max(replicated_revision_, std::min(revision, newest_revision));
+  }
   if (revision > newest_revision) newest_witness_ = {revision, server};
+  durable_revision_ = std::max(durable_revision_, durable_revision);
+  state_.confirm_backup(std::min(replicated_revision_, durable_revision_));
 }
 
 std::map<TargetId, DiskClient::Disk> BackupService::choose_holders() const {
@@ -82,9 +104,9 @@ void BackupService::handle_progress(TargetId target,
                                     const Result<BackupWriter::Progress>& progress) {
   if (!progress) return record_failure(target, progress.error());
   // A server of format 2 takes no notice of the revision of an unfinished backup.
-  record_seen_revision(get_server_id(target), state_.map.is_enabled(kFormat3Feature)
-                                                  ? progress->revision
-                                                  : progress->consistent_revision);
+  const Revision revision =
+      state_.map.is_enabled(kFormat3Feature) ? progress->revision : progress->consistent_revision;
+  record_seen_revision(get_server_id(target), revision, /*durable_revision=*/revision);
   if (progress->consistent_revision == 0) return;
   failures_.erase(target);
   saved_revision_ = std::max(saved_revision_, progress->consistent_revision);

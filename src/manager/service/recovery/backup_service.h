@@ -12,9 +12,9 @@ class BackupService {
 
   // Called last in each step of the leader, so that a frame joins the batch with its changes.
   void advance_backup();
-  // A change is acknowledged once two servers have seen its revision (M7). They usually get it with
-  // the backup, and otherwise in the response to a heartbeat.
-  void record_seen_revision(ServerId server, Revision revision);
+  // A change is acknowledged once two servers have seen its revision and one disk has stored it
+  // (M7). They usually get it with the backup, and otherwise in the response to a heartbeat.
+  void record_heartbeat(const wire::ServerHeartbeat& heartbeat);
   // Responds with the frame at the request's offset.
   Status read_backup(const Request& request);
 
@@ -37,6 +37,7 @@ class BackupService {
   };
 
   [[nodiscard]] std::map<TargetId, DiskClient::Disk> choose_holders() const;
+  void record_seen_revision(ServerId server, Revision revision, Revision durable_revision);
   void start_scan_if_needed();
   void handle_progress(TargetId target, const Result<BackupWriter::Progress>& progress);
   void record_failure(TargetId target, const Error& error);
@@ -53,6 +54,8 @@ class BackupService {
   std::string last_failure_;
 
   std::pair<Revision, ServerId> newest_witness_;
+  Revision replicated_revision_ = 0;  // The newest that two servers have seen.
+  Revision durable_revision_ = 0;     // The newest that a disk has stored.
   Revision saved_revision_ = 0;
   TimePoint current_time_;  // When saved_revision_ was last known to be the store's revision.
 };

@@ -127,26 +127,22 @@ void keep_running_processes(const DiskInventory& inventory, MetadataImage& image
   }
 }
 
-// Two servers have seen each acknowledged revision (M7). One that has restarted may have forgotten
-// those that came with an unfinished backup.
+// Two servers have seen each acknowledged revision, and one disk has stored it (M7). If that disk
+// is missing, the only other record may have been in the memory of a process that has restarted.
 bool may_lack_witness(const DiskInventory& inventory, const MetadataImage& image) {
-  std::map<TargetId, DiskId> unreliable_disks;
+  std::map<TargetId, DiskId> missing_disks;
+  bool has_restarted_server = false;
   for (const auto& [id, target] : inventory.find_newest_map(image).targets) {
     const auto entry = inventory.disks.find(id);
     if (entry == inventory.disks.end() ||
         !matches_disk(target.disk_id(), entry->second.disk.target.disk_id())) {
-      if (target.is_up()) unreliable_disks[id] = target.disk_id();
-      continue;
-    }
-    const wire::DiskDescription& description = entry->second.description;
-    metadata::Head head;
-    if (!description.is_state_live() &&
-        head.ParseFromString(description.unfinished_backup_head()) &&
-        head.term() >= image.head.term()) {
-      unreliable_disks[id] = target.disk_id();
+      if (target.is_up()) missing_disks[id] = target.disk_id();
+    } else if (!entry->second.description.is_state_live()) {
+      has_restarted_server = true;
     }
   }
-  return may_hide_changes(unreliable_disks) && SEAMFS_RULE("M7.witness");
+  return (may_hide_changes(missing_disks) || (has_restarted_server && !missing_disks.empty())) &&
+         SEAMFS_RULE("M7.witness");
 }
 
 }  // namespace
