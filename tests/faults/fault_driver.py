@@ -188,7 +188,7 @@ class Fault:
             choices.append(CLIENTS)
         peers = self.random.choice(choices)
         self.record.update(peers=peers, directions=directions)
-        if not set(peers) & set(SERVERS):  # A client that reaches the servers keeps its session.
+        if not set(SERVERS) <= set(peers):  # A client that reaches most servers keeps its leases.
             self.record.pop("errors", None)
         with partition_host(self.host, peers, directions):
             time.sleep(self.duration)
