@@ -1,14 +1,17 @@
 """Permission checks whose inputs another node has changed."""
 
 import contextlib
+import ctypes
 import errno
 import os
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
 from local_cluster import expect_errno, wait_until
+from test_mount_caches import pause_nodes
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="changing the user needs root")
 CALLER_UID, OTHER_UID = 1001, 1002
@@ -126,6 +129,29 @@ def test_set_id_file_is_writable_without_managers(private_cluster):
         private_cluster.start_node(manager)
     wait_until(lambda: path.stat().st_mode & 0o7777 == 0o755)
     assert path.read_bytes() == b"rootnew"
+
+
+def test_late_removal_of_set_id_bits_keeps_a_newer_mode(private_cluster):
+    """The removal reads the mode, then waits for a flush. A race that is missed fails no test."""
+    private_cluster.start("--servers", 3)
+    paths = [private_cluster.mount() / "file" for _ in range(2)]
+
+    def write_as_user(descriptor):
+        ctypes.CDLL(None).setfsuid(CALLER_UID)  # Affects only this thread.
+        os.pwrite(descriptor, b"user", 0)
+        ctypes.CDLL(None).setfsuid(0)
+
+    with open(paths[0], "wb") as file, open(paths[1], "ab") as other, ThreadPoolExecutor(2) as pool:
+        os.fchmod(file.fileno(), 0o4755)
+        os.pwrite(file.fileno(), b"unsaved", 0)
+        with pause_nodes(private_cluster, [f"server-{index}" for index in range(3)]):
+            write = pool.submit(write_as_user, file.fileno())
+            wait([write], timeout=0.5)
+            chmod = pool.submit(os.fchmod, other.fileno(), 0o600)
+            wait([chmod], timeout=0.5)
+        write.result()
+        chmod.result()
+    assert paths[0].stat().st_mode & 0o7777 == 0o600
 
 
 def test_root_of_a_user_namespace_overrides_a_mapped_owner(directories, directory_descriptor):

@@ -6,9 +6,14 @@
 #include "client/api/path_resolver.h"
 #include "client/api/permissions.h"
 #include "client/api/posix_types.h"
+#include "client/filesystem/callbacks.h"
 
 namespace seamfs {
 namespace {
+
+constexpr uint32_t kInvalidUid = UINT32_MAX;  // Owns no file.
+
+bool has_set_id_bits(const wire::Inode& inode) { return (inode.mode() & (S_ISUID | S_ISGID)) != 0; }
 
 Result<CreateResult> create_file(BlockingClient& client, const ResolvedPath& path, mode_t mode) {
   if (path.has_trailing_slash) return make_error(EISDIR, "{}/ names a directory", path.name);
@@ -69,19 +74,32 @@ Status check_seal(const wire::Inode& inode, int flags) {
   return make_error(EPERM, "inode={} is sealed, and cannot be opened for writing", inode.id());
 }
 
-std::optional<wire::NamespaceRequest::SetAttributes> make_set_id_removal(const wire::Inode& inode) {
-  if ((inode.mode() & (S_ISUID | S_ISGID)) == 0) return std::nullopt;
-  wire::NamespaceRequest::SetAttributes changes;
-  changes.set_mode(inode.mode() & ALLPERMS & ~(S_ISUID | S_ISGID));
-  return changes;
+void start_set_id_removal(Client& client, InodeId inode, Callback<void> callback) {
+  const auto change_mode = [&client](const wire::Inode& file, Callback<void> done) {
+    if (!has_set_id_bits(file)) return done({});
+    wire::NamespaceRequest::SetAttributes changes;
+    changes.set_mode(file.mode() & ALLPERMS & ~(S_ISUID | S_ISGID));
+    // The manager lets a non-owner change no other bit, so an outdated mode fails with EPERM.
+    const CallingProcess own_process = client.exchange_calling_process({.uid = kInvalidUid});
+    client.set_attributes(file.id(), changes,
+                          [done = std::move(done)](const Status& status) mutable {
+                            done(!status && status.error().code == EPERM ? Status{} : status);
+                          });
+    client.exchange_calling_process(own_process);
+  };
+  client.refresh_inode(inode, on_success<wire::Inode>(std::move(callback), change_mode));
 }
 
 Status clear_set_id_bits(BlockingClient& client, InodeId inode, int flags) {
   if ((get_required_access(flags) & W_OK) == 0) return {};
   const auto file = client.call(&Client::get_inode, inode);
   SEAMFS_RETURN_IF_ERROR(file);
-  const auto changes = make_set_id_removal(*file);
-  return changes ? client.call(&Client::set_attributes, inode, *changes) : Status{};
+  if (!has_set_id_bits(*file)) return {};
+  Completion<void> completion;
+  client.run_exclusive([&](Client& locked_client) {
+    start_set_id_removal(locked_client, inode, completion.make_callback());
+  });
+  return completion.wait();
 }
 
 }  // namespace seamfs

@@ -16,8 +16,9 @@ Result<HandleId> open_path(BlockingClient& client, std::string_view path, int fl
 // Opens an existing inode, and empties it if `flags` has O_TRUNC.
 Result<HandleId> open_inode(BlockingClient& client, InodeId inode, int flags);
 
-// Returns the change that clears the set-ID bits of `inode`, or nothing if it has none.
-std::optional<wire::NamespaceRequest::SetAttributes> make_set_id_removal(const wire::Inode& inode);
+// Clears the set-ID bits of `inode`, unless a concurrent chmod changes its other bits. Requires the
+// runtime lock.
+void start_set_id_removal(Client& client, InodeId inode, Callback<void> callback);
 // Clears the set-user-ID and set-group-ID bits, for an open with `flags` by a user other than
 // root. POSIX does that at the first write, where it would cost a check per write.
 Status clear_set_id_bits(BlockingClient& client, InodeId inode, int flags);

@@ -175,14 +175,8 @@ void remove_set_id_bits(Request& request, const std::shared_ptr<KernelInode>& in
     inode->is_removing_set_id_bits = false;
     completion->set_value();
   };
-  request.mount.client.run_exclusive([&](Client& client) {
-    client.refresh_inode(inode->id, [&client, finish_removal](const Result<wire::Inode>& file) {
-      if (!file) return finish_removal(std::unexpected(file.error()));
-      const auto changes = make_set_id_removal(*file);
-      if (!changes) return finish_removal({});
-      client.set_attributes(file->id(), *changes, finish_removal);
-    });
-  });
+  request.mount.client.run_exclusive(
+      [&](Client& client) { start_set_id_removal(client, inode->id, finish_removal); });
   result.wait_for(kSetIdRemovalTimeout);
 }
 
