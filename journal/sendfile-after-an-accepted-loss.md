@@ -11,3 +11,4 @@
 - **Cost.** `SEEK_END` in a salvaged file without bytes fails with `EIO`.
 - **Limit.** A copy that starts at or beyond the kernel's size still returns 0. A larger size would break `SEEK_END` in every salvaged file.
 - **Test.** `test_sendfile_reports_an_accepted_loss`.
+  `test_sendfile_at_the_surviving_size_reports_an_accepted_loss` is expected to fail.

@@ -10,3 +10,4 @@
   registry, so that Python's shutdown does not fail while it joins that thread.
 - **Limit.** Python cannot join a thread that it has not started, so a worker that such a thread has forked still closes early.
 - **Tests.** `test_worker_of_a_daemon_thread_saves_a_late_finalizer_write` and `test_worker_of_a_thread_pool_saves_a_late_finalizer_write`.
+  `test_worker_of_a_foreign_thread_saves_a_late_finalizer_write` is expected to fail.

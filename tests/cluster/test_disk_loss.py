@@ -1,5 +1,6 @@
 """Blank and lost server disks on real processes, following docs/internals/replication.md."""
 
+import contextlib
 import errno
 import json
 import os
@@ -8,7 +9,7 @@ import tomllib
 
 import pytest
 import seamfs
-from local_cluster import RECORD_SIZE, expect_errno, run_seamfs, wait_until
+from local_cluster import RECORD_SIZE, expect_errno, run_seamfs, start_mount_process, wait_until
 
 pytestmark = pytest.mark.loads_library
 
@@ -169,6 +170,45 @@ def test_sendfile_reports_an_accepted_loss(survey_cluster):
     assert (mount / "new").read_bytes() == b""
     if unexpected_results:
         pytest.fail(f"expected EIO: {unexpected_results}")
+
+
+def salvage_after_disk_loss(cluster, name):
+    cluster.kill_nodes(*SERVERS[:2])
+    restart_with_blank_disks(cluster, SERVERS[:2])
+    run_seamfs("accept-loss", cluster.admin_file)
+    cluster.wait_until_healthy()
+    run_seamfs("salvage", cluster.admin_file, name)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a PID namespace needs root")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the kernel's size is 1")
+def test_untraced_append_to_a_wholly_lost_file_leaves_no_hole(survey_cluster, tmp_path):
+    survey_cluster.kill_nodes("server-2")
+    with seamfs.Client(survey_cluster.client_file) as client, client.open("new", "w") as file:
+        file.write(b"old")
+    salvage_after_disk_loss(survey_cluster, "new")
+    unshare = ["unshare", "--pid", "--fork", "--kill-child"]
+    with start_mount_process(survey_cluster, tmp_path, unshare):
+        wait_until(lambda: os.access(tmp_path / "new", os.R_OK))
+        with open(tmp_path / "new", "r+b") as file, contextlib.suppress(OSError):
+            os.pwritev(file.fileno(), [b"new"], 0, os.RWF_APPEND)
+        if (size := (tmp_path / "new").stat().st_size) not in (0, len(b"new")):
+            pytest.fail(f"an append of 3 bytes at size 0 has left {size=}")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the kernel sends no request")
+def test_sendfile_at_the_surviving_size_reports_an_accepted_loss(survey_cluster):
+    survey_cluster.kill_nodes("server-2")
+    save_range(survey_cluster, 4 * MIB, 8 * MIB)
+    salvage_after_disk_loss(survey_cluster, "survey")
+    path = survey_cluster.mount() / "survey"
+    wait_until(lambda: os.access(path, os.R_OK))
+    with (
+        open(path, "rb") as source,
+        open(os.devnull, "wb") as sink,
+        pytest.raises(OSError, match=os.strerror(errno.EIO)),
+    ):
+        os.sendfile(sink.fileno(), source.fileno(), 4 * MIB, MIB)
 
 
 def test_holes_lists_the_collected_stripe_of_an_old_copy(private_cluster):

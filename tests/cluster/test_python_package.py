@@ -905,3 +905,43 @@ def test_worker_of_a_thread_pool_saves_a_late_finalizer_write(client, unique_nam
         + "with ThreadPoolExecutor(1) as pool: pool.submit(run_worker).result()"
     )
     assert client.stat(unique_name).st_size == len(b"record")
+
+
+FOREIGN_THREAD_PROGRAM = """
+import _thread
+
+def run_foreign_thread():
+    threading.current_thread()  # Registers a dummy thread, as the logging module would.
+    run_worker()
+    is_finished.set()
+
+is_finished = threading.Event()
+_thread.start_new_thread(run_foreign_thread, ())
+is_finished.wait()
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dummy thread cannot be joined")
+def test_worker_of_a_foreign_thread_saves_a_late_finalizer_write(client, unique_name, run_program):
+    run_program(LATE_FINALIZER_PROGRAM + FOREIGN_THREAD_PROGRAM)
+    assert client.stat(unique_name).st_size == len(b"record")
+
+
+SET_ID_WRITER_PROGRAM = """
+import os, sys
+import seamfs
+
+with seamfs.Client(sys.argv[1]) as client, client.open(sys.argv[2], "w") as file:
+    os.chmod(sys.argv[3], 0o4777)
+    os.seteuid(1001)
+    file.write(b"new")
+    file.fsync()
+    os.seteuid(0)
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing the user needs root")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only open clears set-ID bits")
+def test_write_through_an_older_handle_clears_set_id_bits(client, mounts, unique_name, run_program):
+    run_program(SET_ID_WRITER_PROGRAM, mounts[0] / unique_name)
+    assert stat.S_IMODE(client.stat(unique_name).st_mode) == 0o777
