@@ -108,6 +108,31 @@ TEST(LinkFaultTest, ReadWaitsForWriterThatMissesAWholeGroup) {
   }
 }
 
+// Each of `idle_client_count` clients has the file open, writes nothing, and misses another server.
+// Returns false if a further client, which reaches every server, cannot save a record in 60 s.
+bool can_write_beside_idle_clients(size_t idle_client_count) {
+  SimulatedCluster cluster({.client_count = idle_client_count + 1});
+  EXPECT_TRUE(cluster.connect_clients());
+  ScriptedFile writer(cluster, idle_client_count, "survey");
+  std::deque<ScriptedFile> idle_files;
+  for (size_t index = 0; index < idle_client_count; ++index) {
+    EXPECT_EQ(idle_files.emplace_back(cluster, index, "survey").get_size(), 0);
+  }
+  for (size_t index = 0; index < idle_client_count; ++index) {
+    cluster.get_fabric().partition_nodes(get_client_name(index), get_server_name(index));
+  }
+  cluster.run_for(15s);
+  return writer.start_write(kRecord.begin, make_bytes(kRecord)).wait_for_result(60s) &&
+         writer.start_sync().wait_for_result(60s);
+}
+
+// See journal/idle-clients-block-writers.md.
+TEST(LinkFaultTest, IdleClientsThatEachMissOneServerBlockNoWriter) {
+  EXPECT_TRUE(can_write_beside_idle_clients(2));
+  const bool is_saved = can_write_beside_idle_clients(3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_saved), "is_saved");
+}
+
 // The writer reaches one of six servers for 80 s.
 int64_t count_blocked_reads(bool are_managers_reachable) {
   UnsavedRecords test(6);
