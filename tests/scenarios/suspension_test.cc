@@ -290,12 +290,14 @@ bool is_next_holders_record_kept(const std::function<void(GuardedSurvey&)>& end_
   GuardedSurvey test;
   Fabric& fabric = test.cluster.get_fabric();
   EXPECT_TRUE(write_range(test.peer, kRecord, 1));
-  const HoldId hold = fabric.hold_messages([](const MessageView& message) {
-    return std::ranges::any_of(message.header.server_batch().responses(),
-                               &wire::DataResponse::has_callback);
+  // The peer keeps its lease while it gets neither the revoke nor the reply to a flush.
+  const std::string primary = get_server_name(get_server_id(test.peer.get_group(0).primary()));
+  const HoldId hold = fabric.hold_messages([primary](const MessageView& message) {
+    return message.source == primary && message.destination == get_client_name(1);
   });
   test.holder.start_truncate(0);
-  EXPECT_TRUE(test.cluster.run_until([&] { return fabric.get_held_count(hold) > 0; }));
+  EXPECT_TRUE(test.cluster.run_until([&] { return !test.cluster.get_map().truncations.empty(); }));
+  test.cluster.run_for(100ms);
   end_session(test);
   const auto lock = test.peer_guard.start_lock(wire::FileLock::EXCLUSIVE, kRecord);
   if (!lock.wait_for_result(3s)) fabric.release_messages(hold);
