@@ -7,6 +7,7 @@ import os
 import random
 import stat
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -296,3 +297,17 @@ def test_parent_of_an_open_directory_follows_a_remote_rename(directories, reques
     (directories[1] / "child").rename(new_parent / "renamed")
     wait_until(lambda: os.stat("..", dir_fd=descriptor).st_ino == new_parent.stat().st_ino)
     assert os.readlink(f"/proc/self/fd/{descriptor}").endswith("/new_parent/renamed")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="chmod restores the future time")
+def test_chmod_keeps_the_time_of_a_write_that_replaced_a_future_time(directories):
+    path = directories[0] / "file"
+    path.touch()
+    future_time_ns = path.stat().st_ctime_ns + 2 * 10**9
+    os.utime(path, ns=(future_time_ns, future_time_ns))
+    with open(path, "r+b") as file:
+        file.write(b"new")
+    expected = path.stat().st_mtime_ns
+    wait_until(lambda: time.time_ns() > future_time_ns)
+    path.chmod(0o600)
+    assert path.stat().st_mtime_ns == expected != future_time_ns

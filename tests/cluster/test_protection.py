@@ -302,3 +302,18 @@ def test_open_deleted_file_is_not_free_space(small_mount):
             wait_until(lambda: get_free_bytes(small_mount) >= threshold, timeout=10)
         assert get_free_bytes(small_mount) < threshold
     wait_until(lambda: get_free_bytes(small_mount) >= threshold)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing the user needs root")
+def test_restore_checks_the_effective_user(client, directories):
+    path = f"/{directories[0].name}/file"
+    directories[0].chmod(0o777)
+    (directories[0] / "file").write_bytes(CONTENT)
+    client.unlink(path)
+    (entry,) = (entry for entry in client.list_trash() if entry.path == path)
+    os.seteuid(1001)
+    try:
+        with expect_errno(errno.EPERM):
+            client.restore(entry)
+    finally:
+        os.seteuid(0)

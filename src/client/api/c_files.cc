@@ -7,6 +7,7 @@
 #include "client/api/batch_write.h"
 #include "client/api/c_objects.h"
 #include "client/api/open_path.h"
+#include "client/api/permissions.h"
 #include "client/api/posix_types.h"
 #include "client/api/seek.h"
 
@@ -197,7 +198,7 @@ int seamfs_fstat(seamfs_file* file, struct stat* attributes) {
 int seamfs_ftruncate(seamfs_file* file, uint64_t size) {
   return run_c_call({file}, [&]() -> Status {
     SEAMFS_RETURN_IF_ERROR(check_writable(file));
-    return get_client(file).call(&Client::truncate_file, file->handle, size);
+    return get_client(file).call_for(get_own_process(), &Client::truncate_file, file->handle, size);
   });
 }
 

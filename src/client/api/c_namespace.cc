@@ -30,8 +30,6 @@ int64_t run_on_path(seamfs_client* client, const char* path, FinalSymlink final_
   });
 }
 
-CallingProcess get_own_process() { return {static_cast<uint32_t>(getpid()), geteuid()}; }
-
 Status check_output(const void* output) {
   if (output != nullptr) return {};
   return make_error(EINVAL, "the output argument is NULL");

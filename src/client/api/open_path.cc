@@ -63,7 +63,7 @@ Result<HandleId> open_inode(BlockingClient& client, InodeId inode, int flags) {
   const bool is_read_only = (flags & O_ACCMODE) == O_RDONLY;
   auto handle = client.call(is_read_only ? &Client::open_for_reading : &Client::open, inode);
   if (!handle || (flags & O_TRUNC) == 0) return handle;
-  const Status truncated = client.call(&Client::truncate_file, *handle, 0);
+  const Status truncated = client.call_for(get_own_process(), &Client::truncate_file, *handle, 0);
   if (truncated) return handle;
   std::ignore = client.call(&Client::close, *handle);
   return std::unexpected(truncated.error());

@@ -8,6 +8,8 @@
 
 namespace seamfs {
 
+CallingProcess get_own_process() { return {static_cast<uint32_t>(getpid()), geteuid()}; }
+
 bool is_root_user() { return geteuid() == 0; }
 
 bool is_group_member(gid_t gid) { return gid == getegid() || group_member(gid) != 0; }

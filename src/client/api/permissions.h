@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include "client/filesystem/client.h"
 #include "shared/common/result.h"
 #include "shared/protocol/namespace.pb.h"
 
@@ -10,6 +11,7 @@
 
 namespace seamfs {
 
+CallingProcess get_own_process();
 bool is_root_user();
 bool is_group_member(gid_t gid);
 mode_t get_umask();

@@ -14,7 +14,8 @@ namespace seamfs {
 namespace {
 
 Status send_request(BlockingClient& client, wire::NamespaceRequest request) {
-  SEAMFS_RETURN_IF_ERROR(client.call(&Client::execute_call, std::move(request)));
+  SEAMFS_RETURN_IF_ERROR(
+      client.call_for(get_own_process(), &Client::execute_call, std::move(request)));
   return {};
 }
 

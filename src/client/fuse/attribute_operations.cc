@@ -15,7 +15,8 @@ int send_attributes(fuse_req_t request, KernelInode& inode, const FileAttributes
   inode.modification_time_ns = attributes.inode.modification_time_ns();
   inode.observe_mode(attributes.inode.mode());
   const struct stat result = make_stat(attributes);
-  return fuse_reply_attr(request, &result, get_attribute_timeout(attributes));
+  const auto& mount = *static_cast<MountState*>(fuse_req_userdata(request));
+  return fuse_reply_attr(request, &result, get_attribute_timeout(mount, attributes));
 }
 
 // A read() sends the same request as SEEK_END, but holds no inode lock.
@@ -34,6 +35,7 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* file) 
     request.reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
     return {};
   }
+  finish_directory_move(request);
   PageCache& pages = request.mount.pages;
   const auto kernel_inode = request.mount.inodes.get_inode(inode);
   const auto attributes = file != nullptr && pages.is_cached_handle(file->fh)
@@ -197,8 +199,10 @@ Result<FileAttributes> refresh_size(Request& request, InodeId inode, bool may_ha
   return attributes;
 }
 
-double get_attribute_timeout(const FileAttributes& attributes) {
-  return S_ISREG(attributes.inode.mode()) ? 0 : kDirectoryAttributeSeconds;
+double get_attribute_timeout(const MountState& mount, const FileAttributes& attributes) {
+  return S_ISREG(attributes.inode.mode()) || mount.lookups.expects_retry()
+             ? 0
+             : kDirectoryAttributeSeconds;
 }
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {

@@ -12,11 +12,23 @@ bool KernelInode::has_permissions(const Permissions& permissions) const {
   return permissions_ == permissions;
 }
 
+void KernelInode::set_entry(EntryName entry) {
+  const std::lock_guard lock(mutex_);
+  parent = entry.parent;
+  entry_ = std::move(entry);
+}
+
+EntryName KernelInode::get_entry() const {
+  const std::lock_guard lock(mutex_);
+  return entry_;
+}
+
 std::shared_ptr<KernelInode> KernelInodes::add_lookup(const wire::Inode& inode) {
   const std::lock_guard lock(mutex_);
   Entry& entry = entries_[inode.id()];
   if (entry.lookup_count++ == 0) {
     entry.inode = std::make_shared<KernelInode>(inode.id(), get_permissions(inode));
+    entry.inode->parent = inode.parent();
   }
   return entry.inode;
 }

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <string>
 #include <tuple>
 
 #include "client/fuse/kernel_size.h"
@@ -18,6 +19,13 @@ using Permissions = std::tuple<mode_t, uid_t, gid_t>;
 inline Permissions get_permissions(const wire::Inode& inode) {
   return {inode.mode(), inode.uid(), inode.gid()};
 }
+
+struct EntryName {
+  InodeId parent = 0;
+  std::string name;
+
+  bool operator==(const EntryName&) const = default;
+};
 
 // The mount's state for an inode in the kernel's cache. Thread-safe.
 class KernelInode {
@@ -33,7 +41,7 @@ class KernelInode {
   std::atomic<bool> has_pages = false;
   // Of the last reply with attributes, or 0. The kernel drops all pages when it changes.
   std::atomic<int64_t> modification_time_ns = 0;
-  std::atomic<InodeId> parent = 0;  // Of a directory, as of its last entry.
+  std::atomic<InodeId> parent = 0;  // Of a directory's dentry, or 0 if that is not known.
   // Whether a mode had set-ID bits since the last start of their removal, and whether that runs.
   std::atomic<bool> may_have_set_id_bits = false;
   std::atomic<bool> is_removing_set_id_bits = false;
@@ -44,10 +52,14 @@ class KernelInode {
   // Records what the kernel is known to have cached.
   void set_permissions(const Permissions& permissions);
   [[nodiscard]] bool has_permissions(const Permissions& permissions) const;
+  // Records where a directory's dentry is known to be. Also sets `parent`.
+  void set_entry(EntryName entry);
+  [[nodiscard]] EntryName get_entry() const;
 
  private:
   mutable std::mutex mutex_;
   Permissions permissions_;
+  EntryName entry_;
 };
 
 // The inodes that the kernel references. Thread-safe.

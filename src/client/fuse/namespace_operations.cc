@@ -1,6 +1,9 @@
 // Lookups and changes of names.
 #include <linux/fs.h>
+#include <sys/syscall.h>
 #include <unistd.h>
+
+#include <csignal>
 
 #include "client/api/directory_reader.h"
 #include "client/api/posix_types.h"
@@ -10,6 +13,7 @@ namespace seamfs {
 namespace {
 
 constexpr Duration kPathLookupTimeout = std::chrono::seconds(2);
+constexpr Duration kMoveRetryInterval = std::chrono::microseconds(200);
 
 Result<std::string> find_name(BlockingClient& client, const wire::Inode& directory) {
   DirectoryReader reader(client, directory.parent());
@@ -34,6 +38,82 @@ Result<std::string> find_path(BlockingClient& client, InodeId id) {
     id = directory->parent();
   }
   return path;
+}
+
+// Makes the kernel move the dentry of `inode` to `entry`, from a thread that holds no lock. The
+// kernel only tries the locks of the old parent and of renames, and otherwise reports ESTALE.
+void move_dentry(MountState& mount, KernelInode& inode, const EntryName& entry) {
+  const auto find_entry_path = [&](const EntryName& name) -> Result<std::filesystem::path> {
+    const auto directory = find_path(mount.client, name.parent);
+    SEAMFS_RETURN_IF_ERROR(directory);
+    return std::filesystem::path(*directory) / name.name;
+  };
+  const auto look_up_path = [&](const std::filesystem::path& path) {
+    const Status status = mount.probe.look_up_path(path, kPathLookupTimeout);
+    return status ? 0 : status.error().code;
+  };
+  const auto path = find_entry_path(entry);
+  if (!path) return;
+  int error_code = look_up_path(*path);
+  if (error_code == ESTALE) {
+    // This frees the old dentry unless it is in use, and the move then needs no lock.
+    if (const auto old_path = find_entry_path(inode.get_entry())) look_up_path(*old_path);
+  }
+  const auto deadline = std::chrono::steady_clock::now() + kPathLookupTimeout;
+  while (error_code == ESTALE && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kMoveRetryInterval);
+    error_code = look_up_path(*path);
+  }
+  if (error_code == ESTALE || error_code == ETIMEDOUT || error_code == ENOENT) return;
+  inode.set_entry(entry);
+}
+
+bool is_probe_request(const Request& request) {
+  return tgkill(getpid(), request.caller.pid, 0) == 0;
+}
+
+bool may_be_renaming(pid_t thread_id) {
+  if (thread_id == 0) return false;  // Its last lookup may be another thread's.
+  const auto call = read_system_call(thread_id, true);
+  if (!call || call->number == SYS_io_uring_enter) return true;
+#ifdef SYS_rename
+  if (call->number == SYS_rename) return true;
+#endif
+  return call->number == SYS_renameat || call->number == SYS_renameat2;
+}
+
+// Call before the reply, for a directory that has been through register_entry().
+void record_directory_entry(Request& request, InodeId id, const EntryName& entry) {
+  const auto inode = request.mount.inodes.get_inode(id);
+  if (inode->parent == entry.parent) return inode->set_entry(entry);
+  inode->parent = 0;
+  if (is_probe_request(request)) return;
+  request.mount.lookups.record_move(request.caller.pid, {entry, id, true});
+  request.mount.notifier.invalidate_attributes(entry.parent);
+}
+
+// Looks up `entry`, and records the result in the caller's history.
+Result<wire::Inode> look_up_entry(Request& request, const EntryName& entry) {
+  MountState& mount = request.mount;
+  const pid_t thread_id = request.caller.pid;
+  mount.requests.wait_for_name_changes(request, entry.parent);
+  finish_directory_move(request, entry);
+  auto inode = mount.names.look_up(entry.parent, entry.name.c_str());
+  if (!inode) {
+    mount.lookups.record_lookup(thread_id, {entry});
+    return inode;
+  }
+  const LookupHistory::Lookup lookup{entry, inode->id(), S_ISDIR(inode->mode())};
+  // A rename whose two names have one inode returns 0 without a request. There are no hard links,
+  // so another node has renamed the file between the lookups.
+  if (mount.lookups.is_alias(thread_id, lookup) && may_be_renaming(thread_id)) {
+    if (lookup.is_directory) record_directory_entry(request, lookup.inode, entry);
+    mount.lookups.record_refusal(thread_id, entry);
+    mount.notifier.invalidate_attributes(entry.parent);
+    return make_error(ESTALE, "inode={} was renamed after its last lookup", inode->id());
+  }
+  mount.lookups.record_lookup(thread_id, lookup);
+  return inode;
 }
 
 // Creates `name` for the request's user. Fails with EEXIST.
@@ -62,14 +142,14 @@ Status handle_lookup(Request& request, fuse_ino_t parent, const char* name) {
     request.reply(fuse_reply_entry, &entry);
     return {};
   }
-  if (!probe_name) request.mount.requests.wait_for_name_changes(request, parent);
   const auto inode = probe_name ? client.call(&Client::get_inode, probe_name->inode)
-                                : request.mount.names.look_up(parent, name);
+                                : look_up_entry(request, {parent, name});
   SEAMFS_RETURN_IF_ERROR(inode);
   SizePublisher& sizes = request.mount.sizes;
   const auto kernel_inode = request.mount.inodes.get_inode(inode->id());
   if (!probe_name && kernel_inode->has_pages) std::ignore = sizes.lower_size(*kernel_inode);
   fuse_entry_param entry = register_entry(request.mount, {*inode, inode->symlink_target().size()});
+  if (S_ISDIR(inode->mode())) record_directory_entry(request, inode->id(), {parent, name});
   if (S_ISREG(inode->mode())) {
     const auto registered = request.mount.inodes.get_inode(inode->id());
     entry.attr.st_size = static_cast<off_t>(
@@ -101,7 +181,12 @@ Status handle_mknod(Request& request, fuse_ino_t parent, const char* name, mode_
 }
 
 Status handle_mkdir(Request& request, fuse_ino_t parent, const char* name, mode_t mode) {
-  return reply_entry(request, create_entry(request, parent, name, S_IFDIR | (mode & ALLPERMS)));
+  const auto directory = create_entry(request, parent, name, S_IFDIR | (mode & ALLPERMS));
+  SEAMFS_RETURN_IF_ERROR(directory);
+  const fuse_entry_param entry = register_entry(request.mount, *directory);
+  record_directory_entry(request, entry.ino, {parent, name});
+  request.reply(fuse_reply_entry, &entry);
+  return {};
 }
 
 Status handle_symlink(Request& request, fuse_ino_t parent, const char* name, const char* target) {
@@ -125,7 +210,14 @@ Status handle_rename(Request& request, fuse_ino_t parent, const char* name, fuse
   rename.set_new_parent(new_parent);
   rename.set_new_name(new_name);
   rename.set_is_no_replace(flags != 0);
-  return call_for_caller(request, &Client::rename, parent, name, rename);
+  LookupHistory& lookups = request.mount.lookups;
+  const EntryName new_entry{new_parent, new_name};
+  const InodeId directory = lookups.find_directory(request.caller.pid, {parent, name});
+  SEAMFS_RETURN_IF_ERROR(call_for_caller(request, &Client::rename, parent, name, rename));
+  if (directory != 0 && request.check_unanswered()) {
+    request.mount.inodes.get_inode(directory)->set_entry(new_entry);
+  }
+  return {};
 }
 
 }  // namespace
@@ -145,7 +237,6 @@ fuse_entry_param make_probe_directory_entry() {
 
 fuse_entry_param register_entry(MountState& mount, FileAttributes attributes) {
   const auto inode = mount.inodes.add_lookup(attributes.inode);
-  inode->parent = attributes.inode.parent();
   if (S_ISREG(attributes.inode.mode())) {
     inode->observe_mode(attributes.inode.mode());
     attributes.size = inode->size.get_known_size();
@@ -156,20 +247,22 @@ fuse_entry_param register_entry(MountState& mount, FileAttributes attributes) {
   // The kernel caches no names, so every path resolution sees other nodes' renames (P3).
   return {.ino = attributes.inode.id(),
           .attr = make_stat(attributes),
-          .attr_timeout = get_attribute_timeout(attributes),
+          .attr_timeout = get_attribute_timeout(mount, attributes),
           .entry_timeout = 0};
 }
 
 void refresh_parent(MountState& mount, KernelInode& inode, const wire::Inode& directory) {
-  const InodeId old_parent = inode.parent;
-  if (inode.id == kRootInode || old_parent == directory.parent()) return;
-  const auto path = find_path(mount.client, inode.id);
-  if (!path) return;
-  const Status status = mount.probe.look_up_path(*path, kPathLookupTimeout);
-  // The kernel reports ESTALE if it cannot take the locks for the move at once.
-  const bool needs_retry =
-      !status && (status.error().code == ETIMEDOUT || status.error().code == ESTALE);
-  inode.parent = needs_retry ? old_parent : directory.parent();
+  if (inode.id == kRootInode || inode.parent == directory.parent()) return;
+  if (const auto name = find_name(mount.client, directory)) {
+    move_dentry(mount, inode, {directory.parent(), *name});
+  }
+}
+
+void finish_directory_move(Request& request, const EntryName& entry) {
+  const auto move = request.mount.lookups.start_request(request.caller.pid, entry);
+  if (!move) return;
+  const auto inode = request.mount.inodes.get_inode(move->inode);
+  if (inode->parent == 0) move_dentry(request.mount, *inode, move->entry);
 }
 
 void add_namespace_operations(fuse_lowlevel_ops& operations) {

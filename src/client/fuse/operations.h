@@ -6,6 +6,7 @@
 #include "client/fuse/device_filter.h"
 #include "client/fuse/kernel_inodes.h"
 #include "client/fuse/lock_registry.h"
+#include "client/fuse/lookup_history.h"
 #include "client/fuse/name_resolver.h"
 #include "client/fuse/page_cache.h"
 #include "client/fuse/request.h"
@@ -30,6 +31,7 @@ struct MountState {
   PageCache pages{client, notifier, sizes};
   Appender appender{client};
   NameResolver names{client};
+  LookupHistory lookups;
   RequestTable requests;
   RequestPoller poller;
 };
@@ -58,7 +60,7 @@ std::shared_ptr<KernelInode> record_locked_request(Request& request, InodeId ino
 Result<FileAttributes> refresh_size(Request& request, InodeId inode,
                                     bool may_have_inode_lock = true);
 // The size of a regular file changes without notice, so the kernel must not cache it (P4).
-double get_attribute_timeout(const FileAttributes& attributes);
+double get_attribute_timeout(const MountState& mount, const FileAttributes& attributes);
 // Returns the entry of the InodeProbe's directory, which the kernel may cache without limit.
 fuse_entry_param make_probe_directory_entry();
 // Returns the entry for a reply, and counts the reference that the kernel takes with it.
@@ -66,18 +68,25 @@ fuse_entry_param register_entry(MountState& mount, FileAttributes attributes);
 // Moves the dentry of a `directory` that has a new parent. The kernel resolves ".." from dentries,
 // after a permission check that sends GETATTR once the attributes have expired.
 void refresh_parent(MountState& mount, KernelInode& inode, const wire::Inode& directory);
+// Moves the dentry of a directory that the caller's last LOOKUP has found under a new parent, in
+// case the kernel could not and repeats the call. `entry` is empty for a GETATTR.
+void finish_directory_move(Request& request, const EntryName& entry = {});
 
 // Makes a change whose ownership check the manager repeats. Reads the caller's capabilities only
 // after a refusal.
 template <typename... Arguments>
 Status call_for_caller(Request& request, const Arguments&... arguments) {
   CallingProcess process = request.get_process();
-  Status status = request.mount.client.call_for(process, arguments...);
+  const auto send_call = [&]() -> Status {
+    SEAMFS_RETURN_IF_ERROR(request.mount.client.call_for(process, arguments...));
+    return {};
+  };
+  Status status = send_call();
   if (status || status.error().code != EPERM || process.uid == 0) return status;
   process.overridden_uids = list_overridden_uids(request.caller.pid);
   if (process.overridden_uids.empty()) return status;
   SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
-  return request.mount.client.call_for(process, arguments...);
+  return send_call();
 }
 
 // For a change of the file's content. Does nothing if the caller is root. Without managers it

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <optional>
+
+#include "client/fuse/kernel_inodes.h"
+
+namespace seamfs {
+
+// Each calling thread's last lookups. The kernel acts on the inodes that it has looked up, but its
+// requests carry only names. Callers outside the PID namespace share thread_id=0. Thread-safe.
+class LookupHistory {
+ public:
+  struct Lookup {
+    EntryName entry;
+    InodeId inode = 0;  // 0 if the lookup has failed.
+    bool is_directory = false;
+  };
+
+  void record_lookup(pid_t thread_id, Lookup lookup);
+  // Returns the directory that one of the thread's last two lookups has found at `entry`, or 0.
+  InodeId find_directory(pid_t thread_id, const EntryName& entry);
+  // True if the thread's last lookup has found the same inode under another name.
+  bool is_alias(pid_t thread_id, const Lookup& lookup);
+  // The thread's lookup of `entry` fails with ESTALE.
+  void record_refusal(pid_t thread_id, const EntryName& entry);
+  // The kernel may fail to move the directory of `lookup`, and then repeats the thread's call.
+  void record_move(pid_t thread_id, Lookup lookup);
+  // Call for each LOOKUP, and with an empty `entry` for each GETATTR. Returns a recorded move once
+  // the thread has left the lookup of that directory.
+  std::optional<Lookup> start_request(pid_t thread_id, const EntryName& entry);
+  // While true, directories' attributes are not cached, so that a repeated call sends GETATTR.
+  [[nodiscard]] bool expects_retry() const;
+
+ private:
+  struct Thread {
+    std::array<Lookup, 2> lookups;  // Of different entries, newest first.
+    std::optional<EntryName> refused_entry;
+    std::optional<Lookup> move;
+  };
+
+  std::atomic<TimePoint> retry_deadline_{};
+  std::mutex mutex_;
+  std::map<pid_t, Thread> threads_;
+  size_t live_thread_count_ = 0;  // After the last removal of exited threads.
+};
+
+}  // namespace seamfs
