@@ -64,7 +64,9 @@ FileAttributes merge_attributes(wire::Inode inode, const FileSize& size) {
   const int64_t write_time = size.modification_time_ns;
   if (write_time > inode.data_time_baseline_ns()) {
     // A truncate may be later than the write. A time that was set into the future is not.
-    const bool is_set_ahead = inode.modification_time_ns() > inode.change_time_ns();
+    const bool is_set_ahead = inode.modification_time_ns() > inode.change_time_ns() ||
+                              (inode.has_future_modification_time_ns() &&
+                               inode.modification_time_ns() == inode.future_modification_time_ns());
     if (is_set_ahead || write_time > inode.modification_time_ns()) {
       inode.set_modification_time_ns(write_time);
     }

@@ -198,9 +198,17 @@ Status handle_link(Request& /*request*/, fuse_ino_t /*inode*/, fuse_ino_t /*new_
   return make_error(EPERM, "hard links are not supported");
 }
 
+// After an rmdir or a replacing rename, the kernel marks the directory that it has looked up as
+// dead, and lists it as empty. So neither may succeed on another directory of that name.
 template <bool kIsDirectory>
 Status handle_remove(Request& request, fuse_ino_t parent, const char* name) {
-  return call_for_caller(request, &Client::remove, parent, name, kIsDirectory);
+  wire::NamespaceRequest removal;
+  removal.set_inode(parent);
+  removal.set_name(name);
+  removal.mutable_remove()->set_is_directory(kIsDirectory);
+  removal.mutable_remove()->set_expected_inode(
+      request.mount.lookups.find_directory(request.caller.pid, {parent, name}));
+  return call_for_caller(request, &Client::execute_call, removal);
 }
 
 Status handle_rename(Request& request, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,
@@ -213,6 +221,7 @@ Status handle_rename(Request& request, fuse_ino_t parent, const char* name, fuse
   LookupHistory& lookups = request.mount.lookups;
   const EntryName new_entry{new_parent, new_name};
   const InodeId directory = lookups.find_directory(request.caller.pid, {parent, name});
+  rename.set_expected_replaced_inode(lookups.find_directory(request.caller.pid, new_entry));
   SEAMFS_RETURN_IF_ERROR(call_for_caller(request, &Client::rename, parent, name, rename));
   if (directory != 0 && request.check_unanswered()) {
     request.mount.inodes.get_inode(directory)->set_entry(new_entry);

@@ -32,7 +32,8 @@ Status check_attribute_owner(const NamespaceRequest& call, const wire::Inode& in
   return make_error(EPERM, "inode={} belongs to uid={}", inode.id(), inode.uid());
 }
 
-void apply_attributes(const NamespaceRequest::SetAttributes& attributes, wire::Inode& inode) {
+void apply_attributes(const NamespaceRequest::SetAttributes& attributes, int64_t now_ns,
+                      wire::Inode& inode) {
   if (attributes.has_mode()) {
     inode.set_mode((inode.mode() & S_IFMT) | (attributes.mode() & ALLPERMS));
   }
@@ -42,7 +43,11 @@ void apply_attributes(const NamespaceRequest::SetAttributes& attributes, wire::I
   if (attributes.has_modification_time_ns()) {
     inode.set_modification_time_ns(attributes.modification_time_ns());
     inode.set_data_time_baseline_ns(attributes.data_time_baseline_ns());
+    if (inode.modification_time_ns() > now_ns) {
+      inode.set_future_modification_time_ns(inode.modification_time_ns());
+    }
   }
+  inode.set_change_time_ns(now_ns);
 }
 
 }  // namespace
@@ -399,8 +404,8 @@ Result<wire::NamespaceReply> ControlService::execute_inode_call(const NamespaceR
   if (call.has_set_attributes()) {
     SEAMFS_RETURN_IF_ERROR(check_unsealed(*record));
     SEAMFS_RETURN_IF_ERROR(check_attribute_owner(call, record->inode()));
-    apply_attributes(call.set_attributes(), *record->mutable_inode());
-    record->mutable_inode()->set_change_time_ns(state_.context.runtime.get_wall_time_ns());
+    apply_attributes(call.set_attributes(), state_.context.runtime.get_wall_time_ns(),
+                     *record->mutable_inode());
     inodes_.save_inode(*record);
   }
   wire::NamespaceReply reply;
