@@ -629,6 +629,16 @@ TEST_F(RefusedFlushTest, PartlySavedAppendWaitsForSpaceAndStoresOneRecord) {
   }
 }
 
+// Expected to fail: journal/partly-saved-append-blocks-on-full-disks.md.
+TEST_F(RefusedFlushTest, PartlySavedAppendReturnsWhileTheDisksStayFull) {
+  ScriptedFile log = open_file(kNodeB, "log");
+  const auto append = start_append_with_refused_part(log, /*is_head_saved=*/true).second;
+  cluster.run_for(60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(append.is_finished()), "is_finished");
+  restore_capacity();
+  std::ignore = append.wait_for_result();
+}
+
 TEST_F(RefusedFlushTest, PartlySavedAppendCompletesFromTheReserve) {
   ScriptedFile log = open_file(kNodeB, "log");
   const auto [offset, append] = start_append_with_refused_part(log, /*is_head_saved=*/true, [&] {
