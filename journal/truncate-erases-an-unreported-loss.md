@@ -7,6 +7,8 @@
   result of `stat` erases all of them.
 - **Fix.** A truncate that begins before the first report ends a loss only if its size is 0. Even then, another process that wrote
   the bytes [gets its report](overwrite-erases-the-writers-loss-report.md). The simulator's checker permits this `EIO`.
+- **Open.** If every byte was lost, the result of `stat` is 0, and the writer's truncate to it looks deliberate.
+  `TruncateOfAnEmptyFileKeepsTheLoss` is expected to fail.
 - **Cost.** After a deliberate truncate below the lost bytes, `fsync` fails until the truncate is repeated.
 - **Tests.** `RefusedFlushTest.TruncateThatRemovesNoByteKeepsTheLoss` failed without the fix.
   `TruncateAfterAReportEndsTheLossExceptForItsWriter` and `WriterGetsItsReportAfterAnotherProcessEmptiesTheFile` cover the rest.

@@ -359,6 +359,15 @@ TEST_F(RefusedFlushTest, TruncateThatRemovesNoByteKeepsTheLoss) {
   EXPECT_EQ(get_error_code(open_for_process(1).sync()), EIO);
 }
 
+TEST_F(RefusedFlushTest, TruncateOfAnEmptyFileKeepsTheLoss) {
+  set_process(file_a, 1);
+  lose_bytes_of_closed_file();
+  ASSERT_EQ(file_b.get_size(), 0U);
+  ASSERT_OK(open_for_process(1).truncate(0));
+  const int error_code = get_error_code(open_for_process(1).sync());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_code, EIO), "error_code");
+}
+
 TEST_F(RefusedFlushTest, TruncateAfterAReportEndsTheLossExceptForItsWriter) {
   set_process(file_a, 1);
   lose_bytes_of_closed_file();
