@@ -3,5 +3,6 @@
 - **Found by** an independent tester of the clients, a model.
 - **Symptom.** `utimens` sets a future time, and a write replaces it. A `chmod` after that time brings it back.
 - **Cause.** The client recognizes a future time by comparing it with `ctime`, which `chmod` raises.
-- **Status.** Open. The inode must record the future time.
-- **Test.** `test_chmod_keeps_the_time_of_a_write_that_replaced_a_future_time` is expected to fail.
+- **Fix.** The inode records the future time.
+- **Cost.** One optional field.
+- **Test.** `test_chmod_keeps_the_time_of_a_write_that_replaced_a_future_time`.

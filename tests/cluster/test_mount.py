@@ -299,7 +299,6 @@ def test_parent_of_an_open_directory_follows_a_remote_rename(directories, reques
     assert os.readlink(f"/proc/self/fd/{descriptor}").endswith("/new_parent/renamed")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="chmod restores the future time")
 def test_chmod_keeps_the_time_of_a_write_that_replaced_a_future_time(directories):
     path = directories[0] / "file"
     path.touch()

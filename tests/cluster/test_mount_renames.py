@@ -18,7 +18,6 @@ def rename_if_present(source, destination):
     return True
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the removal goes by name; can pass by timing")
 @pytest.mark.parametrize("call", ["rmdir", "rename"])
 def test_removal_does_not_hide_a_renamed_directory(directories, descriptors, call):
     def remove_directory(parent):
