@@ -13,7 +13,7 @@
 - **Tests.** `CollectionKeepsTheStripesOfAnInconsistentFile`, `CollectionKeepsAStripeOfTheBackupsBeforeAScrub` and
   `CollectionWaitsForTheOnlyBackupWithAReference`.
 - **Cost.** A deletion takes one more round trip, with two requests for each chunk. Overwrites and truncates free no space during a
-  rolling upgrade, or while a holder of their group is down and not yet out, as in maintenance. The dead stripes of a reported file
+  rolling upgrade, or [in files without spans](absent-backup-stops-collection.md) while a holder of their group is down and not yet out, as in maintenance. The dead stripes of a reported file
   stay until it is deleted or a scrub finds its replicas equal.
 - **Limit.** A collector that still runs 0.2.0 asks only the primary. Refusing its requests would also stop its repair, on which
   each step of a rolling upgrade waits.

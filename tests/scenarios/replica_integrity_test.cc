@@ -19,6 +19,9 @@ class ReplicaIntegrityTest : public testing::TestWithParam<bool> {
   static constexpr uint64_t kInlineBytes = 100;
   static constexpr uint64_t kStripedBytes = 4 * kKiB;
 
+  explicit ReplicaIntegrityTest(const ClusterOptions& options = make_options())
+      : cluster(options) {}
+
   static ClusterOptions make_options() {
     ClusterOptions options{.server_count = 4, .client_count = 1};
     options.manager.group_count = 1;
@@ -94,7 +97,7 @@ class ReplicaIntegrityTest : public testing::TestWithParam<bool> {
     cluster.run_for(15s);
   }
 
-  SimulatedCluster cluster{make_options()};
+  SimulatedCluster cluster;
   ClusterOperator administrator{cluster};
   const Status connection_status = cluster.connect_clients();
   ScriptedFile file{cluster, 0, "survey"};
@@ -561,6 +564,9 @@ class LostReferenceTest : public ReplicaIntegrityTest {
  protected:
   static constexpr size_t kStripeCount = 8;
 
+  explicit LostReferenceTest(const ClusterOptions& options = make_options())
+      : ReplicaIntegrityTest(options) {}
+
   void SetUp() override {
     close_hold = cluster.get_fabric().hold_messages([](const MessageView& message) {
       return std::ranges::any_of(message.header.fragment_requests().requests(),
@@ -602,7 +608,28 @@ TEST_F(LostReferenceTest, CollectionKeepsAStripeOfTheBackupsBeforeAScrub) {
   EXPECT_EQ(run_collection(), kStripeCount);
 }
 
-TEST_F(LostReferenceTest, CollectionWaitsForTheOnlyBackupWithAReference) {
+TEST_F(ReplicaIntegrityTest, AbsentBackupDelaysNoCollectionInAFileWithSpans) {
+  save_chunks(1, kStripedBytes);
+  const stripe::StripeAddress address = read_stored_stripes(cluster).begin()->first;
+  cluster.stop_server(backup);
+  ASSERT_OK(save_range(file, get_range(0, kStripedBytes), 2));
+  EXPECT_TRUE(cluster.run_until([&] { return !read_stored_stripes(cluster).contains(address); }));
+  EXPECT_FALSE(cluster.get_map().targets.at(backup).is_out());
+}
+
+// The file has no spans, like all that version 0.2.0 has stored.
+class Format2LostReferenceTest : public LostReferenceTest {
+ protected:
+  Format2LostReferenceTest() : LostReferenceTest(make_options_without_spans()) {}
+
+  static ClusterOptions make_options_without_spans() {
+    ClusterOptions options = make_options();
+    options.manager.stripes.span_bytes = kChunkBytes;
+    return options;
+  }
+};
+
+TEST_F(Format2LostReferenceTest, CollectionWaitsForTheOnlyBackupWithAReference) {
   const auto targets = cluster.get_map().groups.at(0).targets();
   for (const TargetId target : targets) {
     if (target != backup)

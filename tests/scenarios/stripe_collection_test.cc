@@ -295,6 +295,12 @@ TEST(StripeCollectionTest, KeepsStripeUntilItsOverwriteIsCommitted) {
   expect_rule_is_needed("S5.commit", run_uncommitted_overwrite);
 }
 
+TEST(StripeCollectionTest, CommitAndGapRulesSufficeWithoutTheCheckOfBackups) {
+  const DisabledRule disabled_rule("S5.backups");
+  EXPECT_TRUE(run_uncommitted_overwrite(*std::make_unique<CollectionScenario>()));
+  EXPECT_TRUE(run_recovery_without_newest_disk(*std::make_unique<CollectionScenario>()));
+}
+
 TEST(StripeCollectionTest, KeepsStripeThatAnotherGroupRefersTo) {
   expect_rule_is_needed("S5.all_groups", run_overwrite_in_one_group);
 }

@@ -341,7 +341,14 @@ TEST_P(StripeIntegrityTest, RewriteAfterAnAcceptedLossDoesNotSupersedeReturnedDi
   EXPECT_EQ(verify_file().has_value(), has_rule());
 }
 
+TEST_F(StripeIntegrityTest, FirstAcceptLossPermitsNoRewrite) {
+  const DisabledRule disabled_rule("S6.data_version");
+  ASSERT_NO_FATAL_FAILURE(return_disks_after_accepted_loss(1));
+  ASSERT_OK(verify_file());
+}
+
 TEST_F(StripeIntegrityTest, RepeatedAcceptLossPermitsNoRewriteUnlessRepairWaits) {
+  const DisabledRule disabled_rule("S6.data_version");
   ASSERT_NO_FATAL_FAILURE(return_disks_after_accepted_loss(2, /*interval=*/2s));
   ASSERT_OK(verify_file());
 }

@@ -24,11 +24,22 @@ bool may_have_lost_reference(const ClusterMap& map, const FileLayout& layout, ui
   });
 }
 
+// Version 0.2.0 has never stored a file with spans, so an absent backup does not delay its
+// collection.
+std::vector<TargetId> list_required_backups(const ClusterMap& map, const wire::Group& group,
+                                            const FileLayout& layout) {
+  std::vector<TargetId> backups = list_backups(map, group);
+  if (layout.span_shift != 0) {
+    std::erase_if(backups, [&](TargetId backup) { return !map.targets.at(backup).is_up(); });
+  }
+  return backups;
+}
+
 bool has_absent_backup(const ClusterMap& map, const FileLayout& layout, const ExtentList& extents) {
   std::set<GroupId> groups;
   for (const Extent& extent : extents) groups.insert(layout.get_group(extent.offset));
   return std::ranges::any_of(groups, [&](GroupId group) {
-    return std::ranges::any_of(list_backups(map, map.groups.at(group)),
+    return std::ranges::any_of(list_required_backups(map, map.groups.at(group), layout),
                                [&](TargetId backup) { return !map.targets.at(backup).is_up(); });
   });
 }
@@ -135,7 +146,7 @@ void ReferenceClient::close_stripe(const ListedStripe& stripe, Callback<LiveExte
           live.liveness.has_absent_backup = has_absent_backup(map_, live.layout, extents);
           // The backups also reveal an uncommitted overwrite and an absent disk.
           if (live.references.empty() && !live.liveness.may_have_lost_references &&
-              SEAMFS_RULE("S5.commit") && SEAMFS_RULE("S5.gap")) {
+              SEAMFS_RULE("S5.backups") && SEAMFS_RULE("S5.commit") && SEAMFS_RULE("S5.gap")) {
             return check_backups(std::move(request), extents, std::move(live), std::move(callback));
           }
           callback(std::move(live));
@@ -244,7 +255,7 @@ void ReferenceClient::send_to_groups(Receivers receivers, wire::FragmentRequest 
       request.mutable_replace()->set_group(group.id());
     }
     for (const TargetId target : receivers == Receivers::kBackups
-                                     ? list_backups(map_, group)
+                                     ? list_required_backups(map_, group, layout)
                                      : std::vector<TargetId>{group.primary()}) {
       ++join->unfinished_count;
       send_pages(target, request, chunk, 0, join);

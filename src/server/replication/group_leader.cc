@@ -125,7 +125,7 @@ void GroupLeader::submit(Mutation mutation, Callback<void> callback) {
   mutation.keeps_data_version &=
       context_.map.is_enabled(kFormat3Feature) &&
       state_.log.get_state().data_version.epoch < state_.group.loss().revision() &&
-      SEAMFS_RULE("S6.accepted_loss");
+      SEAMFS_RULE("S6.data_version") && SEAMFS_RULE("S6.accepted_loss");
   if (mutation.kind == Mutation::Kind::kTruncate) {
     truncate_version_ = mutation.version;
     scrubber_.record_truncate(mutation.version);
