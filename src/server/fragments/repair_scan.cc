@@ -48,7 +48,8 @@ void add_lost_stripe(InodeId inode, wire::LostStripes& lost) {
 std::string describe_blocked_drain(InodeId inode, bool is_interrupted) {
   return fmt::format(
       "{} fragment of a lost or retained stripe of inode={}: {}, cancel the drain, or delete the "
-      "file and purge it from the trash",
+      "file and purge it from the trash; if a missing disk is lost for good, run `seamfs "
+      "accept-loss` first",
       is_interrupted ? "a draining disk is down and may have a"
                      : "no server can take a draining disk's",
       inode, is_interrupted ? "start its server, remove it if the disk is lost" : "add a server");
