@@ -629,6 +629,13 @@ class Format2LostReferenceTest : public LostReferenceTest {
   }
 };
 
+TEST_F(Format2LostReferenceTest, AbsentBackupDelaysNoCollectionInAFileWithoutSpans) {
+  cluster.stop_server(backup);
+  ASSERT_OK(file.truncate(0));
+  const size_t stripe_count = run_collection();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stripe_count, 0), "stripe_count");
+}
+
 TEST_F(Format2LostReferenceTest, CollectionWaitsForTheOnlyBackupWithAReference) {
   const auto targets = cluster.get_map().groups.at(0).targets();
   for (const TargetId target : targets) {
