@@ -360,7 +360,6 @@ TEST_F(RefusedFlushTest, TruncateThatRemovesNoByteKeepsTheLoss) {
 }
 
 TEST_F(RefusedFlushTest, TruncateOfAnEmptyFileKeepsTheLoss) {
-  set_process(file_a, 1);
   lose_bytes_of_closed_file();
   ASSERT_EQ(file_b.get_size(), 0U);
   ASSERT_OK(open_for_process(1).truncate(0));

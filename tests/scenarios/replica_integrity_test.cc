@@ -632,7 +632,10 @@ class Format2LostReferenceTest : public LostReferenceTest {
 TEST_F(Format2LostReferenceTest, AbsentBackupDelaysNoCollectionInAFileWithoutSpans) {
   cluster.stop_server(backup);
   ASSERT_OK(file.truncate(0));
-  const size_t stripe_count = run_collection();
+  cluster.get_fabric().release_messages(close_hold);
+  cluster.run_for(make_options().manager.replacement_timeout * 3 / 4);
+  const size_t stripe_count = read_stored_stripes(cluster).size();
+  EXPECT_EQ(run_collection(), 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stripe_count, 0), "stripe_count");
 }
 
