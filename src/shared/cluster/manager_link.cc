@@ -11,6 +11,15 @@ constexpr Duration kProbeDelay = 1s;
 // A silent connection is replaced, because TCP's retransmission backoff outlasts a partition.
 constexpr Duration kSilenceTimeout = 4s;
 
+// A connection with another node's certificate would stop a server. One with a read-only
+// certificate would end a writable session, whose unsaved writes would be lost.
+bool is_renewal(const CertificateInfo& previous, const CertificateInfo& current) {
+  if (previous.name.starts_with("server-") || current.name.starts_with("server-")) {
+    return current.name == previous.name;
+  }
+  return previous.is_read_only || !current.is_read_only;
+}
+
 }  // namespace
 
 ManagerLink::ManagerLink(Runtime& runtime, Network& network, std::vector<std::string> addresses,
@@ -99,10 +108,10 @@ void ManagerLink::handle_close(ConnectionId connection, const Error& reason) {
 
 void ManagerLink::check_certificate_renewal() {
   CertificateInfo certificate = network_.get_own_certificate();
+  certificate_.expiry_time = certificate.expiry_time;  // Any later connection uses that file.
   if (certificate.serial == certificate_.serial) return;
-  const bool was_read_only = std::exchange(certificate_, std::move(certificate)).is_read_only;
-  // A read-only certificate would end a writable session, whose unsaved writes would be lost.
-  if (certificate_.is_read_only && !was_read_only) return;
+  if (certificate_.serial != 0 && !is_renewal(certificate_, certificate)) return;
+  certificate_ = std::move(certificate);
   // The leader's connection carries the requests until its replacement is greeted.
   is_leader_connection_outdated_ = leader_ != 0;
   for (Manager& manager : managers_) {
