@@ -298,7 +298,14 @@ void ServerRegistry::update_groups() {
   planned_space_ = make_space_table();
   const ManagerOptions& options = state_.context.options;
   if (state_.map.groups.empty() && servers_.size() < options.initial_server_count) return;
-  const auto group_count = std::max<uint32_t>(options.group_count, state_.map.groups.size());
+  // A process of format 1 has ended. Its successor would seem to have lost a new group.
+  const bool has_format_1_process = std::ranges::any_of(servers_, [](const auto& entry) {
+    const metadata::TargetRecord& record = entry.second.get_process_record();
+    return record.target().is_up() &&
+           record.target().incarnation() == record.last_whole_server_incarnation();
+  });
+  const auto group_count =
+      std::max<uint32_t>(has_format_1_process ? 0 : options.group_count, state_.map.groups.size());
   for (const auto& group : plan_group_changes(state_.map, group_count, state_.get_next_revision(),
                                               planned_space_, pinned_targets_)) {
     save_group(group);
