@@ -1,10 +1,13 @@
 """Calls on one mount during and after another mount's renames."""
 
 import contextlib
+import errno
+import functools
 import os
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from mount_calls import repeat_in_background
@@ -89,3 +92,65 @@ def test_one_of_two_concurrent_renames_succeeds(directories, kind):
                 (second / f"claimed/{index}").touch()
             other_claim = pool.submit(claim_job, second, index, index % 30 * 1e-4)
             assert claim_job(first, index, 0) != other_claim.result()
+
+
+def test_getcwd_in_a_directory_that_was_moved_from_a_busy_parent(directories):
+    def create_directory():
+        (second / "incoming" / uuid.uuid4().hex).mkdir()
+
+    first, second = directories[:2]
+    for name in ("incoming/job", "done"):
+        (first / name).mkdir(parents=True)
+    with contextlib.chdir(second / "incoming/job"), repeat_in_background(*[create_directory] * 8):
+        (first / "incoming/job").rename(first / "done/job")
+        time.sleep(1.1)  # Exceeds the timeout of the kernel's attributes.
+        os.stat(".")
+        assert Path.cwd() in (second / "incoming/job", second / "done/job")
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "rmdir",
+        pytest.param(
+            "rename",
+            marks=pytest.mark.xfail(
+                raises=AssertionError, reason="the kernel retries once; can pass by timing"
+            ),
+        ),
+    ],
+)
+def test_removal_of_a_directory_that_another_node_rotates(directories, descriptors, call):
+    def rotate_directory():
+        with contextlib.suppress(FileExistsError):
+            (first / "out").mkdir()
+        rename_if_present(first / "out", first / uuid.uuid4().hex)
+
+    def write_file():  # Saving these bytes delays the removal after its lookup.
+        os.pwrite(descriptors[1], b"x" * (4 << 20), 0)
+
+    first, second = directories[:2]
+    error_codes = set()
+    with repeat_in_background(rotate_directory, write_file):
+        for _ in range(200 if call == "rmdir" else 20):
+            try:
+                if call == "rmdir":
+                    (second / "out").rmdir()
+                else:
+                    (second / "staged").mkdir(exist_ok=True)
+                    (second / "staged").rename(second / "out")
+            except OSError as error:
+                error_codes.add(error.errno)
+    assert error_codes <= {errno.ENOENT}
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="the kernel retries once")
+def test_rename_of_two_directories_that_another_node_has_moved(directories, request):
+    first, second = directories[:2]
+    for name in ("incoming/job", "incoming/result", "processing", "done"):
+        (second / name).mkdir(parents=True)
+        # The descriptor keeps the dentry in the kernel's cache.
+        request.addfinalizer(functools.partial(os.close, os.open(second / name, os.O_PATH)))
+    (first / "incoming/job").rename(first / "processing/job")
+    (first / "incoming/result").rename(first / "done/result")
+    (second / "processing/job").rename(second / "done/result")

@@ -42,7 +42,9 @@ Result<std::string> find_path(BlockingClient& client, InodeId id) {
 
 // Makes the kernel move the dentry of `inode` to `entry`, from a thread that holds no lock. The
 // kernel only tries the locks of the old parent and of renames, and otherwise reports ESTALE.
-void move_dentry(MountState& mount, KernelInode& inode, const EntryName& entry) {
+// Makes one attempt unless `is_required`: retries delay the caller, and the lookup of the old path
+// makes getcwd() fail in the directory until the dentry has moved.
+void move_dentry(MountState& mount, KernelInode& inode, const EntryName& entry, bool is_required) {
   const auto find_entry_path = [&](const EntryName& name) -> Result<std::filesystem::path> {
     const auto directory = find_path(mount.client, name.parent);
     SEAMFS_RETURN_IF_ERROR(directory);
@@ -56,6 +58,7 @@ void move_dentry(MountState& mount, KernelInode& inode, const EntryName& entry) 
   if (!path) return;
   int error_code = look_up_path(*path);
   if (error_code == ESTALE) {
+    if (!is_required) return;
     // This frees the old dentry unless it is in use, and the move then needs no lock.
     if (const auto old_path = find_entry_path(inode.get_entry())) look_up_path(*old_path);
   }
@@ -208,7 +211,13 @@ Status handle_remove(Request& request, fuse_ino_t parent, const char* name) {
   removal.mutable_remove()->set_is_directory(kIsDirectory);
   removal.mutable_remove()->set_expected_inode(
       request.mount.lookups.find_directory(request.caller.pid, {parent, name}));
-  return call_for_caller(request, &Client::execute_call, removal);
+  Status status = call_for_caller(request, &Client::execute_call, removal);
+  // A rename has moved the directory since the lookup, so the name was absent during the call.
+  if (!status && status.error().code == ESTALE && removal.remove().expected_inode() != 0 &&
+      request.caller.pid != 0) {
+    return make_error(ENOENT, "expected_inode={} was renamed", removal.remove().expected_inode());
+  }
+  return status;
 }
 
 Status handle_rename(Request& request, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,
@@ -263,7 +272,7 @@ fuse_entry_param register_entry(MountState& mount, FileAttributes attributes) {
 void refresh_parent(MountState& mount, KernelInode& inode, const wire::Inode& directory) {
   if (inode.id == kRootInode || inode.parent == directory.parent()) return;
   if (const auto name = find_name(mount.client, directory)) {
-    move_dentry(mount, inode, {directory.parent(), *name});
+    move_dentry(mount, inode, {directory.parent(), *name}, /*is_required=*/false);
   }
 }
 
@@ -271,7 +280,7 @@ void finish_directory_move(Request& request, const EntryName& entry) {
   const auto move = request.mount.lookups.start_request(request.caller.pid, entry);
   if (!move) return;
   const auto inode = request.mount.inodes.get_inode(move->inode);
-  if (inode->parent == 0) move_dentry(request.mount, *inode, move->entry);
+  if (inode->parent == 0) move_dentry(request.mount, *inode, move->entry, /*is_required=*/true);
 }
 
 void add_namespace_operations(fuse_lowlevel_ops& operations) {
