@@ -30,7 +30,7 @@ def test_removal_does_not_hide_a_renamed_directory(directories, descriptors, cal
             else:
                 (parent / "staged").rename(parent / "out")
 
-    for index in range(10):
+    for index in range(20):
         first, second = (directory / str(index) for directory in directories[:2])
         (first / "out").mkdir(parents=True)
         (first / "staged").mkdir()
@@ -40,8 +40,9 @@ def test_removal_does_not_hide_a_renamed_directory(directories, descriptors, cal
             os.pwrite(descriptors[1], b"x" * (8 << 20), 0)
             removal = pool.submit(remove_directory, second)
             (first / "out").rename(first / "done")
-            with contextlib.suppress(FileExistsError):
-                (first / "out").mkdir()
+            if index % 2 == 0:
+                with contextlib.suppress(FileExistsError):
+                    (first / "out").mkdir()
             removal.result()
             assert os.listdir(second / "done") == ["line"]
 

@@ -51,13 +51,13 @@ Status check_removable(const metadata::InodeRecord& record, bool is_directory_ex
   return check_unprotected(record);
 }
 
-Status check_expected_inode(InodeTable& inodes, const metadata::InodeRecord& record,
-                            InodeId expected_inode) {
-  if (expected_inode == 0 || expected_inode == record.inode().id()) return {};
+// `actual_inode` is 0 if the entry is absent.
+Status check_expected_inode(InodeTable& inodes, InodeId actual_inode, InodeId expected_inode) {
+  if (expected_inode == 0 || expected_inode == actual_inode) return {};
   const auto expected = inodes.find_inode(expected_inode);
   if (!expected && expected.error().code == ESTALE) return {};  // It was removed, not renamed.
   SEAMFS_RETURN_IF_ERROR(expected);
-  return make_error(ESTALE, "the entry has inode={}, not expected_inode={}", record.inode().id(),
+  return make_error(ESTALE, "the entry has inode={}, not expected_inode={}", actual_inode,
                     expected_inode);
 }
 
@@ -167,8 +167,8 @@ Result<wire::NamespaceReply> DirectoryTree::remove(const wire::NamespaceRequest&
   if (!entry->target) return make_missing_entry_error(request);
   SEAMFS_RETURN_IF_ERROR(check_sticky_bit(request, entry->directory, *entry->target));
   SEAMFS_RETURN_IF_ERROR(check_removable(*entry->target, request.remove().is_directory()));
-  SEAMFS_RETURN_IF_ERROR(
-      check_expected_inode(inodes_, *entry->target, request.remove().expected_inode()));
+  SEAMFS_RETURN_IF_ERROR(check_expected_inode(inodes_, entry->target->inode().id(),
+                                              request.remove().expected_inode()));
   const auto path = inodes_.find_path(entry->directory, "/" + request.name());
   SEAMFS_RETURN_IF_ERROR(path);
 
@@ -226,9 +226,10 @@ Result<wire::NamespaceReply> DirectoryTree::rename(const wire::NamespaceRequest&
   if (destination->target) {
     SEAMFS_RETURN_IF_ERROR(check_sticky_bit(request, destination->directory, *destination->target));
     SEAMFS_RETURN_IF_ERROR(check_removable(*destination->target, is_directory));
-    SEAMFS_RETURN_IF_ERROR(
-        check_expected_inode(inodes_, *destination->target, rename.expected_replaced_inode()));
   }
+  const InodeId actual_inode = destination->target ? destination->target->inode().id() : 0;
+  SEAMFS_RETURN_IF_ERROR(
+      check_expected_inode(inodes_, actual_inode, rename.expected_replaced_inode()));
   SEAMFS_RETURN_IF_ERROR(check_sticky_bit(request, source->directory, *source->target));
   SEAMFS_RETURN_IF_ERROR(check_unsealed(*source->target));
   const auto old_path = inodes_.find_path(source->directory, "/" + request.name());
