@@ -13,5 +13,7 @@
   An append of one piece proves that earlier replies are applied, so reads no longer wait for it.
 - **Failed attempt.** Waiting for the read of the last page too, which added seconds to each such append.
 - **Test.** `test_splices_beside_an_append_at_an_outdated_size_return_no_zeros` repeats these races and forces none. It failed in 4 of 4 runs without the fix.
-- **Limit,** from reading. A thread that the scheduler delays for over 2 s between the reply and the kernel's update could still expose the zeros.
+- **Open.** With the fix it passed 4,600 rounds, and then failed once in 150 at a load average of 140 on 32 cores, so it is expected to fail.
+  That cause is not traced. From reading, the scheduler may delay the appender for over 2 s before the kernel's update, or a reader
+  between taking a page and reading the size.
 - **Cost.** One lookup for an append at an outdated, larger size.
