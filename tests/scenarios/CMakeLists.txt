@@ -1,1 +1,1 @@
-seamfs_add_test(scenario_test seamfs_simulation)
+seamfs_add_test(scenario_test seamfs_simulation seamfs_api)

@@ -12,8 +12,29 @@ namespace seamfs {
 namespace {
 
 constexpr uint32_t kInvalidUid = UINT32_MAX;  // Owns no file.
+constexpr int kMaxSetIdRemovalAttemptCount = 32;
 
 bool has_set_id_bits(const wire::Inode& inode) { return (inode.mode() & (S_ISUID | S_ISGID)) != 0; }
+
+void attempt_set_id_removal(Client& client, InodeId inode, int remaining_attempt_count,
+                            Callback<void> callback) {
+  const auto change_mode = [=, &client](const wire::Inode& file, Callback<void> done) {
+    if (!has_set_id_bits(file) || file.is_sealed()) return done({});
+    wire::NamespaceRequest::SetAttributes changes;
+    changes.set_mode(file.mode() & ALLPERMS & ~(S_ISUID | S_ISGID));
+    // The manager lets a non-owner change no other bit, so an outdated mode fails with EPERM.
+    auto handle_status = [=, &client, done = std::move(done)](const Status& status) mutable {
+      if (status || status.error().code != EPERM || remaining_attempt_count == 1) {
+        return done(status);
+      }
+      attempt_set_id_removal(client, inode, remaining_attempt_count - 1, std::move(done));
+    };
+    const CallingProcess own_process = client.exchange_calling_process({.uid = kInvalidUid});
+    client.set_attributes(inode, changes, std::move(handle_status));
+    client.exchange_calling_process(own_process);
+  };
+  client.refresh_inode(inode, on_success<wire::Inode>(std::move(callback), change_mode));
+}
 
 Result<CreateResult> create_file(BlockingClient& client, const ResolvedPath& path, mode_t mode) {
   if (path.has_trailing_slash) return make_error(EISDIR, "{}/ names a directory", path.name);
@@ -75,19 +96,7 @@ Status check_seal(const wire::Inode& inode, int flags) {
 }
 
 void start_set_id_removal(Client& client, InodeId inode, Callback<void> callback) {
-  const auto change_mode = [&client](const wire::Inode& file, Callback<void> done) {
-    if (!has_set_id_bits(file)) return done({});
-    wire::NamespaceRequest::SetAttributes changes;
-    changes.set_mode(file.mode() & ALLPERMS & ~(S_ISUID | S_ISGID));
-    // The manager lets a non-owner change no other bit, so an outdated mode fails with EPERM.
-    const CallingProcess own_process = client.exchange_calling_process({.uid = kInvalidUid});
-    client.set_attributes(file.id(), changes,
-                          [done = std::move(done)](const Status& status) mutable {
-                            done(!status && status.error().code == EPERM ? Status{} : status);
-                          });
-    client.exchange_calling_process(own_process);
-  };
-  client.refresh_inode(inode, on_success<wire::Inode>(std::move(callback), change_mode));
+  attempt_set_id_removal(client, inode, kMaxSetIdRemovalAttemptCount, std::move(callback));
 }
 
 Status clear_set_id_bits(BlockingClient& client, InodeId inode, int flags) {
