@@ -99,9 +99,10 @@ def test_truncate_by_path_clears_the_set_gid_bit(descriptors, directories, monke
     assert os.fstat(descriptors[0]).st_mode & 0o7777 == 0o666
 
 
-def test_write_clears_the_set_id_bits_of_another_node(directories, directory_descriptor):
+@pytest.mark.parametrize("opener", ["user", "root"])
+def test_write_clears_the_set_id_bits_of_another_node(directories, directory_descriptor, opener):
     os.fchmod(directory_descriptor, 0o777)
-    with switch_user():
+    with switch_user() if opener == "user" else contextlib.nullcontext():
         descriptor = os.open("new", os.O_WRONLY | os.O_CREAT, dir_fd=directory_descriptor)
 
     def write_and_check_mode():

@@ -55,9 +55,7 @@ Status reply_with_handle(Request& request, InodeId inode, HandleId handle, bool 
                          fuse_file_info* file, SendReply send_reply) {
   MountState& mount = request.mount;
   const int access_mode = file->flags & O_ACCMODE;
-  if (access_mode != O_WRONLY || request.caller.uid != 0) {
-    mount.refresher.add_handle(inode, handle, /*is_readable=*/access_mode != O_WRONLY);
-  }
+  mount.refresher.add_handle(inode, handle, /*is_readable=*/access_mode != O_WRONLY);
   if (access_mode != O_RDONLY) mount.inodes.get_inode(inode)->size.add_writable_handle(handle);
   record_opening_process(request, inode, handle);
   file->fh = handle;
