@@ -195,6 +195,49 @@ def test_servers_and_managers_refuse_writer_with_read_only_certificate(private_c
         assert file.pread(100, 0) == b"record"
 
 
+@pytest.mark.loads_library
+def test_client_writes_again_after_its_certificate_is_restored(private_cluster, tmp_path):
+    cluster = private_cluster
+    directory = cluster.directory
+    cluster.start("--servers", 3)
+    run_init(cluster, "--client", "boat")
+    run_init_with_short_validity(cluster, "--reader", "analyst")
+    shutil.copytree(directory / "boat", tmp_path / "boat")
+
+    def install_certificate(source):
+        for name in ("seamfs.pem", "seamfs.key"):
+            shutil.copy(source / name, directory / "boat")
+
+    def has_session(**fields):
+        return any(fields.items() <= session.items() for session in list_clients(cluster))
+
+    with seamfs.Client(directory / "boat.toml") as client:
+        with client.open("/survey", "wb") as file:
+            file.write(b"old")
+        install_certificate(directory / "analyst")
+        wait_until(lambda: "boat" in get_warning(cluster))
+        cluster.kill_nodes(*(f"manager-{index}" for index in range(3)))
+        cluster.start()
+        wait_until(lambda: has_session(certificate="analyst", is_read_only=True))
+        with client.open("/survey") as file:  # Connects to the servers with that certificate.
+            assert file.read() == b"old"
+
+        install_certificate(tmp_path / "boat")
+        wait_until(lambda: not has_session(certificate="analyst"))
+        client.mkdir("/directory")
+        with client.open("/survey", "r+b") as file:
+            file.write(b"new")
+    with seamfs.Client(cluster.client_file) as client, client.open("/survey") as file:
+        assert file.read() == b"new"
+
+
+def test_local_cluster_starts_beside_a_client_named_like_a_node(private_cluster):
+    private_cluster.start("--servers", 3)
+    run_init(private_cluster, "--client", "server-room")
+    private_cluster.start()
+    assert "server-room" not in private_cluster.list_nodes()
+
+
 def test_revoke_refuses_the_serial_of_a_manager(private_cluster):
     cluster = private_cluster
     cluster.start()

@@ -23,6 +23,10 @@ class CertificateRenewalTest : public testing::Test, Network, ManagerLink::Liste
     return serials_.back();
   }
 
+  void close_connection() {
+    runtime_.run_exclusive([this] { handler_->handle_close(serials_.size(), {ECONNRESET, ""}); });
+  }
+
  private:
   ConnectionId connect(const std::string& /*address*/, Role /*expected_role*/,
                        TrafficClass /*traffic_class*/, ConnectionHandler& handler) override {
@@ -64,6 +68,20 @@ TEST_F(CertificateRenewalTest, WriterReconnectsOnlyWithAWritableCertificate) {
   EXPECT_EQ(run_with_certificate({.name = "reader", .serial = 3, .is_read_only = true}), 1);
   EXPECT_EQ(run_with_certificate({.name = "server-0", .serial = 4}), 1);
   EXPECT_EQ(run_with_certificate({.name = "boat", .serial = 5}), 5);
+}
+
+TEST_F(CertificateRenewalTest, ClientWhoseNameStartsWithServerReconnects) {
+  EXPECT_EQ(run_with_certificate({.name = "server-room", .serial = 1}), 1);
+  EXPECT_EQ(run_with_certificate({.name = "boat", .serial = 2}), 2);
+  EXPECT_EQ(run_with_certificate({.name = "server-2b", .serial = 3}), 3);
+  EXPECT_EQ(run_with_certificate({.name = "server-", .serial = 4}), 4);
+}
+
+TEST_F(CertificateRenewalTest, WriterReconnectsOnceItsCertificateIsRestored) {
+  EXPECT_EQ(run_with_certificate({.name = "client", .serial = 1}), 1);
+  close_connection();
+  EXPECT_EQ(run_with_certificate({.name = "reader", .serial = 2, .is_read_only = true}), 2);
+  EXPECT_EQ(run_with_certificate({.name = "client", .serial = 1}), 1);
 }
 
 TEST_F(CertificateRenewalTest, ReaderReconnectsWithAReadOnlyCertificate) {

@@ -1,5 +1,7 @@
 #include "shared/cluster/manager_link.h"
 
+#include "shared/common/numbered_name.h"
+
 namespace seamfs {
 namespace {
 
@@ -14,7 +16,7 @@ constexpr Duration kSilenceTimeout = 4s;
 // A connection with another node's certificate would stop a server. One with a read-only
 // certificate would end a writable session, whose unsaved writes would be lost.
 bool is_renewal(const CertificateInfo& previous, const CertificateInfo& current) {
-  if (previous.name.starts_with("server-") || current.name.starts_with("server-")) {
+  if (is_numbered_name(previous.name, "server-") || is_numbered_name(current.name, "server-")) {
     return current.name == previous.name;
   }
   return previous.is_read_only || !current.is_read_only;
@@ -109,8 +111,10 @@ void ManagerLink::handle_close(ConnectionId connection, const Error& reason) {
 void ManagerLink::check_certificate_renewal() {
   CertificateInfo certificate = network_.get_own_certificate();
   certificate_.expiry_time = certificate.expiry_time;  // Any later connection uses that file.
-  if (certificate.serial == certificate_.serial) return;
-  if (certificate_.serial != 0 && !is_renewal(certificate_, certificate)) return;
+  // A connection may use a file that is no renewal, so the previous file's return is a change too.
+  const uint64_t previous_serial = std::exchange(certificate_.serial, certificate.serial);
+  if (certificate.serial == previous_serial) return;
+  if (previous_serial != 0 && !is_renewal(certificate_, certificate)) return;
   certificate_ = std::move(certificate);
   // The leader's connection carries the requests until its replacement is greeted.
   is_leader_connection_outdated_ = leader_ != 0;

@@ -63,7 +63,8 @@ class ManagerLink : private ConnectionHandler {
   ConnectionId leader_ = 0;
   // `leader_` has the previous certificate, and is not in `managers_`.
   bool is_leader_connection_outdated_ = false;
-  CertificateInfo certificate_;  // Of the connections in `managers_`.
+  // The last renewal, with the serial number and expiry time of the current file.
+  CertificateInfo certificate_;
   uint64_t installation_id_ = 0;
   std::optional<TimePoint> unanswered_since_;
   std::optional<wire::MapUpdate> offered_placement_;  // Until the snapshot arrives.

@@ -1,4 +1,5 @@
 #include "tools/deployment/local_cluster.h"
+#include "shared/common/numbered_name.h"
 
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
@@ -114,7 +115,7 @@ Result<std::vector<NodeProcess>> list_nodes(const fs::path& directory,
   for (const auto& entry : fs::directory_iterator(fs::canonical(directory))) {
     const NodeProcess node(entry.path());
     for (const auto& prefix : prefixes) {
-      if (entry.is_directory() && node.get_name().starts_with(prefix)) nodes.push_back(node);
+      if (entry.is_directory() && is_numbered_name(node.get_name(), prefix)) nodes.push_back(node);
     }
   }
   return nodes;
