@@ -53,6 +53,17 @@ def is_running(process_id):
         return False
 
 
+@contextlib.contextmanager
+def pause_processes(process_ids):
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for process_id in filter(is_running, process_ids):
+            os.kill(process_id, signal.SIGCONT)
+
+
 def remove_demotions(status):
     """Edits and returns `status`. A loaded machine causes demotions of up to 11 minutes."""
     status["problems"] = [text for text in status["problems"] if DEMOTION_MESSAGE not in text]

@@ -1,14 +1,12 @@
 """Open files while the managers are absent for longer than the session timeout."""
 
-import contextlib
 import fcntl
 import os
-import signal
 import time
 
 import pytest
 import seamfs
-from local_cluster import DEMOTION_MESSAGE, run_seamfs, wait_until
+from local_cluster import DEMOTION_MESSAGE, pause_processes, run_seamfs, wait_until
 
 SESSION_TIMEOUT_SECONDS = 2
 
@@ -22,17 +20,6 @@ def short_timeout_cluster(private_cluster):
     private_cluster.start()
     private_cluster.wait_until_healthy()
     return private_cluster
-
-
-@contextlib.contextmanager
-def pause_processes(process_ids):
-    for process_id in process_ids:
-        os.kill(process_id, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        for process_id in process_ids:
-            os.kill(process_id, signal.SIGCONT)
 
 
 @pytest.mark.loads_library

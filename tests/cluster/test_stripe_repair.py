@@ -10,7 +10,7 @@ import subprocess
 
 import pytest
 import seamfs
-from local_cluster import RECORD_SIZE, SEAMFS, expect_errno, run_seamfs, wait_until
+from local_cluster import RECORD_SIZE, SEAMFS, expect_errno, pause_processes, run_seamfs, wait_until
 
 # Each record is large enough for a stripe, however slowly the records follow each other.
 SURVEY = ("--file", "/survey", "--writers", 4, "--record-size", 141024, "--duration", 600, "--json")
@@ -24,6 +24,27 @@ def sum_statistic(status, name):
     return sum(server["statistics"][name] for server in status["servers"])
 
 
+def kill_redundant_servers(cluster, server_ids):
+    """Kills `server_ids` while each group has another in-sync member, and returns that status.
+
+    Load can remove a member at any time. Only a primary does so, which is why all servers pause.
+    """
+
+    def get_redundant_status():
+        status = cluster.get_status()
+        groups = status["group_servers"]
+        return all(set(members) - set(server_ids) for members in groups) and status
+
+    def kill_if_redundant():
+        servers = [node for node in cluster.list_nodes() if node.startswith("server")]
+        with pause_processes([cluster.get_process_id(server) for server in servers]):
+            if status := get_redundant_status():
+                cluster.kill_nodes(*(f"server-{server_id}" for server_id in server_ids))
+        return status
+
+    return wait_until(lambda: get_redundant_status() and kill_if_redundant())
+
+
 def test_survey_survives_two_destroyed_servers_and_a_crash_of_all_others(private_cluster, tmp_path):
     cluster = private_cluster
     cluster.start("--servers", 7)
@@ -34,7 +55,7 @@ def test_survey_survives_two_destroyed_servers_and_a_crash_of_all_others(private
         try:
             wait_until(lambda: count_saved_records(saved_log) >= 500)
             assert sum_statistic(cluster.get_status(), "fragment_writes_total") > 0
-            cluster.kill_nodes("server-0", "server-1")
+            previous_servers = kill_redundant_servers(cluster, (0, 1))["servers"]
             survivors = sorted(set(cluster.list_nodes()) - {"server-0", "server-1"})
             cluster.kill_nodes(*survivors)
         finally:
@@ -50,7 +71,15 @@ def test_survey_survives_two_destroyed_servers_and_a_crash_of_all_others(private
         result = run_seamfs("status", cluster.client_file, check=False)
         return [line for line in result.stdout.splitlines() if "is down. Read" in line]
 
-    wait_until(lambda: len(list_down_servers()) == 2)
+    def have_survivors_registered():
+        result = run_seamfs("status", cluster.client_file, "--json", check=False)
+        servers = json.loads(result.stdout or "{}").get("servers", previous_servers)
+        return all(
+            server["incarnation"] != previous["incarnation"]
+            for server, previous in zip(servers[2:], previous_servers[2:], strict=True)
+        )
+
+    wait_until(lambda: have_survivors_registered() and len(list_down_servers()) == 2)
     for server_id in (0, 1):
         run_seamfs("remove-server", cluster.admin_file, server_id)
     assert "LOSE" not in run_seamfs("accept-loss", cluster.admin_file).stdout
