@@ -21,3 +21,4 @@
   store's key.
 - **Tests.** `BlankServerTest` and `test_blank_server_of_an_empty_etcd_does_not_stop_the_real_one`.
 - **Limits.** A server of 0.2.0 still stores that revision. A running server exits once if the real store gives it another incarnation.
+- **Cost.** None on the data path.

@@ -5,4 +5,5 @@
   deleting an intact file. `accept-loss` ended the wait without a loss.
 - **Cause.** A recovery without one disk retains stripes too, and the message omitted the command that releases those.
 - **Fix.** The message names it.
-- **Test.** None.
+- **Test.** `StripeIntegrityTest.PendingDrainDoesNotBlockAcceptLoss` checks the message.
+- **Cost.** None.

@@ -5,3 +5,4 @@
 - **Cause.** By default a deleted file moves to the trash and keeps its stripes.
 - **Fix.** The message says to purge the file from the trash too.
 - **Test.** `StripeIntegrityTest.PendingDrainDoesNotBlockAcceptLoss` checks the message.
+- **Cost.** None.

@@ -8,3 +8,4 @@
 - **Fix.** The refresh makes one attempt, as before.
 - **Limit.** Both symptoms remain after a lookup of the new path, while the old parent stays locked.
 - **Test.** `test_getcwd_in_a_directory_that_was_moved_from_a_busy_parent`.
+- **Cost.** None.

@@ -9,3 +9,4 @@
   server that this history has added.
 - **Test.** `StripeRecoveryTest.RemovedServersDoNotRejoinASet`.
 - **Limit.** Version 0.2.0 did not record removals. `remove-server` can be repeated after the upgrade.
+- **Cost.** None.

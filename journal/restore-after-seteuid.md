@@ -5,3 +5,4 @@
 - **Cause.** The request carried the user ID from `seamfs_connect`.
 - **Fix.** Restores, purges, changes of protection and truncates carry the effective user.
 - **Test.** `test_restore_checks_the_effective_user`.
+- **Cost.** None on the data path.

@@ -6,3 +6,4 @@
 - **Cause.** `LossTable::salvage_files` adds all such files to one request and then applies `kMaxSalvagedFilesPerRequest`.
 - **Fix.** The leader salvages 1,000 of them per transaction, and answers after the last. The limit applies only to named files.
 - **Test.** `Salvages2001UncertainFiles`, which stores the files' records directly instead of running a recovery.
+- **Cost.** One transaction for each 1,000 files.

@@ -7,3 +7,4 @@
 - **Fix.** The second lookup fails with `ESTALE`, so the kernel repeats the call and finds no source.
 - **Limit.** Callers outside the mount's PID namespace have no thread ID, and are not covered.
 - **Test.** `test_one_of_two_concurrent_renames_succeeds`.
+- **Cost.** The kernel repeats the rename that loses.

@@ -417,6 +417,7 @@ TEST_F(StripeIntegrityTest, PendingDrainDoesNotBlockAcceptLoss) {
   const wire::ClusterStatus status = administrator->get_status();
   ASSERT_EQ(status.degraded_stripe_sets_size(), 1);
   EXPECT_TRUE(status.degraded_stripe_sets(0).progress().last_error().contains("from the trash"));
+  EXPECT_TRUE(status.degraded_stripe_sets(0).progress().last_error().contains("accept-loss"));
 
   cluster->stop_server(kDrainedServer);
   cluster->run_for(10s);  // Less than replacement_timeout.
