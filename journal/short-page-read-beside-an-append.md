@@ -12,8 +12,12 @@
   that has shrunk is repeated if the file has grown since. A notification checks its size again after the wait, and a short read waits for one in progress.
   An append of one piece proves that earlier replies are applied, so reads no longer wait for it.
 - **Failed attempt.** Waiting for the read of the last page too, which added seconds to each such append.
-- **Test.** `test_splices_beside_an_append_at_an_outdated_size_return_no_zeros` repeats these races and forces none. It failed in 4 of 4 runs without the fix.
-- **Open.** With the fix it passed 4,600 rounds, and then failed once in 150 at a load average of 140 on 32 cores, so it is expected to fail.
-  That cause is not traced. From reading, the scheduler may delay the appender for over 2 s before the kernel's update, or a reader
-  between taking a page and reading the size.
-- **Cost.** One lookup for an append at an outdated, larger size.
+- **A fourth cause.** `test_late_append_reply_exposes_no_zeros_beyond_the_end` still failed in 3 of 10 runs at a load average of 120, and a trace showed the same wait of 2 s.
+  An append does not lower the size that the mount knows, so the first fix did nothing unless another call had noticed the truncate.
+  It also could not cover a truncate that follows the reply.
+- **Second fix.** An append that lands below both the kernel's offset and the known size queries the size. A short read-ahead that does not get the
+  inode lock within 100 ms fails. The kernel then reads each page by itself, so the last page no longer shares a request with one that the appender waits for.
+- **Tests.** `test_append_after_a_remote_truncate_lowers_the_cached_size` pauses an append after its first reply, and always fails without the query or the lowering.
+  `test_late_append_reply_exposes_no_zeros_after_a_later_truncate` forces the wait, and saw zeros in 4 of 10 runs without the second fix.
+  `test_splices_beside_an_append_at_an_outdated_size_return_no_zeros` repeats all these races and forces none. No test forces the second or third cause.
+- **Cost.** One lookup for an append at an outdated, larger size, and one size query for the first such append after a truncate.

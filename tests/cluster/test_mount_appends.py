@@ -20,6 +20,10 @@ from test_mount_caches import KERNEL_VERSION
 MIB = 1 << 20
 RWF_NOAPPEND = 0x20
 PROT_NONE = 0
+AT_EMPTY_PATH = 0x1000
+AT_STATX_DONT_SYNC = 0x4000
+STATX_SIZE = 0x200
+LIBC = ctypes.CDLL(None)
 NEXT_PIECE_TIMEOUT_SECONDS = 3
 
 
@@ -259,6 +263,26 @@ def test_append_stays_whole_beside_a_truncate_and_rewrite(descriptors, pause_app
         os.pwritev(other, [b"o" * MIB], 0, os.RWF_DSYNC)
     assert result.result() == 3 * MIB or (result.may_time_out and result.result() == MIB)
     assert os.fstat(reader).st_size == MIB
+
+
+def get_cached_size(descriptor: int) -> int:
+    """Returns the kernel's size without a request to the mount."""
+    attributes = (ctypes.c_uint64 * 32)()  # A struct statx, whose stx_size has the index 5.
+    flags = AT_EMPTY_PATH | AT_STATX_DONT_SYNC
+    assert LIBC.statx(descriptor, b"", flags, STATX_SIZE, attributes) == 0
+    return attributes[5]
+
+
+def test_append_after_a_remote_truncate_lowers_the_cached_size(
+    directories, stale_descriptor, pause_append
+):
+    """Otherwise a read-ahead locks pages of the write, and each call waits for the other."""
+    os.ftruncate(stale_descriptor, 10 * MIB)
+    with (
+        open(directories[1] / "stale", "wb") as other,
+        pause_append(stale_descriptor, other.fileno()),
+    ):
+        wait_until(lambda: get_cached_size(stale_descriptor) == MIB)
 
 
 def test_truncate_between_two_pieces_ends_an_untraced_append(

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
-from local_cluster import RECORD_SIZE
+from local_cluster import RECORD_SIZE, wait_until
 from mount_calls import Caller, repeat_in_background
 from test_mount_caches import pause_nodes
 
@@ -84,6 +84,21 @@ def test_late_append_reply_exposes_no_zeros_beyond_the_end(private_cluster, priv
         with delay_reply(private_cluster, "server", lambda: caller.append_write(b"+")):
             assert caller.read_splice(100, 0) in (b"f", b"f+")
         assert caller.read_splice(100, 0) == b"f+"
+
+
+def test_late_append_reply_exposes_no_zeros_after_a_later_truncate(private_cluster, private_paths):
+    """The read-ahead of the splice locks a page that the appender must drop."""
+    with contextlib.ExitStack() as stack:
+        callers = [
+            stack.enter_context(Caller(private_paths[0], is_traceable=True)) for _ in range(8)
+        ]
+        remote_file = stack.enter_context(open(private_paths[1], "r+b"))
+        pool = stack.enter_context(ThreadPoolExecutor(len(callers)))
+        with delay_reply(private_cluster, "server", lambda: callers[0].append_write(b"+")):
+            wait_until(lambda: os.fstat(remote_file.fileno()).st_size > INITIAL_SIZE)
+            remote_file.truncate(1)
+            assert set(pool.map(lambda caller: caller.read_splice(100, 0), callers)) == {b"f"}
+        assert callers[0].read_splice(100, 0) == b"f"
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="a race remains on an overloaded machine")

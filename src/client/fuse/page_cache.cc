@@ -141,7 +141,7 @@ Result<ReadResult> PageCache::read_under_lease(KernelInode& inode, HandleId hand
     }
     if (!result || result->length == range.size()) return result;
     const uint64_t end = range.begin + result->length;
-    SEAMFS_RETURN_IF_ERROR(sizes_.prepare_short_read(inode, end));
+    SEAMFS_RETURN_IF_ERROR(sizes_.prepare_short_read(inode, range, end));
     // A larger cached size falls only to the known one, which a write may have raised since the
     // read.
     const bool has_shrunk =

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kProbeTimeout = std::chrono::seconds(2);
 constexpr Duration kMinProbeTimeout = std::chrono::milliseconds(5);
+constexpr Duration kReadAheadTimeout = std::chrono::milliseconds(100);
 constexpr uint32_t kOverflowId = 65534;  // The default of kernel.overflowuid and overflowgid.
 // A READ of pages cannot wait without limit, because a truncate may wait for its locked pages.
 constexpr int kMaxPageAttemptCount = 5;
@@ -121,8 +122,19 @@ void SizePublisher::publish_under_lock(KernelInode& inode) {
   std::ignore = lower_size(inode);
 }
 
+// The holder of the inode lock may wait for one of the READ's pages, and its size would then expose
+// the zeros in the others. So a read-ahead fails, after which the kernel reads each page by itself.
+Status SizePublisher::wait_for_excess_reply(KernelInode& inode, ByteRange range) {
+  if (!inode.size.has_excess_reply()) return {};
+  const bool is_read_ahead = range.size() > static_cast<uint64_t>(getpagesize());
+  probe_.lock_inode(inode.id, is_read_ahead ? kReadAheadTimeout : kProbeTimeout);
+  if (!is_read_ahead || !inode.size.has_excess_reply()) return {};
+  return make_error(ESTALE, "the kernel may yet raise the size of inode={} beyond its end",
+                    inode.id);
+}
+
 // The kernel fills the rest with zeros, which are file content if its cached size covers them.
-Status SizePublisher::prepare_short_read(KernelInode& inode, uint64_t end) {
+Status SizePublisher::prepare_short_read(KernelInode& inode, ByteRange range, uint64_t end) {
   if (end < inode.size.get_known_size()) SEAMFS_RETURN_IF_ERROR(query_attributes(inode));
   // The notification may wait for this READ's page, but only after it has raised the size.
   for (Duration elapsed{};
@@ -130,7 +142,7 @@ Status SizePublisher::prepare_short_read(KernelInode& inode, uint64_t end) {
        elapsed += kMinProbeTimeout) {
     std::this_thread::sleep_for(kMinProbeTimeout);
   }
-  if (inode.size.has_excess_reply()) probe_.lock_inode(inode.id, kProbeTimeout);
+  SEAMFS_RETURN_IF_ERROR(wait_for_excess_reply(inode, range));
   Status status = lower_size(inode);
   for (int count = 1; count < kMaxPageAttemptCount && !status && status.error().code == EBUSY;
        ++count) {

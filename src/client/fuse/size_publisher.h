@@ -38,8 +38,8 @@ class SizePublisher {
   Status lower_size(KernelInode& inode, bool waits_for_root = false);
   // Gives the kernel the size and permissions while InodeProbe::queue_lock() holds the inode lock.
   void publish_under_lock(KernelInode& inode);
-  // lower_size() for a READ of pages that has met the end of the file at `end`.
-  Status prepare_short_read(KernelInode& inode, uint64_t end);
+  // lower_size() for a READ of the pages in `range` that has met the end of the file at `end`.
+  Status prepare_short_read(KernelInode& inode, ByteRange range, uint64_t end);
   // query_attributes() and publish_size(). `origin` must be outside any write.
   Result<FileAttributes> refresh_size(KernelInode& inode, RequestOrigin origin = {});
 
@@ -50,6 +50,7 @@ class SizePublisher {
   std::atomic<size_t> root_request_count = 0;  // Handlers that run for the root directory.
 
  private:
+  Status wait_for_excess_reply(KernelInode& inode, ByteRange range);
   void prepare_growth(KernelInode& inode, uint64_t old_size, uint64_t new_size);
   Status publish_permissions(KernelInode& inode, bool waits_for_root);
   // No notification lowers a size, so this repeats a LOOKUP until the kernel has applied a reply.

@@ -89,6 +89,11 @@ Status handle_write(Request& request, fuse_ino_t inode_id, const char* data, siz
   const auto file_range =
       call ? write_piece(mount, *inode, piece, *call) : std::unexpected(call.error());
   if (file_range && !file_range->empty()) record_written_range(mount, *inode, *file_range);
+  // An append below the kernel's offset may be the first sign of another node's truncate.
+  if (file_range && !file_range->empty() &&
+      file_range->end < std::min(end, inode->size.get_known_size())) {
+    std::ignore = mount.sizes.query_attributes(*inode);
+  }
   // If a piece of an asynchronous call fails, the kernel does not count the others.
   if (file_range != ByteRange{piece.kernel_offset, end} || evidence.may_continue_failed_call) {
     mount.sizes.raise_size(*inode);
