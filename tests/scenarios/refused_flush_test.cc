@@ -363,8 +363,21 @@ TEST_F(RefusedFlushTest, TruncateOfAnEmptyFileKeepsTheLoss) {
   lose_bytes_of_closed_file();
   ASSERT_EQ(file_b.get_size(), 0U);
   ASSERT_OK(open_for_process(1).truncate(0));
-  const int error_code = get_error_code(open_for_process(1).sync());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_code, EIO), "error_code");
+  EXPECT_EQ(get_error_code(open_for_process(1).sync()), EIO);
+  ASSERT_OK(open_for_process(1).sync());
+  ASSERT_OK(open_for_process(2).sync());
+}
+
+TEST_F(RefusedFlushTest, WriterGetsItsReportAfterItEmptiesTheFile) {
+  set_process(file_a, 1);
+  lose_bytes_of_closed_file();
+  ScriptedFile writer = open_for_process(1);
+  cluster.get_client_node(kNodeA).get_runtime().run_exclusive(
+      [&] { cluster.get_client(kNodeA).exchange_calling_process({.process_id = 1}); });
+  ASSERT_OK(writer.truncate(0));
+  ASSERT_OK(open_for_process(2).sync());
+  EXPECT_EQ(get_error_code(open_for_process(1).sync()), EIO);
+  ASSERT_OK(open_for_process(1).sync());
 }
 
 TEST_F(RefusedFlushTest, TruncateAfterAReportEndsTheLossExceptForItsWriter) {
@@ -426,6 +439,7 @@ TEST_F(RefusedFlushTest, BytesThatWereSavedAfterTheCloseAreNoLoss) {
 
 TEST_F(RefusedFlushTest, TruncationToZeroClearsTheLossOfAClosedFile) {
   lose_bytes_of_closed_file();
+  EXPECT_EQ(get_error_code(open_file(kNodeA).sync()), EIO);
   ScriptedFile reopened = open_file(kNodeA);
   ASSERT_OK(reopened.truncate(0));
   ASSERT_OK(save_range(reopened, kRecord));

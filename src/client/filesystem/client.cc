@@ -246,12 +246,14 @@ void Client::inherit_loss(HandleId handle) {
     return rewritten_ranges_[handle].contains(range);
   };
   if (loss == nullptr || loss->acknowledging_process_ids.contains(found->process_id) ||
-      (loss->ranges.empty() && !loss->unnotified_writer_ids.contains(found->process_id)) ||
+      (loss->ranges.empty() && !loss->is_report_pending &&
+       !loss->unnotified_writer_ids.contains(found->process_id)) ||
       (loss->notified_process_ids.contains(found->process_id) &&
        std::ranges::all_of(loss->ranges.list_ranges(), is_rewritten))) {
     return;
   }
   handles_.at(handle).inherited_loss = std::unexpected(loss->error);
+  loss->is_report_pending = false;
   if (!loss->notified_process_ids.insert(found->process_id).second) return;
   for (auto& [id, other] : handles_) {
     if (other.inode == found->inode && other.is_writable && other.process_id == found->process_id)

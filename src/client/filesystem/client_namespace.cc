@@ -321,13 +321,12 @@ void Client::send_truncate(Request request, Callback<void> callback, SessionId r
   if (removes_bytes) growth.mutable_truncate()->set_confirms_size(true);
   if (removes_bytes) ++pending_truncation_count_;
   auto handle_result = [this, growth, required_session, removes_bytes,
-                        process_id = calling_process_.process_id,
                         follows_report = sessions_->get_losses().is_reported(request.inode()),
                         callback = std::move(callback)](Status status) mutable {
     if (removes_bytes) finish_truncation();
     if (status && removes_bytes) {
       sessions_->get_losses().record_truncation(growth.inode(), growth.truncate().size(),
-                                                process_id, follows_report);
+                                                follows_report);
     }
     if (status || status.error().code != EPERM) return callback(std::move(status));
     auto grow = [this, growth, required_session, status](const FileAttributes& file,

@@ -13,7 +13,7 @@ namespace seamfs {
 // The losses of SessionView::record_loss(), which outlive handles and sessions (P7). A report does
 // not end one, because it may have gone to another program than the writer. It ends when
 // this client has truncated or overwritten all of its ranges after a report, or emptied the file,
-// and each of its writers has had a report.
+// and each of its writers has had a report. If no writer is known, any report counts.
 class UnreportedLosses {
  public:
   struct Loss {
@@ -22,6 +22,8 @@ class UnreportedLosses {
     std::set<uint32_t> notified_process_ids;
     std::set<uint32_t> acknowledging_process_ids;  // These have written after their report.
     std::set<uint32_t> unnotified_writer_ids;      // From record_refused_writer().
+    // The file was emptied before any report, and no writer was known.
+    bool is_report_pending = false;
   };
 
   // A sync of the process has failed with ENOSPC. Forgets the writers of files that are not in use.
@@ -53,11 +55,11 @@ class UnreportedLosses {
     erase_if_ended(inode, *loss);
   }
   // Before the first report, `size` may be the result of a size query that the loss has lowered.
-  void record_truncation(InodeId inode, uint64_t size, uint32_t process_id, bool follows_report) {
-    const Loss* loss = find_loss(inode);
+  void record_truncation(InodeId inode, uint64_t size, bool follows_report) {
+    Loss* loss = find_loss(inode);
     if (loss == nullptr) return;
     if (size == 0) {
-      erase_writers(inode, [process_id](uint32_t writer_id) { return writer_id == process_id; });
+      loss->is_report_pending = !is_reported(inode) && loss->unnotified_writer_ids.empty();
     } else if (!(follows_report && is_reported(inode)) && !loss->ranges.find_first({0, size})) {
       return;
     }
@@ -89,7 +91,9 @@ class UnreportedLosses {
 
  private:
   void erase_if_ended(InodeId inode, const Loss& loss) {
-    if (loss.ranges.empty() && loss.unnotified_writer_ids.empty()) losses_.erase(inode);
+    if (loss.ranges.empty() && loss.unnotified_writer_ids.empty() && !loss.is_report_pending) {
+      losses_.erase(inode);
+    }
   }
 
   std::map<InodeId, Loss> losses_;

@@ -93,7 +93,8 @@ bool may_report_superseded_write(const History& history, const FileHistory& file
 }
 
 // True if `session` wrote bytes that were not reported as saved, and that its client had neither
-// replaced nor truncated between `loss` and the open of the handle of `call`.
+// replaced nor truncated between `loss` and the open of the handle of `call`. Emptying the file
+// counts only if a sync has also reported the loss by then.
 bool has_unreplaced_bytes(const FileHistory& file, SessionId session, Tick loss,
                           const Operation& call) {
   RangeSet ranges;
@@ -103,17 +104,17 @@ bool has_unreplaced_bytes(const FileHistory& file, SessionId session, Tick loss,
       ranges.insert(update.range);
     }
   }
-  const auto follows_report = [&](const Update& write) {
+  const auto follows_report = [&](Tick tick) {
     return std::ranges::any_of(file.operations, [&](const Operation* sync) {
       return sync->kind == kSync && sync->client == call.client && sync->has_failed_with(EIO) &&
-             sync->open->start > loss && sync->finish < write.start;
+             sync->open->start > loss && sync->finish < tick;
     });
   };
   for (const Update& update : file.updates) {
     if (update.operation != nullptr && update.operation->client == call.client &&
         update.operation->open->start > loss && update.saved < call.open->start &&
-        ((update.is_hole() && update.range.begin == 0) ||
-         (update.operation->kind != kAppend && follows_report(update)))) {
+        ((update.is_hole() && update.range.begin == 0 && follows_report(call.open->start)) ||
+         (update.operation->kind != kAppend && follows_report(update.start)))) {
       ranges.erase(update.range);
     }
   }
