@@ -756,6 +756,27 @@ TEST_F(StripeRecoveryTest, LayoutDerivedWithoutSomeDisksReturnsNoZeros) {
   ASSERT_OK(save_range(corrected, kLastRange, 2));
 }
 
+TEST_F(MetadataRecoveryTest, RemovedServerThatReturnsForTheRecoveryIsNoLongerRemoved) {
+  save_file("survey");
+  const std::string backup = get_backup();
+  cluster.get_fabric().isolate_node(get_server_name(0));
+  cluster.run_for(10s);
+  wire::ManagerRequest request;
+  request.mutable_remove_server()->set_server(0);
+  cluster.send_admin_request(request);
+  cluster.run_for(3s);
+  ASSERT_TRUE(cluster.get_map().targets.at(0).is_removed());
+  for (size_t index = 0; index < kManagerCount; ++index) cluster.stop_manager(index);
+  lose_store();
+  cluster.get_fabric().heal_partitions();
+  for (size_t index = 0; index < kManagerCount; ++index) cluster.start_manager(index);
+  cluster.run_for(20s);  // The isolated server reconnects.
+  ASSERT_OK(recover_from_file(backup));
+  ASSERT_OK(verify_file("survey"));
+  EXPECT_TRUE(cluster.get_map().targets.at(0).is_up());
+  EXPECT_FALSE(cluster.get_map().targets.at(0).is_removed());
+}
+
 TEST_F(StripeRecoveryTest, RemovedServersDoNotRejoinASet) {
   constexpr ServerId kRemovedCount = 3;
   add_servers(8);

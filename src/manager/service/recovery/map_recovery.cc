@@ -48,6 +48,7 @@ void recover_targets(const DiskInventory& inventory, ClusterMap& map) {
     target.MergeFrom(entry.disk.target);
     target.set_is_up(true);
     target.set_is_out(false);
+    target.set_is_removed(false);
   }
   for (auto& [id, target] : map.targets) target.set_incarnation(incarnations.at(get_server_id(id)));
 }
