@@ -122,6 +122,19 @@ void assess_server(ServerHealth& server, Health& health) {
   }
 }
 
+// During a move, the in-sync set can have several members in one failure domain.
+std::set<std::string> list_required_domains(const ClusterMap& map, const wire::Group& group) {
+  std::multiset<std::string> domains;
+  for (const wire::Member& member : group.in_sync()) {
+    if (map.is_running(member)) domains.insert(map.targets.at(member.target()).host());
+  }
+  std::set<std::string> required_domains;
+  for (const std::string& domain : domains) {
+    if (domains.size() - domains.count(domain) < 2) required_domains.insert(domain);
+  }
+  return required_domains;
+}
+
 }  // namespace
 
 Health assess_health(const wire::ClusterStatus& status) {
@@ -154,6 +167,7 @@ Health assess_health(const wire::ClusterStatus& status) {
     const auto is_in_sync = [&group](TargetId target) {
       return std::ranges::count(group.in_sync(), target, &wire::Member::target) > 0;
     };
+    health.required_domains.merge(list_required_domains(map, group));
     if (!map.is_fully_replicated(group)) {
       ++health.degraded_group_count;
     } else if (!std::ranges::all_of(group.targets(), is_in_sync)) {

@@ -31,6 +31,32 @@ TEST(MaintenanceTest, DrainOfAReplacedDiskIsRefusedWhileStripesAreLost) {
   EXPECT_TRUE(check_drain(health, {0}));
 }
 
+// As during a move within rack-0, while the assigned member in a third rack is in its resync.
+TEST(MaintenanceTest, FailureDomainWithTwoOfThreeReplicasIsNotSafeToStop) {
+  wire::ClusterStatus status;
+  wire::Group& group = *status.mutable_map()->add_groups();
+  group.set_lease_epoch(1);
+  const auto add_member = [&](TargetId id, const std::string& failure_domain) {
+    wire::Target& target = *status.mutable_map()->add_targets();
+    target.set_id(id);
+    target.set_host(failure_domain);
+    target.set_is_up(true);
+    group.add_in_sync()->set_target(id);
+  };
+  const auto check_domain = [&](const std::string& failure_domain) {
+    Health health = assess_health(status);
+    health.is_serving = health.is_fully_replicated = true;
+    return check_safe_to_stop(health, failure_domain);
+  };
+  add_member(0, "rack-0");
+  add_member(1, "rack-0");
+  add_member(2, "rack-1");
+  EXPECT_FALSE(check_domain("rack-0"));
+  EXPECT_TRUE(check_domain("rack-1"));
+  add_member(3, "rack-2");
+  EXPECT_TRUE(check_domain("rack-0"));
+}
+
 TEST(MaintenanceTest, NoServerIsSafeToStopWhileReplicasDiffer) {
   const auto check_status = [](const wire::ClusterStatus& status) {
     Health health = assess_health(status);
