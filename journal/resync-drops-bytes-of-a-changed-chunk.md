@@ -13,7 +13,7 @@
   `BackupCropsALostReferenceAtTheSmallestMissedTruncate`.
 - **Cost.** A resync first reads the backup's chunk if it may keep a part of it, as after an uncommitted write into a hole.
 - **Open.** References and extents of 0.2.0 have no version of their own. They are still deleted if the chunk's last change is not
-  known to be committed, as after a failover during that write, or if a truncate crops the chunk during the resync. Keeping them all
+  known to be committed, as after a failover during that write. Keeping them all
   could apply an unacknowledged write late, and versions for them need a new disk format.
   `BackupKeepsALostReferenceBesideAnUncommittedWrite` is expected to fail.
 - **Rejected designs.** Keeping all such bytes only in reported files would still apply a dead client's write late. Treating the

@@ -441,6 +441,71 @@ TEST_F(LostChunkTest, BackupKeepsALostReferenceBesideAnUncommittedWrite) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_bytes), "has_bytes");
 }
 
+// Changes the file while the backup's resync waits for a message of the primary.
+class LostChunkResyncTest : public LostChunkTest {
+ protected:
+  void SetUp() override {
+    LostChunkTest::SetUp();
+    ASSERT_OK(save_range(file, get_range(7, kStripedBytes)));
+    cluster.run_for(2s);
+    delete_from_primary({7, 8});
+  }
+
+  // The held reply keeps the primary from ending the resync. Its later entries follow the copies
+  // that it has sent so far.
+  void pause_resync(bool is_after_copies) {
+    const auto is_held = [is_after_copies](const wire::GroupMessage& item) {
+      return is_after_copies ? item.is_copy_durable() : item.has_difference();
+    };
+    hold = cluster.get_fabric().hold_messages([is_held](const MessageView& message) {
+      return std::ranges::any_of(message.header.peer_message().batch().messages(), is_held);
+    });
+    start_resync(/*is_disk_empty=*/false);
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.get_fabric().get_held_count(hold) > 0; }));
+    cluster.run_for(200ms);
+  }
+
+  void finish_resync() {
+    cluster.run_for(200ms);
+    cluster.get_fabric().release_messages(hold);
+    ASSERT_TRUE(cluster.wait_for_full_replication());
+  }
+
+  HoldId hold{};
+};
+
+INSTANTIATE_TEST_SUITE_P(IsAfterCopies, LostChunkResyncTest, testing::Bool());
+
+TEST_P(LostChunkResyncTest, BackupKeepsALostReferenceThatATruncateCrops) {
+  pause_resync(GetParam());
+  ASSERT_OK(file.truncate(get_range(7, 60).end));
+  ASSERT_OK(file.truncate(get_range(7, 30).end));
+  finish_resync();
+  EXPECT_EQ(count_backup_bytes(), 7 * kInlineBytes + 30);
+  write_without_backup(get_range(0, kInlineBytes));
+  EXPECT_EQ(count_backup_bytes(), 7 * kInlineBytes + 30);
+  EXPECT_THAT(list_inconsistent_inodes(), ElementsAre(inode));
+}
+
+TEST_P(LostChunkResyncTest, BackupKeepsACroppedReferenceAfterAnInterruptedResync) {
+  pause_resync(GetParam());
+  ASSERT_OK(file.truncate(get_range(7, 30).end));
+  cluster.run_for(200ms);
+  cluster.stop_server(backup);
+  cluster.get_fabric().release_messages(hold);
+  restart_backup();
+  EXPECT_EQ(count_backup_bytes(), 7 * kInlineBytes + 30);
+}
+
+TEST_P(LostChunkResyncTest, BackupAppliesWritesToTheLostChunk) {
+  pause_resync(GetParam());
+  const uint64_t offset = get_range(7, kStripedBytes).end;
+  ASSERT_OK(save_range(file, {offset, offset + 10}));
+  ASSERT_OK(save_range(file, {offset + 10, offset + 20}));
+  finish_resync();
+  EXPECT_EQ(count_backup_bytes(), 7 * kInlineBytes + kStripedBytes + 20);
+}
+
 // The backup misses a second truncate to the same size. Its uncommitted write is then resent to a
 // primary with a slow wall clock, so that both copies end with the modification time of that write.
 class RepeatedTruncateTest : public LostChunkTest {
@@ -544,7 +609,7 @@ TEST_F(LostChunkTest, FindingOutlastsAScrubWithoutTheMemberThatDiffers) {
   ASSERT_THAT(run_scrub(), ElementsAre(inode));
   cluster.stop_server(backup);
   cluster.run_for(5s);
-  run_scrub();
+  EXPECT_THAT(run_scrub(), ElementsAre(inode));
   restart_backup();
   EXPECT_THAT(list_inconsistent_inodes(), ElementsAre(inode));
 }

@@ -192,6 +192,7 @@ Status Backup::start_stream(const wire::StartStream& start) {
   state_ = State::kStreaming;
   changed_inodes_.clear();
   untruncated_end_indexes_.clear();
+  kept_chunks_.clear();
   log_.mark_exact(version, data_version, std::move(truncate_history),
                   make_acknowledger(version, 0));
   return {};
@@ -209,8 +210,7 @@ Status Backup::handle_entry(const wire::LogEntry& header, MessagePayload payload
       return context_.store.get_chunk_version(get_affected_chunk(part.mutation));
     });
     for (size_t index = 0; index < parts.size(); ++index) {
-      const bool is_chunk_current = local_versions[index] == parts[index].previous_chunk_version;
-      apply_during_resync(std::move(parts[index].mutation), is_chunk_current);
+      apply_during_resync(std::move(parts[index]), local_versions[index]);
     }
     return {};
   }
@@ -227,11 +227,18 @@ Status Backup::handle_entry(const wire::LogEntry& header, MessagePayload payload
 
 // A chunk that differs from the primary's will be copied whole. Until then it must not get a
 // version that claims the primary's content (R5).
-void Backup::apply_during_resync(Mutation mutation, bool is_chunk_current) {
+void Backup::apply_during_resync(LogEntry entry, Version local_version) {
+  Mutation& mutation = entry.mutation;
+  // No further copy follows for a kept chunk, and the primary has none of its bytes.
+  const bool is_first_write = mutation.kind == Mutation::Kind::kWrite &&
+                              entry.previous_chunk_version == Version{} &&
+                              kept_chunks_.contains(get_affected_chunk(mutation));
+  const bool is_chunk_current = local_version == entry.previous_chunk_version || is_first_write;
   if (!is_chunk_current && SEAMFS_RULE("R5")) {
     SEAMFS_COVER("replication.resync_version_mismatch");
     if (mutation.kind == Mutation::Kind::kWrite) return;
-    mutation.version = kIncompleteVersion;
+    const bool is_committed = local_version > kIncompleteVersion && local_version <= known_commit_;
+    mutation.version = is_committed ? kCroppedVersion : kIncompleteVersion;
   }
   Task on_durable = [&connections = context_.accepted_connections,
                      byte_count = count_inline_bytes(mutation.extents)] {
@@ -289,7 +296,7 @@ void Backup::record_truncate_evidence(ListingKey key, const ListingValue& value)
   if (key.position == 0 || key.inode != listed_file_.inode) listed_file_ = {.inode = key.inode};
   if (value == ListingValue{}) return;
   if (key.position == 0) listed_file_.size_floor = value.size_floor;
-  if (value.chunk_version <= kIncompleteVersion || value.chunk_version > known_commit_) return;
+  if (!is_issued_by_primary(value.chunk_version) || value.chunk_version > known_commit_) return;
   const uint64_t index = key.position - 1;
   raise_untruncated_end_index(listed_file_.size_floor <= index * kChunkBytes ? UINT64_MAX : index);
 }
@@ -379,6 +386,7 @@ Status Backup::apply_copy(const wire::GroupMessage& request, MessagePayload payl
     spdlog::error("inode={} chunk={} differs between replicas: the primary lacks {}", chunk->inode,
                   chunk->index, mutation.extents.empty() ? "it" : "bytes of it");
     inodes_with_kept_chunks_.insert(chunk->inode);
+    kept_chunks_.insert(*chunk);
     log_.add_findings({chunk->inode});
   }
   if (keeps_chunk) {

@@ -39,7 +39,7 @@ class Backup : public std::enable_shared_from_this<Backup> {
 
   Status start_stream(const wire::StartStream& start);
   Status handle_entry(const wire::LogEntry& header, MessagePayload payload);
-  void apply_during_resync(Mutation mutation, bool is_chunk_current);
+  void apply_during_resync(LogEntry entry, Version local_version);
   Status compare_page(const wire::ListingPage& header);
   void compare_totals(const wire::FileTotalsPage& expected);
   void send_digests(uint64_t request_id, ListingKey begin);
@@ -79,6 +79,7 @@ class Backup : public std::enable_shared_from_this<Backup> {
   ListedFile listed_file_;
   std::map<InodeId, uint64_t> untruncated_end_indexes_;  // Of the files that differ.
   std::set<InodeId> inodes_with_kept_chunks_;            // Their totals cannot match.
+  std::set<ChunkId> kept_chunks_;  // They have bytes that the primary's copy lacked.
   // The chunk that the first held request replaces, if its retention is kPartial.
   std::optional<ChunkData> replaced_chunk_;
   Version durable_version_;

@@ -70,7 +70,7 @@ RangeSet find_shared_ranges(const ChunkData& chunk, const ChunkData& source,
   while (local != chunk.extent_versions.end() && remote != source.extent_versions.end()) {
     const auto [older, newer] = std::minmax(local->version, remote->version);
     const bool is_shared = older == newer || newer <= shared_commit;
-    if (is_shared && older > kIncompleteVersion && local->range.overlaps(remote->range)) {
+    if (is_shared && is_issued_by_primary(older) && local->range.overlaps(remote->range)) {
       for (const ByteRange range :
            chunk.corrupt_ranges.list_ranges(local->range.intersect(remote->range))) {
         ranges.insert(range);
@@ -187,7 +187,7 @@ Status ChunkRepairer::handle_fetch(const Route& route, const wire::GroupMessage&
   store_.read_intact_parts(
       *chunk, [this, route, accepts_corruption = request.accepts_corrupt_ranges(),
                known_commit = get_known_commit_(route.group, kMaxVersion)](Result<ChunkData> data) {
-        if (data->version == kIncompleteVersion ||
+        if (data->version == kIncompleteVersion || data->version == kCroppedVersion ||
             (!accepts_corruption && !data->corrupt_ranges.empty())) {
           data = ChunkData{};
         }
@@ -247,7 +247,7 @@ void ChunkRepairer::accept_copy(ChunkId chunk, int attempt_count, ChunkData copy
   const Version version = copy.version;
   const Version local_version = store_.get_chunk_version(chunk);
   const bool is_adopted = version > local_version && can_adopt_version_(chunk.group, version);
-  const bool is_usable = get_data_end(copy) > 0 && version != kIncompleteVersion &&
+  const bool is_usable = get_data_end(copy) > 0 && is_issued_by_primary(version) &&
                          (version == local_version || is_adopted);
   if (is_usable && !copy.corrupt_ranges.empty() && version == repair.intact_parts.version) {
     SEAMFS_COVER("replication.repair_merged_copies");

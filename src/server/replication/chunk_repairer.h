@@ -11,6 +11,10 @@ namespace seamfs::replication {
 
 // The version of a chunk whose content is unknown. No primary issues it.
 inline constexpr Version kIncompleteVersion{0, 1};
+// The version of a chunk that had only committed bytes when a truncate cropped it during a resync.
+// It precedes every commit. Like kIncompleteVersion, it identifies no content.
+inline constexpr Version kCroppedVersion{0, 2};
+constexpr bool is_issued_by_primary(Version version) { return version > kCroppedVersion; }
 inline constexpr Version kMaxVersion{UINT64_MAX, UINT64_MAX};
 
 // Replaces corrupt chunks by those of other holders (P8). A chunk's version determines its

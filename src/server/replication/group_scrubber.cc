@@ -157,6 +157,7 @@ void GroupScrubber::finish_check() {
   for (const wire::ChunkAddress& finding : state_.log.get_scrub_state().findings()) {
     const ListingKey key{finding.inode(), finding.index() + 1};
     const bool has_uncompared_copy =
+        std::ssize(step->pages) + 1 < kReplicaCount ||
         std::ranges::any_of(followers_.get_followers(), [&](const auto& entry) {
           return !step->pages.contains(entry.first) &&
                  entry.second.inconsistent_inodes.contains(key.inode);
