@@ -4,6 +4,6 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-worker_count=$(($(nproc) / ${SEAMFS_CORES_PER_WORKER:-4}))
+worker_count=$(($(nproc) / ${SEAMFS_CORES_PER_WORKER:-5}))
 unshare --net true 2>/dev/null || worker_count=0  # Each worker needs its own ports.
 exec scripts/isolate.sh /usr/bin/python3 -m pytest --numprocesses $worker_count "$@"
