@@ -9,6 +9,7 @@ import os
 import random
 import resource
 import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -310,6 +311,25 @@ def test_truncate_keeps_the_session_of_a_paused_appender(
         other_file.write(b"record")
         os.fsync(other_file)
     assert os.fstat(descriptors[0]).st_size == 0
+
+
+def test_append_stays_whole_beside_a_pause_of_its_mount(
+    cluster, descriptors, unique_name, pause_append, tmp_path_factory
+):
+    """The second piece waits in the kernel's queue for longer than its timeout."""
+    mount, pause_seconds = tmp_path_factory.mktemp("appender"), NEXT_PIECE_TIMEOUT_SECONDS + 0.2
+    with (
+        run_mount_process(cluster, mount) as process,
+        open(mount / unique_name / "file", "ab", buffering=0) as file,
+    ):
+        start_time = time.monotonic()
+        with pause_append(file.fileno(), descriptors[0]) as result:
+            (mount / unique_name / "barrier").touch()  # Waits until the first piece is saved.
+            process.send_signal(signal.SIGSTOP)
+            threading.Timer(pause_seconds, process.send_signal, [signal.SIGCONT]).start()
+        # The mount counts up to 0.2 s of its pause.
+        counted_seconds = time.monotonic() - start_time - pause_seconds + 0.2
+    assert result.result() == 3 * MIB or counted_seconds >= NEXT_PIECE_TIMEOUT_SECONDS
 
 
 def test_append_that_ends_at_a_bad_address_releases_the_lock(descriptors):

@@ -2,12 +2,15 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+
 #include "client/api/posix_types.h"
 
 namespace seamfs {
 namespace {
 
 constexpr auto kNextPieceTimeout = std::chrono::seconds(3);
+constexpr Duration kPollInterval = std::chrono::milliseconds(100);
 // The shortest piece of a single buffer that fills a request.
 constexpr uint64_t kMinFullPieceBytes = kChunkBytes - 4 * kKiB + 1;
 
@@ -86,11 +89,15 @@ void Appender::start_timeout(InodeId inode) {
 
 void Appender::wait_for_next_piece(InodeId inode) {
   std::unique_lock lock(mutex_);
+  Duration elapsed{};
   for (auto entry = calls_.find(inode); entry != calls_.end(); entry = calls_.find(inode)) {
     SplitCall& call = entry->second;
     if (!call.deadline) return;  // A later piece, whose handler waits instead.
-    if (const auto deadline = *call.deadline; std::chrono::steady_clock::now() < deadline) {
-      call_removed_.wait_until(lock, deadline);
+    const TimePoint start_time = std::chrono::steady_clock::now();
+    if (start_time < *call.deadline || elapsed < kNextPieceTimeout) {
+      call_removed_.wait_for(lock, kPollInterval);
+      // The piece may be queued in the kernel while this process is paused.
+      elapsed += std::min(std::chrono::steady_clock::now() - start_time, 2 * kPollInterval);
       continue;
     }
     unlock_file(call);
