@@ -70,14 +70,13 @@ TEST_P(SlowResourceTest, SurveyKeepsItsRate) {
   EXPECT_GT(healthy.rate, 0.95 * survey_rate);
   EXPECT_LT(std::max(transition.max_latency, after.max_latency) / 1ms, 2000);
   EXPECT_GT(after.rate, 0.95 * healthy.rate);
+  EXPECT_LE(after.p99_latency / 1ms, 2 * healthy.p99_latency / 1ms);
   if (resource == Slowness::LINK && factor == 3 && batch_size == kStripeBatchBytes &&
       demotions.empty()) {
-    // Writers give this link less load. A slow sender then adds too little delay for a note.
-    EXPECT_TRUE(fault == Fault::kSend || is_victim_in_status_notes());
-    EXPECT_LE(after.p99_latency / 1ms, 3 * healthy.p99_latency / 1ms);
+    // Writers give this link less load, so it needs no demotion.
+    EXPECT_TRUE(is_victim_in_status_notes());
     return;
   }
-  EXPECT_LE(after.p99_latency / 1ms, 2 * healthy.p99_latency / 1ms);
   EXPECT_THAT(demotions, ElementsAre(kVictim));
   EXPECT_EQ(get_victim().slowness().resource(), resource);
   EXPECT_EQ(count_victim_groups(), 0);
