@@ -16,3 +16,4 @@
   It now also asks two servers that answer it. One that gets no heartbeats from the primary connects to it (`ContactRelay`):
   `WriterThatMissesAWholeGroupWithoutManagersIsNotSkipped`.
 - **Limits.** A client of 0.2.0 asks for no relay, and the second kind of relay needs format 3.
+  `ReadWithoutManagersSeesAnOldClientThatMissesAServer` and `ReadWithoutManagersSeesAWriterThatMissesAWholeGroup` are expected to fail.

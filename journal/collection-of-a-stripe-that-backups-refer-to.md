@@ -16,4 +16,5 @@
   rolling upgrade, or [in files without spans](absent-backup-stops-collection.md) while a holder of their group is down and not yet out, as in maintenance. The dead stripes of a reported file
   stay until it is deleted or a scrub finds its replicas equal.
 - **Limit.** A collector that still runs 0.2.0 asks only the primary. Refusing its requests would also stop its repair, on which
-  each step of a rolling upgrade waits.
+  each step of a rolling upgrade waits. `OldCollectorKeepsAStripeOfTheBackups` is expected to fail. The simulator cannot run 0.2.0,
+  so the test disables the rule `S5.backups` instead.

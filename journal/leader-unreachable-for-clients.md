@@ -9,4 +9,5 @@
   because the clients may reach no manager at all, and each term restarts the replacement timeout of lost servers.
 - **Test.** `LeaderThatNoClientReachesIsReplaced`.
 - **Cost.** Up to three needless failovers in 10 minutes while all clients miss all managers.
-- **Limit.** The leader stays if one client reaches it, or if no client has a session yet.
+- **Limit.** The leader stays if one client reaches it, or if no client has a session yet. `ClientThatAloneMissesTheLeaderIsServed`
+  and `FirstClientThatMissesTheLeaderGetsASession` are expected to fail.

@@ -5,4 +5,4 @@
   4.7 MB completed in 60 s, and status said Healthy. Before that fix, the primaries moved and all twelve took 9 s.
 - **Cause.** `ServerLink::check_liveness` counts any part of a frame as an answer, even if the client's other links are fast.
 - **State.** Open, with no attempt. It is a documented [limit](../docs/slow-servers.md#limits).
-- **Test.** None: the simulator limits the rate of a node, not of a path.
+- **Test.** `SlowPathFromOnePrimaryIsBypassed` is expected to fail. It limits the primary's whole uplink, which only that client uses.

@@ -18,4 +18,4 @@
 - **Cost.** Readers wait for a slow writer as long as its transfer takes. A client that stops within a frame is overdue up to 3 s later.
 - **Limits.** A server of 0.2.0 does not acknowledge parts. A flow that packet loss stalls for 5 s still counts as a broken link.
   On a slow downlink every holder of a stripe seems late, so the reader also decodes. A read of 4.7 MB at 3 Mbit/s took 63 s and
-  caused ten times that traffic.
+  caused ten times that traffic. `StripeReadOverASlowDownlinkTransfersItsBytesOnce`, in which it causes five times, is expected to fail.

@@ -19,4 +19,5 @@
   manager now cancels a freezing truncation whose callers have all expired, and primaries do not tell clients to drop refused bytes.
   After the freeze, no lease allows a write that the truncation could erase. `TruncationOfAnEndedSessionErasesNoLaterWrite` loses
   the record without the rule `L12.cancel`.
-- **Limit.** A leading manager that runs 0.2.0 still has the bug.
+- **Limit.** A leading manager that runs 0.2.0 still has the bug. `OldManagerTest.TruncationOfAnEndedSessionErasesNoLaterWrite` is
+  expected to fail. The simulator cannot run 0.2.0, so the test disables `L12.cancel` instead.

@@ -6,5 +6,6 @@
   without a request.
 - **Fix.** The second lookup fails with `ESTALE`, so the kernel repeats the call and finds no source.
 - **Limit.** Callers outside the mount's PID namespace have no thread ID, and are not covered.
-- **Test.** `test_one_of_two_concurrent_renames_succeeds`.
+- **Test.** `test_one_of_two_concurrent_renames_succeeds`. The limit has none: the simulator has no kernel, and on a mount a test
+  would depend on the other rename landing between two lookups of one system call.
 - **Cost.** The kernel repeats the rename that loses.

@@ -1,5 +1,7 @@
 // Absent managers, and clients that are cut off or dead (L5 to L7, L9 to L11).
 
+#include <gtest/gtest-spi.h>
+
 #include "scenarios/scenario.h"
 
 namespace seamfs::simulation {
@@ -342,6 +344,13 @@ TEST(OldServerTest, TruncationOfAnEndedSessionErasesNoLaterWrite) {
     const DisabledRule rule("L12.cancel");
     EXPECT_FALSE(is_write_of_next_holder_kept(is_closed, /*initial_features=*/0));
   }
+}
+
+// A manager of version 0.2.0 lacks the rule L12.cancel. See journal/truncate-outlives-its-lock.md.
+TEST(OldManagerTest, TruncationOfAnEndedSessionErasesNoLaterWrite) {
+  const DisabledRule rule("L12.cancel");
+  const bool is_kept = is_write_of_next_holder_kept(/*is_closed=*/false, /*initial_features=*/0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
 }
 
 }  // namespace
