@@ -56,7 +56,7 @@ class Record(NamedTuple):
 
 
 def convert_to_milliseconds(seconds: float) -> int:
-    return min(max(math.ceil(seconds * 1000), 0), 2**32 - 1)
+    return math.ceil(min(max(seconds * 1000, 0), 2**32 - 1))
 
 
 def check_offset(offset: int) -> int:

@@ -252,13 +252,14 @@ def test_file_matches_builtin_file(client, unique_name, tmp_path, mode):
     assert record_results(client.open, unique_name) == record_results(io.FileIO, tmp_path / "file")
 
 
-def test_gather_saved_without_timeout_waits_for_holes(files):
+@pytest.mark.parametrize("timeout", [None, float("inf")])
+def test_gather_saved_without_timeout_waits_for_holes(files, timeout):
     writer, reader = files
     writer.pwrite_batch([(b"a", 0), (b"c", 2)])
     writer.fsync()
     output = np.zeros(4, np.uint8)
     with ThreadPoolExecutor(1) as pool:
-        result = pool.submit(reader.gather_saved, range(4), output, None)
+        result = pool.submit(reader.gather_saved, range(4), output, timeout)
         wait([result], timeout=1.5)
         writer.pwrite_batch([(b"b", 1), (b"d", 3)])
         writer.fsync()
