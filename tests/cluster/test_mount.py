@@ -295,7 +295,13 @@ def test_parent_of_an_open_directory_follows_a_remote_rename(directories, reques
     new_parent = directories[1] / "new_parent"
     new_parent.mkdir()
     (directories[1] / "child").rename(new_parent / "renamed")
-    wait_until(lambda: os.stat("..", dir_fd=descriptor).st_ino == new_parent.stat().st_ino)
+    for _ in range(5):  # Repeats only if a stall may have exceeded the mount's timeout of 2 s.
+        time.sleep(2)  # The documented bound.
+        start_time = time.monotonic()
+        parent = os.stat("..", dir_fd=descriptor)
+        if time.monotonic() - start_time < 2:
+            break
+    assert parent.st_ino == new_parent.stat().st_ino
     assert os.readlink(f"/proc/self/fd/{descriptor}").endswith("/new_parent/renamed")
 
 

@@ -6,6 +6,7 @@ import errno
 import os
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
@@ -16,6 +17,7 @@ from test_mount_caches import pause_nodes
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="changing the user needs root")
 CALLER_UID, OTHER_UID = 1001, 1002
 CLONE_NEWUSER = 0x10000000
+SET_ID_REMOVAL_TIMEOUT_SECONDS = 5
 
 
 @contextlib.contextmanager
@@ -33,6 +35,20 @@ def expect_refusal():
     """Runs the body as CALLER_UID, and expects EPERM."""
     with switch_user(), expect_errno(errno.EPERM):
         yield
+
+
+@contextlib.contextmanager
+def expect_set_id_removal(descriptor, expected_mode):
+    """Checks the mode once after the body. Waits only if the body may have reached the timeout."""
+
+    def get_mode():
+        return os.fstat(descriptor).st_mode & 0o7777
+
+    start_time = time.monotonic()
+    yield
+    if time.monotonic() - start_time >= SET_ID_REMOVAL_TIMEOUT_SECONDS:
+        wait_until(lambda: get_mode() == expected_mode)
+    assert get_mode() == expected_mode
 
 
 @pytest.fixture
@@ -74,9 +90,8 @@ def test_write_by_another_user_clears_set_id_bits(descriptors):
     os.fchmod(descriptors[0], 0o6755)
     os.write(descriptors[0], b"root")
     assert os.fstat(descriptors[0]).st_mode & 0o7777 == 0o6755
-    with switch_user():
+    with expect_set_id_removal(descriptors[0], 0o755), switch_user():
         os.write(descriptors[0], b"new")
-    assert os.fstat(descriptors[0]).st_mode & 0o7777 == 0o755
 
 
 def test_write_by_the_creator_clears_set_id_bits(directory_descriptor):
@@ -85,18 +100,17 @@ def test_write_by_the_creator_clears_set_id_bits(directory_descriptor):
     with (
         switch_user(),
         open(os.open("new", flags, 0o6700, dir_fd=directory_descriptor), "wb") as file,
+        expect_set_id_removal(file.fileno(), 0o700),
     ):
         os.write(file.fileno(), b"new")
-        assert os.fstat(file.fileno()).st_mode & 0o7777 == 0o700
 
 
 def test_truncate_by_path_clears_the_set_gid_bit(descriptors, directories, monkeypatch):
     directories[0].chmod(0o755)
     monkeypatch.chdir(directories[0])
     os.fchmod(descriptors[0], 0o2666)
-    with switch_user():
+    with expect_set_id_removal(descriptors[0], 0o666), switch_user():
         os.truncate("file", 1)
-    assert os.fstat(descriptors[0]).st_mode & 0o7777 == 0o666
 
 
 @pytest.mark.parametrize("opener", ["user", "root"])

@@ -6,11 +6,26 @@ import functools
 import os
 import time
 import uuid
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
 from mount_calls import repeat_in_background
+from test_mount_caches import pause_nodes
+
+MOVE_TIMEOUT_SECONDS = 2  # For which the mount tries to move a directory's dentry.
+MAX_TIMEOUT_COUNT = 5
+
+
+def call_unless_move_times_out(function, *arguments):
+    """Returns None for ESTALE after MOVE_TIMEOUT_SECONDS, as a stall causes. Raises it earlier."""
+    start_time = time.monotonic()
+    try:
+        return function(*arguments)
+    except OSError as error:
+        if error.errno != errno.ESTALE or time.monotonic() - start_time < MOVE_TIMEOUT_SECONDS:
+            raise
+        return None
 
 
 def rename_if_present(source, destination):
@@ -50,14 +65,17 @@ def test_removal_does_not_hide_a_renamed_directory(directories, descriptors, cal
 @pytest.mark.parametrize("destination", ["incoming", "done"])
 @pytest.mark.parametrize("has_open_file", [False, True])
 def test_rename_of_a_directory_that_another_node_has_moved(directories, destination, has_open_file):
-    first, second = directories[:2]
-    for name in ("incoming/job", "processing", "done"):
-        (second / name).mkdir(parents=True)
-    with open(second / "incoming/job/line", "w") as file:
-        if not has_open_file:
-            file.close()
-        (first / "incoming/job").rename(first / "processing/job")
-        (second / "processing/job").rename(second / destination / "result")
+    for attempt in range(MAX_TIMEOUT_COUNT + 1):
+        first, second = (directory / str(attempt) for directory in directories[:2])
+        for name in ("incoming/job", "processing", "done"):
+            (second / name).mkdir(parents=True)
+        with open(second / "incoming/job/line", "w") as file:
+            if not has_open_file:
+                file.close()
+            (first / "incoming/job").rename(first / "processing/job")
+            paths = (second / "processing/job", second / destination / "result")
+            if call_unless_move_times_out(Path.rename, *paths):
+                break
     assert os.listdir(first / destination / "result") == ["line"]
 
 
@@ -65,13 +83,40 @@ def test_open_in_a_directory_that_was_moved_from_a_busy_parent(directories):
     first, second = directories[:2]
     for name in ("incoming", "done"):
         (first / name).mkdir()
+    contents = []
     with repeat_in_background(lambda: (second / "incoming" / uuid.uuid4().hex).mkdir()):
-        for index in range(20):
+        while contents.count(b"") < 20:
+            index = len(contents)
             (first / f"incoming/{index}").mkdir()
             (first / f"incoming/{index}/line").touch()
             (second / f"incoming/{index}/line").stat()
             (first / f"incoming/{index}").rename(first / f"done/{index}")
-            assert (second / f"done/{index}/line").read_bytes() == b""
+            contents.append(call_unless_move_times_out((second / f"done/{index}/line").read_bytes))
+            assert contents[-1] in (b"", None) and contents.count(None) <= MAX_TIMEOUT_COUNT
+
+
+@pytest.mark.xfail(raises=OSError, reason="the move times out; can pass by timing")
+def test_open_in_a_directory_that_was_moved_from_a_blocked_parent(private_cluster):
+    def create_directory(descriptor):  # Holds the old parent's lock until the write is saved.
+        os.pwrite(descriptor, b"new", 0)
+        (second / "incoming/new").mkdir()
+
+    private_cluster.start("--servers", 3)
+    first, second = (private_cluster.mount() for _ in range(2))
+    for name in ("incoming/job", "done"):
+        (second / name).mkdir(parents=True)
+    with open(second / "incoming/job/line", "wb") as file:  # Keeps the dentry in use.
+        os.pwrite(file.fileno(), b"old", 0)
+        (first / "incoming/job").rename(first / "done/job")
+        os.pwrite(file.fileno(), b"old", 0)  # Takes a write lease.
+        with (
+            ThreadPoolExecutor(2) as pool,
+            pause_nodes(private_cluster, [f"server-{index}" for index in range(3)]),
+        ):
+            wait([pool.submit(create_directory, file.fileno())], timeout=0.5)
+            lookup = pool.submit(os.open, second / "done/job", os.O_PATH)
+            wait([lookup], timeout=3 * MOVE_TIMEOUT_SECONDS)
+    os.close(lookup.result())
 
 
 @pytest.mark.parametrize("kind", ["file", "replacement", "directory"])
