@@ -297,6 +297,26 @@ TEST_F(ReservedTrashTest, AbsentServerPurgesNoTrash) {
   EXPECT_FALSE(is_purged());
 }
 
+// Three of four servers can hold the replicas of disks that are up to 72% full.
+TEST_F(ReservedTrashTest, TrashStaysWhileReplicasWouldFitARebuild) {
+  const auto stored_percent = std::make_shared<uint64_t>(60);
+  cluster.add_message_observer([stored_percent](const MessageView& message) {
+    for (const wire::TargetReport& report :
+         message.header.manager_request().heartbeat().targets()) {
+      // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast)
+      auto& statistics = *const_cast<wire::TargetReport&>(report).mutable_statistics();
+      statistics.set_capacity_bytes(100 * kGiB);
+      statistics.set_stored_bytes(*stored_percent * kGiB);
+      statistics.set_available_bytes((100 - *stored_percent) * kGiB);
+    }
+  });
+  cluster.run_for(20s);
+  EXPECT_FALSE(is_purged());
+  *stored_percent = 75;
+  cluster.run_for(20s);
+  EXPECT_TRUE(is_purged());
+}
+
 TEST_F(ReservedTrashTest, CrashLoopPurgesNoTrash) {
   const ScriptedFile survey(cluster, kWriterNode, "survey");
   reserve_free_space(survey, 75);

@@ -144,10 +144,12 @@ std::optional<RebuildShortfall> find_rebuild_shortfall(const ClusterMap& map,
   const std::string_view largest_host = hosts.front().second;
   hosts.erase(hosts.begin());
   const uint64_t remaining_bytes = compute_file_bytes(map, hosts);
-  const uint64_t stored_bytes =
-      compute_file_bytes(map, sum_by_host(map, space, &TargetSpace::stored_bytes));
+  const HostBytes stored_bytes_by_host = sum_by_host(map, space, &TargetSpace::stored_bytes);
+  const uint64_t stored_bytes = compute_file_bytes(map, stored_bytes_by_host);
   if (stored_bytes <= remaining_bytes) return std::nullopt;
-  return RebuildShortfall{std::string(largest_host), stored_bytes - remaining_bytes};
+  return RebuildShortfall{
+      std::string(largest_host), stored_bytes - remaining_bytes,
+      compute_replicated_bytes(stored_bytes_by_host) > compute_replicated_bytes(hosts)};
 }
 
 }  // namespace seamfs
