@@ -5,5 +5,10 @@
   without a fault still waited after 80 s. Before that fix they took 10 s. Status named two of the links, but not the one that blocked.
 - **Cause.** All groups move to the server that the third client misses. Its grace period waits for that client, which
   `ReachabilityTable::is_unresponsive` no longer selects. The manager does not know that a suspension would hide no write.
-- **State.** Open, with no attempt. The client could report that it has no unsaved bytes.
+- **Failed attempt.** The manager suspended an overdue session whose last renewal had reported no unsaved bytes. The writer then
+  continued. But the new primary does not know a suspended session's locks, so an unrelated lock request ended the session of an idle
+  lock holder, which `IdleLockHoldersThatEachMissOneServerKeepTheirSessions` shows. The client can also accept a write after that
+  renewal, and the suspension would hide it (P6).
+- **State.** Open. An exact fix needs a protocol change: a report, made after the fence, that the client has no unsaved bytes and no locks.
+  A renewal names no revision, so the manager cannot tell whether it was sent after the fence.
 - **Test.** `IdleClientsThatEachMissOneServerBlockNoWriter` is expected to fail.

@@ -16,6 +16,10 @@
   known to be committed, as after a failover during that write. Keeping them all
   could apply an unacknowledged write late, and versions for them need a new disk format.
   `BackupKeepsALostReferenceBesideAnUncommittedWrite` is expected to fail.
-- **Rejected designs.** Keeping all such bytes only in reported files would still apply a dead client's write late. Treating the
+- **Failed attempt.** Keeping every reference that the copy lacks made that test pass. A healthy group then kept an uncommitted
+  reference on one replica, which `BackupDropsAnUncommittedReference` shows.
+- **Rejected designs.** The revision in a stripe's manifest shows only that a reference precedes the epoch of the known commit, and
+  resyncs would have to wait for fragment holders.
+  Keeping all such bytes only in reported files would still apply a dead client's write late. Treating the
   stripes of ended sessions as committed would miss those of every mount that is older than the upgrade.
 - **Workaround.** Repair [replicas that differ](../docs/troubleshooting.md#replicas-that-differ) before writing to their files.

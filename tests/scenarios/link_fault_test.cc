@@ -133,6 +133,28 @@ TEST(LinkFaultTest, IdleClientsThatEachMissOneServerBlockNoWriter) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_saved), "is_saved");
 }
 
+// A suspension of the idle holders would let the peer's request end their sessions.
+TEST(LinkFaultTest, IdleLockHoldersThatEachMissOneServerKeepTheirSessions) {
+  SimulatedCluster cluster({.client_count = 4});
+  ASSERT_OK(cluster.connect_clients());
+  ScriptedFile peer(cluster, 3, "survey");
+  std::deque<ScriptedFile> holders;
+  for (size_t index = 0; index < 3; ++index) {
+    ASSERT_OK(holders.emplace_back(cluster, index, "survey")
+                  .lock(wire::FileLock::EXCLUSIVE, {index, index + 1}));
+  }
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.get_fabric().partition_nodes(get_client_name(index), get_server_name(index));
+  }
+  cluster.run_for(15s);
+  const auto lock = peer.start_lock(wire::FileLock::EXCLUSIVE, {10, 11});
+  cluster.run_for(60s);
+  cluster.get_fabric().heal_partitions();
+  ASSERT_OK(lock.wait_for_result());
+  cluster.run_for(20s);
+  for (ScriptedFile& holder : holders) ASSERT_OK(save_range(holder, kRecord));
+}
+
 // The writer reaches one of six servers for 80 s.
 int64_t count_blocked_reads(bool are_managers_reachable) {
   UnsavedRecords test(6);

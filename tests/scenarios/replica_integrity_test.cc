@@ -430,6 +430,23 @@ TEST_F(LostChunkTest, BackupDropsOnlyTheUncommittedWriteOfALostChunk) {
   EXPECT_EQ(count_backup_bytes(), 8 * kInlineBytes);
 }
 
+// The backup cannot tell this reference from the lost one of the next test.
+TEST_F(LostChunkTest, BackupDropsAnUncommittedReference) {
+  ASSERT_OK(save_range(file, get_range(3, kStripedBytes)));
+  cluster.run_for(2s);
+  ChunkData source = cluster.get_store(backup).list_references({0, inode, 3}, kWholeFile);
+  for (Extent& extent : source.extents) extent.offset += 6 * kChunkBytes;
+  Version version = cluster.get_store(backup).get_group_version(0);
+  ++version.sequence;
+  change_store(
+      backup,
+      {.version = version, .chunk_index = 9, .extents = source.extents, .writers = source.writers});
+  cluster.run_for(1s);
+  write_without_backup(get_range(0, kInlineBytes));
+  EXPECT_EQ(count_backup_bytes(), 7 * kInlineBytes + kStripedBytes);
+  EXPECT_THAT(list_inconsistent_inodes(), IsEmpty());
+}
+
 // Expected to fail: journal/resync-drops-bytes-of-a-changed-chunk.md.
 TEST_F(LostChunkTest, BackupKeepsALostReferenceBesideAnUncommittedWrite) {
   ASSERT_OK(save_range(file, get_range(3, kStripedBytes)));
