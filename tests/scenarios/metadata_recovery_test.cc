@@ -184,6 +184,30 @@ TEST_F(MetadataRecoveryTest, OldStoreIsUsedWithoutBackup) {
   ASSERT_OK(verify_found_file(found_name));
 }
 
+TEST_F(MetadataRecoveryTest, InexactRecoveryOutlastsASessionWithALongerTimeout) {
+  const auto restart_managers = [this](Duration session_timeout) {
+    cluster.set_session_timeout(session_timeout);
+    edit_store([](RecordMap& /*records*/) {});
+  };
+  save_file("survey");
+  const std::string backup = get_backup();
+  restart_managers(40s);
+  ASSERT_OK(cluster.connect_client(1));
+  ScriptedFile cached_file(cluster, 1, "survey");
+  const ByteRange record = get_record_range(0);
+  for (int count = 0; count < 4; ++count) ASSERT_OK(verify_range(cached_file, record));
+  cluster.get_fabric().isolate_node(get_client_name(1));
+  ASSERT_OK(verify_range(cached_file, record));
+  restart_managers(3s);
+  lose_store();
+  ASSERT_OK(recover_from_file(backup));
+  save_file("survey", 2);
+
+  const auto read = cached_file.start_read(record);
+  cluster.run_for(1s);
+  EXPECT_FALSE(read.is_finished()) << "the isolated client has read its outdated cache";
+}
+
 TEST_F(MetadataRecoveryTest, OldFileIsReplacedByNewerStore) {
   const std::string backup = get_backup();
   save_file("old");

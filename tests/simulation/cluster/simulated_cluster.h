@@ -109,6 +109,8 @@ class SimulatedCluster : public Simulation {
   SimulatedMetadata& get_metadata() { return metadata_; }
   [[nodiscard]] size_t get_server_count() const { return servers_.size(); }
   [[nodiscard]] const ClusterOptions& get_options() const { return options_; }
+  // A manager uses `timeout` from its next start on.
+  void set_session_timeout(Duration timeout) { options_.manager.session_timeout = timeout; }
   // Returns the newest map that a manager has sent to a server.
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   // For a new installation, whose revisions may be lower.

@@ -120,7 +120,8 @@ Status Recovery::check_source() {
                       "the other servers, or pass a backup file with --from",
                       inventory_.disks.size());
   }
-  const auto missing_disks = inventory_.list_missing_disks(inventory_.find_newest_map(*image_));
+  const ClusterMap map = inventory_.find_newest_map(*image_);
+  const auto missing_disks = inventory_.list_missing_disks(map);
   const std::string conflict = conflicting_source_name_.empty()
                                    ? ""
                                    : fmt::format(
@@ -142,12 +143,16 @@ Status Recovery::check_source() {
   if (is_image_exact(inventory_, *image_)) return {};
 
   // All sessions end, so nothing may be saved after the listing, or be cached after the recovery.
+  // A session keeps the timeout that it was opened with.
+  Duration timeout = state_.context.options.session_timeout;
+  for (const auto& [id, session] : map.sessions) {
+    timeout = std::max<Duration>(timeout, session.timeout_ms() * 1ms);
+  }
   wire::DiskCommand command;
   command.set_stop_serving(true);
   for (const auto& [id, entry] : inventory_.disks) {
-    send_command(id, command, [this](const wire::DiskReply& /*reply*/) {
-      resume_time_ =
-          state_.get_active_time() + add_drift_margin(state_.context.options.session_timeout);
+    send_command(id, command, [this, timeout](const wire::DiskReply& /*reply*/) {
+      resume_time_ = state_.get_active_time() + add_drift_margin(timeout);
     });
   }
   next_step_ = &Recovery::list_files;
