@@ -10,6 +10,8 @@ namespace {
 
 constexpr uint64_t kReadBytes = 4 * kMiB;
 
+}  // namespace
+
 bool may_include_file(const wire::LostStripes& lost, InodeId inode) {
   uint64_t listed_count = 0;
   for (const wire::LostStripes::File& file : lost.files()) {
@@ -18,8 +20,6 @@ bool may_include_file(const wire::LostStripes& lost, InodeId inode) {
   }
   return listed_count < lost.stripe_count();
 }
-
-}  // namespace
 
 Result<bool> check_lost_stripes(BlockingClient& client, InodeId inode) {
   const auto map = client.call(&Client::get_cluster_map);

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "client/api/directory_reader.h"
+#include "client/api/lost_stripes.h"
 #include "client/api/protection.h"
 #include "shared/cluster/cluster_map.h"
 
@@ -58,6 +59,18 @@ Status search_files(const std::filesystem::path& cluster_file,
 
 }  // namespace
 
+bool may_have_lost_stripes(const wire::ClusterStatus& status, InodeId inode) {
+  const auto has_found_loss = [inode](const wire::DegradedStripeSet& set) {
+    return may_include_file(set.progress().lost(), inode);
+  };
+  const auto has_accepted_loss = [inode](const wire::StripeSet& set) {
+    return inode <= set.last_inode_with_unlisted_loss() ||
+           may_include_file(set.accepted_loss(), inode);
+  };
+  return std::ranges::any_of(status.degraded_stripe_sets(), has_found_loss) ||
+         std::ranges::any_of(status.map().stripe_sets(), has_accepted_loss);
+}
+
 AffectedFiles find_affected_files(const std::filesystem::path& cluster_file,
                                   const wire::ClusterStatus& status) {
   std::set<GroupId> waiting_groups;
@@ -76,6 +89,7 @@ AffectedFiles find_affected_files(const std::filesystem::path& cluster_file,
     if (limit.uncertain_layout_revision() != 0) damaged_inodes.insert(limit.inode());
   }
   if (!has_unlisted_loss && waiting_groups.empty() && damaged_inodes.empty() &&
+      !may_have_lost_stripes(status, kRootInode) &&
       std::ranges::none_of(status.map().groups(), &wire::Group::has_loss)) {
     return {};
   }
@@ -94,7 +108,12 @@ AffectedFiles find_affected_files(const std::filesystem::path& cluster_file,
     return !file || std::ranges::any_of(get_file_layout(*file).list_all_groups(), lacks_bytes);
   };
   AffectedFiles files;
-  files.is_complete = search_files(cluster_file, is_affected, files.paths).has_value();
+  const auto examine_file = [&](BlockingClient& client, InodeId inode) {
+    if (is_affected(client, inode)) return true;
+    if (may_have_lost_stripes(status, inode)) files.is_complete = false;
+    return false;
+  };
+  if (!search_files(cluster_file, examine_file, files.paths)) files.is_complete = false;
   return files;
 }
 

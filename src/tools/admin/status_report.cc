@@ -32,7 +32,9 @@ std::string format_affected_files(const wire::ClusterStatus& status) {
     text += fmt::format("Affected file: {:?}\n", status.affected_files(index));
   }
   if (status.affected_files_size() > kMaxLineCount || status.has_more_affected_files()) {
-    text += "The list of affected files is incomplete; --json shows up to 1000.\n";
+    text +=
+        "The list of affected files is incomplete; --json shows up to 1000, and `seamfs holes` "
+        "checks any file.\n";
   }
   return text;
 }
