@@ -40,10 +40,43 @@ def delete_server_backups(cluster):
         path.unlink()
 
 
-def start_and_recover(cluster, nodes, *options):
+def count_log_messages(cluster, node_pattern, message):
+    paths = cluster.directory.glob(f"{node_pattern}/log")
+    return sum(path.read_text().count(message) for path in paths)
+
+
+def start_nodes(cluster, nodes):
+    """Waits until each server in `nodes` has reached the manager, which refuses its heartbeat."""
+
+    def count_refusals(server):
+        return count_log_messages(cluster, server, "so the manager refuses to serve")
+
+    old_counts = {node: count_refusals(node) for node in nodes if node.startswith("server")}
     for node in nodes:
         if not node.startswith("etcd"):
             cluster.start_node(node)
+    wait_until(lambda: all(count_refusals(node) > count for node, count in old_counts.items()))
+
+
+def run_recovery(cluster, *options):
+    """Repeats the command only if a new leading manager lacks the uploaded backup file."""
+
+    def count_terms():
+        return count_log_messages(cluster, "manager-*", " leads: term=")
+
+    def run_command():
+        term_count = count_terms()
+        result = run_seamfs("recover", cluster.admin_file, *options, check=False)
+        is_upload_lost = "the upload was interrupted" in result.stderr
+        return None if is_upload_lost and count_terms() > term_count else result
+
+    result = wait_until(run_command)
+    assert result.returncode == 0, result.stderr
+    return result.stdout
+
+
+def start_and_recover(cluster, nodes, *options):
+    start_nodes(cluster, nodes)
 
     def get_status_with_command():
         result = run_seamfs("status", cluster.client_file, check=False)
@@ -52,7 +85,7 @@ def start_and_recover(cluster, nodes, *options):
         return "`seamfs recover ADMIN_FILE`" in output and output
 
     assert "start the servers" not in wait_until(get_status_with_command)
-    output = run_seamfs("recover", cluster.admin_file, *options).stdout
+    output = run_recovery(cluster, *options)
     cluster.wait_until_healthy()
     return output
 
