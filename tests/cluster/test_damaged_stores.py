@@ -10,7 +10,9 @@ SERVERS = ("server-0", "server-1", "server-2")
 
 def remove_segments(cluster, server):
     for segment in (cluster.directory / server).glob("data/segments/*.segment"):
-        segment.unlink()
+        with segment.open("r+b") as file:
+            segment.unlink()
+            file.truncate(0)  # A running server can otherwise read it through its descriptor.
 
 
 def test_all_indexes_are_rebuilt_and_missing_segments_repaired(private_cluster):
@@ -27,6 +29,11 @@ def test_all_indexes_are_rebuilt_and_missing_segments_repaired(private_cluster):
 def test_status_reports_segments_that_no_replica_has(private_cluster):
     private_cluster.start("--servers", 3)
     run_survey(private_cluster, *KEPT_SURVEY, "--keep")
+    private_cluster.wait_until_healthy()  # A server that has stalled may lack segments until then.
+    # The servers would repair each other from their caches, which ends the report within seconds.
+    private_cluster.kill_nodes(*SERVERS)
+    private_cluster.start()
+    private_cluster.wait_until_healthy()
     for server in SERVERS:
         remove_segments(private_cluster, server)
 

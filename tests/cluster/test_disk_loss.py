@@ -6,10 +6,18 @@ import json
 import os
 import shutil
 import tomllib
+from functools import partial
 
 import pytest
 import seamfs
-from local_cluster import RECORD_SIZE, expect_errno, run_seamfs, start_mount_process, wait_until
+from local_cluster import (
+    RECORD_SIZE,
+    expect_errno,
+    pause_processes,
+    run_seamfs,
+    start_mount_process,
+    wait_until,
+)
 
 pytestmark = pytest.mark.loads_library
 
@@ -27,6 +35,37 @@ def save_range(cluster, begin, end):
 def read_range(cluster, begin, end):
     with seamfs.Client(cluster.client_file) as client, client.open("survey") as file:
         return bytes(file.pread(end - begin, begin))
+
+
+def find_last_span_group(cluster, path):
+    layout = json.loads(run_seamfs("layout", cluster.client_file, path, "--json").stdout)
+    return layout["span"]["group"]
+
+
+def list_members(status, group):
+    return [f"server-{server_id}" for server_id in status["group_servers"][group]]
+
+
+def kill_while_replicated(cluster, select_servers):
+    """Kills and returns `select_servers(status)` while each group has three in-sync members.
+
+    Load can change the members at any time, except while all servers are paused.
+    """
+
+    def get_settled_status():
+        status = cluster.get_status()
+        return status["fully_replicated"] and status["moving_groups"] == 0 and status
+
+    def kill_if_settled():
+        servers = [node for node in cluster.list_nodes() if node.startswith("server")]
+        with pause_processes([cluster.get_process_id(server) for server in servers]):
+            if not (status := get_settled_status()):
+                return None
+            selected_servers = select_servers(status)
+            cluster.kill_nodes(*selected_servers)
+            return selected_servers
+
+    return wait_until(lambda: get_settled_status() and kill_if_settled())
 
 
 def restart_with_blank_disks(cluster, servers):
@@ -53,13 +92,14 @@ def restart_with_blank_disks(cluster, servers):
 def survey_cluster(private_cluster):
     private_cluster.start("--servers", 3)
     save_range(private_cluster, 0, 4 * MIB)
+    private_cluster.wait_until_healthy()  # A server that has stalled may lack the bytes until then.
     yield private_cluster
     for directory in private_cluster.directory.glob("*/unmounted"):
         shutil.rmtree(directory)
 
 
 def test_status_names_unmounted_disks_and_mounting_them_restores_everything(survey_cluster):
-    survey_cluster.kill_nodes(*SERVERS)
+    kill_while_replicated(survey_cluster, lambda _status: SERVERS)
     status = restart_with_blank_disks(survey_cluster, SERVERS[:2])
     assert "seamfs accept-loss" in status and "/survey" in status
     survey_cluster.kill_nodes(*SERVERS[:2])
@@ -76,7 +116,7 @@ def test_status_names_unmounted_disks_and_mounting_them_restores_everything(surv
 
 
 def test_status_promises_no_rebuild_of_servers_that_groups_wait_for(survey_cluster):
-    survey_cluster.kill_nodes(*SERVERS)
+    kill_while_replicated(survey_cluster, lambda _status: SERVERS)
     (survey_cluster.directory / "server-0/data").rename(
         survey_cluster.directory / "server-0/unmounted"
     )
@@ -217,12 +257,10 @@ def test_holes_lists_the_collected_stripe_of_an_old_copy(private_cluster):
     wait_until(lambda: cluster.get_status()["moving_groups"] == 0)
     cluster.wait_until_healthy()
     save_range(cluster, 0, 3 * RECORD_SIZE)
-    layout = json.loads(run_seamfs("layout", cluster.client_file, "survey", "--json").stdout)
-    (group,) = (group for group in layout["groups"] if group["group"] == layout["span"]["group"])
-    old_server, *lost_servers = (f"server-{server}" for server in group["in_sync_servers"])
+    group = find_last_span_group(cluster, "survey")
     # Collection waits for a backup that is down, so the old copy is a snapshot.
+    (old_server,) = kill_while_replicated(cluster, lambda status: list_members(status, group)[:1])
     data_directory = cluster.directory / old_server / "data"
-    cluster.kill_nodes(old_server)
     snapshot = shutil.copytree(data_directory, data_directory.with_name("data-snapshot"))
     cluster.start_node(old_server)
     save_range(cluster, 0, 3 * RECORD_SIZE)
@@ -237,11 +275,13 @@ def test_holes_lists_the_collected_stripe_of_an_old_copy(private_cluster):
 
     wait_until(is_stripe_collected)
     cluster.wait_until_healthy()
-    cluster.kill_nodes(old_server, *lost_servers)
-    for server in (old_server, *lost_servers):
+    servers = kill_while_replicated(
+        cluster, lambda status: {old_server, *list_members(status, group)}
+    )
+    for server in servers:
         shutil.rmtree(cluster.directory / server / "data")
     snapshot.rename(data_directory)
-    for server in (old_server, *lost_servers):
+    for server in servers:
         cluster.start_node(server)
     wait_until(lambda: cluster.get_status()["waiting_groups"] > 0)
     wait_until(lambda: all(server["state"] != "down" for server in cluster.get_status()["servers"]))
@@ -264,13 +304,8 @@ def test_status_lists_only_the_files_that_a_loss_affects(private_cluster):
                 file.pwrite(b"saved", 0)
     wait_until(lambda: private_cluster.get_status()["moving_groups"] == 0)
     private_cluster.wait_until_healthy()
-    layout = json.loads(
-        run_seamfs("layout", private_cluster.client_file, paths[0], "--json").stdout
-    )
-    (group,) = (group for group in layout["groups"] if group["group"] == layout["span"]["group"])
-    servers = [f"server-{server}" for server in group["in_sync_servers"]]
-    private_cluster.kill_nodes(*servers)
-    for server in servers:
+    group = find_last_span_group(private_cluster, paths[0])
+    for server in kill_while_replicated(private_cluster, partial(list_members, group=group)):
         shutil.rmtree(private_cluster.directory / server / "data")
         private_cluster.start_node(server)
 

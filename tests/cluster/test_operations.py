@@ -136,6 +136,7 @@ def test_removed_server_is_rebuilt_on_the_others(private_cluster):
 def test_scrub_repairs_corrupt_segments(private_cluster):
     private_cluster.start("--servers", 3)
     run_survey(private_cluster, *KEPT_SURVEY, "--keep")
+    private_cluster.wait_until_healthy()  # A server that has stalled may lack segments until then.
     for segment in (private_cluster.directory / "server-0").glob("data/segments/*"):
         with segment.open("r+b") as file:
             file.seek(5_000_000)
