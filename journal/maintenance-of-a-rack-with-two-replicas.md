@@ -1,10 +1,11 @@
-# Maintenance allowed stopping a rack with two of a group's three replicas
+# Status was healthy while one rack had several of a group's replicas
 
-- **Found by** a developer, a model, by reading, and reproduced in a unit test.
-- **Symptom.** A group had two in-sync members in one failure domain and one in another, as during a move within a rack while a third
-  rack's member is in its resync. `seamfs maintenance --domain` allowed stopping the first, which would stop the group.
-- **Cause.** `ClusterMap::is_fully_replicated` counts servers, and the command relied on it alone.
-- **Fix.** The command refuses if a group has fewer than two running in-sync members outside the server's failure domain.
-  Status still counts such a group as fully replicated, because it has three copies.
+- **Found by** an independent tester of the operator's tools, a model.
+- **Symptom.** Three servers were assigned to one rack, and servers in two new racks were added. Before any group had moved, status
+  exited with 0 and `seamfs maintenance --domain` allowed stopping the first rack. Its loss then lost the survey.
+- **Cause.** `ClusterMap::is_fully_replicated` counts servers, and both commands relied on it alone.
+- **Fix.** They count a group as degraded unless its running in-sync members are in three failure domains, and status names the cause.
+  The manager and the servers still count servers, so that surplus copies are deleted as before.
+- **Failed attempt.** Refusing only the maintenance left the status healthy.
 - **Test.** `FailureDomainWithTwoOfThreeReplicasIsNotSafeToStop` failed without the fix.
-- **Cost.** Maintenance of a single server in that failure domain also waits for the move.
+- **Cost.** After a change of `failure_domain`, maintenance of any server waits until the groups have moved.

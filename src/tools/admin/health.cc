@@ -122,17 +122,13 @@ void assess_server(ServerHealth& server, Health& health) {
   }
 }
 
-// During a move, the in-sync set can have several members in one failure domain.
-std::set<std::string> list_required_domains(const ClusterMap& map, const wire::Group& group) {
-  std::multiset<std::string> domains;
+// In-sync members share a failure domain during a move within it, or after a change of the setting.
+bool has_separate_domains(const ClusterMap& map, const wire::Group& group) {
+  std::set<std::string> domains;
   for (const wire::Member& member : group.in_sync()) {
     if (map.is_running(member)) domains.insert(map.targets.at(member.target()).host());
   }
-  std::set<std::string> required_domains;
-  for (const std::string& domain : domains) {
-    if (domains.size() - domains.count(domain) < 2) required_domains.insert(domain);
-  }
-  return required_domains;
+  return std::ssize(domains) >= kReplicaCount;
 }
 
 }  // namespace
@@ -161,15 +157,18 @@ Health assess_health(const wire::ClusterStatus& status) {
     pending_chunk_count += entry.statistics.resync_pending_chunks();
     damage_count += entry.statistics.damaged_segments() + entry.statistics.corrupt_fragments();
   }
+  size_t shared_domain_group_count = 0;
   for (const auto& [id, group] : map.groups) {
     for (const auto& member : group.in_sync()) ++disks[member.target()].group_count;
     if (group.lease_epoch() != 0) ++disks[group.primary()].primary_count;
     const auto is_in_sync = [&group](TargetId target) {
       return std::ranges::count(group.in_sync(), target, &wire::Member::target) > 0;
     };
-    health.required_domains.merge(list_required_domains(map, group));
     if (!map.is_fully_replicated(group)) {
       ++health.degraded_group_count;
+    } else if (!has_separate_domains(map, group)) {
+      ++health.degraded_group_count;
+      ++shared_domain_group_count;
     } else if (!std::ranges::all_of(group.targets(), is_in_sync)) {
       ++health.moving_group_count;
     }
@@ -204,12 +203,18 @@ Health assess_health(const wire::ClusterStatus& status) {
     health.problems.push_back(fmt::format("{} groups do not serve, so reads and writes wait. {}",
                                           inactive_count, describe_inactive_groups(map)));
   }
-  if (health.degraded_group_count > 0) {
+  if (shared_domain_group_count > 0) {
+    health.problems.push_back(fmt::format(
+        "{} of {} groups have several replicas in one failure domain. Do not stop that domain. "
+        "They move once servers run in {} failure domains.",
+        shared_domain_group_count, health.group_count, kReplicaCount));
+  }
+  if (health.degraded_group_count > shared_domain_group_count) {
     health.problems.push_back(fmt::format(
         "{} of {} groups have fewer than {} replicas; {} chunks are queued for copying. Do not "
         "stop another server. A rebuild needs {} running hosts.",
-        health.degraded_group_count, health.group_count, kReplicaCount, pending_chunk_count,
-        kReplicaCount));
+        health.degraded_group_count - shared_domain_group_count, health.group_count, kReplicaCount,
+        pending_chunk_count, kReplicaCount));
   }
   // A manager that does not serve omits the servers' reports, so only its own advice is valid.
   if (status.target_directories().empty()) health.problems.resize(status.problems_size());

@@ -47,8 +47,6 @@ struct Health {
   uint64_t lost_stripe_count = 0;  // In sets with a loss that has not been accepted.
   std::map<ServerId, ServerHealth> servers;
   std::set<ServerId> silent_servers;  // Still marked up.
-  // Without one of these failure domains, some group would have fewer than two in-sync members.
-  std::set<std::string> required_domains;
   std::vector<std::string> problems;  // Each says what is wrong and what to do.
   std::vector<std::string> warnings;  // The same, for conditions that do not affect service yet.
   std::vector<std::string> notes;     // Past events that need no action.

@@ -91,16 +91,10 @@ Status check_safe_to_stop(const Health& health, const std::string& failure_domai
                       "not safe to stop: the replicas of some files differ, and a resync could "
                       "overwrite the intact one; `seamfs status` lists the files");
   }
-  if (!health.is_serving || !health.is_fully_replicated) {
-    return make_error(
-        EBUSY,
-        "not safe to stop: some data may lack its full redundancy; `seamfs status` has the cause");
-  }
-  if (!health.required_domains.contains(failure_domain)) return {};
-  return make_error(EBUSY,
-                    "not safe to stop: a group has fewer than two replicas outside "
-                    "failure_domain={}; wait until the groups have moved",
-                    failure_domain);
+  if (health.is_serving && health.is_fully_replicated) return {};
+  return make_error(
+      EBUSY,
+      "not safe to stop: some data may lack its full redundancy; `seamfs status` has the cause");
 }
 
 void assess_maintenance(Health& health) {

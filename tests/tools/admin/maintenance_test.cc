@@ -43,18 +43,18 @@ TEST(MaintenanceTest, FailureDomainWithTwoOfThreeReplicasIsNotSafeToStop) {
     target.set_is_up(true);
     group.add_in_sync()->set_target(id);
   };
-  const auto check_domain = [&](const std::string& failure_domain) {
-    Health health = assess_health(status);
-    health.is_serving = health.is_fully_replicated = true;
-    return check_safe_to_stop(health, failure_domain);
-  };
   add_member(0, "rack-0");
   add_member(1, "rack-0");
   add_member(2, "rack-1");
-  EXPECT_FALSE(check_domain("rack-0"));
-  EXPECT_TRUE(check_domain("rack-1"));
+  Health health = assess_health(status);
+  health.is_serving = true;
+  EXPECT_FALSE(health.is_fully_replicated);
+  EXPECT_FALSE(check_safe_to_stop(health, "rack-0"));
+
   add_member(3, "rack-2");
-  EXPECT_TRUE(check_domain("rack-0"));
+  health = assess_health(status);
+  health.is_serving = true;
+  EXPECT_TRUE(check_safe_to_stop(health, "rack-0"));
 }
 
 TEST(MaintenanceTest, NoServerIsSafeToStopWhileReplicasDiffer) {
