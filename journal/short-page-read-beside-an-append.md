@@ -20,4 +20,12 @@
 - **Tests.** `test_append_after_a_remote_truncate_lowers_the_cached_size` pauses an append after its first reply, and always fails without the query or the lowering.
   `test_late_append_reply_exposes_no_zeros_after_a_later_truncate` forces the wait, and saw zeros in 4 of 10 runs without the second fix.
   `test_splices_beside_an_append_at_an_outdated_size_return_no_zeros` repeats all these races and forces none. No test forces the second or third cause.
+- **Result.** With three spinning readers on two cores, 3 of 636 rounds returned zeros before the second fix. After it, none of 6,400 rounds of that and similar loads did.
+- **Open,** by reading only, so the repeating test stays an expected failure that may pass:
+  - An appender that gets no CPU for over 2 s after its reply. A real-time busy loop of 4 s on its core did not reproduce that.
+  - A reader that is preempted between taking the last page and reading the size. No request is involved, so the mount cannot prevent it.
+    The tested kernel runs with `preempt=none`.
+  - A late LOOKUP of the probe that raises the size just before the mount drops the old last page.
+- **Open stall.** If the outdated size lies in the file's last page, the read of that page and the append still wait 2 s for each other.
+  They returned the right bytes in 32 rounds.
 - **Cost.** One lookup for an append at an outdated, larger size, and one size query for the first such append after a truncate.
