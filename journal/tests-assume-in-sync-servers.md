@@ -7,6 +7,7 @@
 | Test | Symptom | Fix |
 |---|---|---|
 | Two status tests in `test_disk_loss.py` | Status rightly omitted the disk that was out of sync | They pause all servers, and kill them only if the groups are then fully replicated |
+| `test_survey_survives_the_loss_of_one_of_four_disks` | It killed both remaining members and restarted one, so its read waited until the test's timeout | The same |
 | `test_accepted_loss_reads_as_eio_until_the_file_is_repaired` | The surviving server lacked the first write | The fixture waits until the cluster is healthy |
 | `test_scrub_repairs_corrupt_segments` | The server had no data at the corrupted offsets yet | It waits until the cluster is healthy |
 | `test_drain_that_becomes_impossible_is_reported` | A draining server does not rejoin its groups, so the drain was complete | It is skipped if the server has no groups and a manager has logged it as down or demoted |

@@ -13,7 +13,7 @@ import seamfs
 from local_cluster import (
     RECORD_SIZE,
     expect_errno,
-    pause_processes,
+    kill_while_replicated,
     run_seamfs,
     start_mount_process,
     wait_until,
@@ -44,28 +44,6 @@ def find_last_span_group(cluster, path):
 
 def list_members(status, group):
     return [f"server-{server_id}" for server_id in status["group_servers"][group]]
-
-
-def kill_while_replicated(cluster, select_servers):
-    """Kills and returns `select_servers(status)` while each group has three in-sync members.
-
-    Load can change the members at any time, except while all servers are paused.
-    """
-
-    def get_settled_status():
-        status = cluster.get_status()
-        return status["fully_replicated"] and status["moving_groups"] == 0 and status
-
-    def kill_if_settled():
-        servers = [node for node in cluster.list_nodes() if node.startswith("server")]
-        with pause_processes([cluster.get_process_id(server) for server in servers]):
-            if not (status := get_settled_status()):
-                return None
-            selected_servers = select_servers(status)
-            cluster.kill_nodes(*selected_servers)
-            return selected_servers
-
-    return wait_until(lambda: get_settled_status() and kill_if_settled())
 
 
 def restart_with_blank_disks(cluster, servers):

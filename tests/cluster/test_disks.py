@@ -5,7 +5,7 @@ import re
 import shutil
 import tomllib
 
-from local_cluster import run_seamfs, wait_until
+from local_cluster import kill_while_replicated, run_seamfs, wait_until
 from test_operations import fetch_metrics, run_survey
 
 KEPT_SURVEY = ("--file", "/kept", "--writers", 12, "--bytes", "100MB")
@@ -74,7 +74,7 @@ def test_survey_survives_the_loss_of_one_of_four_disks(private_cluster):
     assert cluster.get_status()["servers"][1]["incarnation"] == 1
 
     # The server also starts without the disk, and its other disks hold the rebuilt replicas.
-    cluster.kill_nodes("server-0", "server-1")
+    kill_while_replicated(cluster, lambda _status: ("server-0", "server-1"))
     cluster.start_node("server-1")
     run_survey(cluster, *KEPT_SURVEY, "--verify")
     assert any('data-2" has failed' in warning for warning in cluster.get_status()["warnings"])
