@@ -1,7 +1,5 @@
 // An append that fails for the loss of other bytes must add none, or its retry repeats the record.
 
-#include <gtest/gtest-spi.h>
-
 #include "scenarios/scenario.h"
 
 namespace seamfs::simulation {
@@ -25,11 +23,10 @@ TEST_F(AppendAfterLossTest, AppendThroughAFailedHandleAddsNoBytes) {
   EXPECT_EQ(open_file(kNodeA).append("record"), 0U);
 }
 
-// Open bug: the append cannot tell that loss from one of its own bytes.
-TEST_F(AppendAfterLossTest, AppendThatOverlapsTheDiscoveryOfALossAddsNoBytes) {
-  EXPECT_FALSE(file_a.append("record"));
-  const auto size = file_b.get_size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(size, 0U), "size");
+TEST_F(AppendAfterLossTest, SavedAppendSucceedsIfOtherBytesAreLostMeanwhile) {
+  EXPECT_EQ(file_a.append("record"), 0U);
+  EXPECT_EQ(file_b.read({0, 100}), "record");
+  EXPECT_EQ(get_error_code(file_a.sync()), EIO);
 }
 
 }  // namespace

@@ -90,17 +90,23 @@ class SessionDataClient : public DataClient {
 
   void append(HandleId id, Buffer data, bool is_lock_held, Callback<uint64_t> callback) override {
     const Handle* handle = start_operation(id, callback);
-    if (handle == nullptr || !handle->admit_append(callback)) return;
-    handle->get_file().append(std::move(data), is_lock_held, {},
-                              handle->add_loss_check(std::move(callback)));
+    if (handle == nullptr) return;
+    if (const Status status = handle->check_no_loss(); !status) {
+      return callback(std::unexpected(status.error()));
+    }
+    handle->get_file().append(std::move(data), is_lock_held, {}, std::move(callback));
   }
 
   void continue_append(HandleId id, Buffer data, PreviousPiece previous,
                        Callback<uint64_t> callback) override {
     const Handle* handle = start_operation(id, callback);
-    if (handle == nullptr || !handle->admit_append(callback)) return;
+    if (handle == nullptr) return;
+    // An adjacent piece completes a record, which an error would leave torn.
+    if (const Status status = handle->check_no_loss(); !status && !previous.is_adjacent) {
+      return callback(std::unexpected(status.error()));
+    }
     handle->get_file().append(std::move(data), /*is_lock_held=*/true, previous,
-                              handle->add_loss_check(std::move(callback)));
+                              std::move(callback));
   }
 
   void sync(HandleId id, Callback<void> callback) override {
@@ -218,18 +224,6 @@ class SessionDataClient : public DataClient {
     [[nodiscard]] const FileLayout& get_layout() const { return entry->file->get_layout(); }
     [[nodiscard]] Status check_no_loss() const {
       return entry->file->check_no_loss_since(loss_count);
-    }
-    // Returns false after failing `callback`, because add_loss_check() would fail a saved append.
-    [[nodiscard]] bool admit_append(Callback<uint64_t>& callback) const {
-      const Status status = check_no_loss();
-      if (!status) callback(std::unexpected(status.error()));
-      return status.has_value();
-    }
-    [[nodiscard]] Callback<uint64_t> add_loss_check(Callback<uint64_t> callback) const {
-      return [handle = *this, callback = std::move(callback)](Result<uint64_t> offset) mutable {
-        const Status status = handle.check_no_loss();
-        callback(status ? std::move(offset) : std::unexpected(status.error()));
-      };
     }
     [[nodiscard]] Status check_write(const ExtentList& extents) const {
       if (!extents.empty() && (extents.front().offset >= kMaxFileBytes ||

@@ -120,7 +120,7 @@ void OpenFile::save_at_size(Buffer data, PreviousPiece previous, const SizeSampl
                callback = std::move(callback)](const Status& status) mutable {
     if (status) {
       append_revision_ = revision;
-      save_or_withdraw(range, kMinRetryPause, std::move(callback));
+      save_or_withdraw(range, kMinRetryPause, add_loss_check(range, std::move(callback)));
     } else if (status.error().code == EAGAIN ||
                (status.error().code == EEXIST && !previous.is_adjacent)) {
       write_at_end(std::move(data), previous, std::move(callback));
@@ -129,6 +129,15 @@ void OpenFile::save_at_size(Buffer data, PreviousPiece previous, const SizeSampl
     }
   };
   writer_.write(copy_to_extents(range.begin, data.get_bytes()), size.revision, std::move(save));
+}
+
+Callback<uint64_t> OpenFile::add_loss_check(ByteRange range, Callback<uint64_t> callback) {
+  const auto entry = unsaved_appends_.insert(unsaved_appends_.end(), {range, Status{}});
+  return [this, entry, callback = std::move(callback)](Result<uint64_t> offset) mutable {
+    if (!entry->status && SEAMFS_RULE("P7")) offset = std::unexpected(entry->status.error());
+    unsaved_appends_.erase(entry);
+    callback(std::move(offset));
+  };
 }
 
 void OpenFile::save_or_withdraw(ByteRange range, Duration pause, Callback<uint64_t> callback) {
@@ -258,6 +267,9 @@ void OpenFile::record_loss(ByteRange range, const Error& error) {
   last_loss_ = {error.code == ENOSPC || error.code == ESTALE ? error.code : EIO,
                 fmt::format("written bytes were lost: inode={} offset={}: {}", layout_.inode,
                             range.begin, error.message)};
+  for (UnsavedAppend& append : unsaved_appends_) {
+    if (append.range.overlaps(range)) append.status = std::unexpected(last_loss_);
+  }
   // The other codes mean a truncation or a deletion, which would have removed saved bytes too.
   if (last_loss_.code == EIO && has_refused_sync_) {
     context_.session.record_loss(layout_.inode, range, last_loss_);

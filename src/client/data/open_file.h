@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include "client/data/external_leases.h"
 #include "client/data/file_reader.h"
 #include "client/data/file_writer.h"
@@ -25,7 +27,7 @@ class OpenFile : private FlushSource {
 
   // As DataClient::read().
   void read(ByteRange range, Callback<ReadResult> callback);
-  // Runs `callback` with the offset once `data` is saved or lost.
+  // Runs `callback` with the offset once `data` is saved, or with an error if any of it is lost.
   void append(Buffer data, bool is_lock_held, PreviousPiece previous, Callback<uint64_t> callback);
   void get_size(Callback<FileSize> callback);
   // Gives up the leases of `group` on `range`, then runs `task`.
@@ -44,6 +46,11 @@ class OpenFile : private FlushSource {
   [[nodiscard]] Status check_no_loss_since(uint64_t loss_count) const;
 
  private:
+  struct UnsavedAppend {
+    ByteRange range;
+    Status status;  // The loss of bytes in `range`.
+  };
+
   [[nodiscard]] int64_t get_write_time_ns() const override {
     return writer_.get_last_write_time_ns();
   }
@@ -59,6 +66,9 @@ class OpenFile : private FlushSource {
   void check_previous_piece(uint64_t end, Callback<void> callback);
   void save_at_size(Buffer data, PreviousPiece previous, const SizeSample& size,
                     Callback<uint64_t> callback);
+  // Returns a callback that fails if bytes in `range` are lost before it runs. The loss of other
+  // bytes must not fail a saved append, because its caller would repeat it.
+  Callback<uint64_t> add_loss_check(ByteRange range, Callback<uint64_t> callback);
   // Withdraws the unsaved bytes of an append that fails with ENOSPC, because its caller may retry.
   // To find out whether any is saved, it suspends the file's retries for up to `pause`.
   void save_or_withdraw(ByteRange range, Duration pause, Callback<uint64_t> callback);
@@ -81,6 +91,7 @@ class OpenFile : private FlushSource {
   WriteReclaimer reclaimer_{context_, cache_, leases_,
                             writer_,  *this,  std::bind_front(&OpenFile::record_loss, this)};
   Revision append_revision_ = 0;  // Truncations that began later follow the last appended piece.
+  std::list<UnsavedAppend> unsaved_appends_;
   uint64_t loss_count_ = 0;
   Error last_loss_;
   bool has_refused_sync_ = false;  // Since the file last had no unsaved bytes.

@@ -89,6 +89,18 @@ TEST_F(ClientLockTest, AppendFollowsATruncationBetweenItsSizeAndItsLease) {
   EXPECT_EQ(files[0].read({0, 100}), "new");
 }
 
+TEST_F(ClientLockTest, AppendFailsIfItsOwnBytesAreLost) {
+  const HoldId hold = hold_requests(0, &wire::DataRequest::has_flush);
+  const auto append = files[0].start_append("old");
+  wait_until_held(hold);
+  cluster.get_client_node(0).pause();
+  ASSERT_TRUE(files[1].save(0, "new"));
+  cluster.get_fabric().release_messages(hold);
+  cluster.get_client_node(0).resume();
+  EXPECT_EQ(get_error_code(append.wait_for_result()), EIO);
+  EXPECT_EQ(files[1].read(kRange), "new");
+}
+
 TEST_F(ClientLockTest, ConcurrentAppendsDoNotOverlap) {
   std::vector<PendingCall<uint64_t>> appends;
   appends.reserve(12);
