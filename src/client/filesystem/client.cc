@@ -401,6 +401,14 @@ OperationId Client::lock(HandleId handle, wire::LockRequest request,
     callback(std::unexpected(found.error()));
     return 0;
   }
+  // The previous holder may have deleted or changed any file before its unlock.
+  if (request.lock().kind() != wire::FileLock::APPEND &&
+      request.lock().mode() != wire::FileLock::UNLOCKED) {
+    callback = [this, callback = std::move(callback)](auto result) mutable {
+      if (result) inodes_->record_lock();
+      callback(std::move(result));
+    };
+  }
   return get_data_client().lock(found->data_handle, std::move(request), std::move(callback));
 }
 

@@ -114,6 +114,7 @@ void Client::send_namespace_request(Request request, Callback<Reply> callback,
     prefetcher_->observe_change();
   }
   auto handle_response = [this, is_change, start_time = runtime_.get_time(),
+                          lock_count = inodes_->get_lock_count(),
                           generation = sessions_->get_declared_files().get_generation(),
                           callback = std::move(callback)](auto response) mutable {
     if (is_change) {
@@ -123,8 +124,10 @@ void Client::send_namespace_request(Request request, Callback<Reply> callback,
     if (!response) return callback(std::unexpected(std::move(response.error())));
     Reply& reply = *response->mutable_namespace_reply();
     is_admin_ |= reply.is_admin();
-    if (reply.has_directory()) inodes_->insert_unless_outdated(reply.directory(), start_time);
-    if (reply.has_inode()) inodes_->insert(reply.inode());
+    if (reply.has_directory()) {
+      inodes_->insert_unless_outdated(reply.directory(), start_time, lock_count);
+    }
+    if (reply.has_inode()) inodes_->insert(reply.inode(), lock_count);
     if (reply.has_write_delay_ms()) {
       sessions_->get_declared_files().record_declaration(reply.inode().id(), generation,
                                                          reply.write_delay_ms());

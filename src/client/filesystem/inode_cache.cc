@@ -8,19 +8,20 @@ constexpr size_t kMaxEntryCount = 4096;
 
 }  // namespace
 
-void InodeCache::insert(const wire::Inode& inode) {
+void InodeCache::insert(const wire::Inode& inode, uint64_t lock_count) {
   if (entries_.size() >= kMaxEntryCount + pinned_inodes_.size()) {
     std::erase_if(entries_,
                   [this](const auto& entry) { return !pinned_inodes_.contains(entry.first); });
   }
-  entries_[inode.id()] = {inode, runtime_.get_time() + kEntryLifetime, generation_};
+  entries_[inode.id()] = {inode, runtime_.get_time() + kEntryLifetime, generation_, lock_count};
 }
 
-void InodeCache::insert_unless_outdated(const wire::Inode& inode, TimePoint request_time) {
+void InodeCache::insert_unless_outdated(const wire::Inode& inode, TimePoint request_time,
+                                        uint64_t lock_count) {
   const TimePoint expiry_time = request_time + kEntryLifetime;
   const auto entry = entries_.find(inode.id());
   if (entry != entries_.end() && entry->second.expiry_time > expiry_time) return;
-  insert(inode);
+  insert(inode, lock_count);
   entries_[inode.id()].expiry_time = expiry_time;
 }
 
@@ -32,6 +33,7 @@ void InodeCache::pin(const wire::Inode& inode) {
 const wire::Inode* InodeCache::find_fresh(InodeId inode) const {
   const auto entry = entries_.find(inode);
   const bool is_fresh = entry != entries_.end() && entry->second.generation == generation_ &&
+                        entry->second.lock_count == lock_count_ &&
                         runtime_.get_time() < entry->second.expiry_time;
   return is_fresh ? &entry->second.inode : nullptr;
 }

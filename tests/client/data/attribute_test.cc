@@ -16,6 +16,20 @@ class AttributeTest : public ClientClusterTest {
     return start_client_call<FileAttributes>(cluster, index, start).wait_for_result().value();
   }
 
+  Status remove_file(size_t index) {
+    const auto start = [](Client& client, Callback<void> done) {
+      client.remove(kRootInode, "survey", /*is_directory=*/false, std::move(done));
+    };
+    return start_client_call<void>(cluster, index, start).wait_for_result();
+  }
+
+  HoldId hold_namespace_replies(size_t index) {
+    return cluster.get_fabric().hold_messages([index](const MessageView& message) {
+      return message.destination == get_client_name(index) &&
+             message.header.manager_response().has_namespace_reply();
+    });
+  }
+
   // Pauses client 0 with an unsaved write at offset 0, until its leases have expired.
   void pause_writer() {
     const HoldId hold = hold_requests(0, &wire::DataRequest::has_flush);
@@ -105,6 +119,43 @@ TEST_F(AttributeTest, AbsentWriterKeepsTheModificationTimeThatAnotherNodeSet) {
   ASSERT_TRUE(files[0].sync());
   const int64_t time_ns = get_attributes(1).inode.modification_time_ns();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(time_ns, 12345), "time_ns");
+}
+
+TEST_F(AttributeTest, LinkCountAfterALockIncludesAnEarlierUnlink) {
+  ASSERT_EQ(get_attributes(1).inode.link_count(), 1);
+  ASSERT_TRUE(remove_file(0));
+  ASSERT_TRUE(files[1].lock(wire::FileLock::EXCLUSIVE, kWholeFile));
+  EXPECT_EQ(get_attributes(1).inode.link_count(), 0);
+}
+
+TEST_F(AttributeTest, LockRefreshesTheAttributesOfOtherFiles) {
+  ScriptedFile lock_file(cluster, 1, "lock");
+  ASSERT_EQ(get_attributes(1).inode.link_count(), 1);
+  ASSERT_TRUE(remove_file(0));
+  ASSERT_TRUE(lock_file.lock(wire::FileLock::SHARED, kWholeFile));
+  EXPECT_EQ(get_attributes(1).inode.link_count(), 0);
+}
+
+TEST_F(AttributeTest, ReplyThatALockOvertakesIsNotReused) {
+  const HoldId hold = hold_namespace_replies(1);
+  const auto refresh = start_client_call<wire::Inode>(cluster, 1, [&](Client& client, auto done) {
+    client.refresh_inode(files[1].get_inode().id(), std::move(done));
+  });
+  wait_until_held(hold);
+  ASSERT_TRUE(remove_file(0));
+  ASSERT_TRUE(files[1].lock(wire::FileLock::EXCLUSIVE, kWholeFile));
+  cluster.get_fabric().release_messages(hold);
+  ASSERT_EQ(refresh.wait_for_result().value().link_count(), 1);
+  EXPECT_EQ(get_attributes(1).inode.link_count(), 0);
+}
+
+// Expected failure: journal/stale-link-count-after-a-lock.md.
+TEST_F(AttributeTest, LinkCountAfterALockIsCurrentWithoutAManager) {
+  ASSERT_TRUE(remove_file(0));
+  hold_namespace_replies(1);
+  ASSERT_TRUE(files[1].lock(wire::FileLock::EXCLUSIVE, kWholeFile));
+  const uint32_t link_count = get_attributes(1).inode.link_count();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(link_count, 0), "link_count");
 }
 
 TEST_F(AttributeTest, SizeIncludesTheUnsavedWriteOfAnotherNode) {
