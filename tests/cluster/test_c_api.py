@@ -359,6 +359,50 @@ def test_exit_handler_can_write_in_a_program_that_uses_openssl(
     assert read(open_file(client, unique_name), 100, 0) == b"late"
 
 
+UNFLUSHED_STREAM_PROGRAM = r"""
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <seamfs/seamfs.h>
+#include <stdio.h>
+
+static ssize_t write_bytes(void* file, const char* bytes, size_t length) {
+  return seamfs_pwrite(file, bytes, length, 0) < 0 ? 0 : length;
+}
+
+int main(int argument_count, char** arguments) {
+  seamfs_client* client;
+  seamfs_file* file;
+  if (seamfs_connect(arguments[1], NULL, &client) < 0) return 1;
+  if (seamfs_open(client, arguments[2], O_WRONLY | O_CREAT, 0644, &file) < 0) return 1;
+  FILE* stream = fopencookie(file, "w", (cookie_io_functions_t){.write = write_bytes});
+  return fputs("buffered", stream) < 0;
+}
+"""
+
+
+@pytest.fixture
+def unflushed_stream_stderr(cluster, unique_name, tmp_path):
+    """Runs a program that exits with bytes for `unique_name` in a stdio buffer."""
+    program = tmp_path / "program"
+    options = [f"-I{REPOSITORY}/include", f"-Wl,-rpath,{LIBRARY.parent}", "-o", program]
+    subprocess.run(
+        ["cc", *options, "-xc", "-", "-xnone", LIBRARY],
+        input=UNFLUSHED_STREAM_PROGRAM.encode(),
+        check=True,
+    )
+    command = [program, cluster.client_file, unique_name]
+    return subprocess.run(command, check=True, timeout=120, stderr=subprocess.PIPE).stderr.decode()
+
+
+def test_exit_reports_the_bytes_of_an_unflushed_stream(unflushed_stream_stderr):
+    assert "a write was not saved at exit" in unflushed_stream_stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/stdio-buffer-at-exit.md")
+def test_exit_saves_the_bytes_of_an_unflushed_stream(unflushed_stream_stderr, client, unique_name):
+    assert read(open_file(client, unique_name), 100, 0) == b"buffered"
+
+
 def test_thread_cancellation_waits_until_the_call_returns(private_cluster, unique_name):
     private_cluster.start("--servers", 3)
     server_ids = [private_cluster.get_process_id(f"server-{index}") for index in range(3)]

@@ -6,6 +6,7 @@
 #include "client/api/batch_read.h"
 #include "client/api/batch_write.h"
 #include "client/api/c_objects.h"
+#include "client/api/exit_handler.h"
 #include "client/api/open_path.h"
 #include "client/api/permissions.h"
 #include "client/api/posix_types.h"
@@ -95,6 +96,7 @@ int seamfs_close(seamfs_file* file) {
 }
 
 ssize_t seamfs_pwrite(seamfs_file* file, const void* buffer, size_t length, uint64_t offset) {
+  report_write_after_exit();
   if (file != nullptr && (file->flags & O_APPEND) != 0) {
     return seamfs_append(file, buffer, length, nullptr);
   }
@@ -111,6 +113,7 @@ ssize_t seamfs_pwrite(seamfs_file* file, const void* buffer, size_t length, uint
 }
 
 ssize_t seamfs_pwrite_batch(seamfs_file* file, seamfs_write_request* requests, size_t count) {
+  report_write_after_exit();
   return run_c_call({file}, [&]() -> Result<ssize_t> {
     SEAMFS_RETURN_IF_ERROR(check_writable(file));
     if ((file->flags & O_APPEND) != 0) {
@@ -135,6 +138,7 @@ ssize_t seamfs_pwrite_batch(seamfs_file* file, seamfs_write_request* requests, s
 }
 
 ssize_t seamfs_append(seamfs_file* file, const void* buffer, size_t length, uint64_t* offset) {
+  report_write_after_exit();
   return run_c_call({file}, [&]() -> Result<size_t> {
     SEAMFS_RETURN_IF_ERROR(check_writable(file));
     SEAMFS_RETURN_IF_ERROR(check_buffer(buffer, length));

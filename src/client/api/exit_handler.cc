@@ -7,6 +7,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <future>
+#include <string_view>
 #include <thread>
 
 #include "client/api/fork_detector.h"
@@ -102,6 +103,16 @@ void disconnect_at_exit(const std::shared_ptr<BlockingClient>& client) {
 
 void block_during_exit() {
   while (exiting_thread != 0 && exiting_thread != gettid()) pause();
+}
+
+void report_write_after_exit() {
+  static std::atomic<bool> is_reported = false;
+  if (exiting_thread == 0 || exiting_thread != gettid() || is_reported.exchange(true)) return;
+  // The caller may be the flush of a stream, so this takes no lock of stdio.
+  constexpr std::string_view kMessage =
+      "seamfs: a write was not saved at exit: the client has disconnected; "
+      "call fflush or fclose before exit\n";
+  std::ignore = write(STDERR_FILENO, kMessage.data(), kMessage.size());
 }
 
 }  // namespace seamfs

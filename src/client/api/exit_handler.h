@@ -14,4 +14,8 @@ void disconnect_at_exit(const std::shared_ptr<BlockingClient>& client);
 // with the process, as it would in a system call, and sees no error that the exit has caused.
 void block_during_exit();
 
+// Call before each write. Reports the first one of the exiting thread after exit() has closed the
+// sessions on stderr: the final flush of the stdio streams discards its error.
+void report_write_after_exit();
+
 }  // namespace seamfs
