@@ -2,6 +2,7 @@
 
 import shutil
 
+import pytest
 from local_cluster import run_seamfs, wait_until
 from test_operations import KEPT_SURVEY, run_survey
 
@@ -26,7 +27,8 @@ def test_all_indexes_are_rebuilt_and_missing_segments_repaired(private_cluster):
     run_survey(private_cluster, *KEPT_SURVEY, "--verify")
 
 
-def test_status_reports_segments_that_no_replica_has(private_cluster):
+def destroy_all_replicas(private_cluster):
+    """Returns once `seamfs status` reports the damage on every server."""
     private_cluster.start("--servers", 3)
     run_survey(private_cluster, *KEPT_SURVEY, "--keep")
     private_cluster.wait_until_healthy()  # A server that has stalled may lack segments until then.
@@ -46,3 +48,15 @@ def test_status_reports_segments_that_no_replica_has(private_cluster):
         )
 
     wait_until(is_damage_reported)
+
+
+def test_status_reports_segments_that_no_replica_has(private_cluster):
+    destroy_all_replicas(private_cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="holes reads only the index")
+def test_holes_fails_for_records_that_no_replica_has(private_cluster):
+    destroy_all_replicas(private_cluster)
+    file = (private_cluster.client_file, "kept", "--header-size", 3600, "--record-size", 47008)
+    if run_seamfs("holes", *file, check=False).returncode == 0:
+        pytest.fail("holes calls the file complete")
