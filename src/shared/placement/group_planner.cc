@@ -171,7 +171,11 @@ std::optional<wire::Group> apply_in_sync_request(const ClusterMap& map, TargetId
     member.set_disk_id(*disk_id);
   }
   raise_committed_version(group, decode_version(request.committed_version()));
-  if (request.has_gap()) add_history_gap(group, found->second, request.gap());
+  // The primary repeats its gap in every request. A member that leaves later was not absent.
+  if (request.has_gap() && std::ranges::count(group.gaps(), request.gap().lease_epoch(),
+                                              &wire::HistoryGap::lease_epoch) == 0) {
+    add_history_gap(group, found->second, request.gap());
+  }
   group.set_epoch(revision);
   return group;
 }

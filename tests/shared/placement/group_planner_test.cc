@@ -265,6 +265,25 @@ TEST(InSyncRequestTest, ChangesEpochAndKeepsLeaseEpoch) {
   EXPECT_EQ(group->lease_epoch(), cluster.map.groups.at(0).lease_epoch());
 }
 
+TEST(InSyncRequestTest, GapNamesOnlyTheDisksThatItsRecoveryLacked) {
+  PlannedCluster cluster(3, 3, 1);
+  wire::Group& group = cluster.map.groups.at(0);
+  for (wire::Member& member : *group.mutable_in_sync()) {
+    member.set_disk_id(100 + member.target());
+    cluster.map.targets.at(member.target()).set_disk_id(member.disk_id());
+  }
+  const auto apply_request = [&](const std::set<ServerId>& servers, uint64_t lease_epoch) {
+    wire::InSyncRequest request = cluster.make_request(0, servers);
+    request.mutable_gap()->set_lease_epoch(lease_epoch);
+    group = apply_in_sync_request(cluster.map, 0, request, ++cluster.map.revision).value();
+    return group.gaps().rbegin()->absent_disks();
+  };
+  EXPECT_THAT(apply_request({0, 1, 2}, 1), IsEmpty());
+  EXPECT_THAT(apply_request({0, 1}, 1), IsEmpty());
+  EXPECT_THAT(apply_request({0, 2}, 2), testing::ElementsAre(101));
+  EXPECT_THAT(apply_request({0, 1}, 2), testing::ElementsAre(101));
+}
+
 TEST(InSyncRequestTest, RefusesRequestsThatBreakARule) {
   PlannedCluster cluster(3, 3, 1);
   cluster.add_server(3, 3);
