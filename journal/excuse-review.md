@@ -30,6 +30,17 @@ the whole timeout at `session_timeout` less 2 s. The extra second now needs such
 - The 4 etcd seeds keep every copy and refuse service. No test runs `seamfs recover` on that state.
 - After `accept-loss`, fstat can return a size below the saved end (8 of 60 seeds). Reads past it fail with `EIO`.
 
+## Later changes
+
+| Test | What passed | Now |
+|---|---|---|
+| `SlowResourceTest` | With a link at a third of its rate: three times the healthy latency, and no note for a slow sender | Twice the latency, as for every fault, and a note |
+| `metadata_loss` | Any server that exited with `EEXIST` was restarted, and other exits were ignored | An exit needs `EEXIST` and an earlier start on blank disks: 2 in 1,000 seeds |
+| `metadata_loss` | Any demand for `--accept-loss` was followed | It needs blank disks, or a backup file after an earlier recovery: 12 in 1,000 seeds |
+
+`mount_calls.py` still repeats a call after `ESTALE`, but only one that the mount cannot inspect, as docs/mount.md tells programs to.
+Each attempt can lose a new race, so a lower limit than 100 would fail by timing.
+
 ## Product faults found
 
 - **fstat failed with `ESTALE`** on a mount after another node's truncate, while the managers were absent for 2.5 s.

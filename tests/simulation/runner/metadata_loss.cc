@@ -147,14 +147,18 @@ class MetadataLoss {
     });
   }
 
-  // As systemd does.
-  void restart_exited_servers() {
+  // As systemd does. Only the registration of a process on blank disks may make a server exit.
+  Status restart_exited_servers() {
     for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
       const std::optional<Error>& error = cluster_.get_server_error(index);
-      if (!error || error->code != EEXIST) continue;
+      if (!error) continue;
+      if (error->code != EEXIST || !has_used_blank_disks_) {
+        return make_violation("a server has exited\n  server={}: {}", index, error->message);
+      }
       cluster_.start_server(index);
       fault_end_ = std::max(fault_end_, cluster_.get_time());
     }
+    return {};
   }
 
   Result<wire::RecoveryReport> run_recovery(const RecoveryCommand::Options& options) {
@@ -176,7 +180,7 @@ class MetadataLoss {
     std::string last_error;
     for (int attempt = 0; attempt < kMaxOperatorAttempts;) {
       cluster_.run_for(random_.draw_duration(0s, 5s));
-      restart_exited_servers();
+      SEAMFS_RETURN_IF_ERROR(restart_exited_servers());
       const bool have_faults_ended = cluster_.get_time() > fault_end_ + 6s;
       attempt += have_faults_ended ? 1 : 0;
       // Otherwise the recovery would prefer a newer backup to the file.
@@ -186,9 +190,16 @@ class MetadataLoss {
       cluster_.print_trace("OPERATOR recover: accepts_loss={}: {}", options.accepts_loss,
                            last_error);
       if (get_error_code(report) == EALREADY && have_faults_ended) return {};
-      // The messages ask for this. A blank disk that was filled and then removed stays missing.
-      options.accepts_loss |= get_error_code(report) == ENOTRECOVERABLE ||
-                              (get_error_code(report) == ENXIO && have_faults_ended);
+      has_recovered_ |= report.has_value();
+      // A blank disk that was filled and then removed stays missing.
+      const bool requires_loss = get_error_code(report) == ENOTRECOVERABLE ||
+                                 (get_error_code(report) == ENXIO && have_faults_ended);
+      // Only blank disks, or an earlier recovery that conflicts with the file, excuse that.
+      const bool may_conflict = has_recovered_ && !options.backup_file.empty();
+      if (requires_loss && !has_used_blank_disks_ && !may_conflict) {
+        return make_violation("the recovery needs --accept-loss\n  {}", last_error);
+      }
+      options.accepts_loss |= requires_loss;
     }
     return make_violation("the recovery fails\n  {}", last_error);
   }
@@ -199,6 +210,7 @@ class MetadataLoss {
   RecoveryCommand command_{cluster_};
   ClusterOperator operator_{cluster_};
   bool has_used_blank_disks_ = false;
+  bool has_recovered_ = false;
   std::set<uint64_t> removed_disks_;
   std::vector<SimulatedMetadata::Contents> stores_;
   std::vector<std::string> backup_files_;
