@@ -38,6 +38,8 @@ Fewer groups leave more servers for fragments, and were expected to win. The str
 
 ## The seed sweep of f82c94a
 
+[seed-sweeps.md](seed-sweeps.md) and [old-fragment-disks.md](old-fragment-disks.md) have the causes that were found later.
+
 | Mode | Count | Failure | Seeds | Cause |
 |---|---|---|---|---|
 | Default, 104,000 | 3 | No progress | 12001762, 12053282, 12087638 | In the first two, the simulated operator omitted `remove-server`. Fixed. |

@@ -23,7 +23,8 @@ short of parity after one lost disk and a power loss, which is far more likely.
 
 ## The first large sweep
 
-99,180 seeds in each mode at 2e1bdb7. Check that commit out to reproduce them.
+99,180 seeds in each mode at 2e1bdb7. Check that commit out to reproduce them. The last section has the causes of those that
+were not examined then.
 
 | Mode | Count | Failure | Seeds | Cause |
 |---|---|---|---|---|
@@ -40,3 +41,31 @@ short of parity after one lost disk and a power loss, which is far more likely.
 
 `DiskSwapper` changed at most m servers of a cluster with stripes, which hid a loss that the fault campaign found.
 The limit and the remaining cause above are gone; see [stripe-maintainer.md](stripe-maintainer.md).
+
+## Causes that were found later
+
+These are from traces of 2e1bdb7, with `--trace` and the mode above.
+
+| Seeds | Error of | Cause |
+|---|---|---|
+| 7000734, 7075169 | Harness | After a manager failover it applied a snapshot that omits the placement to its own map, which differed from the receiver's. A server that had returned thus stayed down there. It now tracks each receiver's placement. |
+| 7045811 | Product | With three fragments of a 7 + 3 stripe on replaced disks, repair rebuilt two others, and deleted their originals as duplicates. One of the new holders was then erased, which left six. A duplicate is now deleted only from a complete stripe. |
+| 7091765 | Simulated operator | Six disks of two servers were blank or old. The coordinator reported a lost stripe from 15 s on, so the set was never repaired. The operator returned only disks that a group named, and accepted no loss. It now also returns those of a set. |
+
+An independent tester, a model, traced the following. Their causes were not checked again.
+
+| Seeds | Error of | Cause | Test |
+|---|---|---|---|
+| 7056845, 9010709 | Product | Repair deleted a duplicate of an incomplete stripe | [All placements](stripe-maintainer.md) |
+| 7014355, 9011074 | Product | A set counted as repaired although a stripe had no reachable fragment | `SetIsNotRepairedWhileAllHoldersOfAStripeAreDownOrBlank` |
+| 7022530, 7059857, 7059829 | Product | Repair's rewrite outranked the newest disk | `RewriteDoesNotSupersedeTheNewestDisk` |
+| 7030772, 7052305, 9007931 | Product | Two drained disks rejoined in turn, and the new epochs starved the collector | `DrainedDisksWithRemainingFragmentsDoNotRejoinInTurn` |
+| 9015744 | Product | A server that was cut off claimed for 2 s that it relayed keepalives | Not identified |
+| 7022661 | Harness | The outdated map, as above | |
+| 7040124, 9036556 | Checker | It missed an eviction | |
+| 7046129 | Checker | Its timeout was too short | |
+| 7062379, 7015195 | Checker | It missed a stripe that the cleaner wrote at the last moment | |
+
+Nine seeds with `EIO` from too few fragments were not recorded, and remain unexplained. So do 12087638 and 12090145 of
+[a later sweep](fleet-spans.md#the-seed-sweep-of-f82c94a), whose commit is not in the repository. All recorded seeds now pass in both
+modes, which proves nothing about their causes, because their events have changed.
