@@ -44,20 +44,33 @@ def test_survey_waits_for_compaction_of_deleted_file(private_cluster):
 def write_refused_bytes(cluster, path):
     """Fills `cluster` with the reservation "reserved", then writes 3 MiB to `path`."""
     run_seamfs("reserve", cluster.client_file, "reserved", get_free_bytes(path.parent) - 4 * MIB)
-    command = ["dd", "if=/dev/zero", f"of={cluster.mount()}/filler", "bs=1M", "oflag=sync"]
-    subprocess.run([*command, "count=1000"], check=False)
-    with contextlib.suppress(OSError):
-        path.write_bytes(b"r" * 3 * MIB)
+    filler_mount = cluster.mount()
+
+    def is_write_refused():
+        filler = filler_mount / f"filler-{os.urandom(8).hex()}"
+        command = ["dd", "if=/dev/zero", f"of={filler}", "bs=1M", "oflag=sync", "count=1000"]
+        subprocess.run(command, check=False)
+        try:
+            path.write_bytes(b"r" * 3 * MIB)
+        except OSError as error:
+            assert error.errno == errno.ENOSPC, error
+            return True
+        os.truncate(path, 0)  # A server that was down during the fill has returned with space.
+        return False
+
+    wait_until(is_write_refused)
 
 
-def test_fsync_reports_lost_bytes_of_a_closed_file(private_cluster, small_mount, tmp_path, capfd):
-    with start_mount_process(private_cluster, tmp_path) as process:
+def test_fsync_reports_lost_bytes_of_a_closed_file(private_cluster, small_mount, tmp_path):
+    log = private_cluster.directory / "mount.log"  # A poll of capfd can drop a concurrent write.
+    redirection = ["sh", "-c", 'exec "$@" 2>"$0"', log]
+    with start_mount_process(private_cluster, tmp_path, redirection) as process:
         write_refused_bytes(private_cluster, tmp_path / "file")
         process.send_signal(signal.SIGSTOP)
         run_seamfs("seal", private_cluster.client_file, "file")
         run_seamfs("unreserve", private_cluster.client_file, "reserved")
         process.send_signal(signal.SIGCONT)
-        wait_until(lambda: " are lost" in capfd.readouterr().err)
+        wait_until(lambda: " are lost" in log.read_text())
         time.sleep(6)  # The mount must detect the loss of the other ranges before the open.
         run_seamfs("unseal", private_cluster.admin_file, "file")
         assert (tmp_path / "file").read_bytes().count(b"r") < 3 * MIB
