@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "shared/protocol/features.h"
+
 namespace seamfs {
 namespace {
 
@@ -29,6 +31,16 @@ TEST(MaintenanceTest, DrainOfAReplacedDiskIsRefusedWhileStripesAreLost) {
   EXPECT_FALSE(check_drain(health, {0}));
   target.set_is_removed(true);
   EXPECT_TRUE(check_drain(health, {0}));
+}
+
+TEST(MaintenanceTest, ReplacedServerIsAWarningOnlyAfterTheUpgrade) {
+  wire::ClusterStatus status;
+  status.mutable_map()->add_targets()->set_is_out(true);
+  const auto has_message = testing::Contains(testing::HasSubstr("retire it"));
+  EXPECT_THAT(assess_health(status).warnings, testing::IsEmpty());
+  EXPECT_THAT(assess_health(status).notes, has_message);
+  status.mutable_map()->set_enabled_features(kFormat3Feature);
+  EXPECT_THAT(assess_health(status).warnings, has_message);
 }
 
 // As during a move within rack-0, while the assigned member in a third rack is in its resync.
