@@ -7,6 +7,6 @@
   disk that the recovery had lacked, which retains stripes.
 - **Fix.** The manager records a gap once. Every later member has been compared with that recovery.
 - **Test.** `GapNamesOnlyTheDisksThatItsRecoveryLacked`.
-- **Side effect.** Seed 7091765 beyond the fault model then failed with an unreferenced stripe. An unfinished scrub had met a lost stripe, and
+- **Side effect.** Seed 7091765 beyond the fault model then failed with an unreferenced stripe, as did 70000991. An unfinished scrub had met a lost stripe, and
   its finding retains the file's stripes until the next scrub. The simulated operator now runs that scrub, as the manual says. The check is unchanged.
 - **Cost.** None.

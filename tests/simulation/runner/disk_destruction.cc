@@ -42,12 +42,6 @@ class DiskDestruction {
     if (!std::ranges::all_of(records_, &Record::has_remaining_copy)) operator_.salvage_files();
     SEAMFS_RETURN_IF_ERROR(check_records());
     SEAMFS_RETURN_IF_ERROR(check_new_file());
-    // An earlier scrub may have met a lost stripe. The file's stripes stay until the next one.
-    if (!lost_stripes_.empty() && !operator_.get_status().inconsistent_inodes().empty()) {
-      wire::ManagerRequest request;
-      request.mutable_start_scrub();
-      cluster_.send_admin_request(std::move(request));
-    }
     return check_replicas(cluster_, lost_stripes_);
   }
 

@@ -1,5 +1,6 @@
 #include "simulation/runner/replica_checker.h"
 
+#include "simulation/cluster/cluster_operator.h"
 #include "simulation/cluster/scripted_file.h"
 #include "simulation/model/checker.h"
 
@@ -107,6 +108,14 @@ Status compare_all_groups(SimulatedCluster& cluster, const StripeAddresses& lost
   return status;
 }
 
+// A scrub that has met a lost stripe retains the file's other stripes until the next scrub.
+void repeat_scrub_with_findings(SimulatedCluster& cluster) {
+  if (ClusterOperator(cluster).get_status().inconsistent_inodes().empty()) return;
+  wire::ManagerRequest request;
+  request.mutable_start_scrub();
+  cluster.send_admin_request(std::move(request));
+}
+
 }  // namespace
 
 Status check_replicas(SimulatedCluster& cluster, const StripeAddresses& lost_stripes) {
@@ -121,6 +130,7 @@ Status check_replicas(SimulatedCluster& cluster, const StripeAddresses& lost_str
     if (elapsed_time >= kRepairTimeout &&
         !status.error().message.starts_with(kUnreferencedStripeMessage))
       break;
+    if (elapsed_time == kRepairTimeout / 3) repeat_scrub_with_findings(cluster);
     cluster.run_for(500ms);
     status = compare_all_groups(cluster, lost_stripes);
   }
