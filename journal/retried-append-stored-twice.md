@@ -10,8 +10,8 @@
 - **Rejected.** Returning success at once, because an append is saved on return. Truncating the saved part, which other nodes may have
   read or written behind. Waiting without the reserve: an appender often meets its first full group at a chunk boundary.
   Letting it take only half a margin beside a reservation: 4 of 24 appenders on real processes then waited.
-- **Cost.** One more round trip before `ENOSPC`, and two protocol fields. The rest of such an append may take space that is
-  reserved for another file. If that quarter is used up, as after another program has
+- **Cost.** One more round trip before `ENOSPC`, and two protocol fields. The rest of such an append, if it has
+  [at most 4 MiB](large-appends-take-a-reservation.md), may take space that is reserved for another file. If that quarter is used up, as after another program has
   filled the disk, or the full server runs 0.2.0, such an append waits for space. It holds the file's append lock meanwhile, and on a
   mount the inode lock.
 - **Tests.** `SavedAppendSucceedsIfOnlyItsResendIsRefused` failed without the fix. `PartlySavedAppendWaitsForSpaceAndStoresOneRecord`

@@ -12,6 +12,14 @@ constexpr Duration kRetryInterval = std::chrono::milliseconds(250);
 constexpr Duration kSpaceTimeout = std::chrono::seconds(2);
 // For each file and group, once a flush has been accepted again.
 constexpr uint64_t kMaxInFlightBytes = 2 * kMiB;
+// A longer append may exceed the margin that protects other files' reservations.
+constexpr uint64_t kMaxSmallAppendBytes = 4 * kMiB;
+
+// A flush with `completes_append` ignores reservations (M10).
+bool may_use_reserve(const ClusterMap& map, InodeId inode, ByteRange append_range) {
+  return append_range.size() <= kMaxSmallAppendBytes || map.reserved_bytes.empty() ||
+         map.reserved_inodes.contains(inode);
+}
 
 }  // namespace
 
@@ -161,9 +169,11 @@ void SpaceWaiter::resend_first_flush(GroupQueue& queue) {
   const FileLayout layout = flush.layout;
   ExtentList extents = flush.extents;
   const int64_t write_time_ns = flush.write_time_ns;
-  const bool completes_append = std::ranges::any_of(extents, [&](const Extent& extent) {
-    return extent.get_range().overlaps(files_.at(layout.inode).incomplete_append);
-  });
+  const ByteRange append_range = files_.at(layout.inode).incomplete_append;
+  const bool completes_append = may_use_reserve(map_, layout.inode, append_range) &&
+                                std::ranges::any_of(extents, [&](const Extent& extent) {
+                                  return extent.get_range().overlaps(append_range);
+                                });
   const uint64_t byte_count = kKiB + count_bytes(extents);
   queue.in_flight_bytes += byte_count;
   auto handle_reply = [this, &queue, byte_count,
