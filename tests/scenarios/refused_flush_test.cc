@@ -442,6 +442,8 @@ TEST_F(RefusedFlushTest, TruncationToZeroClearsTheLossOfAClosedFile) {
   EXPECT_EQ(get_error_code(open_file(kNodeA).sync()), EIO);
   ScriptedFile reopened = open_file(kNodeA);
   ASSERT_OK(reopened.truncate(0));
+  // Before the rewrite, which would end the loss without the truncate.
+  ASSERT_OK(open_for_process(1).sync());
   ASSERT_OK(save_range(reopened, kRecord));
 }
 
