@@ -147,9 +147,12 @@ std::optional<RebuildShortfall> find_rebuild_shortfall(const ClusterMap& map,
   const HostBytes stored_bytes_by_host = sum_by_host(map, space, &TargetSpace::stored_bytes);
   const uint64_t stored_bytes = compute_file_bytes(map, stored_bytes_by_host);
   if (stored_bytes <= remaining_bytes) return std::nullopt;
-  return RebuildShortfall{
-      std::string(largest_host), stored_bytes - remaining_bytes,
-      compute_replicated_bytes(stored_bytes_by_host) > compute_replicated_bytes(hosts)};
+  const uint64_t file_bytes = stored_bytes - remaining_bytes;
+  const uint64_t replicated_bytes = compute_replicated_bytes(stored_bytes_by_host);
+  const uint64_t excess_replicated_bytes =
+      replicated_bytes - std::min(replicated_bytes, compute_replicated_bytes(hosts));
+  return RebuildShortfall{std::string(largest_host), file_bytes,
+                          std::min(file_bytes, excess_replicated_bytes)};
 }
 
 }  // namespace seamfs

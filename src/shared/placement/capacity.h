@@ -38,9 +38,9 @@ std::map<TargetId, uint64_t> distribute_file_bytes(const ClusterMap& map, const 
 struct RebuildShortfall {
   std::string host;
   uint64_t file_bytes = 0;  // Deleting these would make the rebuild fit.
-  // False if the rebuild would fit in case the disks hold replicas, which their reports do not tell
-  // from fragments. `file_bytes` assumes the best coding.
-  bool is_certain = false;
+  // `file_bytes` assumes the best coding. This lower bound also holds if the disks hold replicas,
+  // which their reports do not tell from fragments.
+  uint64_t min_file_bytes = 0;
 };
 // Returns the failure domain whose data the others are furthest from having space for, if any.
 // With three failure domains there is no rebuild, and the result is empty.

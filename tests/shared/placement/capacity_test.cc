@@ -103,5 +103,17 @@ TEST(CapacityTest, RebuildShortfallCountsNarrowerStripes) {
   }
 }
 
+// Three of four servers can hold the replicas of disks that are up to 72% full.
+TEST(CapacityTest, MinRebuildShortfallCountsOnlyReplicasThatDoNotFit) {
+  PlannedSets cluster(4);
+  const auto get_min_file_bytes = [&](int percent) {
+    cluster.fill_disks(percent);
+    const auto shortfall = find_rebuild_shortfall(cluster.map, cluster.space);
+    return shortfall.value_or(RebuildShortfall{}).min_file_bytes;
+  };
+  EXPECT_EQ(get_min_file_bytes(71), 0);
+  EXPECT_NEAR(get_min_file_bytes(75), 4 * 0.03 * kDiskBytes / 3, kMiB);
+}
+
 }  // namespace
 }  // namespace seamfs

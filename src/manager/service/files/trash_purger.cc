@@ -96,8 +96,8 @@ uint64_t TrashPurger::compute_shortage_bytes() {
   }
   uint64_t shortage_bytes = reserve_bytes - std::min(reserve_bytes, capacity.free_bytes);
   if (const auto shortfall = find_rebuild_shortfall(state_.map, space);
-      shortfall && shortfall->is_certain && has_all_disks) {
-    shortage_bytes = std::max(shortage_bytes, shortfall->file_bytes);
+      shortfall && has_all_disks) {
+    shortage_bytes = std::max(shortage_bytes, shortfall->min_file_bytes);
   }
   for (const auto& [time, byte_count] : recent_purges_) {
     shortage_bytes -= std::min(shortage_bytes, byte_count);
