@@ -1,7 +1,10 @@
 """The operator's gates: drains, maintenance windows and dead servers."""
 
+import re
+
 import pytest
 from local_cluster import run_seamfs, wait_until
+from test_operations import fetch_metrics
 
 SURVEY = ("--file", "/kept", "--writers", 4, "--bytes", "20MB")
 
@@ -100,3 +103,25 @@ def test_no_server_is_safe_to_stop_right_after_others_are_killed(private_cluster
     private_cluster.kill_nodes(*(f"server-{index}" for index in range(1, 6)))
     wait_until(lambda: private_cluster.get_status_without_demotions()["problems"])
     assert "not safe to stop" in run_admin(private_cluster, "maintenance", 0, "--check").stderr
+
+
+def test_metric_counts_groups_whose_replicas_share_a_failure_domain(private_cluster):
+    cluster = private_cluster
+    cluster.start("--servers", 3)
+    cluster.wait_until_healthy()
+    cluster.kill_nodes("server-0")
+    path = cluster.directory / "server-0" / "node.toml"
+    pattern = r"failure_domain = .*"
+    setting = re.search(pattern, (cluster.directory / "server-1" / "node.toml").read_text())[0]
+    path.write_text(re.sub(pattern, setting, path.read_text()))
+    cluster.start_node("server-0")
+
+    def is_reported():
+        status = cluster.get_status()
+        count = status["groups"]
+        message = f"{count} of {count} groups have several replicas in one failure domain"
+        metrics = fetch_metrics(cluster, f"manager-{status['leading_manager']}")
+        has_metric = f"\nseamfs_manager_degraded_groups {count}\n" in metrics
+        return has_metric and any(message in problem for problem in status["problems"])
+
+    wait_until(is_reported)

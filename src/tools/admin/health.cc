@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "shared/cluster/cluster_map.h"
+#include "shared/cluster/failure_domains.h"
 #include "shared/cluster/statistics.h"
 #include "tools/admin/loss_report.h"
 #include "tools/admin/maintenance.h"
@@ -120,15 +121,6 @@ void assess_server(ServerHealth& server, Health& health) {
     health.problems.push_back(fmt::format("{} is down. Read its log and restart it. {}", name,
                                           describe_rebuild(entry.server(), is_awaited)));
   }
-}
-
-// In-sync members share a failure domain during a move within it, or after a change of the setting.
-bool has_separate_domains(const ClusterMap& map, const wire::Group& group) {
-  std::set<std::string> domains;
-  for (const wire::Member& member : group.in_sync()) {
-    if (map.is_running(member)) domains.insert(map.targets.at(member.target()).host());
-  }
-  return std::ssize(domains) >= kReplicaCount;
 }
 
 }  // namespace
