@@ -27,5 +27,6 @@
     The tested kernel runs with `preempt=none`.
   - A late LOOKUP of the probe that raises the size just before the mount drops the old last page.
 - **Open stall.** If the outdated size lies in the file's last page, the read of that page and the append still wait 2 s for each other.
+  With two appenders and repeated truncates, an independent tester of the fix, a model, saw stalls of 32 to 67 s, and of 30 to 38 s before the fix. Their cause is not traced.
   They returned the right bytes in 32 rounds.
 - **Cost.** One lookup for an append at an outdated, larger size, and one size query for the first such append after a truncate.

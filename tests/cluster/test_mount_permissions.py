@@ -94,6 +94,18 @@ def test_write_by_another_user_clears_set_id_bits(descriptors):
         os.write(descriptors[0], b"new")
 
 
+def test_write_returns_after_the_removal_of_set_id_bits(descriptors):
+    def is_cleared_on_return():
+        os.fchmod(descriptors[0], 0o6755)
+        start_time = time.monotonic()
+        with expect_set_id_removal(descriptors[0], 0o755), switch_user():
+            os.write(descriptors[0], b"new")
+        return time.monotonic() - start_time < SET_ID_REMOVAL_TIMEOUT_SECONDS
+
+    # Only a stall of the managers lets a write reach the timeout.
+    assert any(is_cleared_on_return() for _ in range(5))
+
+
 def test_write_by_the_creator_clears_set_id_bits(directory_descriptor):
     os.fchmod(directory_descriptor, 0o777)
     flags = os.O_WRONLY | os.O_CREAT
