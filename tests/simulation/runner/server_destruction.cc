@@ -48,18 +48,14 @@ Status FaultInjector::destroy_servers(size_t count) {
                  return std::ranges::any_of(entry.second.targets(), is_on_server);
                });
       });
-  // A drained server counts toward no majority, so fewer losses can leave a lost server up.
+  // A drained server counts toward no majority, so fewer losses can be a majority.
   size_t counted_server_count = 0;
-  bool is_lost_server_up = false;
   for (size_t server = 0; server < cluster_.get_server_count(); ++server) {
     if (!cluster_.get_map().targets.contains(server)) continue;
     const wire::Target& target = cluster_.get_map().targets.at(server);
     if (destroyed.contains(server) || !target.is_draining()) ++counted_server_count;
-    is_lost_server_up |= destroyed.contains(server) && target.is_up();
   }
-  const bool is_majority_lost =
-      2 * destroyed.size() >
-      (is_lost_server_up ? counted_server_count : cluster_.get_server_count());
+  const bool is_majority_lost = 2 * destroyed.size() > counted_server_count;
   ClusterOperator administrator(cluster_);
   const auto advises_removal = [&administrator] {
     return std::ranges::any_of(
@@ -70,7 +66,7 @@ Status FaultInjector::destroy_servers(size_t count) {
     for (const size_t server : destroyed) {
       wire::ManagerRequest request;
       request.mutable_remove_server()->set_server(server);
-      for (int attempt = 0; attempt < 30 && cluster_.get_map().targets.at(server).is_up();
+      for (int attempt = 0; attempt < 30 && !cluster_.get_map().targets.at(server).is_out();
            ++attempt) {
         cluster_.send_admin_request(request);
         cluster_.run_for(1s);
