@@ -15,6 +15,7 @@ The first cause is fixed. The second is open, with no attempt.
 - **Second cause.** Plain writes of four clients at once exceed the limit too: each disk stored 26 MiB, against 13 MiB for one client.
   Only the primary checks a replicated write, against its own disk. Presumably the primaries each admit the same space before the
   others' bytes arrive, which was not traced. On six servers with stripes the same writes took no reserved space.
+  One client's write or append of 100 MiB did, on disks of 256 MiB: they stored about 30 MiB each. That cause was not traced either.
 - **A disk's reserve** is exceeded in the same way. In the simulator, four writes or four appends of 24 MiB use all 4 MiB of it, and every
   target then leaves its groups because a write does not complete. On three real servers of 256 MiB, 16 writes of 40 MiB left 32 MiB of the
   reserve's 64 MiB in 2 of 2 runs. So did 16 appends in 2 of 3 runs, and in the third they left nothing. No group stopped serving.

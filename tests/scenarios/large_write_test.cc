@@ -80,6 +80,24 @@ TEST(LargeWriteTest, PartlySavedAppendCompletesWhenTheReservationEnds) {
   EXPECT_TRUE(ScriptedFile(cluster, 0, "log").read({0, 2 * record.size()}) == record);
 }
 
+TEST(LargeWriteTest, WaitingAppendLeavesCacheMemoryForAReservedFile) {
+  ClusterOptions options = make_small_disk_options(3, /*has_stripes=*/false);
+  options.client_count = 1;
+  options.client.cache_bytes = 8 * kMiB;
+  SimulatedCluster cluster(options);
+  ASSERT_TRUE(cluster.connect_clients());
+  ScriptedFile survey(cluster, 0, "survey");
+  const uint64_t batch_count = reserve_batches(cluster, survey);
+  ScriptedFile log(cluster, 0, "log");
+  const auto append = log.start_append(std::string(48 * kMiB, 'a'));
+  cluster.run_for(10s);
+  const auto write = survey.start_write(0, std::string(kBatchBytes, 's'));
+  cluster.run_for(10s);
+  ASSERT_TRUE(write.is_finished());
+  ASSERT_OK(save_batches(survey, 0, batch_count));
+  EXPECT_FALSE(append.is_finished());
+}
+
 TEST(LargeWriteTest, SmallAppendsBesideAReservationDoNotWait) {
   ClusterOptions options = make_small_disk_options(3, /*has_stripes=*/false);
   options.client_count = 2;

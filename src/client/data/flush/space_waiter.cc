@@ -71,13 +71,14 @@ std::optional<Status> SpaceWaiter::find_early_result(const Waiter& waiter) const
   if (Status status = check_space(waiter.inode); !status) return status;
   if (waiter.budget == nullptr) return std::nullopt;
   const bool is_reserved = map_.reserved_inodes.contains(waiter.inode) && SEAMFS_RULE("M10.cache");
+  uint64_t limit_bytes = 2 * waiter.budget->get_limit_bytes();
   for (const auto& [inode, file] : files_) {
+    // One append can exceed the cache, and may wait for the end of the waiter's reservation.
+    limit_bytes += file.incomplete_append.size();
     if (is_reserved && !map_.reserved_inodes.contains(inode)) continue;
     if (Status status = check_space(inode); !status) return status;
   }
-  if (is_reserved && waiter.budget->get_used_bytes() < 2 * waiter.budget->get_limit_bytes()) {
-    return Status();
-  }
+  if (is_reserved && waiter.budget->get_used_bytes() < limit_bytes) return Status();
   return std::nullopt;
 }
 
