@@ -24,7 +24,7 @@ groups:
       - alert: SeamfsGroupsDegraded
         expr: max(seamfs_manager_degraded_groups * seamfs_manager_is_leader) > 0
         for: 10m
-        annotations: {summary: "Groups have fewer than three replicas. Run seamfs status."}
+        annotations: {summary: "Groups have replicas in fewer than three failure domains. Run seamfs status."}
       - alert: SeamfsStripesDegraded
         expr: max(seamfs_manager_degraded_stripe_sets * seamfs_manager_is_leader) > 0
         for: 10m

@@ -61,7 +61,7 @@ constexpr std::pair<std::string_view, std::string_view> kHelpTexts[] = {
     {"transactions_total", "Transactions in etcd."},
     {"expired_sessions_total", "Sessions that expired or were evicted."},
     {"server_failures_total", "Times that a disk was marked down."},
-    {"degraded_groups", "Groups with fewer than three replicas."},
+    {"degraded_groups", "Groups with replicas in fewer than three failure domains."},
     {"demotions_total", "Times that a disk was demoted."},
     {"degraded_stripe_sets", "Stripe sets that may lack fragments."},
     {"backup_age_seconds", "Age of the metadata backup; 0 while it has every change."},
