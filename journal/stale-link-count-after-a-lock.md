@@ -13,6 +13,8 @@
   `ReplyThatALockOvertakesIsNotReused` fail without the fix.
 - **Cost.** Each lock on a mount sends one request to the manager, beside its size query. In the library, the next `fstat` or path
   lookup does. The internal lock of an append sends none.
+  The lock waits for the reply for up to 250 ms, so a slow leading manager limits a loop of locks. With the leader paused for 100 ms
+  at a time, a loop of lock, write and unlock fell from 80 to 15 rounds per second. Absent managers cost each file one wait of 250 ms, as before.
 - **Still open.** If no manager answers within 250 ms, `fstat` returns the last known inode. Only the managers know of an `unlink`, and
   locks and `fstat` must work without them, so a longer timeout would only narrow the window.
   `LinkCountAfterALockIsCurrentWithoutAManager` is expected to fail. A comparison of `stat` with `fstat` is not affected.
