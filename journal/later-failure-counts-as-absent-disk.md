@@ -8,5 +8,6 @@
 - **Fix.** The manager records a gap once. Every later member has been compared with that recovery.
 - **Test.** `GapNamesOnlyTheDisksThatItsRecoveryLacked`.
 - **Side effect.** Seed 7091765 beyond the fault model then failed with an unreferenced stripe, as did 70000991. An unfinished scrub had met a lost stripe, and
-  its finding retains the file's stripes until the next scrub. The simulated operator now runs that scrub, as the manual says. The check is unchanged.
+  its finding retains the file's stripes until the next scrub. The simulated operator now runs that scrub, as the manual says.
+  It does so only beyond the fault model, and only if an unreferenced stripe is the sole failure.
 - **Cost.** None.

@@ -42,7 +42,7 @@ class DiskDestruction {
     if (!std::ranges::all_of(records_, &Record::has_remaining_copy)) operator_.salvage_files();
     SEAMFS_RETURN_IF_ERROR(check_records());
     SEAMFS_RETURN_IF_ERROR(check_new_file());
-    return check_replicas(cluster_, lost_stripes_);
+    return check_replicas(cluster_, lost_stripes_, /*is_beyond_fault_model=*/true);
   }
 
  private:

@@ -118,7 +118,8 @@ void repeat_scrub_with_findings(SimulatedCluster& cluster) {
 
 }  // namespace
 
-Status check_replicas(SimulatedCluster& cluster, const StripeAddresses& lost_stripes) {
+Status check_replicas(SimulatedCluster& cluster, const StripeAddresses& lost_stripes,
+                      bool is_beyond_fault_model) {
   Status status = compare_all_groups(cluster, lost_stripes);
   if (status) return {};
   // Only the sweep finds a dead stripe that no primary has reported. It checks one in each
@@ -126,11 +127,14 @@ Status check_replicas(SimulatedCluster& cluster, const StripeAddresses& lost_str
   const Duration timeout =
       kRepairTimeout + 2 * std::ssize(read_stored_stripes(cluster)) *
                            cluster.get_options().server.collection.check_interval;
+  bool may_scrub = is_beyond_fault_model;
   for (Duration elapsed_time = 500ms; !status && elapsed_time < timeout; elapsed_time += 500ms) {
-    if (elapsed_time >= kRepairTimeout &&
-        !status.error().message.starts_with(kUnreferencedStripeMessage))
-      break;
-    if (elapsed_time == kRepairTimeout / 3) repeat_scrub_with_findings(cluster);
+    const bool is_uncollected = status.error().message.starts_with(kUnreferencedStripeMessage);
+    if (elapsed_time >= kRepairTimeout && !is_uncollected) break;
+    // A scrub also repairs, so it must not run while another check fails.
+    if (elapsed_time >= kRepairTimeout / 3 && is_uncollected && std::exchange(may_scrub, false)) {
+      repeat_scrub_with_findings(cluster);
+    }
     cluster.run_for(500ms);
     status = compare_all_groups(cluster, lost_stripes);
   }

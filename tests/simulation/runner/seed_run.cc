@@ -161,7 +161,7 @@ class Scenario {
     faults_.end_faults();
     SEAMFS_RETURN_IF_ERROR(wait_for_full_replication());
     SEAMFS_RETURN_IF_ERROR(check_no_blocking_read());
-    SEAMFS_RETURN_IF_ERROR(check_replicas(cluster_));
+    SEAMFS_RETURN_IF_ERROR(check_replicas(cluster_, {}, options_.is_beyond_fault_model));
     // No fault within the model makes replicas differ or deletes a referenced stripe.
     for (const char* path : {"scrub.inconsistent_chunk", "replication.resync_totals_differ"}) {
       if (!disk_swapper_ && test_hooks::path_counts.erase(path) > 0) {
