@@ -13,8 +13,10 @@
   `ReplyThatALockOvertakesIsNotReused` fail without the fix.
 - **Cost.** Each lock on a mount sends one request to the manager, beside its size query. In the library, the next `fstat` or path
   lookup does. The internal lock of an append sends none.
-  The lock waits for the reply for up to 250 ms, so a slow leading manager limits a loop of locks. With the leader paused for 100 ms
-  at a time, a loop of lock, write and unlock fell from 80 to 15 rounds per second. Absent managers cost each file one wait of 250 ms, as before.
-- **Still open.** If no manager answers within 250 ms, `fstat` returns the last known inode. Only the managers know of an `unlink`, and
+  The lock waits for the reply, so a slow leading manager limits a loop of locks. With the leader paused for 100 ms
+  at a time, a loop of lock, write and unlock fell from 80 to 15 rounds per second. When the managers are absent, a client's locks stall once for up to 2 s.
+- **Second find.** A reviewer, a model, still lost one increment in two of five runs on a loaded machine: replies took longer than the
+  timeout of 250 ms. After a lock, the timeout is now 2 s from the first unanswered request. Test: `LinkCountAfterALockWaitsForAStalledManager`.
+- **Still open.** If no manager answers for 2 s, `fstat` returns the last known inode. Only the managers know of an `unlink`, and
   locks and `fstat` must work without them, so a longer timeout would only narrow the window.
   `LinkCountAfterALockIsCurrentWithoutAManager` is expected to fail. A comparison of `stat` with `fstat` is not affected.

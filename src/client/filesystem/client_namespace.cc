@@ -18,6 +18,8 @@ using Reply = wire::NamespaceReply;
 constexpr uint32_t kDirectoryPageEntries = 1000;
 // How long stat of an open file waits for a manager before it uses the last known inode.
 constexpr Duration kOpenFileRefreshTimeout = std::chrono::milliseconds(250);
+// The same after a lock. It outlasts a short stall, and applies once to each absence.
+constexpr Duration kRefreshTimeoutAfterLock = std::chrono::seconds(2);
 
 Request make_request(InodeId inode, std::string name = {}) {
   Request request;
@@ -167,16 +169,22 @@ void Client::get_inode(InodeId inode, Callback<wire::Inode> callback) {
   if (stale == nullptr || (inode != kRootInode && !open_files_.contains(inode))) {
     return refresh_inode(inode, std::move(callback));
   }
-  if (overdue_refreshes_.contains(inode))
-    return make_deferred(runtime_, std::move(callback))(*stale);
+  Duration timeout =
+      overdue_refreshes_.contains(inode) ? Duration::zero() : kOpenFileRefreshTimeout;
+  if (inode != kRootInode && inodes_->precedes_lock(inode)) {
+    const Duration elapsed =
+        overdue_refreshes_.empty() ? Duration::zero() : runtime_.get_time() - overdue_start_time_;
+    timeout = std::max(timeout, kRefreshTimeoutAfterLock - elapsed);
+  }
+  if (timeout == Duration::zero()) return make_deferred(runtime_, std::move(callback))(*stale);
   // Absent managers must not stall open files. The first of the two results is used.
   auto shared_callback = std::make_shared<Callback<wire::Inode>>(std::move(callback));
-  const TimerId timer =
-      runtime_.schedule(kOpenFileRefreshTimeout, [this, shared_callback, old = *stale] {
-        overdue_refreshes_.insert(old.id());
-        SEAMFS_COVER("filesystem.stale_inode_used");
-        std::exchange(*shared_callback, nullptr)(old);
-      });
+  const TimerId timer = runtime_.schedule(timeout, [this, shared_callback, timeout, old = *stale] {
+    if (overdue_refreshes_.empty()) overdue_start_time_ = runtime_.get_time() - timeout;
+    overdue_refreshes_.insert(old.id());
+    SEAMFS_COVER("filesystem.stale_inode_used");
+    std::exchange(*shared_callback, nullptr)(old);
+  });
   refresh_inode(inode, [this, inode, shared_callback, timer](Result<wire::Inode> result) {
     overdue_refreshes_.erase(inode);
     runtime_.cancel(timer);

@@ -30,6 +30,11 @@ void InodeCache::pin(const wire::Inode& inode) {
   entries_.try_emplace(inode.id(), Entry{inode, TimePoint::min()});
 }
 
+bool InodeCache::precedes_lock(InodeId inode) const {
+  const auto entry = entries_.find(inode);
+  return entry != entries_.end() && entry->second.lock_count != lock_count_;
+}
+
 const wire::Inode* InodeCache::find_fresh(InodeId inode) const {
   const auto entry = entries_.find(inode);
   const bool is_fresh = entry != entries_.end() && entry->second.generation == generation_ &&

@@ -28,6 +28,8 @@ class InodeCache {
   // As invalidate_all(), and also for the replies to all requests that have been sent.
   void record_lock() { ++lock_count_; }
   [[nodiscard]] uint64_t get_lock_count() const { return lock_count_; }
+  // True if the entry of `inode` was requested before the last lock.
+  [[nodiscard]] bool precedes_lock(InodeId inode) const;
   // Returns null unless the entry is under a second old. Pointers are valid until the next change.
   [[nodiscard]] const wire::Inode* find_fresh(InodeId inode) const;
   [[nodiscard]] const wire::Inode* find_any(InodeId inode) const;

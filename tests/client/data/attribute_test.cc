@@ -149,6 +149,20 @@ TEST_F(AttributeTest, ReplyThatALockOvertakesIsNotReused) {
   EXPECT_EQ(get_attributes(1).inode.link_count(), 0);
 }
 
+TEST_F(AttributeTest, LinkCountAfterALockWaitsForAStalledManager) {
+  const HoldId hold = hold_namespace_replies(1);
+  cluster.run_for(std::chrono::seconds(2));
+  ASSERT_EQ(get_attributes(1).inode.link_count(), 1);  // Its refresh is now overdue.
+  ASSERT_TRUE(remove_file(0));
+  ASSERT_TRUE(files[1].lock(wire::FileLock::EXCLUSIVE, kWholeFile));
+  const auto call = start_client_call<wire::Inode>(cluster, 1, [&](Client& client, auto done) {
+    client.get_inode(files[1].get_inode().id(), std::move(done));
+  });
+  cluster.run_for(std::chrono::seconds(1));
+  cluster.get_fabric().release_messages(hold);
+  EXPECT_EQ(call.wait_for_result().value().link_count(), 0);
+}
+
 // Expected failure: journal/stale-link-count-after-a-lock.md.
 TEST_F(AttributeTest, LinkCountAfterALockIsCurrentWithoutAManager) {
   ASSERT_TRUE(remove_file(0));
