@@ -3,14 +3,14 @@
 `seamfs bench survey CLUSTER_FILE --writers 400 --readers 40 --bytes 8GB` ran against `seamfs local up` on tmpfs, on an idle machine of
 32 cores. The two commits alternated, after one warm-up each. No byte was wrong.
 
-| | cf04e5a (0.2.0) | 89cf137 |
+| | cf04e5a (0.2.0) | 8bc98d3 |
 |---|---|---|
-| Saved GB/s | 2.39, 2.25, 2.25 | 2.47, 2.27, 2.21 |
-| fsync p99, ms | 403, 403, 403 | 361, 336, 344 |
-| GB saved and not yet verified after 2 s | 1.9, 1.7, 2.4 | 3.3, 4.8, 3.9 |
-| Seconds with the cluster's start and stop | 8.5, 8.7, 8.7 | 10.8, 10.9, 11.0 |
+| Saved GB/s | 2.47, 2.50, 2.55 | 2.46, 2.48, 2.51 |
+| fsync p99, ms | 352, 361, 336 | 344, 403, 378 |
+| Median time from a write to its read, ms | 537, 772, 688 | 1,141, 1,174, 1,057 |
+| Seconds with the cluster's start and stop | 8.4, 8.4, 8.4 | 8.8, 8.7, 8.6 |
 
-The rate is unchanged, but the readers lag further. The cause of that was not examined. Each run writes for 3.5 s, so a cost of a few
+The rate is unchanged, but the readers lag further. The cause of that was not examined. Each run writes for about 3 s, so a cost of a few
 percent would not show. The figures are the net effect of all changes since 0.2.0, and cover neither mounts nor real disks.
 
 ## On one disk
