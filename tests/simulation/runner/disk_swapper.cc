@@ -228,6 +228,11 @@ bool DiskSwapper::complete_stripe(const stripe::StripeAddress& address,
   for (const auto& [target, disks] : stored_disks_) {
     const auto disk = std::ranges::find_if(disks.rbegin(), disks.rend(), is_needed);
     if (disk == disks.rend()) continue;
+    // Two such disks may be the only holders of a write, and no node could detect its loss.
+    if (get_age(target, *disk) == Age::kUndetectablyOld &&
+        has_other_undetectably_old_disk(target, mounted_disks)) {
+      continue;
+    }
     const auto& mounted_fragments = mounted_disks.at(target).fragments;
     if (const auto mounted = mounted_fragments.find(address); mounted != mounted_fragments.end()) {
       size_t& copy_count = copy_counts.at(mounted->second.index);
@@ -238,6 +243,14 @@ bool DiskSwapper::complete_stripe(const stripe::StripeAddress& address,
     mount_disk(target, disk->image);
   }
   return copy_counts.size() > old_count;
+}
+
+bool DiskSwapper::has_other_undetectably_old_disk(
+    TargetId target, const std::map<TargetId, StoredDisk>& mounted_disks) const {
+  return std::ranges::any_of(mounted_disks, [&](const auto& entry) {
+    return entry.first != target && stored_disks_.contains(entry.first) &&
+           get_age(entry.first, entry.second) == Age::kUndetectablyOld;
+  });
 }
 
 void DiskSwapper::return_disk_of_set() {

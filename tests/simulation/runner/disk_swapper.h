@@ -57,6 +57,8 @@ class DiskSwapper {
   bool return_disks_of_stripe(uint32_t corrupt_count);
   bool complete_stripe(const stripe::StripeAddress& address,
                        const std::map<TargetId, StoredDisk>& mounted_disks, uint32_t corrupt_count);
+  [[nodiscard]] bool has_other_undetectably_old_disk(
+      TargetId target, const std::map<TargetId, StoredDisk>& mounted_disks) const;
   void return_disk_of_set();
   void mount_disk(TargetId target, DiskImage image);
   void replace_disk(TargetId target, DiskImage image);

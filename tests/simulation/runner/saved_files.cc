@@ -73,7 +73,7 @@ Result<wire::Inode> SavedFiles::look_up(InodeId parent, const std::string& name)
   return start_client_call<wire::Inode>(cluster_, 0, start).wait_for_result();
 }
 
-void SavedFiles::restore_name(const File& file) {
+void SavedFiles::restore_name(const File& file, const std::string& found_name) {
   wire::NamespaceRequest::Rename request;
   request.set_new_parent(kRootInode);
   request.set_new_name(file.name);
@@ -81,16 +81,21 @@ void SavedFiles::restore_name(const File& file) {
     const auto directory =
         look_up(kRootInode, index == 1 ? "lost+found" : fmt::format("lost+found.{}", index));
     const auto rename = [&](Client& client, Callback<void> callback) {
-      client.rename(directory->id(), std::to_string(file.inode), request, std::move(callback));
+      client.rename(directory->id(), found_name, request, std::move(callback));
     };
     if (!directory || start_client_call<void>(cluster_, 0, rename).wait_for_result()) return;
   }
 }
 
 Status SavedFiles::check_file(File& file, const std::set<GroupId>& lost_groups) {
-  if (!look_up(kRootInode, file.name)) restore_name(file);
-  const auto inode = look_up(kRootInode, file.name);
-  if (get_error_code(inode) == ENOENT && file.is_unlinked) return {};
+  if (!look_up(kRootInode, file.name)) restore_name(file, std::to_string(file.inode));
+  auto inode = look_up(kRootInode, file.name);
+  if (get_error_code(inode) == ENOENT) {
+    if (file.is_unlinked) return {};
+    // A recovery links a file that was once in the trash as INODE-NAME.
+    restore_name(file, fmt::format("{}-{}", file.inode, file.name));
+    inode = look_up(kRootInode, file.name);
+  }
   if (!inode || inode->id() != file.inode) {
     return make_violation("a saved file is missing\n  {} inode={}", file.name, file.inode);
   }

@@ -32,7 +32,7 @@ class SavedFiles {
   Status save_record(ScriptedFile& handle, File& file);
   Status truncate_file(ScriptedFile& handle, File& file);
   Result<wire::Inode> look_up(InodeId parent, const std::string& name);
-  void restore_name(const File& file);
+  void restore_name(const File& file, const std::string& found_name);
   Status check_file(File& file, const std::set<GroupId>& lost_groups);
 
   SimulatedCluster& cluster_;
