@@ -17,6 +17,9 @@
   at a time, a loop of lock, write and unlock fell from 80 to 15 rounds per second. When the managers are absent, a client's locks stall once for up to 2 s.
 - **Second find.** A reviewer, a model, still lost one increment in two of five runs on a loaded machine: replies took longer than the
   timeout of 250 ms. After a lock, the timeout is now 2 s from the first unanswered request. Test: `LinkCountAfterALockWaitsForAStalledManager`.
+  It [applies only to attribute queries](lock-makes-fstat-fail-without-managers.md). Cost: each new stall of the managers delays locks, and
+  `fstat` of all that client's open files, again. With the leader paused for 1 s at a time, a loop of write and `fstat` beside a loop
+  of locks on other files fell from 36 to 3 rounds per second. Reads, writes and appends kept their rate.
 - **Still open.** If no manager answers for 2 s, `fstat` returns the last known inode. Only the managers know of an `unlink`, and
   locks and `fstat` must work without them, so a longer timeout would only narrow the window.
   `LinkCountAfterALockIsCurrentWithoutAManager` is expected to fail. A comparison of `stat` with `fstat` is not affected.

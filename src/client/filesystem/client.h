@@ -223,6 +223,8 @@ class Client {
   void resize_file(HandleId handle, uint64_t size, ResizeMode mode, Callback<void> callback);
   void send_truncate(wire::NamespaceRequest request, Callback<void> callback,
                      SessionId required_session = 0);
+  // `timeout_after_lock` extends the wait for an open file whose cached inode precedes a lock.
+  void query_inode(InodeId inode, Duration timeout_after_lock, Callback<wire::Inode> callback);
   void query_attributes(InodeId inode, Callback<FileAttributes> callback);
   // Sends both requests at once.
   void query_inode_and_size(const FileLayout& layout, Callback<FileAttributes> callback);

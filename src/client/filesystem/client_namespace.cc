@@ -160,7 +160,13 @@ void Client::look_up_for_open(InodeId parent, std::string name, Callback<wire::I
   leases_->look_up(parent, std::move(name), /*declares_file=*/true, std::move(callback));
 }
 
+// A mount calls this for its own lookups, which time out after 2 s.
 void Client::get_inode(InodeId inode, Callback<wire::Inode> callback) {
+  query_inode(inode, /*timeout_after_lock=*/Duration::zero(), std::move(callback));
+}
+
+void Client::query_inode(InodeId inode, Duration timeout_after_lock,
+                         Callback<wire::Inode> callback) {
   if (const wire::Inode* fresh = inodes_->find_fresh(inode)) {
     return make_deferred(runtime_, std::move(callback))(*fresh);
   }
@@ -174,7 +180,7 @@ void Client::get_inode(InodeId inode, Callback<wire::Inode> callback) {
   if (inode != kRootInode && inodes_->precedes_lock(inode)) {
     const Duration elapsed =
         overdue_refreshes_.empty() ? Duration::zero() : runtime_.get_time() - overdue_start_time_;
-    timeout = std::max(timeout, kRefreshTimeoutAfterLock - elapsed);
+    timeout = std::max(timeout, timeout_after_lock - elapsed);
   }
   if (timeout == Duration::zero()) return make_deferred(runtime_, std::move(callback))(*stale);
   // Absent managers must not stall open files. The first of the two results is used.
@@ -240,7 +246,7 @@ void Client::query_inode_and_size(const FileLayout& layout, Callback<FileAttribu
     }
   };
   const auto query = std::make_shared<Query>(Query{std::move(callback)});
-  get_inode(layout.inode, [query](Result<wire::Inode> inode) {
+  query_inode(layout.inode, kRefreshTimeoutAfterLock, [query](Result<wire::Inode> inode) {
     query->inode.emplace(std::move(inode));
     query->finish_if_complete();
   });

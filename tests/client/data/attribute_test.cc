@@ -155,12 +155,23 @@ TEST_F(AttributeTest, LinkCountAfterALockWaitsForAStalledManager) {
   ASSERT_EQ(get_attributes(1).inode.link_count(), 1);  // Its refresh is now overdue.
   ASSERT_TRUE(remove_file(0));
   ASSERT_TRUE(files[1].lock(wire::FileLock::EXCLUSIVE, kWholeFile));
-  const auto call = start_client_call<wire::Inode>(cluster, 1, [&](Client& client, auto done) {
-    client.get_inode(files[1].get_inode().id(), std::move(done));
+  const auto call = start_client_call<FileAttributes>(cluster, 1, [&](Client& client, auto done) {
+    client.get_file_attributes(files[1].get_handle(), std::move(done));
   });
   cluster.run_for(std::chrono::seconds(1));
   cluster.get_fabric().release_messages(hold);
-  EXPECT_EQ(call.wait_for_result().value().link_count(), 0);
+  EXPECT_EQ(call.wait_for_result().value().inode.link_count(), 0);
+}
+
+// A mount's lookup of a truncated file calls get_inode(), and fails with ESTALE after 2 s.
+TEST_F(AttributeTest, LockDoesNotExtendTheTimeoutOfGetInode) {
+  hold_namespace_replies(1);
+  ASSERT_TRUE(files[1].lock(wire::FileLock::EXCLUSIVE, kWholeFile));
+  const auto call = start_client_call<wire::Inode>(cluster, 1, [&](Client& client, auto done) {
+    client.get_inode(files[1].get_inode().id(), std::move(done));
+  });
+  cluster.run_for(300ms);
+  EXPECT_TRUE(call.is_finished());
 }
 
 // Expected failure: journal/stale-link-count-after-a-lock.md.
