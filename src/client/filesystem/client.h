@@ -245,7 +245,7 @@ class Client {
   std::map<HandleId, RangeSet> rewritten_ranges_;  // The lost bytes that a handle has written.
   std::map<InodeId, OpenFile> open_files_;
   std::set<InodeId> overdue_refreshes_;  // Open files whose inode the manager has not sent in time.
-  TimePoint overdue_start_time_;         // When the first of those requests was sent.
+  TimePoint overdue_start_time_;         // When the first was sent, or a later reply arrived.
   HandleId next_handle_ = 1;
   bool is_admin_ = false;  // Known once the manager has returned an inode.
 

@@ -193,6 +193,7 @@ void Client::query_inode(InodeId inode, Duration timeout_after_lock,
   });
   refresh_inode(inode, [this, inode, shared_callback, timer](Result<wire::Inode> result) {
     overdue_refreshes_.erase(inode);
+    if (result) overdue_start_time_ = runtime_.get_time();  // A slow manager is not absent.
     runtime_.cancel(timer);
     if (*shared_callback) (*shared_callback)(std::move(result));
   });

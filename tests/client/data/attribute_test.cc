@@ -163,6 +163,37 @@ TEST_F(AttributeTest, LinkCountAfterALockWaitsForAStalledManager) {
   EXPECT_EQ(call.wait_for_result().value().inode.link_count(), 0);
 }
 
+TEST_F(AttributeTest, LinkCountAfterALockWaitsIfAnEarlierReplyHasJustArrived) {
+  const ScriptedFile first_file(cluster, 1, "first");
+  const ScriptedFile second_file(cluster, 1, "second");
+  const auto start_query = [this](const ScriptedFile& file) {
+    return start_client_call<FileAttributes>(cluster, 1, [&](Client& client, auto done) {
+      client.get_file_attributes(file.get_handle(), std::move(done));
+    });
+  };
+  const auto hold_inode = [this](const ScriptedFile& file) {
+    return cluster.get_fabric().hold_messages([id = file.get_inode().id()](const auto& message) {
+      return message.header.manager_response().namespace_reply().inode().id() == id;
+    });
+  };
+  ASSERT_TRUE(remove_file(0));
+  cluster.run_for(2s);  // The cached inodes expire.
+  const HoldId first_hold = hold_inode(first_file);
+  const HoldId second_hold = hold_inode(second_file);
+  ASSERT_TRUE(start_query(first_file).wait_for_result());
+  ASSERT_TRUE(start_query(second_file).wait_for_result());
+  cluster.run_for(2s);
+  cluster.get_fabric().release_messages(first_hold);
+  cluster.run_for(10ms);
+  ASSERT_EQ(cluster.get_fabric().get_held_count(second_hold), 1);
+
+  ASSERT_TRUE(files[1].lock(wire::FileLock::EXCLUSIVE, kWholeFile));
+  const auto call = start_query(files[1]);
+  cluster.run_for(1s);
+  cluster.get_fabric().release_messages(second_hold);
+  EXPECT_EQ(call.wait_for_result().value().inode.link_count(), 0);
+}
+
 // A mount's lookup of a truncated file calls get_inode(), and fails with ESTALE after 2 s.
 TEST_F(AttributeTest, LockDoesNotExtendTheTimeoutOfGetInode) {
   hold_namespace_replies(1);
