@@ -8,3 +8,7 @@
 - **Fix.** Each reply restarts the timeout.
 - **Test.** `LinkCountAfterALockWaitsIfAnEarlierReplyHasJustArrived` fails without the fix.
 - **Cost.** On such a link, each lock waits for a reply.
+- **Open,** found by an independent tester of this fix, a model. No fix was tried, and neither case has its own test.
+  - Replies that take 1.7 s left 11 of 41 link counts stale. A reply does not extend a timer that an earlier overdue request has shortened.
+  - The refresh of sizes is serial, and now waits for each file's inode after a lock. With replies of 0.8 s and ten files, a `splice` missed
+    another node's growth for 9 s instead of 3.5 s. The fix stays, because two holders of a lock lose saved updates.
