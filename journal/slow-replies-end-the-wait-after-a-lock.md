@@ -11,4 +11,5 @@
 - **Open,** found by an independent tester of this fix, a model. No fix was tried, and neither case has its own test.
   - Replies that take 1.7 s left 11 of 41 link counts stale. A reply does not extend a timer that an earlier overdue request has shortened.
   - The refresh of sizes is serial, and now waits for each file's inode after a lock. With replies of 0.8 s and ten files, a `splice` missed
-    another node's growth for 9 s instead of 3.5 s. The fix stays, because two holders of a lock lose saved updates.
+    another node's growth for 9 s instead of 3.5 s, and for 19 s with replies of 1.8 s. Appends beside remote truncates then fell from
+    2,092 to 326 per minute. The fix stays, because two holders of a lock lose saved updates.
