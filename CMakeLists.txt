@@ -3,6 +3,7 @@ project(seamfs VERSION 0.3.0 LANGUAGES C CXX)
 
 option(SEAMFS_BUILD_SERVER "Build the server, the manager and the commands that deploy them" ON)
 option(SEAMFS_BUILD_TESTS "Build the tests, with the hooks of common/test_hooks.h" OFF)
+option(SEAMFS_PRECOMPILE_HEADERS "Precompile the headers of the libraries and the messages" OFF)
 set(SEAMFS_SANITIZERS "" CACHE STRING "Value of -fsanitize=")
 
 set(CMAKE_CXX_STANDARD 23)
@@ -13,6 +14,10 @@ set(CMAKE_CXX_VISIBILITY_PRESET hidden)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
+# Relative paths let all checkouts share one compiler cache.
+set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1
+    CCACHE_DEPEND=1 CCACHE_INODECACHE=1 CCACHE_MAXSIZE=20G
+    CCACHE_SLOPPINESS=pch_defines,time_macros,include_file_ctime,include_file_mtime ccache)
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 add_compile_definitions(SEAMFS_VERSION="${PROJECT_VERSION}")
@@ -45,6 +50,9 @@ add_library(seamfs_asio INTERFACE)
 target_compile_definitions(seamfs_asio INTERFACE ASIO_DISABLE_STD_ALIGNED_ALLOC ASIO_HAS_CO_AWAIT=1
                            ASIO_HAS_STD_COROUTINE=1)
 
+if(SEAMFS_PRECOMPILE_HEADERS)
+  include(cmake/precompiled_header.cmake)
+endif()
 if(NOT SEAMFS_BUILD_SERVER)
   set(excluded_directories server manager tools/daemon tools/deployment)
 endif()

@@ -11,6 +11,18 @@ function(seamfs_add_subdirectories parent)
   endforeach()
 endfunction()
 
+# Makes the target `name` use the precompiled header, if that is enabled.
+function(seamfs_use_precompiled_header name)
+  set(independent_targets "^seamfs_(common|protocol|store|config|command|metrics)$")
+  if(SEAMFS_PRECOMPILE_HEADERS AND NOT name MATCHES ${independent_targets})
+    target_precompile_headers(${name} REUSE_FROM seamfs_precompiled_header)
+    target_link_libraries(${name} PRIVATE seamfs_protocol)
+    # The header's code model must equal the target's, which is -fPIE for a program.
+    set_target_properties(${name} PROPERTIES POSITION_INDEPENDENT_CODE OFF)
+    target_compile_options(${name} PRIVATE -fPIC -fpch-preprocess)
+  endif()
+endfunction()
+
 # Builds the current directory's sources as the static library `name`. Further arguments are
 # its dependencies. RECURSIVE includes the sources of subdirectories.
 function(seamfs_add_library name)
@@ -23,6 +35,7 @@ function(seamfs_add_library name)
   list(FILTER sources EXCLUDE REGEX "(_test|_fuzzer|/main|_main)\\.cc$")
   add_library(${name} STATIC ${sources})
   target_link_libraries(${name} PUBLIC ${argument_UNPARSED_ARGUMENTS})
+  seamfs_use_precompiled_header(${name})
 endfunction()
 
 # Builds the current directory's *_test.cc files as the GoogleTest program `name`. Further
@@ -32,6 +45,7 @@ function(seamfs_add_test name)
   add_executable(${name} ${sources} ${PROJECT_SOURCE_DIR}/tests/shared/common/logger_setup.cc)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name} PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  seamfs_use_precompiled_header(${name})
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
 endfunction()
 

@@ -1,6 +1,6 @@
 // Lookups of many ranges, and the gets of their bytes.
 #include "scenarios/lookup_scenario.h"
-#include "server/fragments/fragment_chunks.h"
+#include "server/fragments/service/fragment_chunks.h"
 #include "simulation/runner/stripe_checker.h"
 
 namespace seamfs::simulation {

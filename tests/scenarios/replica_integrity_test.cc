@@ -2,8 +2,8 @@
 #include <gtest/gtest-spi.h>
 
 #include "scenarios/scenario.h"
-#include "server/replication/log_entry.h"
-#include "server/replication/truncate_history.h"
+#include "server/replication/commit/log_entry.h"
+#include "server/replication/resync/truncate_history.h"
 #include "simulation/cluster/cluster_operator.h"
 #include "simulation/runner/replica_checker.h"
 

@@ -4,7 +4,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "scenarios/scenario.h"
-#include "server/replication/log_entry.h"
+#include "server/replication/commit/log_entry.h"
 #include "shared/protocol/conversions.h"
 #include "simulation/runner/replica_checker.h"
 

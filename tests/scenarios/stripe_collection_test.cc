@@ -1,6 +1,6 @@
 // Collection of unreferenced stripes (S5), and the cleaner (S6).
 #include "scenarios/scenario.h"
-#include "server/fragments/fragment_chunks.h"
+#include "server/fragments/service/fragment_chunks.h"
 #include "simulation/cluster/cluster_operator.h"
 #include "simulation/runner/replica_checker.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "scenarios/scenario.h"
-#include "server/fragments/fragment_chunks.h"
+#include "server/fragments/service/fragment_chunks.h"
 #include "simulation/cluster/cluster_operator.h"
 #include "simulation/runner/replica_checker.h"
 

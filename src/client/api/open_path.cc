@@ -6,7 +6,7 @@
 #include "client/api/path_resolver.h"
 #include "client/api/permissions.h"
 #include "client/api/posix_types.h"
-#include "client/filesystem/callbacks.h"
+#include "shared/common/callbacks.h"
 
 namespace seamfs {
 namespace {

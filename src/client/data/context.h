@@ -2,13 +2,13 @@
 
 #include <vector>
 
+#include "client/data/cache/memory_budget.h"
 #include "client/data/data_client.h"
 #include "client/data/flush/flusher.h"
-#include "client/data/memory_budget.h"
-#include "client/data/pattern_detector.h"
-#include "client/data/read_stream_counter.h"
+#include "client/data/leases/session_gate.h"
+#include "client/data/prefetch/pattern_detector.h"
+#include "client/data/prefetch/read_stream_counter.h"
 #include "client/data/routing/router.h"
-#include "client/data/session_gate.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::client {

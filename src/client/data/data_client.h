@@ -4,13 +4,13 @@
 #include <optional>
 #include <vector>
 
-#include "client/data/external_cache.h"
-#include "client/data/options.h"
+#include "client/data/cache/external_cache.h"
 #include "client/data/routing/session_view.h"
 #include "shared/cluster/file_layout.h"
 #include "shared/common/buffer.h"
 #include "shared/common/runtime.h"
 #include "shared/common/strided_range.h"
+#include "shared/config/client_options.h"
 #include "shared/protocol/network.h"
 
 namespace seamfs {

@@ -36,7 +36,7 @@ class DataPath : private Router::Listener {
   void release_file(FileEntry& entry);
 
   [[nodiscard]] const Context& get_context() const { return context_; }
-  [[nodiscard]] const RequestScope& get_scope() const { return scope_; }
+  [[nodiscard]] const CallbackScope& get_scope() const { return scope_; }
   SizeQueries& get_sizes() { return sizes_; }
   SavedReads& get_saved_reads() { return saved_reads_; }
   HeldLocks& get_locks() { return locks_; }
@@ -66,7 +66,7 @@ class DataPath : private Router::Listener {
   ReadStreamCounter read_streams_;
   std::vector<SlotPattern> learned_patterns_;
   Context context_;
-  RequestScope scope_;
+  CallbackScope scope_;
   SizeQueries sizes_;
   SavedReads saved_reads_;
   HeldLocks locks_;

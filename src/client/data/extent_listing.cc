@@ -59,7 +59,7 @@ void handle_reply(Listing& listing, const Result<Reply>& reply) {
 
 }  // namespace
 
-void list_file_extents(Router& router, const RequestScope& scope, const FileLayout& layout,
+void list_file_extents(Router& router, const CallbackScope& scope, const FileLayout& layout,
                        ByteRange range, bool is_coherent, Callback<ExtentListing> callback,
                        Revision base_revision) {
   if (range.empty()) {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "client/data/read_ahead.h"
-#include "client/data/read_cache.h"
+#include "client/data/cache/read_cache.h"
+#include "client/data/prefetch/read_ahead.h"
 #include "client/data/size_queries.h"
 
 namespace seamfs::client {
@@ -63,7 +63,7 @@ class FileReader {
   FileCache& cache_;
   ReadCache& read_cache_;
   SizeQueries& sizes_;
-  RequestScope scope_;
+  CallbackScope scope_;
   ReadAhead read_ahead_;
   RangeSet recent_reads_;
   std::optional<SizeSample> last_size_;

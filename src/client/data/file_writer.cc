@@ -49,7 +49,7 @@ FileWriter::FileWriter(const Context& context, const FileLayout& layout, FileCac
       leases_(leases),
       read_cache_(read_cache),
       flush_source_(flush_source),
-      speculator_(context, layout, leases, *this),
+      lease_prefetcher_(context, layout, leases, *this),
       advance_task_(context.runtime, [this] { retry_writes(); }),
       round_trip_task_(context.runtime, [this] { ++context_.statistics.lease_round_trips; }) {}
 
@@ -60,7 +60,7 @@ bool FileWriter::try_write(ExtentList& extents) {
       !context_.budget.make_space(get_memory_bytes(extents))) {
     return false;
   }
-  speculator_.observe_write(range, true);
+  lease_prefetcher_.observe_write(range, true);
   for (Extent& extent : extents) cache_.write(charge_extent(context_.budget, std::move(extent)));
   record_write(range);
   return true;
@@ -112,7 +112,7 @@ void FileWriter::start_write(Write write) {
   const bool is_renewed = context_.gate.try_pass(layout_, range);
   if (is_renewed && is_leased && write.hole_check == HoleCheck::kNone &&
       !cache_.overlaps_append(range)) {
-    if (is_predictable) speculator_.observe_write(range, true);
+    if (is_predictable) lease_prefetcher_.observe_write(range, true);
     commit_write(write);
     return;
   }
@@ -121,7 +121,7 @@ void FileWriter::start_write(Write write) {
   write_index_.insert(range, write.id, key);
   if (write.pinned_end > range.begin) pin_index_.insert(range, write.id, key);
   Write& waiting = writes_.emplace(key, std::move(write)).first->second;
-  waiting.is_in_stream = is_predictable && speculator_.observe_write(range, is_leased);
+  waiting.is_in_stream = is_predictable && lease_prefetcher_.observe_write(range, is_leased);
   if (is_leased) {
     if (!is_renewed) renewal_waiters_[layout_.get_group(range.begin)].insert(key);
     check_hole(waiting);
@@ -141,7 +141,7 @@ void FileWriter::predict_record(Write& write) {
     write.is_in_stream = true;  // The grant of the record's other chunk may be in flight.
     return;
   }
-  write.record_range = speculator_.lease_record(range, !was_prediction_revoked_);
+  write.record_range = lease_prefetcher_.lease_record(range, !was_prediction_revoked_);
   if (write.record_range == range) return;
   predicted_records_.push_back(write.record_range);
   if (predicted_records_.size() <= kMaxPredictedRecordCount) return;
@@ -259,7 +259,7 @@ void FileWriter::request_missing_leases(Write& write, ByteRange range) {
   for_each_piece(range, [&](ByteRange piece) {
     const GroupId group = layout_.get_group(piece.begin);
     if (is_being_revoked(piece) || leases_.is_writable(piece)) return;
-    if (write.is_in_stream && speculator_.has_pending_request(group)) {
+    if (write.is_in_stream && lease_prefetcher_.has_pending_request(group)) {
       deferred_writes_[group].insert(write.get_key());
       return;
     }
@@ -403,7 +403,7 @@ void FileWriter::record_dirty_range(ByteRange range) {
 
 void FileWriter::revoke(GroupId group, ByteRange range, Task task) {
   rewrites_.erase_range(range);
-  speculator_.handle_revoke(range);
+  lease_prefetcher_.handle_revoke(range);
   if (std::ranges::any_of(predicted_records_,
                           [range](ByteRange record) { return record.overlaps(range); })) {
     was_prediction_revoked_ = true;
@@ -476,7 +476,7 @@ void FileWriter::release_flushed_ranges(const std::vector<ByteRange>& ranges) {
         const ByteRange bounds = lease.region.windows.get_bounds();
         const ByteRange passed{
             bounds.begin,
-            std::min({bounds.end, flushed.end, speculator_.get_release_limit(lease.stream)})};
+            std::min({bounds.end, flushed.end, lease_prefetcher_.get_release_limit(lease.stream)})};
         if (passed.begin >= passed.end) return {};
         return list_unused_ranges(group, passed);
       });
@@ -515,7 +515,7 @@ std::vector<ByteRange> FileWriter::list_unused_ranges(GroupId group, ByteRange r
     });
   }
   for (const ByteRange kept : rewrites_.get_kept_ranges().list_ranges(range)) used.insert(kept);
-  speculator_.add_skipped_ranges(range, used);
+  lease_prefetcher_.add_skipped_ranges(range, used);
   return used.list_gaps(range);
 }
 

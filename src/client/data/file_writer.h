@@ -6,9 +6,9 @@
 #include <list>
 #include <map>
 
-#include "client/data/read_cache.h"
-#include "client/data/rewrite_tracker.h"
-#include "client/data/speculator.h"
+#include "client/data/cache/read_cache.h"
+#include "client/data/leases/lease_prefetcher.h"
+#include "client/data/leases/rewrite_tracker.h"
 #include "shared/common/interval_index.h"
 
 namespace seamfs::client {
@@ -18,7 +18,7 @@ namespace seamfs::client {
 //
 // A write enters the cache whole, once it holds the leases of all its chunks. Until then it pins
 // the ascending prefix that it holds against revokes (C6), for a limited time.
-class FileWriter : private Speculator::Listener {
+class FileWriter : private LeasePrefetcher::Listener {
  public:
   FileWriter(const Context& context, const FileLayout& layout, FileCache& cache, LeaseCache& leases,
              ReadCache& read_cache, FlushSource& flush_source);
@@ -32,7 +32,7 @@ class FileWriter : private Speculator::Listener {
   // As write(), if that would not have to wait. Otherwise returns false and leaves `extents`
   // intact.
   [[nodiscard]] bool try_write(ExtentList& extents);
-  void add_hint(const StridedRange& pattern) { speculator_.add_hint(pattern); }
+  void add_hint(const StridedRange& pattern) { lease_prefetcher_.add_hint(pattern); }
   // Flushes `range` in `group`, releases every lease on it and runs `task`.
   void revoke(GroupId group, ByteRange range, Task task);
   // The flush of `ranges`, which are ascending and in one chunk, has finished.
@@ -123,8 +123,8 @@ class FileWriter : private Speculator::Listener {
   LeaseCache& leases_;
   ReadCache& read_cache_;
   FlushSource& flush_source_;
-  RequestScope scope_;
-  Speculator speculator_;
+  CallbackScope scope_;
+  LeasePrefetcher lease_prefetcher_;
   RewriteTracker rewrites_;
   std::deque<ByteRange> predicted_records_;  // The most recent is last.
   bool was_prediction_revoked_ = false;

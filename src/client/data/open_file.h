@@ -2,12 +2,12 @@
 
 #include <list>
 
-#include "client/data/external_leases.h"
+#include "client/data/cache/external_leases.h"
+#include "client/data/cache/hole_cache.h"
 #include "client/data/file_reader.h"
 #include "client/data/file_writer.h"
-#include "client/data/held_locks.h"
-#include "client/data/hole_cache.h"
-#include "client/data/write_reclaimer.h"
+#include "client/data/leases/held_locks.h"
+#include "client/data/leases/write_reclaimer.h"
 
 namespace seamfs::client {
 
@@ -79,7 +79,7 @@ class OpenFile : private FlushSource {
 
   const Context& context_;
   HeldLocks& locks_;
-  RequestScope scope_;
+  CallbackScope scope_;
   FileLayout layout_;
   FileCache cache_;
   LeaseCache leases_;

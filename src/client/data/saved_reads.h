@@ -52,7 +52,7 @@ class SavedReads {
   void check_read(ReadId id);
 
   const Context& context_;
-  RequestScope scope_;
+  CallbackScope scope_;
   std::map<ReadId, Read> reads_;
   absl::btree_set<std::pair<TimePoint, ReadId>> checks_;
   // Unsaved pieces, by read and index, that exceed the limit of waiting requests.

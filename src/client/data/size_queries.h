@@ -43,7 +43,7 @@ class SizeQueries {
 
   Runtime& runtime_;
   Router& router_;
-  RequestScope scope_;
+  CallbackScope scope_;
   std::map<InodeId, Query> queries_;
 };
 

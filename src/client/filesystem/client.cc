@@ -5,11 +5,11 @@
 
 #include <functional>
 
-#include "client/filesystem/callbacks.h"
 #include "client/filesystem/directory_prefetcher.h"
 #include "client/filesystem/inode_cache.h"
 #include "client/filesystem/leased_inodes.h"
-#include "client/filesystem/session_keeper.h"
+#include "client/filesystem/session_manager.h"
+#include "shared/common/callbacks.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs {
@@ -20,7 +20,7 @@ Client::Client(Runtime& runtime, Network& network, ClientOptions options)
     : runtime_(runtime),
       node_name_(options.node_name.substr(0, kMaxNodeNameBytes)),
       calling_process_{options.process_id, options.uid},
-      sessions_(std::make_unique<SessionKeeper>(runtime, network, std::move(options))),
+      sessions_(std::make_unique<SessionManager>(runtime, network, std::move(options))),
       inodes_(std::make_unique<InodeCache>(runtime)),
       leases_(std::make_unique<LeasedInodes>(runtime, *this)),
       prefetcher_(std::make_unique<DirectoryPrefetcher>(runtime, *leases_)),

@@ -18,7 +18,7 @@ namespace seamfs {
 class DirectoryPrefetcher;
 class InodeCache;
 class LeasedInodes;
-class SessionKeeper;
+class SessionManager;
 
 inline constexpr std::chrono::seconds kDisconnectTimeout{30};
 
@@ -237,7 +237,7 @@ class Client {
   Runtime& runtime_;
   const std::string node_name_;
   CallingProcess calling_process_;
-  std::unique_ptr<SessionKeeper> sessions_;
+  std::unique_ptr<SessionManager> sessions_;
   std::unique_ptr<InodeCache> inodes_;
   std::unique_ptr<LeasedInodes> leases_;
   std::unique_ptr<DirectoryPrefetcher> prefetcher_;

@@ -1,12 +1,12 @@
 // The Client's calls to the manager.
 #include <sys/stat.h>
 
-#include "client/filesystem/callbacks.h"
 #include "client/filesystem/client.h"
 #include "client/filesystem/directory_prefetcher.h"
 #include "client/filesystem/inode_cache.h"
 #include "client/filesystem/leased_inodes.h"
-#include "client/filesystem/session_keeper.h"
+#include "client/filesystem/session_manager.h"
+#include "shared/common/callbacks.h"
 #include "shared/protocol/conversions.h"
 
 namespace seamfs {

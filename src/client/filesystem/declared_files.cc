@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "client/filesystem/callbacks.h"
+#include "shared/common/callbacks.h"
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "client/filesystem/callbacks.h"
+#include "shared/common/callbacks.h"
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/lookup.h"
 

@@ -8,7 +8,7 @@
 
 #include <cstring>
 
-#include "client/fuse/operations.h"
+#include "client/fuse/operations/operations.h"
 
 namespace seamfs {
 namespace {

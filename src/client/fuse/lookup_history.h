@@ -8,7 +8,7 @@
 #include <mutex>
 #include <optional>
 
-#include "client/fuse/kernel_inodes.h"
+#include "client/fuse/kernel/kernel_inodes.h"
 
 namespace seamfs {
 

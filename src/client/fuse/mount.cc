@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "client/fuse/client_metrics.h"
-#include "client/fuse/operations.h"
+#include "client/fuse/operations/operations.h"
 
 namespace seamfs {
 namespace {

@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "client/filesystem/client.h"
-#include "client/fuse/kernel_size.h"
+#include "client/fuse/kernel/kernel_size.h"
 #include "shared/common/result.h"
 #include "shared/common/types.h"
 

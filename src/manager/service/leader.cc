@@ -112,7 +112,7 @@ void Leader::handle_tick() {
 
 void Leader::schedule_step() {
   if (committer_.is_busy() || std::exchange(is_step_scheduled_, true)) return;
-  context_.runtime.defer(lifetime_.guard([this] {
+  context_.runtime.defer(scope_.bind([this] {
     is_step_scheduled_ = false;
     run_step();
   }));

@@ -4,7 +4,7 @@
 
 #include "manager/service/control_service.h"
 #include "manager/service/election.h"
-#include "manager/service/recovery/backup_service.h"
+#include "manager/service/recovery/metadata_backup_service.h"
 #include "manager/service/recovery/recovery_service.h"
 #include "manager/service/storage/record_scrubber.h"
 #include "manager/service/storage/revision_check.h"
@@ -59,7 +59,7 @@ class Leader {
   ControlState state_;
   DiskClient disks_{state_};
   ControlService service_;
-  BackupService backup_{state_, disks_};
+  MetadataBackupService backup_{state_, disks_};
   RecordScrubber scrubber_{state_};
   RecoveryService recovery_{state_, disks_};
   RevisionCheck revision_check_;
@@ -75,7 +75,7 @@ class Leader {
   bool is_tick_due_ = false;
   bool has_ungreeted_connections_ = true;
   Timer tick_timer_;
-  Lifetime lifetime_;
+  CallbackScope scope_;
 };
 
 }  // namespace seamfs

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "server/fragments/collection_options.h"
+#include "server/fragments/maintenance/collection_options.h"
 #include "server/store/store.h"
 #include "shared/cluster/cluster_map.h"
 #include "shared/common/runtime.h"

@@ -1,1 +1,1 @@
-seamfs_add_library(seamfs_replication seamfs_placement spdlog::spdlog)
+seamfs_add_library(seamfs_replication RECURSIVE seamfs_placement spdlog::spdlog)

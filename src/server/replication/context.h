@@ -1,9 +1,9 @@
 #pragma once
 
-#include "server/replication/accepted_connections.h"
-#include "server/replication/chunk_repairer.h"
-#include "server/replication/group_channels.h"
-#include "server/replication/peer_monitor.h"
+#include "server/replication/peers/accepted_connections.h"
+#include "server/replication/peers/group_channels.h"
+#include "server/replication/peers/peer_monitor.h"
+#include "server/replication/repair/chunk_repairer.h"
 #include "server/replication/replicator.h"
 
 namespace seamfs::replication {

@@ -17,14 +17,14 @@ void GroupReporter::send_report_if_due(const std::map<GroupId, Replica>& replica
   report.set_revision(context_.map.revision);
   report.set_incarnation(context_.self.incarnation);
   for (const auto& [id, replica] : replicas) {
-    const GroupLeader* leader = replica.get_leader_role();
-    if (leader != nullptr) {
+    const PrimaryReplica* primary = replica.get_primary_role();
+    if (primary != nullptr) {
       wire::GroupReport::Commit& commit = *report.add_commits();
       commit.set_group(id);
       encode_version(replica.get_log().get_state().committed_version, commit.mutable_version());
     }
     CopyState state = replica.get_log().get_state();
-    state.has_corrupt_chunk = leader != nullptr && leader->is_blocked_by_damage();
+    state.has_corrupt_chunk = primary != nullptr && primary->is_blocked_by_damage();
     const wire::Group& view = replica.get_view();
     if (!context_.map.is_fully_replicated(view) || has_lost_history(view, state)) {
       wire::GroupReport::Copy& copy = *report.add_copies();

@@ -12,12 +12,12 @@ bool Replica::update_view(const wire::Group& group) {
   const bool has_same_primary = group.lease_epoch() == view_.lease_epoch();
   view_ = group;
   if (has_same_primary) {
-    if (leader_) leader_->set_group(group);
+    if (primary_replica_) primary_replica_->set_group(group);
     return false;
   }
 
-  const bool was_primary = leader_ != nullptr;
-  if (was_primary) std::exchange(leader_, nullptr)->step_down();
+  const bool was_primary = primary_replica_ != nullptr;
+  if (was_primary) std::exchange(primary_replica_, nullptr)->step_down();
   backup_.reset();
   std::erase_if(old_leases_,
                 [this](const auto& lease) { return context_.monitor.has_ended(lease); });
@@ -26,7 +26,7 @@ bool Replica::update_view(const wire::Group& group) {
     lease_holder_.reset();
   }
   if (group.lease_epoch() != 0 && get_primary(group) == context_.self) {
-    leader_ = std::make_shared<GroupLeader>(context_, log_, group, old_leases_);
+    primary_replica_ = std::make_shared<PrimaryReplica>(context_, log_, group, old_leases_);
   }
   return was_primary;
 }
@@ -53,13 +53,13 @@ Status Replica::handle_request(TargetId sender, const Route& route,
 }
 
 void Replica::handle_attach(const Route& route, const wire::Attach& attach) {
-  if (leader_ || attach.group().lease_epoch() != view_.lease_epoch() ||
+  if (primary_replica_ || attach.group().lease_epoch() != view_.lease_epoch() ||
       !is_holder(view_, context_.self.target)) {
     context_.channels.add_message(route).set_is_detached(true);
     return;
   }
   lease_holder_ = get_primary(view_);
-  backup_ = std::make_shared<Backup>(context_, log_, view_, route);
+  backup_ = std::make_shared<BackupReplica>(context_, log_, view_, route);
   backup_->reply_to_attach(attach);
 }
 

@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "server/replication/backup.h"
-#include "server/replication/group_leader.h"
+#include "server/replication/commit/backup_replica.h"
+#include "server/replication/commit/primary_replica.h"
 
 namespace seamfs::replication {
 
@@ -24,8 +24,8 @@ class Replica {
                         MessagePayload payload);
 
   // These return null if this target does not have the role.
-  [[nodiscard]] GroupLeader* get_leader_role() const { return leader_.get(); }
-  [[nodiscard]] Backup* get_backup_role() const { return backup_.get(); }
+  [[nodiscard]] PrimaryReplica* get_primary_role() const { return primary_replica_.get(); }
+  [[nodiscard]] BackupReplica* get_backup_role() const { return backup_.get(); }
 
  private:
   void handle_attach(const Route& route, const wire::Attach& attach);
@@ -35,8 +35,8 @@ class Replica {
   wire::Group view_;
   std::optional<MemberId> lease_holder_;  // The primary of this lease epoch, once it has attached.
   std::vector<OutstandingLease> old_leases_;
-  std::shared_ptr<GroupLeader> leader_;
-  std::shared_ptr<Backup> backup_;
+  std::shared_ptr<PrimaryReplica> primary_replica_;
+  std::shared_ptr<BackupReplica> backup_;
 };
 
 }  // namespace seamfs::replication

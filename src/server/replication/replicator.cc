@@ -5,7 +5,7 @@
 #include "server/replication/disk_watchdog.h"
 #include "server/replication/group_reporter.h"
 #include "server/replication/replica.h"
-#include "server/replication/resync_scheduler.h"
+#include "server/replication/resync/resync_scheduler.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::replication {
@@ -22,7 +22,7 @@ class ReplicaTable {
         monitor_(dependencies.runtime, dependencies.network, self,
                  {.send_to_manager = dependencies.send_to_manager,
                   .handle_suspicion = [this](TargetId target) { channels_.disconnect(target); },
-                  .handle_lease_change = [this] { reconcile_leaders(); },
+                  .handle_lease_change = [this] { reconcile_primaries(); },
                   .extend_heartbeat_reply = dependencies.extend_heartbeat_reply,
                   .handle_heartbeat_reply = dependencies.handle_heartbeat_reply}),
         channels_(dependencies.runtime, dependencies.network, dependencies.store, self,
@@ -33,7 +33,7 @@ class ReplicaTable {
             dependencies.runtime, dependencies.store, dependencies.map, channels_, monitor_,
             std::bind_front(&ReplicaTable::list_tail_entries, this),
             std::bind_front(&ReplicaTable::can_adopt_version, this),
-            [this](GroupId group) { find_leader(group)->handle_adopted_version(); },
+            [this](GroupId group) { find_primary(group)->handle_adopted_version(); },
             std::bind_front(&ReplicaTable::get_known_commit, this)),
         resync_scheduler_(dependencies.runtime),
         context_{
@@ -49,9 +49,9 @@ class ReplicaTable {
 
   ReplicationContext& get_context() { return context_; }
 
-  GroupLeader* find_leader(GroupId group) {
+  PrimaryReplica* find_primary(GroupId group) {
     const auto replica = replicas_.find(group);
-    return replica == replicas_.end() ? nullptr : replica->second.get_leader_role();
+    return replica == replicas_.end() ? nullptr : replica->second.get_primary_role();
   }
 
   void apply_map() {
@@ -75,7 +75,7 @@ class ReplicaTable {
     if (has_stepped_down) {
       for (const auto& [target, description] : peers) monitor_.send_heartbeat(target);
     }
-    reconcile_leaders();
+    reconcile_primaries();
   }
 
   void handle_message(ReceivedMessage message) {
@@ -90,7 +90,7 @@ class ReplicaTable {
 
   void take_member_delays(wire::PerformanceReport& report) {
     for (auto& [group, replica] : replicas_) {
-      if (const GroupLeader* leader = replica.get_leader_role()) leader->add_pending_delay();
+      if (const PrimaryReplica* primary = replica.get_primary_role()) primary->add_pending_delay();
     }
     monitor_.get_delays().take_delays(report);
   }
@@ -101,9 +101,9 @@ class ReplicaTable {
     uint64_t serving_count = 0;
     uint64_t inactive_count = 0;
     for (auto& [group, replica] : replicas_) {
-      if (GroupLeader* leader = replica.get_leader_role()) {
-        ++(leader->has_served_recently() ? serving_count : inactive_count);
-        leader->add_scrub_report(report);
+      if (PrimaryReplica* primary = replica.get_primary_role()) {
+        ++(primary->has_served_recently() ? serving_count : inactive_count);
+        primary->add_scrub_report(report);
       }
     }
     statistics.set_serving_groups(serving_count);
@@ -132,8 +132,8 @@ class ReplicaTable {
   }
 
   bool can_adopt_version(GroupId group, Version version) {
-    const GroupLeader* leader = find_leader(group);
-    return leader != nullptr && leader->can_adopt_version(version);
+    const PrimaryReplica* primary = find_primary(group);
+    return primary != nullptr && primary->can_adopt_version(version);
   }
 
   void delete_if_surplus(GroupId group) {
@@ -171,20 +171,20 @@ class ReplicaTable {
     if (reply.has_fetched_version()) {
       return repairer_.handle_fetch_reply(route, reply, std::move(payload));
     }
-    GroupLeader* leader = find_leader(route.group);
-    if (leader == nullptr) return {};
-    return leader->handle_reply(sender, route, reply, std::move(payload));
+    PrimaryReplica* primary = find_primary(route.group);
+    if (primary == nullptr) return {};
+    return primary->handle_reply(sender, route, reply, std::move(payload));
   }
 
   void detach_backups(TargetId target) {
     for (auto& [group, replica] : replicas_) {
-      if (GroupLeader* leader = replica.get_leader_role()) leader->detach_backup(target);
+      if (PrimaryReplica* primary = replica.get_primary_role()) primary->detach_backup(target);
     }
   }
 
-  void reconcile_leaders() {
+  void reconcile_primaries() {
     for (auto& [group, replica] : replicas_) {
-      if (GroupLeader* leader = replica.get_leader_role()) leader->reconcile();
+      if (PrimaryReplica* primary = replica.get_primary_role()) primary->reconcile();
     }
   }
 
@@ -195,7 +195,7 @@ class ReplicaTable {
     const bool is_upgraded = !std::exchange(has_format_3_, has_format_3) && has_format_3;
     if (std::exchange(started_scrub_count_, count) == count && !is_upgraded) return;
     for (auto& [group, replica] : replicas_) {
-      if (GroupLeader* leader = replica.get_leader_role()) leader->start_scrub();
+      if (PrimaryReplica* primary = replica.get_primary_role()) primary->start_scrub();
     }
   }
 
@@ -212,13 +212,13 @@ class ReplicaTable {
     channels_.advance_time(elapsed);
     repairer_.retry_fetches();
     start_due_scrubs();
-    reconcile_leaders();
+    reconcile_primaries();
     for (auto& [group, replica] : replicas_) {
-      if (GroupLeader* leader = replica.get_leader_role()) {
-        leader->announce_commit();
-        leader->resume_scrub();
+      if (PrimaryReplica* primary = replica.get_primary_role()) {
+        primary->announce_commit();
+        primary->resume_scrub();
       }
-      if (Backup* backup = replica.get_backup_role()) backup->check_space();
+      if (BackupReplica* backup = replica.get_backup_role()) backup->check_space();
       replica.save_commit_point();
     }
     reporter_.send_report_if_due(replicas_);
@@ -274,33 +274,33 @@ class ReplicatorImplementation final : public Replicator {
   }
 
   bool is_serving(GroupId group) override {
-    GroupLeader* leader = table_ ? table_->find_leader(group) : nullptr;
-    return leader != nullptr && leader->is_serving();
+    PrimaryReplica* primary = table_ ? table_->find_primary(group) : nullptr;
+    return primary != nullptr && primary->is_serving();
   }
 
   Version get_committed_version(GroupId group) override {
-    return get_leader_role(group).get_committed_version();
+    return get_primary_role(group).get_committed_version();
   }
 
-  bool accepts_moves(GroupId group) override { return get_leader_role(group).accepts_moves(); }
+  bool accepts_moves(GroupId group) override { return get_primary_role(group).accepts_moves(); }
   bool lacks_space(const Mutation& mutation) override {
-    return get_leader_role(mutation.group).lacks_space(mutation);
+    return get_primary_role(mutation.group).lacks_space(mutation);
   }
   bool is_inconsistent(GroupId group, InodeId inode) override {
-    return get_leader_role(group).is_inconsistent(inode);
+    return get_primary_role(group).is_inconsistent(inode);
   }
 
   void submit(Mutation mutation, Callback<void> callback) override {
-    GroupLeader& leader = get_leader_role(mutation.group);
-    leader.submit(std::move(mutation), std::move(callback));
+    PrimaryReplica& primary = get_primary_role(mutation.group);
+    primary.submit(std::move(mutation), std::move(callback));
   }
 
   void wait_for_commit(GroupId group, Callback<void> callback) override {
-    get_leader_role(group).wait_for_commit(std::move(callback));
+    get_primary_role(group).wait_for_commit(std::move(callback));
   }
 
   void read(ChunkId chunk, ByteRange range, Callback<ChunkData> callback) override {
-    get_leader_role(chunk.group).read(chunk, range, 0, std::move(callback));
+    get_primary_role(chunk.group).read(chunk, range, 0, std::move(callback));
   }
 
   void take_member_delays(wire::PerformanceReport& report) override {
@@ -312,10 +312,10 @@ class ReplicatorImplementation final : public Replicator {
   }
 
  private:
-  GroupLeader& get_leader_role(GroupId group) {
-    GroupLeader* leader = table_ ? table_->find_leader(group) : nullptr;
-    SEAMFS_CHECK(leader != nullptr, "this target is not the primary of group={}", group);
-    return *leader;
+  PrimaryReplica& get_primary_role(GroupId group) {
+    PrimaryReplica* primary = table_ ? table_->find_primary(group) : nullptr;
+    SEAMFS_CHECK(primary != nullptr, "this target is not the primary of group={}", group);
+    return *primary;
   }
 
   const Dependencies dependencies_;

@@ -9,6 +9,7 @@
 #include "server/service/files/layout_verifier.h"
 #include "server/service/files/truncation_log.h"
 #include "server/service/manager_session.h"
+#include "shared/common/callback_scope.h"
 
 namespace seamfs::server {
 
@@ -88,24 +89,14 @@ class GroupContext {
     return !is_in_grace_period(inode) && !is_frozen(inode);
   }
 
-  // Has the components' advance() methods called, after the current event and once can_serve().
+  // Has the components' process_waiters() methods called, after the current event and once
+  // can_serve().
   virtual void schedule_advance() = 0;
-
-  // Returns a function that calls `function` unless the group has been destroyed.
-  template <typename Function>
-  auto bind_to_lifetime(Function function) const {
-    return [lifetime = std::weak_ptr(lifetime_),
-            function = std::move(function)](auto&&... arguments) mutable {
-      if (!lifetime.expired()) function(std::forward<decltype(arguments)>(arguments)...);
-    };
-  }
 
   ServerContext& server;
   const GroupId id;
   const uint64_t lease_epoch;
-
- private:
-  std::shared_ptr<int> lifetime_ = std::make_shared<int>();
+  CallbackScope scope;
 };
 
 }  // namespace seamfs::server

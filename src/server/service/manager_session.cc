@@ -38,7 +38,7 @@ MapChange describe_update(const ClusterMap& map, const wire::MapUpdate& update) 
 }  // namespace
 
 void ManagerSession::start() {
-  keeper_.load_revision_key([this] { send_heartbeat(); });
+  metadata_replica_.load_revision_key([this] { send_heartbeat(); });
 }
 
 void ManagerSession::send_heartbeat() {
@@ -49,7 +49,7 @@ void ManagerSession::send_heartbeat() {
   report.set_applied_revision(map_.revision);
   report.set_seen_revision(store_.get_seen_revision());
   report.set_durable_seen_revision(store_.get_durable_seen_revision());
-  report.set_revision_key(keeper_.get_revision_key());
+  report.set_revision_key(metadata_replica_.get_revision_key());
   if (map_.revision == 0) {
     for (const GroupId group : store_.list_groups()) report.add_stored_groups(group);
   }
@@ -81,17 +81,17 @@ void ManagerSession::handle_response(const wire::ManagerResponse& response,
     handle_grant(response.server(), heartbeat_time);
   } else if (response.has_disk_command()) {
     if (response.disk_command().has_stop_serving()) is_registered_ = false;
-    keeper_.handle_command(response.disk_command());
+    metadata_replica_.handle_command(response.disk_command());
   }
 }
 
 void ManagerSession::handle_grant(const wire::ServerGrant& grant, TimePoint heartbeat_time) {
   responsive_until_ = heartbeat_time + kResponsiveHeartbeatCount * options_.heartbeat_interval;
   last_grant_ = grant;
-  keeper_.handle_grant(grant);
+  metadata_replica_.handle_grant(grant);
 
   if (!scrub_generation_ && SEAMFS_RULE("scrub.missed")) {
-    scrub_generation_ = keeper_.get_stored_scrub_generation();
+    scrub_generation_ = metadata_replica_.get_stored_scrub_generation();
   }
   if (scrub_generation_ && grant.scrub_generation() > *scrub_generation_) observer_.start_scrub();
   scrub_generation_ = grant.scrub_generation();
@@ -102,7 +102,7 @@ void ManagerSession::apply_map_update(const wire::MapUpdate& update) {
   MapChange change = describe_update(map_, update);
   std::map<SessionId, wire::Session> previous_sessions;
   if (update.is_snapshot()) previous_sessions = std::move(map_.sessions);
-  if (update.is_snapshot() && map_.groups.empty()) keeper_.discard_grant();
+  if (update.is_snapshot() && map_.groups.empty()) metadata_replica_.discard_grant();
   map_.apply_update(update);
   for (const auto& [id, session] : previous_sessions) {
     if (!map_.sessions.contains(id)) change.ended_sessions.push_back(id);
@@ -115,11 +115,11 @@ void ManagerSession::apply_map_update(const wire::MapUpdate& update) {
 
 void ManagerSession::save_map(const wire::MapUpdate& update, const RangeSet& deleted_inodes) {
   if (!deleted_inodes.empty()) {
-    keeper_.save_state(
+    metadata_replica_.save_state(
         [this, deleted_inodes] { observer_.handle_saved_tombstones(deleted_inodes); });
   } else if (!update.targets().empty() || !update.groups().empty() ||
              !update.truncations().empty() || !update.inode_marks().empty()) {
-    keeper_.save_state(nullptr);
+    metadata_replica_.save_state(nullptr);
   }
 }
 

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "server/service/metadata_keeper.h"
+#include "server/service/metadata_replica.h"
 #include "server/service/options.h"
 #include "server/store/store.h"
 #include "shared/cluster/cluster_map.h"
@@ -57,7 +57,7 @@ class ManagerSession {
   void handle_response(const wire::ManagerResponse& response, TimePoint heartbeat_time);
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
-  MetadataKeeper& get_keeper() { return keeper_; }
+  MetadataReplica& get_metadata_replica() { return metadata_replica_; }
   // As compute_write_stamp().
   [[nodiscard]] uint64_t get_write_stamp() const { return write_stamp_; }
   // True once a heartbeat has been answered, unless a recovery has stopped the service since.
@@ -81,8 +81,8 @@ class ManagerSession {
   const ServerOptions& options_;
   Observer& observer_;
   ClusterMap map_;
-  MetadataKeeper keeper_{runtime_, store_, map_,
-                         [this](wire::ManagerRequest request) { send(std::move(request)); }};
+  MetadataReplica metadata_replica_{
+      runtime_, store_, map_, [this](wire::ManagerRequest request) { send(std::move(request)); }};
   uint64_t write_stamp_ = 0;
   bool is_registered_ = false;
   TimePoint responsive_until_ = TimePoint::min();

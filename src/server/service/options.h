@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "server/fragments/collection_options.h"
+#include "server/fragments/maintenance/collection_options.h"
 #include "shared/common/types.h"
 
 namespace seamfs {

@@ -104,7 +104,7 @@ void PrimaryGroup::check_timeouts(BlockingSessions& blocking_sessions) {
   callbacks_.check_timeouts(blocking_sessions);
   locks_.check_timeouts(blocking_sessions);
   truncations_.repeat_progress();
-  advance();
+  process_waiters();
 }
 
 void PrimaryGroup::handle_open_files(const wire::OpenFileList& list) {
@@ -132,13 +132,13 @@ bool PrimaryGroup::is_out_of_contact(SessionId session) const {
 
 void PrimaryGroup::schedule_advance() {
   if (std::exchange(is_advance_scheduled_, true)) return;
-  server.runtime.defer(bind_to_lifetime([this] {
+  server.runtime.defer(scope.bind([this] {
     is_advance_scheduled_ = false;
-    advance();
+    process_waiters();
   }));
 }
 
-void PrimaryGroup::advance() {
+void PrimaryGroup::process_waiters() {
   if (!service_start_time_ && can_serve()) service_start_time_ = server.runtime.get_time();
   while (!queue_.empty() && can_serve() && load_index(queue_.front())) {
     Request request = std::move(queue_.front());
@@ -146,10 +146,10 @@ void PrimaryGroup::advance() {
     if (!request.is_abandoned()) process_request(std::move(request));
   }
   if (!can_serve()) return;
-  leases_.advance();
-  locks_.advance();
-  reads_.advance();
-  truncations_.advance();
+  leases_.process_waiters();
+  locks_.process_waiters();
+  reads_.process_waiters();
+  truncations_.process_waiters();
 }
 
 void PrimaryGroup::process_request(Request request) {
@@ -204,13 +204,12 @@ bool PrimaryGroup::load_index(const Request& request) {
   if (server.store.can_query(query)) return true;
   const auto resume = [this] {
     is_loading_index_ = false;
-    advance();
+    process_waiters();
   };
   // The second load lets the queries that waited too go before the next flush.
-  is_loading_index_ =
-      !server.store.query_or_load(query, bind_to_lifetime([this, query, resume] {
-                                    server.store.load_index(query, bind_to_lifetime(resume));
-                                  }));
+  is_loading_index_ = !server.store.query_or_load(query, scope.bind([this, query, resume] {
+    server.store.load_index(query, scope.bind(resume));
+  }));
   return !is_loading_index_;
 }
 

@@ -49,10 +49,10 @@ class PrimaryGroup final : public GroupContext {
   void schedule_advance() override;
 
  private:
-  void advance();
+  void process_waiters();
   void process_request(Request request);
   Status accept_report(const Request& request);
-  // Returns false if the request must wait for the store, which then calls advance().
+  // Returns false if the request must wait for the store, which then calls process_waiters().
   bool load_index(const Request& request);
   void renew_session(const Request& request);
   void submit_flush(Request request);

@@ -5,8 +5,8 @@
 #include <optional>
 #include <set>
 
-#include "server/fragments/fragment_service.h"
-#include "server/fragments/stripe_locator.h"
+#include "server/fragments/maintenance/stripe_locator.h"
+#include "server/fragments/service/fragment_service.h"
 #include "server/service/contact_relay.h"
 #include "server/service/disk.h"
 #include "server/service/performance_monitor.h"

@@ -1,3 +1,3 @@
 pkg_check_modules(ROCKSDB REQUIRED IMPORTED_TARGET rocksdb)
-seamfs_add_library(seamfs_store seamfs_common)
+seamfs_add_library(seamfs_store RECURSIVE seamfs_common)
 target_link_libraries(seamfs_store PRIVATE PkgConfig::ROCKSDB)

@@ -2,12 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include "server/store/checkpointer.h"
-#include "server/store/chunk_read.h"
+#include "server/store/log/checkpointer.h"
+#include "server/store/log/space_reclaimer.h"
 #include "server/store/operation_queues.h"
-#include "server/store/scrubber.h"
-#include "server/store/segment_auditor.h"
-#include "server/store/space_reclaimer.h"
+#include "server/store/read/chunk_read.h"
+#include "server/store/read/scrubber.h"
+#include "server/store/read/segment_auditor.h"
 
 namespace seamfs::store {
 namespace {

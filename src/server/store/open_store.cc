@@ -1,9 +1,9 @@
 #include "server/store/open_store.h"
 
 #include "server/store/data_directory.h"
-#include "server/store/file_device.h"
+#include "server/store/index/rocksdb_index.h"
+#include "server/store/log/file_device.h"
 #include "server/store/log_store.h"
-#include "server/store/rocksdb_index.h"
 
 namespace seamfs {
 namespace {

@@ -7,7 +7,7 @@
 #include <span>
 #include <string_view>
 
-#include "server/store/segment_device.h"
+#include "server/store/log/segment_device.h"
 #include "shared/common/buffer.h"
 #include "shared/common/file_descriptor.h"
 #include "shared/common/result.h"

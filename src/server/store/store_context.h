@@ -2,9 +2,9 @@
 
 #include <utility>
 
-#include "server/store/index_reader.h"
+#include "server/store/index/index_reader.h"
+#include "server/store/log/segment_device.h"
 #include "server/store/log_store_options.h"
-#include "server/store/segment_device.h"
 #include "server/store/store.h"
 #include "shared/common/runtime.h"
 

@@ -2,8 +2,8 @@
 
 #include <filesystem>
 
-#include "client/data/options.h"
 #include "shared/common/result.h"
+#include "shared/config/client_options.h"
 #include "shared/rpc/options.h"
 
 namespace seamfs {

@@ -148,7 +148,7 @@ void StripeReader::handle_holder_reply(uint64_t id, const Result<FragmentReply>&
   auto bytes = has_fragment ? extract_bytes(read.extent, reply->extents) : std::nullopt;
   if (!bytes) return read_from_set(entry);
   mean_latency_ += (runtime_.get_time() - read.start_time - mean_latency_) / kMeanSampleCount;
-  if (bypass_debt_ > 0) --bypass_debt_;
+  if (bypass_count_ > 0) --bypass_count_;
   finish_read(id, *std::move(bytes));
 }
 
@@ -243,8 +243,8 @@ void StripeReader::bypass_late_holders() {
     if (entry->second.start_time > latest_start) return;
     if (entry->second.is_degraded) continue;
     if (!is_silent(entry->second.extent.reference.holder)) {
-      if (bypass_debt_ >= kMaxBypassDebt) continue;
-      bypass_debt_ += kBypassCost;
+      if (bypass_count_ >= kMaxBypassDebt) continue;
+      bypass_count_ += kBypassCost;
     }
     SEAMFS_COVER("stripe.late_holder_bypassed");
     read_from_set(entry);

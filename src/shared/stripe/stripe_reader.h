@@ -74,7 +74,7 @@ class StripeReader {
   std::map<TargetId, Holder> holders_;
   uint64_t last_read_id_ = 0;
   Duration mean_latency_{};
-  uint64_t bypass_debt_ = 0;  // In reads.
+  uint64_t bypass_count_ = 0;  // In reads.
   uint64_t degraded_read_count_ = 0;
   Timer late_timer_;
   std::vector<uint64_t> unsent_ids_;

@@ -1,4 +1,4 @@
-#include "client/data/file_cache.h"
+#include "client/data/cache/file_cache.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "client/data/pattern_detector.h"
+#include "client/data/prefetch/pattern_detector.h"
 
 #include <gtest/gtest.h>
 

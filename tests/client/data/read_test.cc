@@ -1,5 +1,5 @@
 #include "client/data/cluster_fixture.h"
-#include "client/data/read_stream_counter.h"
+#include "client/data/prefetch/read_stream_counter.h"
 
 namespace seamfs::simulation {
 namespace {

@@ -1,4 +1,4 @@
-#include "client/fuse/kernel_size.h"
+#include "client/fuse/kernel/kernel_size.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "server/fragments/collection_scan.h"
+#include "server/fragments/maintenance/collection_scan.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "server/fragments/repair_scan.h"
+#include "server/fragments/maintenance/repair_scan.h"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // Checks plan_stripe_action() for every placement of a 2 + 2 stripe on five members.
-#include "server/fragments/stripe_plan.h"
+#include "server/fragments/maintenance/stripe_plan.h"
 
 #include <gtest/gtest.h>
 

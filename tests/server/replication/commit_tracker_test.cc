@@ -1,4 +1,4 @@
-#include "server/replication/commit_tracker.h"
+#include "server/replication/commit/commit_tracker.h"
 
 #include <gtest/gtest.h>
 

@@ -3,7 +3,7 @@
 #include <fstream>
 
 #include "server/store/data_directory.h"
-#include "server/store/log_format.h"
+#include "server/store/log/log_format.h"
 #include "server/store/real_store.h"
 #include "server/store/simulated_store.h"
 #include "shared/common/temporary_directory.h"

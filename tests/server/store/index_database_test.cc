@@ -1,4 +1,4 @@
-#include "server/store/index_database.h"
+#include "server/store/index/index_database.h"
 
 #include <gtest/gtest.h>
 #include <rocksdb/db.h>
@@ -7,7 +7,7 @@
 #include <mutex>
 #include <set>
 
-#include "server/store/index_table.h"
+#include "server/store/index/index_table.h"
 #include "shared/common/temporary_directory.h"
 #include "shared/common/test_hooks.h"
 #include "simulation/runtime/random.h"

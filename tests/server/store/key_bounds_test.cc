@@ -1,4 +1,4 @@
-#include "server/store/key_bounds.h"
+#include "server/store/index/key_bounds.h"
 
 #include <gtest/gtest.h>
 

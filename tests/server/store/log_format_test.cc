@@ -1,4 +1,4 @@
-#include "server/store/log_format.h"
+#include "server/store/log/log_format.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "server/store/log_format.h"
+#include "server/store/log/log_format.h"
 #include "server/store/simulated_store.h"
 
 namespace seamfs {

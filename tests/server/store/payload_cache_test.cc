@@ -1,4 +1,4 @@
-#include "server/store/payload_cache.h"
+#include "server/store/read/payload_cache.h"
 
 #include <gtest/gtest.h>
 

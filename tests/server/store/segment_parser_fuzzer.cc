@@ -1,8 +1,8 @@
 #include <cstring>
 
-#include "server/store/catalog.h"
+#include "server/store/catalog/catalog.h"
 #include "server/store/encoding.h"
-#include "server/store/log_format.h"
+#include "server/store/log/log_format.h"
 
 namespace seamfs::store {
 namespace {

@@ -1,6 +1,6 @@
 #include "simulation/cluster/page_padding_fault.h"
 
-#include "client/data/file_cache.h"
+#include "client/data/cache/file_cache.h"
 #include "shared/common/arithmetic.h"
 #include "shared/common/test_hooks.h"
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "server/store/segment_device.h"
+#include "server/store/log/segment_device.h"
 #include "shared/common/buffer.h"
 #include "shared/common/disk_id.h"
 

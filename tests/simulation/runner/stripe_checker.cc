@@ -1,6 +1,6 @@
 #include "simulation/runner/stripe_checker.h"
 
-#include "server/fragments/fragment_chunks.h"
+#include "server/fragments/service/fragment_chunks.h"
 #include "shared/cluster/file_layout.h"
 #include "simulation/cluster/scripted_file.h"
 #include "simulation/model/checker.h"

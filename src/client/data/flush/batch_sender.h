@@ -52,7 +52,7 @@ class BatchSender {
   SessionView& session_;
   stripe::StripeWriter writer_;
   HotGroupDetector hot_groups_;
-  RequestScope scope_;
+  CallbackScope scope_;
   std::map<InodeId, Batch> batches_;
   CoalescedTask send_task_;
 };

@@ -7,8 +7,8 @@
 #include <optional>
 #include <set>
 
+#include "client/data/cache/memory_budget.h"
 #include "client/data/flush/batch_sender.h"
-#include "client/data/memory_budget.h"
 
 namespace seamfs::client {
 

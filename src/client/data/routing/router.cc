@@ -172,13 +172,13 @@ void Router::request_relays() {
   }
 }
 
-RequestId Router::submit(const RequestScope& scope, wire::DataRequest request,
+RequestId Router::submit(const CallbackScope& scope, wire::DataRequest request,
                          Callback<Reply> callback, BufferList payload) {
   if (used_groups_.insert(request.group()).second) link_task_.request();
   return add_request(scope, std::move(request), std::move(callback), std::move(payload));
 }
 
-RequestId Router::add_request(const RequestScope& scope, wire::DataRequest request,
+RequestId Router::add_request(const CallbackScope& scope, wire::DataRequest request,
                               Callback<Reply> callback, BufferList payload) {
   const RequestId id = next_request_id_++;
   request.set_request_id(id);

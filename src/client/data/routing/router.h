@@ -11,6 +11,7 @@
 #include "client/data/routing/reachability_monitor.h"
 #include "client/data/routing/requests.h"
 #include "client/data/routing/server_link.h"
+#include "shared/common/callback_scope.h"
 #include "shared/protocol/conversions.h"
 #include "shared/stripe/stripe_reader.h"
 
@@ -25,19 +26,6 @@ struct Reply {
   uint64_t frame_sequence = 0;  // Identifies the frame whose payload `extents` keep allocated.
   uint64_t frame_bytes =
       0;  // 0 if the bytes came from stripes, in frames that other replies share.
-};
-
-// The owner of requests. Once it is destroyed their callbacks do not run, and the router
-// releases the leases that their responses grant.
-class RequestScope {
- public:
-  RequestScope() = default;
-  RequestScope(const RequestScope&) = delete;
-  RequestScope& operator=(const RequestScope&) = delete;
-  [[nodiscard]] std::weak_ptr<void> get_token() const { return token_; }
-
- private:
-  std::shared_ptr<void> token_ = std::make_shared<bool>();
 };
 
 struct Route {
@@ -92,7 +80,7 @@ class Router : private ServerLink::Listener {
 
   // Sets the request's ID and lease epoch. Never runs `callback` before it returns. For a PREFETCH
   // read, it also gets each is_deferred response, and references in place of their bytes.
-  RequestId submit(const RequestScope& scope, wire::DataRequest request, Callback<Reply> callback,
+  RequestId submit(const CallbackScope& scope, wire::DataRequest request, Callback<Reply> callback,
                    BufferList payload = {});
   [[nodiscard]] bool is_pending(RequestId id) const { return pending_.contains(id); }
   // Makes a waiting request fail with ECANCELED, unless it is answered first.
@@ -135,7 +123,7 @@ class Router : private ServerLink::Listener {
   void handle_response(const wire::DataResponse& response, Result<Reply> result);
   void fetch_references(const wire::DataResponse& response, ExtentList extents);
   void repeat_read(const std::shared_ptr<const wire::DataResponse>& response, const Error& error);
-  RequestId add_request(const RequestScope& scope, wire::DataRequest request,
+  RequestId add_request(const CallbackScope& scope, wire::DataRequest request,
                         Callback<Reply> callback, BufferList payload);
   void confirm_report(GroupId group);
   void update_links(const std::vector<GroupId>& changed_groups);
@@ -164,7 +152,7 @@ class Router : private ServerLink::Listener {
   absl::btree_set<GroupId> used_groups_;
   // Unused groups whose primary is newer than the session, and so may wait for its report (L7).
   absl::btree_set<GroupId> unreported_groups_;
-  RequestScope report_scope_;
+  CallbackScope report_scope_;
   bool is_stopped_ = false;
   bool is_suspended_ = false;
   uint64_t lease_generation_ = 0;

@@ -23,10 +23,9 @@ void BackupStream::read_frame(std::move_only_function<void(Frame)> handler) {
       };
   if (size_ != 0 && !scanner_.is_finished()) return scanner_.read_page(std::move(handle_records));
   // A frame without scanned keys needs a read too: its handler sees a committed state.
-  state_.read_range(
-      {.begin = keys::kHead},
-      lifetime_.guard([handle_records = std::move(handle_records)](
-                          const RangePage& /*page*/) mutable { handle_records({}); }));
+  state_.read_range({.begin = keys::kHead},
+                    scope_.bind([handle_records = std::move(handle_records)](
+                                    const RangePage& /*page*/) mutable { handle_records({}); }));
 }
 
 BackupStream::Frame BackupStream::make_frame(const std::vector<KeyValue>& scanned_records) {

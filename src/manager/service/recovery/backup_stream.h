@@ -35,7 +35,7 @@ class BackupStream {
   std::shared_ptr<RecordMap> writes_;
   StoreScanner scanner_{state_, kKeysPerFrame};
   uint64_t size_ = 0;
-  Lifetime lifetime_;
+  CallbackScope scope_;
 };
 
 }  // namespace seamfs

@@ -82,7 +82,7 @@ void BackupWriter::send_frames(TargetId target, Holder& holder) {
     send_frames(target, entry->second);
     handle_progress_(target, progress);
   };
-  disks_.send_command(holder.disk, std::move(command), lifetime_.guard(std::move(handle_reply)));
+  disks_.send_command(holder.disk, std::move(command), scope_.bind(std::move(handle_reply)));
 }
 
 }  // namespace seamfs

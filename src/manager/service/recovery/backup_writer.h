@@ -51,7 +51,7 @@ class BackupWriter {
   uint64_t scan_size_ = 0;  // Up to the first consistent frame.
   bool is_frame_pending_ = false;
   TimePoint next_frame_time_;  // An active time.
-  Lifetime lifetime_;
+  CallbackScope scope_;
 };
 
 }  // namespace seamfs

@@ -43,7 +43,7 @@ class NamespaceEditor final : public NamespaceRecovery {
         image_(image),
         report_(*image.head.mutable_last_recovery()) {}
 
-  Result<bool> advance() override {
+  Result<bool> run_step() override {
     for (size_t count = 0; count < kMaxRecordsPerStep; ++count) {
       if (next_key_) {
         check_next_record();

@@ -18,7 +18,7 @@ class NamespaceRecovery {
   virtual ~NamespaceRecovery() = default;
 
   // Does a bounded part of the work. Returns true once all of it is done.
-  virtual Result<bool> advance() = 0;
+  virtual Result<bool> run_step() = 0;
 };
 
 }  // namespace seamfs

@@ -34,7 +34,7 @@ Recovery::Recovery(ControlState& state, DiskClient& disks, wire::RecoverRequest 
       resume_time_(std::max(state.get_active_time(), TimePoint(kContactDelay))),
       image_(std::move(uploaded_image)) {}
 
-void Recovery::advance() {
+void Recovery::run_step() {
   for (RecordMap& records : discarded_records_) {
     records.erase(records.begin(),
                   std::ranges::next(records.begin(), kMaxRecordsPerStep, records.end()));
@@ -190,7 +190,7 @@ Status Recovery::build_image() {
 }
 
 Status Recovery::edit_namespace() {
-  const Result<bool> is_finished = namespace_recovery_ ? namespace_recovery_->advance() : true;
+  const Result<bool> is_finished = namespace_recovery_ ? namespace_recovery_->run_step() : true;
   SEAMFS_RETURN_IF_ERROR(is_finished);
   if (!*is_finished) return {};
   // An empty store needs no migration.
@@ -259,7 +259,7 @@ void Recovery::send_command(TargetId target, wire::DiskCommand command,
                    .error();
   };
   disks_.send_command(inventory_.disks.at(target).disk, std::move(command),
-                      lifetime_.guard(std::move(handle_reply)));
+                      scope_.bind(std::move(handle_reply)));
 }
 
 void Recovery::request_descriptions() {

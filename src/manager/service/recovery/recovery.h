@@ -15,7 +15,7 @@ class Recovery {
            std::optional<MetadataImage> uploaded_image);
 
   // Called in each step of the leader.
-  void advance();
+  void run_step();
 
   [[nodiscard]] uint64_t get_nonce() const { return request_.nonce(); }
   [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
@@ -72,7 +72,7 @@ class Recovery {
   static constexpr std::string_view kFileSourceName = "the backup file";
   std::string source_name_{kFileSourceName};
   std::string conflicting_source_name_;  // Newer than the backup file, but without its changes.
-  Lifetime lifetime_;
+  CallbackScope scope_;
 };
 
 }  // namespace seamfs

@@ -31,7 +31,7 @@ Status RecoveryService::execute_request(const Request& request, bool is_refusing
 
 bool RecoveryService::advance_recovery() {
   if (!recovery_) return false;
-  recovery_->advance();
+  recovery_->run_step();
   return recovery_->is_finished();
 }
 

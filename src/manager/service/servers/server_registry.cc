@@ -423,7 +423,8 @@ bool ServerRegistry::is_one_domain_silent(
   return heard_domains.size() >= kMinInSyncCount;
 }
 
-bool ServerRegistry::hears_minority(const std::function<bool(const Server&)>& is_heard) const {
+bool ServerRegistry::has_minority_contact(
+    const std::function<bool(const Server&)>& is_heard) const {
   size_t expected_count = 0;
   size_t heard_count = 0;
   for (const auto& [id, server] : servers_) {
@@ -436,7 +437,7 @@ bool ServerRegistry::hears_minority(const std::function<bool(const Server&)>& is
 }
 
 bool ServerRegistry::can_judge_peers() const {
-  return !hears_minority([this](const Server& server) {
+  return !has_minority_contact([this](const Server& server) {
     return server.connection != 0 && !is_disconnected(server) &&
            get_silence(server) <= kRecentContactTimeout;
   });
@@ -444,7 +445,7 @@ bool ServerRegistry::can_judge_peers() const {
 
 bool ServerRegistry::is_in_contact_with_most_servers() const {
   const auto is_heard = [this](const Server& server) { return !is_unresponsive(server); };
-  if (hears_minority(is_heard)) return false;
+  if (has_minority_contact(is_heard)) return false;
   size_t up_count = 0;
   size_t responsive_count = 0;
   for (const auto& [id, server] : servers_) {

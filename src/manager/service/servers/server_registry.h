@@ -136,7 +136,7 @@ class ServerRegistry {
   [[nodiscard]] bool is_one_domain_silent(const std::function<bool(const Server&)>& is_heard) const;
   // True if `is_heard` holds for fewer than half of the servers that are neither out nor drained,
   // and the loss of one failure domain does not explain that (L11).
-  [[nodiscard]] bool hears_minority(const std::function<bool(const Server&)>& is_heard) const;
+  [[nodiscard]] bool has_minority_contact(const std::function<bool(const Server&)>& is_heard) const;
   // True if one server's report may mark another one down (L11).
   [[nodiscard]] bool can_judge_peers() const;
 

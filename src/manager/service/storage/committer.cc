@@ -55,7 +55,7 @@ void Committer::read(std::vector<RangeRead> reads, Handler handler) {
     is_busy_ = false;
     commit(head_, {.reads = std::move(reads)}, std::move(handler_));
   };
-  store_.execute(std::move(transaction), lifetime_.guard(std::move(handle_result)));
+  store_.execute(std::move(transaction), scope_.bind(std::move(handle_result)));
 }
 
 void Committer::resign(std::string reason) {
@@ -65,7 +65,7 @@ void Committer::resign(std::string reason) {
 }
 
 void Committer::send_commit() {
-  store_.execute(transaction_, lifetime_.guard([this](Result<ReadResults> results) {
+  store_.execute(transaction_, scope_.bind([this](Result<ReadResults> results) {
     handle_commit_result(std::move(results));
   }));
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "manager/service/storage/metadata_store.h"
-#include "shared/common/lifetime.h"
+#include "shared/common/callback_scope.h"
 #include "shared/common/runtime.h"
 #include "shared/protocol/metadata.pb.h"
 
@@ -47,7 +47,7 @@ class Committer {
   Handler handler_;
   TimePoint commit_start_;
   Timer retry_timer_;
-  Lifetime lifetime_;
+  CallbackScope scope_;
 };
 
 }  // namespace seamfs

@@ -19,7 +19,7 @@ void StoreScanner::read_page(Handler handler) {
     if (page.records.empty() && next_key_) return read_page(std::move(handler));
     handler(page.records);
   };
-  state_.read_range(range, lifetime_.guard(std::move(handle_page)));
+  state_.read_range(range, scope_.bind(std::move(handle_page)));
 }
 
 // A store has no split keys before its migration. A range then ends with the prefix that the last

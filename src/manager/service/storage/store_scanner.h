@@ -25,7 +25,7 @@ class StoreScanner {
   const uint32_t keys_per_page_;
   std::optional<std::string> next_key_ = std::string(1, '\0');
   size_t prefix_length_ = 0;  // Of next_key_, as far as the last page's keys shared it.
-  Lifetime lifetime_;
+  CallbackScope scope_;
 };
 
 }  // namespace seamfs

@@ -97,7 +97,7 @@ void ReadService::start_read(const std::shared_ptr<const Request>& request, uint
   continue_read(read);
 }
 
-void ReadService::advance() {
+void ReadService::process_waiters() {
   for (const Key& key : std::exchange(ready_, {})) {
     if (const auto entry = reads_.find(key); entry != reads_.end()) continue_read(entry->second);
   }
@@ -159,7 +159,7 @@ ReadService::Read* ReadService::find(Reference reference) {
 }
 
 Task ReadService::make_continuation(const Read& read) {
-  return group_.bind_to_lifetime([this, reference = make_reference(read)] { resume(reference); });
+  return group_.scope.bind([this, reference = make_reference(read)] { resume(reference); });
 }
 
 void ReadService::resume(Reference reference) {
@@ -236,7 +236,7 @@ bool ReadService::load_index(const Read& read) {
   Store& store = group_.server.store;
   const ChunkId chunk = read.get_chunk();
   const auto on_loaded =
-      group_.bind_to_lifetime([this, reference = make_reference(read)] { resume(reference); });
+      group_.scope.bind([this, reference = make_reference(read)] { resume(reference); });
   if (!read.is_listing()) {
     return store.query_or_load(
         [&store, chunk, range = read.range] { store.prefetch_chunk(chunk, range); }, on_loaded);
@@ -345,7 +345,7 @@ void ReadService::await_commit(const Read& read, ChunkData references) {
     uncommitted = std::make_shared<UncommittedReplies>(UncommittedReplies{references.version});
     last_uncommitted_ = uncommitted;
     group_.server.replicator.wait_for_commit(
-        group_.id, group_.bind_to_lifetime([this, uncommitted](const Status& status) {
+        group_.id, group_.scope.bind([this, uncommitted](const Status& status) {
           for (auto& [reference, data] : std::exchange(uncommitted->replies, {})) {
             if (Read* finished = check_result(reference, status)) {
               finish_read(*finished, data.version, std::move(data.extents));
@@ -370,7 +370,7 @@ void ReadService::start_store_read(Read& read) {
       finish_read(*finished, version, std::move(data->extents));
     }
   };
-  group_.server.replicator.read(chunk, range, group_.bind_to_lifetime(std::move(finish)));
+  group_.server.replicator.read(chunk, range, group_.scope.bind(std::move(finish)));
 }
 
 void ReadService::finish_read(Read& read, Version version, ExtentList extents) {
@@ -433,7 +433,7 @@ void ReadService::start_listing(Read& read) {
       respond(*finished, std::move(response));
     }
   };
-  group_.server.replicator.wait_for_commit(group_.id, group_.bind_to_lifetime(std::move(finish)));
+  group_.server.replicator.wait_for_commit(group_.id, group_.scope.bind(std::move(finish)));
 }
 
 ReadService::Read* ReadService::check_result(Reference reference, const Status& result) {

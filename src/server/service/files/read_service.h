@@ -18,7 +18,7 @@ class ReadService {
 
   // These two require can_serve().
   void handle_request(Request request);
-  void advance();
+  void process_waiters();
 
   // A flush of bytes within `range` has been ordered. Wakes the waiting reads that it may complete.
   void handle_flush(InodeId inode, ByteRange range);

@@ -220,8 +220,8 @@ void ReferenceService::restart_after_load(const wire::FragmentRequest& request, 
   const ChunkId chunk{group_.id, request.inode(), get_chunk_index(range.begin)};
   const auto shared_callback =
       std::make_shared<Callback<wire::FragmentResponse>>(std::move(callback));
-  auto restart = group_.bind_to_lifetime([this, request, extents = std::move(extents),
-                                          shared_callback](Status& status) {
+  auto restart = group_.scope.bind([this, request, extents = std::move(extents),
+                                    shared_callback](Status& status) {
     status =
         start_request(request, extents, [shared_callback](Result<wire::FragmentResponse> result) {
           (*shared_callback)(std::move(result));

@@ -27,7 +27,7 @@ TruncationService::TruncationService(GroupContext& group, LeaseService& leases,
                                      ProgressHandler handle_progress)
     : group_(group), leases_(leases), handle_progress_(std::move(handle_progress)) {}
 
-void TruncationService::advance() {
+void TruncationService::process_waiters() {
   for (const auto& [inode, truncation] : group_.server.map.truncations) {
     const FileLayout layout = decode_layout(truncation.layout());
     if (!layout.contains_group(group_.id) || started_phases_.contains(inode)) continue;
@@ -63,9 +63,9 @@ void TruncationService::reset_finished_phases() {
 }
 
 Task TruncationService::make_resume_task(InodeId inode) {
-  return group_.bind_to_lifetime([this, inode] {
+  return group_.scope.bind([this, inode] {
     loading_inodes_.erase(inode);
-    advance();
+    process_waiters();
   });
 }
 
@@ -102,10 +102,10 @@ void TruncationService::apply(const wire::Truncation& truncation) {
       std::ignore = store.get_chunk_version({boundary.group, boundary.inode, index});
     }
   };
-  if (MetadataKeeper& keeper = server.manager.get_keeper();
-      !keeper.has_saved_map(truncation.apply_revision())) {
+  if (MetadataReplica& metadata_replica = server.manager.get_metadata_replica();
+      !metadata_replica.has_saved_map(truncation.apply_revision())) {
     if (loading_inodes_.insert(inode).second) {
-      keeper.save_map_now(truncation.apply_revision(), make_resume_task(inode));
+      metadata_replica.save_map_now(truncation.apply_revision(), make_resume_task(inode));
     }
     return;
   }
@@ -138,8 +138,8 @@ void TruncationService::apply(const wire::Truncation& truncation) {
 
 Callback<void> TruncationService::start_phase(const wire::Truncation& truncation) {
   started_phases_[truncation.inode()] = {.truncation = copy_progress_fields(truncation)};
-  return group_.bind_to_lifetime([this, truncation = copy_progress_fields(truncation)](
-                                     const Status& status) {
+  return group_.scope.bind([this,
+                            truncation = copy_progress_fields(truncation)](const Status& status) {
     const auto phase = started_phases_.find(truncation.inode());
     if (phase == started_phases_.end() || !is_same_phase(phase->second.truncation, truncation)) {
       return;
@@ -148,7 +148,7 @@ Callback<void> TruncationService::start_phase(const wire::Truncation& truncation
       phase->second.is_complete = true;
       handle_progress_(truncation, group_.id);
     } else {
-      // The group's periodic advance() starts the phase again.
+      // The group's periodic process_waiters() starts the phase again.
       started_phases_.erase(phase);
     }
   });

@@ -18,7 +18,7 @@ class TruncationService {
 
   TruncationService(GroupContext& group, LeaseService& leases, ProgressHandler handle_progress);
 
-  void advance();
+  void process_waiters();
   void repeat_progress();
   void reset_finished_phases();
 

@@ -48,7 +48,7 @@ void LeaseService::handle_request(Request request) {
   }
 }
 
-void LeaseService::advance() {
+void LeaseService::process_waiters() {
   queues_.process_woken(
       [this](InodeId inode, WaitQueues::Queue& queue) { process_queue(inode, queue); });
 }
@@ -243,7 +243,7 @@ bool LeaseService::load_index(Request& request) {
     }
     handle_request(std::move(request));
   };
-  group_.server.store.load_index(query, group_.bind_to_lifetime(std::move(resume)));
+  group_.server.store.load_index(query, group_.scope.bind(std::move(resume)));
   return false;
 }
 

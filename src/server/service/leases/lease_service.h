@@ -18,7 +18,7 @@ class LeaseService {
 
   // These three require can_serve().
   void handle_request(Request request);
-  void advance();
+  void process_waiters();
   // Grants a read lease on those of `extents` that no other session holds or needs, and removes
   // the others if `is_lease_required`. The extents must be current.
   void grant_read_lease(const Request& request, bool is_lease_required, ExtentList& extents,

@@ -14,7 +14,7 @@ constexpr Duration kReconnectTimeout = std::chrono::seconds(3);
 
 void LockService::handle_request(Request request) {
   // Requests that were queued before a lock was released come first.
-  advance();
+  process_waiters();
   const InodeId inode = request.get_inode();
   const bool is_unlock = request.message.lock().lock().mode() == wire::FileLock::UNLOCKED;
   // An unlock needs nothing of an unreported session, but must not pass an earlier request.
@@ -30,7 +30,7 @@ bool LockService::has_waiting_change(InodeId inode) const {
   });
 }
 
-void LockService::advance() {
+void LockService::process_waiters() {
   queues_.process_woken([this](InodeId inode, WaitQueues::Queue& queue) {
     const bool allows_changes = !group_.must_locks_await_report(inode);
     queue.remove_if([&](const Request& request) {

@@ -16,7 +16,7 @@ class LockService {
 
   // These two require can_serve().
   void handle_request(Request request);
-  void advance();
+  void process_waiters();
 
   // Fails if there are too many locks, or one conflicts with a lock of another session.
   [[nodiscard]] Status validate_report(SessionId session, const wire::LeaseReport& report) const;

@@ -62,7 +62,7 @@ bool LookupLeases::revoke_conflicts(Access access, ByteRange range) {
   if (!new_holders.empty()) {
     Runtime& runtime = group_.server.runtime;
     runtime.schedule(*end_time - runtime.get_time() + kTimerMargin,
-                     group_.bind_to_lifetime([this, inode = access.inode] { handle_end_(inode); }));
+                     group_.scope.bind([this, inode = access.inode] { handle_end_(inode); }));
   }
   return false;
 }

@@ -1,0 +1,359 @@
+#include "client/data/leases/lease_prefetcher.h"
+
+#include <bit>
+#include <tuple>
+#include <utility>
+
+namespace seamfs::client {
+namespace {
+
+constexpr size_t kMaxGuessedStreamCount = 8;
+constexpr size_t kMaxConfirmedStreamCount = 256;
+// Among more writes, three records are often equally spaced by chance.
+constexpr uint64_t kMaxWritesBeforeStridedGuess = 12;
+// File headers may precede the first record.
+constexpr uint64_t kMaxWritesBeforeLearnedPattern = 8;
+// A strided lease costs the same for any slot count and conflicts with no other writer of the
+// same stride, so its horizon starts large. A sequential one may cover another writer's region.
+constexpr uint64_t kInitialStridedSlotCount = 4096;
+constexpr uint64_t kInitialSequentialWriteCount = 32;
+constexpr uint64_t kHorizonGrowthFactor = 4;
+constexpr uint64_t kMaxHorizonBytes = uint64_t{1} << 50;
+constexpr uint64_t kReorderSlotCount = 64;
+// A stream with this many writes has paid for its requests.
+constexpr uint64_t kSuccessfulWriteCount = 256;
+constexpr int kMaxFailureCount = 12;
+
+uint64_t scale_horizon(uint64_t byte_count, uint64_t factor) {
+  return std::min(byte_count, kMaxHorizonBytes / factor) * factor;
+}
+
+}  // namespace
+
+uint64_t LeasePrefetcher::Stream::get_reorder_bytes() const {
+  return scale_horizon(pattern.stride, kReorderSlotCount);
+}
+
+bool LeasePrefetcher::Stream::expects_write(ByteRange range) const {
+  if (range.begin < pattern.offset || range.begin + get_reorder_bytes() < progress ||
+      range.begin > requested_end || range.end > limit) {
+    return false;
+  }
+  if (pattern.is_sequential()) return range.begin <= progress + get_reorder_bytes();
+  return (range.begin - pattern.offset) % pattern.stride + range.size() <= pattern.length;
+}
+
+// Returns the slots that end in `window`, or the window itself for a sequential stream.
+std::optional<StridedRange> LeasePrefetcher::Stream::get_slots(ByteRange window) const {
+  window = window.intersect({pattern.offset, limit});
+  if (window.empty()) return std::nullopt;
+  if (pattern.is_sequential()) return StridedRange::from_range(window);
+  const auto count_slots_below = [this](uint64_t end) -> uint64_t {
+    const uint64_t first_end = pattern.offset + pattern.length;
+    return end < first_end ? 0 : (end - first_end) / pattern.stride + 1;
+  };
+  const uint64_t first_index = count_slots_below(window.begin);
+  const uint64_t count = count_slots_below(window.end) - first_index;
+  if (count == 0) return std::nullopt;
+  return StridedRange{pattern.offset + first_index * pattern.stride, pattern.length, pattern.stride,
+                      count};
+}
+
+bool LeasePrefetcher::Stream::has_unwritten_slot(ByteRange range) const {
+  const auto slots = get_slots({pattern.offset, requested_end});
+  if (!slots) return false;
+  const auto has_slot = [&](ByteRange part) { return slots->find_first(part).has_value(); };
+  return has_slot(range.intersect({progress, kMaxFileBytes})) ||
+         std::ranges::any_of(skipped.list_ranges(range), has_slot);
+}
+
+bool LeasePrefetcher::observe_write(ByteRange range, bool is_leased) {
+  ++write_count_;
+  written_bytes_ += range.size();
+  history_.record_access(range);
+  Stream* stream = find_stream(range);
+  if (stream == nullptr || stream->pattern.is_sequential()) detector_.record_write(range);
+  if (!is_leased) {
+    ++unleased_write_count_;
+    start_learned_streams(range);
+    start_confirmed_streams(range);
+    start_guessed_stream(range);
+    stream = find_stream(range);
+  }
+  if (stream == nullptr) return false;
+  if (!is_leased) repair_leases(*stream);
+  advance_stream(*stream, range);
+  return true;
+}
+
+ByteRange LeasePrefetcher::lease_record(ByteRange range, bool may_overestimate) {
+  const ByteRange record = detector_.predict_record(range, may_overestimate);
+  for_each_piece(record, [&](ByteRange piece) {
+    if (piece.overlaps(range) || leases_.is_writable(piece)) return;
+    send_requests(0, StridedRange::from_range(piece), {layout_.get_group(piece.begin)});
+  });
+  return record;
+}
+
+void LeasePrefetcher::add_hint(const StridedRange& pattern) {
+  if (!pattern.is_valid()) return;
+  Stream& stream =
+      start_stream({pattern.offset, pattern.length, pattern.stride}, Evidence::kConfirmed);
+  stream.horizon_bytes = std::min(pattern.get_bounds().size(), kMaxHorizonBytes);
+  stream.limit = pattern.get_bounds().end;
+  extend_leases(stream);
+}
+
+void LeasePrefetcher::handle_revoke(ByteRange range) {
+  if (range == kWholeFile && !streams_.empty())
+    save_learned_patterns(streams_.back().pattern.stride);
+  for (size_t index = streams_.size(); index-- > 0;) {
+    if (!streams_[index].has_unwritten_slot(range)) continue;
+    SEAMFS_COVER("client.speculation_revoked");
+    // A truncation does not disprove a pattern. One that presizes the file leaves the next slots.
+    const bool is_truncation = range.end == kMaxFileBytes;
+    if (is_truncation && range.begin > streams_[index].progress) {
+      const std::vector<GroupId> groups = layout_.list_all_groups();
+      streams_[index].cropped_groups.insert(groups.begin(), groups.end());
+    } else {
+      end_stream(index, /*is_failure=*/!is_truncation);
+    }
+  }
+}
+
+void LeasePrefetcher::add_skipped_ranges(ByteRange range, RangeSet& ranges) const {
+  for (const Stream& stream : streams_) {
+    for (const ByteRange skipped : stream.skipped.list_ranges(range)) ranges.insert(skipped);
+  }
+}
+
+uint64_t LeasePrefetcher::get_release_limit(StreamId stream) const {
+  const auto found = std::ranges::find(streams_, stream, &Stream::id);
+  const bool is_active = found != streams_.end() && found->evidence == Evidence::kConfirmed &&
+                         write_count_ - found->last_write_index < AccessHistory::kMaxAccessCount;
+  return is_active ? found->progress : kMaxFileBytes;
+}
+
+// Prefers a strided stream, because the parts of a large record also look sequential, then a
+// confirmed one, then one that has not passed `range`.
+LeasePrefetcher::Stream* LeasePrefetcher::find_stream(ByteRange range) {
+  const auto get_rank = [range](const Stream& stream) {
+    return std::tuple(!stream.pattern.is_sequential(), stream.evidence,
+                      stream.progress <= range.begin, stream.progress);
+  };
+  Stream* found = nullptr;
+  for (Stream& stream : streams_) {
+    if (stream.expects_write(range) && (found == nullptr || get_rank(stream) > get_rank(*found))) {
+      found = &stream;
+    }
+  }
+  return found;
+}
+
+// Continues the patterns of the previous file, if one of the first writes lies in their slots.
+// They serve a further file only if they prove right in this one.
+void LeasePrefetcher::start_learned_streams(ByteRange range) {
+  if (!streams_.empty() || unleased_write_count_ > kMaxWritesBeforeLearnedPattern ||
+      is_backing_off(Evidence::kGuessed) || is_backing_off(Evidence::kConfirmed)) {
+    return;
+  }
+  std::vector<SlotPattern> patterns = context_.learned_patterns;
+  bool is_expected = false;
+  for (SlotPattern& pattern : patterns) {
+    if (pattern.is_sequential() && range.begin != 0) return;
+    // Move to the first slot that begins less than one stride below `range`.
+    pattern.offset %= pattern.stride;
+    if (pattern.offset < range.begin) {
+      pattern.offset += (range.begin - pattern.offset) / pattern.stride * pattern.stride;
+    }
+    is_expected = is_expected || pattern.get_first_slot().contains(range);
+  }
+  if (!is_expected) return;
+  context_.learned_patterns.clear();
+  start_missing_streams(patterns);
+}
+
+void LeasePrefetcher::start_confirmed_streams(ByteRange range) {
+  if (is_backing_off(Evidence::kConfirmed)) return;
+  const Stream* current = find_stream(range);
+  const bool is_confirmed = current != nullptr && current->evidence == Evidence::kConfirmed;
+  if (is_confirmed && has_pending_request(layout_.get_group(range.begin))) return;
+  if (const auto patterns = history_.find_periodic_patterns(); !patterns.empty()) {
+    end_disproved_streams(patterns);
+    start_missing_streams(patterns);
+  } else if (!is_confirmed) {
+    if (const auto pattern = history_.find_slot_pattern()) start_missing_streams({*pattern});
+  }
+}
+
+void LeasePrefetcher::start_guessed_stream(ByteRange range) {
+  const Stream* current = find_stream(range);
+  if (current != nullptr && !current->pattern.is_sequential()) return;
+  if (is_backing_off(Evidence::kGuessed) || is_backing_off(Evidence::kConfirmed)) return;
+  std::optional<SlotPattern> pattern;
+  if (unleased_write_count_ <= kMaxWritesBeforeStridedGuess) {
+    pattern = detector_.find_strided_pattern();
+  }
+  if (!pattern && current == nullptr) pattern = detector_.find_sequential_pattern();
+  if (pattern) start_stream(*pattern, Evidence::kGuessed);
+}
+
+void LeasePrefetcher::start_missing_streams(const std::vector<SlotPattern>& patterns) {
+  for (const SlotPattern& pattern : patterns) {
+    const auto existing = std::ranges::find_if(streams_, [&](const Stream& stream) {
+      return (pattern.is_sequential()
+                  ? stream.pattern.is_sequential()
+                  : stream.pattern.stride == pattern.stride && stream.progress <= pattern.offset) &&
+             stream.expects_write(pattern.get_first_slot());
+    });
+    if (pattern.is_sequential()) {
+      // No repetition tells where another writer's region begins, so this remains a guess.
+      if (existing != streams_.end() || is_backing_off(Evidence::kGuessed)) continue;
+      extend_leases(start_stream(pattern, Evidence::kGuessed));
+    } else if (existing == streams_.end()) {
+      extend_leases(start_stream(pattern, Evidence::kConfirmed));
+    } else {
+      existing->evidence = Evidence::kConfirmed;
+    }
+  }
+}
+
+// Ends the detected streams that took a part of one period of `patterns` for a shorter period.
+// Their leases cover the slots of other writers.
+void LeasePrefetcher::end_disproved_streams(const std::vector<SlotPattern>& patterns) {
+  const SlotPattern& first = patterns.front();
+  if (std::ranges::any_of(patterns, &SlotPattern::is_sequential)) return;
+  for (size_t index = streams_.size(); index-- > 0;) {
+    const Stream& stream = streams_[index];
+    if (stream.pattern.stride < first.stride && stream.limit == kMaxFileBytes &&
+        stream.write_count < kSuccessfulWriteCount) {
+      end_stream(index, false);
+    }
+  }
+}
+
+void LeasePrefetcher::save_learned_patterns(uint64_t stride) {
+  std::vector<SlotPattern> patterns;
+  for (const Stream& stream : streams_) {
+    if (stream.pattern.stride == stride && !stream.pattern.is_sequential()) {
+      patterns.push_back(stream.pattern);
+    }
+  }
+  if (!patterns.empty()) context_.learned_patterns = std::move(patterns);
+}
+
+LeasePrefetcher::Stream& LeasePrefetcher::start_stream(SlotPattern pattern, Evidence evidence) {
+  const size_t max_count =
+      evidence == Evidence::kGuessed ? kMaxGuessedStreamCount : kMaxConfirmedStreamCount;
+  if (std::cmp_greater_equal(std::ranges::count(streams_, evidence, &Stream::evidence),
+                             max_count)) {
+    const auto oldest = std::ranges::min_element(streams_, {}, [evidence](const Stream& stream) {
+      return std::pair(stream.evidence != evidence, stream.last_write_index);
+    });
+    end_stream(oldest - streams_.begin(), oldest->write_count < kInitialSequentialWriteCount);
+  }
+  const uint64_t slot_count =
+      pattern.is_sequential() ? kInitialSequentialWriteCount : kInitialStridedSlotCount;
+  return streams_.emplace_back(Stream{.id = next_stream_id_++,
+                                      .pattern = pattern,
+                                      .evidence = evidence,
+                                      .last_write_index = write_count_,
+                                      .progress = pattern.offset,
+                                      .requested_end = pattern.offset,
+                                      .horizon_bytes = scale_horizon(pattern.stride, slot_count)});
+}
+
+void LeasePrefetcher::end_stream(size_t index, bool is_failure) {
+  const StreamId id = streams_[index].id;
+  Backoff& backoff = get_backoff(streams_[index].evidence);
+  if (streams_[index].write_count >= kSuccessfulWriteCount) backoff.failure_count = 0;
+  // The streams of one period fail together, which counts once.
+  if (is_failure && unleased_write_count_ >= backoff.end_write_count) {
+    backoff.failure_count = std::min(backoff.failure_count + 1, kMaxFailureCount);
+    backoff.end_write_count = unleased_write_count_ + (uint64_t{2} << backoff.failure_count);
+  }
+  streams_.erase(streams_.begin() + static_cast<ptrdiff_t>(index));
+  listener_.release_stream(id);
+}
+
+void LeasePrefetcher::advance_stream(Stream& stream, ByteRange range) {
+  ++stream.write_count;
+  stream.last_write_index = write_count_;
+  const uint64_t second_slot_begin = stream.pattern.offset + stream.pattern.stride;
+  if (stream.progress <= second_slot_begin && range.end > second_slot_begin) {
+    save_learned_patterns(stream.pattern.stride);
+  }
+  // A program that writes this file from its start, as tar does, writes its next one so too.
+  if (stream.pattern.is_sequential() && range.begin > 0 && range.end == written_bytes_ &&
+      context_.learned_patterns.empty()) {
+    context_.learned_patterns = {{0, stream.pattern.length, stream.pattern.length}};
+  }
+  if (const auto slots = stream.get_slots({stream.progress, range.begin})) {
+    stream.skipped.insert(slots->get_bounds());
+  }
+  stream.progress = std::max(stream.progress, range.end);
+  if (!stream.skipped.empty()) {
+    stream.skipped.erase(range);
+    stream.skipped.erase(
+        {0, stream.progress - std::min(stream.progress, stream.get_reorder_bytes())});
+  }
+  if (stream.requested_end < stream.limit &&
+      stream.progress + stream.horizon_bytes / 2 > stream.requested_end) {
+    extend_leases(stream);
+  }
+}
+
+void LeasePrefetcher::extend_leases(Stream& stream) {
+  if (stream.requested_end > stream.pattern.offset) {
+    stream.horizon_bytes = scale_horizon(stream.horizon_bytes, kHorizonGrowthFactor);
+  }
+  const uint64_t end = std::min(stream.progress + stream.horizon_bytes, stream.limit);
+  const auto slots = stream.get_slots({std::exchange(stream.requested_end, end), end});
+  if (slots) send_requests(stream.id, *slots, list_groups(layout_, *slots));
+}
+
+// Asks again where a grant was cropped, at exponentially growing intervals: the conflicting
+// lease may be gone by now. The other streams of the period share that round trip.
+void LeasePrefetcher::repair_leases(Stream& stream) {
+  if (stream.cropped_groups.empty() || !std::has_single_bit(++stream.miss_count)) return;
+  for (Stream& cropped : streams_) {
+    if (cropped.pattern.stride != stream.pattern.stride || cropped.cropped_groups.empty()) continue;
+    const auto slots = cropped.get_slots({cropped.progress, cropped.requested_end});
+    if (!slots) continue;
+    SEAMFS_COVER("client.speculation_repaired");
+    const auto groups = std::exchange(cropped.cropped_groups, {});
+    send_requests(cropped.id, *slots, {groups.begin(), groups.end()});
+  }
+}
+
+void LeasePrefetcher::send_requests(StreamId stream, const StridedRange& slots,
+                                    const std::vector<GroupId>& groups) {
+  listener_.count_round_trip();
+  for (const GroupId group : groups) {
+    ++pending_counts_[group];
+    context_.router.submit(
+        scope_, make_lease_request(layout_, group, slots),
+        [this, stream, group, end = slots.get_bounds().end](const Result<Reply>& reply) {
+          handle_reply(stream, group, end, reply);
+        });
+  }
+}
+
+void LeasePrefetcher::handle_reply(StreamId id, GroupId group, uint64_t expected_end,
+                                   const Result<Reply>& reply) {
+  if (--pending_counts_[group] == 0) pending_counts_.erase(group);
+  const auto stream = std::ranges::find(streams_, id, &Stream::id);
+  uint64_t granted_end = 0;
+  if (reply && reply->response->has_lease()) {
+    const wire::Lease& grant = reply->response->lease();
+    if (id != 0 && stream == streams_.end()) {
+      context_.router.send_release(group, layout_.inode, grant.id(), kWholeFile, false);
+    } else {
+      granted_end = leases_.add_lease(group, grant, id).windows.get_bounds().end;
+    }
+  }
+  if (stream != streams_.end() && granted_end < expected_end) stream->cropped_groups.insert(group);
+  listener_.handle_speculative_reply(group);
+}
+
+}  // namespace seamfs::client

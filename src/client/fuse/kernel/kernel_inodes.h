@@ -1,0 +1,85 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <sys/stat.h>
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <tuple>
+
+#include "client/fuse/kernel/kernel_size.h"
+#include "client/fuse/shared_query.h"
+
+namespace seamfs {
+
+using Permissions = std::tuple<mode_t, uid_t, gid_t>;
+
+inline Permissions get_permissions(const wire::Inode& inode) {
+  return {inode.mode(), inode.uid(), inode.gid()};
+}
+
+struct EntryName {
+  InodeId parent = 0;
+  std::string name;
+
+  bool operator==(const EntryName&) const = default;
+};
+
+// The mount's state for an inode in the kernel's cache. Thread-safe.
+class KernelInode {
+ public:
+  explicit KernelInode(InodeId inode_id, Permissions permissions = {})
+      : id(inode_id), permissions_(std::move(permissions)) {}
+
+  const InodeId id;
+  KernelSize size;
+  SharedQuery attribute_query;
+  std::mutex raise_mutex;  // Held from reading the known size until the kernel has it.
+  std::atomic<uint64_t> notified_size = 0;  // Of the notification in progress, or 0.
+  std::atomic<bool> has_pages = false;
+  // Of the last reply with attributes, or 0. The kernel drops all pages when it changes.
+  std::atomic<int64_t> modification_time_ns = 0;
+  std::atomic<InodeId> parent = 0;  // Of a directory's dentry, or 0 if that is not known.
+  // Whether a mode had set-ID bits since the last start of their removal, and whether that runs.
+  std::atomic<bool> may_have_set_id_bits = false;
+  std::atomic<bool> is_removing_set_id_bits = false;
+
+  void observe_mode(mode_t mode) {
+    if ((mode & (S_ISUID | S_ISGID)) != 0) may_have_set_id_bits = true;
+  }
+  // Records what the kernel is known to have cached.
+  void set_permissions(const Permissions& permissions);
+  [[nodiscard]] bool has_permissions(const Permissions& permissions) const;
+  // Records where a directory's dentry is known to be. Also sets `parent`.
+  void set_entry(EntryName entry);
+  [[nodiscard]] EntryName get_entry() const;
+
+ private:
+  mutable std::mutex mutex_;
+  Permissions permissions_;
+  EntryName entry_;
+};
+
+// The inodes that the kernel references. Thread-safe.
+class KernelInodes {
+ public:
+  // Call before the reply with an entry, which the kernel references until forget_lookups().
+  std::shared_ptr<KernelInode> add_lookup(const wire::Inode& inode);
+  void forget_lookups(InodeId inode, uint64_t lookup_count);
+  [[nodiscard]] bool contains(InodeId inode) const;
+  // Returns a temporary object for an inode without lookups, such as the root.
+  [[nodiscard]] std::shared_ptr<KernelInode> get_inode(InodeId inode) const;
+
+ private:
+  struct Entry {
+    uint64_t lookup_count = 0;
+    std::shared_ptr<KernelInode> inode;
+  };
+
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<InodeId, Entry> entries_;
+};
+
+}  // namespace seamfs

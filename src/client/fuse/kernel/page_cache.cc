@@ -1,0 +1,246 @@
+#include "client/fuse/kernel/page_cache.h"
+
+#include <algorithm>
+#include <thread>
+
+namespace seamfs {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// Doubles each time that a fill is outdated, so that it completes on a slow network too.
+constexpr Duration kMinFillTimeout = std::chrono::milliseconds(20);
+constexpr Duration kMaxFillTimeout = std::chrono::seconds(2);
+// Lets the caller of a READ use its pages, which it would otherwise request again.
+constexpr Duration kMinPageLifetime = std::chrono::milliseconds(1);
+constexpr int kMaxShortReadCount = 1000;
+
+}  // namespace
+
+PageCache::~PageCache() {
+  Lock lock(mutex_);
+  state_changed_.wait(lock, [this] { return thread_count_ == 0; });
+}
+
+Status PageCache::open_file(InodeId inode, bool is_sealed, fuse_file_info& file) {
+  // The page cache writes whole pages, which would overwrite other nodes' bytes (P2).
+  file.direct_io = !is_sealed;
+  file.keep_cache = is_sealed;  // Otherwise the kernel drops all pages.
+  Lock lock(mutex_);
+  ++files_[inode].handle_count;
+  if (is_sealed) cached_handles_.insert(file.fh);
+  lock.unlock();
+  return is_sealed ? lease_seal(inode, file.fh) : Status();
+}
+
+// Without a seal that is confirmed under the lease, the handle's pages get leases of their own.
+Status PageCache::lease_seal(InodeId inode, HandleId handle) {
+  Lock lock(mutex_);
+  File& file = files_.at(inode);
+  if (file.has_seal_lease) return {};
+  const uint64_t invalidation_count = file.invalidation_count;
+  lock.unlock();
+  SEAMFS_RETURN_IF_ERROR(lease_first_byte(handle));
+  const auto attributes = client_.call(&Client::refresh_inode, inode);
+  SEAMFS_RETURN_IF_ERROR(attributes);
+  const Revision seal_revision = attributes->seal_revision();
+  lock.lock();
+  if (seal_revision == 0 || seal_revision != file.seal_revision) {
+    lock.unlock();
+    drop_pages(inode, kWholeFile);
+    lock.lock();
+  }
+  if (file.invalidation_count != invalidation_count) return {};
+  file.seal_revision = seal_revision;
+  file.has_seal_lease = seal_revision != 0;
+  file.sealed_attributes.reset();
+  return {};
+}
+
+Status PageCache::lease_first_byte(HandleId handle) {
+  return client_.call(&Client::lease_for_external_cache, handle, ByteRange{0, 1},
+                      static_cast<ExternalCache*>(this));
+}
+
+bool PageCache::is_cached_handle(HandleId handle) {
+  const Lock lock(mutex_);
+  return cached_handles_.contains(handle);
+}
+
+Result<FileAttributes> PageCache::validate_pages(
+    InodeId inode, HandleId handle, absl::FunctionRef<Result<FileAttributes>()> refresh_size) {
+  // The handler of an interrupted request can outlast the last close.
+  const auto copy_file = [&] {
+    const Lock lock(mutex_);
+    const auto entry = files_.find(inode);
+    return entry == files_.end() ? File() : entry->second;
+  };
+  if (copy_file().has_seal_lease) {
+    SEAMFS_RETURN_IF_ERROR(lease_first_byte(handle));  // Waits for a renewal after a pause (L6).
+  }
+  const File file = copy_file();
+  if (file.has_seal_lease && file.sealed_attributes) return *file.sealed_attributes;
+  auto attributes = refresh_size();
+  SEAMFS_RETURN_IF_ERROR(attributes);
+  Lock lock(mutex_);
+  if (const auto entry = files_.find(inode); file.has_seal_lease && entry != files_.end() &&
+                                             entry->second.seal_revision == file.seal_revision) {
+    entry->second.sealed_attributes = *attributes;
+  }
+  state_changed_.wait(lock, [&] { return !pending_invalidations_.contains(inode); });
+  return attributes;
+}
+
+void PageCache::close_file(InodeId inode, HandleId handle) {
+  const Lock lock(mutex_);
+  cached_handles_.erase(handle);
+  File& file = files_.at(inode);
+  if (--file.handle_count > 0) return;
+  file.has_seal_lease = false;
+  if (file.seal_revision == 0) files_.erase(inode);
+}
+
+Result<ReadResult> PageCache::read_pages(Request& request, KernelInode& inode, HandleId handle,
+                                         ByteRange range) {
+  inode.has_pages = true;
+  Lock lock(mutex_);
+  const auto fill = fills_.insert(fills_.end(), {&request, inode.id, range});
+  state_changed_.notify_all();
+  Result<ReadResult> result;
+  do {
+    const auto file = files_.find(inode.id);
+    const uint64_t leased_end =
+        file != files_.end() && file->second.has_seal_lease ? range.end : range.begin;
+    fill->leased_end = leased_end;
+    fill->timeout = std::clamp(2 * fill->timeout, kMinFillTimeout, kMaxFillTimeout);
+    fill->is_outdated = false;
+    lock.unlock();
+    result = read_under_lease(inode, handle, range, leased_end);
+    lock.lock();
+  } while (result && fill->is_outdated);
+  fills_.erase(fill);
+  last_fill_time_ = Clock::now();
+  state_changed_.notify_all();
+  return result;
+}
+
+Result<ReadResult> PageCache::read_under_lease(KernelInode& inode, HandleId handle, ByteRange range,
+                                               uint64_t leased_end) {
+  for (ByteRange rest{leased_end, range.end}; !rest.empty();
+       rest.begin = get_first_piece(rest).end) {
+    SEAMFS_RETURN_IF_ERROR(client_.call(&Client::lease_for_external_cache, handle,
+                                        get_first_piece(rest), static_cast<ExternalCache*>(this)));
+  }
+  for (int count = 0; count < kMaxShortReadCount; ++count) {
+    const KernelSize::Snapshot sizes = inode.size.take_snapshot();
+    auto result = client_.call(&Client::read, handle, range);
+    if (result && result->length == range.size() && range.end == inode.size.get_known_size()) {
+      // The kernel reads nothing past the size, so the last page must report a lost end (R8).
+      SEAMFS_RETURN_IF_ERROR(
+          client_.call(&Client::read, handle, ByteRange{range.end, range.end + 1}));
+    }
+    if (!result || result->length == range.size()) return result;
+    const uint64_t end = range.begin + result->length;
+    SEAMFS_RETURN_IF_ERROR(sizes_.prepare_short_read(inode, range, end));
+    // A larger cached size falls only to the known one, which a write may have raised since the
+    // read.
+    const bool has_shrunk =
+        sizes.known_size > end || sizes.may_be_larger || sizes.is_lowering_pending;
+    if (!has_shrunk || inode.size.get_known_size() <= end) return result;
+  }
+  return make_error(ESTALE, "reads of inode={} keep ending below its size", inode.id);
+}
+
+void PageCache::drop_written_pages(const KernelInode& inode, ByteRange range) {
+  if (inode.has_pages) drop_pages(inode.id, range);
+}
+
+void PageCache::handle_grant(InodeId inode, ByteRange piece) {
+  const Lock lock(mutex_);
+  for (Fill& fill : fills_) {
+    if (fill.inode == inode && piece == get_first_piece({fill.leased_end, fill.range.end})) {
+      fill.leased_end = piece.end;
+    }
+  }
+}
+
+void PageCache::invalidate(InodeId inode, ByteRange range, Task task) {
+  const Lock lock(mutex_);
+  if (const auto entry = files_.find(inode); entry != files_.end()) {
+    File& file = entry->second;
+    ++file.invalidation_count;
+    if (std::exchange(file.has_seal_lease, false)) range = kWholeFile;
+    if (file.handle_count == 0) {
+      range = {};  // Nothing can read the pages before the next open.
+    } else {
+      file.seal_revision = 0;
+    }
+  }
+  const auto pending = pending_invalidations_.insert(inode);
+  start_thread([this, inode, range, pending, task = std::move(task)]() mutable {
+    if (!range.empty()) drop_pages(inode, range);
+    {
+      const Lock thread_lock(mutex_);
+      pending_invalidations_.erase(pending);
+    }
+    client_.run_exclusive([&](Client& /*client*/) { std::exchange(task, nullptr)(); });
+  });
+}
+
+// A notification waits for each locked page, whose READ may in turn wait for this call. Such pages
+// hold nothing yet, so they are left out. If their READ arrives later, another thread starts over.
+void PageCache::drop_pages(InodeId inode, ByteRange range) {
+  Lock lock(mutex_);
+  wait_for_fills(lock, inode, range);
+  const auto is_dropped = std::make_shared<bool>(false);
+  while (!*is_dropped) {
+    const RangeSet skipped = list_locked_ranges(inode, range);
+    start_thread([this, inode, is_dropped, gaps = skipped.list_gaps(range)] {
+      for (const ByteRange gap : gaps) notifier_.invalidate_pages(inode, gap);
+      const Lock thread_lock(mutex_);
+      *is_dropped = true;
+    });
+    state_changed_.wait(lock, [&] {
+      return *is_dropped ||
+             std::ranges::any_of(list_locked_ranges(inode, range).list_ranges(),
+                                 [&](ByteRange locked) { return !skipped.contains(locked); });
+    });
+  }
+}
+
+void PageCache::wait_for_fills(Lock& lock, InodeId inode, ByteRange range) {
+  const auto is_affected = [&](const Fill& fill) {
+    return fill.inode == inode && !fill.is_outdated &&
+           range.overlaps({fill.range.begin, fill.leased_end});
+  };
+  Duration timeout{};
+  for (const Fill& fill : fills_) {
+    if (is_affected(fill)) timeout = std::max(timeout, fill.timeout);
+  }
+  state_changed_.wait_for(lock, timeout, [&] { return std::ranges::none_of(fills_, is_affected); });
+  for (Fill& fill : fills_) fill.is_outdated |= is_affected(fill);
+  const TimePoint drop_time = last_fill_time_ + kMinPageLifetime;
+  if (Clock::now() < drop_time) state_changed_.wait_until(lock, drop_time, [] { return false; });
+}
+
+RangeSet PageCache::list_locked_ranges(InodeId inode, ByteRange range) {
+  RangeSet locked;
+  for (const Fill& fill : fills_) {
+    if (fill.inode == inode && fill.range.overlaps(range) && fill.request->check_unanswered()) {
+      locked.insert(fill.range);
+    }
+  }
+  return locked;
+}
+
+void PageCache::start_thread(Task task) {
+  ++thread_count_;
+  std::thread([this, task = std::move(task)]() mutable {
+    task();
+    const Lock lock(mutex_);
+    --thread_count_;
+    state_changed_.notify_all();
+  }).detach();
+}
+
+}  // namespace seamfs

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <condition_variable>
+#include <list>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
+
+#include "client/fuse/kernel/size_publisher.h"
+#include "client/fuse/request.h"
+
+namespace seamfs {
+
+// The policy for the kernel's page cache. read() and write() bypass it, but mappings use it, and on
+// some kernels splices too. Its pages are kept under read leases, and dropped before those end.
+// A sealed file is read through it. One lease covers all its pages, because lifting the seal first
+// revokes every lease (M8). They outlast the last close, and the next open compares the seal.
+// Thread-safe.
+class PageCache final : private ExternalCache {
+ public:
+  PageCache(BlockingClient& client, KernelNotifier& notifier, SizePublisher& sizes)
+      : client_(client), notifier_(notifier), sizes_(sizes) {}
+  // The client must be disconnected.
+  ~PageCache();
+
+  // Sets the caching flags of the reply to OPEN or CREATE. Call close_file() also after a failure.
+  Status open_file(InodeId inode, bool is_sealed, fuse_file_info& file);
+  void close_file(InodeId inode, HandleId handle);
+  // True if read() on `handle` uses the page cache.
+  bool is_cached_handle(HandleId handle);
+  // Answers the GETATTR that precedes each such read(), once no outdated page remains. Under the
+  // lease of a seal, only the first call runs `refresh_size`.
+  Result<FileAttributes> validate_pages(InodeId inode, HandleId handle,
+                                        absl::FunctionRef<Result<FileAttributes>()> refresh_size);
+  static bool is_page_read(const fuse_file_info& file) { return file.lock_owner == 0; }
+
+  // Reads `range` for the page cache. The caller replies at once.
+  Result<ReadResult> read_pages(Request& request, KernelInode& inode, HandleId handle,
+                                ByteRange range);
+  // Call after this node has written `range`, and before the reply.
+  void drop_written_pages(const KernelInode& inode, ByteRange range);
+
+ private:
+  // A READ in progress. The kernel keeps its pages locked and invalid until the reply.
+  struct Fill {
+    Request* request = nullptr;
+    InodeId inode = 0;
+    ByteRange range;
+    uint64_t leased_end = 0;
+    Duration timeout{};  // For which an invalidation waits for it.
+    bool is_outdated = false;
+  };
+  struct File {
+    size_t handle_count = 0;
+    uint64_t invalidation_count = 0;
+    Revision seal_revision = 0;  // Of the cached pages, or 0.
+    bool has_seal_lease = false;
+    std::optional<FileAttributes> sealed_attributes;  // Valid while `has_seal_lease`.
+  };
+  using Lock = std::unique_lock<std::mutex>;
+
+  void handle_grant(InodeId inode, ByteRange piece) override;
+  void invalidate(InodeId inode, ByteRange range, Task task) override;
+
+  Result<ReadResult> read_under_lease(KernelInode& inode, HandleId handle, ByteRange range,
+                                      uint64_t leased_end);
+  Status lease_seal(InodeId inode, HandleId handle);
+  Status lease_first_byte(HandleId handle);
+  void drop_pages(InodeId inode, ByteRange range);
+  void wait_for_fills(Lock& lock, InodeId inode, ByteRange range);
+  RangeSet list_locked_ranges(InodeId inode, ByteRange range);
+  // Requires `mutex_`.
+  void start_thread(Task task);
+
+  BlockingClient& client_;
+  KernelNotifier& notifier_;
+  SizePublisher& sizes_;
+  std::mutex mutex_;
+  std::condition_variable state_changed_;
+  std::list<Fill> fills_;
+  std::map<InodeId, File> files_;  // Those that are open, or have the pages of a seal.
+  std::set<HandleId> cached_handles_;
+  std::multiset<InodeId> pending_invalidations_;
+  TimePoint last_fill_time_;
+  size_t thread_count_ = 0;
+};
+
+}  // namespace seamfs

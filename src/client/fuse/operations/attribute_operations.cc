@@ -1,0 +1,215 @@
+// Attributes of files and of the file system, and truncation.
+#include <sys/syscall.h>
+
+#include "client/api/open_path.h"
+#include "client/api/posix_types.h"
+#include "client/fuse/caller.h"
+#include "client/fuse/operations/operations.h"
+
+namespace seamfs {
+namespace {
+
+constexpr double kDirectoryAttributeSeconds = 1;
+
+int send_attributes(fuse_req_t request, KernelInode& inode, const FileAttributes& attributes) {
+  inode.modification_time_ns = attributes.inode.modification_time_ns();
+  inode.observe_mode(attributes.inode.mode());
+  const struct stat result = make_stat(attributes);
+  const auto& mount = *static_cast<MountState*>(fuse_req_userdata(request));
+  return fuse_reply_attr(request, &result, get_attribute_timeout(mount, attributes));
+}
+
+// A read() sends the same request as SEEK_END, but holds no inode lock.
+Result<FileAttributes> validate_pages(Request& request, KernelInode& inode, HandleId handle) {
+  request.mount.device.finish_request();  // The refresh may wait for later locked requests.
+  return request.mount.pages.validate_pages(inode.id, handle, [&] {
+    const auto call = read_system_call(request.caller.pid, true);
+    return refresh_size(request, inode.id, call && call->number == SYS_lseek);
+  });
+}
+
+// Every open() sends one for its permission check, and so does SEEK_END.
+Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* file) {
+  if (inode == InodeProbe::kDirectoryId) {
+    const fuse_entry_param entry = make_probe_directory_entry();
+    request.reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
+    return {};
+  }
+  finish_directory_move(request);
+  PageCache& pages = request.mount.pages;
+  const auto kernel_inode = request.mount.inodes.get_inode(inode);
+  const auto attributes = file != nullptr && pages.is_cached_handle(file->fh)
+                              ? validate_pages(request, *kernel_inode, file->fh)
+                              : refresh_size(request, inode);
+  SEAMFS_RETURN_IF_ERROR(attributes);
+  SEAMFS_RETURN_IF_ERROR(attributes->check_size());
+  if (file != nullptr && attributes->has_accepted_loss && attributes->size == 0) {
+    // SEEK_END would return the kernel's size, which SizePublisher keeps at 1.
+    return make_error(EIO, "inode={} may have lost all its bytes", inode);
+  }
+  if (S_ISDIR(attributes->inode.mode()))
+    refresh_parent(request.mount, *kernel_inode, attributes->inode);
+  request.reply(send_attributes, std::ref(*kernel_inode), std::cref(*attributes));
+  return {};
+}
+
+wire::NamespaceRequest::SetAttributes make_changes(const struct stat& values, int fields) {
+  const auto has_field = [fields](int field) { return (fields & field) != 0; };
+  const auto get_time = [&](const timespec& time, int now_field) {
+    return convert_to_nanoseconds(has_field(now_field) ? timespec{.tv_nsec = UTIME_NOW} : time);
+  };
+  wire::NamespaceRequest::SetAttributes changes;
+  if (has_field(FUSE_SET_ATTR_MODE)) changes.set_mode(values.st_mode & ALLPERMS);
+  if (has_field(FUSE_SET_ATTR_UID)) changes.set_uid(values.st_uid);
+  if (has_field(FUSE_SET_ATTR_GID)) changes.set_gid(values.st_gid);
+  if (has_field(FUSE_SET_ATTR_ATIME)) {
+    changes.set_access_time_ns(get_time(values.st_atim, FUSE_SET_ATTR_ATIME_NOW));
+  }
+  // A truncate sets the modification time by itself.
+  if (has_field(FUSE_SET_ATTR_MTIME) && !has_field(FUSE_SET_ATTR_SIZE)) {
+    changes.set_modification_time_ns(get_time(values.st_mtim, FUSE_SET_ATTR_MTIME_NOW));
+  }
+  return changes;
+}
+
+// After a failed asynchronous write, the kernel truncates the file to its cached size, which would
+// erase other nodes' bytes. The request equals that of ftruncate(), and its error is ignored.
+bool may_be_write_rollback(Request& request, KernelInode& inode, HandleId handle, uint64_t size) {
+  if (!inode.size.start_truncation(request.origin, handle, size)) return false;
+  const auto call = read_system_call(request.caller.pid, true);
+  return !call || call->number != SYS_ftruncate || call->arguments[1] != size;
+}
+
+// A truncate declares that no lost byte lies above `size` (R8), which a rollback must not do.
+// truncate(1) never writes. The call of any other program fails with EIO.
+Status limit_accepted_loss(Request& request, InodeId inode, HandleId handle, uint64_t size) {
+  BlockingClient& client = request.mount.client;
+  const bool is_truncate_program = read_program_name(request.caller.pid) == "truncate";
+  SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
+  if (!is_truncate_program) {
+    return make_error(EIO, "inode={} may have lost its end; truncate it by path", inode);
+  }
+  return client.call_for(request.get_process(), &Client::confirm_file_size, handle, size);
+}
+
+// Fails unless the file has that `size`. The kernel then gets the true size, after which the retry
+// of an ftruncate() is unambiguous.
+Status confirm_size(Request& request, KernelInode& inode, HandleId handle, uint64_t size) {
+  MountState& mount = request.mount;
+  // The listing saves other nodes' writes beyond `size`.
+  const auto listing =
+      mount.client.call(&Client::list_extents, handle, ByteRange{size, kMaxFileBytes}, true);
+  SEAMFS_RETURN_IF_ERROR(listing);
+  const auto attributes = mount.sizes.query_attributes(inode);
+  SEAMFS_RETURN_IF_ERROR(attributes);
+  if (attributes->size == size) {
+    return listing->has_accepted_loss ? limit_accepted_loss(request, inode.id, handle, size)
+                                      : Status{};
+  }
+  mount.sizes.raise_size(inode);
+  record_locked_request(request, inode.id);
+  request.reply(fuse_reply_err, ESTALE);
+  mount.device.finish_request();
+  SEAMFS_RETURN_IF_ERROR(mount.sizes.lower_size(inode));
+  return make_error(ESTALE, "the size of inode={} is no longer {}", inode.id, size);
+}
+
+Status change_size(Request& request, KernelInode& inode, const fuse_file_info* file,
+                   uint64_t size) {
+  BlockingClient& client = request.mount.client;
+  const bool is_ambiguous =
+      file != nullptr && may_be_write_rollback(request, inode, file->fh, size);
+  SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
+  record_locked_request(request, inode.id);
+  if (is_ambiguous) return confirm_size(request, inode, file->fh, size);
+  // The handle confines the truncate to the current session.
+  const auto handle =
+      file != nullptr ? Result<HandleId>(file->fh) : open_inode(client, inode.id, O_WRONLY);
+  SEAMFS_RETURN_IF_ERROR(handle);
+  CallingProcess process = request.get_process();
+  // A process that empties the file, by any of its threads, needs no report of lost bytes (P7).
+  if (const uint32_t process_id = size == 0 ? read_process_id(request.caller.pid) : 0) {
+    process.process_id = process_id;
+  }
+  Status status = request.check_unanswered();
+  if (status) status = client.call_for(process, &Client::truncate_file, *handle, size);
+  if (file == nullptr) std::ignore = client.call(&Client::close, *handle);
+  return status;
+}
+
+Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, int fields,
+                      fuse_file_info* file) {
+  const auto kernel_inode = request.mount.inodes.get_inode(inode);
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
+    SEAMFS_RETURN_IF_ERROR(change_size(request, *kernel_inode, file, values->st_size));
+  }
+  if (const auto changes = make_changes(*values, fields); changes.ByteSizeLong() > 0) {
+    SEAMFS_RETURN_IF_ERROR(call_for_caller(request, &Client::set_attributes, inode, changes));
+  }
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0) remove_set_id_bits(request, kernel_inode);
+  auto attributes = request.mount.sizes.query_attributes(*kernel_inode);
+  SEAMFS_RETURN_IF_ERROR(attributes);
+  // No notification of an older size may follow the reply.
+  const std::lock_guard lock(kernel_inode->raise_mutex);
+  if (S_ISREG(attributes->inode.mode())) {
+    record_locked_request(request, inode);
+    attributes->size = request.mount.sizes.raise_size_locked(*kernel_inode);
+  }
+  request.reply([&](fuse_req_t fuse_request) {
+    kernel_inode->size.record_setattr_reply(request.origin, attributes->size);
+    return send_attributes(fuse_request, *kernel_inode, *attributes);
+  });
+  return {};
+}
+
+// InodeProbe::lock_inode() depends on this request, and the kernel sends no more after ENOSYS.
+Status handle_removexattr(Request& request, fuse_ino_t inode, const char* name) {
+  const auto kernel_inode = record_locked_request(request, inode);
+  if (std::string_view(name) == InodeProbe::kQueuedLockAttribute) {
+    request.mount.sizes.publish_under_lock(*kernel_inode);
+  }
+  return make_error(EOPNOTSUPP, "extended attribute {}", name);
+}
+
+Status handle_statfs(Request& request, fuse_ino_t /*inode*/) {
+  const auto capacity = request.mount.client.call(&Client::get_capacity);
+  SEAMFS_RETURN_IF_ERROR(capacity);
+  const struct statvfs result = make_statvfs(*capacity);
+  request.reply(fuse_reply_statfs, &result);
+  return {};
+}
+
+}  // namespace
+
+std::shared_ptr<KernelInode> record_locked_request(Request& request, InodeId inode) {
+  auto kernel_inode = request.mount.inodes.get_inode(inode);
+  if (request.check_unanswered()) kernel_inode->size.record_locked_request();
+  return kernel_inode;
+}
+
+Result<FileAttributes> refresh_size(Request& request, InodeId inode, bool may_have_inode_lock) {
+  RequestOrigin origin = request.origin;
+  origin.has_inode_lock &= may_have_inode_lock;
+  if (origin.has_inode_lock) record_locked_request(request, inode);
+  Result<FileAttributes> attributes;
+  do {  // A truncate or fallocate of this node keeps the kernel's size for as long as it runs.
+    attributes = request.mount.sizes.refresh_size(*request.mount.inodes.get_inode(inode), origin);
+  } while (!attributes && attributes.error().code == EBUSY && request.check_unanswered());
+  if (origin.has_inode_lock) record_locked_request(request, inode);
+  return attributes;
+}
+
+double get_attribute_timeout(const MountState& mount, const FileAttributes& attributes) {
+  return S_ISREG(attributes.inode.mode()) || mount.lookups.expects_retry()
+             ? 0
+             : kDirectoryAttributeSeconds;
+}
+
+void add_attribute_operations(fuse_lowlevel_ops& operations) {
+  operations.getattr = run_handler<handle_getattr, HandlerKind::kQuery>;
+  operations.setattr = run_handler<handle_setattr>;
+  operations.removexattr = run_handler<handle_removexattr, HandlerKind::kQuery>;
+  operations.statfs = run_handler<handle_statfs, HandlerKind::kQuery>;
+}
+
+}  // namespace seamfs

@@ -1,0 +1,108 @@
+#pragma once
+
+#include "client/api/blocking_client.h"
+#include "client/fuse/appender.h"
+#include "client/fuse/caller.h"
+#include "client/fuse/device_filter.h"
+#include "client/fuse/kernel/kernel_inodes.h"
+#include "client/fuse/kernel/page_cache.h"
+#include "client/fuse/kernel/size_refresher.h"
+#include "client/fuse/lock_registry.h"
+#include "client/fuse/lookup_history.h"
+#include "client/fuse/name_resolver.h"
+#include "client/fuse/request.h"
+#include "client/fuse/request_poller.h"
+
+// The FUSE request handlers. Each blocks its worker thread, and libfuse starts another worker when
+// all are busy. FUSE node IDs are inode numbers and file handles are the Client's.
+
+namespace seamfs {
+
+// The user data of the FUSE session.
+struct MountState {
+  BlockingClient& client;
+  InodeProbe probe;
+  DeviceFilter device;
+  KernelNotifier notifier;
+  LockRegistry locks;
+  KernelInodes inodes;
+  SizePublisher sizes{client, notifier, probe};
+  SizeRefresher refresher{client, inodes, sizes};
+  PageCache pages{client, notifier, sizes};
+  Appender appender{client};
+  NameResolver names{client};
+  LookupHistory lookups;
+  RequestTable requests;
+  RequestPoller poller;
+};
+
+// Adapts a handler that returns a Status. Unless the handler has replied, that is the reply.
+template <auto kHandler, HandlerKind kKind = HandlerKind::kChange, typename... Arguments>
+void run_handler(fuse_req_t fuse_request, fuse_ino_t inode, Arguments... arguments) {
+  Request request(fuse_request);
+  const bool is_back_to_back = request.mount.poller.is_back_to_back();
+  if (inode == kRootInode) ++request.mount.sizes.root_request_count;
+  RequestTable& requests = request.mount.requests;
+  const uint64_t id = requests.insert(request, inode, kKind);
+  DeviceFilter::wait_for_earlier_requests();
+  const Status status = kHandler(request, inode, arguments...);
+  if (!status && status.error().code == ESTALE) request.mount.names.expect_retry();
+  request.reply(fuse_reply_err, status ? 0 : status.error().code);
+  request.mount.device.finish_request();
+  requests.erase(id);
+  if (inode == kRootInode) --request.mount.sizes.root_request_count;
+  request.mount.poller.finish_request(is_back_to_back);
+}
+
+// For a request whose caller holds the kernel's inode lock, which shows that no write is under way.
+std::shared_ptr<KernelInode> record_locked_request(Request& request, InodeId inode);
+// Makes every later call on this node use the file's current size.
+Result<FileAttributes> refresh_size(Request& request, InodeId inode,
+                                    bool may_have_inode_lock = true);
+// The size of a regular file changes without notice, so the kernel must not cache it (P4).
+double get_attribute_timeout(const MountState& mount, const FileAttributes& attributes);
+// Returns the entry of the InodeProbe's directory, which the kernel may cache without limit.
+fuse_entry_param make_probe_directory_entry();
+// Returns the entry for a reply, and counts the reference that the kernel takes with it.
+fuse_entry_param register_entry(MountState& mount, FileAttributes attributes);
+// Moves the dentry of a `directory` that has a new parent. The kernel resolves ".." from dentries,
+// after a permission check that sends GETATTR once the attributes have expired.
+void refresh_parent(MountState& mount, KernelInode& inode, const wire::Inode& directory);
+// Moves the dentry of a directory that the caller's last LOOKUP has found under a new parent, in
+// case the kernel could not and repeats the call. `entry` is empty for a GETATTR.
+void finish_directory_move(Request& request, const EntryName& entry = {});
+
+// Makes a change whose ownership check the manager repeats. Reads the caller's capabilities only
+// after a refusal.
+template <typename... Arguments>
+Status call_for_caller(Request& request, const Arguments&... arguments) {
+  CallingProcess process = request.get_process();
+  const auto send_call = [&]() -> Status {
+    SEAMFS_RETURN_IF_ERROR(request.mount.client.call_for(process, arguments...));
+    return {};
+  };
+  Status status = send_call();
+  if (status || status.error().code != EPERM || process.uid == 0) return status;
+  process.overridden_uids = list_overridden_uids(request.caller.pid);
+  if (process.overridden_uids.empty()) return status;
+  SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
+  return send_call();
+}
+
+// For a change of the file's content. Does nothing if the caller is root. Without managers it
+// returns after a timeout, and the removal stays queued.
+void remove_set_id_bits(Request& request, const std::shared_ptr<KernelInode>& inode);
+
+// For close(): releases the fcntl locks of the closing process.
+void release_process_locks(Request& request, InodeId inode, const fuse_file_info& file);
+// For the last close(): releases flock and open file description locks.
+void release_handle_locks(Request& request, InodeId inode, HandleId handle);
+
+void add_namespace_operations(fuse_lowlevel_ops& operations);
+void add_attribute_operations(fuse_lowlevel_ops& operations);
+void add_listing_operations(fuse_lowlevel_ops& operations);
+void add_file_operations(fuse_lowlevel_ops& operations);
+void add_write_operations(fuse_lowlevel_ops& operations);
+void add_lock_operations(fuse_lowlevel_ops& operations);
+
+}  // namespace seamfs

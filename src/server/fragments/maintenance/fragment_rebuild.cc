@@ -1,0 +1,105 @@
+#include "server/fragments/maintenance/fragment_rebuild.h"
+
+#include <algorithm>
+#include <functional>
+#include <memory>
+
+#include "server/fragments/maintenance/manifest_fetch.h"
+#include "shared/stripe/degraded_read.h"
+
+namespace seamfs::fragments {
+namespace {
+
+constexpr Duration kLateTime = std::chrono::seconds(1);
+
+// Owned by the callback of its pending read.
+class FragmentDecoding : public std::enable_shared_from_this<FragmentDecoding> {
+ public:
+  FragmentDecoding(Runtime& runtime, stripe::FragmentClient& client, FragmentRebuild rebuild,
+                   const FetchedManifest& fetched, Callback<ExtentList> callback)
+      : runtime_(runtime),
+        client_(client),
+        rebuild_(std::move(rebuild)),
+        manifest_extent_(fetched.extent),
+        callback_(std::move(callback)) {
+    const bool is_parity = rebuild_.shape.index >= rebuild_.shape.data_count;
+    for (const Extent& extent :
+         stripe::list_references(fetched.manifest, rebuild_.address.set, rebuild_.address.stripe)) {
+      if (!is_parity && extent.reference.fragment_index != rebuild_.shape.index) continue;
+      const ByteRange range = extent.reference.get_stored_range();
+      fragment_bytes_ = std::max(fragment_bytes_, range.end);
+      if (!is_parity) checksums_.emplace_back(range, extent.checksum);
+    }
+  }
+
+  // Decodes the whole fragment, or only the next extent of a data fragment.
+  void start_read(bool is_single_extent) {
+    stripe::DegradedRead read{.address = rebuild_.address,
+                              .fragment_index = rebuild_.shape.index,
+                              .range = {0, fragment_bytes_},
+                              .checksums = checksums_,
+                              .late_time = kLateTime};
+    if (is_single_extent) {
+      read.checksums = {checksums_[extents_.size()]};
+      read.range = read.checksums.front().first;
+    }
+    for (size_t index = 0; index < rebuild_.source_indexes.size(); ++index) {
+      stripe::FragmentShape shape = rebuild_.shape;
+      shape.index = rebuild_.source_indexes[index];
+      read.known_sources.emplace_back(rebuild_.sources.at(index), shape);
+    }
+    std::ranges::stable_sort(read.known_sources, std::greater(), [this](const auto& source) {
+      return client_.get_oldest_request_time(source.first);
+    });
+    wire::StripeSet sources;
+    sources.set_epoch(rebuild_.epoch);
+    for (const TargetId source : rebuild_.sources) sources.add_members()->set_target(source);
+    stripe::start_degraded_read(
+        runtime_, client_, sources, read,
+        std::bind_front(&FragmentDecoding::handle_bytes, shared_from_this(), read));
+  }
+
+ private:
+  void handle_bytes(const stripe::DegradedRead& read, const Result<Buffer>& bytes) {
+    if (!bytes) {
+      // The sources may be corrupt at different positions.
+      if (bytes.error().code == ENOENT && read.checksums.size() > 1) {
+        return start_read(/*is_single_extent=*/true);
+      }
+      return callback_(std::unexpected(bytes.error()));
+    }
+    if (checksums_.empty()) extents_ = stripe::split_into_extents(*bytes);
+    for (const auto& [range, checksum] : read.checksums) {
+      extents_.push_back(
+          {range.begin, bytes->slice(range.begin - read.range.begin, range.size()), checksum});
+    }
+    if (extents_.size() < checksums_.size()) return start_read(/*is_single_extent=*/true);
+    extents_.push_back(manifest_extent_);
+    callback_(std::move(extents_));
+  }
+
+  Runtime& runtime_;
+  stripe::FragmentClient& client_;
+  const FragmentRebuild rebuild_;
+  const Extent manifest_extent_;
+  Callback<ExtentList> callback_;
+  uint64_t fragment_bytes_ = 0;
+  std::vector<std::pair<ByteRange, uint32_t>> checksums_;  // Empty for parity.
+  ExtentList extents_;
+};
+
+}  // namespace
+
+void rebuild_fragment(Runtime& runtime, stripe::FragmentClient& client,
+                      const FragmentRebuild& rebuild, Callback<ExtentList> callback) {
+  fetch_manifest(client, rebuild.address, rebuild.sources,
+                 [&runtime, &client, rebuild,
+                  callback = std::move(callback)](const Result<FetchedManifest>& fetched) mutable {
+                   if (!fetched) return callback(std::unexpected(fetched.error()));
+                   std::make_shared<FragmentDecoding>(runtime, client, rebuild, *fetched,
+                                                      std::move(callback))
+                       ->start_read(/*is_single_extent=*/false);
+                 });
+}
+
+}  // namespace seamfs::fragments

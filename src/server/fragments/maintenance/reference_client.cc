@@ -1,0 +1,296 @@
+#include "server/fragments/maintenance/reference_client.h"
+
+#include <algorithm>
+
+#include "server/fragments/maintenance/manifest_fetch.h"
+#include "shared/common/test_hooks.h"
+#include "shared/placement/evidence.h"
+#include "shared/protocol/conversions.h"
+
+namespace seamfs::fragments {
+namespace {
+
+// True if the group may have committed a reference at `offset` that its present history lacks.
+bool may_have_lost_reference(const ClusterMap& map, const FileLayout& layout, uint64_t offset,
+                             Revision stripe_revision) {
+  const wire::Group& group = map.groups.at(layout.get_group(offset));
+  if (stripe_revision < group.loss().revision() &&
+      offset < map.get_lost_end(group.id(), layout.inode) && SEAMFS_RULE("S5.loss")) {
+    return true;
+  }
+  return std::ranges::any_of(group.gaps(), [&](const wire::HistoryGap& gap) {
+    return retains_stripes(group, gap) && gap.data_version().epoch() <= stripe_revision &&
+           stripe_revision < gap.lease_epoch() && SEAMFS_RULE("S5.gap");
+  });
+}
+
+// Version 0.2.0 has never stored a file with spans, so an absent backup does not delay its
+// collection.
+std::vector<TargetId> list_required_backups(const ClusterMap& map, const wire::Group& group,
+                                            const FileLayout& layout) {
+  std::vector<TargetId> backups = list_backups(map, group);
+  if (layout.span_shift != 0) {
+    std::erase_if(backups, [&](TargetId backup) { return !map.targets.at(backup).is_up(); });
+  }
+  return backups;
+}
+
+bool has_absent_backup(const ClusterMap& map, const FileLayout& layout, const ExtentList& extents) {
+  std::set<GroupId> groups;
+  for (const Extent& extent : extents) groups.insert(layout.get_group(extent.offset));
+  return std::ranges::any_of(groups, [&](GroupId group) {
+    return std::ranges::any_of(list_required_backups(map, map.groups.at(group), layout),
+                               [&](TargetId backup) { return !map.targets.at(backup).is_up(); });
+  });
+}
+
+// Leaves one reference for each stored extent. `references` name one stripe.
+void merge_references(ExtentList& references) {
+  std::ranges::sort(references, {}, &Extent::offset);
+  const auto get_stored_offset = [](const Extent& extent) {
+    return extent.offset - extent.reference.skipped_bytes;
+  };
+  ExtentList merged;
+  for (const Extent& extent : references) {
+    if (merged.empty() || get_stored_offset(merged.back()) != get_stored_offset(extent)) {
+      merged.push_back(extent);
+    } else {
+      stripe::extend_reference(merged.back(), extent);
+    }
+  }
+  references = std::move(merged);
+}
+
+Callback<LiveExtents> discard_extents(Callback<void> callback) {
+  return [callback = std::move(callback)](const Result<LiveExtents>& result) mutable {
+    callback(result ? Status() : std::unexpected(result.error()));
+  };
+}
+
+}  // namespace
+
+std::vector<TargetId> list_backups(const ClusterMap& map, const wire::Group& group) {
+  std::vector<TargetId> backups;
+  for (const TargetId id : list_holders(group)) {
+    const wire::Target& target = map.targets.at(id);
+    if (id != group.primary() && (target.is_up() || !target.is_out())) backups.push_back(id);
+  }
+  return backups;
+}
+
+// Collects the references in the replies for all chunks of a stripe, or an error.
+struct ReferenceClient::Join {
+  void add_reply(const Result<stripe::FragmentReply>& reply) {
+    if (!reply) result = std::unexpected(reply.error());
+    if (!result) return;
+    ExtentList& references = result->references;
+    references.insert(references.end(), reply->extents.begin(), reply->extents.end());
+    result->liveness.live_bytes += count_bytes(reply->extents);
+    // In the response to a Close, `is_lost` means that the primary may have lost references.
+    result->liveness.may_have_lost_references |= reply->response->maintenance().is_lost();
+    result->is_fragmented |= references.size() > stripe::kMaxStripeExtentCount;
+    if (result->is_fragmented) merge_references(references);
+  }
+
+  void finish_chunk() {
+    if (--unfinished_count > 0) return;
+    if (result) std::ranges::sort(result->references, {}, &Extent::offset);
+    callback(std::move(result));
+  }
+
+  Callback<LiveExtents> callback;
+  size_t unfinished_count = 0;
+  Result<LiveExtents> result;
+};
+
+void ReferenceClient::close_stripe(const ListedStripe& stripe, Callback<LiveExtents> callback) {
+  std::vector<TargetId> holders(stripe.fragments.size());
+  std::ranges::transform(stripe.fragments, holders.begin(), &ListedFragment::holder);
+  auto close_in_groups = [this, address = stripe.address, callback = std::move(callback)](
+                             const Result<FetchedManifest>& fetched) mutable {
+    if (!fetched) return callback(std::unexpected(fetched.error()));
+    const FileLayout layout = decode_layout(fetched->manifest.layout());
+    if (layout.inode != address.inode || layout.group_count == 0 ||
+        uint64_t{layout.first_group} + layout.group_count > map_.groups.size()) {
+      return callback(make_error(EBADMSG, "stripe {} has an invalid layout", address.stripe));
+    }
+    wire::FragmentRequest request = stripe::make_fragment_request(address, 0);
+    request.mutable_close()->set_stripe_revision(fetched->manifest.revision());
+    ExtentList extents = stripe::list_references(fetched->manifest, address.set, address.stripe);
+    LiveExtents live{.layout = layout, .liveness = {.total_bytes = count_bytes(extents)}};
+    live.liveness.may_have_lost_references =
+        !map_.is_enabled(kFormat3Feature) ||
+        std::ranges::any_of(extents, [&](const Extent& extent) {
+          return may_have_lost_reference(map_, layout, extent.offset, fetched->manifest.revision());
+        });
+    if (!SEAMFS_RULE("S5.all_groups")) {
+      std::erase_if(extents,
+                    [&, first = layout.get_group(extents.front().offset)](const Extent& extent) {
+                      return layout.get_group(extent.offset) != first;
+                    });
+    }
+    send_to_groups(
+        Receivers::kPrimaries, request, layout, extents,
+        [this, request, extents, live,
+         callback = std::move(callback)](Result<LiveExtents> found) mutable {
+          if (!found) return callback(std::unexpected(found.error()));
+          live.references = std::move(found->references);
+          live.is_fragmented = found->is_fragmented;
+          live.liveness.live_bytes = found->liveness.live_bytes;
+          live.liveness.may_have_lost_references |= found->liveness.may_have_lost_references;
+          live.liveness.may_supersede_absent_disk =
+              std::ranges::any_of(live.references, [&](const Extent& extent) {
+                return may_supersede_absent_disk(
+                    map_.groups.at(live.layout.get_group(extent.offset)));
+              });
+          live.liveness.has_absent_backup = has_absent_backup(map_, live.layout, extents);
+          // The backups also reveal an uncommitted overwrite and an absent disk.
+          if (live.references.empty() && !live.liveness.may_have_lost_references &&
+              SEAMFS_RULE("S5.backups") && SEAMFS_RULE("S5.commit") && SEAMFS_RULE("S5.gap")) {
+            return check_backups(std::move(request), extents, std::move(live), std::move(callback));
+          }
+          callback(std::move(live));
+        });
+  };
+  fetch_manifest(client_, stripe.address, std::move(holders), std::move(close_in_groups));
+}
+
+void ReferenceClient::check_backups(wire::FragmentRequest request, const ExtentList& extents,
+                                    LiveExtents live, Callback<LiveExtents> callback) {
+  const FileLayout layout = live.layout;
+  auto handle_references = [this, live = std::move(live), callback = std::move(callback)](
+                               const Result<LiveExtents>& found) mutable {
+    if (!found) return callback(std::unexpected(found.error()));
+    for (const Extent& extent : found->references) {
+      const wire::Group& group = map_.groups.at(live.layout.get_group(extent.offset));
+      // The resync either removes the reference or reports the file.
+      if (std::ssize(list_backups(map_, group)) >= group.in_sync_size()) {
+        return callback(make_error(EAGAIN, "a backup of group {} is not in sync", group.id()));
+      }
+    }
+    live.liveness.may_have_lost_references = !found->references.empty();
+    callback(std::move(live));
+  };
+  send_to_groups(Receivers::kBackups, std::move(request), layout, extents,
+                 std::move(handle_references));
+}
+
+void ReferenceClient::rewrite_extents(const stripe::StripeAddress& address, uint64_t epoch,
+                                      SessionId session, LiveExtents live, bool allows_inline,
+                                      Callback<void> callback) {
+  Rewrite rewrite{.request = stripe::make_fragment_request(address, epoch),
+                  .session = live.is_fragmented ? 0 : session,
+                  .layout = live.layout,
+                  .allows_inline = allows_inline,
+                  .callback = std::move(callback)};
+  rewrite.request.mutable_replace();
+  reader_.resolve_references(
+      address.inode, std::move(live.references),
+      [this, rewrite = std::move(rewrite)](const Result<ExtentList>& bytes) mutable {
+        if (!bytes) return rewrite.callback(std::unexpected(bytes.error()));
+        write_bytes(std::move(rewrite), *bytes);
+      });
+}
+
+void ReferenceClient::convert_inline_bytes(const wire::StripeSet& set, SessionId session,
+                                           ChunkId chunk, ChunkData bytes,
+                                           Callback<void> callback) {
+  // A manifest's layout has to locate only the extents of its stripe.
+  const FileLayout layout{.inode = chunk.inode, .group_count = 1, .first_group = chunk.group};
+  Rewrite rewrite{.request = stripe::make_fragment_request({set.id(), chunk.inode}, set.epoch()),
+                  .layout = layout,
+                  .callback = std::move(callback)};
+  const ExtentList extents = bytes.extents;
+  auto commit_references = [this, rewrite = std::move(rewrite), bytes = std::move(bytes)](
+                               const Result<stripe::WrittenStripe>& written) mutable {
+    if (!written) return rewrite.callback(std::unexpected(written.error()));
+    rewrite.request.set_stripe(written->references.front().reference.stripe);
+    auto& replace = *rewrite.request.mutable_replace();
+    replace.set_stripe_revision(written->revision);
+    encode_version(bytes.version, replace.mutable_chunk_version());
+    size_t index = 0;
+    for (const Extent& reference : written->references) {
+      while (!bytes.extents.at(index).get_range().contains(reference.get_range())) ++index;
+      replace.add_writers(bytes.writers[index]);
+    }
+    replace_references(std::move(rewrite), written->references);
+  };
+  writer_.write_stripe(session, layout, extents, std::move(commit_references));
+}
+
+void ReferenceClient::write_bytes(Rewrite rewrite, const ExtentList& bytes) {
+  if (rewrite.session == 0) return replace_references(std::move(rewrite), bytes);
+  const SessionId session = rewrite.session;
+  const FileLayout layout = rewrite.layout;
+  writer_.write_stripe(
+      session, layout, bytes,
+      [this, rewrite = std::move(rewrite),
+       bytes](const Result<stripe::WrittenStripe>& written) mutable {
+        if (!written && !rewrite.allows_inline) {
+          return rewrite.callback(std::unexpected(written.error()));
+        }
+        if (written) rewrite.request.mutable_replace()->set_stripe_revision(written->revision);
+        replace_references(std::move(rewrite), written ? written->references : bytes);
+      });
+}
+
+void ReferenceClient::replace_references(Rewrite rewrite, const ExtentList& extents) {
+  send_to_groups(Receivers::kPrimaries, std::move(rewrite.request), rewrite.layout, extents,
+                 discard_extents(std::move(rewrite.callback)));
+}
+
+void ReferenceClient::send_to_groups(Receivers receivers, wire::FragmentRequest request,
+                                     const FileLayout& layout, const ExtentList& extents,
+                                     Callback<LiveExtents> callback) {
+  std::map<uint64_t, ExtentList> chunks;
+  for (const Extent& extent : extents) chunks[get_chunk_index(extent.offset)].push_back(extent);
+  const auto join = std::make_shared<Join>(std::move(callback));
+  request.set_accepts_pages(true);
+  for (auto& [index, chunk] : chunks) {
+    const wire::Group& group = map_.groups.at(layout.get_group(chunk.front().offset));
+    if (request.has_close()) {
+      request.mutable_close()->set_group(group.id());
+      request.mutable_close()->set_group_epoch(group.epoch());
+    } else {
+      request.mutable_replace()->set_group(group.id());
+    }
+    for (const TargetId target : receivers == Receivers::kBackups
+                                     ? list_required_backups(map_, group, layout)
+                                     : std::vector<TargetId>{group.primary()}) {
+      ++join->unfinished_count;
+      send_pages(target, request, chunk, 0, join);
+    }
+  }
+  if (join->unfinished_count == 0)
+    join->callback(make_error(EAGAIN, "inode {} has no backup", layout.inode));
+}
+
+void ReferenceClient::send_pages(TargetId receiver, wire::FragmentRequest request,
+                                 ExtentList extents, uint64_t offset, std::shared_ptr<Join> join) {
+  std::erase_if(extents, [&](const Extent& extent) { return extent.get_range().end <= offset; });
+  extents.front() = extents.front().crop({offset, kMaxFileBytes});
+  const ByteRange range{extents.front().offset, extents.back().get_range().end};
+  wire::FragmentRequest page = request;
+  BufferList payload;
+  if (page.has_close()) {
+    encode_range(range, page.mutable_close()->mutable_range());
+  } else {
+    encode_extents(extents, page.mutable_replace()->mutable_extents(), payload);
+  }
+  auto handle_reply = [this, receiver, range, request = std::move(request),
+                       extents = std::move(extents),
+                       join = std::move(join)](const Result<stripe::FragmentReply>& reply) mutable {
+    join->add_reply(reply);
+    const uint64_t next_offset = join->result ? reply->response->next_offset() : 0;
+    if (next_offset == 0) return join->finish_chunk();
+    if (next_offset <= range.begin || next_offset >= range.end) {
+      join->add_reply(make_error(EPROTO, "next_offset={} is outside ({}, {})", next_offset,
+                                 range.begin, range.end));
+      return join->finish_chunk();
+    }
+    send_pages(receiver, std::move(request), std::move(extents), next_offset, std::move(join));
+  };
+  client_.submit(receiver, std::move(page), std::move(handle_reply), std::move(payload));
+}
+
+}  // namespace seamfs::fragments

@@ -1,0 +1,268 @@
+#include "server/fragments/maintenance/stripe_maintainer.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "server/fragments/maintenance/stripe_task.h"
+#include "shared/protocol/conversions.h"
+
+namespace seamfs::fragments {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kListingRetryDelay = 50ms;
+constexpr Duration kReportInterval = 1s;
+constexpr Duration kRateTimeConstant = 3s;
+constexpr Duration kPollInterval = 2s;
+constexpr size_t kDestinationDrawCount = 6;
+constexpr size_t kMaxUnpolledTasksPerMember = 4;
+// After a pass that could move nothing, as between failure domains of unequal size.
+constexpr Duration kFutileBalancingDelay = 10min;
+// While a scan runs tasks, each of lower priority keeps this fraction of the limit.
+constexpr size_t kBackgroundShareDivisor = 4;
+// While collection rewrites nothing, its tasks move no bytes, and must keep up with overwrites.
+constexpr size_t kMinChecksPerMember = 8;
+
+}  // namespace
+
+StripeMaintainer::StripeMaintainer(const FragmentContext& context, stripe::FragmentClient& client,
+                                   StripeSetId set)
+    : context_(context),
+      client_(client),
+      collection_(context.collection, static_cast<uint32_t>(context.runtime.generate_random()),
+                  context.runtime.get_time()),
+      timer_(context.runtime) {
+  members_.set = set;
+  timer_.start(context_.collection.check_interval, [this] { handle_tick(); });
+}
+
+void StripeMaintainer::handle_map_change() {
+  MemberTable members(context_.map, context_.map.stripe_sets.at(members_.set));
+  for (auto& [target, member] : members.running_members) {
+    const auto old = members_.running_members.find(target);
+    if (old != members_.running_members.end()) member.utilization = old->second.utilization;
+  }
+  const bool is_changed = members.epoch != members_.epoch ||
+                          members.absent_domain_count != members_.absent_domain_count ||
+                          members.list_running_targets() != members_.list_running_targets();
+  const bool has_new_format = members.has_format3 && !members_.has_format3;
+  members_ = std::move(members);
+  const TimePoint now = context_.runtime.get_time();
+  if (has_new_format) repair_.request_pass(now);
+  if (!is_changed) return;
+  member_scope_.cancel_callbacks();
+  watermarks_.clear();
+  unanswered_poll_count_ = 0;
+  next_poll_time_ = next_balancing_time_ = now;
+  for (ScanState& state : scans_) {
+    state.is_listing = false;
+    state.next_listing_time = now + kListingRetryDelay;  // The members may lack the new map.
+    state.scan->handle_member_change(members_, now);
+  }
+}
+
+void StripeMaintainer::handle_corruption_report() {
+  repair_.request_pass(context_.runtime.get_time());
+}
+
+void StripeMaintainer::handle_crop_report(const wire::FragmentRequest& request) {
+  if (request.inode() == 0 || request.inode() == UINT64_MAX) return;
+  for (const wire::Range& stripes : request.report_crop().stripes()) {
+    collection_.record_crop(request.inode(), decode_range(stripes), context_.runtime.get_time());
+  }
+}
+
+void StripeMaintainer::collect_statistics(wire::TargetStatistics& statistics) const {
+  const wire::RepairProgress& progress = repair_.get_progress();
+  statistics.set_incomplete_stripes(statistics.incomplete_stripes() + progress.incomplete_count());
+  statistics.set_lost_stripes(statistics.lost_stripes() + progress.lost().stripe_count());
+  if (!scrub_.is_finished()) statistics.set_scrubs_running(1);
+}
+
+void StripeMaintainer::handle_tick() {
+  timer_.start(context_.collection.check_interval, [this] { handle_tick(); });
+  for (const auto& [inode, stripe] : repair_.take_unfinished_stripes()) {
+    collection_.add_suspects(inode, {stripe, stripe + 1});
+  }
+  poll_members();
+  update_balancing();
+  advance_scans();
+  report_progress();
+}
+
+void StripeMaintainer::poll_members() {
+  const TimePoint now = context_.runtime.get_time();
+  if (!members_.has_format3 || unanswered_poll_count_ > 0 ||
+      (now < next_poll_time_ && has_polled_all_members() &&
+       unpolled_task_count_ < kMaxUnpolledTasksPerMember * members_.running_members.size())) {
+    return;
+  }
+  next_poll_time_ = now + kPollInterval;
+  unpolled_task_count_ = 0;
+  wire::FragmentRequest request =
+      stripe::make_fragment_request({members_.set, kEndKey.first - 1}, members_.epoch);
+  request.mutable_list()->set_returns_watermark(true);
+  for (const TargetId target : members_.list_running_targets()) {
+    ++unanswered_poll_count_;
+    auto handle_reply = [this, target](const Result<stripe::FragmentReply>& reply) {
+      --unanswered_poll_count_;
+      if (!reply) return;
+      members_.running_members.at(target).utilization = reply->response->list().utilization();
+      watermarks_[target] = reply->response->list().watermark();
+    };
+    client_.submit(target, request, member_scope_.bind(handle_reply));
+  }
+}
+
+bool StripeMaintainer::has_polled_all_members() const {
+  return watermarks_.size() == members_.running_members.size();
+}
+
+void StripeMaintainer::update_balancing() {
+  const TimePoint now = context_.runtime.get_time();
+  const wire::StripeSet& set = context_.map.stripe_sets.at(members_.set);
+  const bool has_waiting_writers =
+      set.is_reclaiming() &&
+      std::ranges::count(set.members(), 0U, &wire::StripeSet::Member::weight) > 0;
+  const bool is_needed = repair_.get_progress().is_complete() &&
+                         members_.absent_domain_count == 0 && has_polled_all_members() &&
+                         is_unbalanced(members_) && !has_waiting_writers;
+  balancing_.set_is_paused(!is_needed);
+  if (is_needed && balancing_.is_finished() &&
+      (now >= next_balancing_time_ || balancing_.get_written_bytes() > 0)) {
+    balancing_.start_pass();
+  }
+  is_balancing_ = is_needed && !balancing_.is_finished();
+  if (is_balancing_) next_balancing_time_ = now + kFutileBalancingDelay;
+}
+
+void StripeMaintainer::advance_scans() {
+  const TimePoint now = context_.runtime.get_time();
+  const size_t max_count = pacer_.get_max_task_count(members_.running_members.size());
+  size_t prior_count = 0;
+  for (ScanState& state : scans_) {
+    size_t limit = std::max(max_count - std::min(max_count, prior_count),
+                            max_count / kBackgroundShareDivisor + 1);
+    if (state.scan == &collection_ &&
+        checks_since_rewrite_ > kMinChecksPerMember * members_.running_members.size()) {
+      limit = std::max(limit, kMinChecksPerMember * members_.running_members.size());
+    }
+    // Closing a stripe in progress would make its writer send it again (S9).
+    const bool is_paused = state.scan == &collection_ && now < context_.overload_end_time;
+    while (!is_paused && state.running_count < limit) {
+      std::optional<StripeState> task = state.scan->take_stripe(now);
+      if (!task) break;
+      start_task(state, *std::move(task));
+    }
+    if (state.running_count >= limit) pacer_.record_reached_limit();
+    prior_count += state.running_count;
+    // Scrubbing and balancing are never urgent.
+    if (state.scan == &collection_) prior_count = max_count;
+    if (!state.is_listing && now >= state.next_listing_time) start_listing(state);
+  }
+}
+
+void StripeMaintainer::start_listing(ScanState& state) {
+  const auto range = state.scan->select_range(members_, context_.runtime.get_time());
+  if (!range) return;
+  state.is_listing = true;
+  auto handle_page = [this, &state](Result<StripePage> page) {
+    state.is_listing = false;
+    const TimePoint now = context_.runtime.get_time();
+    if (page) {
+      state.scan->add_page(*std::move(page), members_, now);
+    } else {
+      state.next_listing_time = now + kListingRetryDelay;
+    }
+    advance_scans();
+  };
+  list_stripes(client_, members_, *range, member_scope_.bind(handle_page));
+}
+
+void StripeMaintainer::start_task(ScanState& state, StripeState task) {
+  const TimePoint now = context_.runtime.get_time();
+  // Concurrent tasks are safe but may waste work. Repair never yields, or it could starve.
+  if (!running_stripes_.insert(task.stripe.get_key()).second && state.scan != &repair_) {
+    state.next_listing_time = now + kListingRetryDelay;
+    return state.scan->record_result(task, make_error(EAGAIN, "the stripe has another task"), now);
+  }
+  const TargetId worker = select_worker(task);
+  busy_workers_.insert(worker);
+  ++state.running_count;
+  wire::FragmentRequest request = encode_task(task, members_);
+  auto handle_reply = [this, &state, worker, now,
+                       task = std::move(task)](const Result<stripe::FragmentReply>& reply) {
+    const TimePoint end_time = context_.runtime.get_time();
+    --state.running_count;
+    busy_workers_.extract(worker);
+    running_stripes_.erase(task.stripe.get_key());
+    if (reply) {
+      if (state.scan == &repair_ || state.scan == &balancing_) ++unpolled_task_count_;
+      if (state.scan == &collection_) {
+        checks_since_rewrite_ =
+            reply->response->maintenance().written_bytes() > 0 ? 0 : checks_since_rewrite_ + 1;
+      }
+      poll_members();
+      pacer_.record_task(reply->response->maintenance().writer_slowdown(), end_time - now,
+                         end_time);
+      state.scan->record_result(task, reply->response->maintenance(), end_time);
+    } else {
+      if (state.running_count == 0) state.next_listing_time = end_time + kListingRetryDelay;
+      state.scan->record_result(task, std::unexpected(reply.error()), end_time);
+    }
+    advance_scans();
+  };
+  client_.submit(worker, std::move(request), scope_.bind(std::move(handle_reply)));
+}
+
+TargetId StripeMaintainer::select_worker(const StripeState& task) const {
+  if (!members_.has_format3) return context_.target;
+  // A rebuild loads its destination, so that is the least busy of several draws, and the worker.
+  std::vector<TargetId> targets;
+  while (task.goal != wire::MaintenanceTask::COLLECT && targets.size() < kDestinationDrawCount) {
+    const StripeAction action =
+        plan_stripe_action(task, members_, context_.runtime.generate_random());
+    if (action.rebuilds.empty()) break;
+    targets.push_back(action.rebuilds.front().destination);
+  }
+  if (targets.empty()) targets = members_.list_running_targets();
+  const auto first_index =
+      static_cast<ptrdiff_t>(context_.runtime.generate_random() % targets.size());
+  std::ranges::rotate(targets, targets.begin() + first_index);
+  return std::ranges::min(targets, {}, [this](TargetId target) {
+    return std::pair(context_.map.targets.at(target).is_slow(), busy_workers_.count(target));
+  });
+}
+
+void StripeMaintainer::report_progress() {
+  const TimePoint now = context_.runtime.get_time();
+  wire::RepairProgress repair = repair_.get_progress();
+  if (members_.has_format3 && !has_polled_all_members()) repair.set_is_complete(false);
+  if (now < last_report_time_ + kReportInterval && repair.epoch() == last_report_.epoch() &&
+      repair.is_complete() == last_report_.is_complete() &&
+      collection_.is_reclaiming(now) == last_report_.is_reclaiming()) {
+    return;
+  }
+  const std::chrono::duration<double> elapsed = now - std::exchange(last_report_time_, now);
+  const uint64_t byte_count =
+      repair.repaired_bytes() - std::min(repair.repaired_bytes(), last_report_.repaired_bytes());
+  const double old_weight =
+      last_report_.repaired_bytes() == 0 ? 0 : std::exp(-elapsed / kRateTimeConstant);
+  const double rate = std::lerp(static_cast<double>(byte_count) / elapsed.count(),
+                                static_cast<double>(last_report_.bytes_per_second()), old_weight);
+  last_report_ = repair;
+  last_report_.set_bytes_per_second(static_cast<uint64_t>(rate));
+  last_report_.set_is_reclaiming(collection_.is_reclaiming(now));
+  last_report_.set_is_balancing(is_balancing_);
+  for (const auto& [target, version] : watermarks_) {
+    wire::RepairProgress::Watermark& watermark = *last_report_.add_watermarks();
+    watermark.set_target(target);
+    *watermark.mutable_version() = version;
+  }
+  wire::ManagerRequest request;
+  *request.mutable_stripe_report()->add_repairs() = last_report_;
+  context_.send_to_manager(std::move(request));
+}
+
+}  // namespace seamfs::fragments

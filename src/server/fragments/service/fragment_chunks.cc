@@ -1,0 +1,38 @@
+#include "server/fragments/service/fragment_chunks.h"
+
+namespace seamfs::fragments {
+
+Result<stripe::StripeAddress> decode_address(const wire::FragmentRequest& request) {
+  const stripe::StripeAddress address{request.set(), request.inode(), request.stripe()};
+  if (address.set >= kMaxStripeSetCount || address.inode == 0 || address.inode == UINT64_MAX ||
+      address.stripe == 0 || address.stripe == UINT64_MAX) {
+    return make_error(EINVAL, "invalid stripe: set={} inode={} stripe={}", address.set,
+                      address.inode, address.stripe);
+  }
+  return address;
+}
+
+std::optional<stripe::FragmentShape> get_fragment_shape(Version version) {
+  if (version == Version{}) return std::nullopt;
+  const auto get_byte = [&](int index) {
+    return static_cast<uint8_t>(version.sequence >> 8 * index);
+  };
+  return stripe::FragmentShape{get_byte(0), get_byte(1), get_byte(2)};
+}
+
+Mutation make_fragment_mutation(const stripe::StripeAddress& address, uint64_t epoch,
+                                stripe::FragmentShape shape, ExtentList extents) {
+  const ChunkId chunk = get_fragment_chunk(address);
+  Mutation mutation{
+      .kind = Mutation::Kind::kReplaceChunk,
+      .group = chunk.group,
+      .version = {epoch, shape.index | shape.data_count << 8 | shape.parity_count << 16},
+      .sets_group_version = false,
+      .inode = chunk.inode,
+      .chunk_index = chunk.index,
+      .extents = std::move(extents)};
+  mutation.writers.resize(mutation.extents.size());
+  return mutation;
+}
+
+}  // namespace seamfs::fragments

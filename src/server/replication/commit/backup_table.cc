@@ -1,0 +1,148 @@
+#include "server/replication/commit/backup_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include "server/replication/resync/resync_scheduler.h"
+#include "shared/common/test_hooks.h"
+
+namespace seamfs::replication {
+namespace {
+
+// With this many uncommitted entries, those without bytes wait for each other. A packet for each
+// would cost the primary more than the commit itself does.
+constexpr uint64_t kMinBacklogForLazyEntries = 8;
+
+}  // namespace
+
+void BackupTable::update_backups() {
+  for (auto next = backups_.begin(); next != backups_.end();) {
+    const MemberId member = (next++)->second.member;
+    if (!is_holder(state_.group, member.target) || !state_.is_reachable(member.target) ||
+        state_.get_current_member(member.target) != member) {
+      detach_backup(member.target);
+    }
+  }
+  for (const TargetId target : list_holders(state_.group)) {
+    if (target != context_.self.target && !backups_.contains(target) &&
+        state_.is_reachable(target)) {
+      attach_backup(target);
+    }
+  }
+}
+
+void BackupTable::attach_backup(TargetId target) {
+  const auto route = context_.channels.open_route(target, state_.group.id());
+  if (!route) return;
+  backups_[target] = {.member = state_.get_current_member(target), .route = *route};
+  wire::Attach& attach = *context_.channels.add_message(*route).mutable_attach();
+  *attach.mutable_group() = state_.group;
+  if (!state_.is_recovered() && state_.log.is_exact()) {
+    encode_version(state_.log.get_version(), attach.mutable_version());
+  }
+}
+
+void BackupTable::detach_backup(TargetId target) {
+  const auto entry = backups_.find(target);
+  if (entry == backups_.end()) return;
+  state_.tracker.remove_stream(entry->second.member);
+  backups_.erase(entry);
+  context_.resync_scheduler.schedule_steps();
+}
+
+void BackupTable::synchronize_backups() {
+  for (auto& [target, backup] : backups_) {
+    if (backup.state == BackupState::State::kAttached) synchronize_backup(backup);
+  }
+  // Only now is it known whether the group can serve without a resync.
+  for (auto& [target, backup] : backups_) {
+    if (backup.resync) {
+      backup.resync->set_conditions(!state_.tracker.has_streams(), backup.refuses_moves);
+    }
+  }
+}
+
+void BackupTable::synchronize_backup(BackupState& backup) {
+  if (backup.is_exact && state_.log.has_tail_from(backup.copy.version)) {
+    start_stream(backup, backup.copy.version);
+    return;
+  }
+  if (has_lost_history(state_.group, backup.copy) ||
+      (state_.gap && has_lost_history(*state_.gap, backup.copy))) {
+    SEAMFS_COVER("replication.resync_refused");
+    return;
+  }
+  SEAMFS_COVER("replication.resync");
+  spdlog::info("resync of group={} to target={} begins", state_.group.id(), backup.member.target);
+  backup.state = BackupState::State::kResyncing;
+  backup.inconsistent_inodes.clear();  // The resync finds the differences that remain.
+  backup.resync = std::make_shared<Resync>(context_, state_.log, backup.route, [this, &backup] {
+    const std::set<InodeId>& inodes = backup.resync->get_inconsistent_inodes();
+    backup.inconsistent_inodes.insert(inodes.begin(), inodes.end());
+    backup.resync.reset();
+    start_stream(backup, state_.log.get_version());
+  });
+  context_.resync_scheduler.add_resync(backup.resync);
+}
+
+void BackupTable::start_stream(BackupState& backup, Version version) {
+  const bool ends_resync = backup.state == BackupState::State::kResyncing;
+  backup.state = BackupState::State::kStreaming;
+  state_.tracker.add_stream(backup.member);
+  state_.log.add_findings(backup.inconsistent_inodes);
+  wire::StartStream& start = *context_.channels.add_message(backup.route).mutable_start_stream();
+  encode_version(version, start.mutable_version());
+  encode_version(state_.log.get_state().data_version, start.mutable_data_version());
+  if (ends_resync) {
+    *start.mutable_truncate_history() = state_.log.get_truncate_history();
+    // The backup's next resync needs a commit point, even if the group stays idle until then (D2).
+    send_commit(backup);
+  }
+  state_.log.send_tail(version, backup.route);
+}
+
+void BackupTable::send_view() {
+  for (const auto& [target, backup] : backups_) {
+    if (state_.tracker.get_in_sync().contains(backup.member)) continue;
+    *context_.channels.add_message(backup.route).mutable_view() = state_.group;
+  }
+}
+
+void BackupTable::send_entry_to_all(const LogEntry& entry) {
+  announced_version_ = state_.tracker.get_committed_version();
+  const bool is_lazy =
+      entry.mutation.version.sequence > announced_version_.sequence + kMinBacklogForLazyEntries &&
+      count_inline_bytes(entry.mutation.extents) == 0 && SEAMFS_RULE("R1.batch");
+  for (auto& [target, backup] : backups_) {
+    if (backup.state == BackupState::State::kResyncing) backup.resync->forward_entry(entry);
+    if (backup.state != BackupState::State::kStreaming) continue;
+    wire::LogEntry& header = send_entry(context_.channels, backup.route, entry);
+    encode_version(announced_version_, header.mutable_committed_version());
+    if (is_lazy) context_.channels.mark_as_lazy(backup.route);
+  }
+}
+
+void BackupTable::announce_commit() {
+  if (announced_version_ == state_.tracker.get_committed_version()) return;
+  announced_version_ = state_.tracker.get_committed_version();
+  for (const auto& [target, backup] : backups_) {
+    if (backup.state == BackupState::State::kStreaming) send_commit(backup);
+  }
+}
+
+void BackupTable::send_commit(const BackupState& backup) {
+  encode_version(announced_version_,
+                 context_.channels.add_message(backup.route).mutable_committed());
+}
+
+BackupState* BackupTable::find_backup(TargetId target) {
+  const auto found = backups_.find(target);
+  return found == backups_.end() ? nullptr : &found->second;
+}
+
+bool BackupTable::has_stream_with(bool BackupState::* flag) const {
+  return std::ranges::any_of(backups_, [flag](const auto& entry) {
+    return entry.second.state == BackupState::State::kStreaming && entry.second.*flag;
+  });
+}
+
+}  // namespace seamfs::replication

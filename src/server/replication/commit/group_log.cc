@@ -1,0 +1,169 @@
+#include "server/replication/commit/group_log.h"
+
+#include "server/replication/resync/truncate_history.h"
+
+namespace seamfs::replication {
+namespace {
+
+bool is_marker(Version version) { return version.sequence == 0; }
+
+}  // namespace
+
+GroupLog::GroupLog(ReplicationContext& context, GroupId group) : context_(context), group_(group) {
+  wire::ReplicaMetadata metadata;
+  const bool is_valid = metadata.ParseFromString(context.store.get_group_metadata(group));
+  state_.version = context.store.get_group_version(group);
+  data_version_limit_ = decode_version(metadata.data_version_limit());
+  state_.data_version = is_marker(state_.version) || state_.version <= data_version_limit_
+                            ? decode_version(metadata.data_version())
+                            : state_.version;
+  state_.committed_version = saved_commit_point_ = decode_version(metadata.committed_version());
+  exact_disk_id_ = state_.version == Version{} ? get_disk_id() : metadata.disk_id();
+  state_.is_partial = !matches_disk(exact_disk_id_, get_disk_id());
+  is_exact_ = is_valid && !metadata.is_inexact() && !state_.is_partial;
+  commit_before_resync_ = decode_version(metadata.commit_before_resync());
+  // Format 1 has no data version.
+  truncate_history_ =
+      metadata.has_truncate_history()
+          ? metadata.truncate_history()
+          : make_truncate_history(state_.data_version == Version{} ? state_.version
+                                                                   : state_.data_version);
+  scrub_state_ = metadata.scrub();
+  saved_scrub_state_ = scrub_state_.SerializeAsString();
+}
+
+DiskId GroupLog::get_disk_id() const { return context_.map.targets.at(context_.target).disk_id(); }
+
+Version GroupLog::get_known_commit(const wire::Group& group, Version limit) const {
+  const Version version =
+      std::min(limit, std::max(state_.committed_version, commit_before_resync_));
+  const bool may_have_diverged = state_.is_partial || group.has_loss() ||
+                                 has_lost_history(group, {.committed_version = version});
+  return may_have_diverged ? Version{} : version;
+}
+
+void GroupLog::append_entry(LogEntry entry, Task on_durable) {
+  SEAMFS_CHECK(is_exact_ && entry.previous_version == state_.version, "group={}", group_);
+  if (entry.mutation.kind == Mutation::Kind::kTruncate) {
+    // The history is stored first, so that no crash leaves an unlisted truncate.
+    add_truncate(truncate_history_, entry.mutation);
+    context_.store.append(make_metadata_mutation(state_.version, false), [] {});
+  }
+  if (entry.mutation.keeps_data_version) {
+    // The limit is stored first, so that no crash turns the entry into a write.
+    data_version_limit_ = entry.mutation.version;
+    context_.store.append(make_metadata_mutation(state_.version, false), [] {});
+  }
+  state_.version = entry.mutation.version;
+  if (!is_marker(state_.version) && !entry.mutation.keeps_data_version)
+    state_.data_version = state_.version;
+  context_.repairer.record_entry(entry);
+  apply_mutation(entry.mutation, std::move(on_durable));
+  tail_.push_back(std::move(entry));
+}
+
+void GroupLog::apply_unordered(Mutation mutation, Task on_durable) {
+  mutation.sets_group_version = false;
+  apply_mutation(std::move(mutation), std::move(on_durable));
+}
+
+void GroupLog::mark_inexact() {
+  is_exact_ = false;
+  tail_.clear();
+  commit_before_resync_ =
+      state_.is_partial ? Version{} : std::max(commit_before_resync_, state_.committed_version);
+  // After an accepted loss, the resync may remove what this copy knew to be committed.
+  state_.committed_version = saved_commit_point_ = {};
+  context_.store.append(make_metadata_mutation(state_.version, false), [] {});
+}
+
+void GroupLog::mark_exact(Version version, Version data_version,
+                          wire::TruncateHistory truncate_history, Task on_durable) {
+  truncate_history_ = std::move(truncate_history);
+  is_exact_ = true;
+  exact_disk_id_ = get_disk_id();
+  state_.is_partial = false;
+  state_.version = version;
+  state_.data_version = data_version;
+  data_version_limit_ = version;
+  context_.store.append(make_metadata_mutation(version, true), std::move(on_durable));
+}
+
+void GroupLog::record_commit(Version committed) {
+  while (!tail_.empty() && tail_.front().mutation.version <= committed) tail_.pop_front();
+  const Version data_version = std::min(committed, state_.data_version);
+  if (!is_marker(data_version)) {
+    state_.committed_version = std::max(state_.committed_version, data_version);
+  }
+}
+
+void GroupLog::save_commit_point() {
+  std::string scrub_state = scrub_state_.SerializeAsString();
+  if (saved_commit_point_ == state_.committed_version && saved_scrub_state_ == scrub_state) return;
+  saved_scrub_state_ = std::move(scrub_state);
+  saved_commit_point_ = state_.committed_version;
+  context_.store.append(make_metadata_mutation(state_.version, false), [] {});
+}
+
+void GroupLog::add_findings(const std::set<InodeId>& inodes) {
+  for (const InodeId inode : inodes) {
+    if (scrub_state_.findings_size() < kMaxFindingCount && !has_finding(inode)) {
+      scrub_state_.add_findings()->set_inode(inode);
+    }
+  }
+}
+
+bool GroupLog::has_finding(InodeId inode) const {
+  return std::ranges::count(scrub_state_.findings(), inode, &wire::ChunkAddress::inode) > 0;
+}
+
+bool GroupLog::has_tail_from(Version version) const {
+  return is_exact_ && (version == state_.version ||
+                       std::ranges::binary_search(tail_, version, {}, &LogEntry::previous_version));
+}
+
+void GroupLog::send_tail(Version version, const Route& route) {
+  for (const LogEntry& entry : tail_) {
+    if (entry.previous_version >= version) send_entry(context_.channels, route, entry);
+  }
+}
+
+std::vector<LogEntry> GroupLog::list_tail_entries(ChunkId chunk) const {
+  std::vector<LogEntry> entries;
+  for (const LogEntry& entry : tail_) {
+    if (entry.mutation.inode != chunk.inode) continue;
+    for (LogEntry& part : split_by_chunk(entry)) {
+      if (get_affected_chunk(part.mutation) == chunk) entries.push_back(std::move(part));
+    }
+  }
+  return entries;
+}
+
+void GroupLog::apply_mutation(Mutation mutation, Task on_durable) {
+  if (mutation.kind == Mutation::Kind::kSetGroupMetadata ||
+      context_.map.is_deleted(mutation.inode)) {
+    mutation = make_metadata_mutation(mutation.version, mutation.sets_group_version);
+  }
+  context_.store.append(std::move(mutation), std::move(on_durable));
+}
+
+Mutation GroupLog::make_metadata_mutation(Version version, bool sets_group_version) const {
+  wire::ReplicaMetadata metadata;
+  metadata.set_is_inexact(!is_exact_);
+  metadata.set_disk_id(exact_disk_id_);
+  encode_version(state_.data_version, metadata.mutable_data_version());
+  if (data_version_limit_ > state_.data_version) {
+    encode_version(data_version_limit_, metadata.mutable_data_version_limit());
+  }
+  encode_version(state_.committed_version, metadata.mutable_committed_version());
+  *metadata.mutable_scrub() = scrub_state_;
+  *metadata.mutable_truncate_history() = truncate_history_;
+  encode_version(commit_before_resync_, metadata.mutable_commit_before_resync());
+  return {.kind = Mutation::Kind::kSetGroupMetadata,
+          .group = group_,
+          .version = version,
+          .sets_group_version = sets_group_version,
+          .group_metadata = metadata.SerializeAsString()};
+}
+
+}  // namespace seamfs::replication

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <set>
+
+#include "server/replication/commit/log_entry.h"
+#include "server/replication/context.h"
+#include "shared/common/disk_id.h"
+
+namespace seamfs::replication {
+
+inline constexpr int kMaxFindingCount = 256;
+
+// This target's copy of a group, and the entries beyond the known commit point.
+//
+// The copy contains every committed mutation up to its version. It is exact if it also equals the
+// copy of the primary that issued that version. A resync makes it inexact, durably, and leaves
+// its version alone until it has finished.
+class GroupLog {
+ public:
+  GroupLog(ReplicationContext& context, GroupId group);
+
+  [[nodiscard]] Version get_version() const { return state_.version; }
+  [[nodiscard]] const CopyState& get_state() const { return state_; }
+  [[nodiscard]] bool is_exact() const { return is_exact_; }
+  // Returns a committed version, at most `limit`, up to which the copy has applied the history of
+  // `group`, or the zero version. It outlasts resyncs, also interrupted ones.
+  [[nodiscard]] Version get_known_commit(const wire::Group& group,
+                                         Version limit = kMaxVersion) const;
+  // The history is complete only in an exact copy.
+  [[nodiscard]] const wire::TruncateHistory& get_truncate_history() const {
+    return truncate_history_;
+  }
+
+  // Requires an exact copy at entry.previous_version.
+  void append_entry(LogEntry entry, Task on_durable);
+  // Applies a mutation that does not set the group's version. Skips deleted files.
+  void apply_unordered(Mutation mutation, Task on_durable);
+  void mark_inexact();
+  void mark_exact(Version version, Version data_version, wire::TruncateHistory truncate_history,
+                  Task on_durable);
+
+  // Forgets the entries up to `committed`.
+  void record_commit(Version committed);
+  // Stores the commit point if it has changed, so that the copy can prove it after a restart (R7).
+  void save_commit_point();
+  [[nodiscard]] const wire::GroupScrubState& get_scrub_state() const { return scrub_state_; }
+  // The next save_commit_point() stores it.
+  void set_scrub_state(const wire::GroupScrubState& state) { scrub_state_ = state; }
+  // The files are reported until a scrub finds their replicas equal.
+  void add_findings(const std::set<InodeId>& inodes);
+  [[nodiscard]] bool has_finding(InodeId inode) const;
+  void clear_tail() { tail_.clear(); }
+  // True if the entries in memory lead from `version` to get_version().
+  [[nodiscard]] bool has_tail_from(Version version) const;
+  void send_tail(Version version, const Route& route);
+  [[nodiscard]] std::vector<LogEntry> list_tail_entries(ChunkId chunk) const;
+
+ private:
+  [[nodiscard]] DiskId get_disk_id() const;
+  void apply_mutation(Mutation mutation, Task on_durable);
+  [[nodiscard]] Mutation make_metadata_mutation(Version version, bool sets_group_version) const;
+
+  ReplicationContext& context_;
+  const GroupId group_;
+  CopyState state_;
+  Version
+      data_version_limit_;  // Up to it, no mutation after `state_.data_version` counts as a write.
+  Version saved_commit_point_;
+  Version commit_before_resync_;
+  wire::TruncateHistory truncate_history_;
+  DiskId exact_disk_id_ = 0;  // The disk's ID when the copy was last exact.
+  bool is_exact_ = false;
+  std::deque<LogEntry> tail_;
+  wire::GroupScrubState scrub_state_;
+  std::string saved_scrub_state_;  // Serialized.
+};
+
+}  // namespace seamfs::replication

@@ -1,0 +1,67 @@
+#include "server/replication/commit/in_sync_updater.h"
+
+namespace seamfs::replication {
+namespace {
+
+constexpr Duration kRequestInterval = std::chrono::milliseconds(200);
+
+}  // namespace
+
+MemberSet InSyncUpdater::choose_in_sync_set() const {
+  const MemberId self = state_.context.self;
+  MemberSet members{self};
+  for (const MemberId member : state_.tracker.get_in_sync()) {
+    const BackupState* backup = backups_.find_backup(member.target);
+    const bool is_resyncing = backup != nullptr && backup->resync;
+    if (state_.is_reachable(member.target) && !is_resyncing &&
+        state_.get_current_member(member.target) == member) {
+      members.insert(member);
+    }
+  }
+  // A backup that has seen this epoch will not delete its copy because of an older one.
+  for (const auto& [target, backup] : backups_.get_backups()) {
+    if (state_.tracker.is_complete(backup.member) && backup.view_epoch >= state_.group.epoch()) {
+      members.insert(backup.member);
+    }
+  }
+  const auto is_on_target = [this](MemberId member) {
+    return is_assigned(state_.group, member.target);
+  };
+  if (std::ranges::count_if(members, is_on_target) == state_.group.targets_size()) {
+    std::erase_if(members,
+                  [&](MemberId member) { return member != self && !is_on_target(member); });
+  }
+  return members;
+}
+
+void InSyncUpdater::request_in_sync_set(bool may_add_members) {
+  CommitTracker& tracker = state_.tracker;
+  const MemberSet members = choose_in_sync_set();
+  if (count_servers(members) < kMinInSyncCount) return;
+  if (members == tracker.get_in_sync() && members == tracker.get_required()) return;
+  if (!may_add_members && !std::ranges::includes(tracker.get_in_sync(), members)) return;
+  tracker.add_requested_set(members);
+  send_request(members, std::nullopt);
+}
+
+void InSyncUpdater::send_request(const MemberSet& members, std::optional<MemberId> successor) {
+  const TimePoint now = state_.context.runtime.get_time();
+  if (members == last_requested_ && now < next_request_time_) return;
+  last_requested_ = members;
+  next_request_time_ = now + kRequestInterval;
+
+  wire::ManagerRequest request;
+  wire::InSyncRequest& in_sync = *request.mutable_in_sync();
+  in_sync.set_group(state_.group.id());
+  in_sync.set_epoch(state_.group.epoch());
+  for (const MemberId member : members) encode_member(member, in_sync.add_members());
+  encode_version(state_.tracker.get_committed_version(), in_sync.mutable_committed_version());
+  if (successor) {
+    encode_member(*successor, in_sync.mutable_successor());
+  } else if (state_.gap) {
+    *in_sync.mutable_gap() = *state_.gap;
+  }
+  state_.context.send_to_manager(std::move(request));
+}
+
+}  // namespace seamfs::replication

@@ -1,0 +1,270 @@
+#include "server/replication/commit/primary_replica.h"
+
+#include "server/replication/resync/resync_scheduler.h"
+#include "shared/common/test_hooks.h"
+#include "shared/protocol/packed_references.h"
+
+namespace seamfs::replication {
+namespace {
+
+constexpr int kMaxRepairsPerRead = 3;
+constexpr Duration kIgnoredInterruption = std::chrono::seconds(2);
+
+Error make_step_down_error(GroupId group) {
+  return {ECANCELED, fmt::format("this target is no longer the primary of group={}", group)};
+}
+
+}  // namespace
+
+PrimaryReplica::PrimaryReplica(ReplicationContext& context, GroupLog& log, const wire::Group& group,
+                               std::vector<OutstandingLease> old_leases)
+    : context_(context),
+      state_{context, log, group, CommitTracker(context.self, {group.lease_epoch(), 0})},
+      recovery_(state_, backups_, in_sync_updater_, std::move(old_leases), [this] { reconcile(); }),
+      commit_queue_(context) {
+  set_group(group);
+}
+
+void PrimaryReplica::set_group(const wire::Group& group) {
+  state_.group = group;
+  MemberSet in_sync;
+  for (const wire::Member& member : group.in_sync()) in_sync.insert(decode_member(member));
+  state_.tracker.set_in_sync(std::move(in_sync));
+  in_sync_updater_.handle_new_epoch();
+  backups_.send_view();
+}
+
+void PrimaryReplica::reconcile() {
+  backups_.update_backups();
+  recovery_.check_old_leases();
+  if (!state_.is_recovered()) {
+    recovery_.recover_group(make_durability_recorder(state_.tracker.get_marker_version()));
+  }
+  if (!state_.is_recovered()) return;
+  backups_.synchronize_backups();
+  damage_handler_.resolve_damage();
+  // A new member granted no lease to earlier primaries, so as a primary it would not wait for them.
+  in_sync_updater_.request_in_sync_set(/*may_add_members=*/!recovery_.has_old_leases());
+  advance_commit();
+}
+
+void PrimaryReplica::step_down() {
+  commit_queue_.cancel_waiters(make_step_down_error(state_.group.id()));
+  context_.resync_scheduler.schedule_steps();
+}
+
+bool PrimaryReplica::is_serving() {
+  const TimePoint now = context_.runtime.get_time();
+  const bool has_leases = std::ranges::all_of(state_.tracker.get_required(), [&](MemberId member) {
+    return member == context_.self ||
+           (state_.tracker.is_streaming(member) &&
+            (context_.monitor.holds_lease_from(member, now) || !SEAMFS_RULE("R2")));
+  });
+  if (has_leases && !recovery_.has_old_leases() && state_.tracker.has_committed()) {
+    last_serving_time_ = now;
+    return true;
+  }
+  is_serving_notified_ = false;
+  return false;
+}
+
+bool PrimaryReplica::has_served_recently() {
+  return is_serving() || context_.runtime.get_time() < last_serving_time_ + kIgnoredInterruption;
+}
+
+void PrimaryReplica::notify_if_serving() {
+  if (is_serving_notified_ || !is_serving()) return;
+  is_serving_notified_ = true;
+  context_.runtime.defer([this, weak = weak_from_this()] {
+    if (!weak.expired() && is_serving()) context_.handle_group_serving(state_.group.id());
+  });
+}
+
+void PrimaryReplica::add_scrub_report(wire::TargetReport& report) const {
+  if (scrubber_.is_scrubbing()) report.mutable_statistics()->set_scrubs_running(1);
+  for (const wire::ChunkAddress& finding : state_.log.get_scrub_state().findings()) {
+    report.add_inconsistent_inodes(finding.inode());
+  }
+  for (const auto& [target, backup] : backups_.get_backups()) {
+    if (!backup.resync) continue;
+    for (const InodeId inode : backup.resync->get_inconsistent_inodes()) {
+      report.add_inconsistent_inodes(inode);
+    }
+  }
+}
+
+bool PrimaryReplica::accepts_moves() const {
+  return context_.store.get_space().is_above(TargetSpace::Limit::kMoves) &&
+         !backups_.has_stream_with(&BackupState::refuses_moves);
+}
+
+bool PrimaryReplica::lacks_space(const Mutation& mutation) const {
+  const bool is_full = mutation.may_use_reserve
+                           ? !context_.store.has_spare_reserve() ||
+                                 backups_.has_stream_with(&BackupState::is_reserve_low)
+                           : !context_.store.has_space(state_.group.id()) ||
+                                 backups_.has_stream_with(&BackupState::is_full);
+  // References use the reserve until the manager has moved the group. Their bytes are stored.
+  return is_full && mutation.kind == Mutation::Kind::kWrite &&
+         count_inline_bytes(mutation.extents) > 0;
+}
+
+void PrimaryReplica::submit(Mutation mutation, Callback<void> callback) {
+  SEAMFS_CHECK(state_.is_recovered(), "group={}", state_.group.id());
+  if (lacks_space(mutation)) {
+    SEAMFS_COVER("replication.no_space");
+    context_.runtime.defer([callback = std::move(callback), group = state_.group.id()]() mutable {
+      callback(make_error(ENOSPC, "a target of group={} has no space left", group));
+    });
+    return;
+  }
+  mutation.version = {state_.group.lease_epoch(), state_.log.get_version().sequence + 1};
+  mutation.sets_group_version = true;
+  // A returned disk may undo a rewrite only if an accepted loss retains the old stripe (S5).
+  mutation.keeps_data_version &=
+      context_.map.is_enabled(kFormat3Feature) &&
+      state_.log.get_state().data_version.epoch < state_.group.loss().revision() &&
+      SEAMFS_RULE("S6.data_version") && SEAMFS_RULE("S6.accepted_loss");
+  if (mutation.kind == Mutation::Kind::kTruncate) {
+    truncate_version_ = mutation.version;
+    scrubber_.record_truncate(mutation.version);
+  }
+  commit_queue_.add_waiter(mutation.version, count_inline_bytes(mutation.extents),
+                           std::move(callback));
+  context_.resync_scheduler.record_client_write(count_inline_bytes(mutation.extents),
+                                                context_.uncommitted_bytes);
+  const Version version = mutation.version;
+  LogEntry entry{state_.log.get_version(), std::move(mutation)};
+  const ChunkId first = get_affected_chunk(entry.mutation);
+  entry.previous_chunk_version = context_.store.get_chunk_version(first);
+  if (has_several_chunks(entry.mutation.extents)) {
+    const std::vector<uint64_t> indexes = list_chunk_indexes(entry.mutation.extents);
+    entry.later_chunk_versions =
+        context_.store.get_chunk_versions(first.group, first.inode, std::span(indexes).subspan(1));
+  }
+  state_.tracker.record_append(version);
+  commit_timer_.update_sample(context_.runtime.get_time());
+  backups_.send_entry_to_all(entry);
+  state_.log.append_entry(std::move(entry), make_durability_recorder(version));
+}
+
+Task PrimaryReplica::make_durability_recorder(Version version) {
+  return [this, weak = weak_from_this(), version] {
+    if (weak.expired()) return;
+    state_.tracker.record_durable(context_.self, version);
+    advance_commit();
+  };
+}
+
+void PrimaryReplica::wait_for_commit(Callback<void> callback) {
+  commit_queue_.add_waiter(state_.log.get_version(), 0, std::move(callback));
+}
+
+Status PrimaryReplica::handle_reply(TargetId target, const Route& route,
+                                    const wire::GroupMessage& reply, MessagePayload payload) {
+  BackupState* const found = backups_.find_backup(target);
+  if (found == nullptr || found->route != route) return {};
+  BackupState& backup = *found;
+  // Keeps the resync alive while it finishes.
+  const std::shared_ptr<Resync> resync = backup.resync;
+  if (const InodeId inode = reply.inconsistent_inode(); inode != 0) {
+    backup.inconsistent_inodes.insert(inode);
+    if (resync) state_.log.add_findings({inode});
+  }
+  if (reply.has_acknowledgement()) {
+    return handle_acknowledgement(backup, reply.acknowledgement());
+  }
+  if (reply.has_digests()) return scrubber_.handle_digests(target, reply.digests());
+  if (reply.has_is_detached()) {
+    detach_backup(target);
+  } else if (reply.has_entry() && backup.state == BackupState::State::kAttaching) {
+    return recovery_.roll_forward(reply.entry(), std::move(payload));
+  } else if (reply.has_attach_reply() && backup.state == BackupState::State::kAttaching) {
+    backup.state = BackupState::State::kAttached;
+    backup.copy = decode_copy_state(reply.attach_reply().copy());
+    backup.is_exact = reply.attach_reply().is_exact();
+    reconcile();
+  } else if (reply.has_difference() && resync) {
+    return resync->handle_difference(reply.difference());
+  } else if (reply.has_is_copy_durable() && resync) {
+    return resync->finish_copy();
+  } else if (reply.has_refused_copy() && resync) {
+    return resync->handle_refused_copy(reply.refused_copy());
+  } else {
+    return make_error(EPROTO, "unexpected reply: type={} state={}",
+                      static_cast<int>(reply.body_case()), static_cast<int>(backup.state));
+  }
+  return {};
+}
+
+Status PrimaryReplica::handle_acknowledgement(BackupState& backup,
+                                              const wire::Acknowledgement& acknowledgement) {
+  CommitTracker& tracker = state_.tracker;
+  const Version version = decode_version(acknowledgement.durable_version());
+  if (version > tracker.get_appended_version()) {
+    return make_error(EPROTO, "acknowledgement of an unsent entry: epoch={} sequence={}",
+                      version.epoch, version.sequence);
+  }
+  if (tracker.is_streaming(backup.member)) tracker.record_durable(backup.member, version);
+  backup.view_epoch = acknowledgement.view_epoch();
+  backup.is_full = acknowledgement.is_full();
+  backup.is_reserve_low = backup.is_full && !acknowledgement.has_spare_reserve();
+  backup.refuses_moves = acknowledgement.refuses_moves();
+  if (tracker.get_in_sync().contains(backup.member)) {
+    advance_commit();
+  } else {
+    reconcile();
+  }
+  return {};
+}
+
+void PrimaryReplica::advance_commit() {
+  const Version version = state_.tracker.advance_commit();
+  commit_timer_.update_sample(context_.runtime.get_time());
+  commit_queue_.advance_commit(version);
+  state_.log.record_commit(version);
+  notify_if_serving();
+}
+
+void PrimaryReplica::read(ChunkId chunk, ByteRange range, int repair_count,
+                          Callback<ChunkData> callback) {
+  context_.store.read(chunk, range,
+                      [this, weak = weak_from_this(), chunk, range, repair_count,
+                       truncate_version = truncate_version_,
+                       callback = std::move(callback)](Result<ChunkData> data) mutable {
+                        if (weak.expired())
+                          return callback(std::unexpected(make_step_down_error(chunk.group)));
+                        finish_read(chunk, range, repair_count, truncate_version, std::move(data),
+                                    std::move(callback));
+                      });
+}
+
+void PrimaryReplica::finish_read(ChunkId chunk, ByteRange range, int repair_count,
+                                 Version truncate_version, Result<ChunkData> data,
+                                 Callback<ChunkData> callback) {
+  if (data) {
+    // Only mutations of this chunk matter, and truncates, which may have removed it.
+    const Version version = std::max(data->version, truncate_version);
+    if (version <= commit_queue_.get_committed_version()) return callback(std::move(data));
+    commit_queue_.add_waiter(
+        version, 0,
+        [data = std::move(data), callback = std::move(callback)](Status status) mutable {
+          callback(status ? std::move(data) : std::unexpected(status.error()));
+        });
+    return;
+  }
+  if (data.error().code != EBADMSG || repair_count == kMaxRepairsPerRead) {
+    return callback(std::unexpected(Error{EIO, data.error().message}));
+  }
+  context_.repairer.repair_chunk(chunk, [this, weak = weak_from_this(), chunk, range, repair_count,
+                                         callback = std::move(callback)](Status status) mutable {
+    if (weak.expired()) return callback(std::unexpected(make_step_down_error(chunk.group)));
+    if (context_.map.is_deleted(chunk.inode)) {
+      return callback(make_error(ESTALE, "inode={} is deleted", chunk.inode));
+    }
+    if (!status) return callback(std::unexpected(status.error()));
+    read(chunk, range, repair_count + 1, std::move(callback));
+  });
+}
+
+}  // namespace seamfs::replication

@@ -1,0 +1,292 @@
+#include "server/replication/repair/chunk_repairer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "shared/common/test_hooks.h"
+#include "shared/protocol/conversions.h"
+
+namespace seamfs::replication {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMaxRunningCount = 8;
+constexpr size_t kMaxWaitingCount = 65536;  // The next scrub finds the rest again.
+constexpr int kMaxAttemptCount = 12;
+constexpr Duration kFetchTimeout = 5s;
+constexpr Duration kRetryDelay = 250ms;
+constexpr size_t kMaxExtentVersionCount = 65536;  // Of one reply, whose header is limited.
+
+// Puts `extents` into `chunk`, and drops its bytes from `end` on.
+void overwrite_bytes(ChunkData& chunk, const ExtentList& extents,
+                     const std::vector<SessionId>& writers, uint64_t end = UINT64_MAX) {
+  std::map<uint64_t, std::pair<Extent, SessionId>> extents_by_offset;
+  RangeSet overwritten({end, UINT64_MAX});
+  for (size_t index = 0; index < extents.size(); ++index) {
+    overwritten.insert(extents[index].get_range());
+    extents_by_offset[extents[index].offset] = {extents[index], writers[index]};
+  }
+  for (size_t index = 0; index < chunk.extents.size(); ++index) {
+    for (const ByteRange range : overwritten.list_gaps(chunk.extents[index].get_range())) {
+      extents_by_offset[range.begin] = {chunk.extents[index].crop(range), chunk.writers[index]};
+    }
+  }
+  for (const ByteRange range : overwritten.list_ranges()) chunk.corrupt_ranges.erase(range);
+  chunk.extents.clear();
+  chunk.writers.clear();
+  for (auto& [offset, written] : extents_by_offset) {
+    chunk.extents.push_back(std::move(written.first));
+    chunk.writers.push_back(written.second);
+  }
+}
+
+// Returns the end of the last written byte, or 0.
+uint64_t get_data_end(const ChunkData& chunk) {
+  return std::max(chunk.extents.empty() ? 0 : chunk.extents.back().get_range().end,
+                  chunk.corrupt_ranges.empty() ? 0 : chunk.corrupt_ranges.get_bounds().end);
+}
+
+// Applies a write or a truncate if it follows the version of `chunk`.
+void apply_entry(const LogEntry& entry, ChunkData& chunk) {
+  const Mutation& mutation = entry.mutation;
+  const bool is_truncate = mutation.kind == Mutation::Kind::kTruncate;
+  if (entry.previous_chunk_version != chunk.version ||
+      (is_truncate && get_data_end(chunk) <= mutation.truncate_size)) {
+    return;
+  }
+  SEAMFS_COVER("replication.repair_merged_write");
+  overwrite_bytes(chunk, mutation.extents, mutation.writers,
+                  is_truncate ? mutation.truncate_size : UINT64_MAX);
+  chunk.version = get_data_end(chunk) == 0 ? Version{} : mutation.version;
+}
+
+// Returns the corrupt ranges of `chunk` in which `source`, of any version, has the same bytes: one
+// mutation stored both, or neither has changed since `shared_commit`.
+RangeSet find_shared_ranges(const ChunkData& chunk, const ChunkData& source,
+                            Version shared_commit) {
+  RangeSet ranges;
+  auto local = chunk.extent_versions.begin();
+  auto remote = source.extent_versions.begin();
+  while (local != chunk.extent_versions.end() && remote != source.extent_versions.end()) {
+    const auto [older, newer] = std::minmax(local->version, remote->version);
+    const bool is_shared = older == newer || newer <= shared_commit;
+    if (is_shared && is_issued_by_primary(older) && local->range.overlaps(remote->range)) {
+      for (const ByteRange range :
+           chunk.corrupt_ranges.list_ranges(local->range.intersect(remote->range))) {
+        ranges.insert(range);
+      }
+    }
+    ++(local->range.end < remote->range.end ? local : remote);
+  }
+  return ranges;
+}
+
+void copy_shared_bytes(ChunkData& chunk, const ChunkData& source, Version shared_commit) {
+  const RangeSet ranges = find_shared_ranges(chunk, source, shared_commit);
+  MessagePayload shared;
+  for (size_t index = 0; index < source.extents.size(); ++index) {
+    for (const ByteRange range : ranges.list_ranges(source.extents[index].get_range())) {
+      SEAMFS_COVER("replication.repair_shared_extent");
+      shared.extents.push_back(source.extents[index].crop(range));
+      shared.writers.push_back(source.writers[index]);
+    }
+  }
+  overwrite_bytes(chunk, shared.extents, shared.writers);
+}
+
+}  // namespace
+
+ChunkRepairer::ChunkRepairer(Runtime& runtime, Store& store, const ClusterMap& map,
+                             GroupChannels& channels, const PeerMonitor& monitor,
+                             TailReader read_tail, VersionFilter can_adopt_version,
+                             AdoptionHandler handle_adoption, CommitReader get_known_commit)
+    : runtime_(runtime),
+      store_(store),
+      map_(map),
+      channels_(channels),
+      monitor_(monitor),
+      read_tail_(std::move(read_tail)),
+      can_adopt_version_(std::move(can_adopt_version)),
+      handle_adoption_(std::move(handle_adoption)),
+      get_known_commit_(std::move(get_known_commit)) {}
+
+void ChunkRepairer::repair_chunk(ChunkId chunk, Callback<void> callback) {
+  if (!callbacks_.contains(chunk)) ++corrupt_count_;
+  if (!callback && waiting_.size() >= kMaxWaitingCount) return;
+  const auto [entry, is_new] = callbacks_.try_emplace(chunk);
+  // A repair that a caller awaits precedes the others. The store has usually queued it already.
+  const bool is_promoted = callback && entry->second.empty() && std::erase(waiting_, chunk) > 0;
+  if (is_new || is_promoted) waiting_.insert(callback ? waiting_.begin() : waiting_.end(), chunk);
+  if (callback) entry->second.push_back(std::move(callback));
+  start_waiting_repairs();
+}
+
+void ChunkRepairer::record_entry(const LogEntry& entry) {
+  if (running_.empty()) return;
+  for (LogEntry& part : split_by_chunk(entry)) {
+    const auto repair = running_.find(get_affected_chunk(part.mutation));
+    if (repair == running_.end()) continue;
+    ChunkData& intact_parts = repair->second.intact_parts;
+    if (!intact_parts.corrupt_ranges.empty()) apply_entry(part, intact_parts);
+    repair->second.entries.push_back(std::move(part));
+  }
+}
+
+void ChunkRepairer::start_waiting_repairs() {
+  for (; !waiting_.empty() && running_.size() < kMaxRunningCount; waiting_.pop_front()) {
+    fetch_chunk(running_[waiting_.front()] = {.chunk = waiting_.front()});
+  }
+}
+
+void ChunkRepairer::retry_fetches() {
+  std::vector<ChunkId> expired;
+  for (const auto& [chunk, repair] : running_) {
+    if (runtime_.get_time() >= repair.retry_time) expired.push_back(chunk);
+  }
+  for (const ChunkId chunk : expired) {
+    Version version;
+    if (!store_.can_query([&] { version = store_.get_chunk_version(chunk); })) {
+      version = kIncompleteVersion;  // The chunk is assumed to exist.
+    }
+    if (version == Version{}) {
+      finish_repair(chunk, {});
+    } else if (running_.at(chunk).attempt_count < kMaxAttemptCount) {
+      fetch_chunk(running_.at(chunk));
+    } else {
+      SEAMFS_COVER("replication.repair_failed");
+      finish_repair(chunk, make_error(EIO, "no replica has an intact copy of inode={} chunk={}",
+                                      chunk.inode, chunk.index));
+    }
+  }
+}
+
+void ChunkRepairer::fetch_chunk(Repair& repair) {
+  std::vector<TargetId> sources;
+  if (const auto group = map_.groups.find(repair.chunk.group); group != map_.groups.end()) {
+    for (const TargetId target : list_holders(group->second)) {
+      if (!monitor_.is_suspected(target)) sources.push_back(target);
+    }
+  }
+  repair.entries = read_tail_(repair.chunk);
+  repair.route.reset();
+  if (!sources.empty()) {
+    const TargetId source = sources[repair.attempt_count % sources.size()];
+    repair.route = channels_.open_route(source, repair.chunk.group);
+  }
+  ++repair.attempt_count;
+  repair.retry_time = runtime_.get_time() + (repair.route ? kFetchTimeout : kRetryDelay);
+  if (!repair.route) return;
+  wire::GroupMessage& request = channels_.add_message(*repair.route);
+  encode_chunk(repair.chunk, request.mutable_fetch());
+  request.set_accepts_corrupt_ranges(true);
+}
+
+Status ChunkRepairer::handle_fetch(const Route& route, const wire::GroupMessage& request) {
+  const auto chunk = decode_chunk(route.group, request.fetch());
+  SEAMFS_RETURN_IF_ERROR(chunk);
+  store_.read_intact_parts(
+      *chunk, [this, route, accepts_corruption = request.accepts_corrupt_ranges(),
+               known_commit = get_known_commit_(route.group, kMaxVersion)](Result<ChunkData> data) {
+        if (data->version == kIncompleteVersion || data->version == kCroppedVersion ||
+            (!accepts_corruption && !data->corrupt_ranges.empty())) {
+          data = ChunkData{};
+        }
+        wire::GroupMessage& reply = channels_.add_message(route, data->extents, data->writers);
+        encode_version(data->version, reply.mutable_fetched_version());
+        for (const ByteRange range : data->corrupt_ranges.list_ranges()) {
+          encode_range(range, reply.add_corrupt_ranges());
+        }
+        encode_version(known_commit, reply.mutable_known_commit());
+        for (const ExtentVersion& extent :
+             std::span(data->extent_versions)
+                 .first(std::min(data->extent_versions.size(), kMaxExtentVersionCount))) {
+          wire::ExtentVersion& output = *reply.add_extent_versions();
+          encode_range(extent.range, output.mutable_range());
+          encode_version(extent.version, output.mutable_version());
+        }
+      });
+  return {};
+}
+
+Status ChunkRepairer::handle_fetch_reply(const Route& route, const wire::GroupMessage& reply,
+                                         MessagePayload payload) {
+  const auto found = std::ranges::find_if(
+      running_, [&](const auto& entry) { return entry.second.route == route; });
+  if (found == running_.end()) return {};
+  SEAMFS_RETURN_IF_ERROR(check_payload(found->first, payload));
+  ChunkData copy{decode_version(reply.fetched_version()), std::move(payload.extents),
+                 std::move(payload.writers)};
+  for (const wire::Range& range : reply.corrupt_ranges()) {
+    copy.corrupt_ranges.insert(decode_range(range));
+  }
+  for (const wire::ExtentVersion& extent : reply.extent_versions()) {
+    copy.extent_versions.push_back(
+        {decode_range(extent.range()), decode_version(extent.version())});
+  }
+  found->second.fetched_copy = copy;
+  found->second.shared_commit =
+      get_known_commit_(route.group, decode_version(reply.known_commit()));
+  accept_copy(found->first, found->second.attempt_count, std::move(copy), /*is_local=*/false);
+  return {};
+}
+
+void ChunkRepairer::accept_copy(ChunkId chunk, int attempt_count, ChunkData copy, bool is_local) {
+  const auto found = running_.find(chunk);
+  if (found == running_.end() || found->second.attempt_count != attempt_count) return;
+  Repair& repair = found->second;
+  const auto query_version = [this, chunk] { std::ignore = store_.get_chunk_version(chunk); };
+  if (!store_.can_query(query_version)) {
+    return store_.load_index(query_version, [=, this, copy = std::move(copy)]() mutable {
+      accept_copy(chunk, attempt_count, std::move(copy), is_local);
+    });
+  }
+
+  if (is_local) copy_shared_bytes(copy, repair.fetched_copy, repair.shared_commit);
+  // Later entries are merged in memory: a crash between two appends would otherwise lose them.
+  for (const LogEntry& entry : repair.entries) apply_entry(entry, copy);
+  const Version version = copy.version;
+  const Version local_version = store_.get_chunk_version(chunk);
+  const bool is_adopted = version > local_version && can_adopt_version_(chunk.group, version);
+  const bool is_usable = get_data_end(copy) > 0 && is_issued_by_primary(version) &&
+                         (version == local_version || is_adopted);
+  if (is_usable && !copy.corrupt_ranges.empty() && version == repair.intact_parts.version) {
+    SEAMFS_COVER("replication.repair_merged_copies");
+    overwrite_bytes(copy, repair.intact_parts.extents, repair.intact_parts.writers);
+  }
+  if (!is_usable || !copy.corrupt_ranges.empty()) {
+    repair.route.reset();
+    const bool may_supply_bytes = is_usable || !copy.extent_versions.empty();
+    if (is_usable) repair.intact_parts = std::move(copy);
+    if (may_supply_bytes && !is_local && !is_adopted) {
+      return store_.read_intact_parts(chunk, [=, this](Result<ChunkData> data) {
+        accept_copy(chunk, attempt_count, *std::move(data), /*is_local=*/true);
+      });
+    }
+    repair.retry_time = runtime_.get_time() + (repair.attempt_count > 2 ? kRetryDelay : 0ms);
+    return;
+  }
+  SEAMFS_COVER("replication.chunk_repaired");
+  if (!map_.is_deleted(chunk.inode)) {
+    store_.append(
+        make_chunk_replacement(chunk, version, {std::move(copy.extents), std::move(copy.writers)}),
+        [] {});
+  }
+  if (is_adopted) {
+    SEAMFS_COVER("replication.repair_adopted_newer_version");
+    handle_adoption_(chunk.group);
+  }
+  ++repaired_count_;
+  spdlog::warn("repaired inode={} chunk={} from a replica", chunk.inode, chunk.index);
+  finish_repair(chunk, {});
+}
+
+void ChunkRepairer::finish_repair(ChunkId chunk, const Status& status) {
+  if (!status) spdlog::error("{}", status.error().message);
+  running_.erase(chunk);
+  runtime_.defer([callbacks = std::move(callbacks_.extract(chunk).mapped()), status]() mutable {
+    for (Callback<void>& callback : callbacks) callback(status);
+  });
+  start_waiting_repairs();
+}
+
+}  // namespace seamfs::replication

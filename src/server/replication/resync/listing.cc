@@ -1,0 +1,78 @@
+#include "server/replication/resync/listing.h"
+
+#include "server/replication/commit/log_entry.h"
+
+namespace seamfs::replication {
+namespace {
+
+// A page is read under the runtime lock.
+constexpr size_t kPageFileCount = 64;
+constexpr size_t kPageChunkCount = 512;
+
+bool is_valid_key(ListingKey key) { return key.position <= get_chunk_index(kMaxFileBytes) + 1; }
+
+}  // namespace
+
+ListingPage read_listing_page(Store& store, const ClusterMap& map, GroupId group,
+                              ListingKey begin) {
+  ListingPage page{.begin = begin, .end = kListingEnd};
+  const std::vector<FileState> files = store.list_files(group, begin.inode, kPageFileCount);
+  size_t remaining_count = kPageChunkCount;
+  for (const FileState& file : files) {
+    if (map.is_deleted(file.inode)) continue;
+    const uint64_t position = file.inode == begin.inode ? begin.position : 0;
+    if (position == 0) {
+      page.items[{file.inode, 0}] = {.size_floor = file.size_floor,
+                                     .modification_time_ns = file.modification_time_ns,
+                                     .stored_layout = file.stored_layout};
+    }
+    const ChunkId first{group, file.inode, position == 0 ? 0 : position - 1};
+    for (const ChunkInfo& chunk : store.list_chunks(first, remaining_count)) {
+      page.items[{file.inode, chunk.index + 1}] = {.chunk_version = chunk.version};
+      if (--remaining_count == 0) {
+        page.end = {file.inode, chunk.index + 2};
+        return page;
+      }
+    }
+  }
+  if (files.size() == kPageFileCount) page.end = {files.back().inode + 1, 0};
+  return page;
+}
+
+void encode_key(ListingKey key, wire::ListingKey* output) {
+  output->set_inode(key.inode);
+  output->set_position(key.position);
+}
+
+Result<ListingPage> decode_page(const wire::ListingPage& page) {
+  ListingPage result{.begin = decode_key(page.begin()), .end = decode_key(page.end())};
+  if (!is_valid_key(result.begin) || result.end <= result.begin) {
+    return make_error(EINVAL, "invalid listing range: inode={} position={}", result.begin.inode,
+                      result.begin.position);
+  }
+  for (const wire::ListingPage::Item& item : page.items()) {
+    const ListingKey key = decode_key(item.key());
+    if (key < result.begin || key >= result.end || !is_valid_key(key)) {
+      return make_error(EINVAL, "listing item is outside its page: inode={} position={}", key.inode,
+                        key.position);
+    }
+    result.items[key] = {decode_version(item.chunk_version()), item.size_floor(),
+                         item.modification_time_ns(), item.stored_layout()};
+  }
+  return result;
+}
+
+void encode_page(const ListingPage& page, wire::ListingPage* output) {
+  encode_key(page.begin, output->mutable_begin());
+  encode_key(page.end, output->mutable_end());
+  for (const auto& [key, value] : page.items) {
+    wire::ListingPage::Item& item = *output->add_items();
+    encode_key(key, item.mutable_key());
+    encode_version(value.chunk_version, item.mutable_chunk_version());
+    item.set_size_floor(value.size_floor);
+    item.set_modification_time_ns(value.modification_time_ns);
+    item.set_stored_layout(value.stored_layout);
+  }
+}
+
+}  // namespace seamfs::replication

@@ -1,0 +1,386 @@
+#include "server/replication/resync/resync.h"
+
+#include <spdlog/spdlog.h>
+
+#include "server/replication/resync/file_totals.h"
+#include "server/replication/resync/resync_scheduler.h"
+#include "server/replication/resync/truncate_history.h"
+#include "shared/common/test_hooks.h"
+#include "shared/protocol/conversions.h"
+#include "shared/protocol/packed_references.h"
+
+namespace seamfs::replication {
+namespace {
+
+// The comparison waits above this many chunks to copy.
+constexpr size_t kMaxPendingChunkCount = 4096;
+// Commits do not wait for the backup yet, so nothing else limits the writes queued for it.
+constexpr size_t kMaxQueuedBytes = 64 * kMiB;
+// A page of references is read under the runtime lock, and counts as one step.
+constexpr size_t kPageChunkCount = 512;
+constexpr size_t kPageReferenceCount = 8192;
+constexpr size_t kMaxChunkReferenceCount = 1024;
+constexpr uint64_t kMaxLookupChunkCount = uint64_t{1} << 24;  // Of one file.
+constexpr Duration kInconsistencyRetryDelay = std::chrono::seconds(10);
+
+// A step takes further inline chunks within these limits.
+constexpr size_t kStepChunkCount = 32;
+constexpr uint64_t kStepBytes = kChunkBytes;
+constexpr uint64_t kStepBytesUnderLoad = 64 * kKiB;
+
+struct IndexedChunk {
+  // The whole chunk, which may be absent, unless it has inline bytes or too many extents.
+  std::optional<ChunkData> data;
+  uint64_t inline_bytes = 0;
+};
+
+IndexedChunk query_chunk(Store& store, ChunkId chunk) {
+  std::ignore = store.get_file_state(chunk.group, chunk.inode);
+  const auto ranges = store.list_written_ranges(chunk, kWholeFile, kMaxChunkReferenceCount + 1);
+  if (ranges.size() > kMaxChunkReferenceCount) return {.inline_bytes = kChunkBytes};
+  ChunkData data = store.list_references(chunk, kWholeFile);
+  if (data.extents.size() == ranges.size()) return {.data = std::move(data)};
+  uint64_t written_bytes = 0;
+  for (const WrittenRange& written : ranges) written_bytes += written.range.size();
+  return {.inline_bytes = written_bytes - count_bytes(data.extents)};
+}
+
+}  // namespace
+
+Resync::Resync(ReplicationContext& context, const GroupLog& log, Route route, Task on_finished)
+    : context_(context), log_(log), route_(route), on_finished_(std::move(on_finished)) {
+  context_.channels.add_message(route_).set_start_resync(true);
+}
+
+bool Resync::must_skip_writes() const {
+  return is_backup_full_ || context_.channels.get_queued_bytes(route_) > kMaxQueuedBytes;
+}
+
+void Resync::forward_entry(const LogEntry& entry) {
+  if (reads_.empty() && !must_skip_writes()) {
+    send_entry(context_.channels, route_, entry);
+    return;
+  }
+  for (const LogEntry& part : split_by_chunk(entry)) forward_chunk_entry(part);
+}
+
+void Resync::forward_chunk_entry(const LogEntry& entry) {
+  const ChunkId chunk = get_affected_chunk(entry.mutation);
+  if (entry.mutation.kind == Mutation::Kind::kTruncate) {
+    for (auto& [read_chunk, read] : reads_) read.is_truncated |= read_chunk.inode == chunk.inode;
+    send_entry(context_.channels, route_, entry);
+  } else if (const auto read = reads_.find(chunk); read != reads_.end()) {
+    SEAMFS_COVER("replication.resync_held_write");
+    read->second.held_writes.push_back(entry);
+  } else if (must_skip_writes()) {
+    SEAMFS_COVER("replication.resync_skipped_write");
+    add_pending_chunk(chunk);
+  } else {
+    send_entry(context_.channels, route_, entry);
+  }
+}
+
+Status Resync::handle_difference(const wire::ListingDifference& difference) {
+  const ListingKey end = decode_key(difference.end());
+  if (!is_comparing_ || end <= cursor_) {
+    return make_error(EPROTO, "unexpected listing difference: end_inode={}", end.inode);
+  }
+  for (const wire::ChunkAddress& address : difference.chunks()) {
+    const auto chunk = decode_chunk(route_.group, address);
+    SEAMFS_RETURN_IF_ERROR(chunk);
+    if (context_.map.is_deleted(chunk->inode)) continue;
+    if (phase_ == Phase::kTotals) {
+      differing_inodes_.insert(chunk->inode);
+      if (recopied_inodes_.contains(chunk->inode)) plan_lookups(chunk->inode);
+    }
+    add_pending_chunk(*chunk);
+  }
+  cursor_ = std::min(end, kListingEnd);
+  is_comparing_ = false;
+  if (cursor_ == kListingEnd) finish_phase();
+  finish_step();
+  return {};
+}
+
+void Resync::finish_phase() {
+  if (phase_ == Phase::kListing && context_.map.is_enabled(kFormat3Feature)) {
+    phase_ = Phase::kTotals;
+    cursor_ = {};
+  } else if (!differing_inodes_.empty()) {
+    SEAMFS_COVER("replication.resync_totals_differ");
+    spdlog::error("resync of group={}: {} files from inode={} on still differ; copying them whole",
+                  route_.group, differing_inodes_.size(), *differing_inodes_.begin());
+    inconsistent_inodes_ = differing_inodes_;
+    std::erase_if(inconsistent_inodes_,
+                  [this](InodeId inode) { return !recopied_inodes_.contains(inode); });
+    recopied_inodes_ = std::exchange(differing_inodes_, {});
+    phase_ = Phase::kListing;
+    cursor_ = {};
+    if (!inconsistent_inodes_.empty()) {
+      retry_timer_.start(kInconsistencyRetryDelay,
+                         [this] { context_.resync_scheduler.schedule_steps(); });
+    }
+  }
+}
+
+void Resync::plan_lookups(InodeId inode) {
+  for (const wire::FileTotalsPage::File& file : sent_totals_.files()) {
+    const uint64_t end_index = get_chunk_index(file.data_end()) + 1;
+    if (file.inode() == inode && end_index <= kMaxLookupChunkCount) {
+      lookup_indexes_.try_emplace(inode, ByteRange{0, end_index});
+    }
+  }
+}
+
+// Leaves a chunk pending while any remains, so that the totals wait for all of them.
+void Resync::queue_lookups() {
+  for (auto& [inode, indexes] : lookup_indexes_) {
+    while (!indexes.empty() && get_pending_chunk_count() < kMaxPendingChunkCount) {
+      add_pending_chunk({route_.group, inode, indexes.begin++});
+    }
+  }
+}
+
+Status Resync::finish_copy() {
+  if (sent_copies_.empty()) return make_error(EPROTO, "acknowledgement of an unsent copy");
+  const bool ends_step = sent_copies_.front().use_count() == 1;
+  const std::optional<TimePoint> send_time = sent_copies_.front()->inline_send_time;
+  sent_copies_.pop_front();
+  if (!ends_step) return {};
+  if (send_time)
+    context_.resync_scheduler.pause_after_copy(context_.runtime.get_time() - *send_time);
+  finish_step();
+  return {};
+}
+
+Status Resync::handle_refused_copy(const wire::ChunkAddress& address) {
+  const auto chunk = decode_chunk(route_.group, address);
+  SEAMFS_RETURN_IF_ERROR(chunk);
+  add_pending_chunk(*chunk);
+  return finish_copy();
+}
+
+void Resync::set_conditions(bool is_urgent, bool is_backup_full) {
+  is_urgent_ = is_urgent;
+  is_backup_full_ = is_backup_full;
+  context_.resync_scheduler.schedule_steps();
+}
+
+bool Resync::start_step() {
+  queue_lookups();
+  const size_t max_pending_count = phase_ == Phase::kListing ? kMaxPendingChunkCount : 0;
+  if (!is_comparing_ && cursor_ != kListingEnd && get_pending_chunk_count() <= max_pending_count &&
+      !retry_timer_.is_pending()) {
+    is_comparing_ = true;
+    phase_ == Phase::kListing ? send_page() : send_totals();
+    return true;
+  }
+  if (!pending_chunks_.empty() && !std::exchange(is_loading_references_, true)) {
+    load_reference_page();
+    return true;
+  }
+  // An urgent copy uses the backup's reserve, because a full cluster must still serve reads.
+  if (unread_chunks_.empty() || (is_backup_full_ && !is_urgent_)) return false;
+  read_inline_chunks();
+  return true;
+}
+
+size_t Resync::get_running_step_count() const {
+  return (is_comparing_ ? 1 : 0) + (is_loading_references_ ? 1 : 0) +
+         std::ranges::count_if(copy_steps_, [](const auto& step) { return !step.expired(); });
+}
+
+size_t Resync::get_pending_chunk_count() const {
+  return pending_chunks_.size() + unread_chunks_.size() + reads_.size() + chunks_in_repair_.size() +
+         sent_copies_.size();
+}
+
+void Resync::run_when_loaded(Task queries, Task task) {
+  context_.store.load_index(std::move(queries),
+                            [weak = weak_from_this(), task = std::move(task)]() mutable {
+                              if (const auto resync = weak.lock()) task();
+                            });
+}
+
+void Resync::send_page() {
+  const auto page = std::make_shared<ListingPage>();
+  run_when_loaded([&context = context_, group = route_.group, cursor = cursor_,
+                   page] { *page = read_listing_page(context.store, context.map, group, cursor); },
+                  [this, page] {
+                    encode_page(*page, context_.channels.add_message(route_).mutable_page());
+                    for (const auto& [key, value] : page->items) {
+                      if (key.position > 0 && recopied_inodes_.contains(key.inode)) {
+                        add_pending_chunk({route_.group, key.inode, key.position - 1});
+                      }
+                    }
+                  });
+}
+
+// The copies are equal only at a point of the stream at which no chunk is pending.
+void Resync::send_totals() {
+  const auto page = std::make_shared<wire::FileTotalsPage>();
+  run_when_loaded([&store = context_.store, group = route_.group, first_inode = cursor_.inode,
+                   page] { *page = read_file_totals(store, group, first_inode); },
+                  [this, page] {
+                    queue_lookups();
+                    is_comparing_ = get_pending_chunk_count() == 0;
+                    if (!is_comparing_) return context_.resync_scheduler.schedule_steps();
+                    sent_totals_ = std::move(*page);
+                    for (auto& file : *sent_totals_.mutable_files()) {
+                      if (lookup_indexes_.contains(file.inode())) file.clear_stored_bytes();
+                    }
+                    *context_.channels.add_message(route_).mutable_totals() = sent_totals_;
+                  });
+}
+
+void Resync::load_reference_page() {
+  run_when_loaded(
+      [this, weak = weak_from_this()] {
+        if (!weak.expired()) query_chunk(context_.store, *pending_chunks_.begin());
+      },
+      [this] { send_reference_page(); });
+}
+
+// References come from the index, so no write can come between reading and sending them. A chunk
+// whose row is not in memory is loaded by the failed query, and goes into a later page.
+void Resync::send_reference_page() {
+  is_loading_references_ = false;
+  const StepPointer step = add_copy_step();
+  size_t reference_count = 0;
+  auto next = pending_chunks_.begin();
+  for (size_t count = 0; next != pending_chunks_.end() && count < kPageChunkCount &&
+                         reference_count < kPageReferenceCount;
+       ++count) {
+    const ChunkId chunk = *next++;
+    IndexedChunk indexed;
+    if (!context_.store.can_query([&] { indexed = query_chunk(context_.store, chunk); })) continue;
+    const std::optional<ChunkData>& data = indexed.data;
+    pending_chunks_.erase(chunk);
+    if (!data || context_.map.is_deleted(chunk.inode) ||
+        (is_backup_full_ && !is_urgent_ && !data->extents.empty())) {
+      unread_chunks_[chunk] = indexed.inline_bytes;
+      continue;
+    }
+    if (!data->extents.empty()) SEAMFS_COVER("replication.resync_reference_copy");
+    unrepaired_chunks_.erase(chunk);
+    send_copy(chunk, *data, step);
+    reference_count += data->extents.size();
+  }
+  context_.resync_scheduler.schedule_steps();
+}
+
+Resync::StepPointer Resync::add_copy_step() {
+  std::erase_if(copy_steps_, [](const auto& step) { return step.expired(); });
+  auto step = std::make_shared<CopyStep>();
+  copy_steps_.push_back(step);
+  return step;
+}
+
+void Resync::read_inline_chunks() {
+  const StepPointer step = add_copy_step();
+  const uint64_t max_bytes =
+      !is_urgent_ && context_.resync_scheduler.has_client_load() ? kStepBytesUnderLoad : kStepBytes;
+  uint64_t byte_count = 0;
+  for (size_t count = 0; !unread_chunks_.empty() && count < kStepChunkCount; ++count) {
+    byte_count += unread_chunks_.begin()->second;
+    if (count > 0 && byte_count > max_bytes) return;
+    read_chunk(unread_chunks_.extract(unread_chunks_.begin()).key(), step);
+  }
+}
+
+void Resync::read_chunk(ChunkId chunk, StepPointer step) {
+  Store& store = context_.store;
+  const auto handle_data = [this, weak = weak_from_this(), &store, chunk](Result<ChunkData> data) {
+    if (weak.expired()) return;
+    run_when_loaded(
+        [&store, chunk] { std::ignore = store.get_file_state(chunk.group, chunk.inode); },
+        [this, chunk, data = std::move(data)] { finish_read(chunk, data); });
+  };
+  reads_[chunk] = {std::move(step)};
+  run_when_loaded([&store, chunk] { store.prefetch_chunk(chunk, kWholeFile); },
+                  [this, &store, chunk, handle_data] {
+                    ChunkRead& read = reads_.at(chunk);
+                    read = {read.step};  // The read sees the mutations so far.
+                    store.read(chunk, kWholeFile, handle_data);
+                  });
+}
+
+void Resync::finish_read(ChunkId chunk, const Result<ChunkData>& data) {
+  const ChunkRead read = std::move(reads_.extract(chunk).mapped());
+  if (data || context_.map.is_deleted(chunk.inode)) unrepaired_chunks_.erase(chunk);
+  if (context_.map.is_deleted(chunk.inode)) {
+    finish_step();
+  } else if (!data) {
+    repair_chunk(chunk);
+  } else if (read.is_truncated) {
+    SEAMFS_COVER("replication.resync_truncated_read");
+    read_chunk(chunk, read.step);
+  } else {
+    SEAMFS_COVER("replication.resync_copy");
+    send_copy(chunk, *data, read.step);
+    read.step->inline_send_time = context_.runtime.get_time();
+    for (const LogEntry& write : read.held_writes) send_entry(context_.channels, route_, write);
+  }
+}
+
+void Resync::send_copy(ChunkId chunk, const ChunkData& data, StepPointer step) {
+  // An empty copy deletes the backup's chunk.
+  SEAMFS_CHECK(data.extents.empty() == (data.version == Version{}), "inode={} chunk_index={}",
+               chunk.inode, chunk.index);
+  const FileState file = context_.store.get_file_state(chunk.group, chunk.inode);
+  const bool is_packed =
+      count_inline_bytes(data.extents) == 0 && context_.map.is_enabled(kFormat3Feature);
+  wire::GroupMessage& message =
+      is_packed ? context_.channels.add_message(route_)
+                : context_.channels.add_message(route_, data.extents, data.writers);
+  if (is_packed) {
+    message.set_packed_references(pack_references(data.extents));
+    message.mutable_writers()->Add(data.writers.begin(), data.writers.end());
+  }
+  sent_copies_.push_back(std::move(step));
+  wire::ChunkCopy& copy = *message.mutable_copy();
+  encode_chunk(chunk, copy.mutable_chunk());
+  encode_version(data.version, copy.mutable_version());
+  const wire::TruncateHistory& history = log_.get_truncate_history();
+  encode_version(get_truncate_bound(history, chunk.inode, chunk.get_range().end),
+                 copy.mutable_truncate_bound());
+  for (const ExtentVersion& bound : list_partial_truncate_bounds(history, chunk)) {
+    wire::ExtentVersion& output = *message.add_extent_versions();
+    encode_range(bound.range, output.mutable_range());
+    encode_version(bound.version, output.mutable_version());
+  }
+  copy.set_is_urgent(is_urgent_);
+  copy.set_size_floor(file.size_floor);
+  copy.set_stored_layout(file.stored_layout);
+  copy.set_modification_time_ns(file.modification_time_ns);
+  context_.resync_bytes_total += count_inline_bytes(data.extents);
+}
+
+// A repair that fails is repeated for as long as the resync lasts.
+void Resync::repair_chunk(ChunkId chunk) {
+  chunks_in_repair_.insert(chunk);
+  context_.repairer.repair_chunk(chunk, [weak = weak_from_this(), chunk](const Status& status) {
+    const auto resync = weak.lock();
+    if (!resync) return;
+    if (!status) resync->unrepaired_chunks_.insert(chunk);
+    resync->chunks_in_repair_.erase(chunk);
+    resync->add_pending_chunk(chunk);
+  });
+  context_.resync_scheduler.schedule_steps();
+}
+
+void Resync::add_pending_chunk(ChunkId chunk) {
+  if (unread_chunks_.contains(chunk) || reads_.contains(chunk) || chunks_in_repair_.contains(chunk))
+    return;
+  if (pending_chunks_.insert(chunk).second) context_.resync_scheduler.schedule_steps();
+}
+
+void Resync::finish_step() {
+  context_.resync_scheduler.schedule_steps();
+  if (cursor_ == kListingEnd && get_pending_chunk_count() == 0) {
+    Task on_finished = std::move(on_finished_);
+    on_finished();
+  }
+}
+
+}  // namespace seamfs::replication
