@@ -34,7 +34,7 @@ def save_batches(cluster, path, byte_count, batch_bytes):
 @pytest.mark.xfail(
     strict=True,
     raises=ReservedSpaceError,
-    reason="journal/reserved-file-takes-another-reservation.md",
+    reason="journal/bugs/space/reserved-file-takes-another-reservation.md",
 )
 def test_survey_finishes_after_a_replicated_reserved_file(private_cluster):
     cluster = private_cluster

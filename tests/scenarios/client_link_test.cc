@@ -26,7 +26,7 @@ bool can_read_over_limited_path(uint64_t bits_per_second) {
   return is_finished;
 }
 
-// See journal/slow-path-from-one-primary.md.
+// See journal/bugs/sessions/slow-path-from-one-primary.md.
 TEST(ClientLinkTest, SlowPathFromOnePrimaryIsBypassed) {
   EXPECT_TRUE(can_read_over_limited_path(50'000'000));
   const bool is_finished = can_read_over_limited_path(200'000);
@@ -53,7 +53,7 @@ double measure_read_amplification(bool has_stripes) {
   return static_cast<double>(received_bytes) / kLargeRange.size();
 }
 
-// See journal/slow-uplink-livelock.md.
+// See journal/bugs/sessions/slow-uplink-livelock.md.
 TEST(ClientLinkTest, StripeReadOverASlowDownlinkTransfersItsBytesOnce) {
   EXPECT_LT(measure_read_amplification(/*has_stripes=*/false), 1.5);
   const double amplification = measure_read_amplification(/*has_stripes=*/true);
@@ -75,7 +75,7 @@ bool can_read_directory_without_leader(size_t client_count) {
   return page.has_value();
 }
 
-// See journal/leader-unreachable-for-clients.md.
+// See journal/bugs/sessions/leader-unreachable-for-clients.md.
 TEST(ClientLinkTest, ClientThatAloneMissesTheLeaderIsServed) {
   EXPECT_TRUE(can_read_directory_without_leader(/*client_count=*/1));
   const bool is_served = can_read_directory_without_leader(/*client_count=*/2);
@@ -96,7 +96,7 @@ bool can_connect_without_manager(bool is_leader) {
   return false;
 }
 
-// See journal/leader-unreachable-for-clients.md.
+// See journal/bugs/sessions/leader-unreachable-for-clients.md.
 TEST(ClientLinkTest, FirstClientThatMissesTheLeaderGetsASession) {
   EXPECT_TRUE(can_connect_without_manager(/*is_leader=*/false));
   const bool is_connected = can_connect_without_manager(/*is_leader=*/true);

@@ -1,5 +1,5 @@
 // Large writes beside another file's reservation (M10).
-// See journal/large-appends-take-a-reservation.md.
+// See journal/bugs/space/large-appends-take-a-reservation.md.
 
 #include <gtest/gtest-spi.h>
 

@@ -126,7 +126,7 @@ bool can_write_beside_idle_clients(size_t idle_client_count) {
          writer.start_sync().wait_for_result(60s);
 }
 
-// See journal/idle-clients-block-writers.md.
+// See journal/bugs/sessions/idle-clients-block-writers.md.
 TEST(LinkFaultTest, IdleClientsThatEachMissOneServerBlockNoWriter) {
   EXPECT_TRUE(can_write_beside_idle_clients(2));
   const bool is_saved = can_write_beside_idle_clients(3);
@@ -226,7 +226,8 @@ TEST(LinkFaultTest, LeaderThatNoClientReachesIsReplaced) {
   EXPECT_TRUE(is_available);
 }
 
-// See journal/mtu-mismatch-at-the-leader.md. The fault does not affect the simulated etcd.
+// See journal/bugs/metadata/mtu-mismatch-at-the-leader.md. The fault does not affect the simulated
+// etcd.
 TEST(LinkFaultTest, LeaderWhoseLinkDropsLargePacketsIsReplaced) {
   static constexpr size_t kMtuBytes = 1500;
   EXPECT_TRUE(can_list_directory(isolate_leader));

@@ -365,7 +365,7 @@ TEST_F(InterruptedTruncationTest, TruncationIsResumedFromAnOutdatedMap) {
   check_recovery(3 * kChunkBytes + 7, 3 * kChunkBytes, [this] { advance_revision(); });
 }
 
-// Expected to fail: journal/truncation-partly-applied-after-recovery.md.
+// Expected to fail: journal/bugs/metadata/truncation-partly-applied-after-recovery.md.
 TEST_F(InterruptedTruncationTest, TruncationIsAtomicIfTheLateGroupWasWritten) {
   constexpr ByteRange kKeptRange{3 * kChunkBytes, 3 * kChunkBytes + 7};
   ASSERT_OK(cluster.connect_client(1));

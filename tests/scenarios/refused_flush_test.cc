@@ -482,7 +482,7 @@ bool can_truncate_refused_bytes(FeatureSet initial_features) {
 }
 
 // An open bug, marked as an expected failure. See
-// journal/truncate-of-refused-bytes-in-an-upgrade.md.
+// journal/bugs/space/truncate-of-refused-bytes-in-an-upgrade.md.
 TEST(OldServerTest, TruncationOfRefusedBytesNeedsNoSpace) {
   EXPECT_TRUE(can_truncate_refused_bytes(kSupportedFeatures));
   const bool is_truncated = can_truncate_refused_bytes(/*initial_features=*/0);
@@ -653,7 +653,7 @@ TEST_F(RefusedFlushTest, PartlySavedAppendWaitsForSpaceAndStoresOneRecord) {
   }
 }
 
-// Expected to fail: journal/partly-saved-append-blocks-on-full-disks.md.
+// Expected to fail: journal/bugs/space/partly-saved-append-blocks-on-full-disks.md.
 TEST_F(RefusedFlushTest, PartlySavedAppendReturnsWhileTheDisksStayFull) {
   ScriptedFile log = open_file(kNodeB, "log");
   const auto append = start_append_with_refused_part(log, /*is_head_saved=*/true).second;

@@ -200,7 +200,7 @@ TEST_F(RepairLinkTest, RepairUsesWhatTheSurveyLeavesOfTheLinks) {
   const Repair loaded = repair_lost_server(6);
   max_rate = -1;
   const Repair idle = repair_lost_server(5);
-  // The bounds leave room for other schedules. journal/repair-rate.md has the values.
+  // The bounds leave room for other schedules. journal/measurements/repair-rate.md has the values.
   EXPECT_GE(idle.link_share, 0.55);
   EXPECT_GE(loaded.link_share, 0.17);
   EXPECT_GE(loaded.survey_rate, 0.97 * max_rate);

@@ -374,7 +374,8 @@ TEST_F(LostChunkTest, BackupAppliesATruncateThatHasLeftTheHistory) {
   ASSERT_OK(check_replicas(cluster));
 }
 
-// A known issue, which is expected to fail. See journal/resync-spreads-a-lost-chunk.md.
+// A known issue, which is expected to fail. See
+// journal/bugs/replication/resync-spreads-a-lost-chunk.md.
 TEST_F(LostChunkTest, BackupKeepsAWhollyLostFileWithoutAHistory) {
   omit_truncate_history();
   delete_from_primary({0, 8});
@@ -447,7 +448,7 @@ TEST_F(LostChunkTest, BackupDropsAnUncommittedReference) {
   EXPECT_THAT(list_inconsistent_inodes(), IsEmpty());
 }
 
-// Expected to fail: journal/resync-drops-bytes-of-a-changed-chunk.md.
+// Expected to fail: journal/bugs/replication/resync-drops-bytes-of-a-changed-chunk.md.
 TEST_F(LostChunkTest, BackupKeepsALostReferenceBesideAnUncommittedWrite) {
   ASSERT_OK(save_range(file, get_range(3, kStripedBytes)));
   cluster.run_for(2s);

@@ -40,7 +40,7 @@ bool is_stripe_of_backups_kept() {
   return read_stored_stripes(cluster).size() == kStripeCount;
 }
 
-// See journal/collection-of-a-stripe-that-backups-refer-to.md.
+// See journal/bugs/stripes/collection-of-a-stripe-that-backups-refer-to.md.
 TEST(RollingUpgradeTest, OldCollectorKeepsAStripeOfTheBackups) {
   EXPECT_TRUE(is_stripe_of_backups_kept());
   const DisabledRule rule("S5.backups");
@@ -76,7 +76,7 @@ bool is_write_visible_without_managers(SimulatedCluster& cluster, size_t backup_
   return bytes == make_bytes(kRecord, 2);
 }
 
-// See journal/broken-link-without-managers.md.
+// See journal/bugs/sessions/broken-link-without-managers.md.
 TEST(RollingUpgradeTest, ReadWithoutManagersSeesAnOldClientThatMissesAServer) {
   const auto run_scenario = [](bool is_old_client) {
     SimulatedCluster cluster({.client_count = 2});
@@ -92,7 +92,7 @@ TEST(RollingUpgradeTest, ReadWithoutManagersSeesAnOldClientThatMissesAServer) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_visible), "is_visible");
 }
 
-// See journal/broken-link-without-managers.md.
+// See journal/bugs/sessions/broken-link-without-managers.md.
 TEST(RollingUpgradeTest, ReadWithoutManagersSeesAWriterThatMissesAWholeGroup) {
   const auto run_scenario = [](FeatureSet initial_features) {
     SimulatedCluster cluster({.server_count = 6,

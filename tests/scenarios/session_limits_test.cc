@@ -346,7 +346,8 @@ TEST(OldServerTest, TruncationOfAnEndedSessionErasesNoLaterWrite) {
   }
 }
 
-// A manager of version 0.2.0 lacks the rule L12.cancel. See journal/truncate-outlives-its-lock.md.
+// A manager of version 0.2.0 lacks the rule L12.cancel. See
+// journal/bugs/sessions/truncate-outlives-its-lock.md.
 TEST(OldManagerTest, TruncationOfAnEndedSessionErasesNoLaterWrite) {
   const DisabledRule rule("L12.cancel");
   const bool is_kept = is_write_of_next_holder_kept(/*is_closed=*/false, /*initial_features=*/0);

@@ -631,7 +631,8 @@ TEST(ReachabilityTest, PartitionBelowTheSessionTimeoutEndsNoLockHolder) {
   }
 }
 
-// An open bug, marked as an expected failure. See journal/lock-holder-misses-three-servers.md.
+// An open bug, marked as an expected failure. See
+// journal/bugs/sessions/lock-holder-misses-three-servers.md.
 TEST(ReachabilityTest, HolderThatMissesHalfOfTheServersBlocksNoLock) {
   constexpr int kFileCount = 24;
   SimulatedCluster cluster({.server_count = 6, .manager = {.group_count = 24}});

@@ -19,7 +19,8 @@ struct LogStoreOptions {
   // A frame takes no further record that would make it larger than this.
   uint64_t frame_bytes = 2 * kMiB;
   // A frame that is not full is written only while fewer writes than this are in progress.
-  // More than one makes frames smaller and each write slower; see journal/storage-write-path.md.
+  // More than one makes frames smaller and each write slower; see
+  // journal/decisions/storage-write-path.md.
   size_t eager_write_count = 1;
   size_t max_write_count = 8;
   // Further disk reads are queued, and merge with their neighbors in the meantime.

@@ -10,7 +10,7 @@ using Sets = std::map<StripeSetId, wire::StripeSet>;
 constexpr size_t kMinHostCount = 4;  // For 2 + 2 fragments.
 constexpr size_t kMinDataCount = 2;
 // With more failure domains, two parity fragments have more fatal triples than three replicas. See
-// journal/parity-count.md.
+// journal/decisions/parity-count.md.
 constexpr size_t kMaxHostCountForTwoParities = 6;
 constexpr uint32_t kDefaultWeight = 100;
 

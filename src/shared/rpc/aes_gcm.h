@@ -16,7 +16,7 @@ class AesGcm {
   enum class Direction { kEncrypt, kDecrypt };
 
   // Uses Intel's IPsec library if the build and the processor support it, and OpenSSL otherwise.
-  // OpenSSL 3.0 does not use the vector AES instructions; see journal/encryption.md.
+  // OpenSSL 3.0 does not use the vector AES instructions; see journal/decisions/encryption.md.
   static std::unique_ptr<AesGcm> create(const Key& key, Direction direction);
   static std::unique_ptr<AesGcm> create_with_openssl(const Key& key, Direction direction);
   virtual ~AesGcm() = default;

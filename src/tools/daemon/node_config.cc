@@ -42,7 +42,7 @@ void read_server_config(SettingsReader& settings, ServerConfig& config) {
   server.max_pending_bytes = memory_bytes / 8 / disk_count;
 
   const auto max_thread_count = std::max<unsigned>(8, 4 * disk_count);
-  // For the task thread, the disk threads and the kernel (journal/fleet-spans.md).
+  // For the task thread, the disk threads and the kernel (journal/measurements/fleet-spans.md).
   constexpr int kReservedCoreCount = 3;
   const int core_count = static_cast<int>(std::thread::hardware_concurrency());
   config.transport = read_transport_options(

@@ -106,7 +106,7 @@ TEST_F(AttributeTest, LateSaveOfAnAbsentWriterAdvancesTheModificationTime) {
   EXPECT_GE(time_change, 1s);
 }
 
-// Expected failure: journal/absent-writer-supersedes-utimens.md.
+// Expected failure: journal/bugs/namespace/absent-writer-supersedes-utimens.md.
 TEST_F(AttributeTest, AbsentWriterKeepsTheModificationTimeThatAnotherNodeSet) {
   pause_writer();
   const auto change = start_client_call<void>(cluster, 1, [&](Client& client, Callback<void> done) {
@@ -205,7 +205,7 @@ TEST_F(AttributeTest, LockDoesNotExtendTheTimeoutOfGetInode) {
   EXPECT_TRUE(call.is_finished());
 }
 
-// Expected failure: journal/stale-link-count-after-a-lock.md.
+// Expected failure: journal/bugs/mount/stale-link-count-after-a-lock.md.
 TEST_F(AttributeTest, LinkCountAfterALockIsCurrentWithoutAManager) {
   ASSERT_TRUE(remove_file(0));
   hold_namespace_replies(1);

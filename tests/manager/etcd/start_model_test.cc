@@ -322,7 +322,7 @@ TEST(StartModelTest, KeepsLastCopyAndRecoversWithAnyNumberOfBlankOldAndReturning
   run_seeds(true);
 }
 
-// A known issue, which is expected to fail. See journal/paused-etcd-member.md.
+// A known issue, which is expected to fail. See journal/bugs/metadata/paused-etcd-member.md.
 TEST(StartModelTest, RecoversAfterOldDisksCommitAnAbandonedSkip) {
   const bool has_recovered = ClusterModel(1406, true).run();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_recovered), "has_recovered");

@@ -260,7 +260,7 @@ TEST_F(SupervisorTest, MissingMemberIsRemovedAfterManyUnverifiedCommitsAndRejoin
   EXPECT_EQ(advance_sequence(1, /*is_refused=*/false), counter);
 }
 
-// A known issue, which is expected to fail. See journal/paused-etcd-member.md.
+// A known issue, which is expected to fail. See journal/bugs/metadata/paused-etcd-member.md.
 TEST_F(SupervisorTest, RemovedMemberReplacesAnotherOne) {
   stop_with_old_disk(1);
   restart_supervisors({0, 2});

@@ -268,7 +268,7 @@ TEST_F(LargeDomainTest, ManagerThatHearsOneSmallDomainMarksNoServerDown) {
   EXPECT_EQ(count_down_targets(), 0);
 }
 
-// Expected to fail: journal/loss-of-a-large-rack.md.
+// Expected to fail: journal/bugs/servers/loss-of-a-large-rack.md.
 TEST_F(LargeDomainTest, SilentDomainIsMarkedDownBesideAnotherSilentServer) {
   add_server(5).heartbeat->set_host("rack");
   add_server(6);

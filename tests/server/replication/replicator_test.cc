@@ -536,7 +536,8 @@ TEST_F(CorruptNewestCopyTest, ColdStartOfTwoMembersRepairsNewestCopy) {
   expect_equal_replicas();
 }
 
-// A known issue, which is expected to fail. See journal/corrupt-chunk-in-a-group-of-two.md.
+// A known issue, which is expected to fail. See
+// journal/bugs/replication/corrupt-chunk-in-a-group-of-two.md.
 TEST_F(CorruptNewestCopyTest, ColdStartOfTwoMembersAbandonsNewestCopyIfItIsCorrupt) {
   cluster.stop_server(2);
   restart_with_corruption(uncommitted_write);
@@ -659,8 +660,8 @@ TEST_F(ScatteredDamageTest, RepairUsesAnOlderChunkThatWasItselfRepaired) {
   expect_equal_replicas();
 }
 
-// Expected to fail: journal/replicas-damaged-in-different-extents.md. A copied extent has the
-// version of its chunk, as has one that 0.2.0 indexed.
+// Expected to fail: journal/bugs/replication/replicas-damaged-in-different-extents.md. A copied
+// extent has the version of its chunk, as has one that 0.2.0 indexed.
 TEST_F(ScatteredDamageTest, RepairUsesAnOlderChunkForAnExtentWithoutItsOwnVersion) {
   write_extents();
   cluster.stop_server(2);

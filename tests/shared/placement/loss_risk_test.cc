@@ -1,5 +1,5 @@
 // The rate of data loss by independent server failures, from the planners' real output. The
-// assumptions and results are in journal/parity-count.md.
+// assumptions and results are in journal/decisions/parity-count.md.
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>

@@ -12,7 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 using wire::Slowness;
 
-// journal/harmless-demotion.md has the reasons for these values.
+// journal/bugs/servers/harmless-demotion.md has the reasons for these values.
 constexpr int kOutlierDelayRatio = 2;
 // Replaces that while most servers lack CPU time, which spreads their delays widely.
 constexpr int kStarvedDelayRatio = 4;

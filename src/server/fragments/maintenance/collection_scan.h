@@ -10,7 +10,7 @@
 namespace seamfs::fragments {
 
 // Selects the stripes whose references are checked: all that are suspected of wasting space, and a
-// rotating sample of the others. See journal/stripe-collection.md.
+// rotating sample of the others. See journal/decisions/stripe-collection.md.
 class CollectionScan final : public StripeScan {
  public:
   CollectionScan(const CollectionOptions& options, uint32_t first_sweep_index, TimePoint now)

@@ -25,7 +25,7 @@ class WriterLatencyMonitor {
 
 // Decides how many maintenance tasks of a set run at a time. The count falls while tasks queue or
 // the writers are slowed down, but never below a guaranteed share. See
-// journal/stripe-maintainer.md.
+// journal/decisions/stripe-maintainer.md.
 class MaintenancePacer {
  public:
   // `slowdown` is a result of WriterLatencyMonitor::get_slowdown(), from the task's worker.

@@ -1,56 +1,0 @@
-# Learning write patterns
-
-## Problem
-
-The client looked for three equally spaced runs among its last 12. Five channels on a node cost 15
-lease round trips in all, and six cost one per write. So did headers patched in a second pass.
-
-## Decision
-
-The lease protocol is unchanged: a periodic set is one strided lease per contiguous range, and the
-server indexes those by phase. A lease with a list of slots would save table entries, but needs a new
-intersection algorithm on both sides. It was not built.
-
-- `WriteHistory` keeps 1,024 writes and is searched only by a write that has to wait anyway. One
-  search finds a repeating sequence. The other finds one slot among unordered writes, for independent
-  programs, and compares the evidence with a random writer of the same density.
-- Guesses from three records have their own backoff, so that they do not delay the real pattern.
-- The next file starts with the patterns of the last. Using them consumes them.
-- The first write of a record without a pattern asks for the extent of earlier records.
-- A batch is ordinary writes that start in one turn of the runtime, so their requests share a message.
-
-## What failed
-
-Figures are for 16 writers at a 2.4 ms round trip.
-
-| First attempt | Result | Change, and its result |
-|---|---|---|
-| A repeating sequential write counted as confirmed | A neighbour's revoke delayed 64 adjacent channels until row 10 | Sequential patterns are always guesses |
-| The next file's slots began at its first write | 31 round trips for 64 unsorted channels | They begin one stride earlier: 1 |
-| Two full periods as evidence | 183 round trips for 64 channels | 16 irregular repeated writes suffice: 135, together with the next line |
-| Only a revoke of a future slot ended a guess | 0.135 revokes per batched random record | A skipped slot does too, and chance is limited to 0.0002 instead of 0.002: 0.054 |
-| Each cropped lease was repaired at its own miss | 135 round trips for 64 channels | One round trip repairs the period: 84 |
-| Three-record guesses at any time | 0.041 round trips and 0.05 to 0.14 revokes per batched random record; 0.45 to 0.49 of the survey's rate | Only among the first 12 unleased writes: 0.032, 0.0007, and 0.65 to 0.89 |
-
-## Results
-
-`seamfs bench survey`, 16 writers, 2 readers, 6 servers, three replicas on tmpfs, an -O1 build, on a
-heavily loaded machine. Each ratio is to the plain survey of the same round, which itself varied from
-0.32 to 0.58 GB/s on loopback. Round trips include the learning.
-
-| Workload | Lease round trips per record | Loopback, 47,008-byte records | 2.5 ms, 1,000-byte records |
-|---|---|---|---|
-| `--channels 6` | 0.005 | 1.33, 0.96, 1.01 | 1.14, 1.01, 0.81 |
-| `--channels 64` | 0.026 | 1.70, 0.75, 1.11 | 1.11, 1.02, 0.72 |
-| `--shots`, 32 records per writer | 0.035 | 0.92, 0.52, 0.70 | 0.53, 0.54, 0.42 |
-| `--random-slots --batch-writes` | 0.031 | 1.36, 0.70, 0.91 | 0.76, 0.89, 0.65 |
-| `--random-slots --split-writes` | 1.001 | 0.73, 0.34, 0.36 | 0.16, 0.17 before the last change |
-
-The delay came from `wirefilter`, which carried about 20 MB/s. With 47,008-byte records every workload
-reached that limit, which says nothing, so the delayed runs use small records.
-
-Records of varying length that are written in parts have no exact prediction. After one revoke the
-client asks for the shortest recent length, and a longer record then costs a second round trip.
-
-[The manual](../docs/performance.md#segyio-and-other-write-patterns) has later runs with full records on an idle machine. Their delay comes from a
-TUN device with eight queues and 64 KB packets, which carries the survey at 0.7 to 1.1 GB/s.
