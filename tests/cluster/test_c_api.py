@@ -398,7 +398,9 @@ def test_exit_reports_the_bytes_of_an_unflushed_stream(unflushed_stream_stderr):
     assert "a write was not saved at exit" in unflushed_stream_stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/libraries/stdio-buffer-at-exit.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/libraries/stdio-buffer-at-exit.md"
+)
 def test_exit_saves_the_bytes_of_an_unflushed_stream(unflushed_stream_stderr, client, unique_name):
     assert read(open_file(client, unique_name), 100, 0) == b"buffered"
 
