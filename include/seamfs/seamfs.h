@@ -103,7 +103,7 @@ int seamfs_connect(const char* cluster_file, const seamfs_options* options, seam
 int seamfs_disconnect_checked(seamfs_client* client);
 /* As seamfs_disconnect_checked, without a result. Accepts NULL. */
 void seamfs_disconnect(seamfs_client* client);
-/* Describes the last failure of a call on this thread. */
+/* Describes the last failure of a call on this thread, in one line of printable UTF-8. */
 const char* seamfs_get_error_message(void);
 int seamfs_get_statistics(seamfs_client* client, seamfs_statistics* statistics);
 /* Returns the number of buckets that are not empty, and stores the first `capacity` of them. */

@@ -46,7 +46,7 @@ _FLAGS_BY_MODE = {
 def _encode_path(path: PathLike) -> bytes:
     encoded = os.fsencode(path)
     if b"\0" in encoded:
-        raise ValueError(f"path {path!r} contains a null byte")
+        raise ValueError(f"{path!r} contains a null byte")
     return encoded
 
 
@@ -68,13 +68,13 @@ class Client:
         cluster_file: PathLike,
         *,
         cache_bytes: int | None = None,
-        node_name: str | None = None,
+        node_name: str | bytes | None = None,
         connect_timeout: float | None = None,
     ) -> None:
         self._library = load_library()
         options = Options(
             cache_bytes or 0,
-            None if node_name is None else node_name.encode(),
+            None if node_name is None else _encode_path(node_name),
             convert_to_milliseconds(connect_timeout or 0),
         )
         self._handle = Handle("client")

@@ -151,10 +151,10 @@ def test_data_calls_with_admin_certificate_fail_at_once(admin, directories):
 
 
 def test_error_for_missing_file_names_its_path(cluster, client):
-    with pytest.raises(FileNotFoundError, match="absent/line: no such file"):
+    with pytest.raises(FileNotFoundError, match='absent/line": no such file'):
         client.open("absent/line")
     result = run_seamfs("holes", cluster.client_file, "absent/line", check=False)
-    assert "absent/line: no such file" in result.stderr
+    assert 'absent/line": no such file' in result.stderr
 
 
 def test_seal_check_fails_if_the_file_grows(cluster, client, unique_name):

@@ -1,6 +1,7 @@
 // The C API: connection, errors and statistics.
 #include "client/api/c_objects.h"
 #include "client/api/exit_handler.h"
+#include "shared/common/escape.h"
 #include "shared/common/fork_guard.h"
 #include "shared/common/thread_instance.h"
 
@@ -28,7 +29,7 @@ Status apply_options(const seamfs_options& options, ClientOptions& output) {
 
 int report_error(const Error& error) {
   block_during_exit();
-  get_thread_instance<LastError>().message = error.message;
+  get_thread_instance<LastError>().message = escape_message(error.message);
   return -error.code;
 }
 

@@ -6,6 +6,7 @@
 #include "client/api/path_resolver.h"
 #include "client/api/permissions.h"
 #include "client/api/posix_types.h"
+#include "shared/common/escape.h"
 
 using namespace seamfs;
 
@@ -64,7 +65,7 @@ int remove_path(seamfs_client* client, const char* path, bool is_directory) {
 Status create_entry(BlockingClient& client, const char* path, mode_t mode, const char* target) {
   const auto resolved = resolve_path(client, path, FinalSymlink::kKeep);
   SEAMFS_RETURN_IF_ERROR(resolved);
-  if (resolved->inode) return make_error(EEXIST, "{} exists", path);
+  if (resolved->inode) return make_error(EEXIST, "{} exists", quote_bytes(path));
   SEAMFS_RETURN_IF_ERROR(check_access(resolved->parent, W_OK));
   auto request = make_create_request(mode, geteuid(), getegid());
   request.set_symlink_target(target);
@@ -149,7 +150,8 @@ int seamfs_symlink(seamfs_client* client, const char* target, const char* path) 
 ssize_t seamfs_readlink(seamfs_client* client, const char* path, char* buffer, size_t length) {
   return run_on_path(client, path, FinalSymlink::kKeep, [&](const auto& link) -> Result<size_t> {
     SEAMFS_RETURN_IF_ERROR(check_output(buffer));
-    if (!S_ISLNK(link.inode->mode())) return make_error(EINVAL, "{} is not a symbolic link", path);
+    if (!S_ISLNK(link.inode->mode()))
+      return make_error(EINVAL, "{} is not a symbolic link", quote_bytes(path));
     return link.inode->symlink_target().copy(buffer, length);
   });
 }
@@ -162,7 +164,8 @@ int seamfs_rename(seamfs_client* client, const char* old_path, const char* new_p
     SEAMFS_RETURN_IF_ERROR(check_removable(source));
     SEAMFS_RETURN_IF_ERROR(check_removable(*target));
     if (!S_ISDIR(source.inode->mode())) {
-      if (target->has_trailing_slash) return make_error(ENOTDIR, "{} is not a directory", old_path);
+      if (target->has_trailing_slash)
+        return make_error(ENOTDIR, "{} is not a directory", quote_bytes(old_path));
     } else if (source.parent.id() != target->parent.id()) {
       SEAMFS_RETURN_IF_ERROR(check_access(*source.inode, W_OK));  // Its ".." changes.
     }
@@ -222,7 +225,8 @@ int seamfs_utimens(seamfs_client* client, const char* path, const timespec times
 int seamfs_opendir(seamfs_client* client, const char* path, seamfs_directory** directory) {
   return run_on_path(client, path, FinalSymlink::kFollow, [&](const auto& resolved) -> Status {
     SEAMFS_RETURN_IF_ERROR(check_output(static_cast<void*>(directory)));
-    if (!S_ISDIR(resolved.inode->mode())) return make_error(ENOTDIR, "{} is not a directory", path);
+    if (!S_ISDIR(resolved.inode->mode()))
+      return make_error(ENOTDIR, "{} is not a directory", quote_bytes(path));
     SEAMFS_RETURN_IF_ERROR(check_access(*resolved.inode, R_OK));
     *directory = new seamfs_directory{DirectoryReader(*client->client, resolved.inode->id())};
     return {};

@@ -7,6 +7,7 @@
 #include "client/api/permissions.h"
 #include "client/api/posix_types.h"
 #include "shared/common/callbacks.h"
+#include "shared/common/escape.h"
 
 namespace seamfs {
 namespace {
@@ -37,7 +38,8 @@ void attempt_set_id_removal(Client& client, InodeId inode, int remaining_attempt
 }
 
 Result<CreateResult> create_file(BlockingClient& client, const ResolvedPath& path, mode_t mode) {
-  if (path.has_trailing_slash) return make_error(EISDIR, "{}/ names a directory", path.name);
+  if (path.has_trailing_slash)
+    return make_error(EISDIR, "{} names a directory", quote_bytes(path.name + "/"));
   SEAMFS_RETURN_IF_ERROR(check_access(path.parent, W_OK));
   auto request =
       make_create_request(S_IFREG | (mode & ALLPERMS & ~get_umask()), geteuid(), getegid());
@@ -72,8 +74,9 @@ Result<HandleId> open_path(BlockingClient& client, std::string_view path, int fl
       resolved->inode ? CreateResult{*resolved->inode} : create_file(client, *resolved, mode);
   SEAMFS_RETURN_IF_ERROR(file);
   if (file->is_created) return open_inode(client, file->inode.id(), flags & ~O_TRUNC);
-  if (is_exclusive) return make_error(EEXIST, "{} exists", path);
-  if (S_ISDIR(file->inode.mode())) return make_error(EISDIR, "{} is a directory", path);
+  if (is_exclusive) return make_error(EEXIST, "{} exists", quote_bytes(path));
+  if (S_ISDIR(file->inode.mode()))
+    return make_error(EISDIR, "{} is a directory", quote_bytes(path));
   SEAMFS_RETURN_IF_ERROR(check_access(file->inode, get_required_access(flags)));
   SEAMFS_RETURN_IF_ERROR(check_seal(file->inode, flags));
   if (!is_root_user()) SEAMFS_RETURN_IF_ERROR(clear_set_id_bits(client, file->inode.id(), flags));

@@ -6,6 +6,7 @@
 #include <climits>
 
 #include "client/api/permissions.h"
+#include "shared/common/escape.h"
 
 namespace seamfs {
 namespace {
@@ -49,8 +50,8 @@ Result<ResolvedPath> resolve_path(BlockingClient& client, std::string_view path,
     auto inode = look_up_component(client, resolved.parent, name, is_for_open);
     if (!inode && inode.error().code == ENOENT) {
       if (is_last) return resolved;
-      return make_error(ENOENT, "{}: no such file, because the directory {} does not exist", path,
-                        name);
+      return make_error(ENOENT, "{}: no such file, because the directory {} does not exist",
+                        quote_bytes(path), quote_bytes(name));
     }
     SEAMFS_RETURN_IF_ERROR(inode);
 
@@ -59,7 +60,7 @@ Result<ResolvedPath> resolve_path(BlockingClient& client, std::string_view path,
       rest.insert(0, inode->symlink_target());
       if (rest.starts_with('/')) resolved.parent = *root;
     } else if (!rest.empty() && !S_ISDIR(inode->mode())) {
-      return make_error(ENOTDIR, "{}: {} is not a directory", path, name);
+      return make_error(ENOTDIR, "{}: {} is not a directory", quote_bytes(path), quote_bytes(name));
     } else if (is_last) {
       resolved.inode = std::move(*inode);
       return resolved;
@@ -67,13 +68,14 @@ Result<ResolvedPath> resolve_path(BlockingClient& client, std::string_view path,
       resolved.parent = std::move(*inode);
     }
   }
-  return make_error(ELOOP, "{}: more than {} symbolic links", path, kMaxSymlinkCount);
+  return make_error(ELOOP, "{}: more than {} symbolic links", quote_bytes(path), kMaxSymlinkCount);
 }
 
 Result<ResolvedPath> resolve_existing_path(BlockingClient& client, std::string_view path,
                                            FinalSymlink final_symlink, bool is_for_open) {
   auto resolved = resolve_path(client, path, final_symlink, is_for_open);
-  if (resolved && !resolved->inode) return make_error(ENOENT, "{}: no such file", path);
+  if (resolved && !resolved->inode)
+    return make_error(ENOENT, "{}: no such file", quote_bytes(path));
   return resolved;
 }
 

@@ -9,6 +9,7 @@
 #include "client/api/permissions.h"
 #include "client/api/posix_types.h"
 #include "client/api/seek.h"
+#include "shared/common/escape.h"
 
 namespace seamfs {
 namespace {
@@ -43,7 +44,7 @@ Status check_complete(BlockingClient& client, std::string_view path, ByteRange r
   if (!hole_offset && hole_offset.error().code == ENXIO) hole_offset = range.begin;
   SEAMFS_RETURN_IF_ERROR(hole_offset);
   if (*hole_offset >= range.end) return {};
-  return make_error(ENODATA, "{} is incomplete: offset={} has not been written", path,
+  return make_error(ENODATA, "{} is incomplete: offset={} has not been written", quote_bytes(path),
                     *hole_offset);
 }
 
@@ -128,7 +129,7 @@ Status restore_file(BlockingClient& client, uint64_t id, const std::string& path
     destination = resolve_path(client, path, FinalSymlink::kKeep);
   }
   SEAMFS_RETURN_IF_ERROR(destination);
-  if (destination->inode) return make_error(EEXIST, "{} exists", path);
+  if (destination->inode) return make_error(EEXIST, "{} exists", quote_bytes(path));
   SEAMFS_RETURN_IF_ERROR(check_access(destination->parent, W_OK));
   wire::NamespaceRequest request;
   request.set_inode(destination->parent.id());

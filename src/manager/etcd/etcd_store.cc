@@ -10,6 +10,7 @@
 #include "manager/etcd/copy_comparison.h"
 #include "manager/etcd/transaction_client.h"
 #include "manager/service/storage/keys.h"
+#include "shared/common/escape.h"
 
 namespace seamfs {
 namespace {
@@ -127,8 +128,8 @@ class EtcdStore : public MetadataStore {
     Transaction repair = plan_repair(suspect_keys, head);
     if (repair.is_read_only()) {
       if (differing_keys->empty()) return {};
-      return make_error(EBADMSG, "two etcd members differ in the record {:?}: start the third",
-                        *differing_keys->begin());
+      return make_error(EBADMSG, "two etcd members differ in the record {}: start the third",
+                        quote_bytes(*differing_keys->begin()));
     }
     // A deletion alone would advance etcd's revision only in the members that have the key.
     repair.puts.push_back(repair.guard);
@@ -176,8 +177,8 @@ class EtcdStore : public MetadataStore {
       const std::string& key = lookup.reads[index].begin;
       const auto value = choose_intact_value(key, copies[index], members_.size());
       if (!value) continue;
-      spdlog::warn("etcd's copies of the record {:?} differ, so it is rewritten from an intact one",
-                   key);
+      spdlog::warn("etcd's copies of the record {} differ, so it is rewritten from an intact one",
+                   quote_bytes(key));
       if (value->empty()) {
         repair.deletes.push_back(key);
       } else {

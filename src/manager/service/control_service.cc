@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include "manager/service/storage/keys.h"
+#include "shared/common/escape.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs {
@@ -91,7 +92,7 @@ Status ControlService::load_record(const KeyValue& record) {
   if (key.starts_with(keys::kTruncation)) {
     return load_into(truncations_, &TruncationTable::load_truncation, record);
   }
-  return make_error(EIO, "corrupt metadata: unknown key={}", key);
+  return make_error(EIO, "corrupt metadata: unknown key={}", quote_bytes(key));
 }
 
 void ControlService::start(bool is_warm) {
@@ -181,8 +182,8 @@ Status ControlService::revoke_certificate(const Request& request) {
   if (state_.head.revoked_certificates_size() >= kMaxRevokedCount) {
     return make_error(ENOSPC, "{} certificates are revoked, which is the limit", kMaxRevokedCount);
   }
-  spdlog::warn("certificate {:016x} is revoked by {:?} at {}", serial,
-               request.peer.certificate.name, request.peer.address);
+  spdlog::warn("certificate {:016x} is revoked by {} at {}", serial,
+               quote_bytes(request.peer.certificate.name), request.peer.address);
   state_.head.add_revoked_certificates(serial);
   wire::MapUpdate change;
   change.add_revoked_certificates(serial);

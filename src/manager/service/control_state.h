@@ -13,6 +13,7 @@
 #include "manager/service/storage/record_cache.h"
 #include "manager/service/storage/split_keys.h"
 #include "shared/cluster/cluster_map.h"
+#include "shared/common/escape.h"
 
 namespace seamfs {
 
@@ -37,7 +38,8 @@ using RecordMap = std::map<std::string, std::string>;  // Values by key.
 template <typename Record>
 Result<Record> parse_record(const std::string& key, const std::string& value) {
   Record record;
-  if (!record.ParseFromString(value)) return make_error(EIO, "corrupt metadata: key={}", key);
+  if (!record.ParseFromString(value))
+    return make_error(EIO, "corrupt metadata: key={}", quote_bytes(key));
   return record;
 }
 

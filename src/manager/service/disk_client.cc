@@ -1,6 +1,7 @@
 #include "manager/service/disk_client.h"
 
 #include "manager/service/format_1_groups.h"
+#include "shared/common/escape.h"
 #include "shared/protocol/conversions.h"
 
 namespace seamfs {
@@ -73,7 +74,8 @@ Status DiskClient::exclude_foreign_disks(wire::ServerHeartbeat& heartbeat) const
     return {};
   }
   // With this store's map, the process could not take part in a recovery of its own installation.
-  return make_error(EXDEV, "data directory {:?} {}", *foreign_directory, kForeignDiskReason);
+  return make_error(EXDEV, "data directory {} {}", quote_bytes(*foreign_directory),
+                    kForeignDiskReason);
 }
 
 std::map<TargetId, DiskClient::Disk> DiskClient::list_disks(bool includes_foreign) const {
@@ -107,9 +109,9 @@ void DiskClient::fill_status(wire::ClusterStatus& status) const {
   for (const auto& [id, disk] : list_disks(/*includes_foreign=*/true)) {
     if (!disk.is_foreign) continue;
     status.add_problems(
-        fmt::format("{} ({:?}) {} than etcd, so it is not used: see \"Disks of another "
+        fmt::format("{} ({}) {} than etcd, so it is not used: see \"Disks of another "
                     "installation\" in docs/troubleshooting.md",
-                    describe_disk(id), disk.directory, kForeignDiskReason));
+                    describe_disk(id), quote_bytes(disk.directory), kForeignDiskReason));
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "manager/service/leader.h"
 #include "manager/service/role_check.h"
+#include "shared/common/escape.h"
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
 
@@ -76,7 +77,7 @@ class Manager::Implementation : private ConnectionHandler {
     if (permission && peer != nullptr) permission = check_certificate(request, peer->certificate);
     if (peer != nullptr && leader_->is_revoked(peer->certificate.serial)) {
       permission = make_error(request.has_renew_session() ? ESHUTDOWN : EACCES,
-                              "certificate {:?} is revoked", peer->certificate.name);
+                              "certificate {} is revoked", quote_bytes(peer->certificate.name));
     }
     if (permission) {
       PeerIdentity identity = peer != nullptr ? *peer : PeerIdentity();

@@ -1,5 +1,6 @@
 #include "manager/service/role_check.h"
 
+#include "shared/common/escape.h"
 #include "shared/protocol/limits.h"
 
 namespace seamfs {
@@ -67,14 +68,14 @@ Status check_role(const ManagerRequest& request, Role role) {
 Status check_certificate(const ManagerRequest& request, const CertificateInfo& certificate) {
   if (request.has_heartbeat() &&
       !is_certificate_of_server(certificate, request.heartbeat().server())) {
-    return make_error(EACCES, "certificate {:?} is not that of server={}", certificate.name,
-                      request.heartbeat().server());
+    return make_error(EACCES, "certificate {} is not that of server={}",
+                      quote_bytes(certificate.name), request.heartbeat().server());
   }
   const wire::NamespaceRequest& call = request.namespace_request();
   if (certificate.is_read_only && request.has_namespace_request() && !call.has_lookup() &&
       !call.has_get_inode() && !call.has_read_directory() && !call.has_get_capacity() &&
       !call.has_list_events() && !call.has_list_reservations()) {
-    return make_error(EROFS, "certificate {:?} is read-only", certificate.name);
+    return make_error(EROFS, "certificate {} is read-only", quote_bytes(certificate.name));
   }
   return {};
 }

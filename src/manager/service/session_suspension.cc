@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "manager/service/session_table.h"
+#include "shared/common/escape.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs {
@@ -59,7 +60,7 @@ void SessionTable::complete_suspension(Session& session) {
   SEAMFS_COVER("manager.session_suspended");
   wire::Session& entry = *session.record.mutable_session();
   spdlog::warn("session {} is suspended and has lost its leases: node_name={} process_id={}",
-               entry.id(), session.record.node_name(), session.record.process_id());
+               entry.id(), quote_bytes(session.record.node_name()), session.record.process_id());
   entry.set_is_suspended(true);
   entry.set_lease_generation(allocate_id());
   wire::Suspension& suspension = *entry.add_suspensions();
@@ -163,7 +164,7 @@ void SessionTable::update_unreachable_servers() {
       std::max<size_t>(up_count / 2, up_count < kReplicaCount ? 0 : kReplicaCount - 1);
   for (const auto& [server, sessions] : reachability_.list_unreachable_servers(max_count, now)) {
     std::string& names = client_names[server] =
-        fmt::format("client {:?}", sessions_.at(*sessions.begin()).record.node_name());
+        fmt::format("client {}", quote_bytes(sessions_.at(*sessions.begin()).record.node_name()));
     if (sessions.size() > 1) names += fmt::format(" and {} more", sessions.size() - 1);
   }
   servers_.set_unreachable_servers(std::move(client_names));

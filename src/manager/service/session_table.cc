@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "manager/service/storage/keys.h"
+#include "shared/common/escape.h"
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/limits.h"
 
@@ -396,7 +397,7 @@ void SessionTable::check_silence(Session& session) {
     start_expiry(session, "it has been silent for the hard timeout");
   } else if (session.record.session().silent_revision() == 0) {
     spdlog::warn("session {} is silent: node_name={} process_id={}", session.record.session().id(),
-                 session.record.node_name(), session.record.process_id());
+                 quote_bytes(session.record.node_name()), session.record.process_id());
     session.record.mutable_session()->set_silent_revision(state_.get_next_revision());
     save_session(session, wire::Session::ACTIVE);
     if (can_suspend(session)) start_suspension(session);
@@ -434,7 +435,7 @@ void SessionTable::grant_session(Session& session, const Request& request, bool 
 
 void SessionTable::start_expiry(Session& session, std::string_view reason) {
   spdlog::warn("session {} is expiring because {}: node_name={} process_id={}",
-               session.record.session().id(), reason, session.record.node_name(),
+               session.record.session().id(), reason, quote_bytes(session.record.node_name()),
                session.record.process_id());
   wire::Session& entry = *session.record.mutable_session();
   entry.clear_suspension_revision();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "shared/common/escape.h"
+
 namespace seamfs::server {
 namespace {
 
@@ -38,18 +40,18 @@ bool is_read_only(const DataRequest& request) {
 Status check_permissions(const ClusterMap& map, const CertificateInfo& certificate,
                          const wire::Envelope& header) {
   if (map.revoked_certificates.contains(certificate.serial)) {
-    return make_error(EACCES, "certificate {:?} is revoked", certificate.name);
+    return make_error(EACCES, "certificate {} is revoked", quote_bytes(certificate.name));
   }
   if (certificate.is_read_only &&
       (!std::ranges::all_of(header.client_batch().requests(), is_read_only) ||
        !std::ranges::all_of(header.fragment_requests().requests(),
                             &wire::FragmentRequest::has_get))) {
-    return make_error(EACCES, "certificate {:?} is read-only", certificate.name);
+    return make_error(EACCES, "certificate {} is read-only", quote_bytes(certificate.name));
   }
   const ServerId sender = get_server_id(header.peer_message().sender().target());
   if (header.has_peer_message() && !is_certificate_of_server(certificate, sender)) {
-    return make_error(EACCES, "certificate {:?} is not that of server={}", certificate.name,
-                      sender);
+    return make_error(EACCES, "certificate {} is not that of server={}",
+                      quote_bytes(certificate.name), sender);
   }
   return {};
 }

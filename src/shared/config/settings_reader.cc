@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "shared/common/address.h"
+#include "shared/common/escape.h"
 
 namespace seamfs {
 
@@ -34,15 +35,16 @@ void SettingsReader::visit_table(File& file, const toml::table& table, const Vis
   for (const auto& [key, node] : table) {
     if (reader.known_keys_.contains(std::string(key.str())) || file.unknown_key_error) continue;
     file.unknown_key_error =
-        fmt::format("{}: unknown setting {:?}; expected one of: {}", key.source().begin.line,
-                    key.str(), fmt::join(reader.known_keys_, ", "));
+        fmt::format("{}: unknown setting {}; expected one of: {}", key.source().begin.line,
+                    quote_bytes(key.str()), fmt::join(reader.known_keys_, ", "));
   }
 }
 
 void SettingsReader::reject(const std::string& key, const std::string& reason) {
   if (file_.value_error) return;
   const toml::node* node = table_.contains(key) ? table_.get(key) : &table_;
-  file_.value_error = fmt::format("{}: setting {:?} {}", node->source().begin.line, key, reason);
+  file_.value_error =
+      fmt::format("{}: setting {} {}", node->source().begin.line, quote_bytes(key), reason);
 }
 
 const toml::node* SettingsReader::find_node(const std::string& key, bool is_required) {
@@ -97,7 +99,8 @@ std::vector<std::string> SettingsReader::get_strings(
 }
 
 void SettingsReader::check_address(const std::string& key, const std::string& address) {
-  if (!parse_address(address)) reject(key, fmt::format("has {:?}; expected HOST:PORT", address));
+  if (!parse_address(address))
+    reject(key, fmt::format("has {}; expected HOST:PORT", quote_bytes(address)));
 }
 
 std::string SettingsReader::get_address(const std::string& key,

@@ -5,6 +5,7 @@
 #include <prometheus/exposer.h>
 #include <prometheus/metric_family.h>
 
+#include "shared/common/escape.h"
 #include "shared/metrics/help_text.h"
 
 namespace seamfs {
@@ -50,7 +51,8 @@ class CollectorAdapter : public prometheus::Collectable {
       prometheus::ClientMetric sample;
       sample.counter.value = sample.gauge.value = static_cast<double>(metric.value);
       if (metric.histogram) sample.histogram = convert_histogram(*metric.histogram);
-      for (const auto& [name, value] : metric.labels) sample.label.push_back({name, value});
+      for (const auto& [name, value] : metric.labels)
+        sample.label.push_back({name, escape_bytes(value)});
       const auto [entry, is_new] = family_indexes.try_emplace(metric.name, families.size());
       if (is_new)
         families.push_back(

@@ -3,6 +3,7 @@
 #include <endian.h>
 
 #include "shared/common/buffer.h"
+#include "shared/common/escape.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs {
@@ -43,7 +44,7 @@ Status remove_record_checksum(std::string_view key, std::string& stored_value, b
   if (integrity == RecordIntegrity::kValid) {
     stored_value.resize(stored_value.size() - kTrailerBytes);
   } else if (integrity == RecordIntegrity::kCorrupt || is_required) {
-    return make_error(EBADMSG, "the metadata record {:?} has a wrong checksum", key);
+    return make_error(EBADMSG, "the metadata record {} has a wrong checksum", quote_bytes(key));
   }
   return {};
 }

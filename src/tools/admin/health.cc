@@ -5,6 +5,7 @@
 #include "shared/cluster/cluster_map.h"
 #include "shared/cluster/failure_domains.h"
 #include "shared/cluster/statistics.h"
+#include "shared/common/escape.h"
 #include "tools/admin/loss_report.h"
 #include "tools/admin/maintenance.h"
 #include "tools/admin/stripe_report.h"
@@ -42,13 +43,13 @@ const char* describe_inactive_groups(const ClusterMap& map) {
 void assess_failed_disk(const DiskHealth& disk, const std::string& name, Health& health) {
   if (disk.target.is_out() || disk.target.is_draining()) {
     health.warnings.push_back(
-        fmt::format("{} has failed: {:?}. Replace it, or remove it from data_directories, and "
+        fmt::format("{} has failed: {}. Replace it, or remove it from data_directories, and "
                     "restart the server. Keep the old disk until no group is degraded.",
-                    name, disk.failure));
+                    name, quote_bytes(disk.failure)));
   } else {
-    health.problems.push_back(
-        fmt::format("{} has failed: {:?}. Repair it and restart the server. {}", name, disk.failure,
-                    describe_rebuild(disk.target.server(), disk.is_awaited)));
+    health.problems.push_back(fmt::format("{} has failed: {}. Repair it and restart the server. {}",
+                                          name, quote_bytes(disk.failure),
+                                          describe_rebuild(disk.target.server(), disk.is_awaited)));
   }
 }
 
@@ -106,7 +107,8 @@ void assess_server(ServerHealth& server, Health& health) {
     server.primary_count += disk.primary_count;
     add_target_statistics(disk.statistics, disk.target.is_up(), server.statistics);
     const std::string disk_name =
-        server.disks.size() == 1 ? name : fmt::format("{} disk {:?}", name, disk.directory);
+        server.disks.size() == 1 ? name
+                                 : fmt::format("{} disk {}", name, quote_bytes(disk.directory));
     assess_disk(disk, disk_name, health);
     if (!disk.target.has_slowness() || !disk.target.is_up() || disk.target.is_draining()) continue;
     is_slow = true;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "shared/common/escape.h"
 #include "shared/common/range_set.h"
 #include "tools/admin/affected_files.h"
 #include "tools/admin/stripe_report.h"
@@ -120,7 +121,7 @@ std::string describe_disk(const wire::ClusterStatus& status, const Disk& disk) {
       "The disk {} of server-{}{} {}.",
       disk.disk_id() == 0 ? "of format 1" : fmt::format("with disk_id {:016x}", disk.disk_id()),
       get_server_id(disk.target()),
-      directory == directories.end() ? "" : fmt::format(" ({:?})", directory->second),
+      directory == directories.end() ? "" : fmt::format(" ({})", quote_bytes(directory->second)),
       describe_condition(disk.condition()));
 }
 
@@ -157,7 +158,7 @@ Result<int> preview_accept_loss(AdminConnection& admin, const std::filesystem::p
   for (const std::string& disk : health.problems) fmt::print("{}\n", disk);
   const int exit_status = print_effect(effect);
   const AffectedFiles files = find_affected_files(cluster_file, *status);
-  for (const std::string& path : files.paths) fmt::print("Affected: {:?}\n", path);
+  for (const std::string& path : files.paths) fmt::print("Affected: {}\n", quote_bytes(path));
   if (!files.is_complete) fmt::print("Further files may be affected.\n");
   return exit_status;
 }

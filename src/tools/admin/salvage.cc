@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "client/api/path_resolver.h"
+#include "shared/common/escape.h"
 
 namespace seamfs {
 
@@ -17,7 +18,8 @@ Result<int> salvage_files(AdminConnection& admin, const std::filesystem::path& a
   for (const std::string& path : paths) {
     const auto file = resolve_existing_path(**client, path, FinalSymlink::kFollow);
     SEAMFS_RETURN_IF_ERROR(file);
-    if (!S_ISREG(file->inode->mode())) return make_error(EISDIR, "{} is a directory", path);
+    if (!S_ISREG(file->inode->mode()))
+      return make_error(EISDIR, "{} is a directory", quote_bytes(path));
     request.mutable_salvage_files()->add_inodes(file->inode->id());
   }
   SEAMFS_RETURN_IF_ERROR(admin.call(request));

@@ -4,8 +4,10 @@
 
 #include <nlohmann/json.hpp>
 
+#include "shared/common/escape.h"
 #include "shared/metrics/exporter.h"
 #include "tools/admin/health.h"
+#include "tools/command/json_output.h"
 
 namespace seamfs {
 namespace {
@@ -15,9 +17,7 @@ using Statistics = wire::TargetStatistics;
 
 double to_gigabytes(uint64_t byte_count) { return static_cast<double>(byte_count) / 1e9; }
 
-std::string dump_json(const Json& json) {
-  return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
-}
+std::string dump_json(const Json& json) { return format_json(json, 2) + "\n"; }
 
 Json convert_statistics(const google::protobuf::Message& statistics) {
   Json json;
@@ -29,7 +29,7 @@ std::string format_affected_files(const wire::ClusterStatus& status) {
   constexpr int kMaxLineCount = 20;
   std::string text;
   for (int index = 0; index < std::min(status.affected_files_size(), kMaxLineCount); ++index) {
-    text += fmt::format("Affected file: {:?}\n", status.affected_files(index));
+    text += fmt::format("Affected file: {}\n", quote_bytes(status.affected_files(index)));
   }
   if (status.affected_files_size() > kMaxLineCount || status.has_more_affected_files()) {
     text +=
@@ -134,7 +134,7 @@ std::string format_status_text(const wire::ClusterStatus& status) {
     if (server.disks.size() == 1) continue;
     for (const DiskHealth& disk : server.disks) {
       text += format_status_row(fmt::format("  disk {}", get_disk_index(disk.target.id())), "",
-                                disk, fmt::format("  {:?}", disk.directory));
+                                disk, fmt::format("  {}", quote_bytes(disk.directory)));
     }
   }
   return text;
@@ -216,12 +216,12 @@ std::string format_sessions_text(const wire::SessionList& sessions) {
     const wire::ClientActivity& activity = entry.activity();
     text += fmt::format(
         "{:<10}{:<10}{:<10}{:>10.1f}{:>11.1f}{:>10.1f}{:>10.1f}{:>11.1f}{:>11.1f}  {:<22} "
-        "{:016x} {:<14?} {:?}\n",
+        "{:016x} {:<14} {}\n",
         entry.session().id(), get_session_state(entry.session()), entry.process_id(),
         activity.saved_bytes_per_second() / 1e6, activity.read_bytes_per_second() / 1e6,
         activity.dirty_bytes() / 1e6, activity.fsync_us() / 1e3, activity.stripe_write_us() / 1e3,
         activity.commit_us() / 1e3, entry.address(), entry.certificate_serial(),
-        entry.certificate_name(), entry.node_name());
+        quote_bytes(entry.certificate_name()), quote_bytes(entry.node_name()));
   }
   return text;
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "shared/common/escape.h"
 #include "tools/admin/loss_report.h"
 
 namespace seamfs {
@@ -82,7 +83,7 @@ void assess_stripes(const wire::ClusterStatus& status, Health& health) {
           progress.set()));
     }
     if (!progress.last_error().empty()) {
-      cause = fmt::format(" The last repair error was {:?}.", progress.last_error());
+      cause = fmt::format(" The last repair error was {}.", quote_bytes(progress.last_error()));
     }
   }
   if (unfinished_set_count > 0) {

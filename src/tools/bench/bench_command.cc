@@ -5,6 +5,7 @@
 
 #include "tools/bench/survey.h"
 #include "tools/command/command.h"
+#include "tools/command/json_output.h"
 #include "tools/command/numbers.h"
 
 namespace seamfs::bench {
@@ -19,7 +20,7 @@ struct SurveyArguments {
 };
 
 int print_report(const Json& report, bool prints_json) {
-  fmt::print("{}", prints_json ? report.dump() + "\n" : format_report(report));
+  fmt::print("{}", prints_json ? format_json(report) + "\n" : format_report(report));
   return report["wrong_bytes"] == 0 && report["errors"] == 0 ? 0 : 1;
 }
 

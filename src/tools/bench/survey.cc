@@ -6,6 +6,7 @@
 #include <cstring>
 #include <random>
 
+#include "shared/common/escape.h"
 #include "tools/bench/node_processes.h"
 #include "tools/bench/record_data.h"
 #include "tools/bench/saved_log.h"
@@ -135,8 +136,8 @@ Result<Json> run_survey(SurveyOptions options) {
   SEAMFS_RETURN_IF_ERROR(check_preconditions(context));
   SEAMFS_RETURN_IF_ERROR(prepare_saved_log(context));
 
-  fmt::print(stderr, "survey {}: {} writers, {} readers\n", options.file_name, options.writer_count,
-             options.reader_count);
+  fmt::print(stderr, "survey {}: {} writers, {} readers\n", escape_bytes(options.file_name),
+             options.writer_count, options.reader_count);
   run_node_processes(context);
   Measurements& measurements = context.shared.measurements;
   if (const Status status = finish_files(context); !status) {

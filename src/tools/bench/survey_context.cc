@@ -2,12 +2,15 @@
 
 #include <fmt/core.h>
 
+#include "shared/common/escape.h"
+
 namespace seamfs::bench {
 
 void SurveyContext::print_problem(std::string_view message) const {
   constexpr uint64_t kMaxMessageCount = 20;
   shared.message_count.add(1);
-  if (shared.message_count.get() <= kMaxMessageCount) fmt::print(stderr, "seamfs: {}\n", message);
+  if (shared.message_count.get() <= kMaxMessageCount)
+    fmt::print(stderr, "seamfs: {}\n", escape_message(message));
 }
 
 bool SurveyContext::should_remove_files() const {

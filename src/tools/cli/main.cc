@@ -1,8 +1,8 @@
 #include <spdlog/cfg/env.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include "client/fuse/mount_command.h"
+#include "shared/common/log_sink.h"
 #include "shared/common/process.h"
 #include "tools/admin/backup_commands.h"
 #include "tools/admin/commands.h"
@@ -14,7 +14,7 @@
 #include "tools/protection/commands.h"
 
 int main(int argument_count, char** arguments) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("seamfs"));
+  spdlog::set_default_logger(spdlog::default_factory::create<seamfs::EscapingLogSink>("seamfs"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e %l %v");
   spdlog::cfg::load_env_levels();
   // A process may have a connection for each client, or run many clients.

@@ -1,1 +1,2 @@
-seamfs_add_library(seamfs_command seamfs_common)
+find_package(nlohmann_json REQUIRED)
+seamfs_add_library(seamfs_command seamfs_common nlohmann_json::nlohmann_json)

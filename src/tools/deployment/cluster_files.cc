@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "shared/common/durable_file.h"
+#include "shared/common/escape.h"
 #include "shared/config/settings_reader.h"
 #include "shared/rpc/certificates.h"
 
@@ -69,13 +70,13 @@ class ClusterFileWriter {
       for (const auto& name : is_read_only ? options_.extra_readers : options_.extra_clients) {
         if (!std::regex_match(name, kValidName)) {
           return make_error(EINVAL,
-                            "client name {:?} is reserved, or is not 1 to 60 letters, digits, "
+                            "client name {} is reserved, or is not 1 to 60 letters, digits, "
                             "dots, dashes and underscores",
-                            name);
+                            quote_bytes(name));
         }
         if (known_clients.try_emplace(name, is_read_only).first->second != is_read_only) {
-          return make_error(EEXIST, "client {:?} exists and {} read-only: choose another name",
-                            name, is_read_only ? "is not" : "is");
+          return make_error(EEXIST, "client {} exists and {} read-only: choose another name",
+                            quote_bytes(name), is_read_only ? "is not" : "is");
         }
         clients[name] = is_read_only;
       }

@@ -6,6 +6,7 @@
 
 #include "manager/service/options.h"
 #include "shared/cluster/cluster_map.h"
+#include "shared/common/escape.h"
 #include "shared/config/setting_bounds.h"
 #include "shared/config/settings_reader.h"
 
@@ -83,8 +84,8 @@ class SpecParser {
   void read_node(SettingsReader& table, int64_t default_port, NodeSpec& node) {
     node.host = table.get_string("host");
     if (node.host.find_first_of(":/ ,=") != std::string::npos) {
-      table.reject("host",
-                   fmt::format("is {:?}; expected a host name or an IPv4 address", node.host));
+      table.reject("host", fmt::format("is {}; expected a host name or an IPv4 address",
+                                       quote_bytes(node.host)));
     }
     node.listen_host = table.get_string("listen_host", listen_host_);
     node.metrics_host = table.get_string("metrics_host", "127.0.0.1");
@@ -97,8 +98,8 @@ class SpecParser {
     manager.name = fmt::format("manager-{}", spec_.managers.size());
     read_node(table, 7400, manager);
     if (in_addr address{}; inet_pton(AF_INET, manager.host.c_str(), &address) != 1) {
-      table.reject("host",
-                   fmt::format("is {:?}; etcd needs a manager's IPv4 address", manager.host));
+      table.reject("host", fmt::format("is {}; etcd needs a manager's IPv4 address",
+                                       quote_bytes(manager.host)));
     }
     manager.etcd_client_port = read_port(table, "etcd_client_port", manager.host, manager.port + 2);
     manager.etcd_peer_port = read_port(table, "etcd_peer_port", manager.host, manager.port + 3);

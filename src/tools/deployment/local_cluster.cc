@@ -7,6 +7,7 @@
 #include <random>
 #include <thread>
 
+#include "shared/common/escape.h"
 #include "tools/admin/admin_connection.h"
 #include "tools/admin/health.h"
 #include "tools/deployment/cluster_files.h"
@@ -185,8 +186,8 @@ Status start_local_node(const fs::path& directory, const std::string& node_name)
   SEAMFS_RETURN_IF_ERROR(nodes);
   const auto node = std::ranges::find(*nodes, process_name, &NodeProcess::get_name);
   if (node == nodes->end()) {
-    return make_error(ENOENT, "{} has no node {:?}; expected server-N, manager-N or etcd-N",
-                      directory.string(), node_name);
+    return make_error(ENOENT, "{} has no node {}; expected server-N, manager-N or etcd-N",
+                      directory.string(), quote_bytes(node_name));
   }
   SEAMFS_RETURN_IF_ERROR(node->start());
   // A wrong setting, port or data directory ends the process at once.

@@ -1,17 +1,14 @@
 #include <nlohmann/json.hpp>
 
 #include "client/api/batch_read.h"
+#include "shared/common/escape.h"
 #include "shared/protocol/conversions.h"
+#include "tools/command/json_output.h"
 #include "tools/inspect/commands.h"
 #include "tools/inspect/inspected_file.h"
 
 namespace seamfs {
 namespace {
-
-std::string escape_text(const std::string& text) {
-  const std::string quoted = fmt::format("{:?}", text);
-  return quoted.substr(1, quoted.size() - 2);
-}
 
 using Json = nlohmann::ordered_json;
 
@@ -30,10 +27,6 @@ struct Writer {
   uint64_t byte_count = 0;
   uint64_t extent_count = 0;
 };
-
-std::string format_json(const Json& value) {
-  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
-}
 
 // Prints extents as they arrive, since a survey has millions. Joins adjacent ones of one writer.
 class ExtentPrinter {
@@ -72,7 +65,7 @@ class ExtentPrinter {
     fmt::print(kWriterFormat, "BYTES", "EXTENTS", "SESSION", "PID", "NODE");
     for (const auto& [session, writer] : writers_) {
       fmt::print(kWriterFormat, writer.byte_count, writer.extent_count, session, writer.process_id,
-                 escape_text(writer.node_name));
+                 escape_bytes(writer.node_name));
     }
   }
 
@@ -104,7 +97,7 @@ class ExtentPrinter {
     if (is_summary_) return;
     if (!is_json_) {
       return fmt::print(kExtentFormat, pending_range_.begin, pending_range_.size(),
-                        pending_session_, escape_text(writer.node_name));
+                        pending_session_, escape_bytes(writer.node_name));
     }
     fmt::print("{}\n{}", std::exchange(separator_, ","),
                format_json({{"offset", pending_range_.begin},

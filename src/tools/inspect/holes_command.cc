@@ -2,6 +2,7 @@
 
 #include "client/api/lost_stripes.h"
 #include "shared/protocol/conversions.h"
+#include "tools/command/json_output.h"
 #include "tools/inspect/commands.h"
 #include "tools/inspect/inspected_file.h"
 #include "tools/inspect/survey_audit.h"
@@ -44,7 +45,7 @@ void print_json(const SurveyLayout& layout, const SurveyReport& report, bool has
          {"incomplete_record_count", deficit.incomplete_record_count},
          {"first_incomplete_record", deficit.first_incomplete_record}});
   }
-  fmt::print("{}\n", output.dump(2));
+  fmt::print("{}\n", format_json(output, 2));
 }
 
 void print_text(const SurveyLayout& layout, const SurveyReport& report) {

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "tools/command/json_output.h"
 #include "tools/inspect/commands.h"
 #include "tools/inspect/inspected_file.h"
 
@@ -41,7 +42,7 @@ Result<int> run_layout(const LayoutArguments& arguments) {
   if (arguments.file.is_json) {
     const Json report{{"span", {{"begin", span.begin}, {"end", span.end}, {"group", span_group}}},
                       {"groups", groups}};
-    fmt::print("{}\n", report.dump());
+    fmt::print("{}\n", format_json(report));
     return 0;
   }
   fmt::print("Offset {} is in group {}, in the span from {} to {}.\n\n", offset, span_group,

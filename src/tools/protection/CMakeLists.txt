@@ -1,2 +1,1 @@
-find_package(nlohmann_json REQUIRED)
-seamfs_add_library(seamfs_protection seamfs_api seamfs_command nlohmann_json::nlohmann_json)
+seamfs_add_library(seamfs_protection seamfs_api seamfs_command)

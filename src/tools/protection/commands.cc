@@ -2,6 +2,7 @@
 
 #include "client/api/path_resolver.h"
 #include "client/api/protection.h"
+#include "shared/common/escape.h"
 
 namespace seamfs {
 namespace {
@@ -41,8 +42,8 @@ Status seal_file(BlockingClient& client, const std::string& path, const Argument
 Status print_protection(BlockingClient& client, const std::string& path) {
   const auto file = resolve_existing_path(client, path, FinalSymlink::kFollow);
   SEAMFS_RETURN_IF_ERROR(file);
-  fmt::print("{:11} {:8} {:?}\n", file->inode->is_protected() ? "protected" : "unprotected",
-             file->inode->is_sealed() ? "sealed" : "unsealed", path);
+  fmt::print("{:11} {:8} {}\n", file->inode->is_protected() ? "protected" : "unprotected",
+             file->inode->is_sealed() ? "sealed" : "unsealed", quote_bytes(path));
   return {};
 }
 

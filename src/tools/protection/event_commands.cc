@@ -3,6 +3,9 @@
 #include <nlohmann/json.hpp>
 
 #include "client/api/protection.h"
+#include "shared/common/escape.h"
+#include "shared/protocol/audit_text.h"
+#include "tools/command/json_output.h"
 #include "tools/protection/commands.h"
 
 namespace seamfs {
@@ -59,17 +62,12 @@ void print_json(const wire::AuditEvent& event) {
                        {"process_id", actor.process_id()},
                        {"session", actor.session()},
                        {"is_admin", actor.is_admin()}};
-  fmt::print("{}\n", output.dump(-1, ' ', false, Json::error_handler_t::replace));
+  fmt::print("{}\n", format_json(output));
 }
 
 void print_text(const wire::AuditEvent& event) {
-  fmt::print("{} {:%FT%TZ} {}", event.id(), fmt::gmtime(event.time_ns() / 1'000'000'000),
-             event.action());
-  for (const std::string& text : {event.path(), event.detail()}) {
-    if (!text.empty()) fmt::print(" {:?}", text);
-  }
-  if (event.has_size()) fmt::print(" ({} bytes)", event.size());
-  fmt::print(" by {}\n", event.has_actor() ? event.actor().ShortDebugString() : "the manager");
+  fmt::print("{} {:%FT%TZ} {}\n", event.id(), fmt::gmtime(event.time_ns() / 1'000'000'000),
+             describe_audit_event(event));
 }
 
 Result<std::vector<wire::AuditEvent>> select_deleted_files(BlockingClient& client,
@@ -79,7 +77,7 @@ Result<std::vector<wire::AuditEvent>> select_deleted_files(BlockingClient& clien
   SEAMFS_RETURN_IF_ERROR(visit_events(client, EventSource::kTrash, arguments,
                                       [&](const auto& event) { events.push_back(event); }));
   if (events.empty() && (arguments.id != 0 || !arguments.get_prefix().empty())) {
-    return make_error(ENOENT, "{}: no such file in the trash", arguments.path);
+    return make_error(ENOENT, "{}: no such file in the trash", quote_bytes(arguments.path));
   }
   return events;
 }
@@ -97,9 +95,9 @@ Status restore_files(BlockingClient& client, const Arguments& arguments) {
             ? old_path
             : arguments.new_path + old_path.substr(arguments.get_prefix().size());
     if (const Status status = restore_file(client, id, path)) {
-      fmt::print("Restored {:?}.\n", path);
+      fmt::print("Restored {}.\n", quote_bytes(path));
     } else {
-      fmt::print(stderr, "Cannot restore id={}: {:?}\n", id, status.error().message);
+      fmt::print(stderr, "Cannot restore id={}: {}\n", id, escape_message(status.error().message));
       ++failure_count;
     }
   }

@@ -2,6 +2,7 @@
 #include <string>
 
 #include "client/api/allocation.h"
+#include "shared/common/escape.h"
 #include "tools/command/numbers.h"
 #include "tools/protection/commands.h"
 
@@ -19,7 +20,7 @@ Status print_reservations(BlockingClient& client) {
   SEAMFS_RETURN_IF_ERROR(reservations);
   fmt::print("{:>16}  PATH\n", "UNWRITTEN_BYTES");
   for (const auto& reservation : *reservations) {
-    fmt::print("{:16}  {:?}\n", reservation.unwritten_bytes(), reservation.path());
+    fmt::print("{:16}  {}\n", reservation.unwritten_bytes(), quote_bytes(reservation.path()));
   }
   return {};
 }

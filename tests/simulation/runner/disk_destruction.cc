@@ -1,5 +1,6 @@
 #include "simulation/runner/disk_destruction.h"
 
+#include "shared/common/escape.h"
 #include "shared/common/test_hooks.h"
 #include "simulation/cluster/scripted_file.h"
 #include "simulation/model/checker.h"
@@ -207,8 +208,8 @@ class DiskDestruction {
         bytes = file.read(record.get_range());
       }
       if (bytes == record.bytes) continue;
-      return make_violation("a saved record is wrong after a disk loss\n  offset={}: {:?}",
-                            record.offset, bytes ? *bytes : bytes.error().message);
+      return make_violation("a saved record is wrong after a disk loss\n  offset={}: {}",
+                            record.offset, quote_bytes(bytes ? *bytes : bytes.error().message));
     }
     const uint64_t end = records_.back().get_range().end;
     SEAMFS_RETURN_IF_ERROR(file.truncate(end));

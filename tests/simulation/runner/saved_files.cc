@@ -1,6 +1,7 @@
 #include "simulation/runner/saved_files.h"
 
 #include "shared/cluster/file_layout.h"
+#include "shared/common/escape.h"
 #include "simulation/model/checker.h"
 
 namespace seamfs::simulation {
@@ -117,8 +118,9 @@ Status SavedFiles::check_file(File& file, const std::set<GroupId>& lost_groups) 
     const bool is_lost =
         lost_groups.contains(layout.get_group(offset)) || (needs_size && is_size_lost);
     if (is_lost && get_error_code(bytes) == EIO) continue;
-    return make_violation("wrong bytes after a metadata loss\n  {} inode={} offset={}: {:?}",
-                          file.name, file.inode, offset, bytes ? *bytes : bytes.error().message);
+    return make_violation("wrong bytes after a metadata loss\n  {} inode={} offset={}: {}",
+                          file.name, file.inode, offset,
+                          quote_bytes(bytes ? *bytes : bytes.error().message));
   }
   return handle.close();
 }

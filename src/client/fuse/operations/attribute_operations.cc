@@ -5,6 +5,7 @@
 #include "client/api/posix_types.h"
 #include "client/fuse/caller.h"
 #include "client/fuse/operations/operations.h"
+#include "shared/common/escape.h"
 
 namespace seamfs {
 namespace {
@@ -168,7 +169,7 @@ Status handle_removexattr(Request& request, fuse_ino_t inode, const char* name) 
   if (std::string_view(name) == InodeProbe::kQueuedLockAttribute) {
     request.mount.sizes.publish_under_lock(*kernel_inode);
   }
-  return make_error(EOPNOTSUPP, "extended attribute {}", name);
+  return make_error(EOPNOTSUPP, "extended attribute {}", quote_bytes(name));
 }
 
 Status handle_statfs(Request& request, fuse_ino_t /*inode*/) {

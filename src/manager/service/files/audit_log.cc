@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "manager/service/storage/keys.h"
+#include "shared/protocol/audit_text.h"
 
 namespace seamfs {
 namespace {
@@ -20,7 +21,7 @@ wire::AuditEvent append_audit_event(ControlState& state, const AuditedAction& ac
   event.set_inode(action.inode);
   event.set_path(action.path);
   event.set_detail(action.detail);
-  spdlog::info("audit: {}", event.ShortDebugString());
+  spdlog::info("audit: {}", describe_audit_event(event));
   if (!state.map.is_enabled(kFormat3Feature)) return event;
 
   event.set_id(state.head.last_event() + 1);

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "manager/service/storage/keys.h"
+#include "shared/common/escape.h"
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/limits.h"
 
@@ -75,7 +76,8 @@ Status check_sticky_bit(const wire::NamespaceRequest& request,
 }
 
 std::unexpected<Error> make_missing_entry_error(const wire::NamespaceRequest& request) {
-  return make_error(ENOENT, "{:?}: no such file in directory={}", request.name(), request.inode());
+  return make_error(ENOENT, "{}: no such file in directory={}", quote_bytes(request.name()),
+                    request.inode());
 }
 
 wire::NamespaceReply make_reply(const metadata::InodeRecord& record) {
@@ -186,7 +188,7 @@ Result<wire::NamespaceReply> DirectoryTree::restore(const wire::NamespaceRequest
   SEAMFS_RETURN_IF_ERROR(deleted);
   const auto path = inodes_.find_path(entry->directory, "/" + request.name());
   SEAMFS_RETURN_IF_ERROR(path);
-  if (entry->target) return make_error(EEXIST, "{} exists", *path);
+  if (entry->target) return make_error(EEXIST, "{} exists", quote_bytes(*path));
   const InodeId id = deleted->event.inode();
   if (!deleted->file.has_inode()) return make_error(ENOENT, "inode={} is not in the trash", id);
   // A new name could expose a file that a private directory has hidden.
@@ -327,8 +329,9 @@ Result<DirectoryTree::Entry> DirectoryTree::find_entry(InodeId directory, const 
   SEAMFS_RETURN_IF_ERROR(target);
   // A removal through a second name would delete a file that is in use.
   if (!target->name().empty() && (target->directory() != directory || target->name() != name)) {
-    return make_error(EIO, "the entry {:?} is damaged: inode={} is {:?} in directory={}", name,
-                      target->inode().id(), target->name(), target->directory());
+    return make_error(EIO, "the entry {} is damaged: inode={} is {} in directory={}",
+                      quote_bytes(name), target->inode().id(), quote_bytes(target->name()),
+                      target->directory());
   }
   entry.target = std::move(*target);
   return entry;
@@ -350,7 +353,8 @@ Result<bool> DirectoryTree::is_obsolete_entry(const std::string& key, InodeId in
 
 // The directory's counts exclude the entry already.
 void DirectoryTree::delete_obsolete_entry(const std::string& key) {
-  spdlog::warn("deleting the directory entry {:?} again, which damage in etcd has revived", key);
+  spdlog::warn("deleting the directory entry {} again, which damage in etcd has revived",
+               quote_bytes(key));
   state_.delete_record(key);
 }
 

@@ -4,6 +4,7 @@
 
 #include "manager/service/storage/keys.h"
 #include "shared/cluster/file_layout.h"
+#include "shared/common/escape.h"
 #include "shared/common/test_hooks.h"
 #include "shared/placement/layout_planner.h"
 #include "shared/protocol/conversions.h"
@@ -48,7 +49,8 @@ metadata::TombstoneRecord make_tombstone_record(const ClusterMap& map, InodeId f
 
 Status check_unsealed(const metadata::InodeRecord& record) {
   if (!record.inode().is_sealed()) return {};
-  return make_error(EPERM, "{:?} (inode={}) is sealed", record.name(), record.inode().id());
+  return make_error(EPERM, "{} (inode={}) is sealed", quote_bytes(record.name()),
+                    record.inode().id());
 }
 
 bool can_act_as_owner(const wire::NamespaceRequest& request, const wire::Inode& inode) {
@@ -59,7 +61,8 @@ bool can_act_as_owner(const wire::NamespaceRequest& request, const wire::Inode& 
 Status check_unprotected(const metadata::InodeRecord& record) {
   SEAMFS_RETURN_IF_ERROR(check_unsealed(record));
   if (!record.inode().is_protected()) return {};
-  return make_error(EPERM, "{:?} (inode={}) is protected", record.name(), record.inode().id());
+  return make_error(EPERM, "{} (inode={}) is protected", quote_bytes(record.name()),
+                    record.inode().id());
 }
 
 void InodeTable::load_orphan(const metadata::OrphanRecord& record) {

@@ -7,6 +7,7 @@
 #include "manager/service/files/audit_log.h"
 #include "manager/service/files/file_measurement.h"
 #include "manager/service/storage/keys.h"
+#include "shared/common/escape.h"
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
 
@@ -108,8 +109,8 @@ Result<wire::NamespaceReply> ReservationTable::reserve_space(const wire::Namespa
   if (is_new && added_bytes == 0) return wire::NamespaceReply();
   const uint64_t free_bytes = compute_unreserved_capacity().free_bytes;
   if (added_bytes > free_bytes) {
-    return make_error(ENOSPC, "cannot reserve {} more bytes for {:?}: {} are free and not reserved",
-                      added_bytes, *path, free_bytes);
+    return make_error(ENOSPC, "cannot reserve {} more bytes for {}: {} are free and not reserved",
+                      added_bytes, quote_bytes(*path), free_bytes);
   }
   if (is_new && reservations_.size() >= kMaxReservationCount) {
     return make_error(ENOSPC, "{} files have a reservation, which is the limit",
@@ -138,8 +139,8 @@ Result<wire::NamespaceReply> ReservationTable::unreserve_space(const wire::Names
   const auto path = inodes_.find_path(*file);
   SEAMFS_RETURN_IF_ERROR(path);
   if (file->inode().is_protected() && !call.actor().is_admin()) {
-    return make_error(EACCES, "{:?} is protected, so this needs the admin certificate (admin.toml)",
-                      *path);
+    return make_error(EACCES, "{} is protected, so this needs the admin certificate (admin.toml)",
+                      quote_bytes(*path));
   }
   release_reservation(call.inode());
   append_audit_event(state_, {"unreserve", &call.actor(), call.inode(), *path});

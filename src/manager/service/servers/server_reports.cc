@@ -1,6 +1,7 @@
 // The part of ServerRegistry that describes the servers to clients and operators.
 #include "manager/service/servers/server_registry.h"
 #include "shared/cluster/statistics.h"
+#include "shared/common/escape.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs {
@@ -34,9 +35,9 @@ void ServerRegistry::fill_status(wire::ClusterStatus& status) const {
   demotions_.fill_status(status);
   if (const auto shortfall = find_rebuild_shortfall(state_.map, make_space_table())) {
     status.add_warnings(fmt::format(
-        "if failure domain {:?} is lost, the others lack the space to rebuild its data: add a "
+        "if failure domain {} is lost, the others lack the space to rebuild its data: add a "
         "server, or delete {:.2f} GB of files",
-        shortfall->host, static_cast<double>(shortfall->file_bytes) / 1e9));
+        quote_bytes(shortfall->host), static_cast<double>(shortfall->file_bytes) / 1e9));
   }
   if (!servers_.empty() && !is_in_contact_with_most_servers()) {
     status.add_problems(
@@ -128,19 +129,20 @@ void ServerRegistry::fill_disk_status(const Server& server, wire::ClusterStatus&
     } else if (is_down_but_running(id)) {
       status.add_problems(fmt::format(
           "server {} reaches the manager but does not answer the other servers in time: check its "
-          "network link and CPU load, and then its disk {:?}",
-          get_server_id(id), target.record.directory()));
+          "network link and CPU load, and then its disk {}",
+          get_server_id(id), quote_bytes(target.record.directory())));
     } else if (target.is_running) {
       status.add_problems(fmt::format(
-          "server {} reaches the manager but its disk {:?} completes no operation: check that disk",
-          get_server_id(id), target.record.directory()));
+          "server {} reaches the manager but its disk {} completes no operation: check that disk",
+          get_server_id(id), quote_bytes(target.record.directory())));
     }
   }
   if (is_unresponsive(server)) return;
   for (const wire::TargetReport& report : server.unknown_failed_disks) {
     status.add_warnings(fmt::format(
-        "server {} cannot use data directory {:?} ({:?}): correct that and restart the server",
-        server.get_process_record().target().server(), report.directory(), report.failure()));
+        "server {} cannot use data directory {} ({}): correct that and restart the server",
+        server.get_process_record().target().server(), quote_bytes(report.directory()),
+        quote_bytes(report.failure())));
   }
 }
 
