@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "shared/common/failure_timeouts.h"
 #include "shared/common/types.h"
 #include "shared/placement/stripe_set_planner.h"
 
@@ -23,6 +24,7 @@ struct ManagerOptions {
   Duration session_hard_timeout = std::chrono::seconds(120);
   // A server that has been down for this long is replaced from the remaining ones.
   Duration replacement_timeout = std::chrono::seconds(60);
+  FailureTimeouts failure_timeouts;
   uint64_t cache_bytes = 64 * kMiB;                    // For inodes and directory entries.
   FeatureSet supported_features = kSupportedFeatures;  // Tests of upgrades reduce it.
   Duration trash_retention{};                          // For which a deleted file can be restored.

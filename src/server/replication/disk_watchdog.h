@@ -4,12 +4,15 @@
 #include <utility>
 
 #include "server/store/store.h"
+#include "shared/common/failure_timeouts.h"
 
 namespace seamfs::replication {
 
 // Tells a hung disk from one with a long queue.
 class DiskWatchdog {
  public:
+  explicit DiskWatchdog(FailureTimeouts timeouts) : timeouts_(timeouts) {}
+
   // `elapsed` is the time for which this process has run since the previous call. An operation is
   // also old after a pause of the process, so only that time counts.
   bool detect_stall(const StoreStatistics& statistics, Duration elapsed) {
@@ -20,8 +23,8 @@ class DiskWatchdog {
     // Concurrent writes share the disk, so all of them may complete only at the end.
     const auto concurrent_mib =
         static_cast<int64_t>(std::min(statistics.pending_bytes, kMaxConcurrentBytes) / kMiB);
-    return stall_time_ > kStallTimeout + concurrent_mib * kTimeoutPerMib ||
-           pending_time_ > kReadTimeout;
+    return stall_time_ > timeouts_.extend(kStallTimeout + concurrent_mib * kTimeoutPerMib) ||
+           pending_time_ > timeouts_.extend(kReadTimeout);
   }
 
  private:
@@ -31,6 +34,7 @@ class DiskWatchdog {
   // For reads, which may wait behind writes that keep completing.
   static constexpr Duration kReadTimeout = std::chrono::seconds(60);
 
+  const FailureTimeouts timeouts_;
   uint64_t write_count_ = 0;
   Duration pending_time_{};
   Duration stall_time_{};  // With an operation pending and no write completed.

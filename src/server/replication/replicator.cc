@@ -19,7 +19,7 @@ class ReplicaTable {
  public:
   ReplicaTable(Replicator::Dependencies dependencies, MemberId self, TimePoint start_time)
       : accepted_connections_(dependencies.network, self),
-        monitor_(dependencies.runtime, dependencies.network, self,
+        monitor_(dependencies.runtime, dependencies.network, self, dependencies.failure_timeouts,
                  {.send_to_manager = dependencies.send_to_manager,
                   .handle_suspicion = [this](TargetId target) { channels_.disconnect(target); },
                   .handle_lease_change = [this] { reconcile_primaries(); },
@@ -233,7 +233,7 @@ class ReplicaTable {
   GroupReporter reporter_{context_};
   const OutstandingLease earlier_process_lease_;
   std::map<GroupId, Replica> replicas_;
-  DiskWatchdog disk_watchdog_;
+  DiskWatchdog disk_watchdog_{context_.failure_timeouts};
   Timer tick_timer_;
   uint64_t started_scrub_count_ = 0;
   bool has_format_3_ = context_.map.is_enabled(kFormat3Feature);

@@ -5,6 +5,7 @@
 
 #include "server/store/store.h"
 #include "shared/cluster/cluster_map.h"
+#include "shared/common/failure_timeouts.h"
 #include "shared/common/runtime.h"
 #include "shared/protocol/network.h"
 
@@ -22,6 +23,7 @@ class Replicator {
     Store& store;  // Open.
     const ClusterMap& map;
     TargetId target = 0;
+    FailureTimeouts failure_timeouts;
     // Sends a FailureReport or InSyncRequest. May lose it.
     std::function<void(wire::ManagerRequest)> send_to_manager;
     // is_serving() has become true for the group.

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "server/fragments/maintenance/collection_options.h"
+#include "shared/common/failure_timeouts.h"
 #include "shared/common/types.h"
 
 namespace seamfs {
@@ -21,6 +22,7 @@ struct ServerOptions {
   Duration heartbeat_interval = std::chrono::milliseconds(500);
   // A session that owes a callback receipt or a lease report for this long is reported (L5).
   Duration callback_timeout = std::chrono::seconds(10);
+  FailureTimeouts failure_timeouts;
   CollectionOptions collection;
 };
 

@@ -53,6 +53,7 @@ Status Target::start_serving() {
       .store = store_,
       .map = manager_.get_map(),
       .target = id_,
+      .failure_timeouts = options_.failure_timeouts,
       .send_to_manager =
           [this](wire::ManagerRequest request) { manager_.send(std::move(request)); },
       .handle_group_serving = [this](GroupId group) { primary_->handle_group_serving(group); },

@@ -112,8 +112,8 @@ wire::TargetReport TargetHandle::make_report() const {
   report.set_directory(disk_.directory);
   if (is_opening()) {
     report.set_state(wire::TargetReport::OPENING);
-  } else if (failure_ ||
-             pending_interval_count_ * options_.heartbeat_interval > kUnresponsiveTimeout) {
+  } else if (failure_ || pending_interval_count_ * options_.heartbeat_interval >
+                             options_.failure_timeouts.extend(kUnresponsiveTimeout)) {
     report.set_state(wire::TargetReport::FAILED);
     report.set_failure(failure_ ? failure_->message : "it is blocked");
   }

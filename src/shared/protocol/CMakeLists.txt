@@ -9,6 +9,8 @@ foreach(proto_file ${proto_files})
             ${proto_file}
     DEPENDS ${proto_files})
   target_sources(seamfs_protocol PRIVATE ${output}.cc)
+  list(APPEND generated_headers ${output}.h)
 endforeach()
+add_custom_target(seamfs_generated_headers DEPENDS ${generated_headers})
 file(MAKE_DIRECTORY ${CMAKE_BINARY_DIR}/generated)
 target_include_directories(seamfs_protocol SYSTEM PUBLIC ${CMAKE_BINARY_DIR}/generated)

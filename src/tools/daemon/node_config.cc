@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "shared/config/failure_settings.h"
 #include "shared/config/setting_bounds.h"
 #include "shared/config/transport_settings.h"
 
@@ -25,6 +26,7 @@ void read_server_config(SettingsReader& settings, ServerConfig& config) {
     settings.reject("data_directories",
                     fmt::format("must have 1 to {} entries", kMaxDisksPerServer));
   }
+  server.failure_timeouts = read_failure_timeouts(settings);
 
   StoreOptions& store = config.store;
   store.cluster_id = settings.get_string("cluster_id");
@@ -84,6 +86,7 @@ void read_manager_config(SettingsReader& settings, ManagerConfig& config) {
                            manager.session_hard_timeout / std::chrono::seconds(1)));
   manager.replacement_timeout = std::chrono::seconds(
       settings.get_integer("replacement_timeout_s", setting_bounds::kReplacementTimeoutSeconds));
+  manager.failure_timeouts = read_failure_timeouts(settings);
   manager.trash_retention = std::chrono::seconds(
       settings.get_integer("trash_retention_s", setting_bounds::kTrashRetentionSeconds,
                            setting_bounds::kDefaultTrashRetentionSeconds));

@@ -158,6 +158,9 @@ class ClusterFileWriter {
     table.insert("metrics_address", format_address(node.metrics_host, node.metrics_port));
     SEAMFS_RETURN_IF_ERROR(add_certificate("seamfs", {node.name, role, {node.host}},
                                            directory_ / node.name, "tls", table));
+    table.insert("min_failure_timeout_s",
+                 spec_.failure_timeouts.min_timeout / std::chrono::seconds(1));
+    table.insert("demote_slow_servers", spec_.failure_timeouts.demotes_slow_servers);
     return write_toml_file(directory_ / node.name / "node.toml", table);
   }
 

@@ -7,6 +7,7 @@
 #include "manager/service/options.h"
 #include "shared/cluster/cluster_map.h"
 #include "shared/common/escape.h"
+#include "shared/config/failure_settings.h"
 #include "shared/config/setting_bounds.h"
 #include "shared/config/settings_reader.h"
 
@@ -34,6 +35,7 @@ class SpecParser {
     spec_.replacement_timeout_s =
         settings.get_integer("replacement_timeout_s", setting_bounds::kReplacementTimeoutSeconds,
                              defaults.replacement_timeout / kSecond);
+    spec_.failure_timeouts = read_failure_timeouts(settings);
     spec_.has_stripes = settings.get_boolean("stripes", defaults.stripes.is_enabled);
     spec_.parity_count = settings.get_integer("parity_count", setting_bounds::kParityCount, 0);
     spec_.spare_domain_count =

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "shared/common/failure_timeouts.h"
 #include "shared/common/result.h"
 
 namespace seamfs {
@@ -40,6 +41,7 @@ struct ClusterSpec {
   int64_t session_timeout_s = 0;
   int64_t session_hard_timeout_s = 0;
   int64_t replacement_timeout_s = 0;
+  FailureTimeouts failure_timeouts;
   int64_t parity_count = 0;         // 0: the manager chooses it.
   int64_t spare_domain_count = -1;  // -1: the manager's default.
   int64_t min_stripe_kib = 0;       // 0: the manager chooses it.

@@ -64,6 +64,9 @@ void add_local_command(CLI::App& app) {
   up.add_option("--capacity-mib", arguments->options.capacity_mib, "Space of each new disk")
       ->check(
           CLI::Range(setting_bounds::kCapacityMiB.minimum, setting_bounds::kCapacityMiB.maximum));
+  up.add_option("--set", arguments->options.settings, "A setting of cluster.toml; may be repeated")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
   set_action(up, [arguments]() -> Result<int> {
     SEAMFS_RETURN_IF_ERROR(start_local_cluster(arguments->directory, arguments->options));
     fmt::print("The cluster serves. Cluster file: {}\n",

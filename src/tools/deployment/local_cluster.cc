@@ -105,6 +105,26 @@ Status write_spec_file(const fs::path& path, const LocalClusterOptions& options)
   return write_toml_file(path, spec);
 }
 
+// Leaves cluster.toml unchanged if a setting is invalid.
+Status apply_settings(const fs::path& path, const std::vector<std::string>& settings) {
+  const toml::table old_spec = toml::parse_file(path.string());
+  toml::table spec = old_spec;
+  for (const std::string& setting : settings) {
+    try {
+      for (const auto& [key, value] : toml::parse(setting)) spec.insert_or_assign(key, value);
+    } catch (const toml::parse_error& error) {
+      return make_error(EINVAL, "--set expects KEY=VALUE in TOML syntax: {}", error.description());
+    }
+  }
+  if (spec == old_spec) return {};
+  const fs::path new_path = path.string() + ".new";
+  SEAMFS_RETURN_IF_ERROR(write_toml_file(new_path, spec));
+  const auto loaded_spec = load_cluster_spec(new_path);
+  fs::remove(new_path);
+  SEAMFS_RETURN_IF_ERROR(loaded_spec);
+  return write_toml_file(path, spec);
+}
+
 // Returns the nodes whose name begins with one of `prefixes`.
 Result<std::vector<NodeProcess>> list_nodes(const fs::path& directory,
                                             const std::vector<std::string>& prefixes) {
@@ -166,6 +186,7 @@ Status stop_nodes(const std::vector<NodeProcess>& nodes, int signal_number) {
 Status start_local_cluster(const fs::path& directory, const LocalClusterOptions& options) {
   fs::create_directories(directory);
   SEAMFS_RETURN_IF_ERROR(write_spec_file(directory / "cluster.toml", options));
+  SEAMFS_RETURN_IF_ERROR(apply_settings(directory / "cluster.toml", options.settings));
   const auto spec = load_cluster_spec(directory / "cluster.toml");
   SEAMFS_RETURN_IF_ERROR(spec);
   SEAMFS_RETURN_IF_ERROR(write_cluster_files(*spec, directory, {}));

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "shared/common/result.h"
 
@@ -10,9 +11,10 @@
 // throw std::filesystem::filesystem_error.
 namespace seamfs {
 
-// `server_count` may also grow an existing cluster. The rest apply to a new one.
+// `server_count` and `settings` also change an existing cluster. The rest apply to a new one.
 struct LocalClusterOptions {
   std::optional<int> server_count;
+  std::vector<std::string> settings;  // Lines of cluster.toml, as KEY=VALUE.
   bool encrypt_payload = true;
   uint32_t disk_count = 1;   // Data directories of each server.
   int64_t capacity_mib = 0;  // For each disk. 0: the free space of the file system.

@@ -206,7 +206,7 @@ void ServerRegistry::check_timeouts() {
   update_pinned_targets();
   needs_plan_ |= needs_new_plan(planned_space_, make_space_table());
   const TimePoint now = state_.get_active_time();
-  demotions_.update_targets(now);
+  if (state_.context.options.failure_timeouts.demotes_slow_servers) demotions_.update_targets(now);
   if (timeouts_resume_time_ == TimePoint()) {
     // The first check of a term is late if the leader had to wait for the servers' revisions.
     const bool was_waiting = now.time_since_epoch() > kUnresponsiveTimeout;
@@ -215,7 +215,8 @@ void ServerRegistry::check_timeouts() {
   if (!is_in_contact_with_most_servers()) timeouts_resume_time_ = now + kReconnectTimeout;
   if (now < timeouts_resume_time_) return;
   for (auto& [id, server] : servers_) {
-    Duration timeout = is_disconnected(server) ? kDisconnectedTimeout : kSilenceTimeout;
+    Duration timeout =
+        is_disconnected(server) ? kDisconnectedTimeout : extend_timeout(kSilenceTimeout);
     if (server.connection == 0) timeout = kReconnectTimeout;
     if (get_silence(server) > timeout) mark_down(server, "it sends no heartbeats");
     for (auto& [target_id, target] : server.targets) update_out_state(target);
@@ -464,7 +465,7 @@ bool ServerRegistry::is_majority_silent() const {
     const bool had_recent_contact = server.connection != 0 && silence < kSilenceTimeout;
     if ((!server.is_up() && !had_recent_contact) || server.is_drained) continue;
     ++expected_count;
-    if (silence > kIsolationTimeout) ++silent_count;
+    if (silence > kIsolationTimeout && is_unresponsive(server)) ++silent_count;
   }
   if (expected_count == 0) {
     return !servers_.empty() && state_.get_active_time().time_since_epoch() > kIsolationTimeout;
@@ -482,7 +483,13 @@ bool ServerRegistry::is_disconnected(const Server& server) const {
 }
 
 bool ServerRegistry::is_unresponsive(const Server& server) const {
-  return is_disconnected(server) || get_silence(server) > kUnresponsiveTimeout;
+  const Duration timeout =
+      server.connection == 0 ? kUnresponsiveTimeout : extend_timeout(kUnresponsiveTimeout);
+  return is_disconnected(server) || get_silence(server) > timeout;
+}
+
+Duration ServerRegistry::extend_timeout(Duration timeout) const {
+  return state_.context.options.failure_timeouts.extend(timeout);
 }
 
 }  // namespace seamfs

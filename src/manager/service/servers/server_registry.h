@@ -139,6 +139,7 @@ class ServerRegistry {
   [[nodiscard]] bool has_minority_contact(const std::function<bool(const Server&)>& is_heard) const;
   // True if one server's report may mark another one down (L11).
   [[nodiscard]] bool can_judge_peers() const;
+  [[nodiscard]] Duration extend_timeout(Duration timeout) const;
 
   ControlState& state_;
   std::map<ServerId, Server> servers_;

@@ -29,10 +29,12 @@ constexpr Duration kReportInterval = 300ms;
 
 }  // namespace
 
-PeerMonitor::PeerMonitor(Runtime& runtime, Network& network, MemberId self, Observer observer)
+PeerMonitor::PeerMonitor(Runtime& runtime, Network& network, MemberId self,
+                         FailureTimeouts timeouts, Observer observer)
     : runtime_(runtime),
       network_(network),
       self_(self),
+      timeouts_(timeouts),
       observer_(std::move(observer)),
       dialer_(network, self,
               {.traffic_class = TrafficClass::kControl,
@@ -91,7 +93,8 @@ Duration PeerMonitor::compute_silence_timeout(TargetId target) const {
 }
 
 void PeerMonitor::check_silence(TargetId target, Peer& peer) {
-  const Duration timeout = peer.has_replied ? kSilenceTimeout : kFirstReplyTimeout;
+  const Duration timeout =
+      timeouts_.extend(peer.has_replied ? kSilenceTimeout : kFirstReplyTimeout);
   if (peer.silence < (peer.is_refusing ? kRefusalTimeout : timeout)) return;
   if (!peer.is_suspected) {
     if (!peer.is_refusing && peer.silence < compute_silence_timeout(target)) return;

@@ -5,6 +5,7 @@
 
 #include "server/replication/commit/member_delays.h"
 #include "server/replication/peers/peer_dialer.h"
+#include "shared/common/failure_timeouts.h"
 #include "shared/common/runtime.h"
 
 namespace seamfs::replication {
@@ -32,7 +33,8 @@ class PeerMonitor {
     std::function<void(const wire::PeerHeartbeatReply&)> handle_heartbeat_reply;
   };
 
-  PeerMonitor(Runtime& runtime, Network& network, MemberId self, Observer observer);
+  PeerMonitor(Runtime& runtime, Network& network, MemberId self, FailureTimeouts timeouts,
+              Observer observer);
 
   void set_peers(const PeerTable& peers);
   // This target no longer serves the groups that it lost up to `revision`.
@@ -79,6 +81,7 @@ class PeerMonitor {
   Runtime& runtime_;
   Network& network_;
   const MemberId self_;
+  const FailureTimeouts timeouts_;
   const Observer observer_;
   PeerDialer dialer_;
   std::map<TargetId, Peer> peers_;
