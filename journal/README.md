@@ -1,0 +1,353 @@
+# Journal
+
+Each decision, measurement and bug, with the options that were tried, their numbers and the wrong guesses. An entry describes the
+code of its time, under the names of that time; [the manual](../README.md#documentation) describes today's.
+`scripts/write_journal_index.py` updates this list.
+
+## Decisions
+
+- [What is readable after an accepted loss](decisions/accepted-losses.md)
+- [Recovering every acknowledged change, with a million names](decisions/acknowledged-changes-and-large-namespaces.md)
+- [Bounded work in the store](decisions/bounded-store-work.md)
+- [Placement by capacity, and full disks](decisions/capacity.md)
+- [Certificates that can be limited, revoked and renewed](decisions/certificates.md)
+- [Chunk size](decisions/chunk-size.md)
+- [Client cache: extents instead of pages](decisions/client-cache.md)
+- [Leases for writes with and without a pattern](decisions/client-leases.md)
+- [Size, modification time and growth](decisions/coherent-size.md)
+- [Running CI concurrently](decisions/concurrent-ci.md)
+- [Which disks count as evidence](decisions/disk-evidence.md)
+- [Two members of a group fail together](decisions/double-failures.md)
+- [Payload encryption](decisions/encryption.md)
+- [Transactions through gRPC instead of the JSON gateway](decisions/etcd-grpc.md)
+- [Supervising etcd](decisions/etcd-supervision.md)
+- [Failover timeouts and rebuild throttling](decisions/failover-timeouts.md)
+- [Who changes the in-sync set, and how copies catch up](decisions/group-recovery.md)
+- [Idle connections blocked clients and stopped servers](decisions/idle-connections.md)
+- [Rebuilding a damaged index](decisions/index-rebuild.md)
+- [Fragments on the index members](decisions/index-weights.md)
+- [Inode leases](decisions/inode-leases.md)
+- [The kernel's cached size and pages](decisions/kernel-caches.md)
+- [The primary's lease table](decisions/lease-table.md)
+- [Assumptions about libraries and the kernel](decisions/library-assumptions.md)
+- [Lookups and read-ahead](decisions/lookups-and-read-ahead.md)
+- [Where the manager keeps its state](decisions/manager-state.md)
+- [Metadata backup and recovery](decisions/metadata-backup.md)
+- [Checksums for metadata records](decisions/metadata-checksums.md)
+- [The mount, the C API and the Python package](decisions/mount-and-api.md)
+- [Appends through a mount](decisions/mount-appends.md)
+- [The narrow index](decisions/narrow-index.md)
+- [A file outlives its name on every node](decisions/open-unlinked-files.md)
+- [The default parity count](decisions/parity-count.md)
+- [The library at exit and at fork](decisions/process-exit-and-fork.md)
+- [Protections, the trash and sealed pages](decisions/protections-and-trash.md)
+- [The read path: cold reads, the readers' CPU time and small calls](decisions/read-path.md)
+- [Refused bytes stay in the cache](decisions/refused-bytes.md)
+- [Fan-out or chain replication](decisions/replication-fan-out.md)
+- [Reserved space](decisions/reservations.md)
+- [Copying references in pages](decisions/resync-pages.md)
+- [The rolling upgrade to format 3](decisions/rolling-upgrade.md)
+- [One lock per node instead of shards](decisions/runtime-lock.md)
+- [Sessions without managers, and two time limits](decisions/session-limits.md)
+- [Keeping an absent client's records](decisions/session-suspension.md)
+- [Servers verify a file's layout](decisions/signed-layouts.md)
+- [Detecting slow targets](decisions/slow-targets.md)
+- [One commit for each stripe](decisions/spans.md)
+- [Copies must keep missing records as holes](decisions/sparse-copies.md)
+- [The store's log and index](decisions/storage-layout.md)
+- [The store's write path](decisions/storage-write-path.md)
+- [Queues, retries and batches on the stripe path](decisions/stripe-back-pressure.md)
+- [CPU time on the stripe path](decisions/stripe-byte-path.md)
+- [Collecting stripes without slowing a survey](decisions/stripe-collection.md)
+- [Stripes: where the built design differs from the plan](decisions/stripe-design.md)
+- [One stripe maintainer](decisions/stripe-maintainer.md)
+- [Repair of stripes](decisions/stripe-repair.md)
+- [Holes and the end of the file](decisions/tail-lease.md)
+- [The disk as the unit of storage](decisions/targets.md)
+- [Verified index scans](decisions/verified-scans.md)
+- [Eager or batched write-back](decisions/write-back.md)
+- [Learning write patterns](decisions/write-patterns.md)
+
+## Measurements
+
+- [Applications beside CephFS](measurements/applications-beside-cephfs.md)
+- [Baseline](measurements/baseline.md)
+- [One server with eight disks, and 24 GB/s](measurements/core-scaling.md)
+- [What the fixes of 0.3.0 cost a survey](measurements/cost-of-the-fixes.md)
+- [CPU time per record, with the disk out of the way](measurements/cpu-per-record.md)
+- [The virtual disk's throttle, and fair comparisons on it](measurements/disk-throttle.md)
+- [Measurements of 0.1.0](measurements/earlier-measurements.md)
+- [Independent audit of 0.3.0](measurements/final-audit.md)
+- [The customer's 2 TB survey with stripes](measurements/fleet-2tb-stripes.md)
+- [Series on 24 and 40 machines](measurements/fleet-40-servers.md)
+- [Many machines with three replicas (0.1.0)](measurements/fleet-replicas.md)
+- [Spans on 24 and 80 machines](measurements/fleet-spans.md)
+- [Stripes on 6 to 160 machines](measurements/fleet-stripes.md)
+- [From 6 to 320 servers](measurements/fleet.md)
+- [Measurements of 0.2.0](measurements/measurements-0.2.0.md)
+- [One machine with three replicas (0.1.0)](measurements/one-machine-replicas.md)
+- [The cost of a hot primary, and CPU time with spans](measurements/primary-cost.md)
+- [The rate of stripe repair](measurements/repair-rate.md)
+- [Making 100,000 seeds pass in each mode](measurements/seed-sweeps.md)
+- [What the first seed sweeps with stripes found](measurements/stripe-sweeps.md)
+- [The survey's speed against the baseline](measurements/survey-speed.md)
+- [Wake-ups and cache misses in the servers](measurements/wake-ups-and-cache-misses.md)
+- [The tail of `write`](measurements/write-latency.md)
+
+## Bugs: certificates
+
+- [A client named `server-room` counted as a server](bugs/certificates/client-named-like-a-server.md)
+- [A client changed the files of another installation](bugs/certificates/client-of-another-installation.md)
+- [A client stayed read-only after its certificate was restored](bugs/certificates/client-stays-read-only.md)
+- [A disk of another installation was accepted](bugs/certificates/disk-of-another-installation.md)
+- [Exchanged addresses erased stripes](bugs/certificates/exchanged-addresses.md)
+- [A mount with admin.toml hung](bugs/certificates/mount-with-admin-certificate.md)
+- [After a renewal, `revoke` acted on the wrong certificate](bugs/certificates/revocation-after-a-renewal.md)
+- [`revoke` reports success for a manager's serial number](bugs/certificates/revocation-of-a-manager-serial.md)
+- [A wrong certificate file stopped a running server](bugs/certificates/wrong-certificate-stops-a-server.md)
+
+## Bugs: libraries
+
+- [`seamfs_chown` undid another node's change](bugs/libraries/chown-reverts-other-changes.md)
+- [The requests of an `O_SYNC` batch showed success after a failed sync](bugs/libraries/failed-sync-of-a-batch.md)
+- [The library ignored the umask](bugs/libraries/ignored-umask.md)
+- [An infinite timeout raised `OverflowError` in Python](bugs/libraries/infinite-timeout-overflows.md)
+- [`seamfs_lstat` refused a link with a trailing slash](bugs/libraries/lstat-with-trailing-slash.md)
+- [OpenSSL was cleaned up before the last writes at exit](bugs/libraries/openssl-cleanup-at-exit.md)
+- [`pread_wait` timed out on saved bytes](bugs/libraries/pread-wait-of-saved-bytes.md)
+- [Python: the position in mode a](bugs/libraries/python-append-position.md)
+- [`pwrite_batch` stored a generator's last record at every offset](bugs/libraries/python-batch-reused-buffer.md)
+- [Client.close() dropped a wrapper's bytes](bugs/libraries/python-buffered-write-during-close.md)
+- [`Client.close()` beside `open()` crashed the interpreter](bugs/libraries/python-close-beside-open.md)
+- [Python: a close in a signal handler, or after Ctrl-C, hung](bugs/libraries/python-close-in-signal-handler.md)
+- [Make a concurrent Python close wait for the first](bugs/libraries/python-concurrent-close.md)
+- [Python dropped the last writes at exit](bugs/libraries/python-exit-drops-writes.md)
+- [Make gather_saved wait if timeout is None](bugs/libraries/python-gather-saved-holes.md)
+- [After Ctrl-C, a confirmed append was dropped](bugs/libraries/python-interrupt-drops-next-append.md)
+- [Ctrl-C in a text write drops earlier text](bugs/libraries/python-interrupt-drops-pending-text.md)
+- [Ctrl-C made a buffered append appear twice](bugs/libraries/python-interrupt-repeats-append.md)
+- [A wrapper counts as closed before its bytes are saved](bugs/libraries/python-wrapper-closed-before-its-save.md)
+- [Restore checks the user of the connection](bugs/libraries/restore-after-seteuid.md)
+- [Fatal signals that did not end a blocked call](bugs/libraries/signals-that-dump-core.md)
+- [Bytes in a stdio buffer are not saved at exit](bugs/libraries/stdio-buffer-at-exit.md)
+- [`pthread_cancel` in a call aborted the process](bugs/libraries/thread-cancellation.md)
+- [A Python worker that a thread has forked loses late writes](bugs/libraries/worker-forked-by-a-thread.md)
+
+## Bugs: metadata
+
+- [A blank server that started first blocked a recovery and stopped the clients](bugs/metadata/blank-server-before-recovery.md)
+- [etcd never started on a starved machine](bugs/metadata/cold-start-on-a-starved-machine.md)
+- [etcd's certificate expired without a warning](bugs/metadata/etcd-certificate-expires-unnoticed.md)
+- [Two managers on each other's etcd directories have no stable leader](bugs/metadata/exchanged-etcd-directories.md)
+- [An etcd directory of another installation](bugs/metadata/foreign-etcd-directory.md)
+- [Timeouts against a large etcd database](bugs/metadata/large-etcd-database.md)
+- [Recognizing an old etcd state after the cluster has resumed](bugs/metadata/late-revision-reports.md)
+- [A layout that was derived without some disks stayed wrong](bugs/metadata/layout-from-missing-disks.md)
+- [`local up` returned before the third etcd member](bugs/metadata/local-up-before-etcd.md)
+- [An MTU mismatch on the leading manager's link stops all managers](bugs/metadata/mtu-mismatch-at-the-leader.md)
+- [A recovery from an old file overwrote newer backups](bugs/metadata/old-backup-file.md)
+- [The member with the only etcd log stopped before its peers could join](bugs/metadata/only-etcd-log-stops-too-early.md)
+- [A new manager trusted an outdated set of open files](bugs/metadata/outdated-saved-open-files.md)
+- [An old quorum beside a paused etcd member](bugs/metadata/paused-etcd-member.md)
+- [A recovery adds removed servers to a stripe set](bugs/metadata/recovery-adds-removed-servers-to-a-stripe-set.md)
+- [A client read old bytes after a recovery with a lowered session timeout](bugs/metadata/recovery-after-a-lowered-session-timeout.md)
+- [A recovery from a file claims changes that it lacks](bugs/metadata/recovery-from-a-file-claims-exactness.md)
+- [A recovery left a running server marked as removed](bugs/metadata/recovery-leaves-a-running-server-removed.md)
+- [A recovery restored a deleted name and lifted a protection](bugs/metadata/recovery-restores-deleted-name.md)
+- [A second recovery from a file ranked it wrongly](bugs/metadata/repeated-recovery.md)
+- [Seed 73005055 made no progress after three of six servers were destroyed](bugs/metadata/seed-waits-for-remove-server.md)
+- [Status was Healthy while both standby managers hung](bugs/metadata/status-ignores-hung-managers.md)
+- [A recovery applied a finished truncate again](bugs/metadata/truncate-repeated-after-a-recovery.md)
+- [A truncate stayed partly applied after a recovery](bugs/metadata/truncation-partly-applied-after-recovery.md)
+- [Two empty etcd members elect each other](bugs/metadata/two-empty-etcd-members.md)
+- [A running etcd member without its manager](bugs/metadata/unsupervised-etcd-member.md)
+
+## Bugs: mount
+
+- [An append after a short append](bugs/mount/append-after-a-short-append.md)
+- [An append landed on a lost record](bugs/mount/append-after-an-accepted-loss.md)
+- [Large appends stall beside page reads and truncates](bugs/mount/append-beside-page-reads.md)
+- [An append erased an unreported loss](bugs/mount/append-erases-an-unreported-loss.md)
+- [An untraced append to a wholly lost file starts at offset 1](bugs/mount/append-flag-after-a-total-loss.md)
+- [An append through a failed handle returns an error but is saved](bugs/mount/append-through-a-failed-handle.md)
+- [An append that fails with `ENOSPC` is saved later](bugs/mount/failed-append-saved-later.md)
+- [A mount process that is killed while it drops pages never exits](bugs/mount/killed-mount-never-exits.md)
+- [A killed `unlink` or `rename` removed a file that was saved later](bugs/mount/killed-removal-erases-later-write.md)
+- [A killed process's write landed after its lock had ended](bugs/mount/killed-write-after-unlock.md)
+- [A late release dropped the lock of a newer handle](bugs/mount/late-release-drops-lock.md)
+- [A lock makes `fstat` of a truncated file fail without managers](bugs/mount/lock-makes-fstat-fail-without-managers.md)
+- [Lock waiters take all workers of a mount](bugs/mount/lock-waiters-take-all-workers.md)
+- [Locks outlived their process at the limit of ranges](bugs/mount/locks-outlive-their-process.md)
+- [sendfile returned zeros beyond a truncate](bugs/mount/page-read-before-a-setattr-reply.md)
+- [A pause of the mount process ended a large append](bugs/mount/paused-mount-ends-an-append.md)
+- [Splices, mappings and asynchronous reads end at a stale size](bugs/mount/reads-at-a-stale-size.md)
+- [A refused read lock downgraded the caller's write lock](bugs/mount/refused-lock-downgrades.md)
+- [An append failed with `ENOSPC` although bytes of it were saved](bugs/mount/retried-append-stored-twice.md)
+- [`sendfile` reports the end of the file at lost bytes](bugs/mount/sendfile-after-an-accepted-loss.md)
+- [Splices returned zeros beside an append after another node's truncate](bugs/mount/short-page-read-beside-an-append.md)
+- [A zeroed tail, then SIGBUS, beside a local writer](bugs/mount/size-ahead-of-the-kernel.md)
+- [lseek and fstat needed the managers](bugs/mount/size-behind-the-root-lock.md)
+- [Slow replies ended the wait for the inode after a lock](bugs/mount/slow-replies-end-the-wait-after-a-lock.md)
+- [A deleted lock file has two holders](bugs/mount/stale-link-count-after-a-lock.md)
+- [syncfs saves nothing on a default mount](bugs/mount/syncfs-saves-nothing.md)
+- [A truncate and a page read wait for each other](bugs/mount/truncate-beside-page-reads.md)
+- [A truncate between two pieces of an append](bugs/mount/truncate-inside-an-append.md)
+- [A lazily unmounted process unmounted its successor](bugs/mount/unmount-of-the-next-mount.md)
+- [RWF_APPEND at a stale size](bugs/mount/uring-append-into-a-hole.md)
+- [A withdrawn append left a torn record](bugs/mount/withdrawn-append-leaves-a-torn-record.md)
+
+## Bugs: namespace
+
+- [An absent writer's earlier write supersedes `utimens`](bugs/namespace/absent-writer-supersedes-utimens.md)
+- [A concurrent chmod cancelled the removal of set-ID bits](bugs/namespace/chmod-cancels-a-set-id-removal.md)
+- [chmod restores a replaced mtime](bugs/namespace/chmod-restores-a-future-mtime.md)
+- [open(O_CREAT) failed with ESTALE](bugs/namespace/create-beside-unlink.md)
+- [`flock` of a directory is local to its mount](bugs/namespace/directory-flock-is-local.md)
+- [ESTALE after another node has moved a directory](bugs/namespace/estale-after-a-directory-move.md)
+- [ESTALE while another node rotates a directory](bugs/namespace/estale-beside-a-directory-rotation.md)
+- [getcwd keeps the old path after another node's rename](bugs/namespace/getcwd-after-a-remote-rename.md)
+- [getcwd fails in a directory that was moved from a busy parent](bugs/namespace/getcwd-fails-in-a-moved-directory.md)
+- [A late save changes no modification time](bugs/namespace/late-save-keeps-the-modification-time.md)
+- [A recovery revived the name of a deleted open file](bugs/namespace/name-of-a-deleted-open-file.md)
+- [`..` of a directory that another node has moved](bugs/namespace/parent-of-a-moved-directory.md)
+- [A truncate does not confirm the size of a protected file](bugs/namespace/protected-file-after-an-accepted-loss.md)
+- [A renamed directory lists as empty](bugs/namespace/renamed-directory-lists-as-empty.md)
+- [GNU tar under another name](bugs/namespace/renamed-tar.md)
+- [A seal that waited for space blocked `stat`](bugs/namespace/seal-blocks-size-queries.md)
+- [`seal --check` sealed a file with holes](bugs/namespace/seal-check-beside-writers.md)
+- [`seekdir` skipped names](bugs/namespace/seekdir-skips-names.md)
+- [Set-ID bits survive another user's write](bugs/namespace/set-id-bits-survive-a-write.md)
+- [Set-ID bits survived a write through a descriptor that root had opened](bugs/namespace/set-id-bits-survive-on-a-descriptor-of-root.md)
+- [The removal of set-ID bits undid a concurrent chmod](bugs/namespace/set-id-removal-undoes-a-chmod.md)
+- [A shrink of a protected file returned 0 and did nothing](bugs/namespace/shrink-of-a-protected-file.md)
+- [Ownership was checked against outdated inodes](bugs/namespace/stale-ownership-checks.md)
+- [A descriptor that was opened during a seal missed later growth](bugs/namespace/stale-size-after-unseal.md)
+- [A stall of 2 s fails a lookup of a moved directory](bugs/namespace/stall-fails-a-lookup-of-a-moved-directory.md)
+- [Two mounts both succeed in one rename](bugs/namespace/two-renames-succeed.md)
+
+## Bugs: replication
+
+- [Replicas diverged after a primary adopted a newer chunk version](bugs/replication/adopted-chunk-version.md)
+- [The list of affected files stopped at 256 and claimed to be complete](bugs/replication/affected-files-stop-at-256.md)
+- [Clients served outdated bytes after lost disks had returned](bugs/replication/cache-after-accepted-loss.md)
+- [A group of two waited if its newer copy had a corrupt chunk](bugs/replication/corrupt-chunk-in-a-group-of-two.md)
+- [A handover lost the finding that replicas differ](bugs/replication/finding-lost-at-a-handover.md)
+- [`holes` called a file complete whose stripes were collected](bugs/replication/holes-after-a-group-loss.md)
+- [`holes` and `seal --check` pass a record that is corrupt on all replicas](bugs/replication/holes-passes-a-corrupt-record.md)
+- [A server that was down missed a scrub](bugs/replication/missed-scrub.md)
+- [A drain deleted the intact replicas of reported files](bugs/replication/moves-of-differing-replicas.md)
+- [A read waited for all queued repairs](bugs/replication/read-behind-queued-repairs.md)
+- [The documented repair of differing replicas did not repair them](bugs/replication/repair-of-differing-replicas.md)
+- [Replicas that were damaged in different extents](bugs/replication/replicas-damaged-in-different-extents.md)
+- [A resync dropped lost bytes of a chunk that had changed](bugs/replication/resync-drops-bytes-of-a-changed-chunk.md)
+- [A resync skipped writes to a chunk that the backup had kept](bugs/replication/resync-skips-writes-to-a-kept-chunk.md)
+- [Restarts deleted the last copies of a chunk that a primary had lost](bugs/replication/resync-spreads-a-lost-chunk.md)
+- [A resync undid a completed truncate](bugs/replication/resync-undoes-a-truncate.md)
+- [`salvage --all` fails above 2,000 files of uncertain layout](bugs/replication/salvage-all-file-limit.md)
+- [A scrub without the differing member cleared its finding](bugs/replication/scrub-without-a-member-clears-its-finding.md)
+- [A truncate during a resync made a backup drop a lost reference](bugs/replication/truncate-during-a-resync-drops-a-lost-reference.md)
+- [A truncate in thousands of groups never ended](bugs/replication/truncate-in-thousands-of-groups.md)
+
+## Bugs: servers
+
+- [A demoted disk throttled a cluster of four servers](bugs/servers/demoted-disk-among-four.md)
+- [A short failure of a whole disk cost it its log](bugs/servers/disk-failure-ends-during-replay.md)
+- [A blocked drain advised deleting an intact file](bugs/servers/drain-advice-omits-accept-loss.md)
+- [A drain left the fragments of a lost group's stripes behind](bugs/servers/drain-after-a-lost-group.md)
+- [A drain left the fragments of lost stripes behind](bugs/servers/drain-after-an-accepted-loss.md)
+- [A pending drain blocked `accept-loss`](bugs/servers/drain-blocks-accept-loss.md)
+- [A blocked drain completed when its server stayed down](bugs/servers/drain-of-a-stopped-server.md)
+- [Another server's disk disabled an intact disk](bugs/servers/foreign-disk-index.md)
+- [Harmless demotion](bugs/servers/harmless-demotion.md)
+- [A disk that hung in a RocksDB flush stopped the other disks](bugs/servers/hung-flush-stops-other-disks.md)
+- [A hung read went unnoticed while other reads completed](bugs/servers/hung-read-beside-other-reads.md)
+- [After a full restart, the loss of one server blocked repair and collection](bugs/servers/later-failure-counts-as-absent-disk.md)
+- [The loss of a rack with most servers stopped half of the groups](bugs/servers/loss-of-a-large-rack.md)
+- [`seamfs maintenance` passed right after other servers had died](bugs/servers/maintenance-beside-silent-servers.md)
+- [Status was healthy while one rack had several of a group's replicas](bugs/servers/maintenance-of-a-rack-with-two-replicas.md)
+- [A new disk inherited the drain of a removed one](bugs/servers/new-disk-inherits-a-drain.md)
+- [A late server stopped the upgrade from format 1](bugs/servers/new-groups-during-an-upgrade-from-format-1.md)
+- [Overload must not look like failure](bugs/servers/overload-cascade.md)
+- [`remove-server` called a dead server up](bugs/servers/remove-server-refuses-a-dead-server.md)
+- [A second process replaced a running server at a manager failover](bugs/servers/second-process-wins-a-failover.md)
+- [A group stalls beside a running drained server](bugs/servers/stalled-group-beside-a-drained-server.md)
+- [Drained servers that stop together](bugs/servers/stopped-drained-servers.md)
+- [One unreadable sector prevented every start](bugs/servers/unreadable-sector-at-start.md)
+- [The upgrade's health check could not pass after a server had been removed](bugs/servers/upgrade-gate-with-a-removed-server.md)
+
+## Bugs: sessions
+
+- [Without managers, one broken link hides a write](bugs/sessions/broken-link-without-managers.md)
+- [A truncate under a lost lock erased the next holder's bytes](bugs/sessions/change-under-a-lost-lock.md)
+- [A client that reaches one server and no manager blocks other nodes](bugs/sessions/client-reaches-one-server-and-no-manager.md)
+- [Concurrent batch writes ended their session](bugs/sessions/concurrent-batches-end-session.md)
+- [`fstat` succeeded on a handle whose session had ended](bugs/sessions/fstat-across-a-session-end.md)
+- [A new primary did not wait for a client that had resumed](bugs/sessions/grace-period-skips-resumed-client.md)
+- [Idle clients that each miss one server block all writers](bugs/sessions/idle-clients-block-writers.md)
+- [ESTALE while the kernel ignored every smaller size](bugs/sessions/ignored-size-replies.md)
+- [A client that reached only the managers kept its locks](bugs/sessions/isolated-lock-holder.md)
+- [A large read ended before an accepted write](bugs/sessions/large-read-ends-at-a-hole.md)
+- [A leading manager that no client reaches does not resign](bugs/sessions/leader-unreachable-for-clients.md)
+- [A lock beyond the maximum file size fails](bugs/sessions/lock-beyond-the-maximum-file-size.md)
+- [A lock holder that misses three servers, but not most, keeps its locks](bugs/sessions/lock-holder-misses-three-servers.md)
+- [A lock test ended an absent writer's session](bugs/sessions/lock-test-ends-session.md)
+- [A loss of refused bytes was forgotten](bugs/sessions/lost-bytes-of-a-closed-file.md)
+- [Another process's overwrite erases the writer's loss report](bugs/sessions/overwrite-erases-the-writers-loss-report.md)
+- [Cached reads of a sparse file made writes fail](bugs/sessions/read-leases-block-writes.md)
+- [A primary without a manager hid a returned client's write](bugs/sessions/returned-client-hidden.md)
+- [A slow path from one primary is no longer bypassed](bugs/sessions/slow-path-from-one-primary.md)
+- [fsync over a slow uplink livelocks](bugs/sessions/slow-uplink-livelock.md)
+- [A truncate that removes no byte erases an unreported loss](bugs/sessions/truncate-erases-an-unreported-loss.md)
+- [A disconnect released locks while a truncate was running](bugs/sessions/truncate-outlives-a-disconnect.md)
+- [A pending truncate outlived its caller's lock](bugs/sessions/truncate-outlives-its-lock.md)
+- [Two broken links hid a write in a small cluster](bugs/sessions/two-broken-links.md)
+- [A waiting read returned a torn record](bugs/sessions/waiting-read-keeps-old-chunk.md)
+- [Reads miss the writes of a client that misses half of the running servers](bugs/sessions/writer-misses-half-of-the-servers.md)
+
+## Bugs: space
+
+- [The list of affected files omitted the trash](bugs/space/affected-files-omit-the-trash.md)
+- [A server that kept restarting purged the trash](bugs/space/crash-loop-purges-the-trash.md)
+- [Small overwrites blocked other writers on a full cluster](bugs/space/crops-hide-enospc.md)
+- [The advice of a waiting drain omitted the trash](bugs/space/drain-advice-omits-the-trash.md)
+- [The trash did not yield to reservations after a drain](bugs/space/drained-server-keeps-the-trash.md)
+- [One full disk blocked the repair of stripes](bugs/space/full-disk-blocks-stripe-repair.md)
+- [Concurrent large appends take reserved space](bugs/space/large-appends-take-a-reservation.md)
+- [An open deleted file counted as free space](bugs/space/open-deleted-file-is-free-space.md)
+- [A partly saved append blocks on full disks](bugs/space/partly-saved-append-blocks-on-full-disks.md)
+- [An absent server purged the trash](bugs/space/reboot-purges-the-trash.md)
+- [A reserved file takes another file's reservation (open)](bugs/space/reserved-file-takes-another-reservation.md)
+- [A refused second process made the manager purge files from the trash](bugs/space/second-process-purges-the-trash.md)
+- [The trash was purged early on four servers](bugs/space/trash-is-purged-early-on-four-servers.md)
+- [The trash purged a file whose size was unknown](bugs/space/trash-purges-lost-file.md)
+- [A truncate inside refused bytes froze the file](bugs/space/truncate-inside-refused-bytes.md)
+- [A truncate of refused bytes waits during an upgrade](bugs/space/truncate-of-refused-bytes-in-an-upgrade.md)
+- [A handle inherited the loss from its own `O_TRUNC`](bugs/space/truncating-open-after-enospc.md)
+- [The loss of one of three servers purged the trash](bugs/space/two-domains-have-no-capacity.md)
+- [A waiting append blocks a reserved file of the same client](bugs/space/waiting-append-blocks-a-reserved-file.md)
+
+## Bugs: stripes
+
+- [Overwrites filled the disks while one server was down](bugs/stripes/absent-backup-stops-collection.md)
+- [A search could miss a reference that arrived during it](bugs/stripes/close-of-several-chunks.md)
+- [Collection deletes a stripe that the backups refer to](bugs/stripes/collection-of-a-stripe-that-backups-refer-to.md)
+- [A column update took healthy servers down](bugs/stripes/column-update-of-a-stripe.md)
+- [`accept-loss` never completed for a lost stripe with dead bytes](bugs/stripes/loss-of-overwritten-stripes.md)
+- [Old copies of disks with fragments](bugs/stripes/old-fragment-disks.md)
+- [A rewrite after an accepted loss outranked returned disks](bugs/stripes/rewrite-after-an-accepted-loss.md)
+
+## Bugs: tests
+
+- [Bounding the checkers' excuses](bugs/tests/checker-excuses.md)
+- [Independent review of the checkers and of the changed tests](bugs/tests/excuse-review.md)
+- [Fault tests on real processes: design and findings](bugs/tests/fault-test-findings.md)
+- [Tests of set-ID bits and moved directories failed after a stall](bugs/tests/mount-tests-depend-on-timeouts.md)
+- [Recovery tests assumed prompt servers and one leading manager](bugs/tests/recovery-tests-assume-timely-nodes.md)
+- [Two errors of the simulated operator](bugs/tests/simulated-operator-errors.md)
+- [The simulator: its model and what it found](bugs/tests/simulator-findings.md)
+- [Tests assumed that one fill leaves a cluster full](bugs/tests/tests-assume-a-full-cluster.md)
+- [Tests injected faults while a server was out of sync](bugs/tests/tests-assume-in-sync-servers.md)
+- [Four tests assumed a fast machine](bugs/tests/tests-assume-timely-steps.md)
+- [Tests failed when machine load caused a demotion](bugs/tests/tests-depend-on-demotions.md)
+- [The test of two destroyed servers failed on a cluster that was not healthy](bugs/tests/two-server-test-without-a-healthy-cluster.md)
+- [Six safety checks had no test](bugs/tests/untested-safety-checks.md)
