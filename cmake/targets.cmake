@@ -42,11 +42,20 @@ endfunction()
 # arguments are its dependencies.
 function(seamfs_add_test name)
   file(GLOB sources CONFIGURE_DEPENDS *_test.cc)
-  add_executable(${name} ${sources} ${PROJECT_SOURCE_DIR}/tests/shared/common/logger_setup.cc)
+  add_executable(${name} ${sources} ${PROJECT_SOURCE_DIR}/tests/shared/common/test_setup.cc)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name} PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   seamfs_use_precompiled_header(${name})
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+endfunction()
+
+# Adds a test that passes if the test `filter` of the GoogleTest program `program` fails while
+# SEAMFS_RULE(`rule`) is false.
+function(seamfs_add_rule_test rule program filter)
+  add_test(NAME ${program}.fails_without_${rule} COMMAND ${program} --gtest_filter=${filter})
+  set_tests_properties(
+    ${program}.fails_without_${rule} PROPERTIES ENVIRONMENT SEAMFS_DISABLED_RULE=${rule}
+                                                PASS_REGULAR_EXPRESSION "1 FAILED TEST")
 endfunction()
 
 # Builds `name`.cc, or `name`_fuzzer.cc, as a libFuzzer target with a short test run. Further

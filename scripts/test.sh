@@ -1,13 +1,34 @@
 #!/usr/bin/env bash
-# Installs the dependencies, builds, and runs the unit, simulation and cluster tests.
-# SEAMFS_TEST_RUNNER=ctest or pytest selects the tests of that runner.
+# Usage: test.sh [PRESET [SUITE...]]
+# Installs the dependencies, builds PRESET (`test`, `asan` or `tsan`), and runs the suites `ctest`,
+# `functional` and `realtime`, one after the other. The defaults are `test` and all suites.
 set -euo pipefail
 cd "$(dirname "$0")/.."
+preset=${1:-test}
+suites=("${@:2}")
+((${#suites[@]} > 0)) || suites=(ctest functional realtime)
+export SEAMFS_BUILD_DIRECTORY=$PWD/build/$preset
 
-scripts/build.sh test
-if [[ ${SEAMFS_TEST_RUNNER:-} != pytest ]]; then
-  scripts/isolate.sh ctest --preset test --parallel "$(nproc)"
+if [[ $preset == test ]]; then
+  worker_count=$(($(nproc) > 3 ? $(nproc) : 0))
+  selection=(tests -m 'not realtime')
+else
+  worker_count=$(($(nproc) > 3 ? $(nproc) / 2 : 0))
+  # The Python interpreter cannot load an instrumented libseamfs.so.
+  selection=(tests/cluster -m 'not realtime and not loads_library')
 fi
-if [[ ${SEAMFS_TEST_RUNNER:-} != ctest ]]; then
-  scripts/pytest.sh
-fi
+unshare --net true 2>/dev/null || worker_count=0  # Each worker needs its own ports.
+pytest=(/usr/bin/python3 -m pytest --durations 10 -p no:cacheprovider)
+
+scripts/build.sh "$preset"
+for suite in "${suites[@]}"; do
+  case $suite in
+    ctest) scripts/isolate.sh ctest --preset "$preset" --parallel "$(nproc)" ;;
+    functional)
+      scripts/isolate.sh --tmpfs "${pytest[@]}" --numprocesses $worker_count "${selection[@]}" ;;
+    realtime) scripts/isolate.sh "${pytest[@]}" tests -m realtime ;;
+    *)
+      echo "unknown suite $suite; expected ctest, functional or realtime" >&2
+      exit 2 ;;
+  esac
+done

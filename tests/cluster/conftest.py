@@ -2,6 +2,7 @@ import contextlib
 import ctypes
 import os
 import subprocess
+import tempfile
 import uuid
 
 import pytest
@@ -20,19 +21,21 @@ def private_network(worker_id):
 
 
 @contextlib.contextmanager
-def manage_cluster(tmp_path_factory):
-    cluster = LocalCluster(tmp_path_factory.mktemp("cluster"))
+def manage_cluster(directory, has_production_timeouts=False):
+    cluster = LocalCluster(directory, has_production_timeouts)
     try:
         yield cluster
     finally:
         cluster.stop()
         cluster.remove_data()
+    failures = cluster.monitor.list_unprovoked_failures()
+    assert not failures, "failures that no test has provoked:\n" + "\n".join(failures)
 
 
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory):
     """A running cluster that tests share. They use distinct paths and inject no faults."""
-    with manage_cluster(tmp_path_factory) as shared_cluster:
+    with manage_cluster(tmp_path_factory.mktemp("cluster")) as shared_cluster:
         shared_cluster.start("--servers", 4)
         yield shared_cluster
 
@@ -60,9 +63,14 @@ def untraced_mounts(cluster, tmp_path_factory):
 
 
 @pytest.fixture
-def private_cluster(tmp_path_factory):
-    """A cluster for one test, which calls its start()."""
-    with manage_cluster(tmp_path_factory) as new_cluster:
+def private_cluster(request, tmp_path_factory):
+    """A cluster for one test, which calls its start(). pyproject.toml describes the markers."""
+    if request.node.get_closest_marker("real_disk"):
+        directory = tempfile.mkdtemp(prefix="cluster", dir=os.environ.get("SEAMFS_DISK_DIRECTORY"))
+    else:
+        directory = tmp_path_factory.mktemp("cluster")
+    is_realtime = request.node.get_closest_marker("realtime") is not None
+    with manage_cluster(directory, is_realtime) as new_cluster:
         yield new_cluster
 
 

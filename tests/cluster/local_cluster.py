@@ -10,12 +10,16 @@ import subprocess
 import time
 from pathlib import Path
 
+from failure_monitor import FailureMonitor
+
 REPOSITORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("SEAMFS_BUILD_DIRECTORY", REPOSITORY / "build" / "test"))
 SEAMFS = BUILD_DIRECTORY / "bin" / "seamfs"
 LIBRARY = BUILD_DIRECTORY / "lib" / "libseamfs.so"
 RECORD_SIZE = 47008
-DEMOTION_MESSAGE = " is demoted because its "
+MANAGERS = ("manager-0", "manager-1", "manager-2")
+# With these, a stall of the test machine is neither a failure nor a reason for a demotion.
+LONG_TIMEOUT_OPTIONS = ("--set", "min_failure_timeout_s=60", "--set", "demote_slow_servers=false")
 
 
 def run_seamfs(*arguments, check=True, timeout=600):
@@ -64,29 +68,36 @@ def pause_processes(process_ids):
             os.kill(process_id, signal.SIGCONT)
 
 
-def remove_demotions(status):
-    """Edits and returns `status`. A loaded machine causes demotions of up to 11 minutes."""
-    status["problems"] = [text for text in status["problems"] if DEMOTION_MESSAGE not in text]
-    for server in status["servers"]:
-        for entry in (server, *server["disks"]):
-            if entry["state"] == "slow":
-                entry["state"] = "up"
-    return status
-
-
 class LocalCluster:
-    def __init__(self, directory):
+    def __init__(self, directory, has_production_timeouts=False):
         self.directory = Path(directory)
         self.client_file = self.directory / "client.toml"
         self.admin_file = self.directory / "admin.toml"
         self._mounts = []
+        self._timeout_options = () if has_production_timeouts else LONG_TIMEOUT_OPTIONS
+        self.monitor = FailureMonitor(self.directory)
 
     def start(self, *options):
         """Runs `seamfs local up` with `options`."""
-        run_seamfs("local", "up", self.directory, *options)
+        # Until all nodes run, the first ones may report the others.
+        self.allow_failures(*(f"server-{index}" for index in range(256)), *MANAGERS)
+        run_seamfs("local", "up", self.directory, *self._timeout_options, *options)
+        if self.is_healthy():
+            self.monitor.scan_logs()
+            self.monitor.faulty_nodes.clear()
+
+    def allow_failures(self, *nodes):
+        """Announces faults of `nodes`. That lasts until start() finds the cluster healthy."""
+        self.monitor.scan_logs()
+        self.monitor.faulty_nodes.update(nodes)
 
     def stop(self):
         self.unmount_all()
+        nodes = [node for node in self.list_nodes() if not node.startswith("etcd")]
+        for node in nodes:
+            if not is_running(self.get_process_id(node)):
+                self.monitor.record_exit(node)
+        self.allow_failures(*nodes)
         run_seamfs("local", "down", self.directory)
 
     def remove_data(self):
@@ -115,6 +126,7 @@ class LocalCluster:
 
     def kill_nodes(self, *nodes):
         """Stops all `nodes` before it kills any, so that none reacts to another's end."""
+        self.allow_failures(*nodes)
         process_ids = [self.get_process_id(node) for node in nodes]
         for signal_number in (signal.SIGSTOP, signal.SIGKILL):
             for process_id in process_ids:
@@ -124,17 +136,8 @@ class LocalCluster:
     def get_status(self):
         return json.loads(run_seamfs("status", self.client_file, "--json", check=False).stdout)
 
-    def get_status_without_demotions(self):
-        return remove_demotions(self.get_status())
-
     def is_healthy(self):
-        """True if `seamfs status` exits with 0, or with 1 only because of demotions."""
-        result = run_seamfs("status", self.client_file, "--json", check=False)
-        if DEMOTION_MESSAGE not in result.stdout:
-            return result.returncode == 0
-        status = remove_demotions(json.loads(result.stdout))
-        has_messages = status["problems"] or status["warnings"]
-        return status["serving"] and status["fully_replicated"] and not has_messages
+        return run_seamfs("status", self.client_file, check=False).returncode == 0
 
     def wait_until_healthy(self):
         wait_until(self.is_healthy)
@@ -155,7 +158,7 @@ class LocalCluster:
 def kill_while_replicated(cluster, select_servers):
     """Kills and returns `select_servers(status)` while each group has three in-sync members.
 
-    Load can change the members at any time, except while all servers are paused.
+    The balancer can start a move at any time, except while all servers are paused.
     """
 
     def get_settled_status():

@@ -267,6 +267,7 @@ def test_server_needs_its_own_valid_certificate(private_cluster):
     for name in ("admin", "manager-0"):
         path = cluster.directory / name / "seamfs.pem"
         assert run_seamfs("revoke", cluster.admin_file, path, check=False).returncode != 0
+    cluster.allow_failures("server-2")
     run_seamfs("revoke", cluster.admin_file, cluster.directory / "server-2" / "seamfs.pem")
     wait_until(lambda: cluster.get_status()["servers"][2]["state"] == "down")
 
@@ -335,5 +336,6 @@ def test_revocation_follows_a_renewal_without_a_restart(private_cluster, tmp_pat
 
         run_seamfs("revoke", cluster.admin_file, cluster.directory / "boat" / "seamfs.pem")
         wait_until(lambda: not list_clients(cluster))
+    cluster.allow_failures("server-0")
     run_seamfs("revoke", cluster.admin_file, cluster.directory / "server-0" / "seamfs.pem")
     wait_until(lambda: not is_running(process_ids[0]))

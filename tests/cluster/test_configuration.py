@@ -151,4 +151,4 @@ def test_newer_disk_format_is_named(tmp_path):
 
 def test_client_certificate_is_refused_for_admin_commands(cluster):
     assert_one_line_error(run_seamfs("drain", cluster.client_file, 0, check=False), "admin")
-    wait_until(lambda: cluster.get_status_without_demotions()["servers"][0]["state"] == "up")
+    wait_until(lambda: cluster.get_status()["servers"][0]["state"] == "up")

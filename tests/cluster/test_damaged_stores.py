@@ -16,6 +16,7 @@ def remove_segments(cluster, server):
             file.truncate(0)  # A running server can otherwise read it through its descriptor.
 
 
+@pytest.mark.real_disk
 def test_all_indexes_are_rebuilt_and_missing_segments_repaired(private_cluster):
     private_cluster.start("--servers", 3)
     run_survey(private_cluster, *KEPT_SURVEY, "--keep")
@@ -31,7 +32,7 @@ def destroy_all_replicas(private_cluster):
     """Returns once `seamfs status` reports the damage on every server."""
     private_cluster.start("--servers", 3)
     run_survey(private_cluster, *KEPT_SURVEY, "--keep")
-    private_cluster.wait_until_healthy()  # A server that has stalled may lack segments until then.
+    private_cluster.wait_until_healthy()
     # The servers would repair each other from their caches, which ends the report within seconds.
     private_cluster.kill_nodes(*SERVERS)
     private_cluster.start()
@@ -50,11 +51,13 @@ def destroy_all_replicas(private_cluster):
     wait_until(is_damage_reported)
 
 
+@pytest.mark.real_disk
 def test_status_reports_segments_that_no_replica_has(private_cluster):
     destroy_all_replicas(private_cluster)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="holes reads only the index")
+@pytest.mark.real_disk
 def test_holes_fails_for_records_that_no_replica_has(private_cluster):
     destroy_all_replicas(private_cluster)
     file = (private_cluster.client_file, "kept", "--header-size", 3600, "--record-size", 47008)

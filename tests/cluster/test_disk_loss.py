@@ -70,7 +70,7 @@ def restart_with_blank_disks(cluster, servers):
 def survey_cluster(private_cluster):
     private_cluster.start("--servers", 3)
     save_range(private_cluster, 0, 4 * MIB)
-    private_cluster.wait_until_healthy()  # A server that has stalled may lack the bytes until then.
+    private_cluster.wait_until_healthy()
     yield private_cluster
     for directory in private_cluster.directory.glob("*/unmounted"):
         shutil.rmtree(directory)

@@ -5,14 +5,16 @@ import re
 import shutil
 import tomllib
 
+import pytest
 from local_cluster import kill_while_replicated, run_seamfs, wait_until
 from test_operations import fetch_metrics, run_survey
 
+pytestmark = pytest.mark.real_disk
 KEPT_SURVEY = ("--file", "/kept", "--writers", 12, "--bytes", "100MB")
 
 
 def list_disks(cluster, server_id):
-    return cluster.get_status_without_demotions()["servers"][server_id]["disks"]
+    return cluster.get_status()["servers"][server_id]["disks"]
 
 
 def list_disk_states(cluster, server_id):
@@ -20,7 +22,6 @@ def list_disk_states(cluster, server_id):
 
 
 def expect_disk_states(cluster, server_id, expected_states):
-    """A disk that is expected "up" must not have failed, but may be down for late heartbeats."""
     failures = [disk["failure"] for disk in list_disks(cluster, server_id)]
     assert list(map(bool, failures)) == [state != "up" for state in expected_states], failures
     wait_until(lambda: list_disk_states(cluster, server_id) == expected_states)
@@ -52,6 +53,7 @@ def test_survey_survives_the_loss_of_one_of_four_disks(private_cluster):
             if list_disks(cluster, 1)[2]["failure"]:
                 return
 
+    cluster.allow_failures("server-1")
     stored_bytes = list_disks(cluster, 1)[2]["statistics"]["stored_bytes"]
     with concurrent.futures.ThreadPoolExecutor() as executor:
         surveys = executor.submit(run_surveys)

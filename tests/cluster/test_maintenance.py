@@ -2,20 +2,10 @@
 
 import re
 
-import pytest
 from local_cluster import run_seamfs, wait_until
 from test_operations import fetch_metrics
 
 SURVEY = ("--file", "/kept", "--writers", 4, "--bytes", "20MB")
-
-
-def start_with_short_replacement_timeout(cluster, *options):
-    cluster.start(*options)
-    cluster.stop()
-    path = cluster.directory / "cluster.toml"
-    path.write_text("replacement_timeout_s = 3\n" + path.read_text())
-    cluster.start()
-    cluster.wait_until_healthy()
 
 
 def run_admin(cluster, command, *arguments):
@@ -23,15 +13,7 @@ def run_admin(cluster, command, *arguments):
 
 
 def get_state(cluster, server_id):
-    return cluster.get_status_without_demotions()["servers"][server_id]["state"]
-
-
-def has_left_groups_after_stall(cluster, server_id):
-    """A draining server that was marked down or demoted does not rejoin its groups."""
-    has_groups = cluster.get_status()["servers"][server_id]["groups"] > 0
-    logs = "".join(path.read_text() for path in cluster.directory.glob("manager-*/log"))
-    messages = (f"of server {server_id} is {state} " for state in ("down", "demoted:"))
-    return not has_groups and any(message in logs for message in messages)
+    return cluster.get_status()["servers"][server_id]["state"]
 
 
 def test_impossible_drain_is_refused(private_cluster):
@@ -50,8 +32,6 @@ def test_drain_that_becomes_impossible_is_reported(private_cluster):
     wait_until(lambda: run_admin(private_cluster, "remove-server", 3).returncode == 0)
     problems = private_cluster.get_status()["problems"]
     result = run_admin(private_cluster, "drain", 2, "--wait")
-    if has_left_groups_after_stall(private_cluster, 2):
-        pytest.skip("server-2 has stalled, which left nothing to drain")
     assert any("cannot complete" in text for text in problems)
     assert result.returncode != 0
 
@@ -60,13 +40,8 @@ def test_one_disk_is_drained_while_its_server_runs(private_cluster):
     private_cluster.start("--servers", 4, "--disks", 2)
     run_seamfs("bench", "survey", private_cluster.client_file, *SURVEY, "--keep")
     run_seamfs("drain", private_cluster.admin_file, 1, "--disk", 0, "--wait")
-
-    def list_states_unless_down():
-        server = private_cluster.get_status_without_demotions()["servers"][1]
-        states = [entry["state"] for entry in (server, *server["disks"])]
-        return "down" not in states and states
-
-    assert wait_until(list_states_unless_down) == ["up", "drained", "up"]
+    server = private_cluster.get_status()["servers"][1]
+    assert [entry["state"] for entry in (server, *server["disks"])] == ["up", "drained", "up"]
     run_seamfs("bench", "survey", private_cluster.client_file, *SURVEY, "--verify")
 
 
@@ -74,7 +49,8 @@ def test_maintenance_defers_the_replacement_and_a_dead_server_is_reported(privat
     def run_maintenance(*arguments):
         return run_admin(private_cluster, "maintenance", *arguments)
 
-    start_with_short_replacement_timeout(private_cluster, "--servers", 6)
+    private_cluster.start("--servers", 6, "--set", "replacement_timeout_s=3")
+    private_cluster.wait_until_healthy()
     wait_until(lambda: run_maintenance(1, "--minutes", 30).returncode == 0)
     assert "server-1 is in maintenance" in run_maintenance(2, "--check").stderr
     assert "server-1 is in maintenance" in run_maintenance(2).stderr
@@ -101,7 +77,7 @@ def test_no_server_is_safe_to_stop_right_after_others_are_killed(private_cluster
     private_cluster.start()
     private_cluster.wait_until_healthy()
     private_cluster.kill_nodes(*(f"server-{index}" for index in range(1, 6)))
-    wait_until(lambda: private_cluster.get_status_without_demotions()["problems"])
+    wait_until(lambda: private_cluster.get_status()["problems"])
     assert "not safe to stop" in run_admin(private_cluster, "maintenance", 0, "--check").stderr
 
 

@@ -9,7 +9,7 @@ import tomllib
 import urllib.request
 
 import pytest
-from local_cluster import DEMOTION_MESSAGE, REPOSITORY, is_running, run_seamfs, wait_until
+from local_cluster import REPOSITORY, is_running, run_seamfs, wait_until
 
 KEPT_SURVEY = ("--file", "/kept", "--writers", 12, "--bytes", "200MB")
 
@@ -66,10 +66,8 @@ def test_status_names_a_dead_server_until_it_has_caught_up(private_cluster):
 
     private_cluster.start_node("server-1")
     result = run_seamfs("status", private_cluster.client_file, "--wait", 90, check=False)
-    messages = re.findall(r"^(?:Problem|Warning): .*", result.stdout, re.MULTILINE)
-    assert all(DEMOTION_MESSAGE in message for message in messages), messages
-    expected_result = (1, "Degraded") if messages else (0, "Healthy")
-    assert (result.returncode, result.stdout.partition(":")[0]) == expected_result
+    assert result.returncode == 0 and result.stdout.startswith("Healthy:"), result.stdout
+    assert not re.search(r"^(Problem|Warning): ", result.stdout, re.MULTILINE), result.stdout
     private_cluster.kill_nodes("server-0")
     run_survey(private_cluster, *KEPT_SURVEY, "--verify")
 
@@ -90,7 +88,7 @@ def test_local_up_waits_for_every_etcd_member(private_cluster):
     private_cluster.start("--servers", 3)
     private_cluster.kill_nodes("manager-0", "etcd-0")
     wait_until(lambda: "etcd-0" in str(private_cluster.get_status()["warnings"]))
-    wait_until(lambda: not private_cluster.get_status_without_demotions()["problems"])
+    wait_until(lambda: not private_cluster.get_status()["problems"])
     private_cluster.start()
     assert is_running(private_cluster.get_process_id("etcd-0"))
 
@@ -136,7 +134,7 @@ def test_removed_server_is_rebuilt_on_the_others(private_cluster):
 def test_scrub_repairs_corrupt_segments(private_cluster):
     private_cluster.start("--servers", 3)
     run_survey(private_cluster, *KEPT_SURVEY, "--keep")
-    private_cluster.wait_until_healthy()  # A server that has stalled may lack segments until then.
+    private_cluster.wait_until_healthy()
     for segment in (private_cluster.directory / "server-0").glob("data/segments/*"):
         with segment.open("r+b") as file:
             file.seek(5_000_000)
@@ -183,7 +181,7 @@ def test_alert_rules_use_exported_metrics(cluster):
 
 
 def test_benchmark_reports_each_phase(private_cluster):
-    private_cluster.start("--servers", 6)  # Four servers write no stripes while one is demoted.
+    private_cluster.start("--servers", 6)
     report = run_survey(private_cluster, "--writers", 4, "--readers", 1, "--bytes", "30MB")
     for phase in ("lease_request", "stripe_write", "reference_commit", "lookup", "fragment_read"):
         latency = report[f"{phase}_ms"]

@@ -6,18 +6,14 @@ import time
 
 import pytest
 import seamfs
-from local_cluster import DEMOTION_MESSAGE, pause_processes, run_seamfs, wait_until
+from local_cluster import pause_processes, run_seamfs, wait_until
 
 SESSION_TIMEOUT_SECONDS = 2
 
 
 @pytest.fixture
 def short_timeout_cluster(private_cluster):
-    private_cluster.start("--servers", 3)
-    private_cluster.stop()
-    path = private_cluster.directory / "cluster.toml"
-    path.write_text(f"session_timeout_s = {SESSION_TIMEOUT_SECONDS}\n{path.read_text()}")
-    private_cluster.start()
+    private_cluster.start("--servers", 3, "--set", f"session_timeout_s={SESSION_TIMEOUT_SECONDS}")
     private_cluster.wait_until_healthy()
     return private_cluster
 
@@ -58,10 +54,7 @@ def test_status_warns_of_each_paused_manager(private_cluster):
     def has_warnings():
         result = run_seamfs("status", cluster.client_file, check=False)
         assert result.returncode != 0, result.stdout
-        # A loaded machine causes demotions, which are reported without waiting for handshakes.
-        return DEMOTION_MESSAGE in result.stdout or all(
-            f"{node} is unreachable" in result.stdout for node in nodes
-        )
+        return all(f"{node} is unreachable" in result.stdout for node in nodes)
 
     with pause_processes([cluster.get_process_id(node) for node in nodes]):
         wait_until(has_warnings)

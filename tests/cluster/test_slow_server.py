@@ -8,6 +8,7 @@ import signal
 import threading
 import time
 
+import pytest
 from local_cluster import run_seamfs, wait_until
 from test_operations import fetch_metrics, run_survey
 
@@ -32,9 +33,11 @@ def throttle_process(process_id):
             future.result()
 
 
+@pytest.mark.realtime
 def test_throttled_server_is_demoted_and_named(private_cluster):
     cluster = private_cluster
     cluster.start("--servers", 4)
+    cluster.allow_failures("server-1")
 
     def run_survey_and_get_state():
         run_survey(cluster, "--writers", 8, "--duration", 3, "--rate", "10MB")

@@ -102,7 +102,7 @@ def inject_fault(cluster, fault, server_id):
     for node in nodes:
         cluster.start_node(node)
 
-    def has_recovered():  # A busy machine may also cause demotions, which last for minutes.
+    def has_recovered():
         status = cluster.get_status()
         return (
             status["serving"]

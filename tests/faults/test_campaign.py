@@ -7,6 +7,8 @@ from pathlib import Path
 import pytest
 from campaign import BUILD_DIRECTORY, ISOLATION_PREFIX
 
+pytestmark = [pytest.mark.realtime, pytest.mark.timeout(900)]
+
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces and mounts need root")
 def test_short_campaign_has_no_violation(tmp_path):
