@@ -9,5 +9,8 @@
 - **Test.** `LargeDomainTest.ServersOfOneSilentDomainAreMarkedDown`, which failed without the fix, and
   `ManagerThatHearsOneSmallDomainMarksNoServerDown`. Both testers' scripts pass.
 - **Cost.** Managers that are cut off from a large rack mark it down and count its clients' silence, as with a small rack.
-- **Limit.** L11 still applies if a server of another domain is silent too, and not out.
-  `SilentDomainIsMarkedDownBesideAnotherSilentServer` is expected to fail.
+- **Second fix.** L11 still applied if a server of another domain was silent too. The manager now leaves out the domain with the most
+  silent servers, if it has several, and asks for a majority of the other servers, in two domains. A majority of domains was the
+  alternative. It fails in the reported case, where two of four are heard, and lets one server speak for a rack. With one server per
+  domain nothing changes. The tests are `SilentDomainIsMarkedDownBesideAnotherSilentServer`, an expected failure until then, and
+  `ManagerThatMissesMostServersOfOtherDomainsMarksNoServerDown`.

@@ -4,7 +4,6 @@
 
 #include "manager/service/certificate_report.h"
 #include "manager/service/storage/keys.h"
-#include "shared/cluster/failure_domains.h"
 #include "shared/cluster/installation_id.h"
 
 namespace seamfs {
@@ -81,9 +80,8 @@ wire::ManagerStatistics Leader::get_statistics() const {
   statistics.set_sessions(map.sessions.size());
   statistics.set_reserved_bytes(service_.get_reservations().count_unwritten_bytes());
   statistics.set_degraded_stripe_sets(service_.get_stripe_repairs().list_degraded_sets().size());
-  statistics.set_degraded_groups(std::ranges::count_if(map.groups, [&map](const auto& entry) {
-    return !map.is_fully_replicated(entry.second) || !has_separate_domains(map, entry.second);
-  }));
+  statistics.set_degraded_groups(std::ranges::count_if(
+      map.groups, [&map](const auto& entry) { return !map.is_fully_replicated(entry.second); }));
   return statistics;
 }
 

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "shared/cluster/failure_domains.h"
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
 
@@ -179,11 +180,11 @@ bool ClusterMap::is_running(const wire::Member& member) const {
 }
 
 bool ClusterMap::is_fully_replicated(const wire::Group& group) const {
-  std::set<ServerId> running_servers;
+  std::vector<TargetId> running_targets;
   for (const wire::Member& member : group.in_sync()) {
-    if (is_running(member)) running_servers.insert(get_server_id(member.target()));
+    if (is_running(member)) running_targets.push_back(member.target());
   }
-  return group.lease_epoch() != 0 && std::ssize(running_servers) >= kReplicaCount;
+  return group.lease_epoch() != 0 && count_failure_domains(*this, running_targets) >= kReplicaCount;
 }
 
 }  // namespace seamfs

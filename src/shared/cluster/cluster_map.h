@@ -72,7 +72,7 @@ struct ClusterMap {
   [[nodiscard]] const wire::AcceptedLoss& get_unsalvaged_loss(GroupId group, InodeId inode) const;
   // True if the member's target is up and has not restarted since.
   [[nodiscard]] bool is_running(const wire::Member& member) const;
-  // True if the group has a primary and running in-sync members on kReplicaCount servers.
+  // True if the group has a primary and running in-sync members in kReplicaCount failure domains.
   [[nodiscard]] bool is_fully_replicated(const wire::Group& group) const;
 };
 

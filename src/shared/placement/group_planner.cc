@@ -115,14 +115,19 @@ std::optional<uint64_t> find_disk_id(const ClusterMap& map, const wire::Group& g
   return target.disk_id();
 }
 
-bool are_valid_members(const wire::Group& group, const wire::InSyncRequest& request) {
+bool are_valid_members(const ClusterMap& map, const wire::Group& group,
+                       const wire::InSyncRequest& request) {
   std::set<TargetId> targets;
   for (const wire::Member& member : request.members()) {
     if (!is_holder(group, member.target())) return false;
     if (!targets.insert(member.target()).second) return false;
   }
-  const TargetId primary = request.has_successor() ? request.successor().target() : group.primary();
-  return count_servers(targets) >= kMinInSyncCount && targets.contains(primary);
+  if (!request.has_successor())
+    return targets.contains(group.primary()) && can_commit_on(map, targets);
+  // Members whose labels have changed may share one domain. They must still find the newest copy,
+  // whose primary commits nothing until it has added a member in another domain.
+  return targets.contains(request.successor().target()) &&
+         count_servers(targets) >= kMinInSyncCount;
 }
 
 }  // namespace
@@ -159,7 +164,7 @@ std::optional<wire::Group> apply_in_sync_request(const ClusterMap& map, TargetId
   if (request.epoch() != group.epoch() || group.lease_epoch() == 0 || sender != group.primary()) {
     return std::nullopt;
   }
-  if (!are_valid_members(group, request)) return std::nullopt;
+  if (!are_valid_members(map, group, request)) return std::nullopt;
   if (request.has_successor()) {
     if (!map.is_running(request.successor())) return std::nullopt;
     set_primary(map, request.successor().target(), revision, group);

@@ -4,12 +4,14 @@
 #include <ranges>
 #include <set>
 
+#include "shared/cluster/failure_domains.h"
+#include "shared/common/test_hooks.h"
 #include "shared/common/types.h"
 #include "shared/protocol/map.pb.h"
 
 namespace seamfs {
 
-inline constexpr size_t kMinInSyncCount = 2;  // Servers, not targets.
+inline constexpr size_t kMinInSyncCount = 2;  // See can_commit_on() and R4.
 
 // A target during one process of its server.
 struct MemberId {
@@ -36,8 +38,20 @@ inline size_t count_servers(const std::ranges::range auto& targets) {
   return servers.size();
 }
 
-inline size_t count_servers(const MemberSet& members) {
-  return count_servers(members | std::views::transform(&MemberId::target));
+inline size_t count_failure_domains(const ClusterMap& map, const MemberSet& members) {
+  return count_failure_domains(map, std::views::transform(members, &MemberId::target));
+}
+
+// True if a mutation that is durable on `targets` outlives the loss of any failure domain (R1).
+inline bool can_commit_on(const ClusterMap& map, const std::set<TargetId>& targets) {
+  return (SEAMFS_RULE("R1.domains") ? count_failure_domains(map, targets)
+                                    : count_servers(targets)) >= kMinInSyncCount;
+}
+
+inline bool can_commit_on(const ClusterMap& map, const MemberSet& members) {
+  std::set<TargetId> targets;
+  for (const MemberId member : members) targets.insert(member.target);
+  return can_commit_on(map, targets);
 }
 
 inline MemberId get_primary(const wire::Group& group) {

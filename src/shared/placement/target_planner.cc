@@ -174,11 +174,12 @@ class TargetPlanner {
   }
 
   // `is_optional`: the replica may stay on `replaced`, so only a node with space qualifies.
-  [[nodiscard]] std::optional<size_t> choose_holder(GroupId group, size_t replaced,
-                                                    bool is_optional = false) const {
+  [[nodiscard]] std::optional<size_t> choose_holder(
+      GroupId group, size_t replaced, bool is_optional = false,
+      std::optional<size_t> excluded_host = {}) const {
     std::optional<std::tuple<bool, double, size_t, size_t>> best;
     for (size_t node = 0; node < nodes_.size(); ++node) {
-      if (!can_hold(group, node, replaced)) continue;
+      if (!can_hold(group, node, replaced) || nodes_[node].host == excluded_host) continue;
       if (is_optional &&
           (is_full(node) || (needs_copy(group, node) && !has_space_for_replica(node, replaced)))) {
         continue;
@@ -279,9 +280,9 @@ class TargetPlanner {
     }
   }
 
-  // A primary whose other holders are all down cannot commit, so one of them is replaced without
-  // the replacement timeout. It stays in the in-sync set, and may return, until the copy is
-  // complete.
+  // A primary whose holders in other failure domains are all down cannot commit, so one of them is
+  // replaced without the replacement timeout. It stays in the in-sync set, and may return, until
+  // the copy is complete.
   void add_partner_if_stalled(const wire::Group& group) {
     const auto is_up = [this](TargetId target) { return map_.targets.at(target).is_up(); };
     std::set<TargetId> holders = list_holders(group);
@@ -289,22 +290,20 @@ class TargetPlanner {
     std::erase_if(holders, std::not_fn(is_up));
     const bool has_source = std::ranges::any_of(
         group.in_sync(), [&](const wire::Member& member) { return map_.is_running(member); });
-    if (!has_source || count_servers(holders) >= kMinInSyncCount) return;
+    if (!has_source || can_commit_on(map_, holders)) return;
+    const size_t source_host = std::ranges::find(nodes_, *holders.begin(), &PlannedNode::id)->host;
     for (const size_t node : groups_[group.id()]) {
       if (get_target(node).is_up()) continue;
-      const auto holder = choose_holder(group.id(), node);
+      const auto holder = choose_holder(group.id(), node, /*is_optional=*/false, source_host);
       if (holder) return move_replica(group.id(), node, *holder);
     }
     // No eligible target is up, so a draining one qualifies. replace_replicas() would use it only
     // once the others are out, which a manager in a minority never decides (L11).
     for (const size_t node : groups_[group.id()]) {
       if (get_target(node).is_up()) continue;
-      std::set<size_t> hosts;
+      std::set<size_t> hosts{source_host};
       for (const size_t member : groups_[group.id()]) {
         if (member != node) hosts.insert(nodes_[member].host);
-      }
-      for (const auto& other : nodes_) {
-        if (holders.contains(other.id)) hosts.insert(other.host);
       }
       const auto holder = choose_up_target(hosts);
       if (holder) return move_replica(group.id(), node, *holder);

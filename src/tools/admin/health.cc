@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "shared/cluster/cluster_map.h"
-#include "shared/cluster/failure_domains.h"
 #include "shared/cluster/statistics.h"
 #include "shared/common/escape.h"
+#include "shared/placement/membership.h"
 #include "tools/admin/loss_report.h"
 #include "tools/admin/maintenance.h"
 #include "tools/admin/stripe_report.h"
@@ -28,14 +28,26 @@ std::string describe_rebuild(ServerId server, bool is_awaited) {
       server);
 }
 
+// True if the group lacks no server, whatever their failure domains.
+bool has_all_replicas(const ClusterMap& map, const wire::Group& group) {
+  std::set<TargetId> targets;
+  for (const wire::Member& member : group.in_sync()) {
+    if (map.is_running(member)) targets.insert(member.target());
+  }
+  return group.lease_epoch() != 0 && count_servers(targets) >= kReplicaCount;
+}
+
 const char* describe_inactive_groups(const ClusterMap& map) {
   const bool lacks_members = std::ranges::any_of(map.groups, [&map](const auto& entry) {
-    return std::ranges::count_if(entry.second.in_sync(), [&map](const wire::Member& member) {
-             return map.targets.at(member.target()).is_up();
-           }) < 2;
+    std::set<TargetId> targets;
+    for (const wire::Member& member : entry.second.in_sync()) {
+      if (map.targets.at(member.target()).is_up()) targets.insert(member.target());
+    }
+    return !can_commit_on(map, targets);
   });
-  return lacks_members ? "They recover once two of their servers run with their disks, or a "
-                         "second copy is complete: start the servers that are down."
+  return lacks_members ? "They recover once two of their servers run with their disks in different "
+                         "failure domains, or a second copy is complete: start the servers that "
+                         "are down."
                        : "Their servers are up, and a change of the primary takes about a second. "
                          "If this lasts, check the network between the servers.";
 }
@@ -160,9 +172,7 @@ Health assess_health(const wire::ClusterStatus& status) {
     };
     if (!map.is_fully_replicated(group)) {
       ++health.degraded_group_count;
-    } else if (!has_separate_domains(map, group)) {
-      ++health.degraded_group_count;
-      ++shared_domain_group_count;
+      if (has_all_replicas(map, group)) ++shared_domain_group_count;
     } else if (!std::ranges::all_of(group.targets(), is_in_sync)) {
       ++health.moving_group_count;
     }

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "manager/service/manager_fixture.h"
 
@@ -268,14 +267,21 @@ TEST_F(LargeDomainTest, ManagerThatHearsOneSmallDomainMarksNoServerDown) {
   EXPECT_EQ(count_down_targets(), 0);
 }
 
-// Expected to fail: journal/bugs/servers/loss-of-a-large-rack.md.
 TEST_F(LargeDomainTest, SilentDomainIsMarkedDownBesideAnotherSilentServer) {
   add_server(5).heartbeat->set_host("rack");
   add_server(6);
   simulation.run_for(15s);
   for (const ServerId id : {0, 1, 2, 5, 6}) servers[id]->node.pause();
   simulation.run_for(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_down_targets(), 5), "count_down_targets");
+  EXPECT_EQ(count_down_targets(), 5);
+}
+
+TEST_F(LargeDomainTest, ManagerThatMissesMostServersOfOtherDomainsMarksNoServerDown) {
+  for (const ServerId id : {5, 6}) add_server(id);
+  simulation.run_for(15s);
+  for (const ServerId id : {0, 1, 2, 5, 6}) servers[id]->node.pause();
+  simulation.run_for(30s);
+  EXPECT_EQ(count_down_targets(), 0);
 }
 
 TEST_F(ServerTest, AdminSettingsSurviveFailover) {

@@ -14,7 +14,7 @@ constexpr uint64_t kEpoch = 7;
 class CommitTrackerTest : public ::testing::Test {
  protected:
   CommitTrackerTest() {
-    tracker.set_in_sync({kSelf, kFirst, kSecond});
+    tracker.set_in_sync({kSelf, kFirst, kSecond}, /*can_commit=*/true);
     for (uint64_t sequence = 0; sequence <= 3; ++sequence)
       tracker.record_append({kEpoch, sequence});
     tracker.record_durable(kSelf, {kEpoch, 3});
@@ -41,18 +41,18 @@ TEST_F(CommitTrackerTest, CommitsLowestDurableVersion) {
 TEST_F(CommitTrackerTest, WaitsForRemovedMemberUntilMapConfirmsRemoval) {
   tracker.add_requested_set({kSelf, kFirst});
   EXPECT_EQ(acknowledge_entry(kFirst, 3), Version{});
-  tracker.set_in_sync({kSelf, kFirst});
+  tracker.set_in_sync({kSelf, kFirst}, /*can_commit=*/true);
   EXPECT_EQ(tracker.advance_commit(), (Version{kEpoch, 3}));
 }
 
 TEST_F(CommitTrackerTest, WaitsForRequestedMemberUntilNextEpoch) {
-  tracker.set_in_sync({kSelf, kFirst});
+  tracker.set_in_sync({kSelf, kFirst}, /*can_commit=*/true);
   acknowledge_entry(kSecond, 1);
   acknowledge_entry(kFirst, 1);
   tracker.add_requested_set({kSelf, kFirst, kSecond});
   tracker.remove_stream(kSecond);
   EXPECT_EQ(acknowledge_entry(kFirst, 3), (Version{kEpoch, 1}));
-  tracker.set_in_sync({kSelf, kFirst});
+  tracker.set_in_sync({kSelf, kFirst}, /*can_commit=*/true);
   EXPECT_EQ(tracker.advance_commit(), (Version{kEpoch, 3}));
 }
 
@@ -61,13 +61,13 @@ TEST_F(CommitTrackerTest, NewIncarnationDoesNotCountForOldOne) {
   EXPECT_EQ(acknowledge_entry({kSecond.target, kSecond.incarnation + 1}, 3), Version{});
 }
 
-TEST_F(CommitTrackerTest, NeverCommitsWithOneInSyncMember) {
-  tracker.set_in_sync({kSelf});
+TEST_F(CommitTrackerTest, NeverCommitsInOneFailureDomain) {
+  tracker.set_in_sync({kSelf, kFirst}, /*can_commit=*/false);
   EXPECT_EQ(acknowledge_entry(kFirst, 3), Version{});
 }
 
 TEST_F(CommitTrackerTest, NewStreamIsCompleteAtCommitPointAndDoesNotLowerIt) {
-  tracker.set_in_sync({kSelf, kFirst});
+  tracker.set_in_sync({kSelf, kFirst}, /*can_commit=*/true);
   acknowledge_entry(kFirst, 2);
   EXPECT_EQ(acknowledge_entry(kSecond, 1), (Version{kEpoch, 2}));
   EXPECT_FALSE(tracker.is_complete(kSecond));

@@ -108,6 +108,11 @@ void SimulatedCluster::add_disk(size_t index) {
   servers_.at(index).disks.emplace_back(get_random().generate(), options_.disk);
 }
 
+std::string SimulatedCluster::get_failure_domain(size_t server) const {
+  const std::vector<std::string>& domains = options_.failure_domains;
+  return domains.empty() ? get_server_name(server) : domains[server % domains.size()];
+}
+
 void SimulatedCluster::start_server(size_t index) {
   if (index == servers_.size()) {
     servers_.emplace_back();
@@ -118,8 +123,9 @@ void SimulatedCluster::start_server(size_t index) {
   ServerProcess& process = servers_.at(index);
   ServerOptions options = options_.server;
   options.id = index;
-  options.host = options.listen_address = options.advertised_address = get_server_name(index);
-  process.node = &add_process_node(options.host, Role::kServer);
+  options.host = get_failure_domain(index);
+  options.listen_address = options.advertised_address = get_server_name(index);
+  process.node = &add_process_node(options.listen_address, Role::kServer);
   process.error.reset();
   Runtime& runtime = process.node->get_runtime();
   std::vector<Disk> disks;

@@ -22,6 +22,8 @@ struct ClusterOptions {
   uint64_t seed = 1;
   size_t server_count = 3;
   size_t client_count = 3;
+  // Server i is in failure domain failure_domains[i % size]. If empty, each server is its own.
+  std::vector<std::string> failure_domains;
   // Server i has disk_counts[i % size] disks.
   std::vector<uint32_t> disk_counts{1};
   int64_t max_drift_ppm = 0;
@@ -109,6 +111,11 @@ class SimulatedCluster : public Simulation {
   SimulatedMetadata& get_metadata() { return metadata_; }
   [[nodiscard]] size_t get_server_count() const { return servers_.size(); }
   [[nodiscard]] const ClusterOptions& get_options() const { return options_; }
+  [[nodiscard]] std::string get_failure_domain(size_t server) const;
+  // A server uses its entry of `domains` from its next start on.
+  void set_failure_domains(std::vector<std::string> domains) {
+    options_.failure_domains = std::move(domains);
+  }
   // A manager uses `timeout` from its next start on.
   void set_session_timeout(Duration timeout) { options_.manager.session_timeout = timeout; }
   // Returns the newest map that a manager has sent to a server.

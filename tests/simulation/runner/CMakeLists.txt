@@ -7,6 +7,7 @@ add_test(NAME simulator.metadata_loss
          COMMAND seamfs_simulator --faults metadata_loss --seeds 1..1000 --jobs 6)
 add_test(NAME simulator.beyond_fault_model
          COMMAND seamfs_simulator --mode beyond --seeds 1..300 --jobs 6)
+add_test(NAME simulator.racks COMMAND seamfs_simulator --racks --seeds 1..150 --jobs 6)
 add_test(NAME simulator.seeds_that_failed
          COMMAND seamfs_simulator --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/failed_seeds.txt --jobs 6)
 add_test(NAME simulator.seeds_that_failed_beyond_fault_model
@@ -49,6 +50,7 @@ if(NOT SEAMFS_SANITIZERS)
     L15.drop_written:none L15.unsaved:none L15.expiry: C4.thaw:none
     C8:none C8.crop:none C8.flush:none C8.growth:none
     S2: S4.keep:crash)
+  add_rule_searches(R1.domains:rack_outage OPTIONS --racks)
   add_rule_searches(R6.identity:none R6.version:none R8:none OPTIONS --mode beyond)
   # These need hundreds of seeds, and run only with `ctest -C long`. Scenarios script each of them.
   add_rule_searches(L3.version:none L6:client_isolation L8:stall R2:stale_primary R3:stale_primary

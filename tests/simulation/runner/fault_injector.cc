@@ -55,6 +55,9 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::list_fault_kinds() {
       {"fault.client_server_partition", &FaultInjector::inject_client_server_partition},
       {"fault.server_addition", &FaultInjector::inject_server_addition},
       {"fault.server_drain", &FaultInjector::inject_server_drain},
+      {.name = "fault.rack_outage",
+       .inject = &FaultInjector::inject_rack_outage,
+       .needs_racks = true},
   };
   return kinds;
 }
@@ -74,8 +77,10 @@ void FaultInjector::start_faults(std::string_view name_filter, int rate_factor) 
   std::vector<FaultKind> candidates;
   std::ranges::copy_if(list_fault_kinds(), std::back_inserter(candidates),
                        [&](const FaultKind& kind) { return kind.name.contains(name_filter); });
-  std::erase_if(candidates,
-                [this](const FaultKind& kind) { return kind.damages_data && !may_damage_data_; });
+  const bool has_racks = !cluster_.get_options().failure_domains.empty();
+  std::erase_if(candidates, [&](const FaultKind& kind) {
+    return (kind.damages_data && !may_damage_data_) || (kind.needs_racks && !has_racks);
+  });
   if (candidates.empty() || random_.draw_boolean(0.03)) return;
   // A few kinds per run reach deeper states than an even mix of all.
   for (int count = random_.choose_value({1, 2, 3, 3, 5, 8, 20}); count > 0; --count) {
@@ -83,6 +88,9 @@ void FaultInjector::start_faults(std::string_view name_filter, int rate_factor) 
   }
   if (name_filter.empty() && random_.draw_boolean(0.3)) {
     enabled_kinds_.push_back(*std::ranges::find(candidates, "fault.triggered", &FaultKind::name));
+  }
+  if (has_racks && name_filter.empty() && random_.draw_boolean(0.5)) {
+    enabled_kinds_.push_back(*std::ranges::find(candidates, true, &FaultKind::needs_racks));
   }
   is_single_fault_ =
       !has_data_path_faults_ && std::ranges::all_of(enabled_kinds_, [](const FaultKind& kind) {
@@ -197,7 +205,10 @@ void FaultInjector::restart_cluster(std::optional<size_t> missing_server) {
   stop_servers_and_managers();
   for (size_t index = 0; index < kManagerCount; ++index) restart_manager(index);
   for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
-    if (index != missing_server) restart_server(index);
+    if (!missing_server ||
+        cluster_.get_failure_domain(index) != cluster_.get_failure_domain(*missing_server)) {
+      restart_server(index);
+    }
   }
   if (!has_bit_rot_ || !missing_server || missing_server == damaged_server_) return;
   // Latent bit rot may cost a disk its identity now, which is a second lost disk in its groups.

@@ -38,7 +38,8 @@ class FaultInjector {
     has_data_path_faults_ = true;
     record_fault();
   }
-  // Stops every process at once, and restarts all but the clients and `missing_server`.
+  // Stops every process at once, and restarts all but the clients and the failure domain of
+  // `missing_server`.
   void restart_cluster(std::optional<size_t> missing_server);
   // Restarts the managers on `contents`, and returns the contents that it replaced.
   SimulatedMetadata::Contents replace_metadata(SimulatedMetadata::Contents contents);
@@ -51,6 +52,7 @@ class FaultInjector {
     std::string_view name;
     void (FaultInjector::*inject)();
     bool damages_data = false;
+    bool needs_racks = false;
   };
   static const std::vector<FaultKind>& list_fault_kinds();
 
@@ -142,6 +144,7 @@ class FaultInjector {
   void inject_client_server_partition();
   void inject_server_addition();
   void inject_server_drain();
+  void inject_rack_outage();
 
   SimulatedCluster& cluster_;
   Workload& workload_;

@@ -318,9 +318,26 @@ void FaultInjector::cancel_drains() {
 
 void FaultInjector::inject_server_drain() { drain_server(draw_server()); }
 
+// Stops one rack, or all others. A drain then moves groups within the racks that still run.
+void FaultInjector::inject_rack_outage() {
+  const size_t server = draw_server();
+  const bool stops_own_rack = random_.draw_boolean(0.4);
+  for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
+    const bool is_in_rack =
+        cluster_.get_failure_domain(index) == cluster_.get_failure_domain(server);
+    if (is_in_rack == stops_own_rack) crash_server(index);
+  }
+  if (random_.draw_boolean(0.7)) drain_server(stops_own_rack ? draw_server() : server);
+}
+
 void FaultInjector::drain_server(size_t index) {
   // A request to stop draining may be lost, so enough servers are never drained at all.
-  if (cluster_.get_server_count() - draining_servers_.size() <= kReplicaCount) {
+  std::multiset<std::string> domains;
+  for (size_t server = 0; server < cluster_.get_server_count(); ++server) {
+    if (!draining_servers_.contains(server)) domains.insert(cluster_.get_failure_domain(server));
+  }
+  if (domains.count(cluster_.get_failure_domain(index)) < 2 &&
+      std::set(domains.begin(), domains.end()).size() <= kReplicaCount) {
     return inject_server_addition();
   }
   draining_servers_.insert(index);

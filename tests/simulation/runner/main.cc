@@ -102,6 +102,8 @@ int main(int argc, char** argv) {
          },
          "Whether the disk faults stay within the fault model (default) or go beyond it")
       ->check(CLI::IsMember({"within", "beyond"}));
+  app.add_flag("--racks", arguments.pool.run.has_racks,
+               "Put several servers into each failure domain");
   app.add_option("--disable-rule", arguments.disabled_rule, "Turn off a safety rule, such as L4");
   app.add_flag("--expect-failure", arguments.is_failure_expected,
                "Succeed once a seed fails without the disabled rule and passes with it");

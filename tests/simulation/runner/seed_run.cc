@@ -7,6 +7,7 @@
 #include "simulation/model/checker.h"
 #include "simulation/runner/disk_destruction.h"
 #include "simulation/runner/disk_swapper.h"
+#include "simulation/runner/failure_domain_checker.h"
 #include "simulation/runner/fault_injector.h"
 #include "simulation/runner/leadership_checker.h"
 #include "simulation/runner/metadata_loss.h"
@@ -95,6 +96,15 @@ void draw_stripe_options(Random& random, ClusterOptions& options) {
   options.server.collection.check_interval = random.choose_value<Duration>({10ms, 40ms});
 }
 
+void draw_rack_options(Random& random, ClusterOptions& options) {
+  const size_t rack_count = options.manager.stripes.is_enabled ? random.draw_integer(4, 5) : 3;
+  for (size_t index = 0; index < rack_count; ++index) {
+    options.failure_domains.push_back(fmt::format("rack-{}", index));
+  }
+  options.server_count = 2 * rack_count + random.draw_index(2);
+  if (!options.disk_counts.empty()) options.disk_counts.resize(options.server_count, 1);
+}
+
 WorkloadOptions draw_workload_options(Random& random, const ClusterOptions& cluster,
                                       int call_rate_factor) {
   return {.duration = random.draw_duration(1s, cluster.manager.session_timeout + 5s),
@@ -135,6 +145,7 @@ class Scenario {
     SEAMFS_RETURN_IF_ERROR(workload_.check_results());
     SEAMFS_RETURN_IF_ERROR(faults_.get_status());
     SEAMFS_RETURN_IF_ERROR(leadership_.get_status());
+    SEAMFS_RETURN_IF_ERROR(failure_domains_.get_status());
     return progress;
   }
   size_t get_call_count() { return workload_.get_history().operations.size(); }
@@ -275,6 +286,7 @@ class Scenario {
   const RunOptions& options_;
   Random& random_;
   LeadershipChecker leadership_{cluster_};
+  FailureDomainChecker failure_domains_{cluster_};
   Workload workload_;
   FaultInjector faults_;
   std::optional<DiskSwapper> disk_swapper_;  // Only beyond the fault model.
@@ -287,6 +299,7 @@ RunResult run_seed(uint64_t seed, const RunOptions& options) {
   ClusterOptions cluster_options = draw_cluster_options(random);
   cluster_options.manager.stripes.is_enabled = false;
   if (seed % 3 != 0) draw_stripe_options(random, cluster_options);
+  if (options.has_racks) draw_rack_options(random, cluster_options);
   Random span_random(~seed);
   cluster_options.manager.stripes.span_bytes = span_random.choose_value({1, 2, 4, 256}) * kMiB;
   cluster_options.manager.stripes.spans_per_size = span_random.choose_value({0, 0, 1, 4});

@@ -14,6 +14,7 @@ struct RunOptions {
   std::string fault_filter;  // Only faults whose names contain it are injected.
   // Any number of disks may be blank, old or late at once (P9).
   bool is_beyond_fault_model = false;
+  bool has_racks = false;  // Each failure domain has two or three servers.
 };
 
 struct RunResult {

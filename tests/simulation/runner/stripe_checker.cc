@@ -11,16 +11,18 @@ namespace {
 
 constexpr size_t kMaxListCount = 100'000;
 
-Status check_stripe(const wire::StripeSet& set, const std::vector<StoredFragment>& fragments) {
+Status check_stripe(const SimulatedCluster& cluster, const wire::StripeSet& set,
+                    const std::vector<StoredFragment>& fragments) {
   std::map<uint32_t, ExtentList> extents_by_index;
-  std::set<ServerId> servers;
+  std::set<std::string> domains;
   for (const auto& [holder, shape, data] : fragments) {
     if (std::ranges::count(set.members(), holder, &wire::StripeSet::Member::target) == 0) {
       return make_error(EIO, "target={} has a fragment and is no member", holder);
     }
     SEAMFS_RETURN_IF_ERROR(data);
-    if (!servers.insert(get_server_id(holder)).second) {
-      return make_error(EIO, "server={} has two fragments", get_server_id(holder));
+    const std::string domain = cluster.get_failure_domain(get_server_id(holder));
+    if (!domains.insert(domain).second) {
+      return make_error(EIO, "failure_domain={} has two fragments", domain);
     }
     extents_by_index[shape.index].assign(data->extents.begin(), data->extents.end() - 1);
   }
@@ -139,7 +141,7 @@ Status check_stripes(SimulatedCluster& cluster, const StripeAddresses& addresses
   for (const stripe::StripeAddress& address : addresses) {
     if (lost_stripes.contains(address)) continue;
     const Status status =
-        check_stripe(cluster.get_map().stripe_sets.at(address.set), stripes[address]);
+        check_stripe(cluster, cluster.get_map().stripe_sets.at(address.set), stripes[address]);
     if (status) continue;
     return make_violation("a referenced stripe is incomplete\n  set={} inode={} stripe={}: {}",
                           address.set, address.inode, address.stripe, status.error().message);

@@ -410,18 +410,22 @@ size_t ServerRegistry::count_up_servers() const {
   return std::ranges::count_if(servers_, [](const auto& entry) { return entry.second.is_up(); });
 }
 
-bool ServerRegistry::is_one_domain_silent(
-    const std::function<bool(const Server&)>& is_heard) const {
-  std::set<std::string_view> heard_domains;
-  std::set<std::string_view> silent_domains;
+bool ServerRegistry::is_domain_lost(const std::function<bool(const Server&)>& is_heard) const {
+  std::multiset<std::string_view> heard_domains;
+  std::multiset<std::string_view> silent_domains;
   for (const auto& [id, server] : servers_) {
     if (server.is_drained || server.is_out()) continue;
     (is_heard(server) ? heard_domains : silent_domains)
         .insert(server.get_process_record().target().host());
   }
-  if (silent_domains.size() != 1) return false;
-  heard_domains.erase(*silent_domains.begin());
-  return heard_domains.size() >= kMinInSyncCount;
+  if (silent_domains.empty()) return false;
+  const std::string_view lost_domain = std::ranges::max(
+      silent_domains, {}, [&](std::string_view domain) { return silent_domains.count(domain); });
+  // One silent server in each of several domains is no evidence of a lost rack.
+  if (silent_domains.erase(lost_domain) == 1 && !silent_domains.empty()) return false;
+  heard_domains.erase(lost_domain);
+  return heard_domains.size() > silent_domains.size() &&
+         std::set(heard_domains.begin(), heard_domains.end()).size() >= kMinInSyncCount;
 }
 
 bool ServerRegistry::has_minority_contact(
@@ -433,8 +437,8 @@ bool ServerRegistry::has_minority_contact(
     if (is_heard(server)) ++heard_count;
     if (is_heard(server) || !server.is_out()) ++expected_count;
   }
-  return 2 * heard_count < expected_count && !is_one_domain_silent(is_heard) &&
-         SEAMFS_RULE("L11") && SEAMFS_RULE("L11.minority");
+  return 2 * heard_count < expected_count && !is_domain_lost(is_heard) && SEAMFS_RULE("L11") &&
+         SEAMFS_RULE("L11.minority");
 }
 
 bool ServerRegistry::can_judge_peers() const {
@@ -454,7 +458,7 @@ bool ServerRegistry::is_in_contact_with_most_servers() const {
     ++up_count;
     if (!is_unresponsive(server)) ++responsive_count;
   }
-  return 2 * responsive_count > up_count || is_one_domain_silent(is_heard) || !SEAMFS_RULE("L11");
+  return 2 * responsive_count > up_count || is_domain_lost(is_heard) || !SEAMFS_RULE("L11");
 }
 
 bool ServerRegistry::is_majority_silent() const {
@@ -471,7 +475,7 @@ bool ServerRegistry::is_majority_silent() const {
     return !servers_.empty() && state_.get_active_time().time_since_epoch() > kIsolationTimeout;
   }
   return 2 * silent_count > expected_count &&
-         !is_one_domain_silent([this](const Server& server) { return !is_unresponsive(server); });
+         !is_domain_lost([this](const Server& server) { return !is_unresponsive(server); });
 }
 
 Duration ServerRegistry::get_silence(const Server& server) const {

@@ -131,9 +131,9 @@ class ServerRegistry {
   [[nodiscard]] Duration get_silence(const Server& server) const;
   [[nodiscard]] bool is_disconnected(const Server& server) const;
   [[nodiscard]] bool is_unresponsive(const Server& server) const;
-  // True if `is_heard` fails in exactly one failure domain, and holds in at least two others. The
-  // fault model covers the loss of that domain, however many servers it has.
-  [[nodiscard]] bool is_one_domain_silent(const std::function<bool(const Server&)>& is_heard) const;
+  // True if `is_heard` holds for most servers outside the failure domain with the most silent
+  // ones, in at least two domains. The fault model covers its loss, however many servers it has.
+  [[nodiscard]] bool is_domain_lost(const std::function<bool(const Server&)>& is_heard) const;
   // True if `is_heard` holds for fewer than half of the servers that are neither out nor drained,
   // and the loss of one failure domain does not explain that (L11).
   [[nodiscard]] bool has_minority_contact(const std::function<bool(const Server&)>& is_heard) const;

@@ -5,14 +5,16 @@
 
 namespace seamfs::replication {
 
-void CommitTracker::set_in_sync(MemberSet members) {
+void CommitTracker::set_in_sync(MemberSet members, bool can_commit) {
+  SEAMFS_CHECK(!can_commit || members.size() >= kMinInSyncCount, "member_count={}", members.size());
+  can_commit_ = can_commit;
   required_ = members;
   in_sync_ = std::move(members);
 }
 
 void CommitTracker::add_requested_set(const MemberSet& members) {
-  SEAMFS_CHECK(count_servers(members) >= kMinInSyncCount && members.contains(self_),
-               "member_count={}", members.size());
+  SEAMFS_CHECK(members.size() >= kMinInSyncCount && members.contains(self_), "member_count={}",
+               members.size());
   for (const MemberId member : members) {
     SEAMFS_CHECK(member == self_ || in_sync_.contains(member) || is_complete(member), "target={}",
                  member.target);
@@ -44,7 +46,7 @@ void CommitTracker::record_durable(MemberId member, Version version) {
 Version CommitTracker::advance_commit() {
   const bool reaches_required = std::ranges::all_of(
       required_, [this](MemberId member) { return member == self_ || is_streaming(member); });
-  if (!reaches_required || in_sync_.size() < kMinInSyncCount) return committed_version_;
+  if (!reaches_required || !can_commit_) return committed_version_;
   Version version = local_durable_version_;
   for (const auto& [member, durable] : durable_versions_) {
     if (SEAMFS_RULE("R1")) version = std::min(version, durable);

@@ -14,8 +14,9 @@ class CommitTracker {
   CommitTracker(MemberId self, Version marker_version)
       : self_(self), marker_version_(marker_version) {}
 
-  // A new epoch of the group, which cancels the requested sets.
-  void set_in_sync(MemberSet members);
+  // A new epoch of the group, which cancels the requested sets. `can_commit` is the result of
+  // can_commit_on(`members`).
+  void set_in_sync(MemberSet members, bool can_commit);
   // The manager may put `members` into the map at any time until the next set_in_sync().
   void add_requested_set(const MemberSet& members);
 
@@ -58,6 +59,7 @@ class CommitTracker {
   Version local_durable_version_;
   Version appended_version_;
   Version committed_version_;
+  bool can_commit_ = false;
   bool has_had_stream_ = false;
 };
 

@@ -27,17 +27,20 @@ MemberSet InSyncUpdater::choose_in_sync_set() const {
   const auto is_on_target = [this](MemberId member) {
     return is_assigned(state_.group, member.target);
   };
-  if (std::ranges::count_if(members, is_on_target) == state_.group.targets_size()) {
-    std::erase_if(members,
-                  [&](MemberId member) { return member != self && !is_on_target(member); });
-  }
-  return members;
+  if (std::ranges::count_if(members, is_on_target) < state_.group.targets_size()) return members;
+  MemberSet remaining = members;
+  std::erase_if(remaining,
+                [&](MemberId member) { return member != self && !is_on_target(member); });
+  // The assigned targets may share a failure domain, if their labels have changed.
+  const ClusterMap& map = state_.context.map;
+  const size_t domain_count = std::min<size_t>(count_failure_domains(map, members), kReplicaCount);
+  return count_failure_domains(map, remaining) >= domain_count ? remaining : members;
 }
 
 void InSyncUpdater::request_in_sync_set(bool may_add_members) {
   CommitTracker& tracker = state_.tracker;
   const MemberSet members = choose_in_sync_set();
-  if (count_servers(members) < kMinInSyncCount) return;
+  if (!can_commit_on(state_.context.map, members)) return;
   if (members == tracker.get_in_sync() && members == tracker.get_required()) return;
   if (!may_add_members && !std::ranges::includes(tracker.get_in_sync(), members)) return;
   tracker.add_requested_set(members);

@@ -29,7 +29,9 @@ void PrimaryReplica::set_group(const wire::Group& group) {
   state_.group = group;
   MemberSet in_sync;
   for (const wire::Member& member : group.in_sync()) in_sync.insert(decode_member(member));
-  state_.tracker.set_in_sync(std::move(in_sync));
+  // A label changes only with an incarnation, so it is fixed for the members that can acknowledge.
+  const bool can_commit = can_commit_on(context_.map, in_sync);
+  state_.tracker.set_in_sync(std::move(in_sync), can_commit);
   in_sync_updater_.handle_new_epoch();
   backups_.send_view();
 }

@@ -42,7 +42,7 @@ struct PrimaryState {
         members.insert(member);
       }
     }
-    return count_servers(members) >= kMinInSyncCount;
+    return can_commit_on(context.map, members);
   }
   [[nodiscard]] MemberId get_current_member(TargetId target) const {
     return {target, context.map.targets.at(target).incarnation()};
