@@ -26,6 +26,13 @@ constexpr const char* kProbeFileName = "load-test";
 
 }  // namespace
 
+wire::Envelope make_link_probe(TargetId sender) {
+  wire::Envelope envelope;
+  envelope.mutable_peer_message()->mutable_sender()->set_target(sender);
+  envelope.mutable_peer_message()->mutable_link_probe();
+  return envelope;
+}
+
 void IdleProber::advance_time(uint64_t written_bytes, Duration interval) {
   const TimePoint now = runtime_.get_time();
   average_rate_ = std::lerp(static_cast<double>(written_bytes) / (interval / 1.0s), average_rate_,
@@ -90,9 +97,7 @@ void IdleProber::start_link_probe() {
   const wire::Target& peer = *peers[runtime_.generate_random() % peers.size()];
   connection_ =
       network_.connect(get_target_address(peer), Role::kServer, TrafficClass::kData, *this);
-  wire::Envelope request;
-  request.mutable_peer_message()->mutable_link_probe();
-  network_.send(connection_, std::move(request));
+  network_.send(connection_, make_link_probe(target_));
 }
 
 void IdleProber::finish_probe() {
@@ -109,7 +114,7 @@ void IdleProber::handle_message(ReceivedMessage message) {
   if (!message.payload.empty()) return finish_probe();
   Buffer payload = Buffer::allocate(get_probe_bytes());
   std::ranges::fill(payload.get_mutable_bytes(), std::byte{});
-  network_.send(connection_, std::move(message.header), {std::move(payload)});
+  network_.send(connection_, make_link_probe(target_), {std::move(payload)});
 }
 
 void IdleProber::handle_close(ConnectionId /*connection*/, const Error& /*reason*/) {

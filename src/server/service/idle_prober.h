@@ -9,6 +9,9 @@
 
 namespace seamfs::server {
 
+// Returns the header of a probe or its reply. The receiver compares `sender` with the certificate.
+wire::Envelope make_link_probe(TargetId sender);
+
 // Without load a slow disk or link causes no delay, and would return to its groups. So a target
 // that is demoted and idle tests whether it can carry its former load, until a test passes.
 class IdleProber final : private ConnectionHandler {

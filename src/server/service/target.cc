@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "server/service/idle_prober.h"
 #include "server/service/peer_permissions.h"
 #include "shared/common/address.h"
 
@@ -174,10 +175,7 @@ void Target::handle_message(ReceivedMessage message) {
       network_.close(message.connection);
       return handle_close(message.connection, {EBUSY, "the target has client load"});
     }
-    message.header.mutable_peer_message()->mutable_link_probe()->set_return_time_ns(
-        runtime_.get_time().time_since_epoch().count());
-    return network_.send(message.connection, std::move(message.header),
-                         {std::move(message.payload)});
+    return network_.send(message.connection, make_link_probe(id_), {std::move(message.payload)});
   }
   if (performance_monitor_) {
     performance_monitor_->record_fragment_latency(message.header.fragment_requests());

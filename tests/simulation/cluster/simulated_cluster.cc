@@ -223,6 +223,14 @@ void SimulatedCluster::remove_backups() {
 }
 
 void SimulatedCluster::observe_message(const MessageView& message) {
+  // The simulated network has no certificates, with which a real server compares the sender.
+  const wire::PeerMessage& peer_message = message.header.peer_message();
+  const TargetId sender = peer_message.sender().target();
+  const bool must_name_sender =
+      peer_message.has_sender() || peer_message.has_heartbeat() || peer_message.has_link_probe();
+  SEAMFS_CHECK(!must_name_sender || message.source == get_server_name(get_server_id(sender)),
+               "source={} sender={} body_case={}", message.source, sender,
+               static_cast<int>(peer_message.body_case()));
   const wire::ManagerResponse& response = message.header.manager_response();
   if (response.body_case() != wire::ManagerResponse::BODY_NOT_SET &&
       message.destination.starts_with("server")) {
