@@ -52,7 +52,7 @@ void SessionTable::start_suspension(Session& session) {
   wire::Session& entry = *session.record.mutable_session();
   if (entry.suspension_revision() != 0) return;
   entry.set_suspension_revision(state_.get_next_revision());
-  session.fenced_groups = {};
+  session.fence = {};
   save_session(session, wire::Session::ACTIVE);
 }
 

@@ -289,9 +289,7 @@ void SessionTable::handle_report(const Request& request) {
         session->second.record.session().suspension_revision() != fence.suspension_revision()) {
       continue;
     }
-    for (const uint64_t group : fence.groups()) {
-      session->second.fenced_groups.insert({group, group + 1});
-    }
+    session->second.fence.add_report(fence, state_.context.runtime.get_time());
   }
   send_open_files(request);
 }
@@ -356,7 +354,9 @@ Duration SessionTable::get_hard_timeout(const Session& session) const {
 
 bool SessionTable::is_fenced(const Session& session) const {
   return session.record.session().is_suspended() ||
-         session.fenced_groups.contains({0, state_.map.groups.size()});
+         session.fence.is_complete(state_.map.groups.size(),
+                                   add_drift_margin(get_timeout(session.record)),
+                                   state_.context.runtime.get_time());
 }
 
 void SessionTable::check_timeouts() {
@@ -439,7 +439,7 @@ void SessionTable::start_expiry(Session& session, std::string_view reason) {
                session.record.process_id());
   wire::Session& entry = *session.record.mutable_session();
   entry.clear_suspension_revision();
-  session.fenced_groups = {};
+  session.fence = {};
   save_session(session, wire::Session::EXPIRING);
   wire::ManagerStatistics& statistics = state_.context.statistics;
   statistics.set_expired_sessions_total(statistics.expired_sessions_total() + 1);

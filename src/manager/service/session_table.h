@@ -7,6 +7,7 @@
 #include "manager/service/control_state.h"
 #include "manager/service/servers/reachability_table.h"
 #include "manager/service/servers/server_registry.h"
+#include "manager/service/session_fence.h"
 
 namespace seamfs {
 
@@ -69,7 +70,7 @@ class SessionTable {
     std::set<InodeId> open_files;
     std::set<InodeId> unsaved_files;  // Those of `open_files` without a handle.
     bool are_open_files_known = false;
-    RangeSet fenced_groups;
+    SessionFence fence;
 
     [[nodiscard]] bool may_have_open(InodeId inode) const {
       return !are_open_files_known || open_files.contains(inode);

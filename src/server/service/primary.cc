@@ -118,8 +118,10 @@ void Primary::add_fences(wire::SessionReport& report) const {
     fence.set_session(session_id);
     fence.set_suspension_revision(session.suspension_revision());
     for (const auto& [id, group] : groups_) {
-      if (group->can_serve() &&
-          (!group->may_have_renewal(session_id) || !SEAMFS_RULE("L5.renewal"))) {
+      if (!group->can_serve()) continue;
+      if (group->may_have_renewal(session_id) && SEAMFS_RULE("L5.renewal")) {
+        fence.add_refusing_groups(id);
+      } else {
         fence.add_groups(id);
       }
     }
