@@ -14,7 +14,7 @@ declare -A package_sets=(
   [package]="dpkg-dev file git python3-pip python3-setuptools python3-venv python3-wheel"
 )
 [[ $(uname -m) != x86_64 ]] || package_sets[client]+=" libipsec-mb-dev"
-package_sets[build]="${package_sets[client]} etcd-server librocksdb-dev"
+package_sets[build]="${package_sets[client]} etcd-server librocksdb-dev libutf8proc-dev"
 
 missing_packages=()
 for set_name in "$@"; do

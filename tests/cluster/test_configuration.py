@@ -81,6 +81,7 @@ def test_init_accepts_byte_order_mark_and_crlf(tmp_path):
     [
         ("failure_domain", "failure_domian", 'unknown setting "failure_domian"'),
         ('"rack-2"', '"rack-1"', "covers 2 hosts"),
+        ('"rack-2"', '"rack\u20111"', "use one spelling"),
         ("listen_host", "parity_count = 1\nlisten_host", "parity_count"),
         ("listen_host", "stripes = true\nparity_count = 2\nlisten_host", "needs 4 failure domains"),
         ("id = 2", "id = 1", "another server has"),

@@ -94,5 +94,15 @@ TEST_F(FailureDomainTest, GroupWhoseServersAreRelabelledAsOneRackMovesOutOfIt) {
   ASSERT_OK(verify_range(file_b, {kFirstRange.begin, kSecondRange.end}));
 }
 
+TEST(FailureDomainLabelTest, TwoSpellingsOfALabelAreOneRack) {
+  SimulatedCluster cluster(
+      {.server_count = 4, .failure_domains = {"rack a", "rack\u00a0a", "b", "c"}});
+  ASSERT_TRUE(cluster.wait_for_full_replication());
+  EXPECT_EQ(cluster.get_map().targets.at(0).host(), cluster.get_map().targets.at(1).host());
+  for (const auto& [id, group] : cluster.get_map().groups) {
+    EXPECT_FALSE(is_holder(group, 0) && is_holder(group, 1)) << "group=" << id;
+  }
+}
+
 }  // namespace
 }  // namespace seamfs::simulation

@@ -17,3 +17,11 @@
 - **Cost.** A group waits while only one rack runs, for reads too. A cluster whose servers all have one label does not serve.
 - **Tests.** `FailureDomainTest`. `seamfs_simulator --racks` stops racks during drains, checks every in-sync set, and finds a failing
   seed without `R1.domains`.
+
+## Two spellings of one label
+
+Labels were compared as bytes, so a no-break space or a decomposed accent made two racks of one. Allowing only ASCII would have refused
+valid configurations, and dropping the other characters would have merged different racks. ICU's test for confusable strings also
+equates `rack-1` and `rack-l`. The manager therefore compares labels after utf8proc's compatibility decomposition and case folding, and
+stores one spelling in the map, so that every other comparison stays one of bytes. `seamfs init` refuses two spellings. Letters of
+different scripts that look alike, such as Latin and Cyrillic `a`, still differ.

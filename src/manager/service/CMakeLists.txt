@@ -1,1 +1,3 @@
+pkg_check_modules(UTF8PROC REQUIRED IMPORTED_TARGET libutf8proc)
 seamfs_add_library(seamfs_manager RECURSIVE seamfs_cluster seamfs_placement)
+target_link_libraries(seamfs_manager PRIVATE PkgConfig::UTF8PROC absl::strings)

@@ -2,9 +2,11 @@
 
 #include <arpa/inet.h>
 
+#include <map>
 #include <set>
 
 #include "manager/service/options.h"
+#include "manager/service/servers/failure_domain_label.h"
 #include "shared/cluster/cluster_map.h"
 #include "shared/common/escape.h"
 #include "shared/config/failure_settings.h"
@@ -118,7 +120,17 @@ class SpecParser {
     }
     read_node(table, 7410, server);
     server.failure_domain = table.get_string("failure_domain", server.host);
-    failure_domains_.insert(server.failure_domain);
+    const std::string& spelling =
+        failure_domains_
+            .try_emplace(normalize_domain_label(server.failure_domain), server.failure_domain)
+            .first->second;
+    if (spelling != server.failure_domain) {
+      table.reject(
+          "failure_domain",
+          fmt::format("is {}, which differs from another server's {} only in case, spacing or "
+                      "Unicode encoding; use one spelling for one failure domain",
+                      quote_bytes(server.failure_domain), quote_bytes(spelling)));
+    }
     server.data_directories =
         table.get_strings("data_directories", std::vector{"/var/lib/seamfs/" + server.name});
     if (server.data_directories.size() > kMaxDisksPerServer) {
@@ -135,7 +147,7 @@ class SpecParser {
   std::string listen_host_;
   std::set<std::pair<std::string, int64_t>> used_ports_;
   std::set<int64_t> server_ids_;
-  std::set<std::string> failure_domains_;
+  std::map<std::string, std::string> failure_domains_;  // By normalized label.
 };
 
 }  // namespace

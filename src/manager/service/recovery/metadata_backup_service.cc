@@ -78,7 +78,7 @@ std::map<TargetId, DiskClient::Disk> MetadataBackupService::choose_holders() con
         (failure != failures_.end() && state_.get_active_time() < failure->second.retry_time)) {
       continue;
     }
-    if (hosts.insert(disk.target.host()).second) holders[id] = disk;
+    if (hosts.insert(target->second.host()).second) holders[id] = disk;
     if (holders.size() == kMaxHolderCount) break;
   }
   return holders;

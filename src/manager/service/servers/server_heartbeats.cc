@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "manager/service/format_1_groups.h"
+#include "manager/service/servers/failure_domain_label.h"
 #include "manager/service/servers/server_registry.h"
 #include "shared/common/test_hooks.h"
 
@@ -52,6 +53,21 @@ bool describes_target(const TargetReport& report, const metadata::TargetRecord& 
 std::string describe_failure(const TargetReport* report) {
   if (report == nullptr) return "it is not among the server's data_directories";
   return report->state() == TargetReport::OPENING ? "it has not opened yet" : report->failure();
+}
+
+// Returns the map's spelling of the sender's failure domain, so that others may compare bytes. Of
+// several stored spellings that of the lowest server wins, whatever the order of their restarts.
+std::string choose_domain_label(const ClusterMap& map, const wire::ServerHeartbeat& heartbeat) {
+  const std::string key = normalize_domain_label(heartbeat.host());
+  std::map<std::string_view, bool> matches;
+  std::map<ServerId, std::string_view> labels;
+  for (const auto& [id, target] : map.targets) {
+    const auto [match, is_new] = matches.try_emplace(target.host());
+    if (is_new) match->second = normalize_domain_label(target.host()) == key;
+    if (match->second) labels[get_server_id(id)] = target.host();
+  }
+  if (labels.size() == labels.count(heartbeat.server())) return heartbeat.host();
+  return std::string(labels.begin()->second);
 }
 
 // Returns the record of a new target, which is down, of the process that `sibling` describes.
@@ -167,6 +183,7 @@ void ServerRegistry::start_incarnation(Server& server, const wire::ServerHeartbe
   ++server.start_count;
   server.last_start_time = now;
   server.conflict_time.reset();
+  const std::string domain = choose_domain_label(state_.map, heartbeat);
 
   for (auto& [id, target] : server.targets) {
     metadata::TargetRecord& record = target.record;
@@ -176,7 +193,7 @@ void ServerRegistry::start_incarnation(Server& server, const wire::ServerHeartbe
     if (replaced_nonces.size() > kMaxReplacedNonces) replaced_nonces.erase(replaced_nonces.begin());
     record.set_process_nonce(heartbeat.process_nonce());
     entry.set_address(heartbeat.address());
-    entry.set_host(heartbeat.host());
+    entry.set_host(domain);
     entry.set_incarnation(entry.incarnation() + 1);
     // update_targets() marks those up that the new process runs, and saves all.
     if (entry.is_up()) target.outage_start = now;
