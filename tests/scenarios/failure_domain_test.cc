@@ -1,6 +1,7 @@
 // Racks of several servers, which fail together.
 #include "scenarios/scenario.h"
 #include "shared/placement/membership.h"
+#include "simulation/runner/stripe_checker.h"
 
 namespace seamfs::simulation {
 namespace {
@@ -92,6 +93,30 @@ TEST_F(FailureDomainTest, GroupWhoseServersAreRelabelledAsOneRackMovesOutOfIt) {
   EXPECT_GE(count_failure_domains(cluster.get_map(), list_holders(file_a.get_group(0))), 2);
   ASSERT_TRUE(cluster.wait_for_full_replication());
   ASSERT_OK(verify_range(file_b, {kFirstRange.begin, kSecondRange.end}));
+}
+
+bool are_fragments_in_distinct_racks() {
+  SimulatedCluster cluster(
+      {.server_count = 8, .client_count = 1, .failure_domains = {"a", "b", "c", "d"}});
+  EXPECT_TRUE(cluster.connect_clients());
+  ScriptedFile file(cluster, 0, "survey");
+  for (uint64_t index = 0; index < 16; ++index) {
+    EXPECT_TRUE(save_range(file, {index * kChunkBytes, index * kChunkBytes + 4 * kRecordBytes}));
+  }
+  const StoredStripes stripes = read_stored_stripes(cluster);
+  EXPECT_FALSE(stripes.empty());
+  return std::ranges::all_of(stripes, [&cluster](const auto& entry) {
+    std::set<std::string> racks;
+    for (const StoredFragment& fragment : entry.second)
+      racks.insert(cluster.get_failure_domain(fragment.holder));
+    return racks.size() == entry.second.size();
+  });
+}
+
+TEST(FailureDomainStripeTest, FragmentsAreInDistinctRacksOnlyWithTheRule) {
+  EXPECT_TRUE(are_fragments_in_distinct_racks());
+  const DisabledRule rule("S2.domains");
+  EXPECT_FALSE(are_fragments_in_distinct_racks());
 }
 
 TEST(FailureDomainLabelTest, TwoSpellingsOfALabelAreOneRack) {

@@ -1,6 +1,7 @@
 // Each test checks one rule of repair, and that the outcome is wrong without that rule.
 #include "scenarios/stripe_repair_fixture.h"
 #include "server/fragments/fragment_context.h"
+#include "shared/stripe/fragment_client.h"
 
 namespace seamfs::simulation {
 namespace {
@@ -194,6 +195,35 @@ TEST_P(StripeIntegrityTest, KeepsTheIntactOneOfTwoCopies) {
   EXPECT_EQ(count_fragments(**kept_holder), has_rule() ? 0 : 1);
 }
 
+TEST_P(StripeIntegrityTest, TwoHoldersDoNotDeleteInFavorOfEachOther) {
+  select_rule("S4.pending_deletion");
+  start_cluster(6, /*batch_count=*/1);
+  cluster->run_for(70s);
+  const auto [address, fragments] = read_stripe();
+  const std::array holders{fragments[0].holder, find_other_target(fragments)};
+  copy_fragment(address, fragments[0], holders[1]);
+  Fabric& fabric = cluster->get_fabric();
+  const HoldId hold = fabric.hold_messages([](const MessageView& message) {
+    return std::ranges::any_of(message.header.fragment_requests().requests(),
+                               &wire::FragmentRequest::has_verify);
+  });
+  SimulatedNode& node = cluster->add_node("coordinator", Role::kServer);
+  stripe::FragmentClient client(node.get_runtime(), node.get_network(), cluster->get_map());
+  node.get_runtime().run_exclusive([&] {
+    for (const size_t index : {0, 1}) {
+      auto request = stripe::make_fragment_request(
+          address, cluster->get_map().stripe_sets.at(address.set).epoch());
+      request.mutable_delete_duplicate()->set_kept_holder(holders.at(1 - index));
+      client.submit(holders.at(index), std::move(request), [](const auto& /*reply*/) {});
+    }
+  });
+  EXPECT_TRUE(cluster->run_until([&] { return fabric.get_held_count(hold) >= 2; }));
+  fabric.release_messages(hold);
+  cluster->run_for(50ms);
+  node.get_runtime().run_exclusive([&] { client.stop(); });
+  EXPECT_EQ(count_fragments(holders[0]) + count_fragments(holders[1]) > 0, has_rule());
+}
+
 TEST_P(StripeIntegrityTest, RepairsFragmentsThatAreCorruptAtDifferentPositions) {
   select_rule("S4.partial_sources");
   start_cluster(6, /*batch_count=*/0);
@@ -260,6 +290,13 @@ TEST_P(StripeIntegrityTest, ReportsAStripeWhoseHoldersAreAllOldOrBlank) {
   }
   ASSERT_OK(wait_for_repair());
   EXPECT_EQ(administrator->get_status().degraded_stripe_sets_size(), 0);
+}
+
+TEST_P(StripeIntegrityTest, ReportsAStripeThatNoDiskLists) {
+  select_rule("S4.unlisted");
+  hide_stripe();
+  ASSERT_EQ(get_error_code(verify_file()), EIO);
+  EXPECT_EQ(reports_loss(), has_rule());
 }
 
 TEST_P(StripeIntegrityTest, OldDisksStayOldAcrossRestartsUntilTheLossIsAccepted) {
