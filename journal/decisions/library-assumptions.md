@@ -14,7 +14,9 @@ compared with: a source file of the named version, an installed header or man pa
 | A transaction names a key once | `v3rpc/key.go` refuses duplicates | It is the contract of `Transaction` |
 | etcd refuses to promote a learner that has not started | `CHANGELOG-3.4.md` | Only from 3.4.24. The supervisor first waits for the learner's client URLs |
 | A single member syncs before it replies | `CHANGELOG-3.4.md` | From 3.4.21 |
-| etcd's revision never falls | `CHANGELOG-3.4.md` | It can before 3.4.32, after a crash during compaction. We count our own revisions, and use no watch, lease or defragmentation, which most later fixes concern |
+| etcd's revision never falls | `CHANGELOG-3.4.md` | It can before 3.4.32, after a crash during compaction. We count our own revisions, and use no watch or lease, which most later fixes concern |
+| A defragmentation is safe | `mvcc/backend/backend.go`, `CHANGELOG-3.4.md` | **Wrong**, as was this file's claim that we used none: 0.2.0 and 0.3.0 did. A failed one panics in 3.4.23, and one beside a snapshot can corrupt the database before 3.4.38. [It is removed](../bugs/metadata/defragmentation-crashes-etcd.md) |
+| A negative quota disables etcd's space check | `NewBackendQuota` in `etcdserver/quota.go` | Holds |
 | The field numbers in `etcd.proto` | `rpc.proto`, `kv.proto` | Hold |
 | The TLS client port serves gRPC for HTTP/2 with `application/grpc` | `embed/serve.go` | Holds |
 | Log frames have a 56-bit length and 8-byte padding; record types are 2, 4 and 5 | `wal/encoder.go`, `wal/wal.go` | Holds |

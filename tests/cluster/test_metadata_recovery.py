@@ -15,6 +15,10 @@ SURVEY = ("--file", "/survey", "--writers", 4, "--duration", 20, "--json")
 CONTROL_NODES = [f"{kind}-{index}" for kind in ("manager", "etcd") for index in range(3)]
 
 
+class EtcdRestartLoopError(Exception):
+    """A member with a mixed Raft log exits at every start. See paused-etcd-member.md."""
+
+
 def wait_for_backup(cluster):
     def is_current():
         statistics = cluster.get_status()["manager_statistics"]
@@ -321,7 +325,6 @@ def test_etcd_directory_of_another_installation_is_refused(
 
 
 @pytest.mark.loads_library
-@pytest.mark.xfail(raises=AssertionError, reason="a member that resumes at once can mix Raft logs")
 def test_old_etcd_members_yield_to_a_paused_manager(private_cluster, tmp_path):
     cluster = private_cluster
     cluster.start("--servers", 3)
@@ -347,7 +350,12 @@ def test_old_etcd_members_yield_to_a_paused_manager(private_cluster, tmp_path):
     wait_until(lambda: has_status_text(cluster, "refuses to serve"))
 
     signal_nodes(signal.SIGCONT, 1)
-    cluster.wait_until_healthy()
+    try:
+        cluster.wait_until_healthy()
+    except AssertionError as error:
+        if (exit_count := count_log_messages(cluster, "manager-*", "has exited; see")) >= 10:
+            raise EtcdRestartLoopError(f"etcd has exited {exit_count} times") from error
+        raise
     assert read_file(cluster, "/survey") == b"saved"
 
 

@@ -14,3 +14,5 @@
 - **Test.** In `SupervisorTest`: `ColdStartWaitsWhileMembersLoad`, `EmptyMemberStartsBesideOneThatLoadsSlowly` and
   `MemberWithoutQuorumRunsWhileItTransfersData`, and `SlowDefragmentationTest.NextMemberWaitsForThePreviousOne`, which all failed without the fix.
 - **Cost.** A member that loops before it has loaded is no longer killed. The others treat it as missing.
+
+Since 0.4.0 the manager [never defragments](defragmentation-crashes-etcd.md), and the wait and its test are gone.

@@ -30,3 +30,6 @@
 - **Limit.** Two old disks that commit an abandoned revision skip still outrank the real ones, which are kept. The manager then
   refuses service until `seamfs recover`. No fix was attempted: the logs alone do not tell which of two skips the servers have seen.
   `StartModelTest.RecoversAfterOldDisksCommitAnAbandonedSkip` is expected to fail.
+
+In 0.4.0 the test lost its mark. It had accepted any failed assertion, also that of the saved bytes, and a failure in one run of 100 cannot be a strict
+expected failure. The known symptom now raises `EtcdRestartLoopError`, so that it is recognized, and fails the test like any other.

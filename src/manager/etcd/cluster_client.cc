@@ -2,8 +2,6 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
 
 #include "manager/etcd/summary_server.h"
 #include "manager/service/storage/keys.h"
@@ -79,26 +77,11 @@ Result<EtcdClusterClient::MemberStatus> EtcdClusterClient::read_status(const Etc
   const uint64_t id = get_integer(*response, "/header/member_id");
   return MemberStatus{.id = id,
                       .term = get_integer(*response, "/raftTerm"),
-                      .etcd_revision = get_integer(*response, "/header/revision"),
                       .database_bytes = get_integer(*response, "/dbSize"),
                       .used_bytes = get_integer(*response, "/dbSizeInUse"),
                       .is_leader = id == get_integer(*response, "/leader"),
                       .has_space_alarm = response->contains("errors") &&
                                          response->at("errors").dump().contains("NOSPACE")};
-}
-
-Result<uint64_t> EtcdClusterClient::read_quota_bytes(const EtcdMember& member) {
-  const auto metrics = HttpClient(options_.tls, HttpClient::Protocol::kHttp1)
-                           .send_request(member.client_address, "/metrics", "", kQueryTimeout);
-  SEAMFS_RETURN_IF_ERROR(metrics);
-  for (absl::string_view line : absl::StrSplit(*metrics, '\n')) {
-    double value = 0;
-    if (absl::ConsumePrefix(&line, "etcd_server_quota_backend_bytes ") &&
-        absl::SimpleAtod(line, &value) && value > 0) {
-      return static_cast<uint64_t>(value);
-    }
-  }
-  return make_error(EIO, "the metrics of {} lack its quota", member.name);
 }
 
 // The client address is not served before the first quorum, but the peer address is.
@@ -185,16 +168,6 @@ Status EtcdClusterClient::restore_local_vote(const EtcdMember& leader) {
   }
   return send_change(leader, "/v3/cluster/member/add",
                      Json::object({{"peerURLs", Json::array({url})}}));
-}
-
-Status EtcdClusterClient::compact_history(const EtcdMember& member, uint64_t etcd_revision) {
-  return send_change(
-      member, "/v3/kv/compaction",
-      Json::object({{"revision", std::to_string(etcd_revision)}, {"physical", true}}));
-}
-
-Status EtcdClusterClient::defragment_database(const EtcdMember& member) {
-  return send_change(member, "/v3/maintenance/defragment", Json::object());
 }
 
 Status EtcdClusterClient::clear_space_alarms(const EtcdMember& member) {

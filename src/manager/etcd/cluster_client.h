@@ -12,7 +12,6 @@ class EtcdClusterClient {
   struct MemberStatus {
     uint64_t id = 0;
     uint64_t term = 0;
-    uint64_t etcd_revision = 0;  // Unrelated to Head.revision.
     uint64_t database_bytes = 0;
     uint64_t used_bytes = 0;  // Without the free pages of the database.
     bool is_leader = false;
@@ -33,7 +32,6 @@ class EtcdClusterClient {
   // True if `member` answers on its peer address, which it does once it has loaded its database.
   bool is_loaded(const EtcdMember& member) { return list_entries(member).has_value(); }
   Result<MemberStatus> read_status(const EtcdMember& member);
-  Result<uint64_t> read_quota_bytes(const EtcdMember& member);
 
   // Returns the members as a running peer knows them. Needs no quorum.
   Result<std::vector<EtcdMember>> list_current_members();
@@ -43,9 +41,6 @@ class EtcdClusterClient {
   // Removes `member` from etcd's membership, until it rejoins. Requires that the local one serves.
   Status remove_member(const EtcdMember& member);
 
-  Status compact_history(const EtcdMember& member, uint64_t etcd_revision);
-  // `member` answers no client meanwhile. It continues after a failure with ETIMEDOUT.
-  Status defragment_database(const EtcdMember& member);
   Status clear_space_alarms(const EtcdMember& member);
 
  private:

@@ -7,8 +7,8 @@
 
 namespace seamfs {
 
-// Probes every etcd member once a second, on a thread of its own. The monitor beside etcd's leader
-// also defragments the members and clears their NOSPACE alarms. Thread-safe.
+// Probes every etcd member once a second, on a thread of its own. It compares the used pages with
+// the quota, which etcd itself does not enforce. Thread-safe.
 class MemberMonitor {
  public:
   struct Report {
@@ -16,7 +16,7 @@ class MemberMonitor {
     // The maximum over the members that answered.
     uint64_t database_bytes = 0;
     uint64_t used_bytes = 0;
-    uint64_t quota_bytes = 0;  // 0 until a member has answered.
+    uint64_t quota_bytes = 0;  // 0 until the first probes have ended.
     // The remaining space is reserved for sessions, the cluster map and deletions.
     bool is_full = false;
     int64_t certificate_expiry_time = 0;  // Of the local member. 0 if its file is unreadable.
@@ -28,19 +28,10 @@ class MemberMonitor {
   [[nodiscard]] Report get_report() const;
 
  private:
-  struct ServingMember {
-    const EtcdMember* member;
-    EtcdClusterClient::MemberStatus status;
-  };
-
-  std::vector<ServingMember> update_report();
-  Status reclaim_space(const std::vector<ServingMember>& members, const std::stop_token& stop);
-  // Waits for the end for as long as `member` runs, and keeps the report current.
-  Status defragment_member(const EtcdMember& member, const std::stop_token& stop);
+  void probe_members();
 
   const EtcdOptions options_;
   EtcdClusterClient client_{options_};
-  uint64_t quota_bytes_ = 0;
   uint64_t revision_key_ = 0;  // Of the last member that served.
   mutable std::mutex mutex_;
   Report report_;

@@ -110,9 +110,11 @@ std::vector<std::string> MemberProcess::list_arguments(
       "--initial-cluster-token=" + options_.cluster_id, "--pre-vote=true",
       fmt::format("--max-txn-ops={}", kMaxTransactionOperations),
       fmt::format("--max-request-bytes={}", kMaxTransactionBytes),
-      fmt::format("--quota-backend-bytes={}", options_.quota_bytes),
-      "--auto-compaction-mode=periodic", "--auto-compaction-retention=30s", "--snapshot-count=5000",
-      "--max-snapshots=2", "--max-wals=2", "--logger=zap", "--log-outputs=stderr",
+      // etcd's quota counts free pages, and only a defragmentation ends its alarm. That can crash
+      // or corrupt a member: see journal/bugs/metadata/defragmentation-crashes-etcd.md.
+      "--quota-backend-bytes=-1", "--auto-compaction-mode=periodic",
+      "--auto-compaction-retention=30s", "--snapshot-count=5000", "--max-snapshots=2",
+      "--max-wals=2", "--logger=zap", "--log-outputs=stderr",
       // At the level "warn", etcd logs the certificate name of every gateway request.
       "--log-level=error"};
   for (const char* prefix : {"--", "--peer-"}) {

@@ -27,7 +27,7 @@ struct EtcdOptions {
   std::filesystem::path log_file;
   std::string cluster_id;
   std::string executable = "etcd";  // Searched in PATH.
-  uint64_t quota_bytes = 8 * kGiB;
+  uint64_t quota_bytes = 8 * kGiB;  // For the used pages of the database. See MemberMonitor.
 
   [[nodiscard]] const EtcdMember& get_local_member() const { return members[member_index]; }
 };

@@ -147,7 +147,7 @@ class ThreadedSupervisor : public EtcdSupervisor {
     }
   }
 
-  // Restarts the timeout of a member that loads, sends, receives or defragments its database.
+  // Restarts the timeout of a member that loads, sends or receives its database.
   void record_progress(bool was_serving, Progress& progress, RunningMember& own) {
     if (own.revision) return;
     const MemberProcess::Activity activity = process_.read_activity();

@@ -69,7 +69,7 @@ constexpr std::pair<std::string_view, std::string_view> kHelpTexts[] = {
     {"reserved_bytes", "File bytes that are reserved and not written yet."},
     {"etcd_database_bytes", "Size of etcd's database file."},
     {"etcd_used_bytes", "Used part of etcd's database file."},
-    {"etcd_quota_bytes", "Limit of etcd's database file."},
+    {"etcd_quota_bytes", "Limit of the used bytes in etcd's database."},
     {"written_bytes_total", "Bytes that write calls accepted."},
     {"cache_hit_bytes_total", "Bytes that reads found in the cache."},
     {"flush_requests_total", "Flushes of a chunk."},

@@ -1,14 +1,9 @@
 #include "manager/etcd/member_monitor.h"
 
 #include <absl/strings/escaping.h>
-
-#include <asio.hpp>
-#include <asio/ssl.hpp>
-#include <list>
-#include <thread>
+#include <sys/stat.h>
 
 #include "manager/etcd/etcd_fixture.h"
-#include "shared/common/address.h"
 
 namespace seamfs {
 namespace {
@@ -17,13 +12,15 @@ class MemberMonitorTest : public EtcdTest {
  protected:
   MemberMonitorTest() { quota_bytes = 4 * kMiB; }
 
+  Result<Json> send_request(std::string_view path, const Json& body) {
+    return JsonClient(options[0].tls)
+        .send_request(options[0].members[0].client_address, path, body, std::chrono::seconds(10));
+  }
+
   bool put_large_value(const std::string& key, size_t size = 64 * kKiB) {
     const Json body = {{"key", absl::Base64Escape(key)},
                        {"value", absl::Base64Escape(std::string(size, 'x'))}};
-    return JsonClient(options[0].tls)
-        .send_request(options[0].members[0].client_address, "/v3/kv/put", body,
-                      std::chrono::seconds(10))
-        .has_value();
+    return send_request("/v3/kv/put", body).has_value();
   }
 
   bool has_space_alarm() {
@@ -32,81 +29,53 @@ class MemberMonitorTest : public EtcdTest {
   }
 };
 
-TEST_F(MemberMonitorTest, ReclaimsSpaceAndClearsAlarmAfterRestart) {
-  ASSERT_TRUE(wait_until([&] { return !put_large_value("key") && has_space_alarm(); }));
-  supervisors = {};
-  for (uint32_t index = 0; index < kMemberCount; ++index) start_supervisor(index);
-  ASSERT_TRUE(wait_until([&] { return has_space_alarm(); }));
-
+TEST_F(MemberMonitorTest, FreePagesAreReusedAndCauseNoAlarmOrDefragmentation) {
+  const auto list_database_inodes = [&] {
+    std::vector<ino_t> inodes;
+    for (const EtcdOptions& member : options) {
+      struct stat attributes{};
+      EXPECT_EQ(stat((member.data_directory / "member/snap/db").c_str(), &attributes), 0);
+      inodes.push_back(attributes.st_ino);
+    }
+    return inodes;
+  };
+  const std::vector<ino_t> initial_inodes = list_database_inodes();
   const MemberMonitor monitors[] = {MemberMonitor(options[0]), MemberMonitor(options[1]),
                                     MemberMonitor(options[2])};
-  increment_counter();
-  EXPECT_TRUE(wait_until([&] {
-    increment_counter();  // etcd releases free pages at a commit.
-    const MemberMonitor::Report report = monitors[0].get_report();
-    return report.quota_bytes == quota_bytes && report.warnings.empty() && !report.is_full &&
-           report.database_bytes < quota_bytes / 8;
-  }));
+  // The history of one key grows beyond the quota, and is then compacted.
+  const auto write_history = [&] {
+    for (uint64_t size = 0; size < 2 * quota_bytes; size += 256 * kKiB) {
+      ASSERT_TRUE(wait_until([&] { return put_large_value("key", 256 * kKiB); }));
+    }
+    ASSERT_TRUE(wait_until([&] {
+      const auto status = send_request("/v3/maintenance/status", Json::object());
+      return status &&
+             send_request("/v3/kv/compaction",
+                          {{"revision", status->at("header").at("revision")}, {"physical", true}});
+    }));
+    ASSERT_TRUE(wait_until([&] {
+      increment_counter();  // etcd releases free pages at a commit.
+      const MemberMonitor::Report report = monitors[0].get_report();
+      return report.database_bytes > quota_bytes && report.warnings.empty() && !report.is_full;
+    }));
+  };
+  for (int round = 0; round < 4; ++round) ASSERT_NO_FATAL_FAILURE(write_history());
+  EXPECT_LT(monitors[0].get_report().database_bytes, 5 * quota_bytes);
+  EXPECT_FALSE(has_space_alarm());
+  EXPECT_EQ(list_database_inodes(), initial_inodes);  // A defragmentation replaces the file.
 }
 
-// A download of the database that is not read keeps a defragmentation from finishing.
-class SlowDefragmentationTest : public MemberMonitorTest {
- protected:
-  SlowDefragmentationTest() { quota_bytes = 32 * kMiB; }
-
-  void start_download(const EtcdOptions& member) {
-    asio::ssl::context tls(asio::ssl::context::tls_client);
-    tls.use_certificate_chain_file(member.tls.certificate);
-    tls.use_private_key_file(member.tls.key, asio::ssl::context::pem);
-    auto& stream = downloads.emplace_back(context, tls);
-    const auto address = parse_address(member.get_local_member().client_address).value();
-    stream.next_layer().connect({asio::ip::make_address(address.host), address.port});
-    stream.handshake(asio::ssl::stream_base::client);
-    asio::write(stream,
-                asio::buffer(std::string_view("POST /v3/maintenance/snapshot HTTP/1.1\r\nHost: "
-                                              "127.0.0.1\r\nContent-Length: 2\r\n\r\n{}")));
-    std::array<char, 1> first_byte{};
-    asio::read(stream, asio::buffer(first_byte));
-  }
-
-  int64_t count_defragmenting_members() {
-    return std::ranges::count_if(options, [](const EtcdOptions& member) {
-      std::error_code error;
-      return std::ranges::any_of(
-          std::filesystem::directory_iterator(member.data_directory / "member/snap", error),
-          [](const auto& file) { return file.path().filename().string().starts_with("db.tmp"); });
-    });
-  }
-
-  asio::io_context context;
-  std::list<asio::ssl::stream<asio::ip::tcp::socket>> downloads;
-};
-
-TEST_F(SlowDefragmentationTest, NextMemberWaitsForThePreviousOne) {
-  ASSERT_TRUE(wait_until([&] { return !put_large_value("key", kMiB) && has_space_alarm(); }));
-  // Member 0 is defragmented first, and only the monitor of a leader that serves goes on.
-  EtcdClusterClient client(options[0]);
+TEST_F(MemberMonitorTest, ClearsAStoredSpaceAlarm) {
   ASSERT_TRUE(wait_until([&] {
-    const auto status = client.read_status(options[0].members[2]);
-    if (!status || status->is_leader) return status.has_value();
-    for (const EtcdMember& member : options[0].members) {
-      std::ignore =
-          JsonClient(options[0].tls)
-              .send_request(member.client_address, "/v3/maintenance/transfer-leadership",
-                            {{"targetID", std::to_string(status->id)}}, std::chrono::seconds(3));
-    }
-    return false;
+    const auto status = EtcdClusterClient(options[0]).read_status(options[0].members[1]);
+    return status &&
+           send_request("/v3/maintenance/alarm", {{"action", "ACTIVATE"},
+                                                  {"alarm", "NOSPACE"},
+                                                  {"memberID", std::to_string(status->id)}});
   }));
-  wait_for_all_voters();
-  for (const EtcdOptions& member : options) start_download(member);
-
-  const MemberMonitor monitors[] = {MemberMonitor(options[0]), MemberMonitor(options[1]),
-                                    MemberMonitor(options[2])};
-  ASSERT_TRUE(wait_until([&] { return count_defragmenting_members() > 0; }));
-  std::this_thread::sleep_for(std::chrono::seconds(8));
-  EXPECT_LE(count_defragmenting_members(), 1);
-  downloads.clear();
-  increment_counter();
+  ASSERT_TRUE(wait_until([&] { return has_space_alarm(); }));
+  const MemberMonitor monitor(options[0]);
+  EXPECT_TRUE(wait_until([&] { return put_large_value("key") && !has_space_alarm(); }));
 }
 
 TEST_F(MemberMonitorTest, ReportsFullStore) {
