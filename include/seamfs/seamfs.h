@@ -156,6 +156,9 @@ int seamfs_fallocate(seamfs_file* file, uint64_t offset, uint64_t length);
 /* Return the first written or unwritten offset from `offset` on, as SEEK_DATA and SEEK_HOLE. */
 int64_t seamfs_seek_data(seamfs_file* file, uint64_t offset);
 int64_t seamfs_seek_hole(seamfs_file* file, uint64_t offset);
+/* Returns 1 if any node has written at or beyond `offset`, and otherwise 0. The file size then
+ * covers the first such write. Unlike a seek, it works in a file with an accepted loss. */
+int seamfs_has_data(seamfs_file* file, uint64_t offset);
 /* Sets a cluster-wide fcntl lock that belongs to `file`. `type` is F_RDLCK, F_WRLCK or F_UNLCK.
  * A `length` of 0 has no end. On a conflict it waits if `is_blocking`, or returns -EAGAIN. */
 int seamfs_lock(seamfs_file* file, int type, uint64_t offset, uint64_t length, int is_blocking);
@@ -184,6 +187,7 @@ int seamfs_seal(seamfs_client* client, const char* path, uint64_t offset, uint64
 int seamfs_unseal(seamfs_client* client, const char* path);
 /* Returns a combination of SEAMFS_PROTECTED and SEAMFS_SEALED. */
 int seamfs_get_protection(seamfs_client* client, const char* path);
+int seamfs_get_file_protection(seamfs_file* file);
 
 /* Reserves space for the first `size` bytes of the file, which is created if necessary. Unlike
  * seamfs_fallocate it leaves the file size, and its reservation survives a truncate. */

@@ -14,6 +14,26 @@ Both steps run on their own threads with a timeout, because programs call `exit`
 interrupted a call under the runtime lock. Threads that are still in a call when the session closes block instead of
 failing, since an error there could change the exit status of a correct program. The program now loses 0 of 32 writes.
 
+## Late flushes
+
+glibc flushes the stdio streams after the last destructor, so an `fopencookie` stream wrote to a disconnected client. The destructor now only
+saves, and from then on each write is saved before it returns. That leaves the question of who closes the session.
+
+| Option | Fault |
+|---|---|
+| Nobody | Leases and locks block other nodes until the session expires, after every exit without a disconnect |
+| The destructor releases them, and a late write takes its own lease or session | The stream's bytes arrive after the unlock that should have covered them |
+| The manager, when the connection ends | A forked child keeps the socket open, and it needs a new message |
+| The flush of a stream of the library (chosen) | It relies on glibc's order, newest stream first. If that changed, late writes would fail and be reported |
+
+The library opens its stream when it is loaded, and puts a byte into it only in the destructor, so `fflush(NULL)` has no effect on it.
+It is flushed after the program's streams and before `stdout`, so a closed pipe there cannot prevent the disconnect. A stream that is older than
+a `dlopen` of the library is flushed too late, which is reported. A timer disconnects after 30 s, which also fails a late write to an unavailable cluster.
+
+glibc holds the lock of its stream list during that flush, and `getaddrinfo` needs it to read `/etc/hosts`. So the destructor first queries the size
+of each writable file, for at most 2 s, which completes the connections to its primaries. A late write that still needs a new connection to a host
+name, after a failover at that moment, waits for the timer and is reported. This hazard is known from reading, and no test forces it.
+
 ## Fork
 
 A child hung in `seamfs_connect` if another thread of its parent had been connecting at the time of the fork. OpenSSL has

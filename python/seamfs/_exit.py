@@ -1,15 +1,14 @@
-"""Saves the writes that are still buffered when a client or its process ends."""
+"""Saves the writes of a multiprocessing worker, which may end without exit handlers."""
 
 import contextlib
-import gc
-import io
 import multiprocessing
 import multiprocessing.util
 import sys
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
-_WRAPPER_TYPES = (io.BufferedWriter, io.BufferedRandom, io.TextIOWrapper)
+# Finalizers run in descending order of priority, and those of the application may still write.
+_LAST_PRIORITY = -sys.maxsize
 
 
 class _ExitThread(threading.Thread):
@@ -30,6 +29,11 @@ class _ExitThread(threading.Thread):
                     thread.join()
                     joined_threads.add(thread)
         super().run()
+
+
+def _is_main_thread_joinable() -> bool:
+    """Returns False in a worker that was forked by a thread that Python has not started."""
+    return not isinstance(threading.main_thread(), threading._DummyThread)
 
 
 def _remove_main_thread_from_pool() -> None:
@@ -59,8 +63,11 @@ class WorkerExit:
     def _register_finalizer(self) -> None:
         if multiprocessing.parent_process() is None:
             return  # The process runs its atexit handlers.
-        self._finalizer = multiprocessing.util.Finalize(None, self._finalize, exitpriority=0)
-        if multiprocessing.util.is_exiting():
+        self._finalizer = multiprocessing.util.Finalize(
+            None, self._finalize, exitpriority=_LAST_PRIORITY
+        )
+        # The last finalizer may have run already.
+        if multiprocessing.util.is_exiting() and _is_main_thread_joinable():
             self._finalizer()
 
     def _finalize(self) -> None:
@@ -69,56 +76,11 @@ class WorkerExit:
         save, close = self._callbacks
         # A spawned worker's atexit handlers may still write. The application can change this value.
         is_spawned = multiprocessing.get_start_method(allow_none=True) == "spawn"
+        if not _is_main_thread_joinable():
+            close()  # Such a worker ends after its last finalizer, and joins no thread.
+            return
         _remove_main_thread_from_pool()
         try:
             save()
         finally:
             _ExitThread(target=save if is_spawned else close, daemon=False).start()
-
-
-def find_wrappers(streams: Sequence[io.IOBase]) -> list[io.IOBase]:
-    """Returns the io objects that buffer writes to `streams`, innermost first."""
-    wrappers: list[io.IOBase] = []
-    # io does not notify a stream that it is wrapped, so only the garbage collector knows.
-    while streams:
-        gc.unfreeze()  # get_referrers() omits frozen objects.
-        streams = [
-            referrer
-            for referrer in gc.get_referrers(*streams)
-            if issubclass(type(referrer), _WRAPPER_TYPES) and referrer not in wrappers
-        ]
-        wrappers += streams
-    return wrappers
-
-
-def get_stream(wrapper: object) -> object:
-    """Returns the stream directly below `wrapper`, or None if `wrapper` is detached."""
-    return getattr(wrapper, "buffer" if isinstance(wrapper, io.TextIOWrapper) else "raw", None)
-
-
-def group_wrappers(wrappers: Sequence[io.IOBase]) -> dict[int, list[io.IOBase]]:
-    """Groups `wrappers` by the id() of their innermost stream, and keeps their order."""
-    wrappers_by_stream_id: dict[int, list[io.IOBase]] = {}
-    for wrapper in wrappers:
-        stream = get_stream(wrapper)
-        while isinstance(stream, _WRAPPER_TYPES):
-            stream = get_stream(stream)
-        wrappers_by_stream_id.setdefault(id(stream), []).append(wrapper)
-    return wrappers_by_stream_id
-
-
-def flush_wrapper(wrapper: io.IOBase) -> None:
-    with contextlib.suppress(ValueError):  # The wrapper is closed or detached.
-        wrapper.flush()
-
-
-def close_wrapper(wrapper: io.IOBase) -> None:
-    with contextlib.suppress(ValueError):  # The wrapper is detached.
-        wrapper.close()
-
-
-def check_uninterrupted(wrapper: io.IOBase) -> None:
-    """Raises RuntimeError in a signal handler that has interrupted a call of `wrapper`."""
-    if isinstance(wrapper, io.BufferedIOBase):
-        with contextlib.suppress(ValueError):  # The wrapper is closed or detached.
-            wrapper.write(b"")

@@ -19,6 +19,8 @@ class Handle:
 
     def __init__(self, description: str) -> None:
         self.pointer = ctypes.c_void_p()  # The output argument of the call that creates the object.
+        # While the object is being closed, this decides which calls it still accepts.
+        self.admit_call: Callable[[], bool] | None = None
         self._description = description
         self._process_id = os.getpid()
         self._children: weakref.WeakSet[Handle] = weakref.WeakSet()
@@ -42,6 +44,12 @@ class Handle:
 
     def call(self, function: Callable[..., int], *arguments: object) -> int:
         """Returns `function(pointer, *arguments)`, or raises its error."""
+        if self.admit_call is not None and not self.admit_call():
+            raise ValueError(f"the {self._description} is closed")
+        return self.call_unless_closed(function, *arguments)
+
+    def call_unless_closed(self, function: Callable[..., int], *arguments: object) -> int:
+        """As call(), regardless of `admit_call`."""
         with self.get_use_lock():
             if not self._is_closed:
                 result = function(self.pointer, *arguments)

@@ -5,18 +5,12 @@ import contextlib
 import ctypes
 import os
 import threading
+import types
 import weakref
 from collections.abc import Callable, Iterator
 from typing import Self
 
-from ._exit import (
-    WorkerExit,
-    check_uninterrupted,
-    close_wrapper,
-    find_wrappers,
-    flush_wrapper,
-    group_wrappers,
-)
+from ._exit import WorkerExit
 from ._handle import Handle
 from ._library import (
     STATISTICS_NAMES,
@@ -28,6 +22,7 @@ from ._library import (
     check_result,
     load_library,
 )
+from ._wrappers import FileCloser, find_wrappers, run_all
 from .file import File, check_offset, convert_to_milliseconds
 from .protection import Event, Protection, convert_event
 from .status import FileStatus, read_status
@@ -41,6 +36,14 @@ _FLAGS_BY_MODE = {
     "a": os.O_WRONLY | os.O_CREAT | os.O_APPEND,
     "c": os.O_WRONLY | os.O_CREAT,
 }
+
+
+_connected_clients: set["Client"] = set()
+
+
+@atexit.register
+def _save_clients_at_exit() -> None:
+    run_all([client._save_at_exit for client in _connected_clients.copy()])
 
 
 def _encode_path(path: PathLike) -> bytes:
@@ -89,57 +92,90 @@ class Client:
         # Reentrant, because a signal handler may call close().
         self._files_lock = threading.RLock()
         self._is_closing = False
-        # Keeps the wrappers of these files alive for the next close() if one is aborted.
-        self._closing_files: list[File] = []
-        atexit.register(self.close)
-        self._worker_exit = WorkerExit(self._save_files, self.close)
+        self._closers: list[FileCloser] = []  # Keeps the wrappers alive until they are closed.
+        self._is_disconnect_deferred = False
+        _connected_clients.add(self)
+        self._worker_exit = WorkerExit(self._save_files, self._close_at_worker_exit)
 
     def _save_files(self) -> None:
+        """Saves the files and their wrappers, which stay open."""
         if self._handle.is_inherited():
             return
         with self._files_lock:
-            files = [file for file in self._files if not file.closed]
-        with contextlib.ExitStack() as cleanup:
-            cleanup.enter_context(contextlib.suppress(ValueError))  # A thread has closed a file.
-            for file in files:
-                cleanup.callback(file.fsync)
-            for wrapper in find_wrappers(files):
-                cleanup.callback(flush_wrapper, wrapper)
+            files = [file for file in self._files if file._usage.closer is None]
+        wrappers = find_wrappers([file for file in files if file._usage.is_wrapped])
+        run_all(
+            [
+                *(wrapper.flush for stack in wrappers for wrapper in reversed(stack)),
+                *(file.fsync for file in files if file._is_writable()),
+                *(closer.save for closer in self._closers),
+            ]
+        )
+
+    def _save_at_exit(self) -> None:
+        """Leaves the files open for later exit handlers and finalizers. The library closes them."""
+        if self._is_closing:
+            self.close()
+            return
+        if self._handle.is_inherited():
+            return
+        self._save_files()
+        with self._files_lock:
+            files = [file for file in self._files if file._usage.is_wrapped]
+        for stack in find_wrappers(files):
+            # The close() of a subclass may write, and Python may never finalize the object.
+            if any(isinstance(type(wrapper).close, types.FunctionType) for wrapper in stack):
+                run_all([wrapper.close for wrapper in reversed(stack)])
+
+    def _close_at_worker_exit(self) -> None:
+        try:
+            self.close()
+        finally:
+            self._disconnect()  # Only daemon threads remain.
 
     def close(self) -> None:
-        """Saves and closes the open files, then disconnects. Also runs at interpreter exit."""
+        """Saves and closes the open files and their io wrappers, then disconnects."""
         if self._handle.is_inherited():
             return
         with self._files_lock:
             self._is_closing = True
             files = list(self._files)
-        for file in files:
-            file._enter_close()
-        wrappers = find_wrappers([file for file in files if not file.closed])
-        wrappers_by_file_id = group_wrappers(wrappers)
-        # This precedes every use of a buffer's lock: a TextIOWrapper that waits for the lock and
-        # then finds the file closed discards its pending text.
-        for file in files:
-            if id(file) in wrappers_by_file_id:
-                self._closing_files.append(file)
-                file._stop_wrapper_writes(wrappers_by_file_id[id(file)])
-        for wrapper in wrappers:
-            check_uninterrupted(wrapper)
+            closers = [file._begin_close(self._finish_deferred_close) for file in files]
+            self._closers = closers
+        # One search of the heap serves all files.
+        wrapped_files = [file for file in files if file._usage.is_wrapped]
+        for file, wrappers in zip(wrapped_files, find_wrappers(wrapped_files), strict=True):
+            file._begin_close(self._finish_deferred_close).set_wrappers(wrappers)
+        if any(closer.find_locked_buffer() is not None for closer in closers):
+            for file in files:
+                file._cancel_close()
+            self._closers = []
+            raise RuntimeError("reentrant call of Client.close() inside a call of an io buffer")
         with contextlib.ExitStack() as cleanup:
+            cleanup.callback(self._finish_close)
+            for closer in closers:
+                cleanup.callback(closer.raise_error)
+                cleanup.callback(closer.close)
+
+    def _finish_close(self) -> None:
+        self._handle.admit_call = lambda: False
+        self._is_disconnect_deferred = True
+        if all(closer.is_finished for closer in self._closers):
+            self._disconnect()
+
+    def _finish_deferred_close(self) -> None:
+        """Runs in the last thread that may have been in a call of a TextIOWrapper."""
+        if self._is_disconnect_deferred and all(closer.is_successful() for closer in self._closers):
+            self._disconnect()
+
+    def _disconnect(self) -> None:
+        try:
+            self._handle.close(self._library.seamfs_disconnect_checked)
+        finally:
             # Last, so that an exit waits for the close() of a daemon thread.
-            cleanup.callback(self._worker_exit.cancel)
-            cleanup.callback(atexit.unregister, self.close)
-            cleanup.callback(self._closing_files.clear)
-            cleanup.callback(self._handle.close, self._library.seamfs_disconnect_checked)
-            for file in files:
-                cleanup.callback(file.close)
-            # All are flushed before the first is closed, because two may share a file.
-            for function in (close_wrapper, flush_wrapper):
-                for wrapper in wrappers:
-                    cleanup.callback(function, wrapper)
-            for file in files:
-                cleanup.callback(file._flush_closing_wrappers)
-                cleanup.callback(file._save_only_buffer)
+            self._closers = []
+            _connected_clients.discard(self)
+            self._worker_exit.cancel()
 
     def __enter__(self) -> Self:
         return self

@@ -1,16 +1,13 @@
 """An open file."""
 
-import contextlib
 import ctypes
 import errno
-import functools
 import io
 import itertools
 import math
 import operator
 import os
 import sys
-import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from types import SimpleNamespace
@@ -19,9 +16,10 @@ from typing import Any, NamedTuple, TypeVar
 import numpy as np
 import numpy.typing as npt
 
-from ._exit import check_uninterrupted, find_wrappers, flush_wrapper, get_stream
 from ._handle import Handle
 from ._library import BATCH_REQUEST, check_result, load_library
+from ._wrappers import FileCloser, FileUsage, LockedCallback, OpenState, is_pass_through
+from .protection import Protection
 from .status import FileStatus, read_status
 
 # Any C-contiguous object with the buffer protocol, which Python 3.11 has no type for.
@@ -36,16 +34,7 @@ _READ_ALL_BYTES = 4 << 20
 _FOLLOW_BATCH_BYTES = 8 << 20
 _MAX_FOLLOW_BATCH_RECORDS = 1024
 _NO_OFFSET = 2**64 - 1
-_OPEN_STATE = SimpleNamespace(is_closed=False)
 _CLOSED_STATE = SimpleNamespace(is_closed=True)
-# The `size` by which truncate() recognizes a call from _save_only_buffer().
-_SAVE_SENTINEL: Any = object()
-
-
-class _ClosingState(threading.local):
-    """A file in this state is open only for the threads that flush its wrappers to close it."""
-
-    is_closed = True
 
 
 class Record(NamedTuple):
@@ -65,6 +54,11 @@ def check_offset(offset: int) -> int:
     return int(offset)
 
 
+def _get_address(array: npt.NDArray[Any]) -> int:
+    """Unlike `array.ctypes`, this imports no module, so it also works while Python exits."""
+    return int(array.__array_interface__["data"][0])
+
+
 def _view_bytes(buffer: Buffer, is_output: bool) -> tuple[Any, int]:
     """Returns a ctypes argument that references the bytes of `buffer`, and their count."""
     if isinstance(buffer, bytes) and not is_output:
@@ -75,7 +69,10 @@ def _view_bytes(buffer: Buffer, is_output: bool) -> tuple[Any, int]:
     if view.nbytes == 0:
         return None, 0
     if view.readonly:
-        return np.frombuffer(view, np.uint8).ctypes.data_as(ctypes.c_void_p), view.nbytes
+        array = np.frombuffer(view, np.uint8)
+        pointer = ctypes.c_void_p(_get_address(array))
+        vars(pointer)["owner"] = array
+        return pointer, view.nbytes
     return ctypes.byref(ctypes.c_char.from_buffer(view)), view.nbytes
 
 
@@ -96,7 +93,7 @@ def _make_requests(
     if offsets.dtype.kind not in "iu" or offsets.min() < 0:
         raise ValueError("offsets must be non-negative integers")
     row_bytes = _view_bytes(rows, is_output)[1] // len(offsets)
-    requests["buffer"] = rows.ctypes.data + np.arange(len(offsets)) * row_bytes
+    requests["buffer"] = _get_address(rows) + np.arange(len(offsets)) * row_bytes
     requests["length"] = row_bytes
     requests["offset"] = offsets
     return requests
@@ -109,15 +106,13 @@ class File(io.RawIOBase):
     Timeouts are in seconds, and None waits without limit.
     """
 
-    # Runs no bytecode, and thus no signal handler, whose exception io would replace.
+    # For an open file it runs no bytecode, and thus no signal handler, whose exception io would
+    # replace.
     closed: Any = property(operator.attrgetter("_state.is_closed"))
 
     def __init__(self, handle: Handle, client_handle: Handle, flags: int) -> None:
-        self._state: SimpleNamespace | _ClosingState = _OPEN_STATE
-        self._closing_state = _ClosingState()
-        self._closing_wrappers: list[io.IOBase] = []
-        self._has_closing_text_wrapper = False  # One without a buffer below it.
-        self._flush_lock = threading.RLock()
+        self._usage = FileUsage()
+        self._state: OpenState | FileCloser | SimpleNamespace = OpenState(self._usage)
         self._library = load_library()
         self._handle = handle
         self._client_handle = client_handle
@@ -167,7 +162,7 @@ class File(io.RawIOBase):
         self._write_batch(np.array(requests, BATCH_REQUEST))
 
     def _write_batch(self, requests: npt.NDArray[Any]) -> None:
-        self._handle.call(self._library.seamfs_pwrite_batch, requests.ctypes.data, len(requests))
+        self._handle.call(self._library.seamfs_pwrite_batch, _get_address(requests), len(requests))
         check_result(int(requests["result"].min(initial=0)))
 
     def fsync(self) -> None:
@@ -237,7 +232,8 @@ class File(io.RawIOBase):
     ) -> Iterator[Record]:
         """Yields the records range(start, stop, step) in order, each once it is completely saved.
 
-        Raises TimeoutError if the next record does not arrive within `timeout`.
+        Without `stop`, it ends at the end of a sealed file. Raises TimeoutError if the next record
+        does not arrive within `timeout`, or if a sealed file lacks it.
         """
         if record_size <= 0 or step <= 0 or start < 0:
             raise ValueError(f"invalid {record_size=}, {start=} or {step=}")
@@ -249,18 +245,42 @@ class File(io.RawIOBase):
             rows = np.empty((len(batch), record_size), np.uint8)
             is_saved = self.gather_saved(offsets, rows, _FOLLOW_BATCH_SECONDS)
             if not is_saved[0]:
-                self.pread_wait(rows[0], offsets[0], timeout)
+                if not self._wait_for_record(rows[0], offsets[0], timeout):
+                    if stop is None and self.stat().st_size <= offsets[0]:
+                        return
+                    message = f"the file is sealed, and record {batch[0]} is missing or incomplete"
+                    raise TimeoutError(errno.ETIMEDOUT, message)
                 is_saved[0] = True
             saved_count = len(list(itertools.takewhile(bool, is_saved)))
             yield from map(Record, batch[:saved_count], rows)
             numbers = numbers[saved_count:]
             batch_size = min(2 * saved_count, max_batch_size)
 
+    def _wait_for_record(self, row: npt.NDArray[Any], offset: int, timeout: float | None) -> bool:
+        """As pread_wait(), but returns False if the file is sealed and lacks the record."""
+        deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+        is_sealed = False
+        while True:
+            wait_seconds = 0 if is_sealed else min(deadline - time.monotonic(), _WAIT_SLICE_SECONDS)
+            try:
+                self.pread_wait(row, offset, wait_seconds)
+                return True
+            except TimeoutError:
+                if is_sealed:
+                    return False
+                # The record may be saved between that read and the seal, so another read follows.
+                is_sealed = Protection.SEALED in self.get_protection()
+                if not is_sealed and time.monotonic() >= deadline:
+                    raise
+
+    def get_protection(self) -> Protection:
+        return Protection(self._handle.call(self._library.seamfs_get_file_protection))
+
     def _read_batch(
         self, offsets: npt.ArrayLike, output: npt.NDArray[Any], timeout: float | None
     ) -> npt.NDArray[Any]:
         requests = _make_requests(offsets, output, is_output=True)
-        batch = (requests.ctypes.data, len(requests))
+        batch = (_get_address(requests), len(requests))
         if timeout is None:
             self._handle.call(self._library.seamfs_pread_batch, *batch)
         else:
@@ -283,6 +303,10 @@ class File(io.RawIOBase):
 
     def writable(self) -> bool:
         self._check_open()
+        self._usage.is_wrapped = self._is_writable()
+        return self._is_writable()
+
+    def _is_writable(self) -> bool:
         return self._flags & os.O_ACCMODE != os.O_RDONLY
 
     def seekable(self) -> bool:
@@ -301,14 +325,9 @@ class File(io.RawIOBase):
         """Returns b"" only if no node has written beyond the position."""
         if block := self.read(_READ_ALL_BYTES):
             return block
-        # The size omits other nodes' unsaved writes beyond that range. seek_data saves the first.
-        try:
-            self._handle.call(self._library.seamfs_seek_data, self._position + _READ_ALL_BYTES)
-        except OSError as error:
-            if error.errno == errno.ENXIO:
-                return b""
-            if error.errno != errno.EIO:  # Every seek fails with EIO after an accepted loss.
-                raise
+        # The size omits other nodes' unsaved writes beyond that range. has_data saves the first.
+        if not self._handle.call(self._library.seamfs_has_data, self._position + _READ_ALL_BYTES):
+            return b""
         return self.read(_READ_ALL_BYTES) or b""
 
     def write(self, data: Buffer) -> int:
@@ -324,7 +343,7 @@ class File(io.RawIOBase):
                 # A signal handler raises only after the append, and io's buffers then repeat it.
                 if output_offset.value != _NO_OFFSET and _is_from_wrapper(data):
                     self._interrupted_append = output_offset.value, memoryview(data).tobytes()
-                    if self._is_pass_through(byte_count):
+                    if is_pass_through(self, byte_count):
                         self._interrupted_append = None
                 raise
             self._interrupted_append = None
@@ -332,9 +351,8 @@ class File(io.RawIOBase):
         else:
             self.pwrite(data, self._position)
         self._position += byte_count
-        if self._has_closing_text_wrapper and self.closed and isinstance(data, bytes):
-            # The wrapper would now accept the text of its running write(), after the last flush.
-            raise ValueError("the file is closed")
+        if self._usage.closer is not None:  # Client.close() may have returned already.
+            self._sync_before_close()
         return byte_count
 
     def _find_interrupted_append(self, data: Buffer) -> tuple[int, int] | None:
@@ -342,23 +360,12 @@ class File(io.RawIOBase):
         if self._interrupted_append is None or not _is_from_wrapper(data):
             return None
         offset, prefix = self._interrupted_append
-        if self._is_pass_through(len(prefix)):  # A second signal can abort this check in write().
+        if is_pass_through(self, len(prefix)):  # A second signal can abort this check in write().
             return None
         is_repeated = memoryview(data).tobytes().startswith(prefix)
         if is_repeated and self.stat().st_size >= offset + len(prefix):
             return offset, len(prefix)
         return None
-
-    def _is_pass_through(self, byte_count: int) -> bool:
-        """Returns whether a write of `byte_count` bypasses an io buffer, which never retries it."""
-        max_buffered_size = sys.maxsize
-        for wrapper in find_wrappers([self]):
-            if isinstance(wrapper, io.BufferedIOBase) and get_stream(wrapper) is self:
-                buffer_size = wrapper.__sizeof__() - type(wrapper).__basicsize__
-                max_buffered_size = min(max_buffered_size, buffer_size)
-        if sys.version_info >= (3, 13):  # A write of exactly buffer_size bypasses the buffer too.
-            max_buffered_size -= 1
-        return byte_count > max_buffered_size
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
         self._check_open()
@@ -371,10 +378,9 @@ class File(io.RawIOBase):
         self._position = check_offset(offset)
         return self._position
 
-    def truncate(self, size: int | None = None) -> int:
-        if size is _SAVE_SENTINEL:
-            self.fsync()
-            self._set_closing_state()
+    def truncate(self, size: int | LockedCallback | None = None) -> int:
+        if isinstance(size, LockedCallback):
+            size.function()
             return 0
         size = self._position if size is None else check_offset(size)
         self._handle.call(self._library.seamfs_ftruncate, size)
@@ -388,75 +394,38 @@ class File(io.RawIOBase):
 
     def close(self) -> None:
         """Saves the writes, after the calls of other threads have returned."""
+        if sys.is_finalizing():
+            return  # A wrapper may be finalized after its file. The library closes it at exit.
         try:
-            self._flush_closing_wrappers()
+            if self._usage.closer is not None and not self._handle.is_inherited():
+                self._usage.closer.save()
         finally:
-            self._state = _CLOSED_STATE
-            self._closing_wrappers = []
-            super().close()
-            self._handle.close(self._free)
+            try:
+                self._handle.close(self._free)
+            finally:
+                self._state = _CLOSED_STATE
+                super().close()
 
-    def _stop_wrapper_writes(self, wrappers: list[io.IOBase]) -> None:
-        """Makes other threads' writes to `wrappers` raise ValueError. close() flushes them.
+    def _begin_close(self, on_late_close: Callable[[], None]) -> FileCloser:
+        """From now on, a wrapper accepts only the bytes that the result will save."""
+        if self._usage.closer is None:
+            self._usage.closer = FileCloser(
+                self, self._usage, self._sync_before_close, on_late_close
+            )
+        self._handle.admit_call = self._usage.closer.admit_call
+        if self._state is not _CLOSED_STATE:
+            self._state = self._usage.closer
+        return self._usage.closer
 
-        For a single binary buffer, that starts in _save_only_buffer().
-        """
-        self._closing_wrappers = wrappers
-        for wrapper in wrappers:
-            # io's close() would return without a flush in a thread for which `closed` is true.
-            vars(wrapper)["close"] = functools.partial(self._close_wrapper, wrapper, wrapper.close)
-            if isinstance(wrapper, io.TextIOWrapper) and get_stream(wrapper) is self:
-                self._has_closing_text_wrapper = True
-        if self._get_only_buffer() is None:
-            self._set_closing_state()
+    def _cancel_close(self) -> None:
+        self._usage.closer = self._handle.admit_call = None
+        if self._state is not _CLOSED_STATE:
+            self._state = OpenState(self._usage)
 
-    def _set_closing_state(self) -> None:
-        if self._state is _OPEN_STATE:
-            self._state = self._closing_state
-
-    def _get_only_buffer(self) -> io.IOBase | None:
-        wrappers = self._closing_wrappers
-        if len(wrappers) == 1 and type(wrappers[0]) in (io.BufferedWriter, io.BufferedRandom):
-            return wrappers[0]
-        return None
-
-    def _save_only_buffer(self) -> None:
-        """Saves the bytes of a single binary buffer before other threads see it as closed."""
-        if (buffer := self._get_only_buffer()) is None:
-            return
-        try:
-            # Only truncate() holds the buffer's lock from its flush through a call of this file.
-            with contextlib.suppress(ValueError):  # The buffer is closed or detached.
-                buffer.truncate(_SAVE_SENTINEL)
-        finally:
-            self._set_closing_state()
-
-    def _enter_close(self) -> None:
-        """Lets this thread flush the wrappers after _stop_wrapper_writes()."""
-        self._closing_state.is_closed = False
-
-    def _flush_closing_wrappers(self) -> None:
-        self._enter_close()
-        wrappers = self._closing_wrappers
-        if not wrappers or self._handle.is_inherited():
-            return
-        try:
-            for wrapper in wrappers:
-                check_uninterrupted(wrapper)  # Also waits for another thread's running write.
-        except RuntimeError:
-            return  # The caller is the close() of a buffer, which has flushed and holds its lock.
-        # A TextIOWrapper has no lock, so its flush() does not wait for a concurrent one.
-        with self._flush_lock:
-            for wrapper in reversed(wrappers):
-                flush_wrapper(wrapper)
-
-    def _close_wrapper(self, wrapper: io.IOBase, original_close: Callable[[], None]) -> None:
-        self._flush_closing_wrappers()
-        if type(wrapper) in (io.BufferedWriter, io.BufferedRandom) and get_stream(wrapper) is self:
-            check_uninterrupted(wrapper)
-            self.close()  # original_close() would hold its lock while this flushes other wrappers.
-        else:
-            original_close()
+    def _sync_before_close(self) -> None:
+        self._handle.call_unless_closed(self._library.seamfs_fsync)
 
     def _free(self, pointer: ctypes.c_void_p) -> int:
-        return self._client_handle.call(lambda _: int(self._library.seamfs_close(pointer)))
+        return self._client_handle.call_unless_closed(
+            lambda _: int(self._library.seamfs_close(pointer))
+        )

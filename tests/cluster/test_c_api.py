@@ -362,27 +362,47 @@ def test_exit_handler_can_write_in_a_program_that_uses_openssl(
 UNFLUSHED_STREAM_PROGRAM = r"""
 #define _GNU_SOURCE
 #include <fcntl.h>
+#include <pthread.h>
 #include <seamfs/seamfs.h>
 #include <stdio.h>
+#include <unistd.h>
 
-static ssize_t write_bytes(void* file, const char* bytes, size_t length) {
-  return seamfs_pwrite(file, bytes, length, 0) < 0 ? 0 : length;
+static seamfs_file* file;
+
+/* Runs in the final flush of exit(), and waits for a byte from the test. */
+static ssize_t write_bytes(void* cookie, const char* bytes, size_t length) {
+  char byte = 0;
+  if (write(STDOUT_FILENO, "f", 1) != 1 || read(STDIN_FILENO, &byte, 1) != 1) return 0;
+  if (seamfs_pwrite(file, bytes, length, 0) < 0) return 0;
+  if (byte == 'k') _exit(0);
+  return length;
+}
+
+static void* read_line(void* stream) {
+  char line[8];
+  return fgets(line, sizeof(line), stream);
 }
 
 int main(int argument_count, char** arguments) {
+  FILE* stream = fopencookie(NULL, "w", (cookie_io_functions_t){.write = write_bytes});
   seamfs_client* client;
-  seamfs_file* file;
   if (seamfs_connect(arguments[1], NULL, &client) < 0) return 1;
   if (seamfs_open(client, arguments[2], O_WRONLY | O_CREAT, 0644, &file) < 0) return 1;
-  FILE* stream = fopencookie(file, "w", (cookie_io_functions_t){.write = write_bytes});
+  if (seamfs_lock(file, F_WRLCK, 0, 0, 1) < 0) return 1;
+  fflush(NULL);
+  /* This thread holds the lock of a stream during the exit. */
+  int pipe_ends[2];
+  pthread_t thread;
+  if (pipe(pipe_ends) != 0) return 1;
+  pthread_create(&thread, NULL, read_line, fdopen(pipe_ends[0], "r"));
   return fputs("buffered", stream) < 0;
 }
 """
 
 
 @pytest.fixture
-def unflushed_stream_stderr(cluster, unique_name, tmp_path):
-    """Runs a program that exits with bytes for `unique_name` in a stdio buffer."""
+def exiting_process(cluster, unique_name, tmp_path):
+    """A process with a lock on `unique_name`, whose exit() is about to flush a stream to it."""
     program = tmp_path / "program"
     options = [f"-I{REPOSITORY}/include", f"-Wl,-rpath,{LIBRARY.parent}", "-o", program]
     subprocess.run(
@@ -390,19 +410,35 @@ def unflushed_stream_stderr(cluster, unique_name, tmp_path):
         input=UNFLUSHED_STREAM_PROGRAM.encode(),
         check=True,
     )
-    command = [program, cluster.client_file, unique_name]
-    return subprocess.run(command, check=True, timeout=120, stderr=subprocess.PIPE).stderr.decode()
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    with subprocess.Popen([program, cluster.client_file, unique_name], **pipes) as process:
+        assert process.stdout.read(1) == b"f"
+        yield process
 
 
-def test_exit_reports_the_bytes_of_an_unflushed_stream(unflushed_stream_stderr):
-    assert "a write was not saved at exit" in unflushed_stream_stderr
+def list_process_sessions(cluster, process):
+    sessions = json.loads(run_seamfs("clients", cluster.admin_file, "--json").stdout)
+    return [entry["session"] for entry in sessions if entry["process_id"] == process.pid]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/libraries/stdio-buffer-at-exit.md"
-)
-def test_exit_saves_the_bytes_of_an_unflushed_stream(unflushed_stream_stderr, client, unique_name):
+def test_exit_saves_the_bytes_of_an_unflushed_stream(cluster, exiting_process, client, unique_name):
+    file = open_file(client, unique_name)
+    assert call("lock", file, fcntl.F_WRLCK, 0, 0, 0) == -errno.EAGAIN
+    assert exiting_process.communicate(b"c", timeout=120) == (b"", b"")
+    assert exiting_process.returncode == 0
+    assert list_process_sessions(cluster, exiting_process) == []
+    assert read(file, 100, 0) == b"buffered"
+
+
+def test_write_during_the_exit_is_saved_when_it_returns(exiting_process, client, unique_name):
+    assert exiting_process.communicate(b"k", timeout=120) == (b"", b"")
     assert read(open_file(client, unique_name), 100, 0) == b"buffered"
+
+
+def test_exit_reports_the_lost_bytes_of_an_unflushed_stream(cluster, exiting_process):
+    (session,) = list_process_sessions(cluster, exiting_process)
+    run_seamfs("evict", cluster.admin_file, session)
+    assert b"a write was not saved at exit" in exiting_process.communicate(b"c", timeout=120)[1]
 
 
 def test_thread_cancellation_waits_until_the_call_returns(private_cluster, unique_name):

@@ -151,6 +151,29 @@ def test_accepted_loss_reads_as_eio_until_the_file_is_repaired(survey_cluster):
     assert path.read_bytes() == CONTENT
 
 
+def test_python_read_sees_an_unsaved_write_in_a_file_with_an_accepted_loss(survey_cluster):
+    survey_cluster.kill_nodes("server-2")
+    save_range(survey_cluster, 4 * MIB, 8 * MIB)
+    survey_cluster.kill_nodes(*SERVERS[:2])
+    restart_with_blank_disks(survey_cluster, SERVERS[:2])
+    run_seamfs("accept-loss", survey_cluster.admin_file)
+    survey_cluster.wait_until_healthy()
+    run_seamfs("salvage", survey_cluster.admin_file, "survey")
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(seamfs.Client(survey_cluster.client_file)) for _ in range(6)]
+        reader, *writers = [client.open("survey", "r+") for client in clients]
+        offset = 4 * MIB
+        for _ in range(3):
+            for writer in writers:
+                offset += writer.pwrite(b"x", offset)
+            writers[0].pwrite(b"end", offset + 25 * MIB)
+            reader.seek(offset)
+            # The hole before that write may be lost data, but it is not the end of the file.
+            with expect_errno(errno.EIO):
+                reader.read()
+            offset += 25 * MIB + 3
+
+
 def test_sendfile_reports_an_accepted_loss(survey_cluster):
     survey_cluster.kill_nodes("server-2")
     save_range(survey_cluster, 4 * MIB, 8 * MIB)

@@ -4,6 +4,7 @@ import errno
 import fcntl
 import functools
 import io
+import itertools
 import os
 import stat
 import subprocess
@@ -17,6 +18,7 @@ import pytest
 import seamfs
 from local_cluster import RECORD_SIZE, expect_errno, wait_until
 from seamfs._library import load_library
+from seamfs._wrappers import find_wrappers
 
 pytestmark = pytest.mark.loads_library
 CLONE_FS = 0x200
@@ -160,6 +162,32 @@ def test_follow_never_yields_a_partial_record(files):
     assert np.array_equal(first_record.data, records[0])
     with pytest.raises(TimeoutError):
         next(survey)
+
+
+def test_follow_ends_at_the_end_of_a_sealed_file(files, client, unique_name):
+    writer, reader = files
+    writer.pwrite(b"aabb", 0)
+    writer.fsync()
+    survey = reader.follow(2)
+    assert bytes(next(survey).data) == b"aa"
+    writer.pwrite(b"cc", 4)
+    client.seal(unique_name)
+    assert [bytes(record.data) for record in survey] == [b"bb", b"cc"]
+
+
+@pytest.mark.parametrize(
+    ("offset", "data", "stop"),
+    [(4, b"cc", None), (2, b"b", None), (0, b"aa", 2)],
+    ids=["hole", "partial_record", "stop_beyond_the_end"],
+)
+def test_follow_reports_a_record_that_a_sealed_file_lacks(
+    files, client, unique_name, offset, data, stop
+):
+    writer, reader = files
+    writer.pwrite_batch([(b"aa", 0), (data, offset)])
+    client.seal(unique_name)
+    with pytest.raises(TimeoutError, match="record 1 is missing"):
+        list(reader.follow(2, stop=stop))
 
 
 def test_follow_runs_beside_a_writer_thread(files):
@@ -369,7 +397,27 @@ def test_exit_flushes_io_wrappers(client, unique_name, run_program, statements):
 
 
 EXIT_PROGRAM = """
-import atexit, concurrent.futures, gc, io, multiprocessing, sys, seamfs
+import atexit, concurrent.futures, gc, io, multiprocessing, sys, threading
+
+late_functions = []  # They run after the exit handler of the package.
+atexit.register(lambda: [function() for function in late_functions])
+import seamfs
+
+class LateWriter:
+    def __init__(self, stream):
+        self.stream = stream
+
+    def __del__(self):
+        self.stream.write(b"data")
+        self.stream.flush()
+
+class TrailerWriter(io.BufferedWriter):
+    def close(self):
+        self.write(b"data")
+        super().close()
+
+def keep_in_daemon_thread(value):
+    threading.Thread(target=lambda _: threading.Event().wait(), args=[value], daemon=True).start()
 
 def open_writer(client):
     global writer
@@ -409,6 +457,10 @@ if __name__ == "__main__":
         "run_worker('spawn', write_at_exit)",
         "write_data(); gc.freeze()",
         "run_worker('fork', write_with_other_start_method)",
+        "late_functions.append(lambda: open_writer(client).write(b'data'))",
+        "open_writer(client).write(b'da'); late_functions.append(lambda: writer.write(b'ta'))",
+        "writer = LateWriter(open_writer(client))",
+        "keep_in_daemon_thread(TrailerWriter(client.open(sys.argv[2], 'w')))",
     ],
     ids=[
         "forkserver_import",
@@ -416,6 +468,10 @@ if __name__ == "__main__":
         "spawn_atexit",
         "frozen_wrapper",
         "start_method",
+        "open_in_late_handler",
+        "write_in_late_handler",
+        "write_in_finalizer",
+        "subclass_without_finalizer",
     ],
 )
 def test_exit_saves_writes(client, unique_name, run_program, statement):
@@ -570,44 +626,111 @@ def test_interrupted_unbuffered_append_shortens_no_later_write(client, unique_na
     assert client.open(unique_name).read() == b"...!"
 
 
-def test_wrapper_refuses_a_write_after_the_last_flush(client, unique_name, monkeypatch):
-    file = client.open(unique_name, "w")
-    writer, close_file, writes = io.BufferedWriter(file), file.close, []
+def run_in_thread(function, *arguments):
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(function, *arguments).result()
 
-    def write_and_close():
+
+def call_before_next(target, method_name, function):
+    """Calls `function` once, at the start of the next call of a method of `target`."""
+
+    def call_both(*arguments):
+        delattr(target, method_name)
+        function()
+        return getattr(target, method_name)(*arguments)
+
+    setattr(target, method_name, call_both)
+
+
+WRAPPER_FACTORIES = {
+    "buffer": io.BufferedWriter,
+    "nested_buffers": lambda file: io.BufferedWriter(io.BufferedRandom(file, 64), 32),
+    "text": io.TextIOWrapper,
+    "buffered_text": lambda file: io.TextIOWrapper(io.BufferedWriter(file)),
+}
+
+
+def make_data(wrapper, text):
+    return text if isinstance(wrapper, io.TextIOWrapper) else text.encode()
+
+
+def is_connected(client):
+    return bool(client._handle.pointer)
+
+
+@pytest.mark.parametrize("kind", WRAPPER_FACTORIES)
+def test_client_close_saves_and_closes_an_idle_wrapper(cluster, client, unique_name, kind):
+    with seamfs.Client(cluster.client_file) as closing_client:
+        wrapper = WRAPPER_FACTORIES[kind](closing_client.open(unique_name, "w+"))
+        wrapper.write(make_data(wrapper, "data"))
+    assert client.open(unique_name).read() == b"data"
+    assert wrapper.closed and not is_connected(closing_client)
+
+
+def test_client_close_searches_no_heap_without_a_wrapper(cluster, unique_name, monkeypatch):
+    monkeypatch.delattr("gc.get_referrers")
+    with seamfs.Client(cluster.client_file) as closing_client:
+        file = closing_client.open(unique_name, "w")
+    assert file.closed
+
+
+@pytest.mark.parametrize("kind", WRAPPER_FACTORIES)
+def test_busy_writer_is_refused_and_loses_nothing(cluster, client, unique_name, kind):
+    closing_client = seamfs.Client(cluster.client_file)
+    wrapper = WRAPPER_FACTORIES[kind](closing_client.open(unique_name, "w+"))
+    has_started = threading.Event()
+
+    def write_until_refused():
+        for index in itertools.count():
+            try:
+                wrapper.write(make_data(wrapper, f"{index:099}\n"))
+            except ValueError:
+                return index
+            has_started.set()
+
+    with ThreadPoolExecutor(1) as pool:
+        result = pool.submit(write_until_refused)
+        has_started.wait()
+        closing_client.close()
+    expected = "".join(f"{index:099}\n" for index in range(result.result()))
+    assert client.open(unique_name).read() == expected.encode()
+    assert not is_connected(closing_client)
+
+
+def test_wrapper_refuses_a_write_after_the_last_flush(client, unique_name):
+    writer = io.BufferedWriter(client.open(unique_name, "w"))
+    # The buffer's close() flushes again, and holds no lock meanwhile.
+    errors = []
+
+    def write_in_thread():
         with ThreadPoolExecutor(1) as pool:
-            writes.append(pool.submit(writer.write, b"data"))
-        close_file()
+            errors.append(pool.submit(writer.write, b"data").exception())
 
-    monkeypatch.setattr(file, "close", write_and_close)
+    call_before_next(writer, "close", write_in_thread)
     client.close()
-    assert isinstance(writes[0].exception(), ValueError)
+    assert isinstance(errors[0], ValueError)
 
 
-@pytest.mark.parametrize("layer", ["text", "buffer", "file", "client"])
+@pytest.mark.parametrize("kind", ["buffer", "buffered_text"])
+@pytest.mark.parametrize("layer", ["wrapper", "file", "client"])
 def test_close_in_another_thread_during_client_close_saves_the_buffers(
-    cluster, client, unique_name, monkeypatch, layer
+    cluster, client, unique_name, monkeypatch, kind, layer
 ):
     closing_client = seamfs.Client(cluster.client_file)
-    text = io.TextIOWrapper(io.BufferedWriter(closing_client.open(unique_name, "a")))
-    text.write("data")
-    layers = {
-        "text": text,
-        "buffer": text.buffer,
-        "file": text.buffer.raw,
-        "client": closing_client,
-    }
+    file = closing_client.open(unique_name, "a")
+    wrapper = WRAPPER_FACTORIES[kind](file)
+    wrapper.write(make_data(wrapper, "data"))
     contents = []
 
-    def close_in_thread(wrapper):
+    def close_in_thread(files):
         monkeypatch.undo()
-        with ThreadPoolExecutor(1) as pool:
-            pool.submit(layers[layer].close).result()
+        run_in_thread({"wrapper": wrapper, "file": file, "client": closing_client}[layer].close)
         contents.append(client.open(unique_name).read())
+        return find_wrappers(files)
 
-    monkeypatch.setattr("seamfs.client.check_uninterrupted", close_in_thread)
+    monkeypatch.setattr("seamfs.client.find_wrappers", close_in_thread)
     closing_client.close()
-    assert contents[0] == b"data"
+    assert contents == [b"data"]
 
 
 def test_buffered_write_runs_no_python_code(client, unique_name):
@@ -632,105 +755,103 @@ def test_client_close_calls_the_close_of_a_wrapper_subclass(cluster, client, uni
     assert client.open(unique_name).read() == b"trailer"
 
 
-def test_text_write_that_overlaps_client_close_is_refused(cluster, client, unique_name):
+@pytest.mark.parametrize("kind", ["text", "buffered_text"])
+def test_client_close_during_a_text_flush_saves_the_text(cluster, client, unique_name, kind):
     closing_client = seamfs.Client(cluster.client_file)
-    file = closing_client.open(unique_name, "w")
-    wrapper = io.TextIOWrapper(file)
-    accepted_count = 0
-
-    def write_and_close(data, offset):
-        seamfs.File.pwrite(file, data, offset)
-        with ThreadPoolExecutor(1) as pool:
-            pool.submit(closing_client.close).result()
-
-    file.pwrite = write_and_close
-    with pytest.raises(ValueError, match="closed"):
-        while True:
-            accepted_count += wrapper.write("x" * 50)
-    assert client.stat(unique_name).st_size >= accepted_count
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="io.TextIOWrapper has no lock")
-def test_client_close_during_an_unbuffered_text_flush_saves_the_text(cluster, client, unique_name):
-    closing_client = seamfs.Client(cluster.client_file)
-    file = closing_client.open(unique_name, "w")
-    wrapper = io.TextIOWrapper(file)
+    wrapper = WRAPPER_FACTORIES[kind](closing_client.open(unique_name, "w"))
     wrapper.write("data")
-
-    def close_and_write(data):
-        with ThreadPoolExecutor(1) as pool:
-            pool.submit(closing_client.close).result()
-        return seamfs.File.write(file, data)
-
-    file.write = close_and_write
+    # The wrapper has removed the text from its queue by then.
+    call_before_next(wrapper.buffer, "write", lambda: run_in_thread(closing_client.close))
     with contextlib.suppress(ValueError):
         wrapper.flush()
     assert client.stat(unique_name).st_size == 4
+    assert wrapper.closed and not is_connected(closing_client)
 
 
-@pytest.mark.parametrize(
-    "is_text",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                raises=AssertionError, strict=True, reason="`closed` also refuses the writes"
-            ),
-        ),
-    ],
-)
-def test_wrapper_is_saved_once_another_thread_sees_it_closed(cluster, client, unique_name, is_text):
+@pytest.mark.parametrize("kind", ["text", "buffered_text"])
+def test_text_write_that_overlaps_client_close_is_saved(cluster, client, unique_name, kind):
     closing_client = seamfs.Client(cluster.client_file)
     file = closing_client.open(unique_name, "w")
-    wrapper = io.BufferedWriter(file)
-    wrapper.write(b"data")
-    if is_text:
-        wrapper = io.TextIOWrapper(wrapper)
-    closed_states = []
+    wrapper = WRAPPER_FACTORIES[kind](file)
+    call_before_next(wrapper.buffer, "write", lambda: run_in_thread(closing_client.close))
+    accepted_count = 0
+    with pytest.raises(ValueError, match="closed"):
+        while True:
+            accepted_count += wrapper.write("x" * 50)
+    assert client.stat(unique_name).st_size == accepted_count
+    assert not is_connected(closing_client)
 
-    def record_state_and_write(data):
-        with ThreadPoolExecutor(1) as pool:
-            closed_states.append(pool.submit(getattr, wrapper, "closed").result())
-        return seamfs.File.write(file, data)
 
-    file.write = record_state_and_write
+def test_client_refuses_calls_while_it_waits_for_an_idle_thread(cluster, client, unique_name):
+    closing_client = seamfs.Client(cluster.client_file)
+    file = closing_client.open(unique_name, "w")
+    wrapper = io.TextIOWrapper(file)
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(wrapper.write, "data").result()
+        closing_client.close()
+        assert client.stat(unique_name).st_size == 4
+        for call in (closing_client.listdir, file.fsync, functools.partial(wrapper.write, "x")):
+            with pytest.raises(ValueError, match="closed"):
+                call()
     closing_client.close()
-    assert closed_states == [False]
+    assert not is_connected(closing_client)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="io.TextIOWrapper drops its text")
-def test_interrupted_text_write_keeps_earlier_text(client, unique_name):
+@pytest.mark.parametrize("kind", ["buffer", "text"])
+def test_wrapper_that_is_created_during_client_close_accepts_nothing(client, unique_name, kind):
     file = client.open(unique_name, "w")
 
-    def interrupt_once(_data):
-        del file.write
+    def close_and_confirm():
+        run_in_thread(client.close)
+        return True
+
+    file.writable, file.seekable, file.tell = close_and_confirm, lambda: False, lambda: 0
+    wrapper = WRAPPER_FACTORIES[kind](file)
+    with pytest.raises(ValueError, match="closed"):
+        wrapper.write(make_data(wrapper, "data"))
+
+
+@pytest.mark.parametrize("kind", [*WRAPPER_FACTORIES, "subclass"])
+def test_wrapper_is_saved_once_another_thread_sees_it_closed(
+    cluster, client, unique_name, monkeypatch, kind
+):
+    class Writer(io.BufferedWriter):
+        pass
+
+    closing_client = seamfs.Client(cluster.client_file)
+    wrapper = WRAPPER_FACTORIES.get(kind, Writer)(closing_client.open(unique_name, "w+"))
+    wrapper.write(make_data(wrapper, "data"))
+    observations = []
+
+    def observe_in_thread(files):
+        monkeypatch.undo()
+        is_closed = run_in_thread(getattr, wrapper, "closed")
+        observations.append((is_closed, client.stat(unique_name).st_size))
+        return find_wrappers(files)
+
+    monkeypatch.setattr("seamfs.client.find_wrappers", observe_in_thread)
+    closing_client.close()
+    assert observations == [(True, 4)]
+
+
+@pytest.mark.parametrize("is_local", [False, True])
+def test_interrupted_text_write_drops_earlier_text_as_over_a_local_file(
+    client, unique_name, tmp_path, is_local
+):
+    """docs/python.md names this limit of CPython. No file gets the dropped text again."""
+
+    def interrupt():
         raise KeyboardInterrupt
 
+    file = io.FileIO(tmp_path / "file", "w+") if is_local else client.open(unique_name, "w+")
     with io.TextIOWrapper(file) as wrapper:
-        wrapper.write("data")
-        file.write = interrupt_once
+        wrapper.write("dropped")
+        call_before_next(file, "write", interrupt)
         with pytest.raises(KeyboardInterrupt):
             wrapper.write("x" * 100_000)
-    assert client.stat(unique_name).st_size >= 4
-
-
-def test_close_saves_a_buffered_write_during_the_close_of_another_file(
-    cluster, client, unique_name
-):
-    closing_client = seamfs.Client(cluster.client_file)
-    paths = [unique_name + suffix for suffix in "ab"]
-    writers = [io.BufferedWriter(closing_client.open(path, "w")) for path in paths]
-
-    def write_and_close(writer, other_writer):
-        if not other_writer.closed:
-            other_writer.write(b"data")
-        seamfs.File.close(writer.raw)
-
-    for pair in (writers, writers[::-1]):
-        pair[0].raw.close = functools.partial(write_and_close, *pair)
-    closing_client.close()
-    assert sum(client.stat(path).st_size for path in paths) == 4
+        wrapper.write("later")
+        wrapper.seek(0)
+        assert wrapper.read() == "later"
 
 
 @pytest.mark.parametrize("read_size", [5 << 20, 25 << 20])
@@ -851,20 +972,6 @@ def test_close_during_a_wrappers_write_keeps_its_bytes(client, unique_name, monk
     assert client.stat(unique_name).st_size == 4
 
 
-def test_write_after_the_last_flush_of_a_wrapper_is_saved(cluster, client, unique_name):
-    with seamfs.Client(cluster.client_file) as closing_client:
-        file = closing_client.open(unique_name, "w")
-        wrapper = io.TextIOWrapper(file)
-
-        def write_and_close():
-            if not wrapper.closed:
-                wrapper.write("data")  # As another thread could.
-            seamfs.File.close(file)
-
-        file.close = write_and_close
-    assert client.stat(unique_name).st_size == 4
-
-
 LATE_FINALIZER_PROGRAM = """
 import multiprocessing, multiprocessing.util, sys, threading, time, traceback
 import seamfs
@@ -922,7 +1029,6 @@ is_finished.wait()
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dummy thread cannot be joined")
 def test_worker_of_a_foreign_thread_saves_a_late_finalizer_write(client, unique_name, run_program):
     run_program(LATE_FINALIZER_PROGRAM + FOREIGN_THREAD_PROGRAM)
     assert client.stat(unique_name).st_size == len(b"record")

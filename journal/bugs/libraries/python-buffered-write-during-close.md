@@ -20,3 +20,5 @@
 - **A third case.** In a signal handler that had interrupted the wrapper, its flush raised `RuntimeError` and the file was closed anyway.
   `close()` now raises before it closes anything (`test_close_during_a_wrappers_write_keeps_its_bytes`).
 - **Cost.** Closing a client with open files undoes `gc.freeze()`. After that `RuntimeError`, other threads' wrappers already refuse writes.
+
+In 0.4.0 [one protocol](../../decisions/python-wrappers.md) replaced these fixes and some of their tests. It also ends the cases that stayed open.

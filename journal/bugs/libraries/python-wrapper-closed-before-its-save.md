@@ -1,7 +1,5 @@
 # A wrapper counts as closed before its bytes are saved
 
-Fixed for a single binary buffer. Open for text wrappers, subclasses and several wrappers of one file.
-
 - **Found by** an independent tester of the clients, a model.
 - **Symptom.** During another thread's `Client.close()`, `wrapper.closed` is true and a `close` that was bound earlier returns at once.
   If the process then dies, the bytes are lost (9 of 9 runs).
@@ -11,3 +9,5 @@ Fixed for a single binary buffer. Open for text wrappers, subclasses and several
   and only then sets `closed`. `io.TextIOWrapper` accepts text without that lock, so only `closed` can stop it.
 - **Cost.** One more `fsync` for each such file.
 - **Test.** `test_wrapper_is_saved_once_another_thread_sees_it_closed`, which is expected to fail for text.
+
+In 0.4.0 [one protocol](../../decisions/python-wrappers.md) replaced these fixes and some of their tests. It also ends the cases that stayed open.

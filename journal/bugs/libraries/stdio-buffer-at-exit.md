@@ -13,6 +13,7 @@
   | `fcloseall()`, which takes no stream locks | A closed pipe on stdout kills the process before the disconnect. The stream's write could also wait without limit for an unavailable cluster |
   | Disconnect from the final flush, through a stream of the library | Not run. The static objects of the library and its dependencies are destroyed by then |
 
-- **Status.** Open. The library now reports such a write on stderr. A program must call `fflush` or `fclose`, in an `atexit` handler at the latest.
-- **Tests.** `test_exit_reports_the_bytes_of_an_unflushed_stream` covers the report. `test_exit_saves_the_bytes_of_an_unflushed_stream` is
-  expected to fail.
+- **In 0.3.0** the library only reported such a write on stderr.
+
+Fixed in 0.4.0 by the fourth attempt, which had been dismissed without a run: the client uses no static object with a destructor.
+[The exit](../../decisions/process-exit-and-fork.md#late-flushes) has the design. The test is `test_exit_saves_the_bytes_of_an_unflushed_stream`.

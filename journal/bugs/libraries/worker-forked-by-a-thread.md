@@ -11,3 +11,7 @@
 - **Limit.** Python cannot join a thread that it has not started, so a worker that such a thread has forked still closes early.
 - **Tests.** `test_worker_of_a_daemon_thread_saves_a_late_finalizer_write` and `test_worker_of_a_thread_pool_saves_a_late_finalizer_write`.
   `test_worker_of_a_foreign_thread_saves_a_late_finalizer_write` is expected to fail.
+
+Ended in 0.4.0. The client's finalizer had priority 0, so it ran before other finalizers and needed a thread to outlast them. It now has the
+lowest priority. A worker whose main thread cannot be joined ends right after it, so there the finalizer itself closes the client.
+A client that such a worker creates in a finalizer of negative priority gets no finalizer that still runs, and must be closed by the program.

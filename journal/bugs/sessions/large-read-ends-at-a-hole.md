@@ -13,3 +13,6 @@
 - **Python.** `read()` without a size makes one call per 4 MiB, and ended at the first empty one. It now calls `seamfs_seek_data` for the rest of the file, and
   reads again if that finds bytes. This costs 11 listings per group: a file of 4 bytes took 6.3 ms instead of 1.9 ms, in a test build under load.
   Below the end of an accepted loss the seek fails, so `read()` can still end at a hole there.
+
+In 0.4.0 `read()` calls `seamfs_has_data` instead, which makes the same listings but says nothing about holes, and so need not fail after an
+accepted loss. The test is `test_python_read_sees_an_unsaved_write_in_a_file_with_an_accepted_loss`.

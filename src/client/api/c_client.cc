@@ -48,9 +48,9 @@ int seamfs_connect(const char* cluster_file, const seamfs_options* options,
     if (options != nullptr) SEAMFS_RETURN_IF_ERROR(apply_options(*options, config->client));
     auto connected = BlockingClient::connect(*config);
     SEAMFS_RETURN_IF_ERROR(connected);
-    const std::shared_ptr<BlockingClient> shared = std::move(*connected);
-    disconnect_at_exit(shared);
-    *client = new seamfs_client{.client = shared};
+    auto created = std::make_unique<seamfs_client>(std::move(*connected));
+    register_for_exit(*created);
+    *client = created.release();
     return {};
   });
 }
@@ -58,6 +58,7 @@ int seamfs_connect(const char* cluster_file, const seamfs_options* options,
 int seamfs_disconnect_checked(seamfs_client* client) {
   return run_c_call({client}, [&] {
     const std::unique_ptr<seamfs_client> owned(client);
+    const absl::Cleanup unregister = [client] { unregister_for_exit(*client); };
     return owned->client->disconnect();
   });
 }
@@ -65,6 +66,7 @@ int seamfs_disconnect_checked(seamfs_client* client) {
 void seamfs_disconnect(seamfs_client* client) {
   if (client == nullptr || client->fork_detector.is_inherited()) return;
   run_c_call({}, [&]() -> Status {
+    unregister_for_exit(*client);
     delete client;
     return {};
   });

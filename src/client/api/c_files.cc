@@ -37,6 +37,24 @@ std::span<const std::byte> make_span(const void* buffer, size_t length) {
   return {static_cast<const std::byte*>(buffer), length};
 }
 
+bool must_sync_writes(const seamfs_file* file) {
+  return (file->flags & O_DSYNC) != 0 || is_write_through();  // O_SYNC includes that bit.
+}
+
+// As run_c_call(), for a `body` that writes to `file`.
+template <typename Body>
+ssize_t run_write(seamfs_file* file, Body body) {
+  return run_c_call({file}, [&] {
+    auto result = [&]() -> std::invoke_result_t<Body> {
+      SEAMFS_RETURN_IF_ERROR(check_writable(file));
+      SEAMFS_RETURN_IF_ERROR(check_exit_timeout());
+      return body();
+    }();
+    if (!result) report_failed_write(result.error());
+    return result;
+  });
+}
+
 // Returns the number of requests that succeeded.
 ssize_t run_reads(seamfs_file* file, seamfs_read_request* requests, size_t count,
                   std::optional<Duration> timeout) {
@@ -96,16 +114,14 @@ int seamfs_close(seamfs_file* file) {
 }
 
 ssize_t seamfs_pwrite(seamfs_file* file, const void* buffer, size_t length, uint64_t offset) {
-  report_write_after_exit();
   if (file != nullptr && (file->flags & O_APPEND) != 0) {
     return seamfs_append(file, buffer, length, nullptr);
   }
-  return run_c_call({file}, [&]() -> Result<size_t> {
-    SEAMFS_RETURN_IF_ERROR(check_writable(file));
+  return run_write(file, [&]() -> Result<size_t> {
     SEAMFS_RETURN_IF_ERROR(check_buffer(buffer, length));
     BlockingClient& client = get_client(file);
     SEAMFS_RETURN_IF_ERROR(client.write(file->handle, offset, make_span(buffer, length)));
-    if ((file->flags & O_DSYNC) != 0) {  // O_SYNC includes this bit.
+    if (must_sync_writes(file)) {
       SEAMFS_RETURN_IF_ERROR(client.call(&Client::sync, file->handle));
     }
     return length;
@@ -113,9 +129,7 @@ ssize_t seamfs_pwrite(seamfs_file* file, const void* buffer, size_t length, uint
 }
 
 ssize_t seamfs_pwrite_batch(seamfs_file* file, seamfs_write_request* requests, size_t count) {
-  report_write_after_exit();
-  return run_c_call({file}, [&]() -> Result<ssize_t> {
-    SEAMFS_RETURN_IF_ERROR(check_writable(file));
+  return run_write(file, [&]() -> Result<ssize_t> {
     if ((file->flags & O_APPEND) != 0) {
       return make_error(EINVAL, "a batch of writes needs a file that is open without O_APPEND");
     }
@@ -125,8 +139,11 @@ ssize_t seamfs_pwrite_batch(seamfs_file* file, seamfs_write_request* requests, s
       SEAMFS_RETURN_IF_ERROR(check_buffer(request.buffer, request.length));
     }
     const Status status = write_batch(get_client(file), file->handle, batch);
-    if (!status) report_error(status.error());
-    if ((file->flags & O_DSYNC) != 0) {
+    if (!status) {
+      report_failed_write(status.error());
+      report_error(status.error());
+    }
+    if (must_sync_writes(file)) {
       const Status saved = get_client(file).call(&Client::sync, file->handle);
       for (auto& request : batch) {
         if (!saved && request.result >= 0) request.result = -saved.error().code;
@@ -138,9 +155,7 @@ ssize_t seamfs_pwrite_batch(seamfs_file* file, seamfs_write_request* requests, s
 }
 
 ssize_t seamfs_append(seamfs_file* file, const void* buffer, size_t length, uint64_t* offset) {
-  report_write_after_exit();
-  return run_c_call({file}, [&]() -> Result<size_t> {
-    SEAMFS_RETURN_IF_ERROR(check_writable(file));
+  return run_write(file, [&]() -> Result<size_t> {
     SEAMFS_RETURN_IF_ERROR(check_buffer(buffer, length));
     if (length == 0 && offset == nullptr) return 0;
     const auto position =
@@ -222,6 +237,10 @@ int seamfs_fallocate(seamfs_file* file, uint64_t offset, uint64_t length) {
 
 int64_t seamfs_seek_data(seamfs_file* file, uint64_t offset) {
   return run_c_call({file}, [&] { return find_data(get_client(file), file->handle, offset); });
+}
+
+int seamfs_has_data(seamfs_file* file, uint64_t offset) {
+  return run_c_call({file}, [&] { return has_data(get_client(file), file->handle, offset); });
 }
 
 int64_t seamfs_seek_hole(seamfs_file* file, uint64_t offset) {

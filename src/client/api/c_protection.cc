@@ -8,6 +8,10 @@ using namespace seamfs;
 
 namespace {
 
+int get_protection_flags(const wire::Inode& inode) {
+  return (inode.is_protected() ? SEAMFS_PROTECTED : 0) | (inode.is_sealed() ? SEAMFS_SEALED : 0);
+}
+
 void convert_event(const wire::AuditEvent& event, seamfs_event& output) {
   const wire::Actor& actor = event.actor();
   output = {.id = event.id(),
@@ -63,8 +67,15 @@ int seamfs_get_protection(seamfs_client* client, const char* path) {
   return run_c_call({client, path}, [&]() -> Result<int> {
     const auto file = resolve_existing_path(*client->client, path, FinalSymlink::kFollow);
     SEAMFS_RETURN_IF_ERROR(file);
-    return (file->inode->is_protected() ? SEAMFS_PROTECTED : 0) |
-           (file->inode->is_sealed() ? SEAMFS_SEALED : 0);
+    return get_protection_flags(*file->inode);
+  });
+}
+
+int seamfs_get_file_protection(seamfs_file* file) {
+  return run_c_call({file}, [&]() -> Result<int> {
+    const auto attributes = file->owner->client->call(&Client::get_file_attributes, file->handle);
+    SEAMFS_RETURN_IF_ERROR(attributes);
+    return get_protection_flags(attributes->inode);
   });
 }
 

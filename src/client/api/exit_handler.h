@@ -1,21 +1,33 @@
 #pragma once
 
-#include <memory>
+#include "seamfs/seamfs.h"
+#include "shared/common/result.h"
 
-#include "client/api/blocking_client.h"
+// exit() ends the remaining clients in three steps. A loss is reported on stderr.
+//   1. An exit handler saves their writes.
+//   2. After all exit handlers and static destructors, each further write is saved before it
+//   returns.
+//   3. After glibc has flushed the program's stdio streams, the sessions are closed, which releases
+//      their leases and locks.
 
 namespace seamfs {
 
-// Makes exit() save the client's writes and close its session, unless the client has been
-// destroyed by then. A child of fork() leaves it alone. A loss is reported on stderr.
-void disconnect_at_exit(const std::shared_ptr<BlockingClient>& client);
+// A child of fork() leaves the parent's clients alone.
+void register_for_exit(seamfs_client& client);
+void unregister_for_exit(seamfs_client& client);
 
-// Never returns if exit() on another thread has begun to close the sessions. The caller then ends
-// with the process, as it would in a system call, and sees no error that the exit has caused.
+// True from step 2 on.
+bool is_write_through();
+
+// Fails if the exit has timed out. A call could then wait for a lock that its own thread holds.
+Status check_exit_timeout();
+
+// Reports a failed write of the exiting thread from step 2 on, because the final flush of the
+// stdio streams discards its error.
+void report_failed_write(const Error& error);
+
+// Never returns if exit() on another thread has reached step 2. The caller then ends with the
+// process, as it would in a system call, and sees no error that the exit has caused.
 void block_during_exit();
-
-// Call before each write. Reports the first one of the exiting thread after exit() has closed the
-// sessions on stderr: the final flush of the stdio streams discards its error.
-void report_write_after_exit();
 
 }  // namespace seamfs
