@@ -41,6 +41,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [The default parity count](decisions/parity-count.md)
 - [The library at exit and at fork](decisions/process-exit-and-fork.md)
 - [Protections, the trash and sealed pages](decisions/protections-and-trash.md)
+- [Closing a Python client beside `io` wrappers](decisions/python-wrappers.md)
 - [The read path: cold reads, the readers' CPU time and small calls](decisions/read-path.md)
 - [Refused bytes stay in the cache](decisions/refused-bytes.md)
 - [Fan-out or chain replication](decisions/replication-fan-out.md)
@@ -110,6 +111,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 
 - [`seamfs_chown` undid another node's change](bugs/libraries/chown-reverts-other-changes.md)
 - [The requests of an `O_SYNC` batch showed success after a failed sync](bugs/libraries/failed-sync-of-a-batch.md)
+- [`follow()` waited at the end of a sealed file](bugs/libraries/follow-waits-at-a-seal.md)
 - [The library ignored the umask](bugs/libraries/ignored-umask.md)
 - [An infinite timeout raised `OverflowError` in Python](bugs/libraries/infinite-timeout-overflows.md)
 - [`seamfs_lstat` refused a link with a trailing slash](bugs/libraries/lstat-with-trailing-slash.md)
@@ -137,6 +139,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 
 - [A blank server that started first blocked a recovery and stopped the clients](bugs/metadata/blank-server-before-recovery.md)
 - [etcd never started on a starved machine](bugs/metadata/cold-start-on-a-starved-machine.md)
+- [Defragmentation crashed etcd on a nearly full disk](bugs/metadata/defragmentation-crashes-etcd.md)
 - [etcd's certificate expired without a warning](bugs/metadata/etcd-certificate-expires-unnoticed.md)
 - [Two managers on each other's etcd directories have no stable leader](bugs/metadata/exchanged-etcd-directories.md)
 - [An etcd directory of another installation](bugs/metadata/foreign-etcd-directory.md)
@@ -208,6 +211,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [getcwd keeps the old path after another node's rename](bugs/namespace/getcwd-after-a-remote-rename.md)
 - [getcwd fails in a directory that was moved from a busy parent](bugs/namespace/getcwd-fails-in-a-moved-directory.md)
 - [A late save changes no modification time](bugs/namespace/late-save-keeps-the-modification-time.md)
+- [A name that is not UTF-8 aborted every manager](bugs/namespace/latin-1-name-aborts-managers.md)
 - [A recovery revived the name of a deleted open file](bugs/namespace/name-of-a-deleted-open-file.md)
 - [`..` of a directory that another node has moved](bugs/namespace/parent-of-a-moved-directory.md)
 - [A truncate does not confirm the size of a protected file](bugs/namespace/protected-file-after-an-accepted-loss.md)
@@ -230,6 +234,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Replicas diverged after a primary adopted a newer chunk version](bugs/replication/adopted-chunk-version.md)
 - [The list of affected files stopped at 256 and claimed to be complete](bugs/replication/affected-files-stop-at-256.md)
 - [Clients served outdated bytes after lost disks had returned](bugs/replication/cache-after-accepted-loss.md)
+- [fsync succeeded with both copies in one rack](bugs/replication/commit-in-one-rack.md)
 - [A group of two waited if its newer copy had a corrupt chunk](bugs/replication/corrupt-chunk-in-a-group-of-two.md)
 - [A handover lost the finding that replicas differ](bugs/replication/finding-lost-at-a-handover.md)
 - [`holes` called a file complete whose stripes were collected](bugs/replication/holes-after-a-group-loss.md)
@@ -294,6 +299,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A loss of refused bytes was forgotten](bugs/sessions/lost-bytes-of-a-closed-file.md)
 - [Another process's overwrite erases the writer's loss report](bugs/sessions/overwrite-erases-the-writers-loss-report.md)
 - [Cached reads of a sparse file made writes fail](bugs/sessions/read-leases-block-writes.md)
+- [A restarting server blocked a dead client's bytes](bugs/sessions/restarts-block-the-fence.md)
 - [A primary without a manager hid a returned client's write](bugs/sessions/returned-client-hidden.md)
 - [A slow path from one primary is no longer bypassed](bugs/sessions/slow-path-from-one-primary.md)
 - [fsync over a slow uplink livelocks](bugs/sessions/slow-uplink-livelock.md)
