@@ -1,11 +1,8 @@
 #include "client/filesystem/activity_meter.h"
 
+#include "shared/protocol/limits.h"
+
 namespace seamfs {
-namespace {
-
-constexpr Duration kWindow = std::chrono::seconds(5);
-
-}  // namespace
 
 wire::ClientActivity ActivityMeter::measure_activity(TimePoint now,
                                                      const ClientStatistics& statistics,
@@ -13,7 +10,7 @@ wire::ClientActivity ActivityMeter::measure_activity(TimePoint now,
   const auto sum_phases = [&](auto... phases) {
     return PhaseTotal{(latencies[phases].get_count() + ...), (latencies[phases].get_sum() + ...)};
   };
-  while (samples_.size() > 1 && samples_[1].time <= now - kWindow) samples_.pop_front();
+  while (samples_.size() > 1 && samples_[1].time <= now - kActivityWindow) samples_.pop_front();
   samples_.push_back({now, statistics, sum_phases(Phase::kFsync), sum_phases(Phase::kStripeWrite),
                       sum_phases(Phase::kReferenceCommit, Phase::kInlineCommit)});
   const Sample& first = samples_.front();

@@ -116,6 +116,7 @@ Status SessionTable::renew_session(const Request& request) {
                                  session->second.connection_sequence != request.connection_sequence;
   SEAMFS_RETURN_IF_ERROR(check_request(request));
   session->second.activity = request.message.renew_session().activity();
+  session->second.activity_time = state_.context.runtime.get_time();
   if (request.message.renew_session().has_data_path()) {
     handle_data_path_report(session->second, request.message.renew_session().data_path());
   }
@@ -161,7 +162,12 @@ Result<wire::SessionList> SessionTable::list_sessions(const wire::ListSessions& 
   wire::SessionList list;
   if (request.sessions().empty()) {
     for (const auto& [id, session] : sessions_) {
-      *add_list_entry(session.record, list).mutable_activity() = session.activity;
+      wire::ClientActivity& activity = *add_list_entry(session.record, list).mutable_activity();
+      if (state_.context.runtime.get_time() - session.activity_time < kActivityWindow) {
+        activity = session.activity;
+      } else {
+        activity.set_dirty_bytes(session.activity.dirty_bytes());
+      }
     }
   }
   Status status;  // The loop continues after a cache miss, so that one read fetches all records.

@@ -65,7 +65,8 @@ class SessionTable {
   struct Session {
     metadata::SessionRecord record;
     wire::ClientActivity activity;
-    TimePoint contact_time;  // Active time. Negative if earlier terms count.
+    TimePoint activity_time;  // When `activity` arrived.
+    TimePoint contact_time;   // Active time. Negative if earlier terms count.
     uint64_t connection_sequence = 0;
     std::set<InodeId> open_files;
     std::set<InodeId> unsaved_files;  // Those of `open_files` without a handle.

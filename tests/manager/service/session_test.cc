@@ -125,6 +125,23 @@ TEST_F(SessionTest, ListsNameOfClosedSession) {
   EXPECT_EQ(list.entries(0).session().state(), wire::Session::ENDED);
 }
 
+TEST_F(SessionTest, RatesOfSilentClientExpire) {
+  const auto get_activity = [this] {
+    wire::ManagerRequest listing;
+    listing.mutable_list_sessions();
+    return call_manager(*admin, listing).session_list().entries().at(0).activity();
+  };
+  wire::ManagerRequest renewal;
+  renewal.mutable_renew_session()->mutable_activity()->set_saved_bytes_per_second(1000);
+  renewal.mutable_renew_session()->mutable_activity()->set_dirty_bytes(7);
+  call_manager(*client, renewal);
+  simulation.get_fabric().isolate_node("client");
+  EXPECT_EQ(get_activity().saved_bytes_per_second(), 1000);
+  simulation.run_for(5s);
+  EXPECT_EQ(get_activity().saved_bytes_per_second(), 0);
+  EXPECT_EQ(get_activity().dirty_bytes(), 7);
+}
+
 TEST_F(SessionTest, ResentOpenReturnsSameSession) {
   wire::ManagerRequest request;
   request.mutable_open_session()->set_nonce(77);
