@@ -46,6 +46,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Refused bytes stay in the cache](decisions/refused-bytes.md)
 - [Fan-out or chain replication](decisions/replication-fan-out.md)
 - [Reserved space](decisions/reservations.md)
+- [A restore of a directory returns one state](decisions/restore-one-state.md)
 - [Copying references in pages](decisions/resync-pages.md)
 - [The rolling upgrade to format 3](decisions/rolling-upgrade.md)
 - [One lock per node instead of shards](decisions/runtime-lock.md)
@@ -202,6 +203,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 ## Bugs: namespace
 
 - [An absent writer's earlier write supersedes `utimens`](bugs/namespace/absent-writer-supersedes-utimens.md)
+- [The audit log named the mount's user, and threads](bugs/namespace/audit-names-the-mount.md)
 - [A concurrent chmod cancelled the removal of set-ID bits](bugs/namespace/chmod-cancels-a-set-id-removal.md)
 - [chmod restores a replaced mtime](bugs/namespace/chmod-restores-a-future-mtime.md)
 - [open(O_CREAT) failed with ESTALE](bugs/namespace/create-beside-unlink.md)
@@ -212,6 +214,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [getcwd fails in a directory that was moved from a busy parent](bugs/namespace/getcwd-fails-in-a-moved-directory.md)
 - [A late save changes no modification time](bugs/namespace/late-save-keeps-the-modification-time.md)
 - [A name that is not UTF-8 aborted every manager](bugs/namespace/latin-1-name-aborts-managers.md)
+- [Open MPI's readers left files that nobody could delete](bugs/namespace/lock-files-in-a-protected-directory.md)
 - [A recovery revived the name of a deleted open file](bugs/namespace/name-of-a-deleted-open-file.md)
 - [`..` of a directory that another node has moved](bugs/namespace/parent-of-a-moved-directory.md)
 - [A truncate does not confirm the size of a protected file](bugs/namespace/protected-file-after-an-accepted-loss.md)
@@ -298,6 +301,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A lock test ended an absent writer's session](bugs/sessions/lock-test-ends-session.md)
 - [A loss of refused bytes was forgotten](bugs/sessions/lost-bytes-of-a-closed-file.md)
 - [Another process's overwrite erases the writer's loss report](bugs/sessions/overwrite-erases-the-writers-loss-report.md)
+- [A killed writer kept its rate](bugs/sessions/rates-of-a-dead-client.md)
 - [Cached reads of a sparse file made writes fail](bugs/sessions/read-leases-block-writes.md)
 - [A restarting server blocked a dead client's bytes](bugs/sessions/restarts-block-the-fence.md)
 - [A primary without a manager hid a returned client's write](bugs/sessions/returned-client-hidden.md)

@@ -205,7 +205,8 @@ ssize_t seamfs_list_trash(seamfs_client* client, uint64_t previous_id, seamfs_ev
                           size_t count);
 ssize_t seamfs_read_audit_log(seamfs_client* client, uint64_t previous_id, seamfs_event* events,
                               size_t count);
-/* Moves an entry of the trash to `path`, which must not exist. Creates missing directories. */
+/* Moves an entry of the trash to `path`, which must not exist. Missing directories get the
+ * owners and modes of those above the deleted file. */
 int seamfs_restore(seamfs_client* client, uint64_t id, const char* path);
 /* Deletes an entry of the trash. Needs the admin certificate. */
 int seamfs_purge(seamfs_client* client, uint64_t id);

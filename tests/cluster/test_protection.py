@@ -7,8 +7,10 @@ import json
 import mmap
 import os
 import shutil
+import sqlite3
 import subprocess
 import threading
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -317,3 +319,115 @@ def test_restore_checks_the_effective_user(client, directories):
             client.restore(entry)
     finally:
         os.seteuid(0)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing the user needs root")
+@pytest.mark.parametrize("interface", ["mount", "library"])
+def test_every_event_names_the_calling_user_and_process(
+    client, admin, directories, interface, monkeypatch
+):
+    monkeypatch.chdir(directories[0])  # OTHER_UID cannot search the directories above the mount.
+    directory, prefix = Path(), f"/{directories[0].name}/"
+    directory.chmod(0o777)
+
+    def change_through_mount():
+        for name in "ab":
+            with (directory / name).open("wb") as file:
+                os.posix_fallocate(file.fileno(), 0, 100)
+        os.truncate(directory / "a", 50)
+        (directory / "b").write_bytes(b"x")
+        (directory / "a").replace(directory / "b")
+        (directory / "b").unlink()
+
+    def change_through_library():
+        with client.open(prefix + "a", "x") as file:
+            file.fallocate(0, 100)
+            file.truncate(50)
+        client.reserve(prefix + "b", 100)
+        client.unreserve(prefix + "b")
+        client.open(prefix + "b", "w").close()
+        client.rename(prefix + "a", prefix + "b")
+        client.unlink(prefix + "b")
+        client.restore([entry for entry in client.list_trash() if prefix in entry.path][-1])
+        client.protect(prefix + "b")
+        client.seal(prefix + "b")
+        admin.unseal(prefix + "b")
+        admin.unprotect(prefix + "b")
+        client.unlink(prefix + "b")
+        admin.purge([entry for entry in client.list_trash() if prefix in entry.path][-1])
+
+    expected_actions = {"reserve", "truncate", "replace", "rename", "delete"}
+    if interface == "library":
+        expected_actions |= {
+            "unreserve",
+            "restore",
+            "protect",
+            "unprotect",
+            "seal",
+            "unseal",
+            "purge",
+        }
+    os.seteuid(OTHER_UID)
+    try:
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            executor.submit(
+                change_through_mount if interface == "mount" else change_through_library
+            ).result()
+    finally:
+        os.seteuid(0)
+    events = [event for event in admin.read_audit_log() if event.path.startswith(prefix)]
+    actors = {
+        (event.action, event.uid, event.process_id) for event in events if event.detail != "empty"
+    }
+    assert actors == {(action, OTHER_UID, os.getpid()) for action in expected_actions}
+
+
+@pytest.fixture
+def protected_directories(client, directories):
+    client.protect(directories[0].name)
+    (directories[0] / "line").write_bytes(CONTENT)
+    return directories
+
+
+def test_program_removes_its_auxiliary_files_from_protected_directory(protected_directories):
+    directory = protected_directories[0]
+    # The files of Open MPI's shared file pointer.
+    (directory / "line.locktest.0").touch()
+    (directory / "line.locktest.0").unlink()
+    with (directory / "line").open("rb"):
+        (directory / "line-1-2.lock").write_bytes(bytes(8))
+        (directory / "line-1-2.lock").unlink()
+    with contextlib.closing(sqlite3.connect(directory / "picks.db")) as database:
+        database.execute("create table picks(trace)")
+    assert sorted(os.listdir(protected_directories[1])) == ["line", "picks.db"]
+
+
+def test_other_files_keep_their_inherited_protection(client, protected_directories):
+    directory, other_directory = protected_directories[:2]
+    prefix = f"{directory.name}/"
+
+    def expect_refusal(path):
+        with expect_errno(errno.EPERM):
+            path.unlink()
+
+    for name in ("line.index", "line2", "line.explicit"):
+        (directory / name).write_bytes(b"x")
+    client.protect(prefix + "line.explicit")
+    expect_refusal(directory / "line.index")
+    subprocess.run(["sh", "-c", "echo x >line.foreign"], cwd=directory, check=True)
+    with (directory / "line").open("rb"):
+        for name in ("line", "line2", "line.explicit", "line.foreign"):
+            expect_refusal(directory / name)
+
+    client.reserve(prefix + "reserved", 100)
+    client.open(prefix + "explicit", "x").close()
+    client.protect(prefix + "explicit")
+    for name in ("reserved", "explicit"):
+        with expect_errno(errno.EPERM):
+            client.unlink(prefix + name)
+    with (directory / "empty").open("wb"):
+        expect_refusal(other_directory / "empty")
+        assert subprocess.run(["rm", directory / "empty"], check=False).returncode != 0
+    wait_until(
+        lambda: subprocess.run(["rm", other_directory / "empty"], check=False).returncode == 0
+    )

@@ -3,7 +3,7 @@
 - **Found by** an independent tester, a model.
 - **Symptom.** Any user's `stat` of the missing Latin-1 name `año` aborted all three managers, one after the other as the client retried.
 - **Cause.** The `ENOENT` message formatted the name with libfmt's debug format. That reaches a copy of libfmt inside Debian's libspdlog,
-  which asserts on the sequence. 48 lines used that format. Other errors and three log lines had names unescaped, so a name could forge
+  which asserts on the sequence. 49 lines used that format. Other errors and three log lines had names unescaped, so a name could forge
   a log line. `--json` replaced invalid bytes by U+FFFD, so two names printed alike and neither could be passed to `trash restore`.
   Python refused a node name from `os.fsdecode`.
 - **Fix.** `shared/common/escape.cc` decodes UTF-8 itself, and names enter messages through `quote_bytes`. The log sink, the commands' error line

@@ -21,8 +21,8 @@ Result<ByteRange> make_range(uint64_t offset, uint64_t length) {
   return ByteRange{offset, offset + length};
 }
 
-Status reserve_range(BlockingClient& client, const FileAttributes& file, ByteRange range,
-                     bool survives_truncation) {
+Status reserve_range(BlockingClient& client, const CallingProcess& process,
+                     const FileAttributes& file, ByteRange range, bool survives_truncation) {
   wire::NamespaceRequest request;
   request.set_inode(file.inode.id());
   wire::NamespaceRequest::Reserve& reserve = *request.mutable_reserve();
@@ -30,7 +30,7 @@ Status reserve_range(BlockingClient& client, const FileAttributes& file, ByteRan
   reserve.set_file_size(file.size);
   reserve.set_stored_bytes(file.stored_bytes);
   reserve.set_survives_truncation(survives_truncation);
-  SEAMFS_RETURN_IF_ERROR(client.call(&Client::execute_call, std::move(request)));
+  SEAMFS_RETURN_IF_ERROR(client.call_for(process, &Client::execute_call, std::move(request)));
   return {};
 }
 
@@ -60,13 +60,13 @@ Result<wire::NamespaceReply> find_reservation(BlockingClient& client, InodeId in
 
 }  // namespace
 
-Status allocate_range(BlockingClient& client, HandleId handle, uint64_t offset, uint64_t length,
-                      bool keeps_size) {
+Status allocate_range(BlockingClient& client, const CallingProcess& process, HandleId handle,
+                      uint64_t offset, uint64_t length, bool keeps_size) {
   const auto range = make_range(offset, length);
   SEAMFS_RETURN_IF_ERROR(range);
   const auto file = client.call(&Client::get_file_attributes, handle);
   SEAMFS_RETURN_IF_ERROR(file);
-  Status status = reserve_range(client, *file, *range, /*survives_truncation=*/false);
+  Status status = reserve_range(client, process, *file, *range, /*survives_truncation=*/false);
   // Until an upgrade has enabled format 3, it only checks the space, as in version 0.2.0.
   if (!status && (status.error().code == EOPNOTSUPP || status.error().code == ENOSYS)) {
     status = check_free_space(client, *file, *range);
@@ -85,7 +85,7 @@ Status reserve_space(BlockingClient& client, std::string_view path, uint64_t byt
   const auto file = client.call(&Client::get_file_attributes, *handle);
   std::ignore = client.call(&Client::close, *handle);
   SEAMFS_RETURN_IF_ERROR(file);
-  return reserve_range(client, *file, *range, /*survives_truncation=*/true);
+  return reserve_range(client, get_own_process(), *file, *range, /*survives_truncation=*/true);
 }
 
 Status unreserve_space(BlockingClient& client, std::string_view path) {
@@ -97,7 +97,8 @@ Status unreserve_space(BlockingClient& client, std::string_view path) {
   wire::NamespaceRequest request;
   request.set_inode(file->inode->id());
   request.mutable_unreserve();
-  SEAMFS_RETURN_IF_ERROR(client.call(&Client::execute_call, std::move(request)));
+  SEAMFS_RETURN_IF_ERROR(
+      client.call_for(get_own_process(), &Client::execute_call, std::move(request)));
   return {};
 }
 

@@ -9,8 +9,8 @@
 namespace seamfs {
 
 // As fallocate(). Fails with ENOSPC, and changes nothing, if the range cannot be reserved.
-Status allocate_range(BlockingClient& client, HandleId handle, uint64_t offset, uint64_t length,
-                      bool keeps_size);
+Status allocate_range(BlockingClient& client, const CallingProcess& process, HandleId handle,
+                      uint64_t offset, uint64_t length, bool keeps_size);
 // Reserves the first `byte_count` bytes of the file, which it creates if necessary. The size stays,
 // and truncations leave the reservation.
 Status reserve_space(BlockingClient& client, std::string_view path, uint64_t byte_count);

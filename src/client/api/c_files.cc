@@ -231,7 +231,8 @@ int seamfs_extend(seamfs_file* file, uint64_t size) {
 int seamfs_fallocate(seamfs_file* file, uint64_t offset, uint64_t length) {
   return run_c_call({file}, [&]() -> Status {
     SEAMFS_RETURN_IF_ERROR(check_writable(file));
-    return allocate_range(get_client(file), file->handle, offset, length, /*keeps_size=*/false);
+    return allocate_range(get_client(file), get_own_process(), file->handle, offset, length,
+                          /*keeps_size=*/false);
   });
 }
 

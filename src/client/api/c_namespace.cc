@@ -6,6 +6,7 @@
 #include "client/api/path_resolver.h"
 #include "client/api/permissions.h"
 #include "client/api/posix_types.h"
+#include "client/api/removal.h"
 #include "shared/common/escape.h"
 
 using namespace seamfs;
@@ -54,11 +55,22 @@ Status check_removable(const ResolvedPath& resolved) {
   return check_access(resolved.parent, W_OK);
 }
 
-int remove_path(seamfs_client* client, const char* path, bool is_directory) {
+int remove_path(seamfs_client* client, const char* path, bool is_directory,
+                bool skips_trash = false) {
   return run_on_path(client, path, FinalSymlink::kKeep, [&](const ResolvedPath& entry) -> Status {
     SEAMFS_RETURN_IF_ERROR(check_removable(entry));
-    return client->client->call_for(get_own_process(), &Client::remove, entry.parent.id(),
-                                    entry.name, is_directory);
+    wire::NamespaceRequest request;
+    request.set_inode(entry.parent.id());
+    request.set_name(entry.name);
+    request.mutable_remove()->set_is_directory(is_directory);
+    request.mutable_remove()->set_skips_trash(skips_trash);
+    const CallingProcess process = get_own_process();
+    return remove_entry(
+        *client->client, process.process_id, std::move(request),
+        [&](const wire::NamespaceRequest& removal) -> Status {
+          SEAMFS_RETURN_IF_ERROR(client->client->call_for(process, &Client::execute_call, removal));
+          return {};
+        });
   });
 }
 
@@ -117,16 +129,7 @@ int seamfs_unlink(seamfs_client* client, const char* path) {
 }
 
 int seamfs_unlink_permanently(seamfs_client* client, const char* path) {
-  return run_on_path(client, path, FinalSymlink::kKeep, [&](const ResolvedPath& entry) -> Status {
-    SEAMFS_RETURN_IF_ERROR(check_removable(entry));
-    wire::NamespaceRequest request;
-    request.set_inode(entry.parent.id());
-    request.set_name(entry.name);
-    request.mutable_remove()->set_skips_trash(true);
-    SEAMFS_RETURN_IF_ERROR(
-        client->client->call_for(get_own_process(), &Client::execute_call, std::move(request)));
-    return {};
-  });
+  return remove_path(client, path, /*is_directory=*/false, /*skips_trash=*/true);
 }
 
 int seamfs_rmdir(seamfs_client* client, const char* path) {

@@ -3,6 +3,7 @@
 #include "client/api/c_objects.h"
 #include "client/api/path_resolver.h"
 #include "client/api/protection.h"
+#include "client/api/restoration.h"
 
 using namespace seamfs;
 

@@ -7,7 +7,6 @@
 #include "client/api/open_path.h"
 #include "client/api/path_resolver.h"
 #include "client/api/permissions.h"
-#include "client/api/posix_types.h"
 #include "client/api/seek.h"
 #include "shared/common/escape.h"
 
@@ -60,20 +59,6 @@ Status send_for_owned_path(BlockingClient& client, std::string_view path,
   return send_request(client, std::move(request));
 }
 
-Status create_parent_directories(BlockingClient& client, const std::string& path) {
-  for (size_t end = path.find('/', 1); end != std::string::npos; end = path.find('/', end + 1)) {
-    const auto directory = resolve_path(client, path.substr(0, end), FinalSymlink::kFollow);
-    SEAMFS_RETURN_IF_ERROR(directory);
-    if (directory->inode) continue;
-    SEAMFS_RETURN_IF_ERROR(check_access(directory->parent, W_OK));
-    auto request = make_create_request(S_IFDIR | S_IRWXU, geteuid(), getegid());
-    request.set_is_exclusive(false);
-    SEAMFS_RETURN_IF_ERROR(
-        client.call(&Client::create, directory->parent.id(), directory->name, std::move(request)));
-  }
-  return {};
-}
-
 }  // namespace
 
 Status set_protected(BlockingClient& client, std::string_view path, bool is_protected) {
@@ -120,22 +105,6 @@ Result<std::vector<wire::AuditEvent>> list_events(BlockingClient& client, EventS
     }
   }
   return events;
-}
-
-Status restore_file(BlockingClient& client, uint64_t id, const std::string& path) {
-  auto destination = resolve_path(client, path, FinalSymlink::kKeep);
-  if (!destination && destination.error().code == ENOENT) {
-    SEAMFS_RETURN_IF_ERROR(create_parent_directories(client, path));
-    destination = resolve_path(client, path, FinalSymlink::kKeep);
-  }
-  SEAMFS_RETURN_IF_ERROR(destination);
-  if (destination->inode) return make_error(EEXIST, "{} exists", quote_bytes(path));
-  SEAMFS_RETURN_IF_ERROR(check_access(destination->parent, W_OK));
-  wire::NamespaceRequest request;
-  request.set_inode(destination->parent.id());
-  request.set_name(destination->name);
-  request.set_restored_id(id);
-  return send_request(client, std::move(request));
 }
 
 Status purge_file(BlockingClient& client, uint64_t id) {

@@ -17,8 +17,6 @@ enum class EventSource { kTrash, kAuditLog };
 // admin gets only the files that they deleted.
 Result<std::vector<wire::AuditEvent>> list_events(BlockingClient& client, EventSource source,
                                                   uint64_t previous_id);
-// Creates the missing directories of `path`, with mode 0700.
-Status restore_file(BlockingClient& client, uint64_t id, const std::string& path);
 Status purge_file(BlockingClient& client, uint64_t id);
 
 }  // namespace seamfs

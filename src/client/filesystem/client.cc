@@ -223,6 +223,20 @@ bool Client::has_lost_bytes(InodeId inode) const {
   return sessions_->get_losses().find_loss(inode) != nullptr;
 }
 
+void Client::set_opening_process(HandleId handle, uint32_t process_id) {
+  if (const auto entry = handles_.find(handle); entry != handles_.end()) {
+    entry->second.opening_process_id = process_id;
+  }
+}
+
+std::vector<OpenHandle> Client::list_handles() const {
+  std::vector<OpenHandle> handles;
+  handles.reserve(handles_.size());
+  for (const auto& [id, handle] : handles_)
+    handles.push_back({handle.inode, handle.opening_process_id, handle.is_writable});
+  return handles;
+}
+
 void Client::set_handle_process(HandleId handle, uint32_t process_id) {
   if (const auto entry = handles_.find(handle); entry != handles_.end()) {
     entry->second.process_id = process_id;

@@ -50,6 +50,12 @@ struct CallingProcess {
   std::vector<ByteRange> overridden_uids;  // Owners for whom a capability lets it act.
 };
 
+struct OpenHandle {
+  InodeId inode = 0;
+  uint32_t process_id = 0;
+  bool is_writable = false;
+};
+
 struct Capacity {
   uint64_t total_bytes = 0;
   uint64_t free_bytes = 0;
@@ -109,6 +115,10 @@ class Client {
   void execute_call(wire::NamespaceRequest request, Callback<wire::NamespaceReply> callback) {
     call_namespace(std::move(request), std::move(callback));
   }
+  // For list_handles(), if the handle is not the calling process's.
+  void set_opening_process(HandleId handle, uint32_t process_id);
+  // Oldest first.
+  [[nodiscard]] std::vector<OpenHandle> list_handles() const;
   // The audit log names `process` for the changes that are called later. Returns the previous one.
   CallingProcess exchange_calling_process(CallingProcess process) {
     return std::exchange(calling_process_, std::move(process));
@@ -178,6 +188,7 @@ class Client {
     bool is_writable = false;
     uint32_t process_id = 0;
     Status inherited_loss;
+    uint32_t opening_process_id = process_id;
   };
 
   struct OpenFile {

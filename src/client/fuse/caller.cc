@@ -137,6 +137,8 @@ std::optional<std::string> read_program_name(pid_t thread_id) {
 }
 
 uint32_t read_process_id(pid_t thread_id) {
+  // Signal 0 sends nothing, and tells without /proc that the thread is the first of its process.
+  if (tgkill(thread_id, thread_id, 0) == 0 || errno == EPERM) return thread_id;
   return parse_field(read_proc_file(thread_id, "status"), 10, "Tgid");
 }
 

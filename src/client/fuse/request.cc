@@ -19,6 +19,11 @@ Request::Request(fuse_req_t request)
       origin{caller.pid, DeviceFilter::get_request_id(), DeviceFilter::has_inode_lock()},
       request_(request) {}
 
+CallingProcess Request::get_process() const {
+  const uint32_t process_id = read_process_id(caller.pid);
+  return {process_id != 0 ? process_id : static_cast<uint32_t>(caller.pid), caller.uid};
+}
+
 Status Request::check_unanswered() {
   const std::lock_guard lock(mutex_);
   if (request_ != nullptr) return {};

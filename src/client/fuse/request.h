@@ -35,9 +35,8 @@ class Request {
     return request != nullptr && send(request, arguments...) == 0;
   }
 
-  [[nodiscard]] CallingProcess get_process() const {
-    return {static_cast<uint32_t>(caller.pid), caller.uid};
-  }
+  // Names the calling thread only if /proc hides its process.
+  [[nodiscard]] CallingProcess get_process() const;
   // Fails with EINTR if a reply has been sent. The caller may then have left its system call, so
   // what was read about that call is valid only if this succeeds afterwards.
   Status check_unanswered();

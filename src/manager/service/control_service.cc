@@ -420,6 +420,8 @@ Status ControlService::set_protection(const NamespaceRequest& call, metadata::In
   const auto path = inodes_.find_path(record);
   SEAMFS_RETURN_IF_ERROR(path);
   inode.set_is_protected(call.set_protection().is_protected());
+  record.clear_creator_session();
+  record.clear_creator_process_id();
   inodes_.set_mark(inode.id(), wire::InodeMark::PROTECTED, inode.is_protected());
   inodes_.save_inode(record);
   append_audit_event(

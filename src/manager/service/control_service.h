@@ -66,7 +66,7 @@ class ControlService {
   TrashTable trash_{state_, inodes_};
   TrashMeasurer trash_measurer_;
   TrashPurger trash_purger_{state_, servers_, sessions_, reservations_, trash_};
-  DirectoryTree directories_{state_, inodes_, trash_};
+  DirectoryTree directories_{state_, inodes_, trash_, sessions_, reservations_};
   TruncationTable truncations_;
 };
 

@@ -1,1 +1,1 @@
-seamfs_add_library(seamfs_protection seamfs_api seamfs_command)
+seamfs_add_library(seamfs_protection seamfs_api seamfs_command absl::time)

@@ -7,6 +7,7 @@
 #include "shared/protocol/audit_text.h"
 #include "tools/command/json_output.h"
 #include "tools/protection/commands.h"
+#include "tools/protection/restore_command.h"
 
 namespace seamfs {
 namespace {
@@ -16,6 +17,7 @@ struct Arguments {
   std::string path = "/";
   uint64_t id = 0;
   std::string new_path;
+  std::optional<std::string> time;
   bool prints_json = false;
 
   // Returns `path` with a leading slash and no trailing one, or "" for the root.
@@ -82,28 +84,18 @@ Result<std::vector<wire::AuditEvent>> select_deleted_files(BlockingClient& clien
   return events;
 }
 
-// Continues after a failure, such as a name that is in use again.
 Status restore_files(BlockingClient& client, const Arguments& arguments) {
-  const auto events = select_deleted_files(client, arguments);
-  SEAMFS_RETURN_IF_ERROR(events);
-  std::map<std::string, uint64_t> newest_ids;
-  for (const wire::AuditEvent& event : *events) newest_ids[event.path()] = event.id();
-  size_t failure_count = 0;
-  for (const auto& [old_path, id] : newest_ids) {
-    const std::string path =
-        arguments.new_path.empty()
-            ? old_path
-            : arguments.new_path + old_path.substr(arguments.get_prefix().size());
-    if (const Status status = restore_file(client, id, path)) {
-      fmt::print("Restored {}.\n", quote_bytes(path));
-    } else {
-      fmt::print(stderr, "Cannot restore id={}: {}\n", id, escape_message(status.error().message));
-      ++failure_count;
-    }
+  RestoreOptions options{.path = arguments.get_prefix(), .new_path = arguments.new_path};
+  if (arguments.time) {
+    const auto time_ns = parse_time_ns(*arguments.time);
+    SEAMFS_RETURN_IF_ERROR(time_ns);
+    options.time_ns = *time_ns;
   }
-  if (failure_count == 0) return {};
-  return make_error(EIO, "{} of {} files stay in the trash; --to gives them another name",
-                    failure_count, newest_ids.size());
+  auto events = select_deleted_files(client, arguments);
+  SEAMFS_RETURN_IF_ERROR(events);
+  // An entry that --id names is restored even if it is auxiliary.
+  if (arguments.id != 0) events->front().mutable_origin()->clear_is_auxiliary();
+  return restore_state(client, std::move(*events), options);
 }
 
 Status purge_files(BlockingClient& client, const Arguments& arguments) {
@@ -138,7 +130,8 @@ void add_event_commands(CLI::App& app) {
       *app.add_subcommand("trash", "List, restore or purge deleted files")->require_subcommand(1);
   add_listing(trash, "list", "CLUSTER_FILE", "List the files, oldest first", EventSource::kTrash);
   CLI::App& restore = add_client_command(
-      trash, "restore", "CLUSTER_FILE", "Restore the newest file of each path",
+      trash, "restore", "CLUSTER_FILE",
+      "Restore a file, or a directory as it was before its last deletions",
       [arguments](BlockingClient& client) { return restore_files(client, *arguments); });
   CLI::App& purge = add_client_command(
       trash, "purge", "ADMIN_FILE", "Delete files permanently",
@@ -150,6 +143,10 @@ void add_event_commands(CLI::App& app) {
         ->check(CLI::PositiveNumber);
   }
   restore.add_option("--to", arguments->new_path, "Use this in place of PATH");
+  restore
+      .add_option("--time", arguments->time,
+                  "Restore the state just before this time, such as 2027-01-10T14:30:00Z")
+      ->excludes("--id");
 }
 
 }  // namespace seamfs

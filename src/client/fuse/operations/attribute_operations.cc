@@ -127,11 +127,7 @@ Status change_size(Request& request, KernelInode& inode, const fuse_file_info* f
   const auto handle =
       file != nullptr ? Result<HandleId>(file->fh) : open_inode(client, inode.id, O_WRONLY);
   SEAMFS_RETURN_IF_ERROR(handle);
-  CallingProcess process = request.get_process();
-  // A process that empties the file, by any of its threads, needs no report of lost bytes (P7).
-  if (const uint32_t process_id = size == 0 ? read_process_id(request.caller.pid) : 0) {
-    process.process_id = process_id;
-  }
+  const CallingProcess process = request.get_process();
   Status status = request.check_unanswered();
   if (status) status = client.call_for(process, &Client::truncate_file, *handle, size);
   if (file == nullptr) std::ignore = client.call(&Client::close, *handle);

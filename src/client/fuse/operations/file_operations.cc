@@ -23,14 +23,11 @@ Status close_handle(MountState& mount, InodeId inode, HandleId handle) {
   return mount.client.call(&Client::close, handle);
 }
 
-// Reads /proc only for a file whose loss each process must be told of (P7).
 void record_opening_process(Request& request, InodeId inode, HandleId handle) {
-  bool has_lost_bytes = false;
-  request.mount.client.run_exclusive(
-      [&](Client& client) { has_lost_bytes = client.has_lost_bytes(inode); });
-  if (!has_lost_bytes) return;
   const uint32_t process_id = read_process_id(request.caller.pid);
   request.mount.client.run_exclusive([&](Client& client) {
+    client.set_opening_process(handle, process_id);
+    if (!client.has_lost_bytes(inode)) return;
     client.set_handle_process(handle, process_id);
     client.erase_exited_writers(inode, [](uint32_t writer_id) {
       return getpgid(static_cast<pid_t>(writer_id)) < 0 && errno == ESRCH;
@@ -142,7 +139,8 @@ Status handle_create(Request& request, fuse_ino_t parent, const char* name, mode
       make_create_request(S_IFREG | (mode & ALLPERMS), request.caller.uid, request.caller.gid);
   create.set_is_exclusive((file->flags & O_EXCL) != 0);
   for (InodeId deleted_inode = 0;;) {
-    const auto created = client.call(&Client::create_for_open, parent, name, create);
+    const auto created =
+        client.call_for(request.get_process(), &Client::create_for_open, parent, name, create);
     SEAMFS_RETURN_IF_ERROR(created);
     const InodeId inode = created->inode.id();
     if (!created->is_created) {
@@ -232,8 +230,8 @@ Status handle_fallocate(Request& request, fuse_ino_t inode, int mode, off_t offs
                         fuse_file_info* file) {
   const bool keeps_size = mode == FALLOC_FL_KEEP_SIZE;
   if (mode != 0 && !keeps_size) return make_error(EOPNOTSUPP, "fallocate mode {:#x}", mode);
-  SEAMFS_RETURN_IF_ERROR(
-      allocate_range(request.mount.client, file->fh, offset, length, keeps_size));
+  SEAMFS_RETURN_IF_ERROR(allocate_range(request.mount.client, request.get_process(), file->fh,
+                                        offset, length, keeps_size));
   remove_set_id_bits(request, request.mount.inodes.get_inode(inode));
   if (keeps_size) return {};
   const uint64_t end = offset + length;

@@ -7,6 +7,7 @@
 
 #include "client/api/directory_reader.h"
 #include "client/api/posix_types.h"
+#include "client/api/removal.h"
 #include "client/fuse/operations/operations.h"
 
 namespace seamfs {
@@ -124,7 +125,8 @@ Result<FileAttributes> create_entry(Request& request, InodeId parent, const char
                                     const char* symlink_target = "") {
   auto create = make_create_request(mode, request.caller.uid, request.caller.gid);
   create.set_symlink_target(symlink_target);
-  auto created = request.mount.client.call(&Client::create, parent, name, create);
+  auto created =
+      request.mount.client.call_for(request.get_process(), &Client::create, parent, name, create);
   SEAMFS_RETURN_IF_ERROR(created);
   return FileAttributes{std::move(created->inode), create.symlink_target().size()};
 }
@@ -211,7 +213,10 @@ Status handle_remove(Request& request, fuse_ino_t parent, const char* name) {
   removal.mutable_remove()->set_is_directory(kIsDirectory);
   removal.mutable_remove()->set_expected_inode(
       request.mount.lookups.find_directory(request.caller.pid, {parent, name}));
-  Status status = call_for_caller(request, &Client::execute_call, removal);
+  Status status = remove_entry(request.mount.client, request.get_process().process_id, removal,
+                               [&](const wire::NamespaceRequest& call) {
+                                 return call_for_caller(request, &Client::execute_call, call);
+                               });
   // A rename has moved the directory since the lookup, so the name was absent during the call.
   if (!status && status.error().code == ESTALE && removal.remove().expected_inode() != 0 &&
       request.caller.pid != 0) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include "manager/service/files/auxiliary_files.h"
 #include "manager/service/storage/keys.h"
 #include "shared/common/escape.h"
 #include "shared/common/test_hooks.h"
@@ -38,7 +39,7 @@ Status validate_create(const wire::NamespaceRequest::Create& create) {
   return {};
 }
 
-Status check_removable(const metadata::InodeRecord& record, bool is_directory_expected) {
+Status check_type_and_entries(const metadata::InodeRecord& record, bool is_directory_expected) {
   const wire::Inode& inode = record.inode();
   if (S_ISDIR(inode.mode()) && !is_directory_expected) {
     return make_error(EISDIR, "inode={} is a directory", inode.id());
@@ -49,7 +50,7 @@ Status check_removable(const metadata::InodeRecord& record, bool is_directory_ex
   if (record.entry_count() != 0) {
     return make_error(ENOTEMPTY, "inode={} has entry_count={}", inode.id(), record.entry_count());
   }
-  return check_unprotected(record);
+  return {};
 }
 
 // `actual_inode` is 0 if the entry is absent.
@@ -146,7 +147,7 @@ Result<wire::NamespaceReply> DirectoryTree::create(const wire::NamespaceRequest&
   InodeRecord record = inodes_.allocate_inode(create.mode() & (S_IFMT | ALLPERMS));
   wire::Inode& inode = *record.mutable_inode();
   const wire::Inode& parent = entry->directory.inode();
-  const uint32_t inherited_bit = parent.mode() & S_ISGID;
+  const uint32_t inherited_bit = create.ignores_set_group_id() ? 0 : parent.mode() & S_ISGID;
   inode.set_uid(create.uid());
   inode.set_gid(inherited_bit != 0 ? parent.gid() : create.gid());
   if (S_ISDIR(inode.mode())) {
@@ -155,7 +156,11 @@ Result<wire::NamespaceReply> DirectoryTree::create(const wire::NamespaceRequest&
   }
   if (S_ISLNK(inode.mode())) inode.set_symlink_target(create.symlink_target());
   inode.set_is_protected(parent.is_protected() && !S_ISLNK(inode.mode()));
-  if (inode.is_protected()) inodes_.set_mark(inode.id(), wire::InodeMark::PROTECTED, true);
+  if (inode.is_protected()) {
+    inodes_.set_mark(inode.id(), wire::InodeMark::PROTECTED, true);
+    record.set_creator_session(request.actor().session());
+    record.set_creator_process_id(request.actor().process_id());
+  }
   link_entry(entry->directory, request.name(), record);
 
   wire::NamespaceReply reply = make_reply(record);
@@ -168,17 +173,42 @@ Result<wire::NamespaceReply> DirectoryTree::remove(const wire::NamespaceRequest&
   SEAMFS_RETURN_IF_ERROR(entry);
   if (!entry->target) return make_missing_entry_error(request);
   SEAMFS_RETURN_IF_ERROR(check_sticky_bit(request, entry->directory, *entry->target));
-  SEAMFS_RETURN_IF_ERROR(check_removable(*entry->target, request.remove().is_directory()));
+  SEAMFS_RETURN_IF_ERROR(check_type_and_entries(*entry->target, request.remove().is_directory()));
+  const auto main_file_access = find_main_file_access(inodes_, request);
+  SEAMFS_RETURN_IF_ERROR(main_file_access);
+  if (!is_exempt_from_protection(request, *entry->target,
+                                 *main_file_access != MainFileAccess::kNone)) {
+    SEAMFS_RETURN_IF_ERROR(check_unprotected(*entry->target));
+  }
   SEAMFS_RETURN_IF_ERROR(check_expected_inode(inodes_, entry->target->inode().id(),
                                               request.remove().expected_inode()));
   const auto path = inodes_.find_path(entry->directory, "/" + request.name());
   SEAMFS_RETURN_IF_ERROR(path);
+  auto origin = trash_.find_origin(*entry->target, entry->directory);
+  SEAMFS_RETURN_IF_ERROR(origin);
+  origin->set_is_auxiliary(*main_file_access == MainFileAccess::kWrite);
 
   unlink_entry(entry->directory, entry->key, entry->target->inode());
   const bool skips_trash = request.remove().skips_trash();
   const AuditedAction action{"delete", &request.actor(), entry->target->inode().id(), *path,
                              skips_trash ? "permanently" : ""};
-  return drop_inode(std::move(*entry->target), action, skips_trash);
+  return drop_inode(std::move(*entry->target), action, std::move(*origin), skips_trash);
+}
+
+bool DirectoryTree::is_exempt_from_protection(const wire::NamespaceRequest& request,
+                                              const InodeRecord& file, bool is_auxiliary) const {
+  const wire::Inode& inode = file.inode();
+  const wire::Actor& actor = request.actor();
+  if (file.creator_session() == 0 || !S_ISREG(inode.mode()) || inode.is_sealed() ||
+      request.remove().skips_trash() || reservations_.has_reservation(inode.id())) {
+    return false;
+  }
+  if (is_auxiliary && file.creator_session() == actor.session() &&
+      file.creator_process_id() == actor.process_id()) {
+    return true;
+  }
+  return request.remove().empty_inode() == inode.id() &&
+         !sessions_.may_be_open(inode.id(), actor.session());
 }
 
 Result<wire::NamespaceReply> DirectoryTree::restore(const wire::NamespaceRequest& request) {
@@ -227,7 +257,8 @@ Result<wire::NamespaceReply> DirectoryTree::rename(const wire::NamespaceRequest&
   }
   if (destination->target) {
     SEAMFS_RETURN_IF_ERROR(check_sticky_bit(request, destination->directory, *destination->target));
-    SEAMFS_RETURN_IF_ERROR(check_removable(*destination->target, is_directory));
+    SEAMFS_RETURN_IF_ERROR(check_type_and_entries(*destination->target, is_directory));
+    SEAMFS_RETURN_IF_ERROR(check_unprotected(*destination->target));
   }
   const InodeId actual_inode = destination->target ? destination->target->inode().id() : 0;
   SEAMFS_RETURN_IF_ERROR(
@@ -241,10 +272,13 @@ Result<wire::NamespaceReply> DirectoryTree::rename(const wire::NamespaceRequest&
 
   InodeRecord& new_parent = is_same_parent ? source->directory : destination->directory;
   if (destination->target) {
+    auto origin = trash_.find_origin(*destination->target, destination->directory);
+    SEAMFS_RETURN_IF_ERROR(origin);
     unlink_entry(new_parent, destination->key, destination->target->inode());
     const InodeId replaced_id = destination->target->inode().id();
     drop_inode(std::move(*destination->target),
-               {"replace", &request.actor(), replaced_id, *new_path}, /*skips_trash=*/false);
+               {"replace", &request.actor(), replaced_id, *new_path}, std::move(*origin),
+               /*skips_trash=*/false);
   }
   unlink_entry(source->directory, source->key, inode);
   if (is_directory) inode.set_parent(rename.new_parent());
@@ -375,6 +409,7 @@ void DirectoryTree::link_entry(InodeRecord& directory, const std::string& name,
     child.set_directory(directory.inode().id());
     child.set_name(name);
   }
+  child.clear_link_time_ns();  // It equals the change time.
   inodes_.save_inode(child);
   const wire::Inode& inode = child.inode();
   metadata::EntryRecord record;
@@ -401,14 +436,15 @@ void DirectoryTree::save_directory(InodeRecord& directory, int entry_delta,
 }
 
 wire::NamespaceReply DirectoryTree::drop_inode(InodeRecord record, const AuditedAction& action,
-                                               bool skips_trash) {
+                                               wire::FileOrigin origin, bool skips_trash) {
   wire::Inode& inode = *record.mutable_inode();
   inode.set_link_count(0);
   inode.set_change_time_ns(state_.context.runtime.get_wall_time_ns());
   record.clear_name();
-  const wire::AuditEvent event = append_audit_event(state_, action);
+  wire::AuditEvent event = append_audit_event(state_, action);
   if (S_ISREG(inode.mode())) {
     inodes_.save_inode(record);
+    *event.mutable_origin() = std::move(origin);
     trash_.add_file(event, skips_trash);
   } else {
     inodes_.delete_inode(inode.id());

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "manager/service/files/reservation_table.h"
 #include "manager/service/files/trash_table.h"
 
 namespace seamfs {
@@ -11,8 +12,13 @@ namespace seamfs {
 // a call that fails, with kCacheMiss or otherwise, has no effect.
 class DirectoryTree {
  public:
-  DirectoryTree(ControlState& state, InodeTable& inodes, TrashTable& trash)
-      : state_(state), inodes_(inodes), trash_(trash) {}
+  DirectoryTree(ControlState& state, InodeTable& inodes, TrashTable& trash,
+                const SessionTable& sessions, const ReservationTable& reservations)
+      : state_(state),
+        inodes_(inodes),
+        trash_(trash),
+        sessions_(sessions),
+        reservations_(reservations) {}
 
   // Returns the inodes whose attributes or names `request` may change.
   Result<std::vector<InodeId>> list_changed_inodes(const wire::NamespaceRequest& request);
@@ -45,17 +51,22 @@ class DirectoryTree {
   void delete_obsolete_entry(const std::string& key);
   // Fails with EINVAL if `directory` is `ancestor` or lies below it.
   Status check_outside_subtree(InodeRecord directory, InodeId ancestor);
+  // True if the removal `request` may delete `file` although that has inherited a protection (M8).
+  [[nodiscard]] bool is_exempt_from_protection(const wire::NamespaceRequest& request,
+                                               const InodeRecord& file, bool is_auxiliary) const;
   // Saves both records.
   void link_entry(InodeRecord& directory, const std::string& name, InodeRecord& child);
   void unlink_entry(InodeRecord& directory, const std::string& key, const wire::Inode& inode);
   void save_directory(InodeRecord& directory, int entry_delta, const wire::Inode& child);
   // Takes an inode that has lost its name by `action`, and returns its last attributes.
   wire::NamespaceReply drop_inode(InodeRecord record, const AuditedAction& action,
-                                  bool skips_trash);
+                                  wire::FileOrigin origin, bool skips_trash);
 
   ControlState& state_;
   InodeTable& inodes_;
   TrashTable& trash_;
+  const SessionTable& sessions_;
+  const ReservationTable& reservations_;
 };
 
 }  // namespace seamfs

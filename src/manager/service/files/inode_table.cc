@@ -88,6 +88,9 @@ Result<metadata::InodeRecord> InodeTable::find_inode(InodeId id) {
     if (*record) {
       wire::Inode& inode = *(*record)->mutable_inode();
       if (S_ISREG(inode.mode())) issue_layout(get_stored_layout(inode), inode);
+      if ((*record)->link_time_ns() == 0 && id != kRootInode) {
+        (*record)->set_link_time_ns(inode.change_time_ns());
+      }
       const auto seal = state_.map.seals.find(id);
       inode.set_is_sealed(seal != state_.map.seals.end());
       const bool is_immutable = inode.is_sealed() && !state_.map.truncations.contains(id);

@@ -38,6 +38,7 @@ class ReservationTable {
   // Called at the end of each batch.
   void publish_reserved_space();
 
+  [[nodiscard]] bool has_reservation(InodeId inode) const { return reservations_.contains(inode); }
   [[nodiscard]] uint64_t count_unwritten_bytes() const;
   // Returns the part of the free capacity that other files may not use: the unwritten bytes, and
   // headroom in case they are replicated.

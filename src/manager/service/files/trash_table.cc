@@ -1,8 +1,36 @@
 #include "manager/service/files/trash_table.h"
 
+#include <sys/stat.h>
+
 #include "manager/service/storage/keys.h"
 
 namespace seamfs {
+namespace {
+
+constexpr int kMaxOriginDirectories = 100;  // Bounds the size of an entry.
+
+}  // namespace
+
+Result<wire::FileOrigin> TrashTable::find_origin(const metadata::InodeRecord& file,
+                                                 metadata::InodeRecord directory) {
+  wire::FileOrigin origin;
+  origin.set_link_time_ns(file.link_time_ns());
+  while (directory.inode().id() != kRootInode &&
+         origin.directories_size() < kMaxOriginDirectories) {
+    origin.set_link_time_ns(std::max(origin.link_time_ns(), directory.link_time_ns()));
+    wire::FileOrigin::Directory& attributes = *origin.add_directories();
+    attributes.set_mode(directory.inode().mode() & ALLPERMS);
+    attributes.set_uid(directory.inode().uid());
+    attributes.set_gid(directory.inode().gid());
+    auto parent = inodes_.find_inode(directory.inode().parent());
+    SEAMFS_RETURN_IF_ERROR(parent);
+    directory = std::move(*parent);
+  }
+  // The clock of an earlier leader may have been ahead.
+  origin.set_link_time_ns(
+      std::min(origin.link_time_ns(), state_.context.runtime.get_wall_time_ns() - 1));
+  return origin;
+}
 
 void TrashTable::add_file(const wire::AuditEvent& deletion, bool skips_trash) {
   if (deletion.id() == 0) return inodes_.add_orphan(deletion.inode());

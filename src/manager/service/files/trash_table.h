@@ -24,6 +24,9 @@ class TrashTable {
     return open_entries_;
   }
 
+  // Describes the path of `file`, which is in `directory`. May fail with kCacheMiss.
+  Result<wire::FileOrigin> find_origin(const metadata::InodeRecord& file,
+                                       metadata::InodeRecord directory);
   // Takes a regular file that has lost its name.
   void add_file(const wire::AuditEvent& deletion, bool skips_trash);
   // Fails with kCacheMiss or ENOENT.

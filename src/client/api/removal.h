@@ -1,0 +1,14 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "client/api/blocking_client.h"
+
+namespace seamfs {
+
+// Passes the removal `request` of `process_id` to `send_request`, with what only a client can tell
+// the manager: the open files of the process and, after an EPERM, that the file is empty.
+Status remove_entry(BlockingClient& client, uint32_t process_id, wire::NamespaceRequest request,
+                    absl::FunctionRef<Status(const wire::NamespaceRequest&)> send_request);
+
+}  // namespace seamfs

@@ -1,0 +1,106 @@
+#include "tools/protection/restore_command.h"
+
+#include <absl/time/time.h>
+
+#include <algorithm>
+
+#include "client/api/path_resolver.h"
+#include "client/api/restoration.h"
+#include "shared/common/escape.h"
+#include "tools/protection/tree_state.h"
+
+namespace seamfs {
+namespace {
+
+using Entries = std::vector<wire::AuditEvent>;
+
+std::string format_time(int64_t time_ns) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E*SZ", absl::FromUnixNanos(time_ns),
+                          absl::UTCTimeZone());
+}
+
+std::string get_destination(const wire::AuditEvent& entry, const RestoreOptions& options) {
+  if (options.new_path.empty()) return entry.path();
+  return options.new_path + entry.path().substr(options.path.size());
+}
+
+Result<Entries> select_entries(Entries entries, const RestoreOptions& options) {
+  if (!options.time_ns && entries.back().path() == options.path) return Entries{entries.back()};
+  // The main file has kept its later bytes, so an old journal beside it would undo a commit.
+  std::erase_if(entries, [&](const wire::AuditEvent& entry) {
+    return entry.origin().is_auxiliary() && entry.path() != options.path;
+  });
+  if (entries.empty()) {
+    return make_error(ENOENT,
+                      "the trash has only auxiliary files below {}, such as journals: restore one "
+                      "by its own path",
+                      quote_bytes(options.path + "/"));
+  }
+  // In place, a replaced file cannot return while its successor has the path.
+  const auto is_replaced = [](const auto& entry) { return entry.action() == "replace"; };
+  if (!options.time_ns && options.new_path.empty() && !std::ranges::all_of(entries, is_replaced)) {
+    std::erase_if(entries, is_replaced);
+  }
+  const int64_t time_ns = options.time_ns ? *options.time_ns : find_last_series_time_ns(entries);
+  Entries state = select_tree_state(entries, time_ns);
+  if (state.empty()) {
+    return make_error(ENOENT, "the trash has no file that was in {} just before {}",
+                      quote_bytes(options.path), format_time(time_ns));
+  }
+  fmt::print(stderr, "Restoring the state just before {}.\n", format_time(time_ns));
+  return state;
+}
+
+// A part of an old state beside new files of the same names would be a state that never existed.
+Status check_destinations(BlockingClient& client, const Entries& entries,
+                          const RestoreOptions& options) {
+  for (const wire::AuditEvent& entry : entries) {
+    const std::string path = get_destination(entry, options);
+    const auto destination = resolve_path(client, path, FinalSymlink::kKeep);
+    if (!destination && destination.error().code == ENOENT) continue;
+    SEAMFS_RETURN_IF_ERROR(destination);
+    if (destination->inode) {
+      return make_error(EEXIST, "{} exists, so nothing was restored; --to selects another path",
+                        quote_bytes(path));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<int64_t> parse_time_ns(const std::string& text) {
+  absl::Time time;
+  if (absl::ParseTime(absl::RFC3339_full, text, &time, nullptr)) return absl::ToUnixNanos(time);
+  return make_error(EINVAL, "--time is {}; expected a time such as 2027-01-10T14:30:00Z",
+                    quote_bytes(text));
+}
+
+Status restore_state(BlockingClient& client, Entries entries, const RestoreOptions& options) {
+  if (entries.empty()) return {};
+  const size_t entry_count = entries.size();
+  const auto state = select_entries(std::move(entries), options);
+  SEAMFS_RETURN_IF_ERROR(state);
+  SEAMFS_RETURN_IF_ERROR(check_destinations(client, *state, options));
+  size_t failure_count = 0;
+  for (const wire::AuditEvent& entry : *state) {
+    const std::string path = get_destination(entry, options);
+    if (const Status status = restore_file(client, entry.id(), path)) {
+      fmt::print("Restored {}.\n", quote_bytes(path));
+    } else {
+      fmt::print(stderr, "Cannot restore id={}: {}\n", entry.id(),
+                 escape_message(status.error().message));
+      ++failure_count;
+    }
+  }
+  if (entry_count > state->size()) {
+    fmt::print(stderr,
+               "{} other files stay in the trash: see `seamfs trash list`, and use --time or their "
+               "paths.\n",
+               entry_count - state->size());
+  }
+  if (failure_count == 0) return {};
+  return make_error(EIO, "{} of {} files were not restored", failure_count, state->size());
+}
+
+}  // namespace seamfs

@@ -1,0 +1,131 @@
+"""Restores directories from the trash, as docs/protection.md describes."""
+
+import contextlib
+import datetime
+import json
+import os
+import shutil
+import sqlite3
+import stat
+import subprocess
+
+import pytest
+from local_cluster import run_seamfs
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="changing the user needs root")
+
+
+def run_restore(cluster, directory, *options, check=True):
+    command = ("trash", "restore", cluster.client_file, directory.name, *options)
+    return run_seamfs(*command, check=check)
+
+
+def read_tree(directory):
+    paths = (path for path in directory.rglob("*") if path.is_file())
+    return {str(path.relative_to(directory)): path.read_text() for path in paths}
+
+
+def commit_rows(directory):
+    """Leaves a journal in the trash that would undo the second commit."""
+    with contextlib.closing(sqlite3.connect(directory / "picks.db")) as database:
+        database.execute("create table picks(trace)")
+        for _ in range(2):
+            database.executemany("insert into picks values (?)", ([row] for row in range(500)))
+            database.commit()
+
+
+def count_rows(directory):
+    with contextlib.closing(sqlite3.connect(directory / "picks.db")) as database:
+        return database.execute("select count(*) from picks").fetchone()[0]
+
+
+def get_owner_and_mode(path):
+    attributes = path.stat()
+    return attributes.st_uid, attributes.st_gid, stat.S_IMODE(attributes.st_mode)
+
+
+@pytest.mark.parametrize("deletion", ["before_commits", "after_commits", "whole_tree"])
+def test_restore_undoes_no_sqlite_commit(cluster, directories, deletion):
+    directory = directories[0]
+    (directory / "notes").write_text("notes")
+    if deletion == "before_commits":
+        (directory / "notes").unlink()
+    commit_rows(directory)
+    if deletion == "after_commits":
+        (directory / "notes").unlink()
+    elif deletion == "whole_tree":
+        shutil.rmtree(directory)
+    run_restore(cluster, directory)
+    assert sorted(os.listdir(directories[1])) == ["notes", "picks.db"]
+    assert count_rows(directories[1]) == 1000
+
+    assert "only auxiliary files" in run_restore(cluster, directory, check=False).stderr
+    journal = (f"{directory.name}/picks.db-journal", "--to", f"{directory.name}/journal")
+    run_seamfs("trash", "restore", cluster.client_file, *journal)
+    assert (directories[1] / "journal").stat().st_size > 0
+
+
+def test_default_is_the_last_state_and_time_selects_an_earlier_one(cluster, directories):
+    directory = directories[0]
+    for version, names in (("first", ["old", "both"]), ("second", ["both", "new"])):
+        (directory / "line").mkdir()
+        for name in names:
+            (directory / "line" / name).write_text(version)
+        shutil.rmtree(directory / "line")
+    listing = run_seamfs("trash", "list", cluster.client_file, directory.name, "--json").stdout
+    seconds, nanoseconds = divmod(json.loads(listing.splitlines()[0])["time_ns"], 10**9)
+    date = datetime.datetime.fromtimestamp(seconds, datetime.UTC)
+    time_option = ("--time", f"{date:%FT%T}.{nanoseconds:09}Z")
+
+    assert "2 other files stay" in run_restore(cluster, directory).stderr
+    second_state = {"line/both": "second", "line/new": "second"}
+    assert read_tree(directories[1]) == second_state
+    assert "exists" in run_restore(cluster, directory, *time_option, check=False).stderr
+    assert read_tree(directories[1]) == second_state
+    for invalid_time in ("yesterday", "2001-01-01T00:00:00Z"):
+        assert run_restore(cluster, directory, "--time", invalid_time, check=False).returncode == 1
+    run_restore(cluster, directory, *time_option, "--to", f"{directory.name}/first")
+    assert read_tree(directories[1] / "first") == {"line/old": "first", "line/both": "first"}
+
+
+def test_directory_that_was_moved_into_place_is_not_mixed_with_the_previous(cluster, directories):
+    directory = directories[0]
+    for name in ("line", "next"):
+        (directory / name).mkdir()
+        (directory / name / f"from-{name}").write_text(name)
+    shutil.rmtree(directory / "line")
+    shutil.rmtree((directory / "next").rename(directory / "line"))
+    run_restore(cluster, directory)
+    assert read_tree(directories[1]) == {"line/from-next": "next"}
+
+
+def test_later_replacement_does_not_hide_a_deletion(cluster, directories):
+    directory = directories[0]
+    for name in ("survey", "status", "status.new"):
+        (directory / name).write_text(name)
+    (directory / "survey").unlink()
+    (directory / "status.new").replace(directory / "status")
+    run_restore(cluster, directory)
+    assert read_tree(directories[1]) == {"survey": "survey", "status": "status.new"}
+
+
+@needs_root
+def test_restored_directories_have_their_owners_and_modes(cluster, directories):
+    expected = {"": (0, 77, 0o2775), "user": (4321, 4321, 0o750), "user/shared": (99, 98, 0o1777)}
+    directory = directories[0]
+    (directory / "user/shared").mkdir(parents=True)
+    for name, (uid, gid, mode) in expected.items():
+        os.chown(directory / name, uid, gid)
+        (directory / name).chmod(mode)
+    (directory / "user/shared/picks").write_text("picks")
+    shutil.rmtree(directory)
+    run_restore(cluster, directory)
+    assert {name: get_owner_and_mode(directories[1] / name) for name in expected} == expected
+
+
+@needs_root
+def test_directory_without_a_record_belongs_to_the_deleting_user(cluster, mounts, unique_name):
+    script = f"echo picks >{unique_name} && rm {unique_name}"
+    subprocess.run(["sh", "-c", script], cwd=mounts[0], user=4321, group=4322, check=True)
+    run_restore(cluster, mounts[0] / unique_name, "--to", f"{unique_name}/picks")
+    assert get_owner_and_mode(mounts[1] / unique_name) == (4321, 4322, 0o700)

@@ -1,0 +1,1 @@
+seamfs_add_test(protection_test seamfs_protection)
