@@ -29,6 +29,8 @@ The trash keeps no old bytes, so no moment is safe for such a file, and it needs
 | Deleted under a lock | Also matches every deletion of a script that holds a lock file, and misses SQLite with `nolock` |
 | Its name extends that of a file that the deleting process has open for writing (chosen) | Also matches `a.bak`, if the writer of `a` deletes it. Its own path still restores it |
 
+A mount that cannot see its callers takes them for one process here. Ignoring their open files, as the first version did, still lost 500 of the 1,000 rows.
+
 A restore that meets a path in use now changes nothing. Restoring the rest could put an old journal beside a new database.
 
 ## Directories

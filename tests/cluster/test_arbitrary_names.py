@@ -97,6 +97,10 @@ def test_file_names_and_link_targets_pass_through_mount_and_commands(private_clu
     for command in ("holes", "extents", "layout", "protect", "seal", "protection", "unreserve"):
         path = paths[len(command)] + b".missing"
         assert list_quoted_names(run_command(command, client_file, path, check=False)) == [path]
+    assert "not expected" in run_command("layout", client_file, *paths, check=False)
+    survey = ("bench", "survey", client_file, "--bytes", "1MB", "--writers", 1, "--readers", 0)
+    for options in ((), ("--json",)):
+        run_command(*survey, "--file", b"survey" + b"".join(FRAGMENTS), *options)
     for path in paths:
         run_command("reserve", client_file, path, "1MB")
     assert list_quoted_names(run_command("reservations", client_file)) == paths

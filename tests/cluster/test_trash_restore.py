@@ -65,6 +65,15 @@ def test_restore_undoes_no_sqlite_commit(cluster, directories, deletion):
     assert (directories[1] / "journal").stat().st_size > 0
 
 
+def test_mount_that_sees_no_callers_recognizes_journals(cluster, untraced_mounts, unique_name):
+    directory = untraced_mounts[0] / unique_name
+    directory.mkdir()
+    commit_rows(directory)
+    shutil.rmtree(directory)
+    run_restore(cluster, directory)
+    assert count_rows(untraced_mounts[1] / unique_name) == 1000
+
+
 def test_default_is_the_last_state_and_time_selects_an_earlier_one(cluster, directories):
     directory = directories[0]
     for version, names in (("first", ["old", "both"]), ("second", ["both", "new"])):

@@ -15,11 +15,6 @@ std::vector<OpenHandle> list_handles(BlockingClient& client) {
   return handles;
 }
 
-// All processes outside the PID namespace of a mount have the ID 0.
-bool is_own_handle(const OpenHandle& handle, uint32_t process_id) {
-  return process_id != 0 && handle.process_id == process_id;
-}
-
 // Returns the inode of the entry if it is an empty protected file that no other process of this
 // node has open, and otherwise 0. The manager knows the handles of other nodes.
 InodeId find_empty_file(BlockingClient& client, uint32_t process_id,
@@ -29,7 +24,7 @@ InodeId find_empty_file(BlockingClient& client, uint32_t process_id,
   const auto file = client.call(&Client::get_attributes, inode->id());
   if (!file || file->size != 0 || file->has_accepted_loss || file->is_size_hidden) return 0;
   const bool is_in_use = std::ranges::any_of(list_handles(client), [&](const OpenHandle& handle) {
-    return handle.inode == inode->id() && !is_own_handle(handle, process_id);
+    return handle.inode == inode->id() && (handle.process_id != process_id || process_id == 0);
   });
   return is_in_use ? 0 : inode->id();
 }
@@ -42,7 +37,7 @@ Status remove_entry(BlockingClient& client, uint32_t process_id, wire::Namespace
   if (remove.is_directory()) return send_request(request);
   const std::vector<OpenHandle> handles = list_handles(client);
   for (const OpenHandle& handle : std::views::reverse(handles)) {
-    if (!is_own_handle(handle, process_id)) continue;
+    if (handle.process_id != process_id) continue;
     auto& file = *remove.add_open_files();
     file.set_inode(handle.inode);
     file.set_is_writable(handle.is_writable);

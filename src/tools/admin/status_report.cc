@@ -45,9 +45,11 @@ std::string format_summary(const wire::ClusterStatus& status, const Health& heal
       !health.needs_attention() ? "Healthy" : (health.is_serving ? "Degraded" : "Unavailable"),
       health.group_count - health.degraded_group_count, health.group_count,
       health.moving_group_count, status.manager_statistics().sessions(), status.leader_index());
-  for (const auto& problem : health.problems) text += fmt::format("Problem: {}\n", problem);
-  for (const auto& warning : health.warnings) text += fmt::format("Warning: {}\n", warning);
-  for (const auto& note : health.notes) text += fmt::format("Note: {}\n", note);
+  for (const auto& problem : health.problems)
+    text += fmt::format("Problem: {}\n", escape_message(problem));
+  for (const auto& warning : health.warnings)
+    text += fmt::format("Warning: {}\n", escape_message(warning));
+  for (const auto& note : health.notes) text += fmt::format("Note: {}\n", escape_message(note));
   return text;
 }
 

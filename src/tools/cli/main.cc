@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "client/fuse/mount_command.h"
+#include "shared/common/escape.h"
 #include "shared/common/log_sink.h"
 #include "shared/common/process.h"
 #include "tools/admin/backup_commands.h"
@@ -23,6 +24,11 @@ int main(int argument_count, char** arguments) {
   CLI::App app("SeamFS: many machines write one file through byte-exact caches", "seamfs");
   app.set_version_flag("--version", "seamfs " SEAMFS_VERSION);
   app.require_subcommand(1);
+  // The message repeats arguments, which may be file names.
+  app.failure_message([](const CLI::App* command, const CLI::Error& error) {
+    return CLI::FailureMessage::simple(command,
+                                       {error.get_name(), seamfs::escape_message(error.what())});
+  });
 #ifdef SEAMFS_BUILD_SERVER
   seamfs::add_deployment_commands(app);
   seamfs::add_daemon_commands(app);

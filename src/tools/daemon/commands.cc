@@ -13,6 +13,7 @@
 #include "manager/service/manager.h"
 #include "server/service/storage_server.h"
 #include "shared/common/durable_file.h"
+#include "shared/common/escape.h"
 #include "shared/metrics/exporter.h"
 #include "shared/rpc/transport.h"
 #include "tools/daemon/disk_set.h"
@@ -57,7 +58,7 @@ Result<std::unique_ptr<MetricsExporter>> export_statistics(const std::string& ad
 
 // Skips the destructors, which would wait for a disk that may be hung.
 [[noreturn]] void exit_on_error(const Error& error) {
-  fmt::print(stderr, "seamfs: {}\n", error.message);
+  fmt::print(stderr, "seamfs: {}\n", escape_message(error.message));
   _exit(1);
 }
 

@@ -203,7 +203,7 @@ bool DirectoryTree::is_exempt_from_protection(const wire::NamespaceRequest& requ
       request.remove().skips_trash() || reservations_.has_reservation(inode.id())) {
     return false;
   }
-  if (is_auxiliary && file.creator_session() == actor.session() &&
+  if (is_auxiliary && actor.process_id() != 0 && file.creator_session() == actor.session() &&
       file.creator_process_id() == actor.process_id()) {
     return true;
   }
