@@ -8,7 +8,7 @@
 #include "client/data/leases/session_gate.h"
 #include "client/data/prefetch/pattern_detector.h"
 #include "client/data/prefetch/read_stream_counter.h"
-#include "client/data/routing/router.h"
+#include "client/data/routing/request_router.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::client {
@@ -17,7 +17,7 @@ namespace seamfs::client {
 struct Context {
   Runtime& runtime;
   SessionView& session;
-  Router& router;
+  RequestRouter& router;
   Flusher& flusher;
   MemoryBudget& budget;
   SessionGate& gate;

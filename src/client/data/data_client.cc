@@ -30,7 +30,7 @@ class SessionDataClient : public DataClient {
   }
 
   void send_keepalive() override {
-    if (path_) path_->get_context().router.send_keepalive();
+    if (path_) path_->get_context().router.get_links().send_keepalive();
   }
 
   [[nodiscard]] wire::DataPathReport make_report() const override {

@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "shared/common/callbacks.h"
+
 namespace seamfs::client {
 
 DataPath::DataPath(Runtime& runtime, Network& network, SessionView& session,
@@ -59,7 +61,7 @@ DataPath::FileEntry& DataPath::acquire_file(const FileLayout& layout) {
   FileEntry& entry = files_[layout.inode];
   if (!entry.file) {
     entry.file = std::make_unique<OpenFile>(context_, layout, sizes_, locks_);
-    router_.use_groups(layout.list_all_groups());
+    router_.get_links().use_groups(layout.list_all_groups());
     router_.set_idle_probing(true);
   }
   ++entry.reference_count;
@@ -93,7 +95,7 @@ void DataPath::close_unused_files() {
     }
     entry->file->get_leases().release_in_all_groups(
         [](GroupId, const LeaseCache::Lease&) { return std::vector{kWholeFile}; });
-    router_.send_lazy_releases(TimePoint::max());
+    router_.get_links().send_lazy_requests(TimePoint::max());
     files_.erase(inode);
   }
   router_.set_idle_probing(!files_.empty());
@@ -111,7 +113,7 @@ ClientStatistics DataPath::get_statistics() const {
 
 wire::DataPathReport DataPath::make_report() const {
   wire::DataPathReport report;
-  router_.get_reachability().fill_report(report);
+  router_.get_links().get_reachability().fill_report(report);
   const auto is_reclaiming = [](const auto& entry) {
     return entry.second.file->get_reclaimer().is_active() && SEAMFS_RULE("L13.keep");
   };
@@ -138,24 +140,26 @@ void DataPath::handle_suspension(const wire::Session& session) {
   }
   spdlog::info("session {} was suspended and reclaims its unsaved writes", session.id());
   router_.suspend_flushes();
-  const auto remaining_count = std::make_shared<size_t>(1);
-  const auto count_revoke = [this, remaining_count, generation = session.lease_generation()] {
-    if (--*remaining_count > 0) return;
-    context_.runtime.defer([this, generation, scope = scope_.get_token()] {
-      if (!scope.expired()) resume_session(generation);
-    });
-  };
+  std::vector<std::pair<FileEntry*, GroupId>> revokes;
   for (FileEntry& entry : std::views::values(files_)) {
     for (const GroupId group : entry.file->get_layout().list_all_groups()) {
-      ++*remaining_count;
-      ++entry.reference_count;
-      entry.file->revoke(group, kWholeFile, [this, &entry, count_revoke] {
-        release_file(entry);
-        count_revoke();
-      });
+      revokes.emplace_back(&entry, group);
     }
   }
-  count_revoke();
+  const auto start_revoke = [&](size_t index, Callback<void> callback) {
+    FileEntry& entry = *revokes[index].first;
+    ++entry.reference_count;
+    entry.file->revoke(revokes[index].second, kWholeFile,
+                       [this, &entry, callback = std::move(callback)]() mutable {
+                         release_file(entry);
+                         callback({});
+                       });
+  };
+  join_all<void>(
+      revokes.size(), start_revoke,
+      [this, generation = session.lease_generation()](const auto& /*results*/) {
+        context_.runtime.defer(scope_.bind([this, generation] { resume_session(generation); }));
+      });
 }
 
 void DataPath::resume_session(uint64_t lease_generation) {

@@ -11,7 +11,7 @@ namespace seamfs::client {
 
 // All state of a live session: the shared components and the table of open files. Destroying it
 // drops the cache and every pending callback.
-class DataPath : private Router::Listener {
+class DataPath : private RequestRouter::Listener {
  public:
   struct FileEntry {
     std::unique_ptr<OpenFile> file;
@@ -59,7 +59,7 @@ class DataPath : private Router::Listener {
   void close_unused_files();
 
   SessionView& session_;
-  Router router_;
+  RequestRouter router_;
   Flusher flusher_;
   MemoryBudget budget_;
   SessionGate gate_;

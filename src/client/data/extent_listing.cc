@@ -1,5 +1,7 @@
 #include "client/data/extent_listing.h"
 
+#include "shared/common/callbacks.h"
+
 namespace seamfs::client {
 namespace {
 
@@ -7,16 +9,6 @@ using Entry = wire::ExtentListReply::Entry;
 
 constexpr uint32_t kTotalEntryCount = 32768;
 constexpr uint32_t kMinEntryCountPerGroup = 32;
-
-struct Listing {
-  ByteRange range;  // The end is the lowest listed_end so far.
-  Callback<ExtentListing> callback;
-  size_t unanswered_count = 0;
-  std::vector<Entry> entries;
-  std::optional<Error> error;
-  bool has_accepted_loss = false;
-  std::optional<uint64_t> min_truncation_size;
-};
 
 ExtentListing merge_entries(ByteRange range, std::vector<Entry> entries) {
   std::ranges::sort(entries, {}, [](const Entry& entry) { return entry.range().begin(); });
@@ -36,30 +28,26 @@ ExtentListing merge_entries(ByteRange range, std::vector<Entry> entries) {
   return result;
 }
 
-void handle_reply(Listing& listing, const Result<Reply>& reply) {
-  if (reply) {
-    const wire::ExtentListReply& list = reply->response->extent_list();
-    listing.entries.insert(listing.entries.end(), list.entries().begin(), list.entries().end());
-    listing.range.end = std::min(listing.range.end, list.listed_end());
-    listing.has_accepted_loss |= list.has_accepted_loss();
-    if (list.has_min_truncation_size()) listing.min_truncation_size = list.min_truncation_size();
-  } else {
-    listing.error = reply.error();
+Result<ExtentListing> merge_replies(ByteRange range,
+                                    std::vector<Result<wire::ExtentListReply>> replies) {
+  SEAMFS_RETURN_IF_ERROR(get_first_error(replies));
+  std::vector<Entry> entries;
+  for (auto& reply : replies) {
+    std::ranges::move(*reply->mutable_entries(), std::back_inserter(entries));
+    range.end = std::min(range.end, reply->listed_end());
   }
-  if (--listing.unanswered_count > 0) return;
-  if (listing.error) {
-    listing.callback(std::unexpected(*listing.error));
-  } else {
-    ExtentListing result = merge_entries(listing.range, std::move(listing.entries));
-    result.has_accepted_loss = listing.has_accepted_loss;
-    result.min_truncation_size = listing.min_truncation_size;
-    listing.callback(std::move(result));
+  ExtentListing listing = merge_entries(range, std::move(entries));
+  for (const auto& reply : replies) {
+    listing.has_accepted_loss |= reply->has_accepted_loss();
+    if (reply->has_min_truncation_size())
+      listing.min_truncation_size = reply->min_truncation_size();
   }
+  return listing;
 }
 
 }  // namespace
 
-void list_file_extents(Router& router, const CallbackScope& scope, const FileLayout& layout,
+void list_file_extents(RequestRouter& router, const CallbackScope& scope, const FileLayout& layout,
                        ByteRange range, bool is_coherent, Callback<ExtentListing> callback,
                        Revision base_revision) {
   if (range.empty()) {
@@ -67,10 +55,8 @@ void list_file_extents(Router& router, const CallbackScope& scope, const FileLay
     return;
   }
   const std::vector<GroupId> groups = list_groups(layout, StridedRange::from_range(range));
-  const auto listing =
-      std::make_shared<Listing>(Listing{range, std::move(callback), groups.size()});
-  for (const GroupId group : groups) {
-    wire::DataRequest request = make_request(group, layout);
+  const auto list_group = [&](size_t index, Callback<wire::ExtentListReply> done) {
+    wire::DataRequest request = make_request(groups[index], layout);
     wire::ExtentListRequest* list = request.mutable_list_extents();
     encode_range(range, list->mutable_range());
     list->set_max_count(
@@ -78,8 +64,14 @@ void list_file_extents(Router& router, const CallbackScope& scope, const FileLay
     list->set_is_coherent(is_coherent);
     list->set_base_revision(base_revision);
     router.submit(scope, std::move(request),
-                  [listing](const Result<Reply>& reply) { handle_reply(*listing, reply); });
-  }
+                  on_success<Reply>(std::move(done), [](const Reply& reply, auto finish) {
+                    finish(reply.response->extent_list());
+                  }));
+  };
+  join_all<wire::ExtentListReply>(groups.size(), list_group,
+                                  [range, callback = std::move(callback)](auto replies) mutable {
+                                    callback(merge_replies(range, std::move(replies)));
+                                  });
 }
 
 }  // namespace seamfs::client

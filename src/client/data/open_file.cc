@@ -156,9 +156,9 @@ void OpenFile::save_or_withdraw(ByteRange range, Duration pause, Callback<uint64
     }
     context_.runtime.schedule(
         kWithdrawalRetryDelay,
-        [this, range, pause, scope = scope_.get_token(), callback = std::move(callback)]() mutable {
-          if (!scope.expired()) save_or_withdraw(range, pause, std::move(callback));
-        });
+        scope_.bind([this, range, pause, callback = std::move(callback)]() mutable {
+          save_or_withdraw(range, pause, std::move(callback));
+        }));
   };
   context_.flusher.sync_range(layout_.inode, range, std::move(handle_result));
 }

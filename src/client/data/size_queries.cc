@@ -28,7 +28,7 @@ void SizeQueries::start_next_query(Query& query) {
     return;
   }
   query.callbacks.swap(query.next_callbacks);
-  query.pacing_timer.start(kIntervalPerServer * router_.get_primary_count(),
+  query.pacing_timer.start(kIntervalPerServer * router_.get_links().get_primary_count(),
                            [this, &query] { start_next_query(query); });
   send_requests(query);
 }

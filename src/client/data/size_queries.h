@@ -16,7 +16,7 @@ struct SizeSample : FileSize {
 // query, but never one that was sent before the call.
 class SizeQueries {
  public:
-  SizeQueries(Runtime& runtime, Router& router) : runtime_(runtime), router_(router) {}
+  SizeQueries(Runtime& runtime, RequestRouter& router) : runtime_(runtime), router_(router) {}
 
   // Never runs `callback` before it returns.
   void query_size(const FileLayout& layout, Callback<SizeSample> callback);
@@ -42,7 +42,7 @@ class SizeQueries {
   void handle_reply(Query& query, const Result<Reply>& reply);
 
   Runtime& runtime_;
-  Router& router_;
+  RequestRouter& router_;
   CallbackScope scope_;
   std::map<InodeId, Query> queries_;
 };

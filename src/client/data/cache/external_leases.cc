@@ -65,10 +65,7 @@ void ExternalLeases::invalidate(ByteRange range, Task task) {
     task();
     return;
   }
-  cache_->invalidate(layout_.inode, range,
-                     [lifetime = task_scope_.get_token(), task = std::move(task)]() mutable {
-                       if (!lifetime.expired()) task();
-                     });
+  cache_->invalidate(layout_.inode, range, task_scope_.bind(std::move(task)));
 }
 
 void ExternalLeases::revoke(ByteRange range, std::move_only_function<void(Task)> release,

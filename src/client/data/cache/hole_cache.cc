@@ -133,13 +133,11 @@ void HoleCache::handle_grant(GroupId group, const Result<Reply>& reply) {
 void HoleCache::query_size() {
   snapshot_->grant_count = leases_.get_grant_count();
   snapshot_->saved_size = 0;  // A truncation may have come between a flush and the tail lease.
-  sizes_.query_size(layout_,
-                    [this, token = snapshot_->scope.get_token()](const Result<SizeSample>& size) {
-                      if (token.expired()) return;
-                      if (!size || size->has_accepted_loss) return drop_snapshot();
-                      snapshot_->saved_size = std::max(snapshot_->saved_size, size->size);
-                      list_holes(std::max(size->size, snapshot_->offset));
-                    });
+  sizes_.query_size(layout_, snapshot_->scope.bind([this](const Result<SizeSample>& size) {
+    if (!size || size->has_accepted_loss) return drop_snapshot();
+    snapshot_->saved_size = std::max(snapshot_->saved_size, size->size);
+    list_holes(std::max(size->size, snapshot_->offset));
+  }));
 }
 
 void HoleCache::list_holes(uint64_t size) {

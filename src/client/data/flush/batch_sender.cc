@@ -51,7 +51,7 @@ ExtentList select_references(const ExtentList& references, const std::vector<Chu
 
 }  // namespace
 
-BatchSender::BatchSender(Runtime& runtime, Router& router, SessionView& session)
+BatchSender::BatchSender(Runtime& runtime, RequestRouter& router, SessionView& session)
     : runtime_(runtime),
       router_(router),
       session_(session),

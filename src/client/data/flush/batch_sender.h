@@ -3,7 +3,7 @@
 #include <map>
 
 #include "client/data/flush/hot_group_detector.h"
-#include "client/data/routing/router.h"
+#include "client/data/routing/request_router.h"
 #include "shared/cluster/file_layout.h"
 #include "shared/stripe/stripe_writer.h"
 
@@ -23,7 +23,7 @@ struct ChunkFlush {
 // stripes and references if it is large enough, and inline otherwise (S1).
 class BatchSender {
  public:
-  BatchSender(Runtime& runtime, Router& router, SessionView& session);
+  BatchSender(Runtime& runtime, RequestRouter& router, SessionView& session);
 
   void send_flush(const FileLayout& layout, ChunkFlush flush);
   // Returns the size from which a batch becomes a stripe, or nothing while none can be written.
@@ -48,7 +48,7 @@ class BatchSender {
   void send_inline(const FileLayout& layout, Flushes flushes);
 
   Runtime& runtime_;
-  Router& router_;
+  RequestRouter& router_;
   SessionView& session_;
   stripe::StripeWriter writer_;
   HotGroupDetector hot_groups_;

@@ -34,7 +34,7 @@ class FlushSource {
 // periodic timer. A source must live until its flushes have finished.
 class Flusher {
  public:
-  Flusher(Runtime& runtime, Router& router, SessionView& session)
+  Flusher(Runtime& runtime, RequestRouter& router, SessionView& session)
       : router_(router),
         sender_(runtime, router, session),
         space_(runtime, sender_, session.get_map()),
@@ -122,7 +122,7 @@ class Flusher {
   void finish_batch(ChunkKey key, std::list<Batch>::iterator batch, ServerQueue& queue);
   static void count_down_barriers(const Barriers& barriers);
 
-  Router& router_;
+  RequestRouter& router_;
   BatchSender sender_;
   SpaceWaiter space_;
   Runtime& runtime_;

@@ -16,7 +16,7 @@ class HeldLocks {
  public:
   using LockCallback = Callback<std::optional<wire::FileLock>>;
 
-  HeldLocks(Router& router, Flusher& flusher) : router_(router), flusher_(flusher) {}
+  HeldLocks(RequestRouter& router, Flusher& flusher) : router_(router), flusher_(flusher) {}
 
   // As DataClient::lock(). Before an unlock or a downgrade, it saves the writes to all files.
   OperationId request_lock(const FileLayout& layout, wire::LockRequest request,
@@ -57,7 +57,7 @@ class HeldLocks {
   void apply_reduction(const Operation& operation);
   void apply_grant(const Operation& operation);
 
-  Router& router_;
+  RequestRouter& router_;
   Flusher& flusher_;
   CallbackScope scope_;
   std::map<OwnerKey, Holding> holdings_;

@@ -6,7 +6,7 @@
 #include <map>
 #include <span>
 
-#include "client/data/routing/router.h"
+#include "client/data/routing/request_router.h"
 #include "shared/cluster/file_layout.h"
 
 namespace seamfs::client {
@@ -31,7 +31,7 @@ class LeaseCache {
   // Returns the ranges to release from a lease.
   using ReleaseSelector = absl::FunctionRef<std::vector<ByteRange>(GroupId, const Lease&)>;
 
-  LeaseCache(Router& router, const FileLayout& layout) : router_(router), layout_(layout) {}
+  LeaseCache(RequestRouter& router, const FileLayout& layout) : router_(router), layout_(layout) {}
 
   // Returns the granted bytes without those that were revoked before the grant arrived.
   LeaseRegion add_lease(GroupId group, const wire::Lease& grant, StreamId stream = 0);
@@ -64,7 +64,7 @@ class LeaseCache {
   // Returns true if the releases have left the lease empty.
   bool release_selected(GroupId group, Lease& lease, bool is_lazy, ReleaseSelector select);
 
-  Router& router_;
+  RequestRouter& router_;
   const FileLayout& layout_;
   absl::btree_multimap<ChunkKey, Lease> chunk_leases_;  // Those within one chunk.
   std::vector<std::vector<Lease>> wide_leases_;         // The others, by group. Grows on demand.

@@ -6,7 +6,7 @@
 #include <functional>
 #include <vector>
 
-#include "client/data/routing/router.h"
+#include "client/data/routing/request_router.h"
 #include "shared/cluster/file_layout.h"
 
 namespace seamfs::client {
@@ -16,7 +16,7 @@ namespace seamfs::client {
 class SessionGate {
  public:
   // `on_renewal` runs after each renewal that a failed try_pass() has requested.
-  SessionGate(Runtime& runtime, Router& router, std::function<void()> on_renewal)
+  SessionGate(Runtime& runtime, RequestRouter& router, std::function<void()> on_renewal)
       : runtime_(runtime),
         router_(router),
         on_renewal_(std::move(on_renewal)),
@@ -51,7 +51,7 @@ class SessionGate {
   void resume_waiters();
 
   Runtime& runtime_;
-  Router& router_;
+  RequestRouter& router_;
   std::function<void()> on_renewal_;
   CallbackScope scope_;
   absl::flat_hash_map<GroupId, Renewal> renewals_;

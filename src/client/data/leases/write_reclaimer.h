@@ -24,7 +24,8 @@ class WriteReclaimer {
         handle_loss_(std::move(handle_loss)),
         retry_timer_(context.runtime) {}
 
-  // Takes the bytes in flight in `range`, which is in one chunk. Requires Router::is_suspended().
+  // Takes the bytes in flight in `range`, which is in one chunk. Requires
+  // RequestRouter::is_suspended().
   void add_refused_range(ByteRange range);
   // To be called when the router has resumed.
   void send_requests();

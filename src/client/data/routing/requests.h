@@ -6,7 +6,7 @@
 
 namespace seamfs::client {
 
-// The Router sets the ID and the lease epoch of these requests.
+// The RequestRouter sets the ID and the lease epoch of these requests.
 
 // For a request without a response.
 wire::DataRequest make_request(GroupId group, InodeId inode);
