@@ -156,9 +156,6 @@ int seamfs_fallocate(seamfs_file* file, uint64_t offset, uint64_t length);
 /* Return the first written or unwritten offset from `offset` on, as SEEK_DATA and SEEK_HOLE. */
 int64_t seamfs_seek_data(seamfs_file* file, uint64_t offset);
 int64_t seamfs_seek_hole(seamfs_file* file, uint64_t offset);
-/* Returns 1 if any node has written at or beyond `offset`, and otherwise 0. The file size then
- * covers the first such write. Unlike a seek, it works in a file with an accepted loss. */
-int seamfs_has_data(seamfs_file* file, uint64_t offset);
 /* Sets a cluster-wide fcntl lock that belongs to `file`. `type` is F_RDLCK, F_WRLCK or F_UNLCK.
  * A `length` of 0 has no end. On a conflict it waits if `is_blocking`, or returns -EAGAIN. */
 int seamfs_lock(seamfs_file* file, int type, uint64_t offset, uint64_t length, int is_blocking);

@@ -122,7 +122,7 @@ _SIGNATURES: dict[str, tuple[type | None, tuple[type, ...]]] = {
     "fstat": (c_int, (c_void_p, c_void_p)),
     "ftruncate": (c_int, (c_void_p, c_uint64)),
     "fallocate": (c_int, (c_void_p, c_uint64, c_uint64)),
-    "has_data": (c_int, (c_void_p, c_uint64)),
+    "seek_data": (c_int64, (c_void_p, c_uint64)),
     "stat": (c_int, (c_void_p, c_char_p, c_void_p)),
     "mkdir": (c_int, (c_void_p, c_char_p, c_uint32)),
     "rmdir": (c_int, (c_void_p, c_char_p)),

@@ -325,9 +325,13 @@ class File(io.RawIOBase):
         """Returns b"" only if no node has written beyond the position."""
         if block := self.read(_READ_ALL_BYTES):
             return block
-        # The size omits other nodes' unsaved writes beyond that range. has_data saves the first.
-        if not self._handle.call(self._library.seamfs_has_data, self._position + _READ_ALL_BYTES):
-            return b""
+        # The size omits other nodes' unsaved writes beyond that range. seek_data saves the first.
+        try:
+            self._handle.call(self._library.seamfs_seek_data, self._position + _READ_ALL_BYTES)
+        except OSError as error:
+            if error.errno == errno.ENXIO:
+                return b""
+            raise
         return self.read(_READ_ALL_BYTES) or b""
 
     def write(self, data: Buffer) -> int:

@@ -162,16 +162,19 @@ def test_python_read_sees_an_unsaved_write_in_a_file_with_an_accepted_loss(surve
     with contextlib.ExitStack() as stack:
         clients = [stack.enter_context(seamfs.Client(survey_cluster.client_file)) for _ in range(6)]
         reader, *writers = [client.open("survey", "r+") for client in clients]
-        offset = 4 * MIB
-        for _ in range(3):
+
+        def write_behind_hole(offset):
             for writer in writers:
                 offset += writer.pwrite(b"x", offset)
             writers[0].pwrite(b"end", offset + 25 * MIB)
             reader.seek(offset)
-            # The hole before that write may be lost data, but it is not the end of the file.
-            with expect_errno(errno.EIO):
-                reader.read()
-            offset += 25 * MIB + 3
+
+        write_behind_hole(4 * MIB)
+        with expect_errno(errno.EIO):  # The hole may be lost data.
+            reader.read()
+        reader.truncate(64 * MIB)  # Declares that no lost byte lies above that size.
+        write_behind_hole(64 * MIB)
+        assert reader.read() == bytes(25 * MIB) + b"end"
 
 
 def test_sendfile_reports_an_accepted_loss(survey_cluster):

@@ -14,5 +14,7 @@
   reads again if that finds bytes. This costs 11 listings per group: a file of 4 bytes took 6.3 ms instead of 1.9 ms, in a test build under load.
   Below the end of an accepted loss the seek fails, so `read()` can still end at a hole there.
 
-In 0.4.0 `read()` calls `seamfs_has_data` instead, which makes the same listings but says nothing about holes, and so need not fail after an
-accepted loss. The test is `test_python_read_sees_an_unsaved_write_in_a_file_with_an_accepted_loss`.
+That last limit came from reading, and seems unreachable. While a loss may include the end of the file, a short read itself fails with `EIO`.
+A truncate ends that state, and sets the end of the loss to the new size, so the seek then starts beyond it. We first added a library call that ignores losses,
+and removed it when its test also passed on 0.3.0. Since 0.4.0 `read()` raises the seek's `EIO` instead of ignoring it, so it cannot end early in either case.
+`test_python_read_sees_an_unsaved_write_in_a_file_with_an_accepted_loss` covers both states.

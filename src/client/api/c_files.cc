@@ -240,10 +240,6 @@ int64_t seamfs_seek_data(seamfs_file* file, uint64_t offset) {
   return run_c_call({file}, [&] { return find_data(get_client(file), file->handle, offset); });
 }
 
-int seamfs_has_data(seamfs_file* file, uint64_t offset) {
-  return run_c_call({file}, [&] { return has_data(get_client(file), file->handle, offset); });
-}
-
 int64_t seamfs_seek_hole(seamfs_file* file, uint64_t offset) {
   return run_c_call({file}, [&] { return find_hole(get_client(file), file->handle, offset); });
 }

@@ -10,15 +10,14 @@ Result<ExtentListing> list_next_extents(BlockingClient& client, HandleId handle,
   constexpr uint64_t kGrowthFactor = 16;
   const uint64_t distance =
       std::clamp(position - origin, kMaxExtentBytes, kMaxFileBytes / kGrowthFactor);
-  return client.call(&Client::list_extents, handle,
-                     ByteRange{position, position + distance * kGrowthFactor},
-                     /*is_coherent=*/true);
-}
-
-// Programs copy holes as zeros.
-Status check_holes(const ExtentListing& listing, uint64_t position) {
-  if (!listing.has_accepted_loss) return {};
-  return make_error(EIO, "holes from offset {} on may be part of an accepted loss", position);
+  auto listing = client.call(&Client::list_extents, handle,
+                             ByteRange{position, position + distance * kGrowthFactor},
+                             /*is_coherent=*/true);
+  // Programs copy holes as zeros.
+  if (listing && listing->has_accepted_loss) {
+    return make_error(EIO, "holes from offset {} on may be part of an accepted loss", position);
+  }
+  return listing;
 }
 
 }  // namespace
@@ -27,21 +26,10 @@ Result<uint64_t> find_data(BlockingClient& client, HandleId handle, uint64_t off
   for (uint64_t position = offset; position < kMaxFileBytes;) {
     const auto listing = list_next_extents(client, handle, offset, position);
     SEAMFS_RETURN_IF_ERROR(listing);
-    SEAMFS_RETURN_IF_ERROR(check_holes(*listing, position));
     if (!listing->entries.empty()) return std::max(offset, listing->entries[0].range().begin());
     position = listing->listed_end;
   }
   return make_error(ENXIO, "no data from offset {} on", offset);
-}
-
-Result<bool> has_data(BlockingClient& client, HandleId handle, uint64_t offset) {
-  for (uint64_t position = offset; position < kMaxFileBytes;) {
-    const auto listing = list_next_extents(client, handle, offset, position);
-    SEAMFS_RETURN_IF_ERROR(listing);
-    if (!listing->entries.empty()) return true;
-    position = listing->listed_end;
-  }
-  return false;
 }
 
 Result<uint64_t> find_hole(BlockingClient& client, HandleId handle, uint64_t offset) {
@@ -49,7 +37,6 @@ Result<uint64_t> find_hole(BlockingClient& client, HandleId handle, uint64_t off
   while (position < kMaxFileBytes) {
     const auto listing = list_next_extents(client, handle, offset, position);
     SEAMFS_RETURN_IF_ERROR(listing);
-    SEAMFS_RETURN_IF_ERROR(check_holes(*listing, position));
     for (const auto& entry : listing->entries) {
       if (entry.range().begin() > position) break;
       position = std::max(position, entry.range().end());
