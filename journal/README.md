@@ -45,6 +45,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [The read path: cold reads, the readers' CPU time and small calls](decisions/read-path.md)
 - [Refused bytes stay in the cache](decisions/refused-bytes.md)
 - [Fan-out or chain replication](decisions/replication-fan-out.md)
+- [Splitting the client's router](decisions/request-routing.md)
 - [Reserved space](decisions/reservations.md)
 - [A restore of a directory returns one state](decisions/restore-one-state.md)
 - [Copying references in pages](decisions/resync-pages.md)
