@@ -12,7 +12,7 @@
 Two classes would have left the connections, the largest part, in the router. The other two call it through a listener each.
 
 A fetch is identified by a counter in a flat hash map. A `CallbackScope` for each fetch would add an allocation to every stripe read.
-A read now makes up to three lookups in that map, and a flush makes none. Time was not measured. The simulator's traces of seeds 1 to 60 are identical
+A read now makes up to three lookups in that map, and a flush makes none. Time was not measured. The simulator's digests of 1,000 seeds, and of 500 beyond the fault model, are identical
 before and after.
 
 ## Counters that stay
