@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(seamfs VERSION 0.3.0 LANGUAGES C CXX)
+project(seamfs VERSION 0.4.0 LANGUAGES C CXX)
 
 option(SEAMFS_BUILD_SERVER "Build the server, the manager and the commands that deploy them" ON)
 option(SEAMFS_BUILD_TESTS "Build the tests, with the hooks of common/test_hooks.h" OFF)

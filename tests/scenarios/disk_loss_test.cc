@@ -170,18 +170,6 @@ TEST_F(DiskLossTest, AppendFailsWhileTheSizeIsHidden) {
   EXPECT_EQ(file.append("record"), kSecond.end);
 }
 
-TEST_F(DiskLossTest, ClientOfFormat2GetsNoShorterSize) {
-  lose_latest_writes();
-  cluster.get_fabric().set_features(get_client_name(1), 0);
-  ASSERT_OK(cluster.connect_client(1));
-  const auto get_attributes = [this](Client& client, Callback<FileAttributes> callback) {
-    client.get_attributes(file.get_inode().id(), std::move(callback));
-  };
-  const auto attributes =
-      start_client_call<FileAttributes>(cluster, 1, get_attributes).wait_for_result();
-  EXPECT_EQ(get_error_code(attributes), EIO);
-}
-
 TEST_F(DiskLossTest, DiskThatReturnsAfterAcceptedLossRestoresItsWrites) {
   replace_disk(0, lose_latest_writes());
   EXPECT_EQ(get_disk_conditions().at(0), Disk::CONFLICTING);

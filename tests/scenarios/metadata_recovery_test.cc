@@ -650,7 +650,6 @@ TEST_F(MetadataRecoveryTest, Format1IsMigrated) {
     head.set_format_version(1);
     head.clear_checksum_state();
     head.clear_state_digest();
-    head.clear_enabled_features();
     split_key_count = std::erase_if(contents, is_split_key);
     for (auto& [key, value] : contents) ASSERT_OK(remove_record_checksum(key, value, true));
     contents[keys::kHead] = head.SerializeAsString();
@@ -861,10 +860,7 @@ class SpanRecoveryTest : public StripeRecoveryTest {
   }
 };
 
-TEST_F(SpanRecoveryTest, LayoutIsReadFromTheGroups) {
-  ASSERT_OK(recover_file_with_spans());
-  EXPECT_TRUE(cluster.get_map().is_enabled(kFormat3Feature));
-}
+TEST_F(SpanRecoveryTest, LayoutIsReadFromTheGroups) { ASSERT_OK(recover_file_with_spans()); }
 
 TEST_F(SpanRecoveryTest, FailsWithoutTheStoredLayout) {
   const DisabledRule rule("U2");

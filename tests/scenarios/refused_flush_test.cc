@@ -467,9 +467,8 @@ TEST_F(RefusedFlushTest, OwnTruncationOfRefusedBytesLeavesTheHandleUsable) {
   EXPECT_EQ(file_b.get_size(), kRecordBytes);
 }
 
-// Returns false if a truncate of a file with refused bytes takes over 60 s.
-bool can_truncate_refused_bytes(FeatureSet initial_features) {
-  SimulatedCluster cluster({.initial_features = initial_features});
+TEST(FullDiskTest, TruncationOfRefusedBytesNeedsNoSpace) {
+  SimulatedCluster cluster({});
   EXPECT_TRUE(cluster.connect_clients());
   ScriptedFile file(cluster, 0, "survey");
   for (size_t index = 0; index < cluster.get_server_count(); ++index) {
@@ -478,15 +477,7 @@ bool can_truncate_refused_bytes(FeatureSet initial_features) {
   cluster.run_for(2s);
   EXPECT_TRUE(write_range(file, get_record_range(0)));
   EXPECT_EQ(get_error_code(file.sync()), ENOSPC);
-  return file.start_truncate(0).wait_for_result(60s).has_value();
-}
-
-// An open bug, marked as an expected failure. See
-// journal/bugs/space/truncate-of-refused-bytes-in-an-upgrade.md.
-TEST(OldServerTest, TruncationOfRefusedBytesNeedsNoSpace) {
-  EXPECT_TRUE(can_truncate_refused_bytes(kSupportedFeatures));
-  const bool is_truncated = can_truncate_refused_bytes(/*initial_features=*/0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_truncated), "is_truncated");
+  EXPECT_TRUE(file.start_truncate(0).wait_for_result(60s));
 }
 
 TEST_F(RefusedFlushTest, TruncationInsideARefusedFlushNeedsNoSpace) {

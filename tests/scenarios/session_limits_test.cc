@@ -279,21 +279,18 @@ TEST_F(RenewalRuleTest, ReplacedPrimaryRenewsNothing) {
 }
 
 // The session of a lock holder ends during its truncate, and the next holder writes the file.
-bool is_write_of_next_holder_kept(bool is_closed, FeatureSet initial_features) {
+bool is_write_of_next_holder_kept(bool is_closed) {
   SCOPED_TRACE(is_closed ? "CloseSession" : "EvictSession");
   constexpr ByteRange kRange{0, 1000};
   bool sends_close = false;
-  SimulatedCluster cluster(
-      {.server = {.callback_timeout = 100s}, .initial_features = initial_features});
-  // Removes the fields that a client of version 0.2.0 does not send.
+  SimulatedCluster cluster({.server = {.callback_timeout = 100s}});
+  // Turns a renewal into a CloseSession.
   cluster.add_message_observer([&sends_close](const MessageView& message) {
     if (message.source != get_client_name(0) || !message.header.has_manager_request()) return;
     // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast)
     auto& request = const_cast<wire::ManagerRequest&>(message.header.manager_request());
-    if (request.has_open_session()) request.mutable_open_session()->clear_supports_suspension();
-    if (!request.has_renew_session()) return;
-    request.mutable_renew_session()->clear_data_path();
-    if (std::exchange(sends_close, false)) request.mutable_close_session();
+    if (request.has_renew_session() && std::exchange(sends_close, false))
+      request.mutable_close_session();
   });
   EXPECT_TRUE(cluster.connect_clients());
   ScriptedFile holder(cluster, 0, "survey");
@@ -332,26 +329,10 @@ bool is_write_of_next_holder_kept(bool is_closed, FeatureSet initial_features) {
   return verify_range(peer, kRange, 2).has_value();
 }
 
-TEST(OldClientTest, RunningTruncationPrecedesTheEndOfItsSession) {
+TEST(EndedSessionTest, RunningTruncationPrecedesTheEndOfItsSession) {
   for (const bool is_closed : {false, true}) {
-    EXPECT_TRUE(is_write_of_next_holder_kept(is_closed, kSupportedFeatures));
+    EXPECT_TRUE(is_write_of_next_holder_kept(is_closed));
   }
-}
-
-TEST(OldServerTest, TruncationOfAnEndedSessionErasesNoLaterWrite) {
-  for (const bool is_closed : {false, true}) {
-    EXPECT_TRUE(is_write_of_next_holder_kept(is_closed, /*initial_features=*/0));
-    const DisabledRule rule("L12.cancel");
-    EXPECT_FALSE(is_write_of_next_holder_kept(is_closed, /*initial_features=*/0));
-  }
-}
-
-// A manager of version 0.2.0 lacks the rule L12.cancel. See
-// journal/bugs/sessions/truncate-outlives-its-lock.md.
-TEST(OldManagerTest, TruncationOfAnEndedSessionErasesNoLaterWrite) {
-  const DisabledRule rule("L12.cancel");
-  const bool is_kept = is_write_of_next_holder_kept(/*is_closed=*/false, /*initial_features=*/0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
 }
 
 }  // namespace

@@ -45,6 +45,9 @@ class StripeIntegrityTest : public StripeRepairTest, public testing::WithParamIn
     EXPECT_TRUE(save_range(*file, {file_size, file_size + kBatchBytes}));
     file_size += kBatchBytes;
     cluster->run_for(7s);
+    // A resent fragment leaves a duplicate, whose holder would be a fifth replaced disk.
+    EXPECT_TRUE(cluster->run_until(
+        [&] { return read_stored_stripes(*cluster).rbegin()->second.size() == 4; }));
     const auto [address, fragments] = *read_stored_stripes(*cluster).rbegin();
     const HoldId hold = cluster->get_fabric().hold_messages(
         [](const MessageView& message) { return message.header.has_fragment_requests(); });
@@ -547,6 +550,7 @@ TEST_P(StripeIntegrityTest, TaskOfAnEarlierEpochHasNoCleanerSession) {
 
 TEST_P(StripeIntegrityTest, CopyThatIsNotDurableIsNotListed) {
   select_rule("S4.durable");
+  disk_options.index_miss_percent = 0;  // A listing would wait for the hung disk.
   collection_options = {.grace_time = 50ms, .check_interval = 10ms};
   start_cluster(4, /*batch_count=*/0);
   const TargetId other = (cluster->get_map().stripe_sets.begin()->second.coordinator() + 1) % 4;

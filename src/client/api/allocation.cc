@@ -34,18 +34,6 @@ Status reserve_range(BlockingClient& client, const CallingProcess& process,
   return {};
 }
 
-// Fails with ENOSPC if the holes of `range` cannot fit into the capacity that is free now.
-Status check_free_space(BlockingClient& client, const FileAttributes& file, ByteRange range) {
-  const auto capacity = client.call(&Client::get_capacity);
-  SEAMFS_RETURN_IF_ERROR(capacity);
-  const uint64_t min_new_bytes =
-      range.size() - std::min({file.stored_bytes, range.intersect({0, file.size}).size(),
-                               capacity->total_bytes - capacity->free_bytes});
-  if (min_new_bytes <= capacity->free_bytes) return {};
-  return make_error(ENOSPC, "{} more bytes are needed and {} are free", min_new_bytes,
-                    capacity->free_bytes);
-}
-
 // The reply lists the file's reservation, or none.
 Result<wire::NamespaceReply> find_reservation(BlockingClient& client, InodeId inode) {
   wire::NamespaceRequest request;
@@ -66,12 +54,8 @@ Status allocate_range(BlockingClient& client, const CallingProcess& process, Han
   SEAMFS_RETURN_IF_ERROR(range);
   const auto file = client.call(&Client::get_file_attributes, handle);
   SEAMFS_RETURN_IF_ERROR(file);
-  Status status = reserve_range(client, process, *file, *range, /*survives_truncation=*/false);
-  // Until an upgrade has enabled format 3, it only checks the space, as in version 0.2.0.
-  if (!status && (status.error().code == EOPNOTSUPP || status.error().code == ENOSYS)) {
-    status = check_free_space(client, *file, *range);
-  }
-  SEAMFS_RETURN_IF_ERROR(status);
+  SEAMFS_RETURN_IF_ERROR(
+      reserve_range(client, process, *file, *range, /*survives_truncation=*/false));
   // Extending freezes the file on all nodes, so it is skipped when it would change nothing.
   if (keeps_size || file->size >= range->end) return {};
   return client.call(&Client::extend_file, handle, range->end);

@@ -3,8 +3,6 @@
 #include <array>
 #include <cstring>
 
-#include "shared/protocol/features.h"
-
 namespace seamfs {
 namespace {
 
@@ -164,11 +162,7 @@ Status read_large_saved_ranges(BlockingClient& client, HandleId handle,
 Status read_batch(BlockingClient& client, HandleId handle, std::span<seamfs_read_request> requests,
                   std::optional<Duration> timeout) {
   if (timeout && std::ranges::any_of(requests, has_several_pieces)) {
-    // With a timeout of 0, a server of format 2 also cancels a read of saved bytes.
-    const auto map = client.call(&Client::get_cluster_map);
-    if (!map || map->is_enabled(kFormat3Feature)) {
-      return read_large_saved_ranges(client, handle, requests, *timeout);
-    }
+    return read_large_saved_ranges(client, handle, requests, *timeout);
   }
   BatchReader reader(client, handle, timeout);
   for (seamfs_read_request& request : requests) reader.add_request(request);

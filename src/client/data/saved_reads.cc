@@ -49,9 +49,7 @@ void SavedReads::send_requests(ReadId id, ExtentList prefetched) {
   read.extents = std::move(prefetched);
   const auto add_piece = [&](ByteRange piece) {
     read.pieces.push_back({piece});
-    // A server of format 2 cannot cancel only the wait.
-    read.has_several_parts =
-        piece != read.range && context_.router.get_map().is_enabled(kFormat3Feature);
+    read.has_several_parts = piece != read.range;
     send_piece(id, read, read.pieces.size() - 1, /*may_wait=*/!read.has_several_parts);
   };
   uint64_t offset = read.range.begin;

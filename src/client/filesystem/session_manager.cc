@@ -158,7 +158,6 @@ void SessionManager::send_session_request() {
     open.set_node_name(options_.node_name.substr(0, kMaxNodeNameBytes));
     open.set_process_id(options_.process_id);
     open.set_nonce(open_nonce_);
-    open.set_supports_suspension(true);
   }
   if (send_time_by_request_id_.size() >= kMaxUnansweredRenewals) {
     send_time_by_request_id_.erase(send_time_by_request_id_.begin());
@@ -185,7 +184,6 @@ void SessionManager::send_keepalives() {
 void SessionManager::handle_manager_connect() {
   is_manager_accepted_ = link_.get_installation_id() != kPendingInstallationId &&
                          (installation_id_ == kUnknownInstallationId ||
-                          link_.get_installation_id() == kUnknownInstallationId ||
                           link_.get_installation_id() == installation_id_);
   link_.offer_placement(map_);
   files_.handle_reconnect();

@@ -113,8 +113,7 @@ std::optional<DataSummary> decode_summary(const Json& document) try {
   return DataSummary{.log = {.position = {document.at("term"), document.at("index")},
                              .last_revision = document.at("last_revision"),
                              .committed_revision = document.at("committed_revision"),
-                             // Version 0.2.0 omits it.
-                             .revision_key = document.value("revision_key", uint64_t{0})},
+                             .revision_key = document.at("revision_key")},
                      .is_catching_up = document.at("is_catching_up"),
                      .is_restored = document.at("is_restored")};
 } catch (const Json::exception&) {

@@ -107,10 +107,8 @@ void ConnectionTable::publish_update(const wire::MapUpdate& update) {
   *client_update.mutable_groups() = update.groups();
   *client_update.mutable_stripe_sets() = update.stripe_sets();
   *client_update.mutable_reserved_space() = update.reserved_space();
-  client_update.set_enabled_features(update.enabled_features());
-  const bool concerns_clients = update.enabled_features() != 0 || !update.targets().empty() ||
-                                !update.stripe_sets().empty() || !update.groups().empty() ||
-                                !update.reserved_space().empty();
+  const bool concerns_clients = !update.targets().empty() || !update.stripe_sets().empty() ||
+                                !update.groups().empty() || !update.reserved_space().empty();
   const wire::ManagerResponse server_response = make_update_response(update);
   const wire::ManagerResponse client_response = make_update_response(std::move(client_update));
 

@@ -96,7 +96,6 @@ Status ControlService::load_record(const KeyValue& record) {
 }
 
 void ControlService::start(bool is_warm) {
-  features_.enable_supported_features();
   inodes_.create_root_if_absent();
   if (is_warm) sessions_.resume_timers();
 }
@@ -106,12 +105,6 @@ Status ControlService::execute_request(const Request& request) {
       state_.map.is_writable_session(request.message.session())) {
     return make_error(ESHUTDOWN, "session={} is not read-only", request.message.session());
   }
-  SEAMFS_RETURN_IF_ERROR(dispatch_request(request));
-  features_.record_request(request);
-  return {};
-}
-
-Status ControlService::dispatch_request(const Request& request) {
   const ManagerRequest& message = request.message;
   wire::ManagerResponse response;
   switch (message.body_case()) {
@@ -124,7 +117,6 @@ Status ControlService::dispatch_request(const Request& request) {
     case ManagerRequest::kNamespaceRequest:
       return execute_namespace_request(request);
     case ManagerRequest::kHeartbeat:
-      SEAMFS_RETURN_IF_ERROR(features_.check_heartbeat(request));
       return servers_.handle_heartbeat(request);
     case ManagerRequest::kFailureReport:
     case ManagerRequest::kPerformanceReport:
@@ -171,10 +163,6 @@ Status ControlService::revoke_certificate(const Request& request) {
   constexpr int kMaxRevokedCount = 1024;  // Every transaction writes the list.
   const uint64_t serial = request.message.revoke_certificate();
   if (state_.map.revoked_certificates.contains(serial)) return {};
-  if (!state_.map.is_enabled(kFormat3Feature)) {
-    return make_error(EOPNOTSUPP,
-                      "upgrade all managers and servers before you revoke a certificate");
-  }
   if (serial == 0 || serial == request.peer.certificate.serial) {
     return make_error(EINVAL, "serial={:016x} is zero or that of this command's own certificate",
                       serial);
@@ -193,7 +181,6 @@ Status ControlService::revoke_certificate(const Request& request) {
 }
 
 void ControlService::check_timeouts() {
-  features_.enable_supported_features();
   servers_.check_timeouts();
   sessions_.check_timeouts();
   losses_.save_changes();
@@ -247,10 +234,13 @@ Status ControlService::execute_admin_request(const ManagerRequest& message) {
       return servers_.remove_server(message.remove_server().server());
     case ManagerRequest::kSalvageFiles:
       return losses_.salvage_files(message.salvage_files());
-    case ManagerRequest::kStartScrub:
+    case ManagerRequest::kStartScrub: {
       state_.head.set_scrub_generation(state_.head.scrub_generation() + 1);
-      state_.mark_changed();
+      wire::MapUpdate change;
+      change.set_scrub_generation(state_.head.scrub_generation());
+      state_.change_map(std::move(change));
       return {};
+    }
     default:
       return make_error(ENOSYS, "request_id={} has an unknown type", message.request_id());
   }
@@ -269,11 +259,6 @@ Status ControlService::execute_namespace_request(const Request& request) {
 
   const SessionId session = request.message.session();
   const NamespaceRequest& call = request.message.namespace_request();
-  if ((call.has_set_protection() || call.has_reserve()) &&
-      !state_.map.is_enabled(kFormat3Feature)) {
-    return make_error(
-        EOPNOTSUPP, "protections and reservations need version 0.3.0 on every manager and server");
-  }
   const auto changed_inodes = directories_.list_changed_inodes(call);
   SEAMFS_RETURN_IF_ERROR(changed_inodes);
   // Only the client knows whether it held one of those locks, and then ends its session (P5).
@@ -304,9 +289,6 @@ Status ControlService::execute_namespace_request(const Request& request) {
   SEAMFS_RETURN_IF_ERROR(reply);
   if (call.has_remove()) reservations_.handle_deletion(reply->inode().id(), session);
   reply->set_is_admin(call.actor().is_admin());
-  if (call.has_lookup() || call.has_create() || call.has_get_inode()) {
-    SEAMFS_RETURN_IF_ERROR(FeatureTable::check_layout(request, reply->inode()));
-  }
   if (reply->is_created() || call.has_remove() || call.has_rename() || call.has_set_attributes() ||
       call.has_set_protection() || call.has_restored_id() || call.has_purged_id() ||
       call.has_reserve() || call.has_unreserve()) {
@@ -325,7 +307,6 @@ void ControlService::extend_reply(SessionId session, const NamespaceRequest& cal
   const InodeId inode = reply.inode().id();
   const bool is_regular = S_ISREG(reply.inode().mode());
   if (call.lookup().lease() != wire::NO_LEASE && call.name() != "." && call.name() != ".." &&
-      state_.map.is_enabled(kFormat3Feature) &&
       (!truncations_.is_pending(inode) || !SEAMFS_RULE("M11.truncation"))) {
     const bool covers_data = is_regular && call.lookup().lease() == wire::DATA_LEASE &&
                              (!sessions_.may_be_open(inode, session) || !SEAMFS_RULE("M11.open"));
@@ -349,9 +330,6 @@ Status ControlService::declare_files(const Request& request) {
   if (!files.is_last_page() && files.opened_inodes_size() == 1) {
     const InodeId inode = files.opened_inodes(0);
     response.set_write_delay_ms(inode_leases_.get_write_delay_ms(request.message.session(), inode));
-    if (response.write_delay_ms() > 0 && (request.features & kFormat3Feature) == 0) {
-      return make_error(kLeaseConflict, "inode={} is leased", inode);
-    }
   }
   SEAMFS_RETURN_IF_ERROR(sessions_.declare_files(request));
   state_.respond(request.get_caller(), std::move(response));

@@ -40,7 +40,6 @@ class ControlService {
 
  private:
   Status revoke_certificate(const Request& request);
-  Status dispatch_request(const Request& request);
   void execute_server_report(const Request& request);
   Status execute_admin_request(const wire::ManagerRequest& message);
   Status execute_namespace_request(const Request& request);
@@ -53,7 +52,6 @@ class ControlService {
   Status set_protection(const wire::NamespaceRequest& call, metadata::InodeRecord& record);
 
   ControlState& state_;
-  FeatureTable features_{state_};
   ServerRegistry servers_{state_};
   SessionTable sessions_{state_, servers_,
                          [this](SessionId id) { return truncations_.has_pending_call(id); }};
@@ -61,7 +59,7 @@ class ControlService {
   StripeRepairTable stripe_repairs_{state_};
   ResultTable results_{state_};
   InodeLeases inode_leases_{state_.context.runtime};
-  InodeTable inodes_{state_, sessions_, features_};
+  InodeTable inodes_{state_, sessions_};
   ReservationTable reservations_;
   TrashTable trash_{state_, inodes_};
   TrashMeasurer trash_measurer_;

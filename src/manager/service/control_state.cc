@@ -22,7 +22,7 @@ ControlState::ControlState(const ManagerContext& manager_context, Committer& com
       last_advance_time_(context.runtime.get_time()) {
   map.revision = head.revision();
   map.thaw_revision = head.thaw_revision();
-  map.enabled_features = head.enabled_features();
+  map.scrub_generation = head.scrub_generation();
   map.revoked_certificates = {head.revoked_certificates().begin(),
                               head.revoked_certificates().end()};
 }

@@ -39,7 +39,7 @@ void Election::record_head(const metadata::Head& head) {
 void Election::poll_head() { execute({}); }
 
 void Election::claim_term(metadata::Head head) {
-  head.set_format_version(std::max(head.format_version(), keys::kMinWrittenFormatVersion));
+  head.set_format_version(keys::kFormatVersion);
   head.set_cluster_id(options_.cluster_id);
   head.set_term(head.term() + 1);
   head.set_leader_index(options_.index);

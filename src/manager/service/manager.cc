@@ -84,8 +84,8 @@ class Manager::Implementation : private ConnectionHandler {
       authenticate_actor(request, message.peer_role, identity);
       connections_.set_placement_hash(message.connection, request.placement_hash());
       connections_.set_certificate_expiry(message.connection, request.certificate_expiry_time());
-      return leader_->enqueue_request({message.connection, sequence, std::move(request),
-                                       message.features, std::move(identity)});
+      return leader_->enqueue_request(
+          {message.connection, sequence, std::move(request), std::move(identity)});
     }
     wire::ManagerResponse response;
     response.set_request_id(request.request_id());

@@ -18,7 +18,6 @@ struct Request {
   ConnectionId connection = 0;
   uint64_t connection_sequence = 0;  // See ConnectionTable::get_greeting_sequence().
   wire::ManagerRequest message;
-  FeatureSet features = kSupportedFeatures;  // Of the connection.
   PeerIdentity peer;
 
   [[nodiscard]] Caller get_caller() const { return {connection, message.request_id()}; }

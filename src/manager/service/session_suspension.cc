@@ -34,17 +34,13 @@ bool add_truncation(InodeId inode, uint64_t size, wire::Suspension& suspension) 
 
 }  // namespace
 
-bool SessionTable::can_suspend(const Session& session) const {
-  // Servers refuse the client of an expiring session, so it takes no part in the suspension.
-  const bool is_expiring = session.record.session().state() == wire::Session::EXPIRING;
-  return (session.record.supports_suspension() || is_expiring) &&
-         state_.map.is_enabled(kFormat3Feature) &&
-         state_.head.last_session() < kMaxLeaseGeneration && SEAMFS_RULE("L12");
+bool SessionTable::can_suspend() const {
+  return state_.head.last_session() < kMaxLeaseGeneration && SEAMFS_RULE("L12");
 }
 
 bool SessionTable::must_keep_locks(const Session& session) const {
   // The truncation may need the session's leases, which only a suspension ends before the locks.
-  return can_suspend(session) && has_pending_truncation_(session.record.session().id()) &&
+  return can_suspend() && has_pending_truncation_(session.record.session().id()) &&
          SEAMFS_RULE("L12.truncation");
 }
 
@@ -127,29 +123,24 @@ void SessionTable::handle_data_path_report(Session& session, const wire::DataPat
   }
   reachability_.add_client_report(entry.id(), report.is_isolated(), unreachable_servers,
                                   state_.get_active_time());
-  // An older manager may have opened the session.
-  const bool is_upgraded = !session.record.supports_suspension();
   // A client without open files does not learn of its suspension until it opens one.
   const bool has_no_files = session.are_open_files_known && session.open_files.empty();
   const bool has_reclaimed =
       !entry.suspensions().empty() && !entry.is_suspended() &&
       (has_no_files || report.reclaimed_generation() == entry.lease_generation());
-  if ((!is_upgraded && !has_reclaimed) || state_.is_batch_full()) return;
-  session.record.set_supports_suspension(true);
-  if (has_reclaimed) entry.clear_suspensions();
+  if (!has_reclaimed || state_.is_batch_full()) return;
+  entry.clear_suspensions();
   save_session(session, wire::Session::ACTIVE);
 }
 
 void SessionTable::handle_overdue_session(Session& session, ServerId server) {
   const SessionId id = session.record.session().id();
-  // A suspension hides the client's unsaved writes (P6). A client of 0.2.0 reports no isolation,
-  // and the end of its session fails its writes instead (P7).
-  const size_t max_overdue_count =
-      session.record.supports_suspension() ? servers_.count_up_servers() / 2 : 1;
+  // A suspension hides the client's unsaved writes (P6).
+  const size_t max_overdue_count = servers_.count_up_servers() / 2;
   reachability_.add_overdue_report(id, server, max_overdue_count, state_.get_active_time());
   if (!reachability_.is_unresponsive(id, state_.get_active_time())) return;
   SEAMFS_COVER("manager.session_unresponsive");
-  if (can_suspend(session)) return start_suspension(session);
+  if (can_suspend()) return start_suspension(session);
   start_expiry(session, "it does not answer several servers, and another client waits for it");
 }
 

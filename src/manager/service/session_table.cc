@@ -100,7 +100,6 @@ Status SessionTable::open_session(const Request& request) {
   session.record.set_open_nonce(open.nonce());
   session.record.mutable_session()->set_is_read_only(request.peer.certificate.is_read_only);
   set_peer(request.peer, session.record);
-  session.record.set_supports_suspension(open.supports_suspension());
   session.record.set_timeout_ms(state_.context.options.session_timeout / 1ms);
   session.record.mutable_session()->set_timeout_ms(session.record.timeout_ms());
   session.are_open_files_known = true;
@@ -406,7 +405,7 @@ void SessionTable::check_silence(Session& session) {
                  quote_bytes(session.record.node_name()), session.record.process_id());
     session.record.mutable_session()->set_silent_revision(state_.get_next_revision());
     save_session(session, wire::Session::ACTIVE);
-    if (can_suspend(session)) start_suspension(session);
+    if (can_suspend()) start_suspension(session);
   }
 }
 

@@ -93,7 +93,7 @@ class SessionTable {
   void save_session(Session& session, wire::Session::State state);
 
   // In session_suspension.cc.
-  [[nodiscard]] bool can_suspend(const Session& session) const;
+  [[nodiscard]] bool can_suspend() const;
   // True while a truncation of the session could erase the writes of a lock's next holder.
   [[nodiscard]] bool must_keep_locks(const Session& session) const;
   void start_suspension(Session& session);

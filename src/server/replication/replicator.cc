@@ -190,10 +190,7 @@ class ReplicaTable {
 
   void start_due_scrubs() {
     const uint64_t count = context_.store.get_statistics().started_scrub_count;
-    // Version 0.2.0 may have left replicas that differ, so the end of the upgrade starts one too.
-    const bool has_format_3 = context_.map.is_enabled(kFormat3Feature);
-    const bool is_upgraded = !std::exchange(has_format_3_, has_format_3) && has_format_3;
-    if (std::exchange(started_scrub_count_, count) == count && !is_upgraded) return;
+    if (std::exchange(started_scrub_count_, count) == count) return;
     for (auto& [group, replica] : replicas_) {
       if (PrimaryReplica* primary = replica.get_primary_role()) primary->start_scrub();
     }
@@ -236,7 +233,6 @@ class ReplicaTable {
   DiskWatchdog disk_watchdog_{context_.failure_timeouts};
   Timer tick_timer_;
   uint64_t started_scrub_count_ = 0;
-  bool has_format_3_ = context_.map.is_enabled(kFormat3Feature);
 };
 
 class ReplicatorImplementation final : public Replicator {

@@ -33,12 +33,10 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   [[nodiscard]] ConnectionId get_id() const { return id_; }
   [[nodiscard]] const wire::ClientHello& get_hello() const { return hello_; }
   [[nodiscard]] SessionId get_session() const { return hello_.session(); }
-  [[nodiscard]] bool has_feature(FeatureSet feature) const { return (features_ & feature) != 0; }
   [[nodiscard]] State get_state() const { return state_; }
   [[nodiscard]] bool is_active() const { return state_ == State::kActive; }
 
   void set_hello(const wire::ClientHello& hello);
-  void set_features(FeatureSet features) { features_ = features; }
   void activate() { state_ = State::kActive; }
   // These discard the unsent responses.
   void suspend();
@@ -92,7 +90,6 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   wire::Envelope batch_;
   BufferList batch_payload_;
   uint64_t batch_bytes_ = 0;
-  FeatureSet features_ = 0;
   bool is_send_deferred_ = false;
   TimerId delayed_send_ = 0;
 

@@ -88,7 +88,6 @@ void ClientTable::handle_message(ReceivedMessage message) {
   wire::ClientBatch& batch = *message.header.mutable_client_batch();
   if (batch.has_hello()) {
     connection->set_hello(batch.hello());
-    connection->set_features(message.features);
     activate_if_ready(*connection);
   }
   const bool is_suspended = connection->get_state() == State::kSuspended;

@@ -24,7 +24,6 @@ void ContactRelay::send_relays() {
     return is_expired;
   });
   const std::set<TargetId> primaries = std::exchange(requested_primaries_, {});
-  if (!map_.is_enabled(kFormat3Feature)) return;
   for (const TargetId primary : primaries) {
     if (map_.targets.contains(primary) && !shares_group(primary)) send_relay(primary);
   }

@@ -12,7 +12,7 @@ void ClusterMap::apply_update(const wire::MapUpdate& update) {
   if (update.is_snapshot()) *this = {};
   revision = update.revision();
   thaw_revision = std::max(thaw_revision, update.thaw_revision());
-  enabled_features |= update.enabled_features();
+  scrub_generation = std::max(scrub_generation, update.scrub_generation());
   revoked_certificates.insert(update.revoked_certificates().begin(),
                               update.revoked_certificates().end());
   for (const auto& target : update.targets()) targets[target.id()] = target;
@@ -89,7 +89,7 @@ wire::MapUpdate ClusterMap::make_client_snapshot() const {
   wire::MapUpdate snapshot;
   snapshot.set_revision(revision);
   snapshot.set_is_snapshot(true);
-  snapshot.set_enabled_features(enabled_features);
+  snapshot.set_scrub_generation(scrub_generation);
   for (const auto& [id, target] : targets) *snapshot.add_targets() = target;
   for (const auto& [id, group] : groups) *snapshot.add_groups() = group;
   for (const auto& [id, set] : stripe_sets) *snapshot.add_stripe_sets() = set;

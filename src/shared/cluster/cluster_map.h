@@ -8,7 +8,6 @@
 #include "shared/common/stripe_reference.h"
 #include "shared/common/target_space.h"
 #include "shared/common/types.h"
-#include "shared/protocol/features.h"
 #include "shared/protocol/map.pb.h"
 
 namespace seamfs {
@@ -17,7 +16,7 @@ namespace seamfs {
 struct ClusterMap {
   Revision revision = 0;
   Revision thaw_revision = 0;
-  FeatureSet enabled_features = 0;
+  uint64_t scrub_generation = 0;
   std::map<TargetId, wire::Target> targets;
   std::map<GroupId, wire::Group> groups;  // IDs are 0 to size() - 1.
   std::map<StripeSetId, wire::StripeSet> stripe_sets;
@@ -42,10 +41,6 @@ struct ClusterMap {
   // Hashes the targets, groups and stripe sets, except the commit points, which change unpublished.
   [[nodiscard]] uint64_t hash_placement() const;
 
-  // True if every manager and server supports `feature`, now and from now on.
-  [[nodiscard]] bool is_enabled(FeatureSet feature) const {
-    return (enabled_features & feature) == feature;
-  }
   [[nodiscard]] bool is_writable_session(SessionId id) const {
     const auto session = sessions.find(id);
     return session != sessions.end() && !session->second.is_read_only();

@@ -5,7 +5,7 @@
 namespace seamfs {
 
 // A manager's greeting answers no request. Its `request_id` is the installation ID (M12).
-inline constexpr uint64_t kUnknownInstallationId = 0;  // From a manager of version 0.2.0.
+inline constexpr uint64_t kUnknownInstallationId = 0;  // No manager has greeted yet.
 inline constexpr uint64_t kPendingInstallationId = 1;  // The store has no revision key yet.
 
 // The result does not disclose `revision_key`, with which a client could sign layouts.

@@ -8,11 +8,12 @@ namespace seamfs {
 // A bit keeps its meaning forever. docs/internals/transport.md says how to add one.
 using FeatureSet = uint64_t;
 
-// The messages and stored formats that 0.3.0 adds.
+// The messages and stored formats of release 0.3.0, and those of 0.4.0.
 inline constexpr FeatureSet kFormat3Feature = 1;
+inline constexpr FeatureSet kFormat4Feature = 2;
 
-inline constexpr FeatureSet kSupportedFeatures = kFormat3Feature;
-inline constexpr FeatureSet kRequiredFeatures = 0;
+inline constexpr FeatureSet kSupportedFeatures = kFormat3Feature | kFormat4Feature;
+inline constexpr FeatureSet kRequiredFeatures = kFormat3Feature | kFormat4Feature;
 
 // What a node states in its greeting.
 struct FeatureOffer {

@@ -22,11 +22,15 @@ static_assert(sizeof(EncodedGreeting) == 32);
 
 Status check_features(const FeatureOffer& own, const FeatureOffer& peer) {
   if (const FeatureSet missing = own.required & ~peer.supported; missing != 0) {
-    return make_error(EPROTO, "the peer lacks protocol features {:#x}: upgrade the peer", missing);
+    return make_error(
+        EPROTO, "the peer runs an older release, without protocol features {:#x}: upgrade the peer",
+        missing);
   }
   if (const FeatureSet missing = peer.required & ~own.supported; missing != 0) {
-    return make_error(EPROTO, "the peer requires protocol features {:#x}: upgrade this node",
-                      missing);
+    return make_error(
+        EPROTO,
+        "the peer runs a newer release and requires protocol features {:#x}: upgrade this node",
+        missing);
   }
   return {};
 }

@@ -202,7 +202,7 @@ Health assess_health(const wire::ClusterStatus& status) {
   health.has_differing_replicas = !status.inconsistent_inodes().empty();
   assess_losses(status, health);
   assess_stripes(status, health);
-  assess_maintenance(map.is_enabled(kFormat3Feature), health);
+  assess_maintenance(health);
   if (inactive_count > 0 && status.waiting_groups().empty()) {
     health.problems.push_back(fmt::format("{} groups do not serve, so reads and writes wait. {}",
                                           inactive_count, describe_inactive_groups(map)));

@@ -97,15 +97,14 @@ Status check_safe_to_stop(const Health& health, const std::string& failure_domai
       "not safe to stop: some data may lack its full redundancy; `seamfs status` has the cause");
 }
 
-void assess_maintenance(bool records_removals, Health& health) {
+void assess_maintenance(Health& health) {
   for (const auto& [id, server] : health.servers) {
     const wire::Target& entry = server.get_entry();
     const bool is_retired = std::ranges::all_of(server.disks, [](const DiskHealth& disk) {
       return disk.target.is_draining() || disk.target.is_removed();
     });
     if (server.state == "out" && !is_retired) {
-      auto& messages = records_removals ? health.warnings : health.notes;
-      messages.push_back(
+      health.warnings.push_back(
           fmt::format("server-{0} ({1}) has been down for longer than the replacement timeout. "
                       "Read its log and "
                       "restart it, or retire it with `seamfs remove-server ADMIN_FILE {0}`.",

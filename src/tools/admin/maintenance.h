@@ -18,7 +18,6 @@ Result<bool> is_drain_complete(const Health& health, const std::set<TargetId>& t
 Status check_safe_to_stop(const Health& health, const std::string& failure_domain);
 
 // Reports servers that are dead or in maintenance, and drains that cannot complete.
-// Without `records_removals`, as under a manager of 0.2.0, any replaced server may be retired.
-void assess_maintenance(bool records_removals, Health& health);
+void assess_maintenance(Health& health);
 
 }  // namespace seamfs

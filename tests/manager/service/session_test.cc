@@ -42,20 +42,27 @@ TEST_F(SessionTest, OverdueSessionAwaitsItsFencesAcrossFailover) {
   servers[4]->reports_fences = false;
   wire::ManagerRequest report;
   report.mutable_session_report()->add_overdue_sessions(client->session);
-  for (const size_t reporter : {1, 2}) {
-    EXPECT_EQ(get_session_state(), wire::Session::ACTIVE) << "one server's report ends no session";
-    for (int report_count = 0; report_count < 30; ++report_count) {
-      servers[reporter]->send_notification(report);
+  const auto get_session = [&] { return servers[0]->map.sessions.at(client->session); };
+  std::vector<size_t> reporters;
+  const auto send_reports = [&](int report_count) {
+    for (; report_count > 0; --report_count) {
+      for (const size_t reporter : reporters) servers[reporter]->send_notification(report);
       simulation.run_for(500ms);
     }
+  };
+  for (const size_t reporter : {0, 1, 2, 3}) {
+    EXPECT_EQ(get_session().suspension_revision(), 0) << "half of the servers suspend no session";
+    reporters.push_back(reporter);
+    send_reports(30);
   }
-  ASSERT_EQ(get_session_state(), wire::Session::EXPIRING);
+  ASSERT_NE(get_session().suspension_revision(), 0);
   restart_leader();
-  simulation.run_for(20s);
-  EXPECT_EQ(get_session_state(), wire::Session::EXPIRING);
-  EXPECT_EQ(client->last_error_code, ESHUTDOWN);
+  send_reports(40);
+  EXPECT_NE(get_session().suspension_revision(), 0);
+  EXPECT_FALSE(get_session().is_suspended());
   servers[4]->reports_fences = true;
-  EXPECT_TRUE(wait_for_state(wire::Session::ENDED));
+  send_reports(20);
+  EXPECT_TRUE(get_session().is_suspended());
 }
 
 TEST_F(SessionTest, LateConflictReportSparesClientThatHasReturned) {

@@ -101,10 +101,12 @@ void TestPeer::send_periodic_requests() {
 void TestPeer::report_fences() {
   if (!heartbeat || !reports_fences) return;
   for (const auto& [session_id, entry] : map.sessions) {
-    if (entry.state() != wire::Session::EXPIRING) continue;
+    if (entry.state() != wire::Session::EXPIRING && entry.suspension_revision() == 0) continue;
     wire::ManagerRequest request;
     wire::SessionReport::Fence& fence = *request.mutable_session_report()->add_fences();
     fence.set_session(session_id);
+    if (entry.state() != wire::Session::EXPIRING)
+      fence.set_suspension_revision(entry.suspension_revision());
     for (const auto& [id, group] : map.groups) {
       if (group.primary() == heartbeat->server()) fence.add_groups(id);
     }

@@ -41,7 +41,6 @@ void ReplicatedCluster::Process::handle_close(ConnectionId connection, const Err
 ReplicatedCluster::ReplicatedCluster(const Options& options)
     : simulation(options.seed, options.network), options_(options) {
   spdlog::set_level(simulation.is_tracing() ? spdlog::level::info : spdlog::level::off);
-  map_.enabled_features = kFormat3Feature;
   for (ServerId server = 0; server < options.server_count; ++server) {
     servers_.emplace_back(simulation.get_random().generate());
     start_server(server);

@@ -57,14 +57,16 @@ TEST_F(ReadTest, PollingReaderIsPacedAndOthersAreNot) {
   EXPECT_EQ(first.callbacks.size(), callback_count + 1);
 }
 
-TEST_F(ReadTest, ReadAheadLeasesOnlyWrittenUncontendedBytes) {
+TEST_F(ReadTest, ReadLeasesOnlyWrittenUncontendedBytes) {
   first.save(0, "abc");
   first.save(10, "def");
   first.acquire({10, 13});
-  const uint64_t read = second.send(make_read_request({0, 100}, wire::ReadRequest::READ_AHEAD));
-  EXPECT_EQ(second.get_bytes(read), "abc");
+  wire::DataRequest request = make_read_request({0, 100});
+  request.mutable_read()->set_is_lease_requested(true);
+  const uint64_t read = second.send(std::move(request));
+  first.reply_to_callback(0);
+  EXPECT_EQ(second.get_bytes(read), "abcdef");
   EXPECT_EQ(second.get_windows(read), (Windows{{0, 3}}));
-  EXPECT_TRUE(first.callbacks.empty());
   EXPECT_EQ(second.get_error(second.flush(0, "x")), ENOLCK);
 
   const uint64_t write_lease = first.acquire({0, 1});

@@ -29,7 +29,8 @@ class LibsslPeer {
   }
 
   bool exchange_greetings(char version = kProtocolVersion, bool encrypt_payload = true) {
-    const std::array<char, 32> greeting{'S', 'E', 'A', 'M', 'F', version, 1, encrypt_payload, 0};
+    std::array<char, 32> greeting{'S', 'E', 'A', 'M', 'F', version, 1, encrypt_payload, 0};
+    greeting[16] = kSupportedFeatures;
     return read_bytes(greeting.size()) && write_bytes(std::as_bytes(std::span(greeting)));
   }
   bool write_bytes(std::span<const std::byte> bytes) {
@@ -177,6 +178,27 @@ TEST_F(TlsTest, BothEndsLearnTheirCommonFeaturesOrTheMissingOnes) {
   TestNode newer = make_node(Role::kClient, {.supported = 0b1111, .required = 0b1001});
   newer.connect_to(address);
   EXPECT_THAT(newer.close_reasons.pop_value(), is_error(EPROTO, "0x8: upgrade the peer"));
+}
+
+// These are the greetings of releases 0.2.0 and 0.3.0.
+TEST_F(TlsTest, OlderReleaseIsRefusedInBothDirections) {
+  for (const FeatureSet supported : {FeatureSet{0}, kFormat3Feature}) {
+    const auto make_older_options = [&](Role role) {
+      TransportOptions options = make_options(role);
+      options.features = {.supported = supported, .required = 0};
+      return options;
+    };
+    TestNode current_server(make_options(Role::kServer));
+    TestNode older_client(make_older_options(Role::kClient));
+    older_client.connect_to(current_server.start_listening());
+    EXPECT_THAT(older_client.close_reasons.pop_value(), is_error(EPROTO, "upgrade this node"));
+
+    TestNode older_server(make_older_options(Role::kServer));
+    TestNode current_client(make_options(Role::kClient));
+    current_client.connect_to(older_server.start_listening());
+    EXPECT_THAT(current_client.close_reasons.pop_value(),
+                is_error(EPROTO, "runs an older release"));
+  }
 }
 
 TEST_F(TlsTest, OverridesSystemDefaultsThatWouldBreakTheRecordLayer) {

@@ -58,12 +58,6 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
   options_.manager.cluster_id = "simulation";
   options_.manager.initial_server_count = options_.server_count;
   get_fabric().set_observer([this](const MessageView& message) { observe_message(message); });
-  for (size_t index = 0;
-       index < std::max({kManagerCount, options_.server_count, options_.client_count}); ++index) {
-    for (const auto get_name : {get_manager_name, get_server_name, get_client_name}) {
-      get_fabric().set_features(get_name(index), options_.initial_features);
-    }
-  }
   for (size_t index = 0; index < kManagerCount; ++index) start_manager(index);
   for (size_t index = 0; index < options_.server_count; ++index) start_server(index);
 }
@@ -92,7 +86,6 @@ void SimulatedCluster::start_manager(size_t index) {
   ManagerOptions options = options_.manager;
   options.index = index;
   options.listen_address = get_manager_name(index);
-  options.supported_features = get_fabric().get_features(options.listen_address);
   process.node = &add_process_node(options.listen_address, Role::kManager);
   Runtime& runtime = process.node->get_runtime();
   process.store = metadata_.create_store(runtime, index);
@@ -246,8 +239,7 @@ void SimulatedCluster::observe_message(const MessageView& message) {
     }
     if (update.revision() > map_.revision) {
       map_.apply_update(update);
-      if (!update.targets().empty() || !update.groups().empty() || !update.stripe_sets().empty() ||
-          update.enabled_features() != 0) {
+      if (!update.targets().empty() || !update.groups().empty() || !update.stripe_sets().empty()) {
         placements_[map_.hash_placement()] = map_.make_client_snapshot();
       }
     }

@@ -33,8 +33,6 @@ struct ClusterOptions {
   ServerOptions server;
   ClientOptions client;
   SimulatedDiskOptions disk;
-  // Of the initial managers, servers and clients. Fabric::set_features() upgrades one.
-  FeatureSet initial_features = kSupportedFeatures;
 };
 
 // Node names, which are also their addresses.

@@ -249,7 +249,6 @@ void Fabric::dispatch_packet(const EndpointHandle& receiver, Packet packet) {
   }
   ReceivedMessage message{receiver->id, sender->network->role_, std::move(packet.header),
                           std::move(packet.payload)};
-  message.features = network.features_ & sender->network->features_;
   network.runtime_.run_exclusive([&] { handler->handle_message(std::move(message)); });
 }
 

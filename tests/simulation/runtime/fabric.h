@@ -83,13 +83,6 @@ class Fabric {
   // Removes the filter and lets the held messages proceed.
   void release_messages(HoldId hold);
 
-  // Nodes of this name that start later state `features` in their greetings.
-  void set_features(const std::string& name, FeatureSet features) { features_[name] = features; }
-  [[nodiscard]] FeatureSet get_features(const std::string& name) const {
-    const auto entry = features_.find(name);
-    return entry == features_.end() ? kSupportedFeatures : entry->second;
-  }
-
   // `observer` sees each message when it is sent.
   void set_observer(std::function<void(const MessageView&)> observer) {
     observer_ = std::move(observer);
@@ -163,7 +156,6 @@ class Fabric {
   EventLoop& loop_;
   NetworkOptions options_;
   absl::flat_hash_map<std::string, Listener> listeners_;  // By address.
-  std::map<std::string, FeatureSet> features_;
   // By node name: those of its newest process.
   absl::flat_hash_map<std::string, std::vector<SimulatedNetwork*>> newest_networks_;
   absl::btree_set<std::pair<std::string, std::string>> blocked_directions_;

@@ -41,7 +41,6 @@ class SimulatedNetwork : public Network, public ReceiveProgressSource {
   std::string name_;
   Role role_;
   std::optional<PeerIdentity> identity_;
-  FeatureSet features_ = fabric_.get_features(name_);
   bool is_powered_off_ = false;
   ConnectionId next_connection_ = 1;
   absl::btree_map<ConnectionId, Fabric::EndpointHandle> endpoints_;  // The open ones.

@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "shared/protocol/features.h"
-
 namespace seamfs {
 namespace {
 
@@ -33,13 +31,10 @@ TEST(MaintenanceTest, DrainOfAReplacedDiskIsRefusedWhileStripesAreLost) {
   EXPECT_TRUE(check_drain(health, {0}));
 }
 
-TEST(MaintenanceTest, ReplacedServerIsAWarningOnlyAfterTheUpgrade) {
+TEST(MaintenanceTest, ReplacedServerIsAWarning) {
   wire::ClusterStatus status;
   status.mutable_map()->add_targets()->set_is_out(true);
   const auto has_message = testing::Contains(testing::HasSubstr("retire it"));
-  EXPECT_THAT(assess_health(status).warnings, testing::IsEmpty());
-  EXPECT_THAT(assess_health(status).notes, has_message);
-  status.mutable_map()->set_enabled_features(kFormat3Feature);
   EXPECT_THAT(assess_health(status).warnings, has_message);
 }
 

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "client/data/extent_listing.h"
-#include "shared/protocol/features.h"
 
 namespace seamfs::client {
 namespace {
@@ -86,8 +85,6 @@ void HoleCache::observe_read(ByteRange range, const ReadResult& result) {
   const uint64_t offset = holes.get_bounds().begin;
   const bool needs_tail_lease = end < range.end;
   if (needs_tail_lease) {
-    // A server of format 2 would extend the file without a revoke.
-    if (!context_.router.get_map().is_enabled(kFormat3Feature)) return;
     if (snapshot_ && snapshot_->has_tail_lease && snapshot_->offset <= offset) return;
   } else if (!is_leased(holes, leases_.get_grant_count()) || (snapshot_ && has_holes(holes))) {
     return;  // In the second case only a renewal was missing.

@@ -133,12 +133,11 @@ void BatchSender::send_stripe(const FileLayout& layout, Flushes flushes) {
 // Sends one request to each group.
 void BatchSender::send_references(const FileLayout& layout, Flushes flushes,
                                   const stripe::WrittenStripe& written) {
-  const size_t max_count =
-      session_.get_map().is_enabled(kFormat3Feature) ? kMaxChunksPerMutation : 1;
   std::map<GroupId, Flushes> flushes_by_group;
   for (ChunkFlush& flush : flushes) {
     Flushes& part = flushes_by_group[layout.get_group(flush.extents.front().offset)];
-    if (part.size() == max_count) commit_references(layout, std::exchange(part, {}), written);
+    if (part.size() == kMaxChunksPerMutation)
+      commit_references(layout, std::exchange(part, {}), written);
     part.push_back(std::move(flush));
   }
   for (auto& [group, part] : flushes_by_group) commit_references(layout, std::move(part), written);

@@ -33,7 +33,6 @@ bool has_same_references(const ExtentList& left, const ExtentList& right) {
 }  // namespace
 
 void PrefetchCache::prefetch_range(ByteRange range) {
-  if (!context_.router.get_map().is_enabled(kFormat3Feature)) return;
   const TimePoint use_time = context_.runtime.get_time() + kLookupLeaseDuration / 2;
   range = range.intersect(kWholeFile);
   while (!range.empty()) {

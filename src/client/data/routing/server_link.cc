@@ -177,9 +177,7 @@ void ServerLink::handle_close(ConnectionId /*connection*/, const Error& reason) 
 
 void ServerLink::add_request(wire::DataRequest request) {
   wire::ClientBatch* batch = batch_.mutable_client_batch();
-  if (!session_.get_map().is_enabled(kFormat3Feature) || !try_add_to_lookup(request, *batch)) {
-    *batch->add_requests() = std::move(request);
-  }
+  if (!try_add_to_lookup(request, *batch)) *batch->add_requests() = std::move(request);
   if (payload_bytes_ >= kMaxBatchPayloadBytes || batch->requests_size() >= kMaxBatchRequestCount) {
     send_batch();
   }

@@ -22,7 +22,6 @@ wire::AuditEvent append_audit_event(ControlState& state, const AuditedAction& ac
   event.set_path(action.path);
   event.set_detail(action.detail);
   spdlog::info("audit: {}", describe_audit_event(event));
-  if (!state.map.is_enabled(kFormat3Feature)) return event;
 
   event.set_id(state.head.last_event() + 1);
   state.head.set_last_event(event.id());

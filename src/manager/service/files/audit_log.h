@@ -13,7 +13,7 @@ struct AuditedAction {
   std::string detail;
 };
 
-// Returns the event. It is only logged, and has no ID, until format 3 is enabled.
+// Returns the event.
 wire::AuditEvent append_audit_event(ControlState& state, const AuditedAction& action);
 // Records `request`, which has succeeded, if it is one of an operator's changes.
 void audit_admin_request(ControlState& state, const wire::ManagerRequest& request);

@@ -123,7 +123,8 @@ Result<wire::NamespaceReply> DirectoryTree::look_up(const wire::NamespaceRequest
   auto entry = find_entry(request.inode(), request.name());
   SEAMFS_RETURN_IF_ERROR(entry);
   if (!entry->target) return make_missing_entry_error(request);
-  if (entry->target->name().empty() && state_.map.is_enabled(kFormat3Feature)) {
+  // Formats 1 and 2 stored no name in the inode.
+  if (entry->target->name().empty()) {
     entry->target->set_directory(request.inode());
     entry->target->set_name(request.name());
     inodes_.save_inode(*entry->target);
@@ -404,11 +405,8 @@ Status DirectoryTree::check_outside_subtree(InodeRecord directory, InodeId ances
 
 void DirectoryTree::link_entry(InodeRecord& directory, const std::string& name,
                                InodeRecord& child) {
-  // A manager of format 2 would not update these.
-  if (state_.map.is_enabled(kFormat3Feature)) {
-    child.set_directory(directory.inode().id());
-    child.set_name(name);
-  }
+  child.set_directory(directory.inode().id());
+  child.set_name(name);
   child.clear_link_time_ns();  // It equals the change time.
   inodes_.save_inode(child);
   const wire::Inode& inode = child.inode();

@@ -120,7 +120,7 @@ metadata::InodeRecord InodeTable::allocate_inode(uint32_t mode) {
   metadata::InodeRecord record = make_inode(id, mode, state_.context.runtime.get_wall_time_ns());
   if (S_ISREG(mode)) {
     issue_layout(plan_file_layout(state_.map, state_.context.options.stripes, id,
-                                  state_.get_next_revision(), features_.can_issue_spans()),
+                                  state_.get_next_revision(), /*allows_spans=*/true),
                  *record.mutable_inode());
   }
   return record;

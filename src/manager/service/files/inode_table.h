@@ -3,7 +3,6 @@
 #include <deque>
 
 #include "manager/service/control_state.h"
-#include "manager/service/feature_table.h"
 #include "manager/service/session_table.h"
 #include "shared/cluster/file_layout.h"
 
@@ -27,8 +26,8 @@ Status check_unprotected(const metadata::InodeRecord& record);
 // The life of inodes: allocation, storage, orphans and tombstones (M4).
 class InodeTable {
  public:
-  InodeTable(ControlState& state, const SessionTable& sessions, const FeatureTable& features)
-      : state_(state), sessions_(sessions), features_(features) {}
+  InodeTable(ControlState& state, const SessionTable& sessions)
+      : state_(state), sessions_(sessions) {}
 
   void load_orphan(const metadata::OrphanRecord& record);
   void load_tombstones(const metadata::TombstoneRecord& record);
@@ -61,7 +60,6 @@ class InodeTable {
 
   ControlState& state_;
   const SessionTable& sessions_;
-  const FeatureTable& features_;
   std::deque<Orphan> orphans_;  // By check_time.
 };
 

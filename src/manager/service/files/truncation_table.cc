@@ -16,18 +16,6 @@ constexpr int kMaxCallersPerTruncation = 1000;
 constexpr size_t kMaxOperationsPerBatch = 2000;
 constexpr size_t kMaxFrozenPartsPerBatch = 16'384;  // About 40 bytes each.
 
-// Servers of 0.2.0 know no suspension, so an expiring session cannot keep its locks until its
-// truncation ends (L12). The next holder could write under a lease that is not revoked yet.
-bool must_cancel_truncation(const metadata::TruncationRecord& record, const ClusterMap& map,
-                            const SessionTable& sessions) {
-  const auto is_active = [&](const auto& caller) {
-    return sessions.check_active(caller.session()).has_value();
-  };
-  return !map.is_enabled(kFormat3Feature) &&
-         record.truncation().phase() == wire::Truncation::FREEZING &&
-         std::ranges::none_of(record.callers(), is_active) && SEAMFS_RULE("L12.cancel");
-}
-
 }  // namespace
 
 void TruncationTable::load_truncation(const metadata::TruncationRecord& record) {
@@ -112,9 +100,6 @@ void TruncationTable::advance_truncations() {
     } else if (state_.map.is_deleted(inode)) {
       SEAMFS_COVER("manager.truncation_of_deleted_file");
       finish_truncation(file, make_error(ESTALE, "inode={} was deleted", inode));
-    } else if (must_cancel_truncation(*file.running, state_.map, sessions_)) {
-      finish_truncation(
-          file, make_error(ESHUTDOWN, "the session that truncates inode={} has ended", inode));
     } else if (is_phase_complete(file)) {
       const wire::Truncation& truncation = file.running->truncation();
       if (file.running->has_is_sealed()) {
@@ -183,8 +168,7 @@ void TruncationTable::start_truncation(InodeId inode, File& file) {
   truncation.set_inode(inode);
   truncation.set_start_revision(state_.get_next_revision());
   *truncation.mutable_layout() = attributes.layout();
-  const bool needs_freeze = !truncation.is_grow_only() || running.has_is_sealed() ||
-                            !state_.map.is_enabled(kFormat3Feature);
+  const bool needs_freeze = !truncation.is_grow_only() || running.has_is_sealed();
   file.running = std::move(running);
   set_phase(file, needs_freeze ? wire::Truncation::FREEZING : wire::Truncation::APPLYING);
 }
@@ -213,7 +197,7 @@ void TruncationTable::record_start(const QueuedCall& call, const std::string& pa
 size_t TruncationTable::start_applying(File& file) {
   wire::Truncation& truncation = *file.running->mutable_truncation();
   // The change of a single group is atomic.
-  if (file.frozen_parts.size() > 1 && state_.map.is_enabled(kFormat3Feature)) {
+  if (file.frozen_parts.size() > 1) {
     for (const auto& [group, part] : file.frozen_parts) *truncation.add_frozen_parts() = part;
     truncation.set_apply_revision(state_.get_next_revision());
   }

@@ -173,7 +173,7 @@ void recover_map(const DiskInventory& inventory, const MetadataImage& image, Rev
     const wire::SavedState& state = entry.description.state();
     if (state.revision_key() == image.head.revision_key()) {
       merge_tombstones(state.map(), image, map);
-      map.enabled_features |= state.map().enabled_features();
+      map.scrub_generation = std::max(map.scrub_generation, state.map().scrub_generation());
       map.revoked_certificates.insert(state.map().revoked_certificates().begin(),
                                       state.map().revoked_certificates().end());
     }

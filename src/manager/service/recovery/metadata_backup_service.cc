@@ -48,9 +48,7 @@ void MetadataBackupService::record_heartbeat(const wire::ServerHeartbeat& heartb
         !target->second.is_up()) {
       continue;
     }
-    durable_revision = std::max(durable_revision, report.has_durable_seen_revision()
-                                                      ? report.durable_seen_revision()
-                                                      : heartbeat.newest_seen_revision());
+    durable_revision = std::max(durable_revision, report.durable_seen_revision());
   }
   record_seen_revision(heartbeat.server(), heartbeat.newest_seen_revision(), durable_revision);
 }
@@ -103,10 +101,8 @@ void MetadataBackupService::start_scan_if_needed() {
 void MetadataBackupService::handle_progress(TargetId target,
                                             const Result<BackupWriter::Progress>& progress) {
   if (!progress) return record_failure(target, progress.error());
-  // A server of format 2 takes no notice of the revision of an unfinished backup.
-  const Revision revision =
-      state_.map.is_enabled(kFormat3Feature) ? progress->revision : progress->consistent_revision;
-  record_seen_revision(get_server_id(target), revision, /*durable_revision=*/revision);
+  record_seen_revision(get_server_id(target), progress->revision,
+                       /*durable_revision=*/progress->revision);
   if (progress->consistent_revision == 0) return;
   failures_.erase(target);
   saved_revision_ = std::max(saved_revision_, progress->consistent_revision);

@@ -37,7 +37,7 @@ void recover_stripe_sets(const DiskInventory& inventory, metadata::Head& head, C
     set.set_max_width(std::max(set.max_width(), width));
     set.set_id(id);
     set.set_epoch(head.revision());
-    assign_cleaner_sessions(map, head, set);
+    assign_cleaner_sessions(head, set);
   }
 }
 

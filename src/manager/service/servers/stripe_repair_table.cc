@@ -112,8 +112,8 @@ void StripeRepairTable::update_maintenance_fields(const wire::RepairProgress& pr
   const bool is_reclaiming =
       progress.is_reclaiming() &&
       (old_set.is_reclaiming() || std::ranges::any_of(old_set.members(), is_half_full));
+  // Format 2 stored no session for each member.
   const bool needs_sessions =
-      state_.map.is_enabled(kFormat3Feature) &&
       std::ranges::count(old_set.members(), 0U, &Member::cleaner_session) > 0;
   // A coordinator reports no lost stripe before the end of its first pass.
   wire::LostStripes pending_loss = old_set.pending_loss();

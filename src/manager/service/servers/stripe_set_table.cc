@@ -19,21 +19,18 @@ void StripeSetTable::update_sets(const SpaceTable& space) {
   }
 }
 
-void assign_cleaner_sessions(const ClusterMap& map, metadata::Head& head, wire::StripeSet& set) {
+void assign_cleaner_sessions(metadata::Head& head, wire::StripeSet& set) {
   const auto allocate_session = [&head] {
     head.set_last_session(head.last_session() + 1);
     return head.last_session();
   };
   set.set_cleaner_session(allocate_session());
-  // A manager of format 2 would keep a member's session across its restart.
-  for (auto& member : *set.mutable_members()) {
-    member.set_cleaner_session(map.is_enabled(kFormat3Feature) ? allocate_session() : 0);
-  }
+  for (auto& member : *set.mutable_members()) member.set_cleaner_session(allocate_session());
 }
 
 void save_stripe_set(ControlState& state, wire::StripeSet set) {
   if (set.epoch() == state.get_next_revision()) {
-    assign_cleaner_sessions(state.map, state.head, set);
+    assign_cleaner_sessions(state.head, set);
   }
   for (auto& member : *set.mutable_members()) {
     if (member.disk_id() == 0) member.set_disk_id(state.map.targets.at(member.target()).disk_id());

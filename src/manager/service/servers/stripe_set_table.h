@@ -18,7 +18,7 @@ class StripeSetTable {
 };
 
 // Gives the coordinator and each member of `set` a session that was never used (S1).
-void assign_cleaner_sessions(const ClusterMap& map, metadata::Head& head, wire::StripeSet& set);
+void assign_cleaner_sessions(metadata::Head& head, wire::StripeSet& set);
 
 // Stores and publishes a new or changed set, with the fields that record its history.
 void save_stripe_set(ControlState& state, wire::StripeSet set);

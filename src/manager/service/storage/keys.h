@@ -12,10 +12,9 @@
 // The keys of the metadata store. Identifiers are fixed-width, so keys sort numerically.
 namespace seamfs::keys {
 
-// Format 2 only adds keys and fields, so a manager migrates format 1 by claiming a term.
-inline constexpr uint32_t kMinWrittenFormatVersion = 2;
-// FeatureTable raises the head to format 3.
-inline constexpr uint32_t kFormatVersion = 3;
+// Each format only adds keys and fields, so a manager migrates an earlier one by claiming a term.
+// A manager of an earlier release can claim none afterwards (U1).
+inline constexpr uint32_t kFormatVersion = 4;
 inline constexpr const char* kHead = kHeadKey;
 
 // A new leader loads all keys with this prefix.

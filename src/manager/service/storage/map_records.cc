@@ -29,7 +29,7 @@ ClusterMap read_map_records(const MetadataImage& image) {
   }
   for (const auto& seal : image.parse_records<wire::Seal>(keys::kSeal)) *update.add_seals() = seal;
   update.set_thaw_revision(image.head.thaw_revision());
-  update.set_enabled_features(image.head.enabled_features());
+  update.set_scrub_generation(image.head.scrub_generation());
   *update.mutable_revoked_certificates() = image.head.revoked_certificates();
   ClusterMap map;
   map.apply_update(update);
@@ -57,7 +57,7 @@ void write_map_records(const ClusterMap& map, MetadataImage& image) {
   for (const auto& [inode, seal] : map.seals)
     image.put_record(keys::make_key(keys::kSeal, inode), seal);
   image.head.set_thaw_revision(map.thaw_revision);
-  image.head.set_enabled_features(image.head.enabled_features() | map.enabled_features);
+  image.head.set_scrub_generation(std::max(image.head.scrub_generation(), map.scrub_generation));
   for (const uint64_t serial : map.revoked_certificates) {
     if (std::ranges::count(image.head.revoked_certificates(), serial) == 0) {
       image.head.add_revoked_certificates(serial);

@@ -20,7 +20,7 @@ void RecordScrubber::advance_scrub() {
 
 void RecordScrubber::start_scan_if_due() {
   Head& head = state_.head;
-  if (head.checksum_state() == Head::NO_RECORDS && state_.map.is_enabled(kFormat3Feature)) {
+  if (head.checksum_state() == Head::NO_RECORDS) {
     head.set_checksum_state(Head::NEW_RECORDS);
     state_.mark_changed();
   }

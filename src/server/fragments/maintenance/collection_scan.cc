@@ -124,8 +124,7 @@ void CollectionScan::add_page(StripePage page, const MemberTable& members, TimeP
     suspect_cursor_ = page.next_key;
     return;
   }
-  const int listed_bucket_count =
-      members.has_format3 ? std::popcount(~sweep_skipped_buckets_) : int{kBucketCount};
+  const int listed_bucket_count = std::popcount(~sweep_skipped_buckets_);
   stripe_count_ += page.stripes.size() * kBucketCount / listed_bucket_count;
   const uint64_t skipped_buckets = get_skipped_buckets();
   for (ListedStripe& stripe : page.stripes) {

@@ -99,9 +99,7 @@ void CropReporter::send_report(const wire::StripeSet& set, InodeId inode, const 
   }
   client_.submit(set.coordinator(), std::move(request),
                  [this, id = set.id()](const Result<stripe::FragmentReply>& reply) {
-                   // A coordinator of format 2 knows no reports.
-                   if (!reply && context_.map.is_enabled(kFormat3Feature))
-                     sets_[id].coordinator = {};
+                   if (!reply) sets_[id].coordinator = {};
                  });
 }
 

@@ -43,7 +43,6 @@ void InlineConverter::run_periodic_work() {
 }
 
 const wire::StripeSet* InlineConverter::find_writable_set() const {
-  if (!context_.map.is_enabled(kFormat3Feature)) return nullptr;
   const wire::StripeSet* writable_set = nullptr;
   for (const auto& [id, set] : context_.map.stripe_sets) {
     if (set.repaired_epoch() != set.epoch()) return nullptr;

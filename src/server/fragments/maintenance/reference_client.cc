@@ -119,7 +119,6 @@ void ReferenceClient::close_stripe(const ListedStripe& stripe, Callback<LiveExte
     ExtentList extents = stripe::list_references(fetched->manifest, address.set, address.stripe);
     LiveExtents live{.layout = layout, .liveness = {.total_bytes = count_bytes(extents)}};
     live.liveness.may_have_lost_references =
-        !map_.is_enabled(kFormat3Feature) ||
         std::ranges::any_of(extents, [&](const Extent& extent) {
           return may_have_lost_reference(map_, layout, extent.offset, fetched->manifest.revision());
         });
@@ -245,7 +244,6 @@ void ReferenceClient::send_to_groups(Receivers receivers, wire::FragmentRequest 
   std::map<uint64_t, ExtentList> chunks;
   for (const Extent& extent : extents) chunks[get_chunk_index(extent.offset)].push_back(extent);
   const auto join = std::make_shared<Join>(std::move(callback));
-  request.set_accepts_pages(true);
   for (auto& [index, chunk] : chunks) {
     const wire::Group& group = map_.groups.at(layout.get_group(chunk.front().offset));
     if (request.has_close()) {

@@ -17,8 +17,7 @@ struct LiveExtents {
 };
 
 // Returns the holders of `group` that must confirm its primary's answer before a stripe is deleted,
-// because version 0.2.0 may have left the primary without a chunk. That version answers a Close
-// only as a primary.
+// because version 0.2.0 may have left the primary without a chunk.
 std::vector<TargetId> list_backups(const ClusterMap& map, const wire::Group& group);
 
 // A member's requests to the groups that refer to its set's stripes. Callbacks run after

@@ -71,18 +71,14 @@ void search_references(stripe::FragmentClient& client, const ClusterMap& map,
                        const ListedStripe& stripe, Callback<LiveExtents> callback) {
   const auto search = std::make_shared<Search>(client, std::move(callback));
   wire::FragmentRequest request = stripe::make_fragment_request(stripe.address, 0);
-  request.set_accepts_pages(true);
   // The writer's revision is below the epoch that followed the stripe's.
   request.mutable_close()->set_stripe_revision(map.revision);
-  const bool has_format3 = map.is_enabled(kFormat3Feature);
-  search->result->liveness.may_have_lost_references = !has_format3;
   for (const auto& [id, group] : map.groups) {
     search->result->liveness.may_have_lost_references |=
         may_have_lost_references(map, group, stripe) && SEAMFS_RULE("S5.search");
     request.mutable_close()->set_group(id);
     request.mutable_close()->set_group_epoch(group.epoch());
-    std::vector<TargetId> targets =
-        has_format3 ? list_backups(map, group) : std::vector<TargetId>();
+    std::vector<TargetId> targets = list_backups(map, group);
     targets.push_back(group.primary());
     for (const TargetId target : targets) {
       ++search->unfinished_count;

@@ -23,8 +23,7 @@ class PageListing : public std::enable_shared_from_this<PageListing> {
         members_(std::move(members)),
         range_(range),
         callback_(std::move(callback)),
-        awaits_digests_(range.skips_complete_buckets && members_.has_format3 &&
-                        !members_.has_new_domains) {}
+        awaits_digests_(range.skips_complete_buckets && !members_.has_new_domains) {}
 
   void advance_listing() {
     if (!status_) return callback_(std::unexpected(status_.error()));
@@ -124,7 +123,6 @@ class PageListing : public std::enable_shared_from_this<PageListing> {
 MemberTable::MemberTable(const ClusterMap& map, const wire::StripeSet& entry)
     : set(entry.id()),
       epoch(entry.epoch()),
-      has_format3(map.is_enabled(kFormat3Feature)),
       has_lost_disks(entry.has_accepted_loss() || has_more_losses_than_parity(map, entry)),
       min_fragment_bytes(std::max(entry.min_fragment_bytes(), 1U)) {
   std::map<std::string_view, size_t> domains;

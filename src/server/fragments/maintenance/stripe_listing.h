@@ -56,7 +56,6 @@ struct MemberTable {
   uint64_t epoch = 0;
   std::map<TargetId, Member> running_members;
   size_t absent_domain_count = 0;      // With a member that is down and not out.
-  bool has_format3 = true;             // All members understand the requests of kFormat3Feature.
   bool has_new_domains = false;        // A member's failure domain differs from the last repair's.
   bool has_lost_disks = false;         // More than parity replaces, whether accepted or not.
   bool has_interrupted_drain = false;  // See is_drain_interrupted().

@@ -46,10 +46,8 @@ void StripeMaintainer::handle_map_change() {
   const bool is_changed = members.epoch != members_.epoch ||
                           members.absent_domain_count != members_.absent_domain_count ||
                           members.list_running_targets() != members_.list_running_targets();
-  const bool has_new_format = members.has_format3 && !members_.has_format3;
   members_ = std::move(members);
   const TimePoint now = context_.runtime.get_time();
-  if (has_new_format) repair_.request_pass(now);
   if (!is_changed) return;
   member_scope_.cancel_callbacks();
   watermarks_.clear();
@@ -93,7 +91,7 @@ void StripeMaintainer::handle_tick() {
 
 void StripeMaintainer::poll_members() {
   const TimePoint now = context_.runtime.get_time();
-  if (!members_.has_format3 || unanswered_poll_count_ > 0 ||
+  if (unanswered_poll_count_ > 0 ||
       (now < next_poll_time_ && has_polled_all_members() &&
        unpolled_task_count_ < kMaxUnpolledTasksPerMember * members_.running_members.size())) {
     return;
@@ -217,7 +215,6 @@ void StripeMaintainer::start_task(ScanState& state, StripeState task) {
 }
 
 TargetId StripeMaintainer::select_worker(const StripeState& task) const {
-  if (!members_.has_format3) return context_.target;
   // A rebuild loads its destination, so that is the least busy of several draws, and the worker.
   std::vector<TargetId> targets;
   while (task.goal != wire::MaintenanceTask::COLLECT && targets.size() < kDestinationDrawCount) {
@@ -238,7 +235,7 @@ TargetId StripeMaintainer::select_worker(const StripeState& task) const {
 void StripeMaintainer::report_progress() {
   const TimePoint now = context_.runtime.get_time();
   wire::RepairProgress repair = repair_.get_progress();
-  if (members_.has_format3 && !has_polled_all_members()) repair.set_is_complete(false);
+  if (!has_polled_all_members()) repair.set_is_complete(false);
   if (now < last_report_time_ + kReportInterval && repair.epoch() == last_report_.epoch() &&
       repair.is_complete() == last_report_.is_complete() &&
       collection_.is_reclaiming(now) == last_report_.is_reclaiming()) {

@@ -176,7 +176,7 @@ class StripePlanner {
   }
 
   [[nodiscard]] StripeAction plan_duplicate_deletion() const {
-    if (!is_complete() || !members_.has_format3) return {kKeep};
+    if (!is_complete()) return {kKeep};
     for (const ListedFragment& fragment : stripe_.fragments) {
       const TargetId kept_holder = kept_.find_fragment(fragment.index)->holder;
       if (kept_holder != fragment.holder)
@@ -210,7 +210,7 @@ class StripePlanner {
 
   // The source is then a duplicate on a fuller disk.
   StripeAction plan_move() {
-    if (!is_complete() || !members_.has_format3) return {kKeep};
+    if (!is_complete()) return {kKeep};
     if (state_.has_written || stripe_.fragments.size() > stripe_.get_width()) {
       return plan_duplicate_deletion();
     }

@@ -9,7 +9,7 @@ namespace seamfs::fragments {
 
 void FragmentStore::append(Mutation mutation, Task on_durable) {
   const GroupId group = mutation.group;
-  if (!mutation.extents.empty() && context_.map.is_enabled(kFormat3Feature)) {
+  if (!mutation.extents.empty()) {
     const Version version = get_group_version(group);
     if (version.sequence % 2 == 0) set_group_version(group, {version.epoch, version.sequence + 1});
   }

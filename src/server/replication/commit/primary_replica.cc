@@ -124,7 +124,6 @@ void PrimaryReplica::submit(Mutation mutation, Callback<void> callback) {
   mutation.sets_group_version = true;
   // A returned disk may undo a rewrite only if an accepted loss retains the old stripe (S5).
   mutation.keeps_data_version &=
-      context_.map.is_enabled(kFormat3Feature) &&
       state_.log.get_state().data_version.epoch < state_.group.loss().revision() &&
       SEAMFS_RULE("S6.data_version") && SEAMFS_RULE("S6.accepted_loss");
   if (mutation.kind == Mutation::Kind::kTruncate) {

@@ -24,12 +24,27 @@ std::string describe_copy(TargetId target, const wire::DigestPage& page, Listing
 void GroupScrubber::start_scrub() {
   wire::GroupScrubState scrub = state_.log.get_scrub_state();
   scrub.mutable_cursor()->Clear();
+  scrub.set_generation(std::max(scrub.generation(), context_.map.scrub_generation));
+  scrub.clear_has_skipped_replica();
   state_.log.set_scrub_state(scrub);
   step_.reset();
   timer_.cancel();
 }
 
+bool GroupScrubber::is_scrub_due() const {
+  const wire::GroupScrubState& scrub = state_.log.get_scrub_state();
+  if (scrub.generation() < context_.map.scrub_generation) return true;
+  // Version 0.2.0 may have left replicas that differ, so they are compared once all are present.
+  const auto is_streaming = [](const auto& entry) {
+    return entry.second.state == BackupState::State::kStreaming;
+  };
+  const auto& backups = backups_.get_backups();
+  return !scrub.has_compared_all_replicas() && !is_scrubbing() &&
+         std::ssize(backups) + 1 >= kReplicaCount && std::ranges::all_of(backups, is_streaming);
+}
+
 void GroupScrubber::resume_scrub() {
+  if (is_scrub_due()) start_scrub();
   if (is_scrubbing()) {
     if (!step_ && !timer_.is_pending()) start_step();
     return;
@@ -45,9 +60,7 @@ void GroupScrubber::resume_scrub() {
 }
 
 void GroupScrubber::send_state(const BackupState& backup) {
-  if (backup.state != BackupState::State::kStreaming || !context_.map.is_enabled(kFormat3Feature)) {
-    return;
-  }
+  if (backup.state != BackupState::State::kStreaming) return;
   wire::DigestRequest& request =
       *context_.channels.add_message(backup.route).mutable_digest_request();
   request.set_request_id(request_id_);
@@ -172,12 +185,22 @@ void GroupScrubber::finish_check() {
     spdlog::error("inode={} chunk={} {}", key.inode, key.position - 1, description);
     chunk_indexes[key.inode] = key.position - 1;
   }
-  wire::GroupScrubState scrub;
+  wire::GroupScrubState scrub = state_.log.get_scrub_state();
+  scrub.clear_findings();
+  scrub.clear_cursor();
+  if (std::ssize(step->pages) + 1 < kReplicaCount ||
+      step->pages.size() < backups_.get_backups().size()) {
+    scrub.set_has_skipped_replica(true);
+  }
   for (const auto& [inode, index] : chunk_indexes) {
     if (scrub.findings_size() < kMaxFindingCount)
       encode_chunk({0, inode, index}, scrub.add_findings());
   }
-  if (step->end != kListingEnd) encode_key(step->end, scrub.mutable_cursor());
+  if (step->end != kListingEnd) {
+    encode_key(step->end, scrub.mutable_cursor());
+  } else if (!scrub.has_skipped_replica()) {
+    scrub.set_has_compared_all_replicas(true);
+  }
   state_.log.set_scrub_state(scrub);
   informed_routes_.clear();
   if (is_scrubbing()) return schedule_step(kStepInterval);

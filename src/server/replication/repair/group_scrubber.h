@@ -42,6 +42,7 @@ class GroupScrubber {
     std::map<ListingKey, std::string> findings;
   };
 
+  [[nodiscard]] bool is_scrub_due() const;
   void send_state(const BackupState& backup);
   void schedule_step(Duration delay);
   void start_step();

@@ -103,7 +103,7 @@ Status Resync::handle_difference(const wire::ListingDifference& difference) {
 }
 
 void Resync::finish_phase() {
-  if (phase_ == Phase::kListing && context_.map.is_enabled(kFormat3Feature)) {
+  if (phase_ == Phase::kListing) {
     phase_ = Phase::kTotals;
     cursor_ = {};
   } else if (!differing_inodes_.empty()) {
@@ -328,8 +328,7 @@ void Resync::send_copy(ChunkId chunk, const ChunkData& data, StepPointer step) {
   SEAMFS_CHECK(data.extents.empty() == (data.version == Version{}), "inode={} chunk_index={}",
                chunk.inode, chunk.index);
   const FileState file = context_.store.get_file_state(chunk.group, chunk.inode);
-  const bool is_packed =
-      count_inline_bytes(data.extents) == 0 && context_.map.is_enabled(kFormat3Feature);
+  const bool is_packed = count_inline_bytes(data.extents) == 0;
   wire::GroupMessage& message =
       is_packed ? context_.channels.add_message(route_)
                 : context_.channels.add_message(route_, data.extents, data.writers);

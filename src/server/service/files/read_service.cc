@@ -38,7 +38,7 @@ ChunkId ReadService::Read::get_chunk() const {
 }
 
 bool ReadService::Read::needs_read_lease() const {
-  return request->message.read().is_lease_requested() || mode == wire::ReadRequest::READ_AHEAD;
+  return request->message.read().is_lease_requested();
 }
 
 ReadService::ReadService(GroupContext& group, CallbackTracker& callbacks, LeaseService& leases)
@@ -178,8 +178,6 @@ void ReadService::continue_read(Read& read) {
   const InodeId inode = request.get_inode();
   if (request.is_abandoned()) {
     erase(read);
-  } else if (read.mode == wire::ReadRequest::READ_AHEAD && !group_.can_grant(inode)) {
-    decline(read);
   } else if (read.range.end > group_.get_unfrozen_range(inode).end ||
              (read.needs_flush && group_.must_reads_await_report(inode)) ||
              (read.needs_lookup_lease() && !group_.can_grant(inode) && SEAMFS_RULE("L15.grace"))) {
@@ -380,15 +378,11 @@ void ReadService::finish_read(Read& read, Version version, ExtentList extents) {
     resume(make_reference(read));
     return;
   }
-  const bool is_read_ahead = read.mode == wire::ReadRequest::READ_AHEAD;
-  if (!is_read_ahead) {
-    const Status status =
-        check_read_for_loss(group_.server.map, read.get_chunk(), read.range, extents);
-    if (!status) return fail(read, status.error());
-  }
+  const Status status =
+      check_read_for_loss(group_.server.map, read.get_chunk(), read.range, extents);
+  if (!status) return fail(read, status.error());
   if (extents.size() == 1 && extents.front().is_reference() &&
-      extents.front().get_range() == read.range && !read.needs_read_lease() &&
-      request.connection->has_feature(kFormat3Feature)) {
+      extents.front().get_range() == read.range && !read.needs_read_lease()) {
     count_read(extents, group_.server.counters);
     request.connection->send_reference(request.message, read.key.second, extents.front(),
                                        read.lookup_lease_ms, /*is_lazy=*/read.is_deferred);
@@ -403,9 +397,7 @@ void ReadService::finish_read(Read& read, Version version, ExtentList extents) {
   // A lease promises that the bytes are current, and a flush may have passed this read.
   if (read.needs_read_lease() && group_.can_serve() &&
       (has_version(group_.server.store, read.get_chunk(), version) || !SEAMFS_RULE("L3.version"))) {
-    leases_.grant_read_lease(request, is_read_ahead, extents, reply);
-  } else if (is_read_ahead) {
-    extents.clear();
+    leases_.grant_read_lease(request, extents, reply);
   }
 
   count_read(extents, group_.server.counters);

@@ -26,17 +26,16 @@ bool may_commit_references(const ClusterMap& map, SessionId writer) {
 }
 
 // Returns the prefix of `range` that one request examines.
-ByteRange find_page(Store& store, ChunkId chunk, ByteRange range, bool accepts_pages) {
-  if (!accepts_pages) return range;
+ByteRange find_page(Store& store, ChunkId chunk, ByteRange range) {
   const auto written = store.list_written_ranges(chunk, range, kMaxPageExtentCount + 1);
   if (written.size() > kMaxPageExtentCount) range.end = written.back().range.begin;
   return range;
 }
 
 // A query of the store, which is paced as other reads of fragmented chunks are.
-ChunkData query_page(Store& store, ChunkId chunk, ByteRange range, bool accepts_pages) {
+ChunkData query_page(Store& store, ChunkId chunk, ByteRange range) {
   store.prefetch_chunk(chunk, {});
-  return store.list_references(chunk, find_page(store, chunk, range, accepts_pages));
+  return store.list_references(chunk, find_page(store, chunk, range));
 }
 
 // Returns the part of `range` in the only chunk of it that `group` stores, or else in its first.
@@ -75,9 +74,8 @@ Result<wire::FragmentResponse> query_backup_references(Store& store,
   SEAMFS_RETURN_IF_ERROR(range);
   const ChunkId chunk{group, request.inode(), get_chunk_index(range->begin)};
   wire::FragmentResponse response;
-  encode_references(query_page(store, chunk, *range, /*accepts_pages=*/true), request.stripe(),
-                    response);
-  const ByteRange page = find_page(store, chunk, *range, /*accepts_pages=*/true);
+  encode_references(query_page(store, chunk, *range), request.stripe(), response);
+  const ByteRange page = find_page(store, chunk, *range);
   if (page.end < range->end) response.set_next_offset(page.end);
   return response;
 }
@@ -170,14 +168,13 @@ Status ReferenceService::start_request(const wire::FragmentRequest& request, Ext
   if (has_many_chunks) return close_in_stored_chunk(request, std::move(callback));
   const ChunkId chunk{group_.id, request.inode(), get_chunk_index(range.begin)};
   ChunkData current;
-  if (!server.store.can_query(
-          [&] { current = query_page(server.store, chunk, range, request.accepts_pages()); })) {
+  if (!server.store.can_query([&] { current = query_page(server.store, chunk, range); })) {
     restart_after_load(request, std::move(extents), range, std::move(callback));
     return {};
   }
   wire::FragmentResponse response;
   // Outside can_query(), this listing is charged to the store's rate for fragmented chunks.
-  const ByteRange page = find_page(server.store, chunk, range, request.accepts_pages());
+  const ByteRange page = find_page(server.store, chunk, range);
   if (page.end < range.end && !request.replace().has_chunk_version()) {
     response.set_next_offset(page.end);
   }
@@ -227,15 +224,12 @@ void ReferenceService::restart_after_load(const wire::FragmentRequest& request, 
           (*shared_callback)(std::move(result));
         });
   });
-  store.load_index(
-      [&store, chunk, range, accepts_pages = request.accepts_pages()] {
-        query_page(store, chunk, range, accepts_pages);
-      },
-      [restart = std::move(restart), shared_callback]() mutable {
-        Status status = make_error(EAGAIN, "the group has another primary");
-        restart(status);
-        if (!status) (*shared_callback)(std::unexpected(status.error()));
-      });
+  store.load_index([&store, chunk, range] { query_page(store, chunk, range); },
+                   [restart = std::move(restart), shared_callback]() mutable {
+                     Status status = make_error(EAGAIN, "the group has another primary");
+                     restart(status);
+                     if (!status) (*shared_callback)(std::unexpected(status.error()));
+                   });
 }
 
 Status ReferenceService::close_in_stored_chunk(wire::FragmentRequest request,

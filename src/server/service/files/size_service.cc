@@ -146,11 +146,6 @@ void SizeService::answer_after_commit(Request request) {
         if (server_.map.is_size_hidden(group, inode)) reply.set_is_hidden(true);
       }
     }
-    // A client of format 2 would take the lower bound for the size.
-    if (reply.is_hidden() && !pending->request.connection->has_feature(kFormat3Feature)) {
-      return pending->request.fail(
-          make_error(EIO, "inode={} may have lost its end", inode).error());
-    }
     const FileState state = server_.store.get_file_state(group, inode);
     reply.set_stored_bytes(std::min(reply.stored_bytes() + state.stored_bytes, kMaxFileBytes));
     if (state.get_size() <= reply.size() &&

@@ -113,10 +113,8 @@ void CallbackTracker::transmit(SessionId holder, Pending& pending) {
   response.set_inode(pending.inode);
   *response.mutable_callback() = pending.callback;
   const auto& truncations = group_.server.map.truncations;
-  // Without kFormat3Feature, the manager may still cancel the truncation.
   if (const auto entry = truncations.find(pending.inode);
-      entry != truncations.end() && !entry->second.is_grow_only() &&
-      group_.server.map.is_enabled(kFormat3Feature)) {
+      entry != truncations.end() && !entry->second.is_grow_only()) {
     encode_range({entry->second.size(), kMaxFileBytes},
                  response.mutable_callback()->mutable_truncated_range());
   }

@@ -53,8 +53,8 @@ void LeaseService::process_waiters() {
       [this](InodeId inode, WaitQueues::Queue& queue) { process_queue(inode, queue); });
 }
 
-void LeaseService::grant_read_lease(const Request& request, bool is_lease_required,
-                                    ExtentList& extents, wire::ReadReply& reply) {
+void LeaseService::grant_read_lease(const Request& request, const ExtentList& extents,
+                                    wire::ReadReply& reply) {
   const Access access{request.get_session(), request.get_inode(), false};
   const ByteRange range = decode_range(request.message.read().range());
   const auto is_contended = [&](ByteRange part) {
@@ -75,9 +75,6 @@ void LeaseService::grant_read_lease(const Request& request, bool is_lease_requir
       table_.get_window_count(access.session) + windows.get_range_count() >
           kMaxWindowsForReadLease) {
     windows = {};
-  }
-  if (is_lease_required) {
-    std::erase_if(extents, [&](const Extent& part) { return !windows.contains(part.get_range()); });
   }
   if (!windows.empty()) add_lease(std::move(lease), *reply.mutable_lease());
 }

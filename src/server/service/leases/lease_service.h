@@ -19,10 +19,9 @@ class LeaseService {
   // These three require can_serve().
   void handle_request(Request request);
   void process_waiters();
-  // Grants a read lease on those of `extents` that no other session holds or needs, and removes
-  // the others if `is_lease_required`. The extents must be current.
-  void grant_read_lease(const Request& request, bool is_lease_required, ExtentList& extents,
-                        wire::ReadReply& reply);
+  // Grants a read lease on those of `extents` that no other session holds or needs. The
+  // extents must be current.
+  void grant_read_lease(const Request& request, const ExtentList& extents, wire::ReadReply& reply);
 
   // Requires can_grant(), and that no other session holds `range` for writing. Returns false if a
   // write waits for it.
