@@ -5,7 +5,9 @@ Run `sudo tests/cluster/stored_cluster.py tests/cluster/stored_clusters/VERSION.
 release that changes a format. Never regenerate an existing archive. An archive contains
 manifest.json, an etcd snapshot and the data directories of three servers, and no keys. In an
 archive named VERSION-disks.tar.xz, each server has three data directories. One named
-VERSION-stripes.tar.xz has four servers, the minimum for stripes.
+VERSION-stripes.tar.xz has four servers, the minimum for stripes. One named VERSION-outage.tar.xz
+has five, of which the last has missed writes and truncates, and it has protected, sealed and
+reserved files. SEAMFS_BUILD_DIRECTORY must be a build of the release's commit.
 """
 
 import hashlib
@@ -25,6 +27,10 @@ from local_cluster import RECORD_SIZE, LocalCluster, run_seamfs
 DATA_DIRECTORIES = ["data", "data-1", "data-2"]
 MIB = 1 << 20
 HASHED_BYTES = 4 * MIB  # At each end of a file. Only sparse files are larger.
+# So that no trash entry of an archive expires.
+TRASH_RETENTION_SETTING = f"trash_retention_s={100 * 365 * 86400}"
+OUTAGE_FILE_COUNT = 12  # They begin in different groups, so the absent server holds several.
+RESERVED_BYTES = 16 * MIB
 CHECKPOINT_WAIT_SECONDS = 8  # Above the store's checkpoint interval.
 
 
@@ -123,6 +129,42 @@ def write_replayed_files(roots):
     write_striped_files(root / "striped-late")
 
 
+def write_files_before_outage(roots):
+    root = roots[0]
+    for index in range(OUTAGE_FILE_COUNT):
+        write_range(root / f"outage-{index}", 0, 2 * MIB if index % 2 else 50_000)
+        write_range(root / f"outage-{index}", 3 * MIB, 7000)
+    for name in ("protected", "sealed", "reserved", "trashed"):
+        write_range(root / name, 0, 300_000)
+    (root / "trashed").unlink()
+
+
+def write_files_during_outage(roots):
+    root = roots[0]
+    for index in range(OUTAGE_FILE_COUNT):
+        path = root / f"outage-{index}"
+        if index % 3 != 0:  # Crops a chunk or drops it whole. The file then grows again.
+            os.truncate(path, 20_001 if index % 3 == 1 else 0)
+        write_range(path, 10_000, 3000)
+        write_range(path, MIB + 500_000, 400_000)
+    write_striped_files(root / "striped-during-outage")
+
+
+def write_outage(archive, cluster, all_roots):
+    """Leaves the last server stopped, and behind the others."""
+    for roots in all_roots:
+        write_files_before_outage(roots)
+    run_seamfs("protect", cluster.client_file, "protected")
+    run_seamfs("seal", cluster.client_file, "sealed")
+    run_seamfs("reserve", cluster.client_file, "reserved", RESERVED_BYTES)
+    run_seamfs("trash", "purge", cluster.admin_file, "striped-early/deleted")
+    cluster.wait_until_healthy()
+    cluster.kill_nodes(list_servers(archive)[-1])
+    for roots in all_roots:
+        write_files_during_outage(roots)
+    assert cluster.get_status()["servers"][-1]["state"] == "down"
+
+
 def list_etcd_urls(manager_directory, setting):
     node = tomllib.loads((manager_directory / "node.toml").read_text())
     return [f"https://{address}" for address in node[setting]]
@@ -133,21 +175,26 @@ def run_etcdctl(*arguments, directory):
 
 
 def has_stripes(archive):
-    return "-stripes." in archive.name
+    return "-stripes." in archive.name or has_outage(archive)
+
+
+def has_outage(archive):
+    return "-outage." in archive.name
 
 
 def list_servers(archive):
-    return [f"server-{index}" for index in range(4 if has_stripes(archive) else 3)]
+    server_count = 5 if has_outage(archive) else 4 if has_stripes(archive) else 3
+    return [f"server-{index}" for index in range(server_count)]
 
 
 def list_data_directories(archive):
     return DATA_DIRECTORIES if "-disks." in archive.name else DATA_DIRECTORIES[:1]
 
 
-def configure_cluster(archive, cluster):
+def configure_cluster(archive, cluster, *options):
     """Leaves `cluster` stopped and without data."""
     server_count = len(list_servers(archive))
-    cluster.start("--servers", server_count)
+    cluster.start("--servers", server_count, *options)
     cluster.stop()
     cluster.remove_data()
     for server_id in range(server_count):
@@ -163,6 +210,8 @@ def write_archive(archive, cluster, reference_directory):
     time.sleep(CHECKPOINT_WAIT_SECONDS)
     for roots in ([reference_directory], mounts):
         write_replayed_files(roots)
+    if has_outage(archive):
+        write_outage(archive, cluster, ([reference_directory], mounts))
     manifest = create_manifest(cluster, mounts[0])
     assert manifest["tree"] == describe_tree(reference_directory)
     if has_stripes(archive):
@@ -171,7 +220,7 @@ def write_archive(archive, cluster, reference_directory):
 
     # SIGKILL leaves log frames after the checkpoint. The snapshot must not be older than they are.
     servers = list_servers(archive)
-    cluster.kill_nodes(*servers)
+    cluster.kill_nodes(*(servers[:-1] if has_outage(archive) else servers))
     manager_directory = cluster.directory / "manager-0"
     run_etcdctl(
         f"--endpoints={list_etcd_urls(manager_directory, 'etcd_client_addresses')[0]}",
@@ -187,7 +236,7 @@ def write_archive(archive, cluster, reference_directory):
 
 def restore_archive(archive, cluster):
     """Gives a stopped `cluster` the state in `archive`, and new keys. Returns the manifest."""
-    configure_cluster(archive, cluster)
+    configure_cluster(archive, cluster, "--set", TRASH_RETENTION_SETTING)
     with tarfile.open(archive) as members:
         members.extractall(cluster.directory)
     urls = list_etcd_urls(cluster.directory / "manager-0", "etcd_peer_addresses")
@@ -206,7 +255,7 @@ def restore_archive(archive, cluster):
 def main():
     archive = Path(sys.argv[1]).resolve()
     with tempfile.TemporaryDirectory() as directory, tempfile.TemporaryDirectory() as reference:
-        cluster = LocalCluster(directory)
+        cluster = LocalCluster(directory, has_production_timeouts=True)
         try:
             write_archive(archive, cluster, Path(reference))
         finally:

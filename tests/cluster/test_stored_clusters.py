@@ -1,15 +1,17 @@
 """This version reads the data directories and the metadata that each release wrote."""
 
+import errno
+import os
 import shutil
 from pathlib import Path
 
 import pytest
-from local_cluster import run_seamfs, wait_until
-from stored_cluster import create_manifest, list_servers, restore_archive
+from local_cluster import expect_errno, run_seamfs, wait_until
+from stored_cluster import create_manifest, list_servers, restore_archive, write_range
 from test_operations import run_survey
 
 ARCHIVE_DIRECTORY = Path(__file__).parent / "stored_clusters"
-RELEASES = ["0.1.0", "0.1.0-disks", "0.2.0-stripes", "0.3.0-stripes"]
+RELEASES = ["0.1.0", "0.1.0-disks", "0.2.0-stripes", "0.3.0-stripes", "0.3.0-outage"]
 
 
 @pytest.mark.parametrize("release", RELEASES)
@@ -38,6 +40,36 @@ def test_stored_parity_restores_the_bytes_of_a_dead_server(private_cluster, rele
     cluster.kill_nodes("server-0")
     assert create_manifest(cluster, cluster.mount()) == expected
     wait_until(lambda: cluster.get_status()["servers"][1]["statistics"]["fragment_reads_total"])
+
+
+def test_server_that_missed_writes_before_the_upgrade_catches_up(private_cluster):
+    cluster = private_cluster
+    expected = restore_archive(ARCHIVE_DIRECTORY / "0.3.0-outage.tar.xz", cluster)
+    cluster.start()
+    cluster.wait_until_healthy()
+    # Each kill makes the other members of its groups serve.
+    for server in ("server-0", "server-1", "server-2", "server-3"):
+        cluster.kill_nodes(server)
+        assert create_manifest(cluster, cluster.mount()) == expected
+        cluster.unmount_all()
+        cluster.start()
+        cluster.wait_until_healthy()
+
+
+def test_stored_protections_reservations_and_trash_stay_in_effect(private_cluster, tmp_path):
+    cluster = private_cluster
+    restore_archive(ARCHIVE_DIRECTORY / "0.3.0-outage.tar.xz", cluster)
+    cluster.start()
+    mount = cluster.mount()
+    with expect_errno(errno.EPERM):
+        os.truncate(mount / "protected", 0)
+    with expect_errno(errno.EPERM):
+        write_range(mount / "sealed", 0, 1)
+    assert '"/reserved"' in run_seamfs("reservations", cluster.client_file).stdout
+
+    run_seamfs("trash", "restore", cluster.client_file, "trashed")
+    write_range(tmp_path / "expected", 0, 300_000)
+    assert (mount / "trashed").read_bytes() == (tmp_path / "expected").read_bytes()
 
 
 @pytest.mark.parametrize("formatted_count", [1, 3])
