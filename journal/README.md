@@ -31,6 +31,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [The primary's lease table](decisions/lease-table.md)
 - [Assumptions about libraries and the kernel](decisions/library-assumptions.md)
 - [Lookups and read-ahead](decisions/lookups-and-read-ahead.md)
+- [One job for each class of servers and sessions](decisions/manager-classes.md)
 - [Where the manager keeps its state](decisions/manager-state.md)
 - [Metadata backup and recovery](decisions/metadata-backup.md)
 - [Checksums for metadata records](decisions/metadata-checksums.md)

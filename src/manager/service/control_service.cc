@@ -56,11 +56,11 @@ void apply_attributes(const NamespaceRequest::SetAttributes& attributes, int64_t
 Status ControlService::load_record(const KeyValue& record) {
   const std::string& key = record.key;
   if (key.starts_with(keys::kGroup)) {
-    return load_into(servers_, &ServerRegistry::load_group, record);
+    return load_into(placement_, &PlacementController::load_group, record);
   }
   if (key.starts_with(keys::kLossLimit)) return load_into(losses_, &LossTable::load_limit, record);
   if (key.starts_with(keys::kStripeSet)) {
-    return load_into(servers_.get_stripe_sets(), &StripeSetTable::load_set, record);
+    return load_into(placement_, &PlacementController::load_stripe_set, record);
   }
   if (key.starts_with(keys::kOpenTrash)) {
     return load_into(trash_, &TrashTable::load_open_entry, record);
@@ -84,7 +84,7 @@ Status ControlService::load_record(const KeyValue& record) {
     return load_into(servers_, &ServerRegistry::load_server, record);
   }
   if (key.starts_with(keys::kSession)) {
-    return load_into(sessions_, &SessionTable::load_session, record);
+    return load_into(session_service_, &SessionService::load_session, record);
   }
   if (key.starts_with(keys::kTombstone)) {
     return load_into(inodes_, &InodeTable::load_tombstones, record);
@@ -109,15 +109,15 @@ Status ControlService::execute_request(const Request& request) {
   wire::ManagerResponse response;
   switch (message.body_case()) {
     case ManagerRequest::kOpenSession:
-      return sessions_.open_session(request);
+      return session_service_.open_session(request);
     case ManagerRequest::kRenewSession:
-      return sessions_.renew_session(request);
+      return session_service_.renew_session(request);
     case ManagerRequest::kDeclareFiles:
       return declare_files(request);
     case ManagerRequest::kNamespaceRequest:
       return execute_namespace_request(request);
     case ManagerRequest::kHeartbeat:
-      return servers_.handle_heartbeat(request);
+      return registration_.handle_heartbeat(request);
     case ManagerRequest::kFailureReport:
     case ManagerRequest::kPerformanceReport:
     case ManagerRequest::kInSync:
@@ -128,20 +128,20 @@ Status ControlService::execute_request(const Request& request) {
       execute_server_report(request);
       return {};
     case ManagerRequest::kCloseSession:
-      sessions_.close_session(message.session());
+      session_service_.close_session(message.session());
       break;
     case ManagerRequest::kRevokeCertificate:
       SEAMFS_RETURN_IF_ERROR(revoke_certificate(request));
       break;
     case ManagerRequest::kAcceptLoss: {
-      SEAMFS_RETURN_IF_ERROR(servers_.check_loss_acceptance());
+      SEAMFS_RETURN_IF_ERROR(status_reporter_.check_loss_acceptance());
       const bool is_repair_blocked =
           std::ranges::any_of(stripe_repairs_.list_degraded_sets(),
                               [](const auto& set) { return set.progress().awaits_absent_disk(); });
       auto reply = losses_.accept_loss(is_repair_blocked);
       SEAMFS_RETURN_IF_ERROR(reply);
       stripe_repairs_.accept_loss(*reply);
-      servers_.request_plan();
+      placement_.request_plan();
       *response.mutable_accepted_loss() = std::move(*reply);
       break;
     }
@@ -181,8 +181,10 @@ Status ControlService::revoke_certificate(const Request& request) {
 }
 
 void ControlService::check_timeouts() {
-  servers_.check_timeouts();
-  sessions_.check_timeouts();
+  isolation_.update_drained_servers();
+  placement_.check_timeouts();
+  failures_.check_timeouts();
+  session_service_.check_timeouts();
   losses_.save_changes();
   results_.collect_garbage();
   inode_leases_.erase_expired_leases();
@@ -193,7 +195,8 @@ void ControlService::check_timeouts() {
 }
 
 void ControlService::complete_batch() {
-  servers_.update_groups();
+  failures_.apply_reports();
+  placement_.update_groups();
   truncations_.advance_truncations();
   reservations_.publish_reserved_space();
 }
@@ -203,22 +206,22 @@ void ControlService::execute_server_report(const Request& request) {
   if (!sender) return;
   const ManagerRequest& message = request.message;
   if (message.has_failure_report()) {
-    return servers_.handle_failure_report(*sender, message.failure_report());
+    return failures_.handle_failure_report(*sender, message.failure_report());
   }
-  sessions_.handle_keepalives(message.session_report());
+  session_service_.handle_keepalives(message.session_report());
   if (!state_.map.targets.at(*sender).is_up()) return;
   if (message.has_in_sync()) {
-    servers_.handle_in_sync_request(*sender, message.in_sync());
+    placement_.handle_in_sync_request(*sender, message.in_sync());
   } else if (message.has_performance_report()) {
-    servers_.handle_performance_report(*sender, message.performance_report());
+    placement_.handle_performance_report(*sender, message.performance_report());
   } else if (message.has_group_report()) {
     losses_.handle_report(*sender, message.group_report());
   } else if (message.has_stripe_report()) {
-    if (stripe_repairs_.handle_report(*sender, message.stripe_report())) servers_.request_plan();
+    if (stripe_repairs_.handle_report(*sender, message.stripe_report())) placement_.request_plan();
   } else if (message.has_truncation()) {
     truncations_.handle_progress(*sender, message.truncation());
   } else {
-    sessions_.handle_report(request);
+    session_service_.handle_report(request);
   }
 }
 
@@ -227,11 +230,11 @@ Status ControlService::execute_admin_request(const ManagerRequest& message) {
     case ManagerRequest::kEvictSession:
       return sessions_.evict_session(message.evict_session().session(), "an operator evicted it");
     case ManagerRequest::kSetDraining:
-      return servers_.set_draining(message.set_draining());
+      return placement_.set_draining(message.set_draining());
     case ManagerRequest::kSetMaintenance:
-      return servers_.set_maintenance(message.set_maintenance());
+      return failures_.set_maintenance(message.set_maintenance());
     case ManagerRequest::kRemoveServer:
-      return servers_.remove_server(message.remove_server().server());
+      return failures_.remove_server(message.remove_server().server());
     case ManagerRequest::kSalvageFiles:
       return losses_.salvage_files(message.salvage_files());
     case ManagerRequest::kStartScrub: {
@@ -262,7 +265,7 @@ Status ControlService::execute_namespace_request(const Request& request) {
   const auto changed_inodes = directories_.list_changed_inodes(call);
   SEAMFS_RETURN_IF_ERROR(changed_inodes);
   // Only the client knows whether it held one of those locks, and then ends its session (P5).
-  if (!changed_inodes->empty() && sessions_.has_revoked_locks(session) &&
+  if (!changed_inodes->empty() && suspensions_.has_revoked_locks(session) &&
       SEAMFS_RULE("L12.changes")) {
     return make_error(kLeaseConflict, "session={} may have lost a lock", session);
   }
@@ -309,12 +312,12 @@ void ControlService::extend_reply(SessionId session, const NamespaceRequest& cal
   if (call.lookup().lease() != wire::NO_LEASE && call.name() != "." && call.name() != ".." &&
       (!truncations_.is_pending(inode) || !SEAMFS_RULE("M11.truncation"))) {
     const bool covers_data = is_regular && call.lookup().lease() == wire::DATA_LEASE &&
-                             (!sessions_.may_be_open(inode, session) || !SEAMFS_RULE("M11.open"));
+                             (!open_files_.may_be_open(inode, session) || !SEAMFS_RULE("M11.open"));
     if (inode_leases_.try_grant(session, reply.inode(), covers_data)) {
       reply.set_lease(covers_data ? wire::DATA_LEASE : wire::INODE_LEASE);
     }
   }
-  if (call.declares_file() && is_regular && sessions_.try_declare_file(session, inode)) {
+  if (call.declares_file() && is_regular && open_files_.try_declare_file(session, inode)) {
     reply.set_write_delay_ms(inode_leases_.get_write_delay_ms(session, inode));
   }
   if (!call.has_create() && !call.has_remove()) return;
@@ -331,7 +334,7 @@ Status ControlService::declare_files(const Request& request) {
     const InodeId inode = files.opened_inodes(0);
     response.set_write_delay_ms(inode_leases_.get_write_delay_ms(request.message.session(), inode));
   }
-  SEAMFS_RETURN_IF_ERROR(sessions_.declare_files(request));
+  SEAMFS_RETURN_IF_ERROR(open_files_.declare_files(request));
   state_.respond(request.get_caller(), std::move(response));
   return {};
 }

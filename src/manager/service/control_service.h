@@ -6,7 +6,10 @@
 #include "manager/service/files/trash_measurer.h"
 #include "manager/service/files/trash_purger.h"
 #include "manager/service/files/truncation_table.h"
+#include "manager/service/servers/server_registration.h"
+#include "manager/service/servers/status_reporter.h"
 #include "manager/service/servers/stripe_repair_table.h"
+#include "manager/service/sessions/session_service.h"
 
 namespace seamfs {
 
@@ -16,9 +19,9 @@ class ControlService {
  public:
   ControlService(ControlState& state, DiskClient& disks)
       : state_(state),
-        reservations_(state, disks, servers_, sessions_, inodes_),
-        trash_measurer_(state, disks, sessions_, trash_),
-        truncations_(state, disks, inodes_, results_, sessions_, reservations_) {}
+        reservations_(state, disks, servers_, open_files_, inodes_),
+        trash_measurer_(state, disks, open_files_, trash_),
+        truncations_(state, disks, inodes_, results_, sessions_, suspensions_, reservations_) {}
 
   // Takes one record of the keys that a leader loads at the start.
   Status load_record(const KeyValue& record);
@@ -32,8 +35,10 @@ class ControlService {
   // Adds the changes that follow from those in the batch.
   void complete_batch();
 
-  [[nodiscard]] const ServerRegistry& get_servers() const { return servers_; }
-  [[nodiscard]] const SessionTable& get_sessions() const { return sessions_; }
+  [[nodiscard]] const IsolationDetector& get_isolation() const { return isolation_; }
+  [[nodiscard]] const ServerRegistration& get_registration() const { return registration_; }
+  [[nodiscard]] const StatusReporter& get_status_reporter() const { return status_reporter_; }
+  [[nodiscard]] const SessionService& get_sessions() const { return session_service_; }
   [[nodiscard]] const LossTable& get_losses() const { return losses_; }
   [[nodiscard]] const ReservationTable& get_reservations() const { return reservations_; }
   [[nodiscard]] const StripeRepairTable& get_stripe_repairs() const { return stripe_repairs_; }
@@ -53,18 +58,27 @@ class ControlService {
 
   ControlState& state_;
   ServerRegistry servers_{state_};
-  SessionTable sessions_{state_, servers_,
-                         [this](SessionId id) { return truncations_.has_pending_call(id); }};
+  IsolationDetector isolation_{state_, servers_};
+  FailureController failures_{state_, servers_, isolation_};
+  PlacementController placement_{state_, servers_, failures_.get_detector()};
+  ServerRegistration registration_{state_, servers_, failures_, placement_};
+  StatusReporter status_reporter_{state_, servers_, isolation_, placement_};
+  SessionTable sessions_{state_};
+  OpenFileTable open_files_{state_, sessions_};
+  SuspensionTable suspensions_{state_, sessions_, open_files_,
+                               [this](SessionId id) { return truncations_.has_pending_call(id); }};
+  SessionService session_service_{state_,   sessions_,  open_files_, suspensions_,
+                                  servers_, isolation_, placement_};
   LossTable losses_{state_};
   StripeRepairTable stripe_repairs_{state_};
   ResultTable results_{state_};
   InodeLeases inode_leases_{state_.context.runtime};
-  InodeTable inodes_{state_, sessions_};
+  InodeTable inodes_{state_, open_files_};
   ReservationTable reservations_;
   TrashTable trash_{state_, inodes_};
   TrashMeasurer trash_measurer_;
-  TrashPurger trash_purger_{state_, servers_, sessions_, reservations_, trash_};
-  DirectoryTree directories_{state_, inodes_, trash_, sessions_, reservations_};
+  TrashPurger trash_purger_{state_, servers_, open_files_, reservations_, trash_};
+  DirectoryTree directories_{state_, inodes_, trash_, open_files_, reservations_};
   TruncationTable truncations_;
 };
 

@@ -66,7 +66,7 @@ void Leader::handle_accept() {
 
 bool Leader::is_isolated() const {
   if (refusal_) return false;
-  if (state_.head.is_serving()) return service_.get_servers().is_majority_silent();
+  if (state_.head.is_serving()) return service_.get_isolation().is_majority_silent();
   return state_.get_active_time().time_since_epoch() > kRevisionCheckTimeout;
 }
 
@@ -189,7 +189,7 @@ void Leader::execute_request(Request request) {
   if (request.message.has_disk_reply()) return disks_.handle_reply(std::move(request));
   if (request.message.has_heartbeat()) {
     // No process registers while service is refused, and the recovery needs all their disks.
-    disks_.record_heartbeat(request, !refusal_ && service_.get_servers().has_other_process(
+    disks_.record_heartbeat(request, !refusal_ && service_.get_registration().has_other_process(
                                                       request.message.heartbeat()));
     if (const Status status = disks_.exclude_foreign_disks(*request.message.mutable_heartbeat());
         !status) {
@@ -258,14 +258,14 @@ void Leader::respond_with_status(Caller caller) {
   if (refusal_) {
     status.add_problems(refusal_->message);
   } else if (state_.head.is_serving()) {
-    service_.get_servers().fill_status(status);
+    service_.get_status_reporter().fill_status(status);
     service_.get_losses().fill_status(status);
     service_.get_reservations().fill_status(status);
     backup_.fill_status(status);
     for (auto& set : service_.get_stripe_repairs().list_degraded_sets()) {
       *status.add_degraded_stripe_sets() = std::move(set);
     }
-    service_.get_servers().remove_premature_losses(status);
+    service_.get_status_reporter().remove_premature_losses(status);
   } else {
     status.add_problems(find_reason_to_wait().value_or("the manager is starting"));
   }

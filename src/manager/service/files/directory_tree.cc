@@ -209,7 +209,7 @@ bool DirectoryTree::is_exempt_from_protection(const wire::NamespaceRequest& requ
     return true;
   }
   return request.remove().empty_inode() == inode.id() &&
-         !sessions_.may_be_open(inode.id(), actor.session());
+         !open_files_.may_be_open(inode.id(), actor.session());
 }
 
 Result<wire::NamespaceReply> DirectoryTree::restore(const wire::NamespaceRequest& request) {

@@ -13,11 +13,11 @@ namespace seamfs {
 class DirectoryTree {
  public:
   DirectoryTree(ControlState& state, InodeTable& inodes, TrashTable& trash,
-                const SessionTable& sessions, const ReservationTable& reservations)
+                const OpenFileTable& open_files, const ReservationTable& reservations)
       : state_(state),
         inodes_(inodes),
         trash_(trash),
-        sessions_(sessions),
+        open_files_(open_files),
         reservations_(reservations) {}
 
   // Returns the inodes whose attributes or names `request` may change.
@@ -65,7 +65,7 @@ class DirectoryTree {
   ControlState& state_;
   InodeTable& inodes_;
   TrashTable& trash_;
-  const SessionTable& sessions_;
+  const OpenFileTable& open_files_;
   const ReservationTable& reservations_;
 };
 

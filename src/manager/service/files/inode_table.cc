@@ -174,7 +174,7 @@ void InodeTable::collect_garbage() {
     if (orphans_.empty() || orphans_.front().check_time > now) return;
     const InodeId id = orphans_.front().inode;
     orphans_.pop_front();
-    if (sessions_.may_have_handle(id)) {
+    if (open_files_.may_have_handle(id)) {
       SEAMFS_COVER("manager.open_orphan_kept");
       orphans_.push_back({id, now + kOrphanCheckDelay});
     } else {

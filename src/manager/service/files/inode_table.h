@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "manager/service/control_state.h"
-#include "manager/service/session_table.h"
+#include "manager/service/sessions/open_file_table.h"
 #include "shared/cluster/file_layout.h"
 
 namespace seamfs {
@@ -26,8 +26,8 @@ Status check_unprotected(const metadata::InodeRecord& record);
 // The life of inodes: allocation, storage, orphans and tombstones (M4).
 class InodeTable {
  public:
-  InodeTable(ControlState& state, const SessionTable& sessions)
-      : state_(state), sessions_(sessions) {}
+  InodeTable(ControlState& state, const OpenFileTable& open_files)
+      : state_(state), open_files_(open_files) {}
 
   void load_orphan(const metadata::OrphanRecord& record);
   void load_tombstones(const metadata::TombstoneRecord& record);
@@ -59,7 +59,7 @@ class InodeTable {
   void save_tombstone_record(InodeId id);
 
   ControlState& state_;
-  const SessionTable& sessions_;
+  const OpenFileTable& open_files_;
   std::deque<Orphan> orphans_;  // By check_time.
 };
 

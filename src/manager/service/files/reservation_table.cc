@@ -199,7 +199,7 @@ void ReservationTable::handle_truncation(InodeId inode, uint64_t size) {
 }
 
 void ReservationTable::handle_deletion(InodeId inode, SessionId deleter) {
-  if (reservations_.contains(inode) && !sessions_.may_have_handle(inode, deleter)) {
+  if (reservations_.contains(inode) && !open_files_.may_have_handle(inode, deleter)) {
     release_reservation(inode);
   }
 }
@@ -242,7 +242,7 @@ void ReservationTable::record_progress(const wire::StoredFile& file) {
   // The writers of a complete file may still overwrite its header.
   if (file.stored_bytes() > record.final_stored_bytes() ||
       (file.stored_bytes() == record.final_stored_bytes() &&
-       !sessions_.may_be_open(file.inode()))) {
+       !open_files_.may_be_open(file.inode()))) {
     return release_reservation(file.inode());
   }
   const uint64_t step_bytes = record.final_stored_bytes() / kSavedProgressSteps + 1;

@@ -6,6 +6,7 @@
 
 #include "manager/service/disk_client.h"
 #include "manager/service/files/inode_table.h"
+#include "manager/service/servers/server_registry.h"
 #include "shared/placement/capacity.h"
 
 namespace seamfs {
@@ -15,8 +16,8 @@ namespace seamfs {
 class ReservationTable {
  public:
   ReservationTable(ControlState& state, DiskClient& disks, const ServerRegistry& servers,
-                   const SessionTable& sessions, InodeTable& inodes)
-      : state_(state), disks_(disks), servers_(servers), sessions_(sessions), inodes_(inodes) {}
+                   const OpenFileTable& open_files, InodeTable& inodes)
+      : state_(state), disks_(disks), servers_(servers), open_files_(open_files), inodes_(inodes) {}
 
   void load_reservation(const metadata::ReservationRecord& record);
   void load_reserved_space(const metadata::ReservedSpaceRecord& record);
@@ -56,7 +57,7 @@ class ReservationTable {
   ControlState& state_;
   DiskClient& disks_;
   const ServerRegistry& servers_;
-  const SessionTable& sessions_;
+  const OpenFileTable& open_files_;
   InodeTable& inodes_;
   std::map<InodeId, metadata::ReservationRecord> reservations_;
 

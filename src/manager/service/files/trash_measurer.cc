@@ -25,7 +25,7 @@ void TrashMeasurer::advance_measurement() {
   }
   next_start_time_ = state_.get_active_time() + kRetryDelay;
   for (const auto& [id, inode] : trash_.get_open_entries()) {
-    if (!sessions_.may_have_handle(inode)) add_file(id, inode);
+    if (!open_files_.may_have_handle(inode)) add_file(id, inode);
     if (files_.size() == kMaxClosedFilesPerPage) break;
   }
   if (!files_.empty()) return ask_primaries();
@@ -40,8 +40,8 @@ void TrashMeasurer::advance_measurement() {
 }
 
 void TrashMeasurer::add_file(uint64_t entry_id, InodeId inode) {
-  files_.push_back({entry_id, inode, sessions_.may_be_open(inode) && SEAMFS_RULE("M9.open"),
-                    sessions_.may_have_handle(inode)});
+  files_.push_back({entry_id, inode, open_files_.may_be_open(inode) && SEAMFS_RULE("M9.open"),
+                    open_files_.may_have_handle(inode)});
 }
 
 void TrashMeasurer::handle_page(const wire::NamespaceReply& page, uint64_t last_id) {
@@ -51,7 +51,7 @@ void TrashMeasurer::handle_page(const wire::NamespaceReply& page, uint64_t last_
   }
   for (const wire::AuditEvent& event : page.events()) {
     const std::chrono::nanoseconds age(state_.context.runtime.get_wall_time_ns() - event.time_ns());
-    if (std::chrono::abs(age) < kCloseDelay && sessions_.may_be_open(event.inode())) break;
+    if (std::chrono::abs(age) < kCloseDelay && open_files_.may_be_open(event.inode())) break;
     add_file(event.id(), event.inode());
   }
   if (!files_.empty()) ask_primaries();

@@ -9,9 +9,9 @@ namespace seamfs {
 // empty ones. An open file is measured again once it is closed.
 class TrashMeasurer {
  public:
-  TrashMeasurer(ControlState& state, DiskClient& disks, const SessionTable& sessions,
+  TrashMeasurer(ControlState& state, DiskClient& disks, const OpenFileTable& open_files,
                 TrashTable& trash)
-      : state_(state), disks_(disks), sessions_(sessions), trash_(trash) {}
+      : state_(state), disks_(disks), open_files_(open_files), trash_(trash) {}
 
   // Called periodically.
   void advance_measurement();
@@ -33,7 +33,7 @@ class TrashMeasurer {
 
   ControlState& state_;
   DiskClient& disks_;
-  const SessionTable& sessions_;
+  const OpenFileTable& open_files_;
   TrashTable& trash_;
   std::vector<File> files_;    // The current page. A failure empties it.
   bool is_waiting_ = false;    // For a page or its sizes.

@@ -47,7 +47,7 @@ void TrashPurger::purge_due_files() {
       break;
     }
     // Purging an open file, such as a running survey, would free no space.
-    if (entry && !has_expired && sessions_.may_have_handle(entry->event.inode()) &&
+    if (entry && !has_expired && open_files_.may_have_handle(entry->event.inode()) &&
         SEAMFS_RULE("M9.handle")) {
       ++next;
       continue;

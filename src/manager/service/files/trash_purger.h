@@ -2,17 +2,18 @@
 
 #include "manager/service/files/reservation_table.h"
 #include "manager/service/files/trash_table.h"
+#include "manager/service/servers/server_registry.h"
 
 namespace seamfs {
 
 // Purges the oldest files of the trash when their retention has ended or space is short.
 class TrashPurger {
  public:
-  TrashPurger(ControlState& state, const ServerRegistry& servers, const SessionTable& sessions,
+  TrashPurger(ControlState& state, const ServerRegistry& servers, const OpenFileTable& open_files,
               const ReservationTable& reservations, TrashTable& trash)
       : state_(state),
         servers_(servers),
-        sessions_(sessions),
+        open_files_(open_files),
         reservations_(reservations),
         trash_(trash) {}
 
@@ -26,7 +27,7 @@ class TrashPurger {
 
   ControlState& state_;
   const ServerRegistry& servers_;
-  const SessionTable& sessions_;
+  const OpenFileTable& open_files_;
   const ReservationTable& reservations_;
   TrashTable& trash_;
   std::deque<std::pair<uint64_t, int64_t>> oldest_entries_;  // IDs and deletion times.

@@ -106,7 +106,7 @@ void TruncationTable::advance_truncations() {
         finish_seal(inode, file);
       } else if (truncation.phase() == wire::Truncation::FREEZING) {
         if (truncation.is_grow_only() ||
-            sessions_.record_truncation(inode, truncation.size(), operation_limit)) {
+            suspensions_.record_truncation(inode, truncation.size(), operation_limit)) {
           part_count += start_applying(file);
         }
       } else {

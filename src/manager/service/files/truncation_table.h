@@ -7,7 +7,7 @@
 #include "manager/service/files/inode_table.h"
 #include "manager/service/files/reservation_table.h"
 #include "manager/service/result_table.h"
-#include "manager/service/session_table.h"
+#include "manager/service/sessions/suspension_table.h"
 
 namespace seamfs {
 
@@ -17,12 +17,14 @@ namespace seamfs {
 class TruncationTable {
  public:
   TruncationTable(ControlState& state, DiskClient& disks, InodeTable& inodes, ResultTable& results,
-                  SessionTable& sessions, ReservationTable& reservations)
+                  const SessionTable& sessions, SuspensionTable& suspensions,
+                  ReservationTable& reservations)
       : state_(state),
         disks_(disks),
         inodes_(inodes),
         results_(results),
         sessions_(sessions),
+        suspensions_(suspensions),
         reservations_(reservations) {}
 
   void load_truncation(const metadata::TruncationRecord& record);
@@ -77,7 +79,8 @@ class TruncationTable {
   DiskClient& disks_;
   InodeTable& inodes_;
   ResultTable& results_;
-  SessionTable& sessions_;
+  const SessionTable& sessions_;
+  SuspensionTable& suspensions_;
   ReservationTable& reservations_;
   std::map<InodeId, File> files_;
   std::map<CallId, ConnectionId> connection_by_call_;  // Of queued and running calls.

@@ -1,6 +1,5 @@
-// The part of ServerRegistry that describes the servers to clients and operators.
-#include "manager/service/servers/server_registry.h"
-#include "shared/cluster/statistics.h"
+#include "manager/service/servers/status_reporter.h"
+
 #include "shared/common/escape.h"
 #include "shared/common/test_hooks.h"
 
@@ -14,50 +13,41 @@ constexpr Duration kRepairReportDelay = std::chrono::seconds(5);
 
 }  // namespace
 
-SpaceTable ServerRegistry::make_space_table() const {
-  SpaceTable table;
-  for (const auto& [id, server] : servers_) {
-    for (const auto& [target_id, target] : server.targets) {
-      if (target.statistics.capacity_bytes() > 0)
-        table[target_id] = decode_space(target.statistics);
-    }
-  }
-  return table;
-}
-
-void ServerRegistry::fill_status(wire::ClusterStatus& status) const {
+void StatusReporter::fill_status(wire::ClusterStatus& status) const {
   const TimePoint now = state_.get_active_time();
   if (state_.map.groups.empty()) {
     status.add_problems(fmt::format(
         "no groups yet, {} servers have registered: start at least {}, on {} or more hosts",
-        servers_.size(), state_.context.options.initial_server_count, kReplicaCount));
+        registry_.get_servers().size(), state_.context.options.initial_server_count,
+        kReplicaCount));
   }
-  demotions_.fill_status(status);
-  if (const auto shortfall = find_rebuild_shortfall(state_.map, make_space_table())) {
+  placement_.get_demotions().fill_status(status);
+  if (const auto shortfall = find_rebuild_shortfall(state_.map, registry_.make_space_table())) {
     status.add_warnings(fmt::format(
         "if failure domain {} is lost, the others lack the space to rebuild its data: add a "
         "server, or delete {:.2f} GB of files",
         quote_bytes(shortfall->host), static_cast<double>(shortfall->file_bytes) / 1e9));
   }
-  if (!servers_.empty() && !is_in_contact_with_most_servers()) {
+  if (!registry_.get_servers().empty() && !isolation_.is_in_contact_with_most_servers()) {
     status.add_problems(
         "the manager hears too few servers to mark any as down: check its network, or run `seamfs "
         "remove-server` for those that are lost");
   }
-  for (const auto& [id, client_names] : unreachable_servers_) {
-    if (is_unresponsive(servers_.at(id))) continue;
+  for (const auto& [id, client_names] : placement_.get_unreachable_servers()) {
+    if (registry_.is_unresponsive(registry_.get_servers().at(id))) continue;
     status.add_problems(
         fmt::format("{} cannot reach server {}, so other servers lead its groups: check the "
                     "network between them",
                     client_names, id));
   }
-  for (const auto& [id, server] : servers_) {
-    if (server.is_up() && (server.connection == 0 || is_unresponsive(server))) {
+  for (const auto& [id, server] : registry_.get_servers()) {
+    if (server.is_up() && (server.connection == 0 || registry_.is_unresponsive(server))) {
       status.add_silent_servers(id);
       status.add_problems(
           fmt::format("server {} sends no heartbeats: check its process and its network", id));
     }
-    if (is_crash_looping(server) && now - server.last_start_time < kCrashLoopReportPeriod) {
+    if (registry_.is_crash_looping(server) &&
+        now - server.last_start_time < kCrashLoopReportPeriod) {
       status.add_warnings(fmt::format(
           "server {} has started {} times in a row, so its data is rebuilt elsewhere: read its log",
           id, server.start_count));
@@ -83,14 +73,15 @@ void ServerRegistry::fill_status(wire::ClusterStatus& status) const {
   }
 }
 
-bool ServerRegistry::may_undo_loss(TargetId id) const {
-  const auto recovery_time = servers_.at(get_server_id(id)).targets.at(id).recovery_time;
-  const bool is_unlisted = recovery_time && state_.map.targets.at(id).is_up() &&
-                           state_.get_active_time() - *recovery_time < kRepairReportDelay;
-  return (is_down_but_running(id) || is_unlisted) && SEAMFS_RULE("R7.running");
+bool StatusReporter::may_undo_loss(TargetId id) const {
+  const TargetHealth& health = registry_.get_servers().at(get_server_id(id)).targets.at(id).health;
+  const bool is_unlisted =
+      state_.map.targets.at(id).is_up() &&
+      health.has_recovered_within(kRepairReportDelay, state_.get_active_time());
+  return (registry_.is_down_but_running(id) || is_unlisted) && SEAMFS_RULE("R7.running");
 }
 
-void ServerRegistry::remove_premature_losses(wire::ClusterStatus& status) const {
+void StatusReporter::remove_premature_losses(wire::ClusterStatus& status) const {
   const auto has_running_disk = [this](const auto& disks) {
     return std::ranges::any_of(disks,
                                [this](const auto& disk) { return may_undo_loss(disk.target()); });
@@ -106,7 +97,7 @@ void ServerRegistry::remove_premature_losses(wire::ClusterStatus& status) const 
   }
 }
 
-Status ServerRegistry::check_loss_acceptance() const {
+Status StatusReporter::check_loss_acceptance() const {
   for (const auto& [id, target] : state_.map.targets) {
     if (!may_undo_loss(id)) continue;
     return make_error(EAGAIN,
@@ -117,16 +108,17 @@ Status ServerRegistry::check_loss_acceptance() const {
   return {};
 }
 
-void ServerRegistry::fill_disk_status(const Server& server, wire::ClusterStatus& status) const {
+void StatusReporter::fill_disk_status(const RegisteredServer& server,
+                                      wire::ClusterStatus& status) const {
   for (const auto& [id, target] : server.targets) {
     (*status.mutable_target_statistics())[id] = target.statistics;
     for (const InodeId inode : target.inconsistent_inodes) {
       if (!state_.map.is_deleted(inode)) status.add_inconsistent_inodes(inode);
     }
-    if (target.record.target().is_up() || is_unresponsive(server)) continue;
+    if (target.record.target().is_up() || registry_.is_unresponsive(server)) continue;
     if (!target.failure.empty()) {
       (*status.mutable_target_failures())[id] = target.failure;
-    } else if (is_down_but_running(id)) {
+    } else if (registry_.is_down_but_running(id)) {
       status.add_problems(fmt::format(
           "server {} reaches the manager but does not answer the other servers in time: check its "
           "network link and CPU load, and then its disk {}",
@@ -137,7 +129,7 @@ void ServerRegistry::fill_disk_status(const Server& server, wire::ClusterStatus&
           get_server_id(id), quote_bytes(target.record.directory())));
     }
   }
-  if (is_unresponsive(server)) return;
+  if (registry_.is_unresponsive(server)) return;
   for (const wire::TargetReport& report : server.unknown_failed_disks) {
     status.add_warnings(fmt::format(
         "server {} cannot use data directory {} ({}): correct that and restart the server",

@@ -1,4 +1,4 @@
-#include "manager/service/session_fence.h"
+#include "manager/service/sessions/session_fence.h"
 
 #include "shared/common/test_hooks.h"
 

@@ -1,20 +1,13 @@
-// The part of ServerRegistry that registers processes and their disks from heartbeats.
-#include <spdlog/spdlog.h>
+#include "manager/service/servers/server_registration.h"
 
 #include "manager/service/format_1_groups.h"
 #include "manager/service/servers/failure_domain_label.h"
-#include "manager/service/servers/server_registry.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs {
 namespace {
 
-using namespace std::chrono_literals;
 using wire::TargetReport;
-
-// A process that has run for this long ends a crash loop.
-constexpr Duration kStableUptime = 30s;
-constexpr int kMinCrashLoopStartCount = 4;
 
 constexpr size_t kMaxServerCount = 4096;
 constexpr size_t kMaxNameBytes = 300;
@@ -86,19 +79,19 @@ metadata::TargetRecord make_target_record(TargetId id, const metadata::TargetRec
 
 }  // namespace
 
-Status ServerRegistry::handle_heartbeat(const Request& request) {
+Status ServerRegistration::handle_heartbeat(const Request& request) {
   const wire::ServerHeartbeat& heartbeat = request.message.heartbeat();
   const ServerId id = heartbeat.server();
   SEAMFS_RETURN_IF_ERROR(validate_heartbeat(heartbeat));
-  const bool is_known = servers_.contains(id);
+  const bool is_known = registry_.get_servers().contains(id);
   if (is_known) {
-    SEAMFS_RETURN_IF_ERROR(admit_process(servers_.at(id), request));
-  } else if (servers_.size() >= kMaxServerCount) {
+    SEAMFS_RETURN_IF_ERROR(admit_process(registry_.get_servers().at(id), request));
+  } else if (registry_.get_servers().size() >= kMaxServerCount) {
     return make_error(ENOSPC, "server={} exceeds the limit of {} servers", id, kMaxServerCount);
   } else if (std::ranges::none_of(heartbeat.targets(), is_running)) {
     return make_error(EAGAIN, "server={} has no running disk", id);
   }
-  Server& server = servers_[id];
+  RegisteredServer& server = registry_.get_servers()[id];
   const bool is_new_process =
       !is_known || server.get_process_record().process_nonce() != heartbeat.process_nonce();
   const bool is_draining = is_known && std::ranges::all_of(server.targets, [](const auto& entry) {
@@ -119,13 +112,7 @@ Status ServerRegistry::handle_heartbeat(const Request& request) {
   if (is_new_process) start_incarnation(server, heartbeat);
 
   const bool is_new_connection = server.connection != request.connection;
-  if (is_new_connection) {
-    state_.context.connections.close(server.connection);
-    server_by_connection_.erase(server.connection);
-    server_by_connection_[request.connection] = id;
-    server.connection = request.connection;
-    server.connection_sequence = request.connection_sequence;
-  }
+  if (is_new_connection) registry_.set_connection(id, request);
   server.heartbeat_time = state_.get_active_time();
   update_targets(server, heartbeat, is_new_process);
 
@@ -140,13 +127,13 @@ Status ServerRegistry::handle_heartbeat(const Request& request) {
   return {};
 }
 
-bool ServerRegistry::has_other_process(const wire::ServerHeartbeat& heartbeat) const {
-  const auto server = servers_.find(heartbeat.server());
-  return server != servers_.end() &&
+bool ServerRegistration::has_other_process(const wire::ServerHeartbeat& heartbeat) const {
+  const auto server = registry_.get_servers().find(heartbeat.server());
+  return server != registry_.get_servers().end() &&
          server->second.get_process_record().process_nonce() != heartbeat.process_nonce();
 }
 
-Status ServerRegistry::admit_process(Server& server, const Request& request) {
+Status ServerRegistration::admit_process(RegisteredServer& server, const Request& request) {
   const wire::ServerHeartbeat& heartbeat = request.message.heartbeat();
   const metadata::TargetRecord& record = server.get_process_record();
   const bool is_replaced =
@@ -159,7 +146,7 @@ Status ServerRegistry::admit_process(Server& server, const Request& request) {
   if (record.process_nonce() == heartbeat.process_nonce()) return {};
   // A process at another address may not have reached a new leader yet.
   const bool may_run = server.connection != 0 || record.target().address() != heartbeat.address();
-  if (is_replaced || (may_run && !is_unresponsive(server))) {
+  if (is_replaced || (may_run && !registry_.is_unresponsive(server))) {
     SEAMFS_COVER("manager.duplicate_server");
     server.conflict_time = state_.get_active_time();
     server.conflict_address = heartbeat.address();
@@ -174,9 +161,10 @@ Status ServerRegistry::admit_process(Server& server, const Request& request) {
   return {};
 }
 
-void ServerRegistry::start_incarnation(Server& server, const wire::ServerHeartbeat& heartbeat) {
+void ServerRegistration::start_incarnation(RegisteredServer& server,
+                                           const wire::ServerHeartbeat& heartbeat) {
   const TimePoint now = state_.get_active_time();
-  if (server.start_count == 0 || server.heartbeat_time - server.last_start_time >= kStableUptime) {
+  if (server.start_count == 0 || server.has_stable_process()) {
     server.start_count = 0;
     server.first_start_time = now;
   }
@@ -196,23 +184,18 @@ void ServerRegistry::start_incarnation(Server& server, const wire::ServerHeartbe
     entry.set_host(domain);
     entry.set_incarnation(entry.incarnation() + 1);
     // update_targets() marks those up that the new process runs, and saves all.
-    if (entry.is_up()) target.outage_start = now;
-    entry.set_is_up(false);
-    detector_.remove_reports(id);
-    target.flap_count = 0;
-    target.recovery_time.reset();
-    target.hold_down_end = now;
-    target.report_times.clear();
+    failures_.record_restart(target);
   }
   const uint64_t max_incarnation = server.get_process_record().last_whole_server_incarnation();
   for (const wire::Group& group : locate_format_1_members(state_.map, heartbeat, max_incarnation,
                                                           state_.get_next_revision())) {
-    save_group(group);
+    placement_.save_group(group);
   }
 }
 
-void ServerRegistry::update_targets(Server& server, const wire::ServerHeartbeat& heartbeat,
-                                    bool is_new_process) {
+void ServerRegistration::update_targets(RegisteredServer& server,
+                                        const wire::ServerHeartbeat& heartbeat,
+                                        bool is_new_process) {
   const auto& reports = heartbeat.targets();
   server.unknown_failed_disks.clear();
   for (const TargetReport& report : reports) {
@@ -236,33 +219,30 @@ void ServerRegistry::update_targets(Server& server, const wire::ServerHeartbeat&
                     return describes_target(failed, record);
                   });
     target.failure = describe_failure(report);
-    mark_down(target, target.failure);
-    if (is_new_process) save_target(target);
+    failures_.mark_down(target, target.failure);
+    if (is_new_process) registry_.save_target(target);
     // An operator has retired the disk.
     if (report == nullptr && target.record.target().is_out()) target.failure.clear();
   }
 }
 
-void ServerRegistry::apply_report(Target& target, const TargetReport& report, bool is_new_process) {
+void ServerRegistration::apply_report(RegisteredTarget& target, const TargetReport& report,
+                                      bool is_new_process) {
   target.statistics = report.statistics();
   target.inconsistent_inodes.assign(report.inconsistent_inodes().begin(),
                                     report.inconsistent_inodes().end());
   target.failure.clear();
   wire::Target& entry = *target.record.mutable_target();
+  if (entry.is_up()) return;
   // A target answers its peers only once it has a map, which it gets only once it is up.
-  if (entry.is_up() || (report.applied_revision() != 0 && is_held_down(target))) return;
-  if (!is_new_process) target.recovery_time = state_.get_active_time();
+  if (report.applied_revision() != 0) {
+    target.health.erase_old_reports(state_.get_active_time());
+    if (target.health.is_held_down(entry.id(), state_.get_active_time())) return;
+  }
   target.record.set_directory(report.directory());
   entry.set_disk_id(report.disk_id());
   entry.set_weight(report.statistics().capacity_bytes() / kMiB);
-  mark_up(target);
-}
-
-bool ServerRegistry::is_crash_looping(const Server& server) const {
-  return server.start_count >= kMinCrashLoopStartCount &&
-         server.heartbeat_time - server.last_start_time < kStableUptime &&
-         server.last_start_time - server.first_start_time >=
-             state_.context.options.replacement_timeout;
+  failures_.mark_up(target, /*is_recovery=*/!is_new_process);
 }
 
 }  // namespace seamfs

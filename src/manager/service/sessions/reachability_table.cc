@@ -1,4 +1,4 @@
-#include "manager/service/servers/reachability_table.h"
+#include "manager/service/sessions/reachability_table.h"
 
 #include <algorithm>
 #include <ranges>

@@ -1,0 +1,122 @@
+#include "manager/service/servers/placement_controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include "manager/service/storage/keys.h"
+#include "shared/common/test_hooks.h"
+#include "shared/placement/group_planner.h"
+
+namespace seamfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The time that a new primary gets to report the inconsistent inodes of its predecessor.
+constexpr Duration kPinDuration = 10s;
+
+}  // namespace
+
+void PlacementController::save_group(const wire::Group& group) {
+  state_.put_record(keys::make_key(keys::kGroup, group.id()), group);
+  wire::MapUpdate change;
+  *change.add_groups() = group;
+  state_.change_map(std::move(change));
+}
+
+void PlacementController::handle_in_sync_request(TargetId sender,
+                                                 const wire::InSyncRequest& request) {
+  const auto group = apply_in_sync_request(state_.map, sender, request, state_.get_next_revision());
+  if (!group) return;
+  save_group(*group);
+  needs_plan_ = true;
+}
+
+Status PlacementController::set_draining(const wire::SetDraining& request) {
+  const auto server = registry_.find_server(request.server());
+  SEAMFS_RETURN_IF_ERROR(server);
+  for (auto& [id, target] : (*server)->targets) {
+    if (request.has_disk_index() && request.disk_index() != get_disk_index(id)) continue;
+    target.record.mutable_target()->set_is_draining(request.is_draining());
+    registry_.save_target(target);
+  }
+  return {};
+}
+
+void PlacementController::set_unreachable_servers(std::map<ServerId, std::string> client_names) {
+  unreachable_servers_ = std::move(client_names);
+  // The clients have yet to report to a new leader.
+  const bool may_clear = state_.get_active_time().time_since_epoch() > kReconnectTimeout;
+  for (auto& [id, server] : registry_.get_servers()) {
+    const bool is_unreachable = unreachable_servers_.contains(id) && SEAMFS_RULE("L14.move");
+    for (auto& [target_id, target] : server.targets) {
+      wire::Target& entry = *target.record.mutable_target();
+      if (entry.is_unreachable() == is_unreachable || (!is_unreachable && !may_clear)) continue;
+      SEAMFS_COVER("manager.reachability_changed");
+      spdlog::warn("{} is {}", describe_target(entry),
+                   is_unreachable ? "unreachable for " + unreachable_servers_.at(id)
+                                  : "reachable for all clients");
+      entry.set_is_unreachable(is_unreachable);
+      registry_.save_target(target);
+    }
+  }
+}
+
+void PlacementController::check_timeouts() {
+  update_pinned_targets();
+  needs_plan_ |= needs_new_plan(planned_space_, registry_.make_space_table());
+  const TimePoint now = state_.get_active_time();
+  if (state_.context.options.failure_timeouts.demotes_slow_servers) demotions_.update_targets(now);
+}
+
+void PlacementController::update_groups() {
+  needs_plan_ |= registry_.take_change();
+  if (!needs_plan_) return;
+  update_pinned_targets();
+  needs_plan_ = false;
+  planned_space_ = registry_.make_space_table();
+  const ManagerOptions& options = state_.context.options;
+  if (state_.map.groups.empty() && registry_.get_servers().size() < options.initial_server_count)
+    return;
+  // A process of format 1 has ended. Its successor would seem to have lost a new group.
+  const bool has_format_1_process =
+      std::ranges::any_of(registry_.get_servers(), [](const auto& entry) {
+        const metadata::TargetRecord& record = entry.second.get_process_record();
+        return record.target().is_up() &&
+               record.target().incarnation() == record.last_whole_server_incarnation();
+      });
+  const auto group_count =
+      std::max<uint32_t>(has_format_1_process ? 0 : options.group_count, state_.map.groups.size());
+  for (const auto& group : plan_group_changes(state_.map, group_count, state_.get_next_revision(),
+                                              planned_space_, pinned_targets_)) {
+    save_group(group);
+  }
+  stripe_sets_.update_sets(planned_space_);
+}
+
+// A move copies the primary's replica and deletes another, which may be the only intact one (P9).
+// Pins the targets that report inconsistent inodes, or have sent no report in this term.
+void PlacementController::update_pinned_targets() {
+  const TimePoint now = state_.get_active_time();
+  const auto is_deleted = [this](InodeId inode) { return state_.map.is_deleted(inode); };
+  std::set<TargetId> pinned_targets;
+  for (auto& [id, server] : registry_.get_servers()) {
+    for (auto& [target_id, target] : server.targets) {
+      if (!std::ranges::all_of(target.inconsistent_inodes, is_deleted)) {
+        pin_end_times_[target_id] = now + kPinDuration;
+      }
+      if (now < pin_end_times_[target_id] || (server.connection == 0 && server.is_up())) {
+        pinned_targets.insert(target_id);
+      }
+    }
+  }
+  needs_plan_ |= !std::ranges::includes(pinned_targets, pinned_targets_);
+  pinned_targets_ = std::move(pinned_targets);
+}
+
+void PlacementController::save_entry(const wire::Target& entry) {
+  RegisteredTarget& target = *registry_.find_target(entry.id());
+  *target.record.mutable_target() = entry;
+  registry_.save_target(target);
+}
+
+}  // namespace seamfs

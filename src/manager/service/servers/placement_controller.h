@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "manager/service/servers/demotion_policy.h"
+#include "manager/service/servers/server_registry.h"
+#include "manager/service/servers/stripe_set_table.h"
+
+namespace seamfs {
+
+// Applies the decisions of shared/placement to the groups and stripe sets, and keeps their inputs:
+// which targets are draining, demoted, unreachable or pinned.
+class PlacementController {
+ public:
+  PlacementController(ControlState& state, ServerRegistry& registry,
+                      const FailureDetector& failure_detector)
+      : state_(state),
+        registry_(registry),
+        demotions_(state.map, failure_detector, state.context.statistics,
+                   [this](const wire::Target& entry) { save_entry(entry); }) {}
+
+  void load_group(const wire::Group& group) { state_.map.groups[group.id()] = group; }
+  void load_stripe_set(const wire::StripeSet& set) { stripe_sets_.load_set(set); }
+  void save_group(const wire::Group& group);
+
+  void handle_in_sync_request(TargetId sender, const wire::InSyncRequest& request);
+  void handle_performance_report(TargetId sender, const wire::PerformanceReport& report) {
+    demotions_.handle_report(sender, report, state_.get_active_time());
+  }
+  Status set_draining(const wire::SetDraining& request);
+  // Moves the primaries off these servers, and back to the others (L14). The values name the
+  // clients that cannot reach them.
+  void set_unreachable_servers(std::map<ServerId, std::string> client_names);
+  void request_plan() { needs_plan_ = true; }
+
+  // Called periodically.
+  void check_timeouts();
+  // Changes the groups and stripe sets if a target or an in-sync set has changed.
+  void update_groups();
+
+  [[nodiscard]] const DemotionPolicy& get_demotions() const { return demotions_; }
+  [[nodiscard]] const std::map<ServerId, std::string>& get_unreachable_servers() const {
+    return unreachable_servers_;
+  }
+
+ private:
+  void update_pinned_targets();
+  void save_entry(const wire::Target& entry);
+
+  ControlState& state_;
+  ServerRegistry& registry_;
+  DemotionPolicy demotions_;
+  StripeSetTable stripe_sets_{state_};
+  std::map<ServerId, std::string> unreachable_servers_;
+  std::map<TargetId, TimePoint> pin_end_times_;  // Active times.
+  std::set<TargetId> pinned_targets_;
+  bool needs_plan_ = true;
+  SpaceTable planned_space_;  // The input of the last plan.
+};
+
+}  // namespace seamfs

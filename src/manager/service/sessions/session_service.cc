@@ -1,0 +1,254 @@
+#include "manager/service/sessions/session_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "shared/common/escape.h"
+#include "shared/common/test_hooks.h"
+
+namespace seamfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Longer than the interval of a live client's renewals, which therefore cause no write.
+constexpr Duration kMinSavedSilence = 2s;
+constexpr Duration kMaxCheckInterval = 1s;
+constexpr Duration kMaxRelayInterval = 3s;
+constexpr Duration kMaxRelayDuration = 15s;
+
+}  // namespace
+
+Status SessionService::open_session(const Request& request) {
+  if (SessionState* session = table_.find_opened_session(request.message.open_session().nonce())) {
+    SEAMFS_COVER("manager.open_session_resent");
+    grant_session(*session, request, /*is_urgent=*/true);
+    return {};
+  }
+  const auto session = table_.create_session(request);
+  SEAMFS_RETURN_IF_ERROR(session);
+  open_files_.add_session((*session)->get_id());
+  grant_session(**session, request, /*is_urgent=*/true);
+  return {};
+}
+
+Status SessionService::renew_session(const Request& request) {
+  const auto session = table_.get_sessions().find(request.message.session());
+  const bool is_new_connection = session != table_.get_sessions().end() &&
+                                 session->second.connection_sequence != request.connection_sequence;
+  SEAMFS_RETURN_IF_ERROR(table_.check_request(request));
+  session->second.activity = request.message.renew_session().activity();
+  session->second.activity_time = state_.context.runtime.get_time();
+  if (request.message.renew_session().has_data_path()) {
+    handle_data_path_report(session->second, request.message.renew_session().data_path());
+  }
+  grant_session(session->second, request, is_new_connection);
+  return {};
+}
+
+void SessionService::close_session(SessionId id) {
+  const auto session = table_.get_sessions().find(id);
+  if (session == table_.get_sessions().end()) return;
+  if (table_.is_active(id) && suspensions_.has_pending_truncation(id) &&
+      SEAMFS_RULE("L12.disconnect")) {
+    table_.start_expiry(session->second, "its client has closed it during a truncation");
+  }
+  if (!table_.is_active(id) && suspensions_.must_keep_locks(session->second))
+    return;  // check_timeouts() ends it later.
+  table_.end_session(session->second);
+  open_files_.erase_session(id);
+  reachability_.erase_session(id);
+}
+
+void SessionService::handle_keepalives(const wire::SessionReport& report) {
+  for (const SessionId id : report.live_sessions()) {
+    if (!table_.is_active(id) || !SEAMFS_RULE("L10.relay")) continue;
+    SEAMFS_COVER("manager.keepalive_relayed");
+    const TimePoint now = state_.get_active_time();
+    const bool is_isolated = std::ranges::count(report.isolated_sessions(), id) > 0;
+    reachability_.add_client_report(id, is_isolated, {}, now);
+    record_contact(table_.get_sessions().at(id));
+    const Duration interval = now - std::exchange(last_relay_time_, now);
+    relay_duration_ = interval <= kMaxRelayInterval ? relay_duration_ + interval : Duration::zero();
+  }
+}
+
+void SessionService::handle_report(const Request& request) {
+  const wire::SessionReport& report = request.message.session_report();
+  for (const SessionId id : report.blocking_sessions()) {
+    if (!table_.is_active(id) || state_.is_batch_full()) continue;
+    SessionState& session = table_.get_sessions().at(id);
+    const Duration isolation = reachability_.get_isolation_duration(id, state_.get_active_time());
+    if (std::max(table_.get_silence(session), isolation) <= session.get_timeout()) continue;
+    if (!isolation_.is_in_contact_with_most_servers()) break;
+    SEAMFS_COVER("manager.silent_session_needed");
+    table_.start_expiry(
+        session,
+        "it is silent or misses most servers, and another client needs its bytes or locks");
+  }
+  for (const SessionId id : report.overdue_sessions()) {
+    if (!table_.is_active(id) || state_.is_batch_full() ||
+        !isolation_.is_in_contact_with_most_servers())
+      continue;
+    // If the manager does not hear the client either, the session timeout decides.
+    if (SessionState& session = table_.get_sessions().at(id);
+        table_.get_silence(session) < kMinSavedSilence) {
+      handle_overdue_session(session, get_server_id(servers_.find_sender(request).value()));
+    }
+  }
+  for (const auto& file : report.possibly_locked_files())
+    suspensions_.revoke_locks(file.session(), file.inode());
+  for (const wire::SessionReport::Fence& fence : report.fences()) {
+    const auto session = table_.get_sessions().find(fence.session());
+    if (session == table_.get_sessions().end() ||
+        session->second.record.session().suspension_revision() != fence.suspension_revision()) {
+      continue;
+    }
+    session->second.fence.add_report(fence, state_.context.runtime.get_time());
+  }
+  open_files_.send_open_files(request);
+}
+
+void SessionService::check_timeouts() {
+  // The first check of a term follows the wait for the servers' revisions, which may be long.
+  const TimePoint now = state_.get_active_time();
+  const bool was_waiting = now - std::exchange(last_check_time_, now) > kMaxCheckInterval;
+  // Keepalives could not have been relayed (L11).
+  if (was_waiting || !isolation_.is_in_contact_with_most_servers()) {
+    for (auto& [id, session] : table_.get_sessions()) session.contact_time = now;
+  }
+  for (auto next = table_.get_sessions().begin();
+       next != table_.get_sessions().end() && !state_.is_batch_full();) {
+    auto& [id, session] = *next++;  // close_session() erases it.
+    if (table_.is_active(id)) {
+      const wire::Session& entry = session.record.session();
+      if (entry.suspension_revision() != 0 && !entry.is_suspended() &&
+          (is_fenced(session) || !SEAMFS_RULE("L12.fence"))) {
+        suspensions_.complete_suspension(session);
+      } else {
+        check_silence(session);
+      }
+    } else if (is_fenced(session) || !SEAMFS_RULE("L5")) {
+      if (!suspensions_.must_keep_locks(session)) {
+        SEAMFS_COVER("manager.session_expired");
+        close_session(id);
+      } else if (!session.record.session().is_suspended()) {
+        suspensions_.complete_suspension(session);
+      }
+    }
+  }
+  update_unreachable_servers();
+}
+
+bool SessionService::is_unreachable_for_clients() const {
+  return relay_duration_ > kMaxRelayDuration &&
+         state_.get_active_time() - last_relay_time_ <= kMaxRelayInterval;
+}
+
+bool SessionService::is_fenced(const SessionState& session) const {
+  return session.record.session().is_suspended() ||
+         session.fence.is_complete(state_.map.groups.size(),
+                                   add_drift_margin(session.get_timeout()),
+                                   state_.context.runtime.get_time());
+}
+
+void SessionService::check_silence(SessionState& session) {
+  save_silence(session);
+  const Duration silence = table_.get_silence(session);
+  if (silence <= add_drift_margin(session.get_timeout())) return;
+  if (silence > table_.get_hard_timeout(session) || !SEAMFS_RULE("L10.conflict")) {
+    table_.start_expiry(session, "it has been silent for the hard timeout");
+  } else if (session.record.session().silent_revision() == 0) {
+    spdlog::warn("session {} is silent: node_name={} process_id={}", session.get_id(),
+                 quote_bytes(session.record.node_name()), session.record.process_id());
+    session.record.mutable_session()->set_silent_revision(state_.get_next_revision());
+    table_.save_session(session, wire::Session::ACTIVE);
+    if (suspensions_.can_suspend()) suspensions_.start_suspension(session);
+  }
+}
+
+void SessionService::record_contact(SessionState& session) {
+  session.contact_time = state_.get_active_time();
+  if (state_.is_batch_full()) return;  // The next contact saves it.
+  save_silence(session);
+  if (!reachability_.is_unresponsive(session.get_id(), state_.get_active_time())) {
+    suspensions_.end_suspension(session);
+  }
+  if (session.record.session().silent_revision() == 0) return;
+  SEAMFS_COVER("manager.silent_session_returned");
+  spdlog::info("session {} is in contact again", session.get_id());
+  session.record.mutable_session()->clear_silent_revision();
+  table_.save_session(session, wire::Session::ACTIVE);
+}
+
+void SessionService::grant_session(SessionState& session, const Request& request, bool is_urgent) {
+  record_contact(session);  // Commits before the grant is sent.
+  relay_duration_ = {};
+  session.connection_sequence = std::max(session.connection_sequence, request.connection_sequence);
+  wire::ManagerResponse response;
+  wire::SessionGrant& grant = *response.mutable_session();
+  grant.set_session(session.get_id());
+  grant.set_creation_revision(session.record.session().creation_revision());
+  grant.set_timeout_ms(session.record.timeout_ms());
+  const auto [smaller_set, larger_set] =
+      std::ranges::minmax(open_files_.get_declared_files(session.get_id()),
+                          state_.map.reserved_inodes, {}, std::ranges::size);
+  for (const InodeId inode : smaller_set) {
+    if (larger_set.contains(inode)) grant.add_reserved_inodes(inode);
+  }
+  state_.respond_with_grant(request.get_caller(), std::move(response), is_urgent);
+}
+
+// Rounds down to seconds, which bounds the rate of writes.
+void SessionService::save_silence(SessionState& session) {
+  const Duration silence = table_.get_silence(session);
+  const uint32_t silence_ms =
+      silence < kMinSavedSilence ? 0 : std::chrono::floor<std::chrono::seconds>(silence) / 1ms;
+  if (silence_ms == session.record.silence_ms()) return;
+  session.record.set_silence_ms(silence_ms);
+  if (silence_ms != 0) open_files_.copy_to_record(session);
+  table_.save_record(session);
+}
+
+void SessionService::handle_data_path_report(SessionState& session,
+                                             const wire::DataPathReport& report) {
+  std::set<ServerId> unreachable_servers;
+  for (const TargetId target : report.unreachable_targets()) {
+    if (state_.map.targets.contains(target) && !servers_.has_recent_outage(target)) {
+      unreachable_servers.insert(get_server_id(target));
+    }
+  }
+  reachability_.add_client_report(session.get_id(), report.is_isolated(), unreachable_servers,
+                                  state_.get_active_time());
+  suspensions_.record_reclaim(session, report);
+}
+
+void SessionService::handle_overdue_session(SessionState& session, ServerId server) {
+  const SessionId id = session.get_id();
+  // A suspension hides the client's unsaved writes (P6).
+  const size_t max_overdue_count = servers_.count_up_servers() / 2;
+  reachability_.add_overdue_report(id, server, max_overdue_count, state_.get_active_time());
+  if (!reachability_.is_unresponsive(id, state_.get_active_time())) return;
+  SEAMFS_COVER("manager.session_unresponsive");
+  if (suspensions_.can_suspend()) return suspensions_.start_suspension(session);
+  table_.start_expiry(session,
+                      "it does not answer several servers, and another client waits for it");
+}
+
+void SessionService::update_unreachable_servers() {
+  const TimePoint now = state_.get_active_time();
+  reachability_.erase_old_reports(
+      now, [this](ServerId id) { return !servers_.is_server_up(id) && SEAMFS_RULE("L14.outage"); });
+  std::map<ServerId, std::string> client_names;
+  // Half of the servers must remain to lead the groups, or at least one member of each.
+  const size_t up_count = servers_.count_up_servers();
+  const size_t max_count =
+      std::max<size_t>(up_count / 2, up_count < kReplicaCount ? 0 : kReplicaCount - 1);
+  for (const auto& [server, sessions] : reachability_.list_unreachable_servers(max_count, now)) {
+    std::string& names = client_names[server] = fmt::format(
+        "client {}", quote_bytes(table_.get_sessions().at(*sessions.begin()).record.node_name()));
+    if (sessions.size() > 1) names += fmt::format(" and {} more", sessions.size() - 1);
+  }
+  placement_.set_unreachable_servers(std::move(client_names));
+}
+
+}  // namespace seamfs

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "manager/service/servers/isolation_detector.h"
+#include "manager/service/servers/placement_controller.h"
+#include "manager/service/sessions/reachability_table.h"
+#include "manager/service/sessions/suspension_table.h"
+
+namespace seamfs {
+
+// Opens and renews sessions, and suspends or ends them on their two time limits (L10), the servers'
+// reports (L14) and their fences (L5).
+class SessionService {
+ public:
+  SessionService(ControlState& state, SessionTable& table, OpenFileTable& open_files,
+                 SuspensionTable& suspensions, const ServerRegistry& servers,
+                 const IsolationDetector& isolation, PlacementController& placement)
+      : state_(state),
+        table_(table),
+        open_files_(open_files),
+        suspensions_(suspensions),
+        servers_(servers),
+        isolation_(isolation),
+        placement_(placement) {}
+
+  void load_session(const metadata::SessionRecord& record) {
+    table_.load_session(record);
+    open_files_.load_files(record);
+  }
+  Status open_session(const Request& request);
+  Status renew_session(const Request& request);
+  void close_session(SessionId id);
+  void handle_keepalives(const wire::SessionReport& report);
+  // Handles the rest of a SessionReport, which must come from a target that is up.
+  void handle_report(const Request& request);
+  // Performs both steps of expiry and of suspension. Called periodically.
+  void check_timeouts();
+
+  // True if clients have long been heard only through servers, and none directly.
+  [[nodiscard]] bool is_unreachable_for_clients() const;
+
+ private:
+  [[nodiscard]] bool is_fenced(const SessionState& session) const;
+  void check_silence(SessionState& session);
+  void record_contact(SessionState& session);
+  void grant_session(SessionState& session, const Request& request, bool is_urgent);
+  void save_silence(SessionState& session);
+  void handle_data_path_report(SessionState& session, const wire::DataPathReport& report);
+  void handle_overdue_session(SessionState& session, ServerId server);
+  void update_unreachable_servers();
+
+  ControlState& state_;
+  SessionTable& table_;
+  OpenFileTable& open_files_;
+  SuspensionTable& suspensions_;
+  const ServerRegistry& servers_;
+  const IsolationDetector& isolation_;
+  PlacementController& placement_;
+  ReachabilityTable reachability_;
+  TimePoint last_check_time_;
+  TimePoint last_relay_time_;
+  Duration relay_duration_{};  // Covered by relayed keepalives since the last direct renewal.
+};
+
+}  // namespace seamfs
