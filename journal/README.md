@@ -271,6 +271,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Harmless demotion](bugs/servers/harmless-demotion.md)
 - [A disk that hung in a RocksDB flush stopped the other disks](bugs/servers/hung-flush-stops-other-disks.md)
 - [A hung read went unnoticed while other reads completed](bugs/servers/hung-read-beside-other-reads.md)
+- [Peers refused every idle link probe](bugs/servers/idle-link-probes-refused.md)
 - [After a full restart, the loss of one server blocked repair and collection](bugs/servers/later-failure-counts-as-absent-disk.md)
 - [The loss of a rack with most servers stopped half of the groups](bugs/servers/loss-of-a-large-rack.md)
 - [`seamfs maintenance` passed right after other servers had died](bugs/servers/maintenance-beside-silent-servers.md)
