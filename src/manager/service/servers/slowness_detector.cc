@@ -163,7 +163,7 @@ bool SlownessDetector::is_suspected(TargetId id) const {
 std::map<TargetId, Slowness> SlownessDetector::list_lagging_targets() const {
   std::map<TargetId, Slowness> lagging_targets;
   for (const auto& [id, target] : targets_) {
-    if (target.average_delay > std::max(kMinLaggingDelay, median_average_delay_ * 3 / 2)) {
+    if (target.average_delay > std::max(kMinLaggingDelay, median_average_delay_ * 5 / 4)) {
       lagging_targets[id] = make_slowness(target.average_delay, median_average_delay_);
     }
   }
