@@ -113,15 +113,24 @@ def test_failed_sync_fails_every_request_of_a_batch(private_cluster, small_mount
     assert [request.result for request in requests] == [-errno.ENOSPC] * 2
 
 
-def test_truncate_passes_an_append_that_waits_for_space(private_cluster, small_mount):
+def test_truncate_passes_an_append_that_waits_for_space(private_cluster, small_mount, tmp_path):
     appender, other = (private_cluster.mount() / "file" for _ in range(2))
     write_refused_bytes(private_cluster, small_mount / "file")
     # The append needs the range of the writer's refused bytes.
-    command = ["dd", "if=/dev/zero", f"of={appender}", "count=1", "oflag=append", "conv=notrunc"]
-    with subprocess.Popen(command) as process:
+    record = os.urandom(512)
+    source = tmp_path / "record"
+    source.write_bytes(record)
+    command = ["dd", f"if={source}", f"of={appender}", "oflag=append", "conv=notrunc"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, env={"LC_ALL": "C"}) as process:
         try:
             time.sleep(3)
             subprocess.run(["truncate", "--size=0", other], check=True, timeout=60)
-            process.wait(120)
+            errors = process.communicate(timeout=120)[1]
         finally:
             process.kill()
+    # The disks stay full, so the append is saved only if the truncate has freed enough.
+    if process.returncode == 0:
+        assert other.read_bytes() == record
+    else:
+        assert b"No space left on device" in errors
+        assert other.read_bytes() == b""

@@ -2,14 +2,14 @@
 
 import contextlib
 import errno
+import os
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import seamfs
 from local_cluster import RECORD_SIZE, get_free_bytes
 
-
-class ReservedSpaceError(Exception):
-    """A write within a file's reservation failed with ENOSPC."""
+MIB = 1 << 20
 
 
 def save_batches(cluster, path, byte_count, batch_bytes):
@@ -31,11 +31,6 @@ def save_batches(cluster, path, byte_count, batch_bytes):
 
 
 @pytest.mark.loads_library
-@pytest.mark.xfail(
-    strict=True,
-    raises=ReservedSpaceError,
-    reason="journal/bugs/space/reserved-file-takes-another-reservation.md",
-)
 def test_survey_finishes_after_a_replicated_reserved_file(private_cluster):
     cluster = private_cluster
     cluster.start("--servers", 6, "--capacity-mib", 256)
@@ -46,6 +41,31 @@ def test_survey_finishes_after_a_replicated_reserved_file(private_cluster):
         client.reserve("survey", survey_bytes)
         other_bytes = get_free_bytes(mount) * 98 // 100
         client.reserve("other", other_bytes)
-    save_batches(cluster, "other", other_bytes, 2 * RECORD_SIZE)
-    if not save_batches(cluster, "survey", survey_bytes, 32 * RECORD_SIZE):
-        raise ReservedSpaceError(f"survey_bytes={survey_bytes} other_bytes={other_bytes}")
+    assert save_batches(cluster, "other", other_bytes, 2 * RECORD_SIZE)
+    assert save_batches(cluster, "survey", survey_bytes, 32 * RECORD_SIZE)
+
+
+@pytest.mark.loads_library
+@pytest.mark.parametrize("server_count", [3, 6])
+def test_concurrent_appends_are_whole_and_take_no_reserved_space(private_cluster, server_count):
+    cluster = private_cluster
+    cluster.start("--servers", server_count, "--capacity-mib", 256)
+    cluster.wait_until_healthy()
+    survey_bytes = get_free_bytes(cluster.mount()) - 40 * MIB
+    record = os.urandom(16 * MIB)
+
+    def append_record(name):
+        with seamfs.Client(cluster.client_file) as client, client.open(name, "a+") as file:
+            try:
+                assert file.append(record) == 0
+            except OSError as error:
+                assert error.errno == errno.ENOSPC, error
+                assert file.pread(1, 0) == b""
+            else:
+                assert file.pread(2 * len(record), 0) == record
+
+    with seamfs.Client(cluster.client_file) as client:
+        client.reserve("survey", survey_bytes)
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(append_record, map(str, range(8))))
+    assert save_batches(cluster, "survey", survey_bytes, 32 * RECORD_SIZE)

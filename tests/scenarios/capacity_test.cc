@@ -28,8 +28,9 @@ TEST_P(CapacityTest, FullClusterRefusesWritesAndRecoversAfterDelete) {
                         }).wait_for_result();
   ASSERT_OK(capacity);
   const uint64_t batch_count = capacity->free_bytes / kBatchBytes * 9 / 10;
-  // Each disk keeps 4 MiB of reserve, 3 MiB of open segments and 8 MiB of margins.
-  EXPECT_GE(capacity->free_bytes, (GetParam() ? 4 : 2) * (25 * kMiB));
+  // Each disk keeps 4 MiB of reserve, 3 MiB of open segments and 8 MiB of margins, and has logged
+  // the creation of its groups.
+  EXPECT_GE(capacity->free_bytes, (GetParam() ? 4 : 2) * (25 * kMiB - 8 * kKiB));
   ScriptedFile file(cluster, 0, "first");
   ASSERT_OK(save_batches(file, 0, batch_count));
   EXPECT_EQ(get_error_code(save_batches(file, batch_count, 2 * batch_count)), ENOSPC);
@@ -63,6 +64,32 @@ TEST(FullClusterTest, RefusedOverwriteFailsInsteadOfWaitingForItsOwnSpace) {
   EXPECT_EQ(get_error_code(overwrite_stripe_in_full_cluster()), ENOSPC);
   const DisabledRule rule("C7.report");
   EXPECT_EQ(get_error_code(overwrite_stripe_in_full_cluster()), ETIME);
+}
+
+// Other writers renew `is_reclaiming` for as long as they overwrite, and may take all freed space.
+Status sync_during_endless_collection() {
+  SimulatedCluster cluster(make_small_disk_options(6, /*has_stripes=*/true));
+  SEAMFS_RETURN_IF_ERROR(cluster.connect_clients());
+  ScriptedFile file(cluster, 0, "survey");
+  cluster.add_message_observer([](const MessageView& message) {
+    for (const auto& progress : message.header.manager_request().stripe_report().repairs()) {
+      // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast)
+      const_cast<wire::RepairProgress&>(progress).set_is_reclaiming(true);
+    }
+  });
+  for (size_t index = 0; index < cluster.get_server_count(); ++index) {
+    cluster.get_disk(index).set_capacity(6 * kMiB);
+  }
+  cluster.run_for(10s);
+  EXPECT_TRUE(cluster.get_map().stripe_sets.at(0).is_reclaiming());
+  SEAMFS_RETURN_IF_ERROR(write_range(file, get_batch_range(0)));
+  return file.start_sync().wait_for_result(50s);
+}
+
+TEST(FullClusterTest, WriterThatGetsNoneOfTheCollectedSpaceFails) {
+  EXPECT_EQ(get_error_code(sync_during_endless_collection()), ENOSPC);
+  const DisabledRule rule("C7.churn");
+  EXPECT_EQ(get_error_code(sync_during_endless_collection()), ETIME);
 }
 
 TEST(FullDiskTest, DiskThatAnotherUserFillsStopsNoStripedWriter) {

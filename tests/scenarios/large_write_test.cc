@@ -1,9 +1,8 @@
 // Large writes beside another file's reservation (M10).
 // See journal/bugs/space/large-appends-take-a-reservation.md.
 
-#include <gtest/gtest-spi.h>
-
 #include <deque>
+#include <ranges>
 
 #include "scenarios/small_disks.h"
 #include "shared/protocol/conversions.h"
@@ -40,30 +39,33 @@ bool is_reservation_kept(CallKind kind, size_t writer_count, uint64_t byte_count
   for (size_t node = 1; node <= writer_count; ++node) {
     files.emplace_back(cluster, node, std::to_string(node));
   }
+  std::vector<PendingCall<uint64_t>> appends;
   for (ScriptedFile& file : files) {
     if (kind == CallKind::kAppend) {
-      file.start_append(std::string(byte_count, 'a'));
+      appends.push_back(file.start_append(std::string(byte_count, 'a')));
     } else {
       file.start_write(0, std::string(byte_count, 'a'));
     }
   }
   cluster.run_for(5s);
+  for (size_t index = 0; index < appends.size(); ++index) {
+    EXPECT_TRUE(appends[index].is_finished());
+    const auto offset = appends[index].wait_for_result();
+    EXPECT_TRUE(offset || offset.error().code == ENOSPC);
+    EXPECT_EQ(files[index].get_size(), offset ? byte_count : 0);
+  }
   const Status status = save_batches(survey, 0, batch_count);
   EXPECT_TRUE(status || status.error().code == ENOSPC);
-  if (kind == CallKind::kAppend) {  // Frees the space that the appends wait for.
-    EXPECT_TRUE(survey.truncate(0));
-    cluster.run_for(30s);
-    for (ScriptedFile& file : files) EXPECT_TRUE(file.sync());
-  }
   return status.has_value();
 }
 
-TEST(LargeWriteTest, PartlySavedAppendTakesNoReservedSpace) {
-  EXPECT_TRUE(is_reservation_kept(CallKind::kWrite, 1, 24 * kMiB));
+TEST(LargeWriteTest, AppendsAreSavedWholeOrNotAtAllAndTakeNoReservedSpace) {
   EXPECT_TRUE(is_reservation_kept(CallKind::kAppend, 1, 24 * kMiB));
+  EXPECT_TRUE(is_reservation_kept(CallKind::kAppend, 4, 8 * kMiB));
+  EXPECT_TRUE(is_reservation_kept(CallKind::kAppend, 8, 3 * kMiB));
 }
 
-TEST(LargeWriteTest, PartlySavedAppendCompletesWhenTheReservationEnds) {
+TEST(LargeWriteTest, RefusedAppendSucceedsWhenItIsRepeatedAfterTheReservation) {
   ClusterOptions options = make_small_disk_options(3, /*has_stripes=*/false);
   options.client_count = 2;
   SimulatedCluster cluster(options);
@@ -71,16 +73,25 @@ TEST(LargeWriteTest, PartlySavedAppendCompletesWhenTheReservationEnds) {
   ScriptedFile survey(cluster, 0, "survey");
   reserve_batches(cluster, survey);
   ScriptedFile log(cluster, 1, "log");
-  const std::string record(24 * kMiB, 'a');
-  const auto append = log.start_append(record);
+  const std::string record(20 * kMiB, 'a');
+  {
+    const DisabledRule rule("C9");
+    ScriptedFile partly_saved(cluster, 1, "partly-saved");
+    const auto append = partly_saved.start_append(record);
+    cluster.run_for(10s);
+    EXPECT_FALSE(append.is_finished());
+    ASSERT_OK(partly_saved.truncate(0));
+    std::ignore = append.wait_for_result();
+  }
   cluster.run_for(10s);
-  EXPECT_FALSE(append.is_finished());
+  EXPECT_EQ(get_error_code(log.start_append(record).wait_for_result(3s)), ENOSPC);
   ASSERT_OK(survey.truncate(0));
-  EXPECT_EQ(append.wait_for_result(), 0U);
+  cluster.run_for(10s);
+  EXPECT_EQ(log.append(record), 0U);
   EXPECT_TRUE(ScriptedFile(cluster, 0, "log").read({0, 2 * record.size()}) == record);
 }
 
-TEST(LargeWriteTest, WaitingAppendLeavesCacheMemoryForAReservedFile) {
+TEST(LargeWriteTest, RefusedAppendLeavesCacheMemoryForAReservedFile) {
   ClusterOptions options = make_small_disk_options(3, /*has_stripes=*/false);
   options.client_count = 1;
   options.client.cache_bytes = 8 * kMiB;
@@ -90,12 +101,59 @@ TEST(LargeWriteTest, WaitingAppendLeavesCacheMemoryForAReservedFile) {
   const uint64_t batch_count = reserve_batches(cluster, survey);
   ScriptedFile log(cluster, 0, "log");
   const auto append = log.start_append(std::string(48 * kMiB, 'a'));
-  cluster.run_for(10s);
-  const auto write = survey.start_write(0, std::string(kBatchBytes, 's'));
-  cluster.run_for(10s);
-  ASSERT_TRUE(write.is_finished());
   ASSERT_OK(save_batches(survey, 0, batch_count));
-  EXPECT_FALSE(append.is_finished());
+  EXPECT_EQ(get_error_code(append.wait_for_result()), ENOSPC);
+}
+
+// Returns a record of `byte_count` bytes that differ with their offset.
+std::string make_record(uint64_t byte_count) { return make_bytes({0, byte_count}); }
+
+TEST(LargeWriteTest, AppendThatFitsOnlyAsStripesSucceeds) {
+  SimulatedCluster cluster(make_small_disk_options(6, /*has_stripes=*/true));
+  ASSERT_TRUE(cluster.connect_clients());
+  cluster.run_for(1s);
+  ScriptedFile log(cluster, 0, "log");
+  ASSERT_EQ(log.append("a"), 0U);
+  const std::string record = make_record(70 * kMiB);  // The disks have 200 MiB.
+  EXPECT_EQ(log.append(record), 1U);
+  EXPECT_EQ(get_error_code(log.append(record)), ENOSPC);
+  ASSERT_OK(cluster.connect_client(0));
+  EXPECT_TRUE(ScriptedFile(cluster, 0, "log").read({1, 2 * record.size()}) == record);
+}
+
+TEST(LargeWriteTest, DiskThatAnotherUserFillsStopsNoStripedAppend) {
+  SimulatedCluster cluster(make_small_disk_options(6, /*has_stripes=*/true));
+  ASSERT_TRUE(cluster.connect_clients());
+  ScriptedFile log(cluster, 0, "log");
+  for (size_t index = 0; index < kManagerCount; ++index) cluster.stop_manager(index);
+  const TargetId full_target = log.get_group(0).primary();
+  cluster.get_disk(full_target).set_capacity(cluster.get_disk(full_target).get_used_bytes());
+  const std::string record = make_record(3 * kMiB);
+  EXPECT_EQ(log.append(record), 0U);
+  EXPECT_TRUE(log.read({0, 2 * record.size()}) == record);
+}
+
+TEST(LargeWriteTest, GrantOutlastsItsPrimaryWhileOthersFillTheDisks) {
+  ClusterOptions options = make_small_disk_options(3, /*has_stripes=*/false);
+  options.client_count = 2;
+  SimulatedCluster cluster(options);
+  ASSERT_TRUE(cluster.connect_clients());
+  ScriptedFile log(cluster, 0, "log");
+  ScriptedFile filler(cluster, 1, "filler");
+  const HoldId hold = cluster.get_fabric().hold_messages([](const MessageView& message) {
+    return message.source == get_client_name(0) && message.destination == get_server_name(0) &&
+           std::ranges::any_of(message.header.client_batch().requests(),
+                               &wire::DataRequest::has_flush);
+  });
+  const std::string record = make_record(16 * kMiB);
+  const auto append = log.start_append(record);
+  cluster.run_for(500ms);
+  ASSERT_FALSE(append.is_finished());
+  EXPECT_EQ(get_error_code(save_batches(filler, 0, 1000)), ENOSPC);
+  cluster.stop_server(0);
+  cluster.get_fabric().release_messages(hold);
+  EXPECT_EQ(append.wait_for_result(), 0U);
+  EXPECT_TRUE(log.read({0, 2 * record.size()}) == record);
 }
 
 TEST(LargeWriteTest, SmallAppendsBesideAReservationDoNotWait) {
@@ -114,11 +172,13 @@ TEST(LargeWriteTest, SmallAppendsBesideAReservationDoNotWait) {
 
 TEST(LargeWriteTest, ConcurrentWritesTakeNoReservedSpace) {
   EXPECT_TRUE(is_reservation_kept(CallKind::kWrite, 1, 32 * kMiB));
-  const bool is_kept = is_reservation_kept(CallKind::kWrite, 4, 8 * kMiB);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
+  EXPECT_TRUE(is_reservation_kept(CallKind::kWrite, 4, 8 * kMiB));
+  EXPECT_TRUE(is_reservation_kept(CallKind::kWrite, 16, 8 * kMiB));
+  const DisabledRule rule("M10.backups");
+  EXPECT_FALSE(is_reservation_kept(CallKind::kWrite, 4, 8 * kMiB));
 }
 
-// Each of `writer_count` clients writes 24 MiB. Returns false if a disk has no free byte left.
+// Each of `writer_count` clients writes 24 MiB. Returns false if a disk lacks part of its reserve.
 bool is_reserve_left(size_t writer_count) {
   ClusterOptions options = make_small_disk_options(3, /*has_stripes=*/false);
   options.client_count = writer_count;
@@ -130,13 +190,18 @@ bool is_reserve_left(size_t writer_count) {
   }
   for (ScriptedFile& file : files) file.start_write(0, std::string(24 * kMiB, 'a'));
   cluster.run_for(15s);
-  return cluster.get_disk(0).get_used_bytes() < kDiskBytes;
+  return std::ranges::all_of(std::views::iota(0, 3), [&](size_t index) {
+    return cluster.get_disk(index).get_used_bytes() + options.disk.store.min_reserve_bytes <=
+           kDiskBytes;
+  });
 }
 
 TEST(LargeWriteTest, ConcurrentWritesDoNotExhaustTheReserve) {
   EXPECT_TRUE(is_reserve_left(1));
-  const bool is_left = is_reserve_left(4);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_left), "is_left");
+  EXPECT_TRUE(is_reserve_left(4));
+  EXPECT_TRUE(is_reserve_left(16));
+  const DisabledRule rule("M10.backups");
+  EXPECT_FALSE(is_reserve_left(4));
 }
 
 }  // namespace

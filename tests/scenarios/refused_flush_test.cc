@@ -72,10 +72,10 @@ class RefusedFlushTest : public ScenarioFixture {
         [&] { cluster.get_client(node).hint_writes(file.get_handle(), {0, 1, kKiB, 2}); });
     cluster.run_for(10ms);
   }
-  // Appends "bc" across a chunk boundary. Once one part is saved, it fills the disks, by default
+  // Appends "bc" across a chunk boundary. Once one part is saved, it fills the disks,
   // including their reserves. Returns the expected offset and the call.
-  std::pair<uint64_t, PendingCall<uint64_t>> start_append_with_refused_part(
-      ScriptedFile& log, bool is_head_saved, const std::function<void()>& fill_disks = nullptr) {
+  std::pair<uint64_t, PendingCall<uint64_t>> start_append_with_refused_part(ScriptedFile& log,
+                                                                            bool is_head_saved) {
     restore_capacity();
     const TargetId first_primary = log.get_group(0).primary();
     uint64_t boundary = 0;
@@ -87,11 +87,7 @@ class RefusedFlushTest : public ScenarioFixture {
     });
     auto append = log.start_append("bc");
     cluster.run_for(100ms);
-    if (fill_disks) {
-      fill_disks();
-    } else {
-      set_capacity(kKiB);
-    }
+    set_capacity(kKiB);
     cluster.get_fabric().release_messages(hold);
     return {boundary - 1, std::move(append)};
   }
@@ -244,6 +240,14 @@ TEST_F(RefusedFlushTest, TruncationWaitsForTheBytesThatItKeeps) {
   ASSERT_OK(truncation.wait_for_result());
   ASSERT_OK(file_a.sync());
   ASSERT_OK(verify_range(file_c, {kRecord.begin, kRecord.end - 1}));
+}
+
+TEST_F(RefusedFlushTest, TruncationThatDropsAllRefusedBytesLosesThoseThatItKeeps) {
+  const DisabledRule rule("C7.truncate");
+  ASSERT_OK(file_b.truncate(kRecord.end - 1));
+  restore_capacity();
+  EXPECT_EQ(get_error_code(file_a.sync()), ENOSPC);
+  EXPECT_EQ(file_c.read({kRecord.begin, kRecord.end - 1}), std::string(kRecordBytes - 1, '\0'));
 }
 
 // Seen in CephFS.
@@ -628,8 +632,21 @@ TEST_F(RefusedFlushTest, FailedAppendKeepsAnotherWriteToItsBytes) {
   ASSERT_OK(verify_bytes(reader, 1, "x"));
 }
 
+TEST_F(RefusedFlushTest, PartlySavedAppendReturnsWhileTheDisksStayFull) {
+  for (const bool is_head_saved : {true, false}) {
+    const std::string name = is_head_saved ? "head" : "tail";
+    ScriptedFile log = open_file(kNodeB, name);
+    const auto [offset, append] = start_append_with_refused_part(log, is_head_saved);
+    EXPECT_EQ(append.wait_for_result(1s), offset);
+    EXPECT_EQ(get_statistics(kNodeB).dirty_bytes, 0);
+    EXPECT_EQ(get_error_code(log.append("d")), ENOSPC);
+    EXPECT_EQ(open_file(kNodeC, name).read({offset, offset + 10}), "bc");
+  }
+}
+
 // A failure would make the caller repeat the record.
-TEST_F(RefusedFlushTest, PartlySavedAppendWaitsForSpaceAndStoresOneRecord) {
+TEST_F(RefusedFlushTest, PartlySavedAppendWithoutAGrantWaitsForSpaceAndStoresOneRecord) {
+  const DisabledRule rule("C9");
   for (const bool is_head_saved : {true, false}) {
     const std::string name = is_head_saved ? "head" : "tail";
     ScriptedFile log = open_file(kNodeB, name);
@@ -644,31 +661,8 @@ TEST_F(RefusedFlushTest, PartlySavedAppendWaitsForSpaceAndStoresOneRecord) {
   }
 }
 
-// Expected to fail: journal/bugs/space/partly-saved-append-blocks-on-full-disks.md.
-TEST_F(RefusedFlushTest, PartlySavedAppendReturnsWhileTheDisksStayFull) {
-  ScriptedFile log = open_file(kNodeB, "log");
-  const auto append = start_append_with_refused_part(log, /*is_head_saved=*/true).second;
-  cluster.run_for(60s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(append.is_finished()), "is_finished");
-  restore_capacity();
-  std::ignore = append.wait_for_result();
-}
-
-TEST_F(RefusedFlushTest, PartlySavedAppendCompletesFromTheReserve) {
-  ScriptedFile log = open_file(kNodeB, "log");
-  const auto [offset, append] = start_append_with_refused_part(log, /*is_head_saved=*/true, [&] {
-    for (size_t index = 0; index < cluster.get_server_count(); ++index) {
-      SimulatedDisk& disk = cluster.get_disk(index);
-      disk.set_capacity(disk.get_used_bytes() + cluster.get_options().disk.store.min_reserve_bytes);
-    }
-    cluster.run_for(2s);
-  });
-  EXPECT_EQ(append.wait_for_result(), offset);
-  EXPECT_EQ(get_error_code(log.append("d")), ENOSPC);
-  EXPECT_EQ(open_file(kNodeC, "log").read({offset, offset + 10}), "bc");
-}
-
-TEST_F(RefusedFlushTest, PartlySavedAppendBlocksNoSizeQueryOrTruncate) {
+TEST_F(RefusedFlushTest, PartlySavedAppendWithoutAGrantBlocksNoSizeQueryOrTruncate) {
+  const DisabledRule rule("C9");
   ScriptedFile log = open_file(kNodeB, "log");
   const auto [offset, append] = start_append_with_refused_part(log, /*is_head_saved=*/true);
   EXPECT_EQ(log.get_size(), offset + 2);

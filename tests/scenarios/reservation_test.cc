@@ -94,6 +94,18 @@ class ReservationTest : public testing::TestWithParam<bool> {
     return {};
   }
 
+  // The other file reserves the rest, and then writes more than that in small batches.
+  Status run_survey_after_reserved_filler() {
+    const uint64_t batch_count = reserve_survey(30);
+    EXPECT_EQ(reserve_range(filler, {0, get_free_bytes()}), 0);
+    cluster.run_for(1s);
+    for (size_t index = 0; index < kManagerCount; ++index) cluster.stop_manager(index);
+    Status status;
+    for (uint64_t index = 0; status; ++index) status = save_range(filler, get_record_range(index));
+    EXPECT_EQ(get_error_code(status), ENOSPC);
+    return save_batches(survey, 0, batch_count);
+  }
+
   SimulatedCluster cluster{make_options()};
   const Status connection_status = cluster.connect_clients();
   ScriptedFile survey{cluster, kWriterNode, "survey"};
@@ -147,9 +159,33 @@ TEST_P(StripedReservationTest, ReplicatedSurveyFinishes) {
   ASSERT_OK(sync_each_record_after_filler());
 }
 
-TEST_P(StripedReservationTest, ReplicatedSurveyFailsWithoutHeadroom) {
-  const DisabledRule rule("M10.headroom");
+TEST_P(StripedReservationTest, SurveyOfSmallBatchesFailsWithNarrowStripes) {
+  const DisabledRule rule("M10.width");
   EXPECT_EQ(get_error_code(sync_each_record_after_filler()), ENOSPC);
+}
+
+TEST_P(ReservationTest, ReservedFileTakesNoOtherReservation) {
+  ASSERT_OK(run_survey_after_reserved_filler());
+}
+
+TEST_P(ReservationTest, ReservedFileTakesAnotherReservationWithoutAccounts) {
+  const DisabledRule rule("M10.accounts");
+  EXPECT_EQ(get_error_code(run_survey_after_reserved_filler()), ENOSPC);
+}
+
+TEST_P(StripedReservationTest, SurveyOfSmallBatchesCanUseAllFreeSpace) {
+  const uint64_t record_count = reserve_survey(100) * kBatchBytes / kRecordBytes;
+  for (uint64_t index = 0; index < record_count; ++index) {
+    ASSERT_OK(save_range(survey, get_record_range(index)));
+  }
+}
+
+TEST_P(ReservationTest, SmallReservationHoldsBesideALargeOne) {
+  ScriptedFile large_file(cluster, kAnalysisNode, "large");
+  ASSERT_EQ(reserve_range(survey, {0, 6 * kBatchBytes}), 0);
+  ASSERT_EQ(reserve_range(large_file, {0, get_free_bytes()}), 0);
+  write_until_full(filler);
+  ASSERT_OK(save_batches(survey, 0, 6));
 }
 
 TEST_P(StripedReservationTest, ServersEnforceItAfterRestartsAndWithoutManagers) {
@@ -185,7 +221,7 @@ TEST_P(ReservationTest, GrantsOnlyWhatStatfsReportsAsFree) {
   EXPECT_EQ(count_unwritten_bytes(), 0);
   ASSERT_EQ(reserve_range(survey, {0, initial_free_bytes / 2}), 0);
   const uint64_t free_bytes = get_free_bytes();
-  EXPECT_NEAR(free_bytes, initial_free_bytes / (GetParam() ? 4.0 : 2.0), kMiB);
+  EXPECT_NEAR(free_bytes, initial_free_bytes / 2.0, kMiB);
   EXPECT_EQ(reserve_range(filler, {0, free_bytes + kMiB}), ENOSPC);
   EXPECT_EQ(reserve_range(filler, {0, free_bytes}), 0);
   // Every writer of a survey may repeat the call.

@@ -1,7 +1,5 @@
 // A survey on disks and links with limited rates, of which one becomes slow (P10).
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
-
 #include "scenarios/slow_target_fixture.h"
 #include "shared/stripe/member_selector.h"
 
@@ -273,24 +271,25 @@ TEST_F(SlowTargetTest, DemotedDiskOfFourGetsNoFragments) {
 TEST_F(SlowTargetTest, DemotedDiskOfFourGetsFragmentsIfReplicasWouldTakeNeededSpace) {
   start_cluster(4);
   cluster->run_for(2s);
-  const auto selects_victim = [this](uint32_t free_mib, uint64_t reserved_mib) {
+  const auto selects_victim = [this](uint32_t free_mib, bool is_refused_inline) {
     ClusterMap map = cluster->get_map();
     map.targets.at(kVictim).set_is_slow(true);
     for (auto& member : *map.stripe_sets.at(0).mutable_members()) {
       member.set_weight(member.target() == kVictim ? 1000 : free_mib);
-      if (reserved_mib > 0) map.reserved_bytes[member.target()] = reserved_mib * kMiB;
     }
-    return stripe::MemberSelector(cluster->get_client_node(0).get_runtime(), map)
-        .select_placement()
+    stripe::MemberSelector selector(cluster->get_client_node(0).get_runtime(), map);
+    return (is_refused_inline
+                ? selector.select_last_resort(/*is_reserved=*/false, /*uses_late_members=*/false)
+                : selector.select_placement())
         .has_value();
   };
-  EXPECT_FALSE(selects_victim(1000, 0));
-  EXPECT_FALSE(selects_victim(600, 200));
-  EXPECT_TRUE(selects_victim(1000, 700));
-  EXPECT_TRUE(selects_victim(400, 0));
+  EXPECT_FALSE(selects_victim(1000, false));
+  EXPECT_FALSE(selects_victim(600, false));
+  EXPECT_TRUE(selects_victim(1000, true));
+  EXPECT_TRUE(selects_victim(400, false));
 }
 
-TEST_F(SlowTargetTest, DemotedDiskOfFourGetsFragmentsIfMostSpaceIsReserved) {
+TEST_F(SlowTargetTest, DemotedDiskOfFourThrottlesNoSurveyIfMostSpaceIsReserved) {
   start_cluster(4);
   start_survey(kStripeBatchBytes, 0.2);
   run_survey(3s);
@@ -302,9 +301,9 @@ TEST_F(SlowTargetTest, DemotedDiskOfFourGetsFragmentsIfMostSpaceIsReserved) {
   run_survey(15s);
   ASSERT_TRUE(get_victim().is_slow());
   const auto put_count = count_puts_to_demoted_victim();
-  const double rate = run_survey(4s).rate;
-  EXPECT_GT(*put_count, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(rate, 0.9 * survey_rate), "survey_rate");  // A known issue.
+  EXPECT_GT(run_survey(4s).rate, 0.9 * survey_rate);
+  EXPECT_EQ(*put_count, 0);
+  verify_survey();
 }
 
 TEST_F(SlowTargetTest, SlowServerHoldsReplicasAgainWhenAnotherIsLost) {

@@ -1,6 +1,7 @@
 #include "client/data/open_file.h"
 
 #include "client/data/extent_listing.h"
+#include "shared/common/callbacks.h"
 
 namespace seamfs::client {
 namespace {
@@ -116,19 +117,50 @@ void OpenFile::save_at_size(Buffer data, PreviousPiece previous, const SizeSampl
   if (range.end > kMaxFileBytes) {
     return callback(make_error(EFBIG, "append beyond the maximum file size: size={}", offset));
   }
+  ExtentList extents = copy_to_extents(range.begin, data.get_bytes());
   auto save = [this, data, previous, range, revision = size.revision,
                callback = std::move(callback)](const Status& status) mutable {
     if (status) {
       append_revision_ = revision;
-      save_or_withdraw(range, kMinRetryPause, add_loss_check(range, std::move(callback)));
-    } else if (status.error().code == EAGAIN ||
-               (status.error().code == EEXIST && !previous.is_adjacent)) {
+      if (append_space_) append_space_->handle_cached_bytes();
+      auto finish = [this, callback = std::move(callback)](Result<uint64_t> result) mutable {
+        release_append_space();
+        callback(std::move(result));
+      };
+      return save_or_withdraw(range, kMinRetryPause, add_loss_check(range, std::move(finish)));
+    }
+    release_append_space();
+    if (status.error().code == EAGAIN || (status.error().code == EEXIST && !previous.is_adjacent)) {
       write_at_end(std::move(data), previous, std::move(callback));
     } else {
       callback(std::unexpected(status.error()));
     }
   };
-  writer_.write(copy_to_extents(range.begin, data.get_bytes()), size.revision, std::move(save));
+  obtain_append_space(
+      range, extents,
+      on_success<void>(Callback<void>(std::move(save)),
+                       [this, extents, revision = size.revision](Callback<void> next) mutable {
+                         writer_.write(std::move(extents), revision, std::move(next));
+                       }));
+}
+
+void OpenFile::obtain_append_space(ByteRange range, ExtentList extents, Callback<void> callback) {
+  // One flush is atomic.
+  if (get_first_piece(range) == range || !SEAMFS_RULE("C9")) return callback({});
+  // Earlier bytes of the first chunk would share the append's flush, or keep it back.
+  const ByteRange first_chunk = get_chunk_range(get_chunk_index(range.begin));
+  context_.flusher.sync_range(
+      layout_.inode, first_chunk,
+      on_success<void>(std::move(callback), [this, range, extents = std::move(extents)](
+                                                Callback<void> next) mutable {
+        append_space_ = std::make_unique<AppendSpace>(
+            context_.runtime, context_.router, context_.flusher.get_sender(), layout_, range);
+        append_space_->obtain_space(std::move(extents), std::move(next));
+      }));
+}
+
+void OpenFile::release_append_space() {
+  if (const auto space = std::move(append_space_)) space->release_space();
 }
 
 Callback<uint64_t> OpenFile::add_loss_check(ByteRange range, Callback<uint64_t> callback) {
@@ -205,8 +237,8 @@ void OpenFile::resolve_refused_append(ByteRange range, const ExtentListing& list
                                range.size(), layout_.inode));
   }
   if (unsaved_ranges.empty()) return callback(range.begin);
-  // A failure would leave a torn record, or one that the caller's retry repeats.
-  flusher.get_space_waiter().set_incomplete_append(layout_.inode, range);
+  // A member has lost the grant (C9). A failure would leave a torn record, or one that the caller's
+  // retry repeats.
   flusher.flush_range(layout_.inode, range, std::nullopt,
                       [range, callback = std::move(callback)]() mutable { callback(range.begin); });
 }

@@ -6,6 +6,7 @@
 #include "client/data/cache/hole_cache.h"
 #include "client/data/file_reader.h"
 #include "client/data/file_writer.h"
+#include "client/data/flush/append_space.h"
 #include "client/data/leases/held_locks.h"
 #include "client/data/leases/write_reclaimer.h"
 
@@ -66,6 +67,9 @@ class OpenFile : private FlushSource {
   void check_previous_piece(uint64_t end, Callback<void> callback);
   void save_at_size(Buffer data, PreviousPiece previous, const SizeSample& size,
                     Callback<uint64_t> callback);
+  // Sets `append_space_` if the append needs several flushes (C9).
+  void obtain_append_space(ByteRange range, ExtentList extents, Callback<void> callback);
+  void release_append_space();
   // Returns a callback that fails if bytes in `range` are lost before it runs. The loss of other
   // bytes must not fail a saved append, because its caller would repeat it.
   Callback<uint64_t> add_loss_check(ByteRange range, Callback<uint64_t> callback);
@@ -92,6 +96,7 @@ class OpenFile : private FlushSource {
                             writer_,  *this,  std::bind_front(&OpenFile::record_loss, this)};
   Revision append_revision_ = 0;  // Truncations that began later follow the last appended piece.
   std::list<UnsavedAppend> unsaved_appends_;
+  std::unique_ptr<AppendSpace> append_space_;  // Of the append that holds the append lock.
   uint64_t loss_count_ = 0;
   Error last_loss_;
   bool has_refused_sync_ = false;  // Since the file last had no unsaved bytes.

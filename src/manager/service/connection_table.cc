@@ -106,9 +106,8 @@ void ConnectionTable::publish_update(const wire::MapUpdate& update) {
   *client_update.mutable_targets() = update.targets();
   *client_update.mutable_groups() = update.groups();
   *client_update.mutable_stripe_sets() = update.stripe_sets();
-  *client_update.mutable_reserved_space() = update.reserved_space();
-  const bool concerns_clients = !update.targets().empty() || !update.stripe_sets().empty() ||
-                                !update.groups().empty() || !update.reserved_space().empty();
+  const bool concerns_clients =
+      !update.targets().empty() || !update.stripe_sets().empty() || !update.groups().empty();
   const wire::ManagerResponse server_response = make_update_response(update);
   const wire::ManagerResponse client_response = make_update_response(std::move(client_update));
 

@@ -1,1 +1,1 @@
-seamfs_add_library(seamfs_fragments RECURSIVE seamfs_placement seamfs_stripe)
+seamfs_add_library(seamfs_fragments RECURSIVE seamfs_placement seamfs_space seamfs_stripe)

@@ -1,1 +1,1 @@
-seamfs_add_library(seamfs_replication RECURSIVE seamfs_placement spdlog::spdlog)
+seamfs_add_library(seamfs_replication RECURSIVE seamfs_placement seamfs_space spdlog::spdlog)

@@ -279,8 +279,15 @@ class ReplicatorImplementation final : public Replicator {
   }
 
   bool accepts_moves(GroupId group) override { return get_primary_role(group).accepts_moves(); }
-  bool lacks_space(const Mutation& mutation) override {
-    return get_primary_role(mutation.group).lacks_space(mutation);
+  SpaceVerdict check_space(GroupId group, const SpaceDemand& demand) override {
+    return get_primary_role(group).get_space_credits().check_space(demand);
+  }
+  void request_space(GroupId group, const SpaceDemand& demand, Callback<void> callback) override {
+    get_primary_role(group).get_space_credits().request_space(demand, std::move(callback));
+  }
+  void update_grant(GroupId group, InodeId inode, const SpaceLedger::GrantRequest& request,
+                    Callback<void> callback) override {
+    get_primary_role(group).get_space_credits().update_grant(inode, request, std::move(callback));
   }
   bool is_inconsistent(GroupId group, InodeId inode) override {
     return get_primary_role(group).is_inconsistent(inode);

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "server/space/space_ledger.h"
 #include "server/store/store.h"
 #include "shared/cluster/cluster_map.h"
 #include "shared/common/failure_timeouts.h"
@@ -10,6 +11,30 @@
 #include "shared/protocol/network.h"
 
 namespace seamfs {
+
+// The space that one write needs on every member of its group.
+struct SpaceDemand {
+  SpaceAccount account = kUnreservedAccount;
+  InodeId inode = 0;
+  ByteRange range;  // The bounds of the write.
+  uint64_t byte_count = 0;
+};
+
+// `extents` are ascending.
+inline SpaceDemand make_space_demand(SpaceAccount account, InodeId inode,
+                                     const ExtentList& extents) {
+  if (extents.empty()) return {};
+  return {account,
+          inode,
+          {extents.front().offset, extents.back().get_range().end},
+          compute_physical_bytes(extents)};
+}
+
+enum class SpaceVerdict {
+  kAdmitted,
+  kRefused,
+  kUnknown,  // The credit of a backup is too small.
+};
 
 // Keeps this target's groups replicated (R1 to R5): ordering, peer heartbeats, recovery, resync
 // and repair. Callbacks never run from within the call that got them. They fail with ECANCELED
@@ -21,6 +46,7 @@ class Replicator {
     Runtime& runtime;
     Network& network;
     Store& store;  // Open.
+    SpaceLedger& ledger;
     const ClusterMap& map;
     TargetId target = 0;
     FailureTimeouts failure_timeouts;
@@ -54,19 +80,23 @@ class Replicator {
   // store's metadata may be used. It includes uncommitted mutations: see wait_for_commit().
   [[nodiscard]] virtual bool is_serving(GroupId group) = 0;
 
-  // The next seven require is_serving().
+  // The next nine require is_serving().
 
   [[nodiscard]] virtual Version get_committed_version(GroupId group) = 0;
   // False if a member of the group has only the space left that clients' writes need.
   [[nodiscard]] virtual bool accepts_moves(GroupId group) = 0;
-  // True if submit() would fail with ENOSPC.
-  [[nodiscard]] virtual bool lacks_space(const Mutation& mutation) = 0;
+  [[nodiscard]] virtual SpaceVerdict check_space(GroupId group, const SpaceDemand& demand) = 0;
+  // Asks the backups for the credit that check_space() lacks. ENOSPC: one has refused.
+  virtual void request_space(GroupId group, const SpaceDemand& demand, Callback<void> callback) = 0;
+  // Calls SpaceLedger::update_grant() on every member. ENOSPC: one has refused.
+  virtual void update_grant(GroupId group, InodeId inode, const SpaceLedger::GrantRequest& request,
+                            Callback<void> callback) = 0;
   // True if a scrub or a resync has found that the file's replicas differ.
   [[nodiscard]] virtual bool is_inconsistent(GroupId group, InodeId inode) = 0;
   // Orders a kWrite or kTruncate, assigns its version and applies it to the local store before
-  // it returns. Succeeds once it is committed. ENOSPC: a member is full and nothing was changed.
-  // Successful callbacks of a group run in order. `keeps_data_version` has an effect only between
-  // an accepted loss and the group's next write.
+  // it returns. Succeeds once it is committed. ENOSPC: check_space() refuses it, and nothing was
+  // changed. Successful callbacks of a group run in order. `keeps_data_version` has an effect only
+  // between an accepted loss and the group's next write.
   virtual void submit(Mutation mutation, Callback<void> callback) = 0;
   // Succeeds once every mutation submitted to the group so far is committed.
   virtual void wait_for_commit(GroupId group, Callback<void> callback) = 0;

@@ -18,6 +18,7 @@ struct ServerContext {
   TargetId target = 0;
   Runtime& runtime;
   Store& store;
+  SpaceLedger& ledger;
   Replicator& replicator;
   ManagerSession& manager;
   const ClusterMap& map;

@@ -50,7 +50,7 @@ void PrimaryGroup::handle_request(Request request) {
     callbacks_.handle_receipt(request.get_session(), message.callback_reply().id());
     if (!message.callback_reply().is_complete()) return;
   }
-  if ((queue_.empty() && can_serve() && load_index(request)) ||
+  if ((queue_.empty() && can_serve() && load_index(request) && space_.prepare_flush(request)) ||
       (message.has_renewal() && !SEAMFS_RULE("L6.server"))) {
     process_request(std::move(request));
   } else {
@@ -140,7 +140,8 @@ void PrimaryGroup::schedule_advance() {
 
 void PrimaryGroup::process_waiters() {
   if (!service_start_time_ && can_serve()) service_start_time_ = server.runtime.get_time();
-  while (!queue_.empty() && can_serve() && load_index(queue_.front())) {
+  while (!queue_.empty() && can_serve() && load_index(queue_.front()) &&
+         space_.prepare_flush(queue_.front())) {
     Request request = std::move(queue_.front());
     queue_.pop_front();
     if (!request.is_abandoned()) process_request(std::move(request));
@@ -176,6 +177,8 @@ void PrimaryGroup::process_request(Request request) {
                                         message.lookup_release());
   } else if (message.has_lease()) {
     leases_.handle_request(std::move(request));
+  } else if (message.has_space_grant()) {
+    space_.handle_grant_request(std::move(request));
   } else if (message.has_lock()) {
     locks_.handle_request(std::move(request));
   } else if (message.has_callback_reply()) {
@@ -271,9 +274,15 @@ void PrimaryGroup::submit_flush(Request request) {
       !status) {
     return request.fail(status.error());
   }
-  const bool completes_append = request.message.flush().completes_append();
-  if (const Status status = references_.check_inline_space(inode, request.extents);
-      !status && !completes_append) {
+  // A refused write frees no stripe, and its repetitions must not make its client wait for space.
+  if (const Status status = space_.check_flush(request); !status) {
+    SEAMFS_COVER("server.flush_refused");
+    if (!SEAMFS_RULE("C7.report")) {
+      server.observe_write({.group = id,
+                            .inode = inode,
+                            .chunk_index = get_chunk_index(request.extents.front().offset),
+                            .extents = request.extents});
+    }
     return request.fail(status.error());
   }
   const Status recorded =
@@ -290,7 +299,7 @@ void PrimaryGroup::submit_flush(Request request) {
                     .modification_time_ns = get_write_time_ns(request, server),
                     .is_cached = true,
                     .stored_layout = pack_layout(layout),
-                    .may_use_reserve = completes_append};
+                    .space_account = space_.select_account(request)};
   mutation.writers.assign(mutation.extents.size(),
                           stamp_writer(session, server.manager.get_write_stamp()));
   auto finish = [&server = server, request = std::move(request), byte_count,
@@ -314,9 +323,7 @@ void PrimaryGroup::submit_flush(Request request) {
     counters.set_flush_microseconds_total(counters.flush_microseconds_total() + elapsed);
     request.acknowledge_flush();
   };
-  // A refused write frees no stripe, and its repetitions must not make its client wait for space.
-  if (!server.replicator.lacks_space(mutation) || !SEAMFS_RULE("C7.report"))
-    server.observe_write(mutation);
+  server.observe_write(mutation);
   server.replicator.submit(std::move(mutation), std::move(finish));
 }
 

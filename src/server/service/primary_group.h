@@ -5,6 +5,7 @@
 
 #include "server/service/files/read_service.h"
 #include "server/service/files/reference_service.h"
+#include "server/service/files/space_service.h"
 #include "server/service/files/truncation_service.h"
 #include "server/service/leases/grace_period.h"
 #include "server/service/leases/lock_service.h"
@@ -68,6 +69,7 @@ class PrimaryGroup final : public GroupContext {
   TruncationService truncations_;
   GracePeriod grace_period_;
   ReferenceService references_{*this};
+  SpaceService space_{*this};
   FlushRounds size_flush_rounds_{*this, callbacks_, /*skips_refused_bytes=*/true};
   std::optional<TimePoint> service_start_time_;  // No earlier primary has served since (R3).
   std::deque<Request> queue_;  // Requests that arrived while can_serve() was false.

@@ -90,6 +90,15 @@ Status validate_extent_list_request(const wire::ExtentListRequest& request) {
   return {};
 }
 
+Status validate_grant_request(const wire::SpaceGrantRequest& request) {
+  const ByteRange range = decode_range(request.range());
+  if (range.empty() || range.end > kMaxFileBytes || request.byte_count() > range.size()) {
+    return make_error(EINVAL, "invalid space grant request: begin={} end={} byte_count={}",
+                      range.begin, range.end, request.byte_count());
+  }
+  return {};
+}
+
 Status validate_header(const wire::DataRequest& message) {
   const bool is_inode_valid =
       message.has_renewal() || (message.inode() != 0 && message.inode() != UINT64_MAX);
@@ -184,6 +193,8 @@ Status validate_request(const wire::DataRequest& message) {
       return validate_lock_request(message);
     case wire::DataRequest::kListExtents:
       return validate_extent_list_request(message.list_extents());
+    case wire::DataRequest::kSpaceGrant:
+      return validate_grant_request(message.space_grant());
     case wire::DataRequest::kRelease:
     case wire::DataRequest::kLookupRelease:
     case wire::DataRequest::kCallbackReply:

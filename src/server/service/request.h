@@ -16,6 +16,7 @@ struct Request {
   Charge sibling_charge;  // Of a flush: counts the unanswered flushes that arrived in its frame.
   // Of a queued lease request: a session whose bytes in `needed` are all newer than the request.
   SessionId overwriting_session = 0;
+  bool has_awaited_space = false;  // Of a flush. See SpaceService.
 
   [[nodiscard]] SessionId get_session() const { return connection->get_session(); }
   [[nodiscard]] InodeId get_inode() const { return message.inode(); }

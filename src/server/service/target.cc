@@ -5,6 +5,7 @@
 #include "server/service/idle_prober.h"
 #include "server/service/peer_permissions.h"
 #include "shared/common/address.h"
+#include "shared/common/arithmetic.h"
 
 namespace seamfs::server {
 namespace {
@@ -52,6 +53,7 @@ Status Target::start_serving() {
       .runtime = runtime_,
       .network = network_,
       .store = store_,
+      .ledger = ledger_,
       .map = manager_.get_map(),
       .target = id_,
       .failure_timeouts = options_.failure_timeouts,
@@ -64,11 +66,11 @@ Status Target::start_serving() {
       .handle_heartbeat_reply =
           std::bind_front(&SessionContacts::record_relayed_contacts, &clients_.get_contacts()),
   });
-  primary_.emplace(ServerContext{id_, runtime_, store_, *replicator_, manager_, manager_.get_map(),
-                                 clients_, options_, counters_, [this](const Mutation& mutation) {
-                                   fragments_.get_maintenance().get_crop_reporter().record_write(
-                                       mutation);
-                                 }});
+  primary_.emplace(
+      ServerContext{id_, runtime_, store_, ledger_, *replicator_, manager_, manager_.get_map(),
+                    clients_, options_, counters_, [this](const Mutation& mutation) {
+                      fragments_.get_maintenance().get_crop_reporter().record_write(mutation);
+                    }});
   manager_.start();
   return {};
 }
@@ -89,6 +91,7 @@ void Target::run_periodic_work() {
   clients_.set_manager_responsive(manager_.is_manager_responsive());
   clients_.check_timeouts();
   contact_relay_.send_relays();
+  ledger_.expire_grants(runtime_.get_time());
   primary_->check_timeouts();
   fragments_.get_maintenance().run_periodic_work();
 }
@@ -110,7 +113,8 @@ wire::TargetReport Target::make_report() const {
   const StoreStatistics store = store_.get_statistics();
   statistics.set_capacity_bytes(store.capacity_bytes);
   statistics.set_free_bytes(store.free_bytes);
-  statistics.set_available_bytes(store_.get_space().available_bytes);
+  statistics.set_available_bytes(
+      subtract_saturating(store_.get_space().available_bytes, ledger_.get_granted_bytes()));
   statistics.set_stored_bytes(store.stored_bytes);
   statistics.set_scrubbed_bytes_total(store.scrubbed_bytes);
   statistics.set_compacted_bytes_total(store.compacted_bytes);
@@ -219,6 +223,10 @@ void Target::handle_close(ConnectionId connection, const Error& /*reason*/) {
 }
 
 void Target::handle_map_change(const MapChange& change) {
+  const ClusterMap& map = manager_.get_map();
+  const auto reserved = map.reserved_bytes.find(id_);
+  ledger_.set_balances(reserved != map.reserved_bytes.end() ? reserved->second : 0,
+                       map.unwritten_bytes);
   clients_.refuse_expired_sessions(change);
   replicator_->handle_map_change();
   primary_->handle_map_change(change);

@@ -78,6 +78,7 @@ class Target final : private ConnectionHandler,
   ManagerSession manager_;
   ClientTable clients_;
   ContactRelay contact_relay_{runtime_, network_, manager_.get_map(), clients_.get_contacts(), id_};
+  SpaceLedger ledger_{[this] { return store_.get_space(); }};
   std::unique_ptr<Replicator> replicator_;
   std::optional<Primary> primary_;
   std::optional<PerformanceMonitor> performance_monitor_;  // From the first map on.
@@ -87,6 +88,7 @@ class Target final : private ConnectionHandler,
        std::bind_front(&Target::verify_layout, this),
        std::bind_front(&Target::send_to_manager, this),
        std::bind_front(&Target::start_reference_request, this), options_.collection},
+      ledger_,
       options_.max_pending_bytes / 2};
   fragments::StripeLocator stripe_locator_{runtime_, network_, manager_.get_map()};
   std::set<ConnectionId> peer_connections_;

@@ -58,13 +58,10 @@ class LogStore final : public Store {
     return reclaimer_.has_space(queues_.get_queued_bytes());
   }
 
-  [[nodiscard]] bool has_spare_reserve() const override {
-    return reclaimer_.has_spare_reserve(queues_.get_queued_bytes());
-  }
-
   [[nodiscard]] TargetSpace get_space() const override {
     return {reclaimer_.get_space().capacity_bytes, segments_.get_live_bytes(),
-            reclaimer_.get_available_bytes(queues_.get_queued_bytes())};
+            reclaimer_.get_admissible_bytes(queues_.get_queued_bytes()),
+            reclaimer_.get_preallocated_bytes(queues_.get_queued_bytes())};
   }
 
   void delete_files(const RangeSet& inodes) override {

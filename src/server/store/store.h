@@ -89,9 +89,9 @@ struct Mutation {
   uint64_t size_floor = 0;
   int64_t modification_time_ns = 0;
   std::string group_metadata;
-  bool is_cached = false;        // Keep the bytes in the payload cache, because reads will follow.
-  uint64_t stored_layout = 0;    // Unless 0, it is kept with the file. See pack_layout().
-  bool may_use_reserve = false;  // The primary admits it by has_spare_reserve(). Not stored.
+  bool is_cached = false;      // Keep the bytes in the payload cache, because reads will follow.
+  uint64_t stored_layout = 0;  // Unless 0, it is kept with the file. See pack_layout().
+  InodeId space_account = 0;   // For replication only: the SpaceAccount that pays for a kWrite.
   // For replication only: this kWrite moves bytes, and does not count as a write of the group (R7).
   bool keeps_data_version = false;
 };
@@ -173,12 +173,11 @@ class Store {
   virtual void open(Observer observer, Callback<void> callback) = 0;
 
   // `on_durable` runs once this and all earlier mutations of the group are durable. Never fails
-  // for lack of space: it waits for compaction. Callers admit new data by has_space().
+  // for lack of space: it waits for compaction. Callers admit new data by get_space().
   virtual void append(Mutation mutation, Task on_durable) = 0;
   // False if even after compaction only the reserve for it and for mutations in flight is left.
   [[nodiscard]] virtual bool has_space(GroupId group) const = 0;
-  // As has_space(), but counts a quarter of the reserve for compaction as available.
-  [[nodiscard]] virtual bool has_spare_reserve() const = 0;
+  // Reflects each append() to the byte, as soon as it has returned.
   [[nodiscard]] virtual TargetSpace get_space() const = 0;
   // Deletes these files from all groups. May be undone by a crash, so the caller repeats it,
   // which is cheap. Until then, reading them may fail with EBADMSG. Later mutations of them may

@@ -43,8 +43,10 @@ void ClusterMap::apply_update(const wire::MapUpdate& update) {
   for (const auto& file : update.reserved_files()) {
     if (file.is_released()) {
       reserved_inodes.erase(file.inode());
+      unwritten_bytes.erase(file.inode());
     } else {
       reserved_inodes.insert(file.inode());
+      unwritten_bytes[file.inode()] = file.unwritten_bytes();
     }
   }
   for (const auto& space : update.reserved_space()) {
@@ -93,11 +95,6 @@ wire::MapUpdate ClusterMap::make_client_snapshot() const {
   for (const auto& [id, target] : targets) *snapshot.add_targets() = target;
   for (const auto& [id, group] : groups) *snapshot.add_groups() = group;
   for (const auto& [id, set] : stripe_sets) *snapshot.add_stripe_sets() = set;
-  for (const auto& [target, byte_count] : reserved_bytes) {
-    wire::ReservedSpace& space = *snapshot.add_reserved_space();
-    space.set_target(target);
-    space.set_byte_count(byte_count);
-  }
   return snapshot;
 }
 
@@ -110,7 +107,16 @@ wire::MapUpdate ClusterMap::make_snapshot() const {
   for (const auto& [inode, truncation] : truncations) *snapshot.add_truncations() = truncation;
   for (const auto& [inode, limit] : loss_limits) *snapshot.add_loss_limits() = limit;
   for (const auto& [inode, seal] : seals) *snapshot.add_seals() = seal;
-  for (const InodeId inode : reserved_inodes) snapshot.add_reserved_files()->set_inode(inode);
+  for (const auto& [inode, byte_count] : unwritten_bytes) {
+    wire::ReservedFile& file = *snapshot.add_reserved_files();
+    file.set_inode(inode);
+    file.set_unwritten_bytes(byte_count);
+  }
+  for (const auto& [target, byte_count] : reserved_bytes) {
+    wire::ReservedSpace& space = *snapshot.add_reserved_space();
+    space.set_target(target);
+    space.set_byte_count(byte_count);
+  }
   for (const ByteRange inodes : deleted_inodes.list_ranges()) {
     encode_range(inodes, snapshot.add_deleted_inodes());
   }
@@ -121,20 +127,11 @@ wire::MapUpdate ClusterMap::make_snapshot() const {
 uint64_t ClusterMap::hash_placement() const {
   wire::MapUpdate placement = make_client_snapshot();
   placement.clear_revision();
-  placement.clear_reserved_space();
   for (wire::Group& group : *placement.mutable_groups()) group.clear_committed_version();
   for (wire::StripeSet& set : *placement.mutable_stripe_sets()) {
     for (wire::StripeSet::Member& member : *set.mutable_members()) member.clear_watermark();
   }
   return std::hash<std::string>()(placement.SerializeAsString());
-}
-
-bool ClusterMap::is_reserved_for_other_files(InodeId inode, TargetId target,
-                                             const TargetSpace& space) const {
-  const auto reserved = reserved_bytes.find(target);
-  return reserved != reserved_bytes.end() && !reserved_inodes.contains(inode) &&
-         space.get_bytes_above(TargetSpace::Limit::kWeight) <= reserved->second &&
-         SEAMFS_RULE("M10");
 }
 
 bool ClusterMap::is_layout_uncertain(InodeId inode) const {

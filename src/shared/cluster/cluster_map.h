@@ -30,6 +30,7 @@ struct ClusterMap {
   std::set<uint64_t> revoked_certificates;  // Serial numbers.
   std::map<InodeId, wire::Seal> seals;
   std::set<InodeId> reserved_inodes;
+  std::map<InodeId, uint64_t> unwritten_bytes;  // Of `reserved_inodes`. Clients lack it.
   std::map<TargetId, uint64_t> reserved_bytes;  // Lacks the targets that have none.
 
   // Returns 0 for a map without groups, whose store has no file and may stand in for another (M3).
@@ -48,9 +49,6 @@ struct ClusterMap {
   [[nodiscard]] bool is_deleted(InodeId inode) const {
     return deleted_inodes.contains_value(inode);
   }
-  // True if the file has no reservation, and the target has only reserved space left (M10).
-  [[nodiscard]] bool is_reserved_for_other_files(InodeId inode, TargetId target,
-                                                 const TargetSpace& space) const;
   void apply_mark(const wire::InodeMark& mark);
   [[nodiscard]] google::protobuf::RepeatedPtrField<wire::InodeMark> list_marks(
       ByteRange inodes) const;

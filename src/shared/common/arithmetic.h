@@ -14,4 +14,8 @@ constexpr uint64_t round_up(uint64_t value, uint64_t unit) {
   return divide_rounding_up(value, unit) * unit;
 }
 
+constexpr uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) {
+  return minuend > subtrahend ? minuend - subtrahend : 0;
+}
+
 }  // namespace seamfs

@@ -24,6 +24,9 @@ struct TargetSpace {
   uint64_t stored_bytes = 0;
   // What writes may still use: free and reclaimable bytes, less the reserve for compaction.
   uint64_t available_bytes = 0;
+  // What the log can take beyond that, even if another program has filled the file system. Known
+  // only on the target itself.
+  uint64_t preallocated_bytes = 0;
 
   // The margin ignores the bytes of other users of the file system.
   [[nodiscard]] uint64_t get_limit_bytes(Limit limit) const {

@@ -113,12 +113,6 @@ bool has_all_reports(const ClusterMap& map, const SpaceTable& space) {
   });
 }
 
-double compute_replication_cost(const ClusterMap& map, const SpaceTable& space) {
-  const HostBytes hosts = sum_by_host(map, space, &TargetSpace::capacity_bytes);
-  return std::max(1.0,
-                  compute_ratio(compute_file_bytes(map, hosts), compute_replicated_bytes(hosts)));
-}
-
 std::map<TargetId, uint64_t> distribute_file_bytes(const ClusterMap& map, const SpaceTable& space,
                                                    uint64_t file_bytes) {
   const FileCapacity capacity = compute_file_capacity(map, space);

@@ -28,8 +28,6 @@ FileCapacity compute_file_capacity(const ClusterMap& map, const SpaceTable& spac
 
 // False while a target that is up has not reported. Its space is unknown, not zero.
 bool has_all_reports(const ClusterMap& map, const SpaceTable& space);
-// Returns how many times more space a byte takes in replicas than in a large write. At least 1.
-double compute_replication_cost(const ClusterMap& map, const SpaceTable& space);
 // Returns the bytes that each target must keep free so that large writes can store `file_bytes`.
 // They are in proportion to its free bytes, and exceed those if `file_bytes` do not fit.
 std::map<TargetId, uint64_t> distribute_file_bytes(const ClusterMap& map, const SpaceTable& space,

@@ -26,29 +26,44 @@ double divide_durations(Duration dividend, Duration divisor) {
 }  // namespace
 
 std::optional<Placement> MemberSelector::select_placement(const DomainFactors& factors) {
+  const bool is_rewrite = space_policy_ == SpacePolicy::kUseReserve;
+  return select_set({factors, !is_rewrite, is_rewrite});
+}
+
+std::optional<Placement> MemberSelector::select_last_resort(bool is_reserved,
+                                                            bool uses_late_members) {
+  const DomainFactors factors;
+  Criteria criteria{.factors = factors, .uses_late_members = uses_late_members};
+  if (auto placement = select_set(criteria); placement || !is_reserved) return placement;
+  criteria.uses_full_members = true;
+  return select_set(criteria);
+}
+
+std::optional<Placement> MemberSelector::select_set(const Criteria& criteria) {
   std::vector<std::pair<double, StripeSetId>> sets;
   for (const auto& [id, set] : map_.stripe_sets) {
     // If the missing disks return together, they hide more fragments than parity replaces (P9).
     if (set.is_retired() || has_more_losses_than_parity(map_, set)) continue;
     double weight = 0;
-    for (const auto& member : set.members()) weight += get_weight(member, factors);
+    for (const auto& member : set.members()) weight += get_weight(member, criteria);
     if (weight > 0) sets.emplace_back(draw_sort_key(weight), id);
   }
   std::ranges::sort(sets);
   for (const auto& [key, id] : sets) {
-    if (auto placement = select_members(map_.stripe_sets.at(id), factors)) return placement;
+    if (auto placement = select_members(map_.stripe_sets.at(id), criteria)) return placement;
   }
   return std::nullopt;
 }
 
 std::optional<Placement> MemberSelector::select_members(const wire::StripeSet& set,
-                                                        const DomainFactors& factors) {
+                                                        const Criteria& criteria) {
   std::vector<std::tuple<bool, bool, double, TargetId>> candidates;
   for (const auto& member : set.members()) {
-    const double weight = get_weight(member, factors);
+    const double weight = get_weight(member, criteria);
     if (weight == 0) continue;
     const bool is_slow = map_.targets.at(member.target()).is_slow();
-    const bool is_excluded = is_slow || get_lateness(member.target()) >= kExcludedLateness;
+    const bool is_excluded = is_slow || (get_lateness(member.target()) >= kExcludedLateness &&
+                                         !criteria.uses_late_members);
     candidates.emplace_back(is_excluded, is_slow, draw_sort_key(weight), member.target());
   }
   std::ranges::sort(candidates);
@@ -58,7 +73,8 @@ std::optional<Placement> MemberSelector::select_members(const wire::StripeSet& s
   std::vector<std::string_view> hosts;
   for (const auto& [is_excluded, is_slow, key, target] : candidates) {
     if (is_excluded && hosts.size() >= min_width) break;
-    if (is_slow && can_replicate_without(set, target, placement.targets)) break;
+    if (is_slow && criteria.may_replicate && can_replicate_without(set, target, placement.targets))
+      break;
     const std::string& host = map_.targets.at(target).host();
     if (std::ranges::count(hosts, host) > 0 && SEAMFS_RULE("S2.domains")) continue;
     hosts.emplace_back(host);
@@ -74,15 +90,13 @@ std::optional<Placement> MemberSelector::select_members(const wire::StripeSet& s
 // as fast, and leave its space unusable. No writer waits for a rewrite.
 bool MemberSelector::can_replicate_without(const wire::StripeSet& set, TargetId slow_target,
                                            const std::vector<TargetId>& others) const {
-  if (others.size() < kReplicaCount || space_policy_ != SpacePolicy::kKeepReserve) return false;
+  if (others.size() < kReplicaCount) return false;
   const auto get_free_bytes = [&set](TargetId target) {
     return std::ranges::find(set.members(), target, &wire::StripeSet::Member::target)->weight() *
            kMiB;
   };
   return std::ranges::all_of(others, [&](TargetId target) {
-    const auto reserved = map_.reserved_bytes.find(target);
-    const uint64_t reserved_bytes = reserved != map_.reserved_bytes.end() ? reserved->second : 0;
-    return get_free_bytes(target) >= std::max(get_free_bytes(slow_target) / 2, 2 * reserved_bytes);
+    return get_free_bytes(target) >= get_free_bytes(slow_target) / 2;
   });
 }
 
@@ -112,14 +126,15 @@ double MemberSelector::get_lateness(TargetId target) const {
 }
 
 double MemberSelector::get_weight(const wire::StripeSet::Member& member,
-                                  const DomainFactors& factors) const {
+                                  const Criteria& criteria) const {
   const auto target = map_.targets.find(member.target());
   if (member.is_leaving() || target == map_.targets.end() || !target->second.is_up() ||
       target->second.incarnation() != member.incarnation()) {
     return 0;
   }
   const double lateness = get_lateness(member.target());
-  const double min_weight = space_policy_ == SpacePolicy::kUseReserve ? 1 : 0;
+  const double min_weight = criteria.uses_full_members ? 1 : 0;
+  const DomainFactors& factors = criteria.factors;
   const auto factor = factors.find(target->second.host());
   return std::max<double>(member.weight(), min_weight) / (lateness * lateness) *
          (factor != factors.end() ? factor->second : 1);

@@ -42,6 +42,9 @@ class MemberSelector {
 
   // Returns nothing if no set has enough usable failure domains.
   std::optional<Placement> select_placement(const DomainFactors& factors = {});
+  // As select_placement(), for bytes that were refused inline. It uses demoted members where that
+  // would prefer replicas, and, for a reserved file, finally those of weight 0.
+  std::optional<Placement> select_last_resort(bool is_reserved, bool uses_late_members);
 
   // A fragment took `latency`, in a stripe whose median fragment took `median_latency`.
   void record_latency(TargetId target, Duration latency, Duration median_latency);
@@ -49,6 +52,12 @@ class MemberSelector {
   void record_failure(TargetId target, Duration median_latency);
 
  private:
+  struct Criteria {
+    const DomainFactors& factors;
+    bool may_replicate = false;
+    bool uses_full_members = false;
+    bool uses_late_members = false;
+  };
   // A moving average of the ratio of a target's latency to the median, which decays to 1.
   struct Lateness {
     double ratio = 1;
@@ -58,8 +67,9 @@ class MemberSelector {
 
   [[nodiscard]] double get_lateness(TargetId target) const;
   [[nodiscard]] double get_weight(const wire::StripeSet::Member& member,
-                                  const DomainFactors& factors) const;
-  std::optional<Placement> select_members(const wire::StripeSet& set, const DomainFactors& factors);
+                                  const Criteria& criteria) const;
+  std::optional<Placement> select_set(const Criteria& criteria);
+  std::optional<Placement> select_members(const wire::StripeSet& set, const Criteria& criteria);
   [[nodiscard]] bool can_replicate_without(const wire::StripeSet& set, TargetId slow_target,
                                            const std::vector<TargetId>& others) const;
   void set_lateness(TargetId target, double ratio, Duration median_latency);

@@ -40,6 +40,8 @@ constexpr double kMaxWindow = 32;
 // With slower stripes, fragments are the bottleneck: they need the index members too, and hedging
 // would only add load.
 constexpr Duration kSaturationLatency = std::chrono::milliseconds(150);
+// With StripeGoal::kSpace. A shorter fragment saves less than its manifest takes.
+constexpr uint64_t kMinCompactFragmentBytes = 512;
 
 // True if the members may still accept the stripes of other files.
 bool concerns_only_file(const Error& error) {
@@ -54,7 +56,7 @@ bool StripeWriter::is_available() const {
 }
 
 void StripeWriter::write_stripe(SessionId session, const FileLayout& layout, ExtentList extents,
-                                Callback<WrittenStripe> callback) {
+                                Callback<WrittenStripe> callback, StripeGoal goal) {
   const auto byte_count = static_cast<int64_t>(count_bytes(extents));
   retry_budget_bytes_ = std::min(
       std::max(retry_budget_bytes_, kMinRetryBudgetBytes) + byte_count / kRetryShareDivisor,
@@ -65,6 +67,7 @@ void StripeWriter::write_stripe(SessionId session, const FileLayout& layout, Ext
   write.layout = layout;
   write.extents = std::move(extents);
   write.callback = std::move(callback);
+  write.goal = goal;
   waiting_writes_.push_back(write.id);
   start_waiting_writes();
 }
@@ -80,6 +83,10 @@ void StripeWriter::start_waiting_writes() {
 
 std::optional<Placement> StripeWriter::select_placement(const Write& write) {
   if (runtime_.get_time() < suspended_until_) return std::nullopt;
+  if (write.goal == StripeGoal::kSpace) {
+    return selector_.select_last_resort(map_.reserved_inodes.contains(write.layout.inode),
+                                        /*uses_late_members=*/write.attempt_count == 0);
+  }
   if (mean_latency_ > kSaturationLatency) {
     return selector_.select_placement();
   }
@@ -100,7 +107,10 @@ void StripeWriter::start_attempt(Write& write, std::optional<Placement> placemen
   wire::StripeManifest manifest;
   encode_layout(write.layout, manifest.mutable_layout());
   manifest.set_revision(map_.revision);
-  const uint64_t min_fragment_bytes = map_.stripe_sets.at(placement->set).min_fragment_bytes();
+  const uint64_t min_fragment_bytes =
+      write.goal == StripeGoal::kSpace && SEAMFS_RULE("M10.width")
+          ? kMinCompactFragmentBytes
+          : map_.stripe_sets.at(placement->set).min_fragment_bytes();
   const uint32_t data_count = std::clamp<uint64_t>(count_bytes(write.extents) / min_fragment_bytes,
                                                    1, placement->max_data_count);
   Attempt& attempt = write.attempt;
@@ -171,6 +181,12 @@ void StripeWriter::send_fragment(Write& write, uint32_t index) {
 void StripeWriter::handle_failure(Write& write, uint32_t index, TargetId target,
                                   const Error& error) {
   Attempt& attempt = write.attempt;
+  if (error.code == kSpaceReserved) {  // The balances of the members differ.
+    if (!attempt.fragments[index].pending_puts.empty()) return;
+    if (attempt.used_target_count < attempt.placement.targets.size()) {
+      return resend_fragment(write, index);
+    }
+  }
   if (concerns_only_file(error)) return finish_write(write, std::unexpected(error));
   const auto set = map_.stripe_sets.find(attempt.placement.set);
   if (set == map_.stripe_sets.end() || set->second.epoch() != attempt.placement.epoch) {

@@ -15,6 +15,11 @@ struct WrittenStripe {
   ExtentList references;  // Cover the same bytes as the written extents, ascending.
 };
 
+enum class StripeGoal {
+  kSpeed,
+  kSpace,  // The bytes were refused inline. The stripe is as wide as its set allows.
+};
+
 struct WriterStatistics {
   uint64_t stripe_count = 0;
   uint64_t resent_fragment_count = 0;
@@ -35,7 +40,7 @@ class StripeWriter {
   // `extents` are as for encode_stripe(). No other writer may ever use `session`. `callback` runs
   // after this call has returned, and gets an error if no set accepts the stripe soon.
   void write_stripe(SessionId session, const FileLayout& layout, ExtentList extents,
-                    Callback<WrittenStripe> callback);
+                    Callback<WrittenStripe> callback, StripeGoal goal = StripeGoal::kSpeed);
 
   [[nodiscard]] const WriterStatistics& get_statistics() const { return statistics_; }
 
@@ -69,6 +74,7 @@ class StripeWriter {
     FileLayout layout;
     ExtentList extents;
     Callback<WrittenStripe> callback;
+    StripeGoal goal = StripeGoal::kSpeed;
     int attempt_count = 0;
     Attempt attempt;
     Timer timer;

@@ -74,6 +74,7 @@ void ReplicatedCluster::create_replicator(ServerId server, Process& process) {
       {.runtime = process.node.get_runtime(),
        .network = process.node.get_network(),
        .store = *process.store,
+       .ledger = process.ledger,
        .map = process.map,
        .target = server,
        .send_to_manager = send_to_manager,

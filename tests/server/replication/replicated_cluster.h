@@ -32,6 +32,7 @@ class ReplicatedCluster {
     simulation::SimulatedNode& node;
     ClusterMap map;
     std::unique_ptr<Store> store;
+    SpaceLedger ledger{[this] { return store->get_space(); }};
     std::unique_ptr<Replicator> replicator;
     bool is_registered = false;
     bool is_paused = false;

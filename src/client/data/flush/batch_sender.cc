@@ -14,6 +14,8 @@ constexpr int kMaxStripeCount = 3;
 constexpr uint64_t kMaxExtentsPerMinStripe = 256;
 // Below this, the bytes cost a group little more than their reference does.
 constexpr uint64_t kMinHotStripeBytes = 16 * kKiB;
+// Below this, a stripe with its manifests and references takes as much space as replicas.
+constexpr uint64_t kMinCompactStripeBytes = 2 * kKiB;
 
 // Copies adjacent extents into one.
 ExtentList merge_extents(ExtentList extents) {
@@ -49,6 +51,16 @@ ExtentList select_references(const ExtentList& references, const std::vector<Chu
   return selected;
 }
 
+// `extents` are ascending and not empty.
+ByteRange get_bounds(const ExtentList& extents) {
+  return {extents.front().offset, extents.back().get_range().end};
+}
+
+bool is_same_range(const ExtentList& references, const ExtentList& extents) {
+  return !references.empty() && get_bounds(references) == get_bounds(extents) &&
+         count_bytes(references) == count_bytes(extents);
+}
+
 }  // namespace
 
 BatchSender::BatchSender(Runtime& runtime, RequestRouter& router, SessionView& session)
@@ -73,8 +85,45 @@ std::optional<uint64_t> BatchSender::get_min_stripe_bytes() const {
   return session_.get_map().stripe_sets.rbegin()->second.min_stripe_bytes();
 }
 
+void BatchSender::write_compact_stripe(const FileLayout& layout, ExtentList extents,
+                                       Callback<stripe::WrittenStripe> callback) {
+  writer_.write_stripe(session_.get_id(), layout, std::move(extents), std::move(callback),
+                       stripe::StripeGoal::kSpace);
+}
+
+void BatchSender::set_written_stripes(InodeId inode, std::vector<stripe::WrittenStripe> stripes) {
+  written_stripes_.erase(inode);
+  if (!stripes.empty()) written_stripes_.emplace(inode, std::move(stripes));
+}
+
+void BatchSender::send_written_stripes(Batch& batch) {
+  const auto entry = written_stripes_.find(batch.layout.inode);
+  if (entry == written_stripes_.end()) return;
+  const std::vector<stripe::WrittenStripe>& stripes = entry->second;
+  for (ChunkFlush& flush : std::exchange(batch.flushes, {})) {
+    const ByteRange bounds = get_bounds(flush.extents);
+    const auto written = std::ranges::partition_point(stripes, [&](const auto& candidate) {
+      return get_bounds(candidate.references).end <= bounds.begin;
+    });
+    // After a refusal the stripe is closed, and the bytes need another.
+    const bool is_written = written != stripes.end() && flush.stripe_count == 0 &&
+                            get_bounds(written->references).contains(bounds);
+    Flushes flushes;
+    flushes.push_back(std::move(flush));
+    // A truncation may have cropped the flush within a reference.
+    if (is_written &&
+        is_same_range(select_references(written->references, flushes), flushes[0].extents)) {
+      send_references(batch.layout, std::move(flushes), *written);
+    } else {
+      batch.flushes.push_back(std::move(flushes.front()));
+    }
+  }
+}
+
 // Divides the batch into stripes of similar size.
 void BatchSender::send_batch(Batch batch) {
+  send_written_stripes(batch);
+  if (batch.flushes.empty()) return;
   uint64_t total_bytes = 0;
   for (const ChunkFlush& flush : batch.flushes) total_bytes += count_bytes(flush.extents);
   const uint64_t even_bytes =
@@ -105,11 +154,11 @@ void BatchSender::send_stripe(const FileLayout& layout, Flushes flushes) {
   const uint64_t byte_count = count_bytes(extents);
   const auto min_bytes = get_min_stripe_bytes();
   const bool has_inline_space = std::ranges::none_of(flushes, &ChunkFlush::is_group_full);
-  if (!min_bytes || extents.size() > stripe::kMaxStripeExtentCount) {
+  if ((!min_bytes && has_inline_space) || extents.size() > stripe::kMaxStripeExtentCount) {
     return send_inline(layout, std::move(flushes));
   }
   const uint64_t unit_count = divide_rounding_up(extents.size(), kMaxExtentsPerMinStripe);
-  const bool is_small = byte_count < *min_bytes * unit_count;
+  const bool is_small = byte_count < min_bytes.value_or(0) * unit_count;
   const bool may_bypass_group = byte_count >= kMinHotStripeBytes * unit_count &&
                                 layout.get_span(extents.front().offset).size() > kChunkBytes &&
                                 SEAMFS_RULE("S10");
@@ -127,7 +176,8 @@ void BatchSender::send_stripe(const FileLayout& layout, Flushes flushes) {
         if (written) return send_references(layout, std::move(flushes), *written);
         SEAMFS_COVER("client.stripe_failed");
         send_inline(layout, std::move(flushes));
-      });
+      },
+      has_inline_space ? stripe::StripeGoal::kSpeed : stripe::StripeGoal::kSpace);
 }
 
 // Sends one request to each group.
@@ -184,7 +234,9 @@ void BatchSender::send_inline(const FileLayout& layout, Flushes flushes) {
     wire::DataRequest request =
         make_request(layout.get_group(flush.extents.front().offset), layout);
     request.mutable_flush()->set_write_time_ns(flush.write_time_ns);
-    request.mutable_flush()->set_completes_append(flush.completes_append);
+    request.mutable_flush()->set_may_become_stripe(
+        !flush.is_group_full && !session_.get_map().stripe_sets.empty() &&
+        count_bytes(flush.extents) >= kMinCompactStripeBytes);
     BufferList payload;
     encode_extents(flush.extents, request.mutable_flush()->mutable_extents(), payload);
     auto handle_reply = [this, layout, flush = std::move(flush),
@@ -192,7 +244,7 @@ void BatchSender::send_inline(const FileLayout& layout, Flushes flushes) {
       hot_groups_.record_commit_latency(runtime_.get_time() - start_time);
       if (reply) return flush.callback({});
       if (reply.error().code != ENOSPC || std::exchange(flush.is_group_full, true) ||
-          !get_min_stripe_bytes()) {
+          session_.get_map().stripe_sets.empty()) {
         return flush.callback(std::unexpected(reply.error()));
       }
       send_flush(layout, std::move(flush));

@@ -14,9 +14,8 @@ struct ChunkFlush {
   ExtentList extents;
   Callback<void> callback;  // An error means that the bytes are lost.
   int64_t write_time_ns = 0;
-  bool completes_append = false;  // As in wire::FlushRequest.
-  int stripe_count = 0;           // Stripes that were written for these bytes.
-  bool is_group_full = false;     // They were refused inline, so a stripe of any size is tried.
+  int stripe_count = 0;        // Stripes that were written for these bytes.
+  bool is_group_full = false;  // They were refused inline, so a stripe of any size is tried.
 };
 
 // Sends the chunk flushes that one event starts. Those of one file form a batch, which travels as
@@ -26,6 +25,12 @@ class BatchSender {
   BatchSender(Runtime& runtime, RequestRouter& router, SessionView& session);
 
   void send_flush(const FileLayout& layout, ChunkFlush flush);
+  // Stores `extents` in as little space as possible, and commits no reference.
+  void write_compact_stripe(const FileLayout& layout, ExtentList extents,
+                            Callback<stripe::WrittenStripe> callback);
+  // Until the next call, the file's flushes within one of `stripes` commit its references. The
+  // caller guarantees that they have the same bytes.
+  void set_written_stripes(InodeId inode, std::vector<stripe::WrittenStripe> stripes);
   // Returns the size from which a batch becomes a stripe, or nothing while none can be written.
   [[nodiscard]] std::optional<uint64_t> get_min_stripe_bytes() const;
   [[nodiscard]] const stripe::WriterStatistics& get_stripe_statistics() const {
@@ -40,6 +45,8 @@ class BatchSender {
   };
 
   void send_batch(Batch batch);
+  // Sends the flushes whose stripes are written already, and removes them from `batch`.
+  void send_written_stripes(Batch& batch);
   void send_stripe(const FileLayout& layout, Flushes flushes);
   void send_references(const FileLayout& layout, Flushes flushes,
                        const stripe::WrittenStripe& written);
@@ -54,6 +61,7 @@ class BatchSender {
   HotGroupDetector hot_groups_;
   CallbackScope scope_;
   std::map<InodeId, Batch> batches_;
+  std::map<InodeId, std::vector<stripe::WrittenStripe>> written_stripes_;
   CoalescedTask send_task_;
 };
 

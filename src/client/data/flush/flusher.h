@@ -66,6 +66,7 @@ class Flusher {
   void hold_file(InodeId inode) { held_files_.try_emplace(inode); }
   void release_file(InodeId inode);
 
+  BatchSender& get_sender() { return sender_; }
   SpaceWaiter& get_space_waiter() { return space_; }
   [[nodiscard]] bool has_unsaved_bytes(InodeId inode) const;
   [[nodiscard]] uint64_t get_request_count() const { return request_count_; }

@@ -8,29 +8,18 @@
 namespace seamfs::client {
 namespace {
 
-constexpr Duration kRetryInterval = std::chrono::milliseconds(250);
-constexpr Duration kSpaceTimeout = std::chrono::seconds(2);
 // For each file and group, once a flush has been accepted again.
 constexpr uint64_t kMaxInFlightBytes = 2 * kMiB;
-// A longer append may exceed the margin that protects other files' reservations.
-constexpr uint64_t kMaxSmallAppendBytes = 4 * kMiB;
-
-// A flush with `completes_append` ignores reservations (M10).
-bool may_use_reserve(const ClusterMap& map, InodeId inode, ByteRange append_range) {
-  return append_range.size() <= kMaxSmallAppendBytes || map.reserved_bytes.empty() ||
-         map.reserved_inodes.contains(inode);
-}
 
 }  // namespace
 
 void SpaceWaiter::add_flush(const FileLayout& layout, ChunkFlush flush) {
   SEAMFS_COVER("client.flush_awaits_space");
-  File& file = files_[layout.inode];
-  if (file.flush_count++ == 0) file.refusal_time = runtime_.get_time();
+  ++files_.try_emplace(layout.inode, runtime_.get_time()).first->second.flush_count;
   GroupQueue& queue = queues_[{layout.inode, layout.get_group(flush.extents.front().offset)}];
   queue.flushes.push_back(
       {layout, std::move(flush.extents), std::move(flush.callback), flush.write_time_ns});
-  if (!timer_.is_pending()) timer_.start(kRetryInterval, [this] { handle_timer(); });
+  if (!timer_.is_pending()) timer_.start(kSpaceRetryInterval, [this] { handle_timer(); });
 }
 
 Status SpaceWaiter::check_space(InodeId inode) const {
@@ -71,10 +60,8 @@ std::optional<Status> SpaceWaiter::find_early_result(const Waiter& waiter) const
   if (Status status = check_space(waiter.inode); !status) return status;
   if (waiter.budget == nullptr) return std::nullopt;
   const bool is_reserved = map_.reserved_inodes.contains(waiter.inode) && SEAMFS_RULE("M10.cache");
-  uint64_t limit_bytes = 2 * waiter.budget->get_limit_bytes();
-  for (const auto& [inode, file] : files_) {
-    // One append can exceed the cache, and may wait for the end of the waiter's reservation.
-    limit_bytes += file.incomplete_append.size();
+  const uint64_t limit_bytes = 2 * waiter.budget->get_limit_bytes();
+  for (const InodeId inode : std::views::keys(files_)) {
     if (is_reserved && !map_.reserved_inodes.contains(inode)) continue;
     if (Status status = check_space(inode); !status) return status;
   }
@@ -137,29 +124,19 @@ bool SpaceWaiter::is_paused(InodeId inode) const {
   return has_flushes(inode) && runtime_.get_time() < files_.at(inode).pause_end_time;
 }
 
-void SpaceWaiter::set_incomplete_append(InodeId inode, ByteRange range) {
-  if (has_flushes(inode)) files_.at(inode).incomplete_append = range;
-}
-
 void SpaceWaiter::handle_timer() {
   std::erase_if(queues_, [](const auto& entry) {
     return entry.second.flushes.empty() && entry.second.in_flight_bytes == 0;
   });
   if (files_.empty()) return;
-  timer_.start(kRetryInterval, [this] { handle_timer(); });
+  timer_.start(kSpaceRetryInterval, [this] { handle_timer(); });
   for (auto& [key, queue] : queues_) {
     if (queue.in_flight_bytes == 0 && !is_paused(key.first)) {
       resend_first_flush(queue);
     }
   }
-  const bool is_reclaiming =
-      std::ranges::any_of(std::views::values(map_.stripe_sets), &wire::StripeSet::is_reclaiming);
-  for (auto& [inode, file] : files_) {
-    if (is_reclaiming) {
-      file.refusal_time = runtime_.get_time();
-    } else {
-      file.is_out_of_space = runtime_.get_time() - file.refusal_time >= kSpaceTimeout;
-    }
+  for (File& file : std::views::values(files_)) {
+    file.is_out_of_space = file.timeout.check_expiry(map_, runtime_.get_time());
   }
   complete_waiters();
 }
@@ -170,25 +147,20 @@ void SpaceWaiter::resend_first_flush(GroupQueue& queue) {
   const FileLayout layout = flush.layout;
   ExtentList extents = flush.extents;
   const int64_t write_time_ns = flush.write_time_ns;
-  const ByteRange append_range = files_.at(layout.inode).incomplete_append;
-  const bool completes_append = may_use_reserve(map_, layout.inode, append_range) &&
-                                std::ranges::any_of(extents, [&](const Extent& extent) {
-                                  return extent.get_range().overlaps(append_range);
-                                });
   const uint64_t byte_count = kKiB + count_bytes(extents);
   queue.in_flight_bytes += byte_count;
   auto handle_reply = [this, &queue, byte_count,
                        flush = std::move(flush)](const Status& status) mutable {
     queue.in_flight_bytes -= byte_count;
     if (!status && status.error().code == ENOSPC) return queue.flushes.push_back(std::move(flush));
+    files_.at(flush.layout.inode).timeout.record_progress(runtime_.get_time());
     while (!queue.flushes.empty() && queue.in_flight_bytes < kMaxInFlightBytes &&
            !is_paused(flush.layout.inode)) {
       resend_first_flush(queue);
     }
     finish_flush(std::move(flush), status);
   };
-  sender_.send_flush(
-      layout, {std::move(extents), std::move(handle_reply), write_time_ns, completes_append});
+  sender_.send_flush(layout, {std::move(extents), std::move(handle_reply), write_time_ns});
 }
 
 void SpaceWaiter::finish_flush(Flush flush, const Status& status) {

@@ -9,11 +9,13 @@
 
 #include "client/data/cache/memory_budget.h"
 #include "client/data/flush/batch_sender.h"
+#include "client/data/flush/refusal_timeout.h"
 
 namespace seamfs::client {
 
 // Keeps the flushes that were refused with ENOSPC and repeats them until they are accepted (C7).
-// A file whose flushes have been refused for 2 s is out of space until all of them are saved.
+// A file whose flushes have been refused for a RefusalTimeout is out of space until all of them are
+// saved.
 class SpaceWaiter {
  public:
   SpaceWaiter(Runtime& runtime, BatchSender& sender, const ClusterMap& map)
@@ -48,8 +50,6 @@ class SpaceWaiter {
   // Resends none of the file's flushes for `duration`. It replaces an earlier pause.
   void pause_retries(InodeId inode, Duration duration);
   [[nodiscard]] bool is_paused(InodeId inode) const;
-  // Marks the file's refused flushes that overlap `range` as the rest of a partly saved append.
-  void set_incomplete_append(InodeId inode, ByteRange range);
   [[nodiscard]] bool has_flushes(InodeId inode) const { return files_.contains(inode); }
   // As in DataClient.
   void begin_truncation(InodeId inode) { truncating_inodes_.insert(inode); }
@@ -70,11 +70,12 @@ class SpaceWaiter {
     uint64_t in_flight_bytes = 0;
   };
   struct File {
+    explicit File(TimePoint refusal_time) : timeout(refusal_time) {}
+
     size_t flush_count = 0;  // Queued or in flight.
-    TimePoint refusal_time;
+    RefusalTimeout timeout;
     bool is_out_of_space = false;
     TimePoint pause_end_time;
-    ByteRange incomplete_append;
   };
   struct Waiter {
     InodeId inode = 0;

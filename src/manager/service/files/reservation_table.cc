@@ -7,8 +7,8 @@
 #include "manager/service/files/audit_log.h"
 #include "manager/service/files/file_measurement.h"
 #include "manager/service/storage/keys.h"
+#include "shared/common/arithmetic.h"
 #include "shared/common/escape.h"
-#include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
 
 namespace seamfs {
@@ -22,10 +22,6 @@ constexpr Duration kMeasurementInterval = std::chrono::milliseconds(500);
 constexpr Duration kPublicationInterval = std::chrono::seconds(1);
 // A record is rewritten this many times while its file fills.
 constexpr uint64_t kSavedProgressSteps = 16;
-
-uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) {
-  return minuend - std::min(minuend, subtrahend);
-}
 
 uint64_t get_unwritten_bytes(const ReservationRecord& record) {
   return subtract_saturating(record.final_stored_bytes(), record.stored_bytes());
@@ -70,6 +66,7 @@ void set_reserved_space(TargetId target, uint64_t byte_count, wire::ReservedSpac
 void ReservationTable::load_reservation(const ReservationRecord& record) {
   reservations_[record.inode()] = record;
   state_.map.reserved_inodes.insert(record.inode());
+  state_.map.unwritten_bytes[record.inode()] = get_unwritten_bytes(record);
 }
 
 void ReservationTable::load_reserved_space(const metadata::ReservedSpaceRecord& record) {
@@ -116,11 +113,7 @@ Result<wire::NamespaceReply> ReservationTable::reserve_space(const wire::Namespa
     return make_error(ENOSPC, "{} files have a reservation, which is the limit",
                       kMaxReservationCount);
   }
-  if (added_bytes > 0) {
-    record.set_max_headroom_bytes(
-        std::max(record.max_headroom_bytes(), (free_bytes - added_bytes) / 2));
-    is_publication_urgent_ = true;
-  }
+  is_publication_urgent_ |= added_bytes > 0;
   save_reservation(record);
   if (is_new) {
     wire::MapUpdate change;
@@ -262,7 +255,7 @@ void ReservationTable::publish_reserved_space() {
   next_publication_time_ = state_.get_active_time() + kPublicationInterval;
   const bool is_urgent = std::exchange(is_publication_urgent_, false);
 
-  auto reserved = distribute_file_bytes(state_.map, space, compute_withheld_bytes(space));
+  auto reserved = distribute_file_bytes(state_.map, space, count_unwritten_bytes());
   // A target that is down keeps its share for its return, while there is a reservation.
   for (const auto& [target, byte_count] : published) {
     reserved.try_emplace(target, reservations_.empty() ? 0 : byte_count);
@@ -276,7 +269,19 @@ void ReservationTable::publish_reserved_space() {
     is_change_due |= byte_count == 0 || (is_urgent && byte_count > published_bytes) ||
                      is_outdated(published_bytes, byte_count, space.at(target));
   }
-  if (!is_change_due) return;
+  // The sum may be right although one file's part of it belongs to another.
+  uint64_t misstated_bytes = 0;
+  for (const auto& [inode, record] : reservations_) {
+    const uint64_t byte_count = get_unwritten_bytes(record);
+    const auto [low, high] = std::minmax(byte_count, state_.map.unwritten_bytes.at(inode));
+    if (low == high) continue;
+    misstated_bytes += high - low;
+    is_change_due |= is_urgent && byte_count == high;
+    wire::ReservedFile& file = *change.add_reserved_files();
+    file.set_inode(inode);
+    file.set_unwritten_bytes(byte_count);
+  }
+  if (!is_change_due && misstated_bytes <= compute_unreserved_capacity().free_bytes / 8) return;
   state_.change_map(std::move(change));
   metadata::ReservedSpaceRecord record;
   for (const auto& [target, byte_count] : published) {
@@ -291,20 +296,6 @@ uint64_t ReservationTable::count_unwritten_bytes() const {
   return byte_count;
 }
 
-uint64_t ReservationTable::compute_withheld_bytes(const SpaceTable& space) const {
-  if (reservations_.empty()) return 0;
-  const double headroom_per_byte =
-      SEAMFS_RULE("M10.headroom") ? compute_replication_cost(state_.map, space) - 1 : 0;
-  uint64_t byte_count = 0;
-  for (const auto& [inode, record] : reservations_) {
-    const uint64_t unwritten_bytes = get_unwritten_bytes(record);
-    const auto headroom_bytes =
-        static_cast<uint64_t>(headroom_per_byte * static_cast<double>(unwritten_bytes));
-    byte_count += unwritten_bytes + std::min(headroom_bytes, record.max_headroom_bytes());
-  }
-  return byte_count;
-}
-
 FileCapacity ReservationTable::compute_capacity_with_trash(const SpaceTable& space) const {
   FileCapacity capacity = compute_file_capacity(state_.map, space);
   capacity.free_bytes =
@@ -313,9 +304,8 @@ FileCapacity ReservationTable::compute_capacity_with_trash(const SpaceTable& spa
 }
 
 FileCapacity ReservationTable::compute_unreserved_capacity() const {
-  const SpaceTable space = servers_.make_space_table();
-  FileCapacity capacity = compute_capacity_with_trash(space);
-  capacity.free_bytes = subtract_saturating(capacity.free_bytes, compute_withheld_bytes(space));
+  FileCapacity capacity = compute_capacity_with_trash(servers_.make_space_table());
+  capacity.free_bytes = subtract_saturating(capacity.free_bytes, count_unwritten_bytes());
   return capacity;
 }
 

@@ -41,10 +41,7 @@ class ReservationTable {
 
   [[nodiscard]] bool has_reservation(InodeId inode) const { return reservations_.contains(inode); }
   [[nodiscard]] uint64_t count_unwritten_bytes() const;
-  // Returns the part of the free capacity that other files may not use: the unwritten bytes, and
-  // headroom in case they are replicated.
-  [[nodiscard]] uint64_t compute_withheld_bytes(const SpaceTable& space) const;
-  // The free bytes include the trash, and exclude the withheld bytes.
+  // The free bytes include the trash, and exclude the unwritten bytes.
   [[nodiscard]] FileCapacity compute_unreserved_capacity() const;
   void fill_status(wire::ClusterStatus& status) const;
 

@@ -91,7 +91,7 @@ uint64_t TrashPurger::compute_shortage_bytes() {
   if (capacity.total_bytes == 0) return 0;  // Servers are missing, not space.
   uint64_t reserve_bytes = compute_own_capacity(state_.map, space) / kReserveDivisor;
   if (has_all_disks) {
-    reserve_bytes = reservations_.compute_withheld_bytes(space) +
+    reserve_bytes = reservations_.count_unwritten_bytes() +
                     std::max(reserve_bytes, std::min(capacity.total_bytes / 2, kMinReserveBytes));
   }
   uint64_t shortage_bytes = reserve_bytes - std::min(reserve_bytes, capacity.free_bytes);

@@ -22,14 +22,15 @@ Status validate_fragment(const ExtentList& extents) {
                     extents.size());
 }
 
-// Rewrites have reserved space, because they return more than they take.
-bool has_space_for(const FragmentContext& context, const Put& put) {
-  const TargetSpace space = context.store.get_space();
-  if (space.is_above(TargetSpace::Limit::kFragments)) return true;
-  if (!is_cleaner_session(context.map, put.address.stripe >> 32)) return false;
+// A rewrite returns more than it takes, so no account pays for it.
+bool is_rewrite(const FragmentContext& context, const Put& put) {
+  return is_cleaner_session(context.map, put.address.stripe >> 32);
+}
+
+bool has_space_for_rewrite(const FragmentContext& context, const Put& put) {
   // A small remainder may use the store's own reserve, so that even a full disk can be cleaned.
   const uint64_t min_stripe_bytes = context.map.stripe_sets.at(put.address.set).min_stripe_bytes();
-  return space.is_above(TargetSpace::Limit::kRewrites) ||
+  return context.store.get_space().is_above(TargetSpace::Limit::kRewrites) ||
          (put.shape.data_count == 1 && count_bytes(put.extents) <= min_stripe_bytes / 4);
 }
 
@@ -120,18 +121,24 @@ Status FragmentService::check_admission(const Put& put) const {
   }
   if (context_.map.is_deleted(inode)) return make_error(ESTALE, "file is deleted: inode={}", inode);
   const ChunkId chunk = get_fragment_chunk(put.address);
-  if (!has_space_for(context_, put)) {
-    return make_error(ENOSPC, "target {} has no space for new stripes", context_.target);
-  }
-  if (context_.map.is_reserved_for_other_files(inode, context_.target,
-                                               context_.store.get_space()) &&
-      !is_cleaner_session(context_.map, stripe >> 32)) {
-    return make_error(kSpaceReserved, "the free space of target {} is reserved", context_.target);
-  }
+  SEAMFS_RETURN_IF_ERROR(check_space(put));
   if (context_.store.get_chunk_version(chunk) != Version{}) {
     return make_error(EEXIST, "target {} has a fragment of stripe {}", context_.target, stripe);
   }
   return {};
+}
+
+Status FragmentService::check_space(const Put& put) const {
+  const uint64_t byte_count = compute_physical_bytes(put.extents);
+  if (is_rewrite(context_, put)) {
+    if (has_space_for_rewrite(context_, put)) return {};
+  } else if (ledger_.can_admit(put.address.inode, SpaceLedger::WriteKind::kFragment, byte_count)) {
+    return {};
+  } else if (context_.map.reserved_bytes.contains(context_.target) &&
+             context_.store.get_space().is_above(TargetSpace::Limit::kRewrites)) {
+    return make_error(kSpaceReserved, "the free space of target {} is reserved", context_.target);
+  }
+  return make_error(ENOSPC, "target {} has no space for new stripes", context_.target);
 }
 
 void FragmentService::store_fragment(Put put, Callback<void> callback) {
@@ -146,6 +153,9 @@ void FragmentService::store_fragment(Put put, Callback<void> callback) {
                             });
   }
   if (const Status status = check_admission(put); !status) return callback(status);
+  if (!is_rewrite(context_, put)) {
+    ledger_.debit_account(put.address.inode, compute_physical_bytes(put.extents));
+  }
   wire::TargetStatistics& counters = context_.counters;
   counters.set_fragment_writes_total(counters.fragment_writes_total() + 1);
   counters.set_fragment_written_bytes_total(counters.fragment_written_bytes_total() +

@@ -4,6 +4,7 @@
 #include "server/fragments/service/fragment_chunks.h"
 #include "server/fragments/service/fragment_connections.h"
 #include "server/fragments/service/put_queue.h"
+#include "server/space/space_ledger.h"
 
 namespace seamfs::fragments {
 
@@ -11,8 +12,9 @@ namespace seamfs::fragments {
 class FragmentService {
  public:
   // `max_pending_bytes` limits the memory of unanswered requests.
-  FragmentService(FragmentContext context, uint64_t max_pending_bytes)
+  FragmentService(FragmentContext context, SpaceLedger& ledger, uint64_t max_pending_bytes)
       : context_(std::move(context)),
+        ledger_(ledger),
         connections_(context_.runtime, context_.network, max_pending_bytes) {}
 
   [[nodiscard]] bool has_connection(ConnectionId id) const { return connections_.contains(id); }
@@ -32,11 +34,13 @@ class FragmentService {
   Status start_peer_request(const Requester& requester, const wire::FragmentRequest& request,
                             ExtentList extents);
   [[nodiscard]] Status check_admission(const Put& put) const;
+  [[nodiscard]] Status check_space(const Put& put) const;
   void store_fragment(Put put, Callback<void> callback);
   void read_fragment(const Requester& requester, const stripe::StripeAddress& address,
                      uint64_t epoch, ByteRange range);
 
   FragmentContext context_;
+  SpaceLedger& ledger_;
   FragmentConnections connections_;
   PutQueue puts_{context_, connections_, std::bind_front(&FragmentService::store_fragment, this)};
   FragmentStore fragments_{context_};

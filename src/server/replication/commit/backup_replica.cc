@@ -125,6 +125,8 @@ Status BackupReplica::apply_request(const wire::GroupMessage& request, MessagePa
     case wire::GroupMessage::kCommitted:
       log_.record_commit(decode_version(request.committed()));
       return {};
+    case wire::GroupMessage::kSpaceRequest:
+      return space_.handle_request(request.space_request());
     case wire::GroupMessage::kView:
       schedule_acknowledgement();
       return {};
@@ -166,8 +168,8 @@ Status BackupReplica::apply_request(const wire::GroupMessage& request, MessagePa
 }
 
 void BackupReplica::check_space() {
-  if (context_.store.has_space(route_.group) == is_reported_full_ ||
-      context_.store.has_spare_reserve() != is_spare_reserve_reported_ ||
+  if (context_.ledger.is_full() != is_reported_full_ ||
+      context_.ledger.is_space_short() != is_shortage_reported_ ||
       refuses_moves() != is_move_refusal_reported_) {
     schedule_acknowledgement();
   }
@@ -220,6 +222,7 @@ Status BackupReplica::handle_entry(const wire::LogEntry& header, MessagePayload 
     return make_error(EPROTO, "log entry out of order: epoch={} sequence={}", version.epoch,
                       version.sequence);
   }
+  space_.debit_write(entry->mutation);
   Task acknowledger = make_acknowledger(version, count_inline_bytes(entry->mutation.extents));
   log_.append_entry(std::move(*entry), std::move(acknowledger));
   log_.record_commit(decode_version(header.committed_version()));
@@ -507,14 +510,14 @@ void BackupReplica::schedule_acknowledgement() {
   context_.runtime.defer([this, weak = weak_from_this()] {
     if (weak.expired()) return;
     is_acknowledgement_scheduled_ = false;
-    is_reported_full_ = !context_.store.has_space(route_.group);
-    is_spare_reserve_reported_ = context_.store.has_spare_reserve();
+    is_reported_full_ = context_.ledger.is_full();
+    is_shortage_reported_ = context_.ledger.is_space_short();
     is_move_refusal_reported_ = refuses_moves();
     wire::Acknowledgement& reply = *context_.channels.add_message(route_).mutable_acknowledgement();
     encode_version(durable_version_, reply.mutable_durable_version());
     reply.set_view_epoch(view_.epoch());
     reply.set_is_full(is_reported_full_);
-    reply.set_has_spare_reserve(is_spare_reserve_reported_);
+    reply.set_is_space_short(is_shortage_reported_);
     reply.set_refuses_moves(is_move_refusal_reported_);
   });
 }

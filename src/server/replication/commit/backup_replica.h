@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "server/replication/commit/backup_space.h"
 #include "server/replication/commit/group_log.h"
 #include "server/replication/resync/listing.h"
 
@@ -70,6 +71,7 @@ class BackupReplica : public std::enable_shared_from_this<BackupReplica> {
   GroupLog& log_;
   const wire::Group& view_;
   const Route route_;
+  BackupSpace space_{context_, route_};
   State state_ = State::kAttached;
   // Shared with the load in progress, which removes them from the backlog if this backup ends.
   const std::shared_ptr<HeldRequests> held_requests_ = std::make_shared<HeldRequests>();
@@ -85,7 +87,7 @@ class BackupReplica : public std::enable_shared_from_this<BackupReplica> {
   Version durable_version_;
   bool is_acknowledgement_scheduled_ = false;
   bool is_reported_full_ = false;
-  bool is_spare_reserve_reported_ = true;
+  bool is_shortage_reported_ = false;
   bool is_move_refusal_reported_ = false;
 };
 

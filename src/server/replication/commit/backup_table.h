@@ -22,8 +22,6 @@ struct BackupState {
   CopyState copy;  // When it was attached.
   bool is_exact = false;
   uint64_t view_epoch = 0;
-  bool is_full = false;
-  bool is_reserve_low = false;
   bool refuses_moves = false;
   std::shared_ptr<Resync> resync;
   // The findings that it had stored when it was attached, or else those of its resync.

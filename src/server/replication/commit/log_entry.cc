@@ -42,6 +42,7 @@ wire::LogEntry& send_entry(GroupChannels& channels, const Route& route, const Lo
     output.add_later_chunk_versions(version.sequence);
   }
   output.set_stored_layout(mutation.stored_layout);
+  output.set_space_account(mutation.space_account);
   output.set_keeps_data_version(mutation.keeps_data_version);
   output.set_inode(mutation.inode);
   output.set_chunk_index(mutation.chunk_index);
@@ -84,6 +85,7 @@ Result<LogEntry> decode_entry(GroupId group, const wire::LogEntry& entry, Messag
                     .size_floor = entry.size_floor(),
                     .modification_time_ns = entry.modification_time_ns(),
                     .stored_layout = entry.stored_layout(),
+                    .space_account = entry.space_account(),
                     .keeps_data_version = entry.keeps_data_version()};
   if (entry.kind() == wire::LogEntry::TRUNCATE) mutation.kind = Mutation::Kind::kTruncate;
   if (entry.kind() == wire::LogEntry::MARKER) mutation.kind = Mutation::Kind::kSetGroupMetadata;

@@ -44,6 +44,7 @@ void PrimaryReplica::reconcile() {
   }
   if (!state_.is_recovered()) return;
   backups_.synchronize_backups();
+  space_credits_.update_streams();
   damage_handler_.resolve_damage();
   // A new member granted no lease to earlier primaries, so as a primary it would not wait for them.
   in_sync_updater_.request_in_sync_set(/*may_add_members=*/!recovery_.has_old_leases());
@@ -52,6 +53,7 @@ void PrimaryReplica::reconcile() {
 
 void PrimaryReplica::step_down() {
   commit_queue_.cancel_waiters(make_step_down_error(state_.group.id()));
+  space_credits_.cancel_requests(make_step_down_error(state_.group.id()));
   context_.resync_scheduler.schedule_steps();
 }
 
@@ -100,20 +102,10 @@ bool PrimaryReplica::accepts_moves() const {
          !backups_.has_stream_with(&BackupState::refuses_moves);
 }
 
-bool PrimaryReplica::lacks_space(const Mutation& mutation) const {
-  const bool is_full = mutation.may_use_reserve
-                           ? !context_.store.has_spare_reserve() ||
-                                 backups_.has_stream_with(&BackupState::is_reserve_low)
-                           : !context_.store.has_space(state_.group.id()) ||
-                                 backups_.has_stream_with(&BackupState::is_full);
-  // References use the reserve until the manager has moved the group. Their bytes are stored.
-  return is_full && mutation.kind == Mutation::Kind::kWrite &&
-         count_inline_bytes(mutation.extents) > 0;
-}
-
 void PrimaryReplica::submit(Mutation mutation, Callback<void> callback) {
   SEAMFS_CHECK(state_.is_recovered(), "group={}", state_.group.id());
-  if (lacks_space(mutation)) {
+  if (space_credits_.check_space(make_space_demand(mutation.space_account, mutation.inode,
+                                                   mutation.extents)) == SpaceVerdict::kRefused) {
     SEAMFS_COVER("replication.no_space");
     context_.runtime.defer([callback = std::move(callback), group = state_.group.id()]() mutable {
       callback(make_error(ENOSPC, "a target of group={} has no space left", group));
@@ -146,6 +138,7 @@ void PrimaryReplica::submit(Mutation mutation, Callback<void> callback) {
   state_.tracker.record_append(version);
   commit_timer_.update_sample(context_.runtime.get_time());
   backups_.send_entry_to_all(entry);
+  space_credits_.debit_write(entry.mutation);
   state_.log.append_entry(std::move(entry), make_durability_recorder(version));
 }
 
@@ -175,6 +168,7 @@ Status PrimaryReplica::handle_reply(TargetId target, const Route& route,
   if (reply.has_acknowledgement()) {
     return handle_acknowledgement(backup, reply.acknowledgement());
   }
+  if (reply.has_space_reply()) return space_credits_.handle_reply(target, reply.space_reply());
   if (reply.has_digests()) return scrubber_.handle_digests(target, reply.digests());
   if (reply.has_is_detached()) {
     detach_backup(target);
@@ -208,8 +202,7 @@ Status PrimaryReplica::handle_acknowledgement(BackupState& backup,
   }
   if (tracker.is_streaming(backup.member)) tracker.record_durable(backup.member, version);
   backup.view_epoch = acknowledgement.view_epoch();
-  backup.is_full = acknowledgement.is_full();
-  backup.is_reserve_low = backup.is_full && !acknowledgement.has_spare_reserve();
+  space_credits_.handle_acknowledgement(backup, acknowledgement);
   backup.refuses_moves = acknowledgement.refuses_moves();
   if (tracker.get_in_sync().contains(backup.member)) {
     advance_commit();

@@ -5,6 +5,7 @@
 #include "server/replication/commit/commit_queue.h"
 #include "server/replication/commit/commit_timer.h"
 #include "server/replication/commit/group_recovery.h"
+#include "server/replication/commit/space_credits.h"
 #include "server/replication/repair/damage_handler.h"
 #include "server/replication/repair/group_scrubber.h"
 
@@ -50,7 +51,7 @@ class PrimaryReplica : public std::enable_shared_from_this<PrimaryReplica> {
     return commit_queue_.get_committed_version();
   }
   [[nodiscard]] bool accepts_moves() const;
-  [[nodiscard]] bool lacks_space(const Mutation& mutation) const;
+  SpaceCredits& get_space_credits() { return space_credits_; }
   [[nodiscard]] bool is_inconsistent(InodeId inode) const {
     // A full list of findings may omit any inode.
     return state_.log.has_finding(inode) ||
@@ -71,6 +72,7 @@ class PrimaryReplica : public std::enable_shared_from_this<PrimaryReplica> {
   ReplicationContext& context_;
   PrimaryState state_;
   BackupTable backups_{state_};
+  SpaceCredits space_credits_{state_, backups_};
   InSyncUpdater in_sync_updater_{state_, backups_};
   DamageHandler damage_handler_{state_, backups_, in_sync_updater_};
   GroupRecovery recovery_;

@@ -127,26 +127,6 @@ Status ReferenceService::check_references(const ExtentList& extents,
   return {};
 }
 
-Status ReferenceService::check_inline_space(InodeId inode, const ExtentList& extents) const {
-  constexpr uint64_t kMinRefusedBytes = 16 * kKiB;
-  const ServerContext& server = group_.server;
-  if (server.map.is_reserved_for_other_files(inode, server.target, server.store.get_space()) &&
-      count_inline_bytes(extents) > 0) {
-    return make_error(ENOSPC, "the free space of target {} is reserved", server.target);
-  }
-  const auto awaits_space = [&server](const auto& entry) {
-    const wire::StripeSet& set = entry.second;
-    return set.is_reclaiming() && !set.is_retired() &&
-           (std::ranges::count(set.members(), 0U, &wire::StripeSet::Member::weight) > 0 ||
-            !server.store.get_space().is_above(TargetSpace::Limit::kBalancing));
-  };
-  if (std::ranges::none_of(server.map.stripe_sets, awaits_space) ||
-      count_inline_bytes(extents) < kMinRefusedBytes) {
-    return {};
-  }
-  return make_error(ENOSPC, "target {} awaits the collection of stripes", server.target);
-}
-
 Status ReferenceService::start_request(const wire::FragmentRequest& request, ExtentList extents,
                                        Callback<wire::FragmentResponse> callback) {
   ServerContext& server = group_.server;

@@ -15,11 +15,6 @@ class ReferenceService {
   // `stripe_revision` is the revision in that stripe's manifest.
   [[nodiscard]] Status check_references(const ExtentList& extents, Revision stripe_revision) const;
 
-  // Fails with ENOSPC if inline `extents` would take space that is reserved for other files, or if
-  // the client should wait for collection, because they would use up the returning space three
-  // times as fast as stripes.
-  [[nodiscard]] Status check_inline_space(InodeId inode, const ExtentList& extents) const;
-
   // Executes a Close or a Replace. `callback` runs later, unless the result is an error.
   Status start_request(const wire::FragmentRequest& request, ExtentList extents,
                        Callback<wire::FragmentResponse> callback);

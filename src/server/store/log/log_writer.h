@@ -48,6 +48,7 @@ class LogWriter {
   [[nodiscard]] uint64_t get_pending_bytes() const { return appended_bytes_ - durable_bytes_; }
   // Returns the allocated space after the tail. Negative if frames wait for a segment.
   [[nodiscard]] int64_t get_spare_bytes() const;
+  [[nodiscard]] uint64_t get_tail_offset() const { return get_segment_offset(tail_address_); }
   // Returns for how long the oldest frame that is not durable has been written or has waited.
   [[nodiscard]] Duration get_oldest_pending_age() const;
   [[nodiscard]] const DiskWriteStatistics& get_statistics() const { return statistics_; }

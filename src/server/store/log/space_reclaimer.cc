@@ -1,5 +1,6 @@
 #include "server/store/log/space_reclaimer.h"
 
+#include "shared/common/arithmetic.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::store {
@@ -68,10 +69,27 @@ uint64_t SpaceReclaimer::get_available_bytes(uint64_t queued_bytes) const {
   return usable_bytes - std::min(usable_bytes, get_reserve_bytes(space) + queued_bytes);
 }
 
-bool SpaceReclaimer::has_spare_reserve(uint64_t queued_bytes) const {
+// The free bytes fall by a whole segment, some time after the log has entered one. So this
+// subtracts the written part of the tail segment, and the spare segments that await allocation.
+uint64_t SpaceReclaimer::get_admissible_bytes(uint64_t queued_bytes) const {
+  const LogStoreOptions& options = context_.options;
   const DiskSpace space = get_space();
-  return space.free_bytes > get_reserve_bytes(space) / 4 * 3 + queued_bytes ||
-         has_space(queued_bytes);
+  const auto segment_bytes = static_cast<int64_t>(options.segment_bytes);
+  const int64_t device_bytes =
+      static_cast<int64_t>(context_.device.get_space().free_bytes) + writer_.get_spare_bytes() -
+      static_cast<int64_t>(options.spare_segment_count + 1) * segment_bytes;
+  const auto tail_bytes = static_cast<int64_t>(writer_.get_tail_offset());
+  const int64_t usable_bytes =
+      std::min(device_bytes, static_cast<int64_t>(space.free_bytes) - tail_bytes) +
+      static_cast<int64_t>(get_reclaimable_bytes());
+  return subtract_saturating(std::max<int64_t>(usable_bytes, 0),
+                             get_reserve_bytes(space) + queued_bytes);
+}
+
+// Compaction needs one spare segment.
+uint64_t SpaceReclaimer::get_preallocated_bytes(uint64_t queued_bytes) const {
+  return subtract_saturating(std::max<int64_t>(writer_.get_spare_bytes(), 0),
+                             context_.options.segment_bytes + queued_bytes);
 }
 
 bool SpaceReclaimer::must_wait_for_space() {

@@ -22,13 +22,15 @@ class SpaceReclaimer {
   [[nodiscard]] bool has_space(uint64_t queued_bytes) const {
     return get_available_bytes(queued_bytes) > 0;
   }
-  [[nodiscard]] bool has_spare_reserve(uint64_t queued_bytes) const;
-  [[nodiscard]] uint64_t get_available_bytes(uint64_t queued_bytes) const;
+  // These return TargetSpace::available_bytes and TargetSpace::preallocated_bytes.
+  [[nodiscard]] uint64_t get_admissible_bytes(uint64_t queued_bytes) const;
+  [[nodiscard]] uint64_t get_preallocated_bytes(uint64_t queued_bytes) const;
   // True if only the reserve is free and reclamation will change that. Hastens it.
   [[nodiscard]] bool must_wait_for_space();
   [[nodiscard]] uint64_t get_compacted_bytes() const { return compacted_bytes_; }
 
  private:
+  [[nodiscard]] uint64_t get_available_bytes(uint64_t queued_bytes) const;
   [[nodiscard]] uint64_t get_reserve_bytes(const DiskSpace& space) const;
   [[nodiscard]] bool is_space_low() const;
   [[nodiscard]] uint64_t get_reclaimable_bytes() const;

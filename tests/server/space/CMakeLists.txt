@@ -1,0 +1,1 @@
+seamfs_add_test(space_test seamfs_space)
