@@ -56,6 +56,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Keeping an absent client's records](decisions/session-suspension.md)
 - [Servers verify a file's layout](decisions/signed-layouts.md)
 - [Detecting slow targets](decisions/slow-targets.md)
+- [A ledger for each disk's space](decisions/space-ledger.md)
 - [One commit for each stripe](decisions/spans.md)
 - [Copies must keep missing records as holes](decisions/sparse-copies.md)
 - [The store's log and index](decisions/storage-layout.md)
@@ -281,6 +282,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Overload must not look like failure](bugs/servers/overload-cascade.md)
 - [`remove-server` called a dead server up](bugs/servers/remove-server-refuses-a-dead-server.md)
 - [A second process replaced a running server at a manager failover](bugs/servers/second-process-wins-a-failover.md)
+- [Status named a slow link only about half of the time](bugs/servers/slow-link-is-not-named.md)
 - [A group stalls beside a running drained server](bugs/servers/stalled-group-beside-a-drained-server.md)
 - [Drained servers that stop together](bugs/servers/stopped-drained-servers.md)
 - [One unreadable sector prevented every start](bugs/servers/unreadable-sector-at-start.md)
@@ -320,6 +322,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 ## Bugs: space
 
 - [The list of affected files omitted the trash](bugs/space/affected-files-omit-the-trash.md)
+- [A writer waited without `ENOSPC` while another overwrote](bugs/space/churn-hides-enospc.md)
 - [A server that kept restarting purged the trash](bugs/space/crash-loop-purges-the-trash.md)
 - [Small overwrites blocked other writers on a full cluster](bugs/space/crops-hide-enospc.md)
 - [The advice of a waiting drain omitted the trash](bugs/space/drain-advice-omits-the-trash.md)
@@ -329,7 +332,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [An open deleted file counted as free space](bugs/space/open-deleted-file-is-free-space.md)
 - [A partly saved append blocks on full disks](bugs/space/partly-saved-append-blocks-on-full-disks.md)
 - [An absent server purged the trash](bugs/space/reboot-purges-the-trash.md)
-- [A reserved file takes another file's reservation (open)](bugs/space/reserved-file-takes-another-reservation.md)
+- [A reserved file takes another file's reservation](bugs/space/reserved-file-takes-another-reservation.md)
 - [A refused second process made the manager purge files from the trash](bugs/space/second-process-purges-the-trash.md)
 - [The trash was purged early on four servers](bugs/space/trash-is-purged-early-on-four-servers.md)
 - [The trash purged a file whose size was unknown](bugs/space/trash-purges-lost-file.md)

@@ -56,3 +56,5 @@ One run each.
 
 With every protection in use, an unpaced survey ran at a median of 2.62 GB/s against 2.51 ([the runs](../../docs/performance.md#protections)).
 The difference is noise: the runs without protections alone span 2.32 to 2.72, apart from a cold first one.
+
+0.4.0 replaces the shared threshold and the headroom by [a ledger on each disk](space-ledger.md).

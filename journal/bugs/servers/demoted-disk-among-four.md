@@ -14,3 +14,5 @@
   two `DemotedDiskOfFourGetsFragments` cases, which failed with the earlier attempts.
 - **Cost.** Such batches take three times their size instead of two, until they are converted to stripes. Without a reservation,
   a demotion that lasts can cost about a third of the free space until then. Where space is short, the survey is throttled as before.
+
+Since 0.4.0 a reservation no longer makes writers use the demoted disk. They replicate until [a ledger](../../decisions/space-ledger.md) refuses.

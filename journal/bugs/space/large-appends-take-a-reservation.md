@@ -1,7 +1,5 @@
 # Concurrent large appends take reserved space
 
-The first cause is fixed. The second is open, with no attempt.
-
 - **Found by** an independent tester of the clients, a model.
 - **Symptom.** A survey reserves all but 40 MiB of a small cluster. Four clients then append 32 MiB each to other files at once,
   and the survey fails with `ENOSPC`. One `seamfs_append` of 200 MiB is enough. A mount appends in pieces of 1 MiB and returns a short count.
@@ -22,3 +20,5 @@ The first cause is fixed. The second is open, with no attempt.
 - **Tests.** `PartlySavedAppendTakesNoReservedSpace` and `PartlySavedAppendCompletesWhenTheReservationEnds` failed without the fix.
   `SmallAppendsBesideAReservationDoNotWait` covers the limit. `ConcurrentWritesTakeNoReservedSpace` and
   `ConcurrentWritesDoNotExhaustTheReserve` are expected to fail.
+
+Ended in 0.4.0 by [the ledger](../../decisions/space-ledger.md). Backups hold a credit for each primary, and the exception for the rest of an append is deleted.

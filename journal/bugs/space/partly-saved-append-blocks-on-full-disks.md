@@ -1,7 +1,5 @@
 # A partly saved append blocks on full disks
 
-Open. No fix was tested.
-
 - **Found by** an independent tester of [the fix that causes it](../mount/retried-append-stored-twice.md), a model.
 - **Symptom.** An append that exceeds the free space waits until space is freed. It used to fail with `ENOSPC`. So does an append on a mount
   if another program fills the servers' file system. A truncate of the file on that mount then waits too, even after the appender
@@ -10,3 +8,5 @@ Open. No fix was tested.
   abandoned changes of its inode, and nothing ends the abandoned append.
 - **Possible fix.** Let an abandoned append return once its rest is queued. Failing every such append would again let a retry repeat the record.
 - **Test.** `RefusedFlushTest.PartlySavedAppendReturnsWhileTheDisksStayFull` is expected to fail. The blocked truncate has no test.
+
+Ended in 0.4.0: an append [obtains its whole space first](../../decisions/space-ledger.md#appends). The wait remains only where a member loses that grant.

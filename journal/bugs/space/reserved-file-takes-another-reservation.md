@@ -1,4 +1,4 @@
-# A reserved file takes another file's reservation (open)
+# A reserved file takes another file's reservation
 
 - **Found by** an independent tester of the operator's tools, a model.
 - **Symptom.** A survey reserved 68 MB. Another file reserved 95% of the rest, and called `fsync` every two records.
@@ -10,3 +10,5 @@
 - **Rejected by reading.** Refusing only inline writes saves little, because small stripes are narrow. Granting at the cost of
   replicas refuses reservations that `statfs` reports as free. An exact fix needs each file's replicated bytes, which the store does not count.
 - **Test.** `test_survey_finishes_after_a_replicated_reserved_file`, expected to fail.
+
+Ended in 0.4.0 by [the ledger](../../decisions/space-ledger.md), which keeps a balance for each reserved file. The test passes, and so does the other file's survey.

@@ -8,3 +8,5 @@
 - **Fix.** The bytes of partly saved appends do not count toward that limit.
 - **Test.** `WaitingAppendLeavesCacheMemoryForAReservedFile` failed without the fix. On three real servers the survey now finishes.
 - **Cost.** While such an append waits, the cache can hold its size plus twice `cache_mib`.
+
+Since 0.4.0 an append [obtains its space](../../decisions/space-ledger.md#appends) before it enters the cache, so this exception is deleted.

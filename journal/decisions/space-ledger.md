@@ -1,0 +1,63 @@
+# A ledger for each disk's space
+
+## Problem
+
+Admission compared a disk's free bytes with a published threshold, and debited nothing. Four open bugs had that cause:
+
+| Bug | Because |
+|---|---|
+| [Concurrent writes took reserved space and the disks' reserves](../bugs/space/large-appends-take-a-reservation.md) | Only the primary checked inline bytes, against its own disk. The store's free bytes also fell only by whole segments, after a delay |
+| [A reserved file took another's reservation](../bugs/space/reserved-file-takes-another-reservation.md) | Every reserved file could use all reserved space |
+| [A partly saved append waited for space](../bugs/space/partly-saved-append-blocks-on-full-disks.md) | Its groups admitted their chunks independently |
+| A demoted disk among m + 2 throttled a survey if most space was reserved | The writer guessed from the map whether replicas would fit |
+
+The manager may see no message per record, a survey's commit may get no further round trip, and all must work without managers.
+[The manual](../../docs/internals/space.md#the-ledger) describes the result. Options marked as rejected were not built.
+
+## Accounts
+
+| Option | Result |
+|---|---|
+| A limit per file and disk | Rejected. A reservation of 1 MiB lives in one group, and its share of each of 256 disks is 4 KiB |
+| A write must leave the other files' balances (chosen) | A file needs no limit of its own, and a stale balance only delays others |
+| A file beyond its balance stops at one margin | Built first. After one reserved file had overrun, the other had exactly its balance, and failed on the log's overhead while the managers were down, with and without stripes |
+| That floor rises with the file's own excess (chosen) | The second file keeps 3/8 of a margin for the same. `ReservedFileTakesNoOtherReservation` passes |
+
+## Replicas within a reservation
+
+`statfs` and reservations count stripes, but small batches are replicated.
+
+| Option | Result |
+|---|---|
+| Reserve three times the size | Rejected. It refuses reservations that `df` reports as free |
+| Withhold headroom, up to half of the rest (0.3.0) | Reserving 2 of 10 TB left 6.4 TB, and above a third of the free space it did not suffice |
+| Replicas take only unreserved space, and refused bytes become a stripe (chosen) | With the usual fragment size such a stripe has one data fragment and saves nothing (`M10.width`). At full width, a survey with an fsync per record writes a reservation of all free space |
+
+The same rule serves the demoted disk: the writer replicates until a ledger refuses, and needs no reserved bytes in its map. The survey of
+`DemotedDiskOfFourThrottlesNoSurveyIfMostSpaceIsReserved` keeps over 90% of its rate.
+
+The cost: on a cluster without unreserved space, each small batch is sent inline, refused, and sent again. Batches below 2 KiB stay replicas, which
+the headroom used to cover.
+
+## Backups
+
+| Option | Result |
+|---|---|
+| A backup refuses an entry | Rejected. The primary has applied it, and nothing rolls an entry back |
+| Ask the backups before each write | Rejected as the rule, because it adds a round trip. It remains as the path for a flush that exceeds its credit |
+| Each acknowledgement reports the free bytes | Rejected. An idle primary's figure is stale, and all primaries spend the same bytes |
+| The backup holds a credit for each primary (chosen) | One request per half credit, off the commit's path |
+
+Credits of idle groups are lost to other writers, so they are capped at half a margin, and recalled when space is short.
+Without credits (`M10.backups`), four writers of 8 MiB still take a reservation, and four of 24 MiB a disk's reserve. With them, 16 writers do neither.
+
+## Appends
+
+A grant from the primary alone would end with a failover, so every member holds it, by group and file. Replicas alone would refuse an append that
+fits only as stripes, or that touches one full disk. Its stripes are then written first, and the references committed afterwards.
+That failed at first for 70 MiB in 100 MiB of free space, and passes since such stripes also use members that answer late, which keeps their width.
+
+The code that withdraws a refused append stays, for appends of one flush. So does the wait for the rest of a partly saved one, if a member has lost
+its grant: a failure would tear the record, and a success would claim bytes that are not saved.
+
+An append that crosses a chunk boundary takes one more round trip to its primaries and their backups. No rate was measured for this change.
