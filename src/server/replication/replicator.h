@@ -94,9 +94,9 @@ class Replicator {
   // True if a scrub or a resync has found that the file's replicas differ.
   [[nodiscard]] virtual bool is_inconsistent(GroupId group, InodeId inode) = 0;
   // Orders a kWrite or kTruncate, assigns its version and applies it to the local store before
-  // it returns. Succeeds once it is committed. ENOSPC: check_space() refuses it, and nothing was
-  // changed. Successful callbacks of a group run in order. `keeps_data_version` has an effect only
-  // between an accepted loss and the group's next write.
+  // it returns. Succeeds once it is committed. A client's write must have passed check_space().
+  // ENOSPC: a member is full and nothing was changed. Successful callbacks of a group run in order.
+  // `keeps_data_version` has an effect only between an accepted loss and the group's next write.
   virtual void submit(Mutation mutation, Callback<void> callback) = 0;
   // Succeeds once every mutation submitted to the group so far is committed.
   virtual void wait_for_commit(GroupId group, Callback<void> callback) = 0;

@@ -711,6 +711,17 @@ TEST_F(ReplicatorTest, FullBackupRefusesWritesButNotReadsOrTruncates) {
   commit_write(0, 9);
 }
 
+TEST_F(ReplicatorTest, ReservedSpaceRefusesClientsButNoRepairOrRewrite) {
+  commit_write(0, 7);
+  const ServerId primary = cluster.list_serving(0).at(0);
+  cluster.run_on_server(primary, [](ReplicatedCluster::Process& process) {
+    process.ledger.set_balances(process.store->get_space().available_bytes, {{kInode + 1, 1}});
+    EXPECT_EQ(process.replicator->check_space(0, {.inode = kInode, .byte_count = kKiB}),
+              SpaceVerdict::kRefused);
+  });
+  commit_write(0, 8);
+}
+
 TEST_F(ReplicatorTest, HungDiskTakesServerOutUntilItRecovers) {
   cluster.get_server(2).disk.set_hung(true);
   commit_write(0, 7);

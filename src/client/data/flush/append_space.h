@@ -14,22 +14,17 @@ namespace seamfs::client {
 // a reference is never refused for lack of space.
 class AppendSpace {
  public:
-  // `range` includes the later pieces of the append, if any.
   AppendSpace(Runtime& runtime, RequestRouter& router, BatchSender& sender,
               const FileLayout& layout, ByteRange range);
   AppendSpace(const AppendSpace&) = delete;
   AppendSpace& operator=(const AppendSpace&) = delete;
 
-  // `extents` begin the range. Fails with ENOSPC after the same time as a refused write does.
+  // `extents` cover the range. Fails with ENOSPC after the same time as a refused write does.
   void obtain_space(ExtentList extents, Callback<void> callback);
   // Call in the event in which `extents` enter the cache.
   void handle_cached_bytes();
   // Without this call the grants expire. The object may be destroyed afterwards.
   void release_space();
-  [[nodiscard]] bool is_granted(ByteRange range) const {
-    return is_granted_ && range_.contains(range);
-  }
-  [[nodiscard]] ByteRange get_range() const { return range_; }
 
  private:
   void start_attempt();

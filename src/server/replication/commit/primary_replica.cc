@@ -104,8 +104,7 @@ bool PrimaryReplica::accepts_moves() const {
 
 void PrimaryReplica::submit(Mutation mutation, Callback<void> callback) {
   SEAMFS_CHECK(state_.is_recovered(), "group={}", state_.group.id());
-  if (space_credits_.check_space(make_space_demand(mutation.space_account, mutation.inode,
-                                                   mutation.extents)) == SpaceVerdict::kRefused) {
+  if (space_credits_.is_member_full(mutation)) {
     SEAMFS_COVER("replication.no_space");
     context_.runtime.defer([callback = std::move(callback), group = state_.group.id()]() mutable {
       callback(make_error(ENOSPC, "a target of group={} has no space left", group));

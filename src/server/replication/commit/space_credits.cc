@@ -1,5 +1,6 @@
 #include "server/replication/commit/space_credits.h"
 
+#include <algorithm>
 #include <ranges>
 #include <vector>
 
@@ -50,6 +51,13 @@ SpaceVerdict SpaceCredits::check_space(const SpaceDemand& demand) const {
     if (SEAMFS_RULE("M10.backups")) verdict = SpaceVerdict::kUnknown;
   }
   return verdict;
+}
+
+bool SpaceCredits::is_member_full(const Mutation& mutation) const {
+  return check_space(make_space_demand(mutation.space_account, mutation.inode, mutation.extents)) ==
+             SpaceVerdict::kRefused &&
+         (context_.ledger.is_full() ||
+          std::ranges::any_of(std::views::values(streams_), &Stream::is_full));
 }
 
 template <typename Send>

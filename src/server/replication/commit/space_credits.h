@@ -21,6 +21,9 @@ class SpaceCredits {
   void update_grant(InodeId inode, const SpaceLedger::GrantRequest& request,
                     Callback<void> callback);
 
+  // True if the mutation is not admitted and a member has no space at all. Only that stops the
+  // servers' own repairs and rewrites.
+  [[nodiscard]] bool is_member_full(const Mutation& mutation) const;
   // Call after the mutation was sent to the backups.
   void debit_write(const Mutation& mutation);
   // Adds and drops backups, and returns idle credits.
