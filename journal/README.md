@@ -17,6 +17,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Size, modification time and growth](decisions/coherent-size.md)
 - [Running CI concurrently](decisions/concurrent-ci.md)
 - [Which disks count as evidence](decisions/disk-evidence.md)
+- [Disk format 4: recorded truncates and a version for every extent](decisions/disk-format-4.md)
 - [Two members of a group fail together](decisions/double-failures.md)
 - [Payload encryption](decisions/encryption.md)
 - [Transactions through gRPC instead of the JSON gateway](decisions/etcd-grpc.md)

@@ -1,5 +1,6 @@
 """Servers recover from damaged files in their data directories without an operator."""
 
+import json
 import shutil
 
 import pytest
@@ -56,10 +57,17 @@ def test_status_reports_segments_that_no_replica_has(private_cluster):
     destroy_all_replicas(private_cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="holes reads only the index")
-@pytest.mark.real_disk
-def test_holes_fails_for_records_that_no_replica_has(private_cluster):
+def test_checks_fail_for_records_that_no_replica_has(private_cluster):
     destroy_all_replicas(private_cluster)
-    file = (private_cluster.client_file, "kept", "--header-size", 3600, "--record-size", 47008)
-    if run_seamfs("holes", *file, check=False).returncode == 0:
-        pytest.fail("holes calls the file complete")
+    file = (private_cluster.client_file, "kept")
+    layout = ("--header-size", 3600, "--record-size", 47008, "--records", 100)
+    holes = run_seamfs("holes", *file, *layout, "--json", check=False)
+    assert holes.returncode == 2 and json.loads(holes.stdout)["missing_record_count"] == 100
+    seal = run_seamfs("seal", *file, "--check", *layout[:4], check=False)
+    assert "corrupt bytes" in seal.stderr
+
+    def is_file_named():
+        status = run_seamfs("status", private_cluster.client_file, check=False)
+        return status.returncode == 1 and "/kept" in status.stdout
+
+    wait_until(is_file_named)

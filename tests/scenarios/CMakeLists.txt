@@ -11,3 +11,27 @@ seamfs_add_rule_test(R8.salvage scenario_test
                      DiskLossTest.OlderBytesAndShorterSizeAreServedOnlyAfterSalvage)
 seamfs_add_rule_test(S4.watermark_disk scenario_test
                      StripeMaintenanceTest.ReturnedDiskDoesNotGetTheWatermarkOfItsReplacement)
+seamfs_add_rule_test(D2.abandoned scenario_test
+                     LostChunkTest.BackupDropsAnAbandonedReference)
+seamfs_add_rule_test(D2.truncate scenario_test
+                     LostChunkTest.BackupDeletesOnlyTheChunksAboveAMissedTruncate)
+seamfs_add_rule_test(D2.eviction scenario_test
+                     LostChunkTest.BackupAppliesATruncateBesideManyLaterOnes)
+seamfs_add_rule_test(D2.growth scenario_test
+                     LostChunkTest.GrowthDropsNoBytesThatThePrimaryLacks)
+seamfs_add_rule_test(D2.unverified scenario_test
+                     LostChunkTest.BytesThatALostWriteReplacedAreNeverServed)
+seamfs_add_rule_test(D5.unverified scenario_test
+                     LostChunkTest.BytesThatALostWriteReplacedAreNeverServed)
+seamfs_add_rule_test(D5 scenario_test
+                     LostChunkTest.KnownLossOfFormat3IsNeitherAHoleNorAShorterSize)
+seamfs_add_rule_test(D5.size scenario_test
+                     LostChunkTest.KnownLossOfFormat3IsNeitherAHoleNorAShorterSize)
+seamfs_add_rule_test(D6.format scenario_test
+                     LostChunkTest.KnownLossOfFormat3IsNeitherAHoleNorAShorterSize)
+seamfs_add_rule_test(D6 scenario_test
+                     LostChunkTest.ScrubRepairsThePrimaryAndKeepsTheVersions)
+seamfs_add_rule_test(D6.changed scenario_test
+                     LostChunkTest.RepairUndoesNoConcurrentWriteOrTruncate)
+seamfs_add_rule_test(M5.truncate scenario_test
+                     MetadataRecoveryTest.TruncationInOldBackupDropsNoNewerBytes)

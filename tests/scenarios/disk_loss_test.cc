@@ -63,10 +63,11 @@ class DiskLossTest : public testing::Test {
   }
 
   // Servers 0 and 1 recover on disks that lack kSecond, of which the manager has not heard.
-  void recover_from_undetectably_old_disks() {
+  void recover_from_undetectably_old_disks(bool overwrites_first = false) {
     const HoldId hold = cluster.get_fabric().hold_messages([](const MessageView& message) {
       return message.header.manager_request().has_group_report();
     });
+    if (overwrites_first) ASSERT_OK(save_range(file, kFirst, 2));
     ASSERT_OK(save_range(file, kSecond));
     cluster.run_for(400ms);
     stop_servers();
@@ -241,10 +242,12 @@ TEST_F(DiskLossTest, LateDiskWithNewerHistoryStopsGroupAndIsNotResynced) {
 
 TEST_F(DiskLossTest, DetectsResyncOfLateDiskWithNewerHistory) {
   const DisabledRule rule("R7");
-  recover_from_undetectably_old_disks();
+  recover_from_undetectably_old_disks(/*overwrites_first=*/true);
   start_servers({2});
   EXPECT_TRUE(cluster.is_fully_replicated());
-  EXPECT_EQ(get_error_code(verify_range(file, kSecond)), EILSEQ);
+  ASSERT_OK(cluster.connect_client(1));
+  ScriptedFile reader(cluster, 1, "survey");
+  EXPECT_EQ(get_error_code(verify_range(reader, kFirst, 2)), EILSEQ);
 }
 
 TEST_F(DiskLossTest, SurplusCopyWithNewerHistoryIsNotDeleted) {

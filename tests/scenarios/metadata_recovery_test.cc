@@ -365,7 +365,6 @@ TEST_F(InterruptedTruncationTest, TruncationIsResumedFromAnOutdatedMap) {
   check_recovery(3 * kChunkBytes + 7, 3 * kChunkBytes, [this] { advance_revision(); });
 }
 
-// Expected to fail: journal/bugs/metadata/truncation-partly-applied-after-recovery.md.
 TEST_F(InterruptedTruncationTest, TruncationIsAtomicIfTheLateGroupWasWritten) {
   constexpr ByteRange kKeptRange{3 * kChunkBytes, 3 * kChunkBytes + 7};
   ASSERT_OK(cluster.connect_client(1));
@@ -374,8 +373,7 @@ TEST_F(InterruptedTruncationTest, TruncationIsAtomicIfTheLateGroupWasWritten) {
     ASSERT_OK(save_range(writer, kKeptRange));
     advance_revision();
   };
-  EXPECT_NONFATAL_FAILURE(check_recovery(kKeptRange.end, kKeptRange.begin, write_late_group),
-                          "make_bytes");
+  check_recovery(kKeptRange.end, kKeptRange.begin, write_late_group);
 }
 
 class DivergedHistoryTest : public MetadataRecoveryTest {

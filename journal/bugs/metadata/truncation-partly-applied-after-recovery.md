@@ -18,3 +18,6 @@
   two servers are missing, if no present disk saved the map, or if each late group took a write below the new size and has no whole
   chunk to drop at its end. Closing the last case needs a truncation ID in each group's log and index.
   `TruncationIsAtomicIfTheLateGroupWasWritten` is expected to fail.
+
+**Ended in 0.4.0.** With [format 4](../../decisions/disk-format-4.md) each group records the revision of its truncates, so a recovery
+resumes the truncation and the groups that have applied it skip it. The comparison of sizes and times is gone.

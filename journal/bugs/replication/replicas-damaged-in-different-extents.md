@@ -28,3 +28,6 @@
 - **Limit.** An extent that 0.2.0 indexed has no version, and counts as new as its chunk. One that a resync or a repair has copied
   counts as new as its chunk was then. If that is after the missed write, the read still fails with `EIO`.
   `RepairUsesAnOlderChunkForAnExtentWithoutItsOwnVersion` is expected to fail.
+
+**Ended in 0.4.0.** In [format 4](../../decisions/disk-format-4.md) a copied extent keeps its version, and an extent of an older format
+gets the version of its chunk before the next write.

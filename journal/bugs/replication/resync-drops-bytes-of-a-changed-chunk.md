@@ -23,3 +23,6 @@
   Keeping all such bytes only in reported files would still apply a dead client's write late. Treating the
   stripes of ended sessions as committed would miss those of every mount that is older than the upgrade.
 - **Workaround.** Repair [replicas that differ](../../../docs/troubleshooting.md#replicas-that-differ) before writing to their files.
+
+**Ended in 0.4.0.** In [format 4](../../decisions/disk-format-4.md) references have versions too, so the backup drops exactly the
+abandoned write.

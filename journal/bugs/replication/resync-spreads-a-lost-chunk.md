@@ -22,3 +22,6 @@
 - **Open.** A backup still deletes the chunk if the history does not cover its absence (the primary ran 0.2.0 during it, or the group
   had over 64 truncates) and the listing proves nothing either, as when the primary lost all old chunks of a file that was then written.
   The primary's state then equals that after a truncate. `BackupKeepsAWhollyLostFileWithoutAHistory` is expected to fail.
+
+**Ended in 0.4.0.** With [format 4](../../decisions/disk-format-4.md) a backup deletes only what a record explains, and a scrub
+repairs the primary.

@@ -9,6 +9,7 @@
 #include "client/api/permissions.h"
 #include "client/api/seek.h"
 #include "shared/common/escape.h"
+#include "shared/protocol/conversions.h"
 
 namespace seamfs {
 namespace {
@@ -19,16 +20,27 @@ Status send_request(BlockingClient& client, wire::NamespaceRequest request) {
   return {};
 }
 
-Status check_stripes(BlockingClient& client, HandleId handle, ByteRange range) {
+// Reads the bytes of `range` that known damage may include.
+Status check_readable(BlockingClient& client, HandleId handle, ByteRange range) {
   const auto attributes = client.call(&Client::get_file_attributes, handle);
   SEAMFS_RETURN_IF_ERROR(attributes);
   const auto may_lack_stripes = check_lost_stripes(client, attributes->inode.id());
   SEAMFS_RETURN_IF_ERROR(may_lack_stripes);
-  if (!*may_lack_stripes) return {};
-  const auto is_readable = is_range_readable(client, handle, range);
-  SEAMFS_RETURN_IF_ERROR(is_readable);
-  if (*is_readable) return {};
-  return make_error(EIO, "the file has lost stripes; `seamfs holes` lists their records");
+  while (!range.empty()) {
+    const auto listing = client.call(&Client::list_extents, handle, range, false);
+    SEAMFS_RETURN_IF_ERROR(listing);
+    for (const auto& entry : listing->entries) {
+      if (!*may_lack_stripes && !entry.may_be_unreadable()) continue;
+      const auto is_readable = is_range_readable(client, handle, decode_range(entry.range()));
+      SEAMFS_RETURN_IF_ERROR(is_readable);
+      if (!*is_readable) {
+        return make_error(
+            EIO, "the file has lost stripes or corrupt bytes; `seamfs holes` lists their records");
+      }
+    }
+    range.begin = listing->listed_end;
+  }
+  return {};
 }
 
 Status check_complete(BlockingClient& client, std::string_view path, ByteRange range) {
@@ -36,10 +48,10 @@ Status check_complete(BlockingClient& client, std::string_view path, ByteRange r
   const auto handle = open_path(client, path, O_RDONLY, 0);
   SEAMFS_RETURN_IF_ERROR(handle);
   auto hole_offset = find_hole(client, *handle, range.begin);
-  const Status stripe_status =
-      hole_offset && *hole_offset >= range.end ? check_stripes(client, *handle, range) : Status();
+  const Status read_status =
+      hole_offset && *hole_offset >= range.end ? check_readable(client, *handle, range) : Status();
   std::ignore = client.call(&Client::close, *handle);
-  SEAMFS_RETURN_IF_ERROR(stripe_status);
+  SEAMFS_RETURN_IF_ERROR(read_status);
   if (!hole_offset && hole_offset.error().code == ENXIO) hole_offset = range.begin;
   SEAMFS_RETURN_IF_ERROR(hole_offset);
   if (*hole_offset >= range.end) return {};

@@ -18,7 +18,8 @@ ExtentListing merge_entries(ByteRange range, std::vector<Entry> entries) {
     if (listed.empty()) continue;
     Entry* last = result.entries.empty() ? nullptr : &result.entries.back();
     if (last != nullptr && last->range().end() == listed.begin &&
-        last->writer_session() == entry.writer_session()) {
+        last->writer_session() == entry.writer_session() &&
+        last->may_be_unreadable() == entry.may_be_unreadable()) {
       last->mutable_range()->set_end(listed.end);
     } else {
       encode_range(listed, entry.mutable_range());

@@ -26,7 +26,7 @@ bool Replica::update_view(const wire::Group& group) {
     lease_holder_.reset();
   }
   if (group.lease_epoch() != 0 && get_primary(group) == context_.self) {
-    primary_replica_ = std::make_shared<PrimaryReplica>(context_, log_, group, old_leases_);
+    primary_replica_ = std::make_unique<PrimaryReplica>(context_, log_, group, old_leases_);
   }
   return was_primary;
 }
@@ -59,7 +59,7 @@ void Replica::handle_attach(const Route& route, const wire::Attach& attach) {
     return;
   }
   lease_holder_ = get_primary(view_);
-  backup_ = std::make_shared<BackupReplica>(context_, log_, view_, route);
+  backup_ = std::make_unique<BackupReplica>(context_, log_, view_, route);
   backup_->reply_to_attach(attach);
 }
 

@@ -35,8 +35,8 @@ class Replica {
   wire::Group view_;
   std::optional<MemberId> lease_holder_;  // The primary of this lease epoch, once it has attached.
   std::vector<OutstandingLease> old_leases_;
-  std::shared_ptr<PrimaryReplica> primary_replica_;
-  std::shared_ptr<BackupReplica> backup_;
+  std::unique_ptr<PrimaryReplica> primary_replica_;
+  std::unique_ptr<BackupReplica> backup_;
 };
 
 }  // namespace seamfs::replication

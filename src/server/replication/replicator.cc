@@ -106,6 +106,7 @@ class ReplicaTable {
         primary->add_scrub_report(report);
       }
     }
+    for (const InodeId inode : repairer_.list_unrepaired_inodes()) report.add_corrupt_inodes(inode);
     statistics.set_serving_groups(serving_count);
     statistics.set_inactive_groups(inactive_count);
     statistics.set_resync_bytes_total(context_.resync_bytes_total);
@@ -208,6 +209,7 @@ class ReplicaTable {
                           disk_watchdog_.detect_stall(context_.store.get_statistics(), elapsed));
     channels_.advance_time(elapsed);
     repairer_.retry_fetches();
+    repairer_.check_unrepaired_chunk();
     start_due_scrubs();
     reconcile_primaries();
     for (auto& [group, replica] : replicas_) {
@@ -289,8 +291,8 @@ class ReplicatorImplementation final : public Replicator {
                     Callback<void> callback) override {
     get_primary_role(group).get_space_credits().update_grant(inode, request, std::move(callback));
   }
-  bool is_inconsistent(GroupId group, InodeId inode) override {
-    return get_primary_role(group).is_inconsistent(inode);
+  const FindingList& get_findings(GroupId group) override {
+    return get_primary_role(group).get_findings();
   }
 
   void submit(Mutation mutation, Callback<void> callback) override {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "server/replication/finding_list.h"
 #include "server/space/space_ledger.h"
 #include "server/store/store.h"
 #include "shared/cluster/cluster_map.h"
@@ -54,6 +55,8 @@ class Replicator {
     std::function<void(wire::ManagerRequest)> send_to_manager;
     // is_serving() has become true for the group.
     std::function<void(GroupId)> handle_group_serving;
+    // A write that repairs the chunk has been submitted.
+    std::function<void(ChunkId)> handle_restored_chunk = [](ChunkId) {};
     // See StripeLocator.
     std::function<void(InodeId, const StripeReference&, Callback<void>)> locate_stripe;
     // These two carry PeerHeartbeatReply.live_sessions. The TargetId is the reply's receiver.
@@ -91,8 +94,9 @@ class Replicator {
   // Calls SpaceLedger::update_grant() on every member. ENOSPC: one has refused.
   virtual void update_grant(GroupId group, InodeId inode, const SpaceLedger::GrantRequest& request,
                             Callback<void> callback) = 0;
-  // True if a scrub or a resync has found that the file's replicas differ.
-  [[nodiscard]] virtual bool is_inconsistent(GroupId group, InodeId inode) = 0;
+  // Returns the damage that scrubs and resyncs have found. Unlike the others, it also works while
+  // the primary does not serve.
+  [[nodiscard]] virtual const replication::FindingList& get_findings(GroupId group) = 0;
   // Orders a kWrite or kTruncate, assigns its version and applies it to the local store before
   // it returns. Succeeds once it is committed. A client's write must have passed check_space().
   // ENOSPC: a member is full and nothing was changed. Successful callbacks of a group run in order.

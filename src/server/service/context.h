@@ -7,7 +7,6 @@
 #include "server/replication/replicator.h"
 #include "server/service/client_table.h"
 #include "server/service/files/layout_verifier.h"
-#include "server/service/files/truncation_log.h"
 #include "server/service/manager_session.h"
 #include "shared/common/callback_scope.h"
 
@@ -30,7 +29,6 @@ struct ServerContext {
   // Inodes share entries. A collision costs a client at most a repeated size query.
   std::array<Revision, 256> thaw_revisions{};
   LayoutVerifier layout_verifier;
-  TruncationLog truncation_log{};
 
   // Requires that one of the request's groups can serve.
   Status verify_layout(const wire::DataRequest& request) {

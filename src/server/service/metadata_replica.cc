@@ -34,19 +34,6 @@ std::string get_first_head(std::string_view backup_start) {
 
 }  // namespace
 
-wire::FilePart describe_file_part(Store& store, GroupId group, InodeId inode) {
-  const FileState state = store.get_file_state(group, inode);
-  wire::FilePart part;
-  part.set_group(group);
-  part.set_size(state.get_size());
-  part.set_modification_time_ns(state.modification_time_ns);
-  if (state.data_end != 0 && state.data_end == part.size()) {
-    encode_version(store.get_chunk_version({group, inode, get_chunk_index(part.size() - 1)}),
-                   part.mutable_last_chunk_version());
-  }
-  return part;
-}
-
 MetadataReplica::MetadataReplica(Runtime& runtime, Store& store, const ClusterMap& map,
                                  std::function<void(wire::ManagerRequest)> send_to_manager)
     : runtime_(runtime),
@@ -164,12 +151,6 @@ void MetadataReplica::handle_command(const wire::DiskCommand& command) {
     case wire::DiskCommand::kMeasureFiles:
       return query_and_reply(command.id(), [this, request = command.measure_files()] {
         return measure_files(request);
-      });
-    case wire::DiskCommand::kDescribePart:
-      return query_and_reply(command.id(), [this, request = command.describe_part()] {
-        wire::DiskReply reply;
-        *reply.mutable_part() = describe_file_part(store_, request.group(), request.inode());
-        return reply;
       });
     case wire::DiskCommand::BODY_NOT_SET:
       break;

@@ -13,9 +13,6 @@
 
 namespace seamfs::server {
 
-// Queries the index of `store`.
-wire::FilePart describe_file_part(Store& store, GroupId group, InodeId inode);
-
 // Keeps the map and the manager's backup on one disk, and describes the disk to a recovery (M5).
 class MetadataReplica {
  public:

@@ -63,6 +63,11 @@ void Primary::handle_group_serving(GroupId group) {
   server_.runtime.defer([this] { sizes_.retry_waiting_requests(); });
 }
 
+void Primary::handle_restored_chunk(ChunkId chunk) {
+  const auto entry = groups_.find(chunk.group);
+  if (entry != groups_.end()) entry->second->handle_restored_chunk(chunk);
+}
+
 void Primary::handle_registration() {
   for (const auto& [id, group] : groups_) group->schedule_advance();
   sizes_.retry_waiting_requests();
@@ -154,7 +159,7 @@ void Primary::add_truncation_progress(const wire::Truncation& truncation, GroupI
   progress.set_phase(truncation.phase());
   progress.add_groups(group);
   if (truncation.phase() == wire::Truncation::FREEZING) {
-    progress.mutable_frozen_parts()->MergeFrom(truncation.frozen_parts());
+    progress.mutable_resized_groups()->MergeFrom(truncation.resized_groups());
   }
 }
 

@@ -21,6 +21,7 @@ class Primary {
   void handle_disconnect(ConnectionId connection);
   void handle_map_change(const MapChange& change);
   void handle_group_serving(GroupId group);
+  void handle_restored_chunk(ChunkId chunk);
   void handle_registration();
   void handle_open_files(const wire::OpenFileList& list);
   // To be called once per heartbeat interval.

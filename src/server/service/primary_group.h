@@ -27,6 +27,7 @@ class PrimaryGroup final : public GroupContext {
   // To be called once per heartbeat interval.
   void check_timeouts(BlockingSessions& blocking_sessions);
   void handle_open_files(const wire::OpenFileList& list);
+  void handle_restored_chunk(ChunkId chunk) { reads_.handle_flush(chunk.inode, chunk.get_range()); }
 
   ReferenceService& get_references() { return references_; }
   [[nodiscard]] const LeaseTable& get_leases() const { return leases_.get_table(); }

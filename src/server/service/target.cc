@@ -60,6 +60,7 @@ Status Target::start_serving() {
       .send_to_manager =
           [this](wire::ManagerRequest request) { manager_.send(std::move(request)); },
       .handle_group_serving = [this](GroupId group) { primary_->handle_group_serving(group); },
+      .handle_restored_chunk = [this](ChunkId chunk) { primary_->handle_restored_chunk(chunk); },
       .locate_stripe = std::bind_front(&fragments::StripeLocator::locate_stripe, &stripe_locator_),
       .extend_heartbeat_reply =
           std::bind_front(&SessionContacts::relay_contacts, &clients_.get_contacts()),

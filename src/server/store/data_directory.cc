@@ -97,7 +97,7 @@ Result<PosixFile> claim_data_directory(const fs::path& path, const std::string& 
   if ((*identity)["format_version"] == 1) {
     identity->insert("disk_index", disk_index);
     SEAMFS_RETURN_IF_ERROR(write_identity(path, *identity, /*is_migrated=*/true));
-  } else if ((*identity)["format_version"] == 2) {
+  } else if ((*identity)["format_version"] != kDiskFormatVersion) {
     SEAMFS_RETURN_IF_ERROR(save_identity(path, *identity));
   }
   SEAMFS_RETURN_IF_ERROR(read_disk_id(path));

@@ -9,7 +9,7 @@
 
 namespace seamfs::store {
 
-inline constexpr uint32_t kDiskFormatVersion = 3;
+inline constexpr uint32_t kDiskFormatVersion = 4;
 
 // Locks `path` and checks its identity file, or writes one if the directory is missing or empty.
 // Migrates an identity of an older format. The lock lasts as long as the result.

@@ -17,7 +17,8 @@
 // get_extension(), which returns a last member that is encoded only if it is not the default.
 // A struct with a static tie_reference() also has those members, if is_reference() is true.
 // One with a static tie_prefix() begins with kPrefixMarker and those members, if has_prefix() is
-// true. The marker is a value that its first member never has.
+// true. The marker is a value that its first member never has. A class with encode() and decode()
+// has its own encoding.
 
 namespace seamfs::store {
 
@@ -57,6 +58,8 @@ template <typename T>
 void encode_value(const T& value, Encoder& output) {
   if constexpr (Scalar<T>) {
     output.append_varint(static_cast<uint64_t>(value));
+  } else if constexpr (requires { value.encode(output); }) {
+    value.encode(output);
   } else if constexpr (std::same_as<T, std::string>) {
     encode_value(value.size(), output);
     output.append_bytes(value);
@@ -103,6 +106,8 @@ template <typename T>
       return static_cast<uint64_t>(value) == bits;
     }
     return false;
+  } else if constexpr (requires { value.decode(input); }) {
+    return value.decode(input);
   } else if constexpr (std::ranges::range<T>) {
     size_t size = 0;
     if (!decode_value(input, size) || size > input.size()) return false;

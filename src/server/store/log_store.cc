@@ -205,7 +205,7 @@ class LogStore final : public Store {
     for (const ExtentLocation& location :
          list_extents(key, get_chunk_window(chunk, range), max_count)) {
       const uint64_t offset = chunk.get_range().begin + location.offset;
-      ranges.push_back({{offset, offset + location.length}, location.writer});
+      ranges.push_back({{offset, offset + location.length}, location.writer, location.version});
     }
     return ranges;
   }
@@ -219,10 +219,12 @@ class LogStore final : public Store {
     const std::vector<ExtentLocation> locations = catalog_.get_chunks().list_extents(key, window);
     data.extents.reserve(locations.size());
     data.writers.reserve(locations.size());
+    data.versions.reserve(locations.size());
     for (const ExtentLocation& location : locations) {
       if (!location.is_reference()) continue;
       data.extents.push_back(make_extent(location, {}, chunk.get_range().begin));
       data.writers.push_back(location.writer);
+      data.versions.push_back(location.version);
     }
     return data;
   }

@@ -34,7 +34,21 @@ struct ChunkId {
   auto operator<=>(const ChunkId&) const = default;
 };
 
-// One group's part of a file. It exists while any value other than `inode` is not 0.
+// Each extent of a file has a version: that of the write whose bytes it holds. Copies keep it. An
+// extent of formats 1 to 3 has a later one, since which its chunk has had those bytes.
+//
+// This bit of the sequence marks an extent that a resync has kept although a missed mutation may
+// have replaced it (D2). Such bytes are never served.
+inline constexpr uint64_t kUnverifiedBit = uint64_t{1} << 63;
+constexpr bool is_unverified(Version version) { return (version.sequence & kUnverifiedBit) != 0; }
+constexpr Version mark_as_unverified(Version version) {
+  return {version.epoch, version.sequence | kUnverifiedBit};
+}
+constexpr Version remove_unverified_mark(Version version) {
+  return {version.epoch, version.sequence & ~kUnverifiedBit};
+}
+
+// One group's part of a file. It exists while it has a size, a time, a layout or metadata.
 struct FileState {
   InodeId inode = 0;
   uint64_t data_end = 0;    // The end of the last stored byte. Derived from the extents.
@@ -44,6 +58,8 @@ struct FileState {
   uint64_t stored_bytes = 0;
   uint64_t stored_layout = 0;
   bool has_exact_stored_bytes = true;
+  Version write_version;  // Of the last kWrite since the migration to format 4.
+  std::string metadata;
 
   [[nodiscard]] uint64_t get_size() const { return std::max(data_end, size_floor); }
 };
@@ -56,6 +72,7 @@ struct ChunkInfo {
 struct WrittenRange {
   ByteRange range;
   SessionId writer = 0;
+  Version version;
 };
 
 // A change that the store applies atomically.
@@ -67,11 +84,12 @@ struct Mutation {
     kWrite,
     // Drops the bytes from `truncate_size` on and makes that the file's size floor. A chunk that
     // is cropped gets `version`, and one without bytes ceases to exist. Raises the file's
-    // modification time.
+    // modification time. If `truncate_size` is kMaxFileBytes, the size floor is `size_floor`.
     kTruncate,
     // Replaces the chunk by `extents` and sets its version. Without extents, deletes it.
     kReplaceChunk,
-    // Sets the file's size floor, modification time and stored layout.
+    // Sets the file's size floor, modification time, stored layout and metadata, and makes
+    // `version` its write version.
     kSetFileState,
     // Replaces the group's metadata.
     kSetGroupMetadata,
@@ -94,6 +112,9 @@ struct Mutation {
   InodeId space_account = 0;   // For replication only: the SpaceAccount that pays for a kWrite.
   // For replication only: this kWrite moves bytes, and does not count as a write of the group (R7).
   bool keeps_data_version = false;
+  std::vector<Version> versions;   // One for each extent, or empty if all have `version`.
+  std::string file_metadata;       // Unless empty, it replaces FileState::metadata.
+  Revision truncate_revision = 0;  // For replication only: Truncation.start_revision.
 };
 
 // Calls `visit(chunk_index, begin, end)` for each run extents[begin, end) in one chunk of a file.
@@ -123,7 +144,9 @@ struct ChunkData {
   Version version;
   ExtentList extents;              // Ascending, disjoint and verified. Gaps are holes.
   std::vector<SessionId> writers;  // One for each extent.
-  RangeSet corrupt_ranges;         // Gaps that are no holes. See Store::read_intact_parts().
+  // One for each extent. Extents that a read of a fragmented chunk joins have their newest version.
+  std::vector<Version> versions;
+  RangeSet corrupt_ranges;  // Gaps that are no holes. See Store::read_intact_parts().
   // From read_intact_parts(): ascending, of the intact and the corrupt inline extents.
   std::vector<ExtentVersion> extent_versions;
 };

@@ -78,6 +78,7 @@ AffectedFiles find_affected_files(const std::filesystem::path& cluster_file,
   bool has_unlisted_loss = false;
   std::set<InodeId> damaged_inodes(status.inconsistent_inodes().begin(),
                                    status.inconsistent_inodes().end());
+  damaged_inodes.insert(status.corrupt_inodes().begin(), status.corrupt_inodes().end());
   for (const wire::DegradedStripeSet& set : status.degraded_stripe_sets()) {
     has_unlisted_loss |= set.may_have_unlisted_loss();
     for (const auto& file : set.progress().lost().files()) damaged_inodes.insert(file.inode());

@@ -110,7 +110,7 @@ Result<int> run_holes(const HolesArguments& arguments) {
     for (const auto& entry : page) {
       const ByteRange extent = decode_range(entry.range());
       // A group that continues from an old copy can refer to stripes that have been collected.
-      if (*may_lack_stripes || file->has_accepted_loss) {
+      if (*may_lack_stripes || file->has_accepted_loss || entry.may_be_unreadable()) {
         SEAMFS_RETURN_IF_ERROR(add_readable_records(*file, layout, extent, audit));
       } else {
         audit.add_extent(extent);

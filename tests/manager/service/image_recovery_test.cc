@@ -44,32 +44,5 @@ TEST_F(ImageRecoveryTest, KeepsSkippedRevisionsThatOnlyStoreRecords) {
   expect_refusal_of_unseen_revisions();
 }
 
-wire::FilePart make_part(uint64_t size, int64_t modification_time_ns, uint64_t sequence) {
-  wire::FilePart part;
-  part.set_size(size);
-  part.set_modification_time_ns(modification_time_ns);
-  part.mutable_last_chunk_version()->set_sequence(sequence);
-  return part;
-}
-
-TEST_F(ImageRecoveryTest, OnlyAnUnchangedPartProvesThatATruncationIsUnfinished) {
-  constexpr uint64_t kSize = 3 * kChunkBytes;
-  const wire::FilePart frozen = make_part(kSize, 100, 7);
-  const auto is_unfinished = [&](uint64_t new_size, std::vector<wire::FilePart> copies) {
-    wire::Truncation truncation;
-    truncation.set_size(new_size);
-    *truncation.add_frozen_parts() = frozen;
-    inventory.part_copies[{0, 0}] = std::move(copies);
-    return inventory.has_unapplied_part(truncation);
-  };
-  EXPECT_TRUE(is_unfinished(1, {frozen, make_part(10, 50, 2)}));
-  EXPECT_FALSE(is_unfinished(1, {make_part(10, 50, 2)}));
-  // One copy has missed the truncation and a rewrite.
-  EXPECT_FALSE(is_unfinished(1, {frozen, make_part(kSize, 101, 9)}));
-  // A write to an earlier chunk. The last chunk is evidence only if the truncation drops it.
-  EXPECT_TRUE(is_unfinished(1, {make_part(kSize, 101, 7)}));
-  EXPECT_FALSE(is_unfinished(kSize + 1, {make_part(kSize, 101, 7)}));
-}
-
 }  // namespace
 }  // namespace seamfs

@@ -660,9 +660,7 @@ TEST_F(ScatteredDamageTest, RepairUsesAnOlderChunkThatWasItselfRepaired) {
   expect_equal_replicas();
 }
 
-// Expected to fail: journal/bugs/replication/replicas-damaged-in-different-extents.md. A copied
-// extent has the version of its chunk, as has one that 0.2.0 indexed.
-TEST_F(ScatteredDamageTest, RepairUsesAnOlderChunkForAnExtentWithoutItsOwnVersion) {
+TEST_F(ScatteredDamageTest, RepairUsesAnOlderChunkForAnExtentThatARepairCopied) {
   write_extents();
   cluster.stop_server(2);
   ASSERT_EQ(wait_for_error_code(start_mutation(make_extent_write(4))), 0);
@@ -678,8 +676,7 @@ TEST_F(ScatteredDamageTest, RepairUsesAnOlderChunkForAnExtentWithoutItsOwnVersio
   }
   for (ServerId server = 0; server < 3; ++server) cluster.start_server(server);
   cluster.simulation.run_for(5s);
-  const bool is_readable = read_value(0) == 1;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+  EXPECT_EQ(read_value(0), 1);
 }
 
 TEST_F(ScatteredDamageTest, RepairRejectsAnExtentThatAMissedWriteReplaced) {

@@ -7,3 +7,5 @@ seamfs_add_fuzzer(segment_parser seamfs_store)
 
 add_executable(store_benchmark store_benchmark_main.cc)
 target_link_libraries(store_benchmark PRIVATE seamfs_store_testing)
+seamfs_add_rule_test(U3.version store_test
+                     DiskFormatTest.ExtentsOfFormat1KeepTheVersionOfTheirChunk)

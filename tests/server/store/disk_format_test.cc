@@ -1,5 +1,8 @@
 #include <gtest/gtest.h>
 
+#include <fstream>
+
+#include "server/store/catalog/extent_map.h"
 #include "server/store/real_store.h"
 #include "server/store/simulated_store.h"
 
@@ -10,7 +13,7 @@ namespace fs = std::filesystem;
 
 constexpr uint64_t kFarOffset = 3 * 1024 * kGiB;
 
-// format-1/ has two copies of this history: inode 2 in the index, and inode 3 in the log only.
+// Each format-N/ has two copies of this history: inode 2 in the index, and inode 3 in the log only.
 // Version N of the format gets its own directory, and the older ones never change.
 void write_history(RealStore& subject, InodeId inode) {
   auto append = [&, sequence = 10 * inode](Mutation mutation) mutable {
@@ -70,6 +73,59 @@ class DiskFormatTest : public testing::Test {
 TEST_F(DiskFormatTest, ReadsDirectoryOfFormat1) {
   fs::copy(SEAMFS_STORE_TEST_DIRECTORY "/format-1", directory_, fs::copy_options::recursive);
   verify_directory(directory_);
+}
+
+TEST_F(DiskFormatTest, ReadsDirectoryOfFormat3AfterAnInterruptedMigration) {
+  fs::copy(SEAMFS_STORE_TEST_DIRECTORY "/format-3", directory_, fs::copy_options::recursive);
+  std::ofstream(directory_ / "identity.toml.tmp") << "format_ver";
+  for (int start_count = 0; start_count < 2; ++start_count) verify_directory(directory_);
+  std::string identity;
+  std::getline(std::ifstream(directory_ / "identity.toml"), identity, '\0');
+  EXPECT_NE(identity.find("format_version = 4"), std::string::npos);
+}
+
+TEST_F(DiskFormatTest, ExtentsOfFormat1KeepTheVersionOfTheirChunk) {
+  constexpr Version kOldVersion{7, 22};
+  constexpr Version kNewVersion{8, 1};
+  fs::copy(SEAMFS_STORE_TEST_DIRECTORY "/format-1", directory_, fs::copy_options::recursive);
+  for (const bool is_first_start : {true, false}) {
+    RealStore subject;
+    ASSERT_TRUE(subject.open({{directory_}, "format-test", 1}));
+    Mutation write = make_write(5, 2, 100, generate_bytes(4, 200));
+    write.version = kNewVersion;
+    if (is_first_start) subject.append_durably(std::move(write));
+    EXPECT_EQ(subject.read_chunk({5, 2, 0}).value().versions,
+              (std::vector{kOldVersion, kNewVersion, kOldVersion}));
+  }
+}
+
+TEST(ExtentEncodingTest, EveryFieldSurvivesItsLargestValue) {
+  const std::vector<store::ExtentLocation> extents{{.length = 1, .stored_bytes = 1, .address = 1},
+                                                   {.offset = 5,
+                                                    .length = 1,
+                                                    .skipped_bytes = kMaxExtentBytes - 1,
+                                                    .stored_bytes = kMaxExtentBytes,
+                                                    .address = UINT64_MAX,
+                                                    .writer = UINT64_MAX,
+                                                    .version = {UINT64_MAX, UINT64_MAX}},
+                                                   {.offset = kChunkBytes - kMaxExtentBytes,
+                                                    .length = kMaxExtentBytes,
+                                                    .stored_bytes = kMaxExtentBytes,
+                                                    .set = kMaxStripeSetCount - 1,
+                                                    .fragment_index = kMaxDataCount - 1,
+                                                    .position = kMaxFragmentBytes - kMaxExtentBytes,
+                                                    .checksum = UINT32_MAX,
+                                                    .holder = UINT32_MAX,
+                                                    .stripe = UINT64_MAX,
+                                                    .writer = UINT32_MAX,
+                                                    .version = {3, 1}}};
+  store::ExtentMap map;
+  map.insert(extents, [](const auto&, bool) {});
+  const std::string encoded = store::encode_to_string(map);
+  EXPECT_EQ(store::decode_from_string<store::ExtentMap>(encoded).value().get_extents(), extents);
+  for (size_t size = 0; size < encoded.size(); ++size) {
+    EXPECT_FALSE(store::decode_from_string<store::ExtentMap>(encoded.substr(0, size)));
+  }
 }
 
 // To make a directory for a new format, run this with SEAMFS_KEEP_DIRECTORY=1, then truncate the

@@ -128,8 +128,8 @@ TEST_P(RealDiskTest, RefusesForeignLockedOrNewerDirectory) {
   options_.cluster_id = "cluster-b";
   EXPECT_THAT(get_restart_error(), HasSubstr("belongs to cluster cluster-a"));
   const fs::path identity = options_.data_directory / "identity.toml";
-  std::ofstream(identity) << "format_version = 4\n";
-  EXPECT_THAT(get_restart_error(), HasSubstr("disk format 4, newer"));
+  std::ofstream(identity) << "format_version = 5\n";
+  EXPECT_THAT(get_restart_error(), HasSubstr("disk format 5, newer"));
   fs::remove(identity);
   EXPECT_THAT(get_restart_error(), HasSubstr("is not empty"));
 }

@@ -14,7 +14,7 @@ namespace {
 constexpr size_t kMaxPendingCalls = 100'000;
 constexpr int kMaxCallersPerTruncation = 1000;
 constexpr size_t kMaxOperationsPerBatch = 2000;
-constexpr size_t kMaxFrozenPartsPerBatch = 16'384;  // About 40 bytes each.
+constexpr size_t kMaxResizedGroupsPerBatch = 65'536;
 
 }  // namespace
 
@@ -82,17 +82,17 @@ void TruncationTable::handle_progress(TargetId sender, const wire::TruncationPro
     if (!layout.contains_group(id) || group == state_.map.groups.end()) continue;
     if (group->second.lease_epoch() == 0 || group->second.primary() != sender) continue;
     file.completed_groups[id] = group->second.lease_epoch();
-    file.frozen_parts.erase(id);
-    const auto part = std::ranges::find(progress.frozen_parts(), id, &wire::FilePart::group);
-    if (part != progress.frozen_parts().end()) file.frozen_parts[id] = *part;
+    file.resized_groups.erase(id);
+    if (std::ranges::count(progress.resized_groups(), id) > 0) file.resized_groups.insert(id);
   }
 }
 
 void TruncationTable::advance_truncations() {
   // These have a budget of their own, so that namespace calls that fill batches delay none.
   const size_t operation_limit = state_.get_operation_count() + kMaxOperationsPerBatch;
-  size_t part_count = 0;
-  for (auto next = files_.begin(); next != files_.end() && part_count < kMaxFrozenPartsPerBatch &&
+  size_t group_count = 0;
+  for (auto next = files_.begin(); next != files_.end() &&
+                                   group_count < kMaxResizedGroupsPerBatch &&
                                    state_.get_operation_count() < operation_limit;) {
     auto& [inode, file] = *next;
     if (!file.running) {
@@ -107,7 +107,7 @@ void TruncationTable::advance_truncations() {
       } else if (truncation.phase() == wire::Truncation::FREEZING) {
         if (truncation.is_grow_only() ||
             suspensions_.record_truncation(inode, truncation.size(), operation_limit)) {
-          part_count += start_applying(file);
+          group_count += start_applying(file);
         }
       } else {
         if (!truncation.is_grow_only() || file.running->confirms_size()) {
@@ -196,13 +196,11 @@ void TruncationTable::record_start(const QueuedCall& call, const std::string& pa
 
 size_t TruncationTable::start_applying(File& file) {
   wire::Truncation& truncation = *file.running->mutable_truncation();
+  truncation.mutable_resized_groups()->Add(file.resized_groups.begin(), file.resized_groups.end());
   // The change of a single group is atomic.
-  if (file.frozen_parts.size() > 1) {
-    for (const auto& [group, part] : file.frozen_parts) *truncation.add_frozen_parts() = part;
-    truncation.set_apply_revision(state_.get_next_revision());
-  }
+  if (file.resized_groups.size() > 1) truncation.set_apply_revision(state_.get_next_revision());
   set_phase(file, wire::Truncation::APPLYING);
-  return truncation.frozen_parts().size();
+  return truncation.resized_groups().size();
 }
 
 void TruncationTable::finish_seal(InodeId inode, File& file) {
@@ -264,7 +262,7 @@ void TruncationTable::set_phase(File& file, wire::Truncation::Phase phase) {
   wire::Truncation& truncation = *file.running->mutable_truncation();
   truncation.set_phase(phase);
   file.completed_groups.clear();
-  file.frozen_parts.clear();
+  file.resized_groups.clear();
   const std::string key = keys::make_key(keys::kTruncation, truncation.inode());
   if (phase == wire::Truncation::DONE) {
     state_.delete_record(key);

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "manager/service/disk_client.h"
 #include "manager/service/files/inode_table.h"
@@ -55,7 +56,7 @@ class TruncationTable {
     std::optional<metadata::TruncationRecord> running;
     // The lease epoch of the primary that completed the current phase. A later one repeats it.
     std::map<GroupId, Revision> completed_groups;
-    std::map<GroupId, wire::FilePart> frozen_parts;  // Reported with completed_groups.
+    std::set<GroupId> resized_groups;  // Reported with completed_groups.
     std::deque<QueuedCall> queue;
     // For the running seal's max_sealed_size. It is empty until the primaries have answered.
     std::shared_ptr<std::optional<Result<uint64_t>>> measured_size;
@@ -64,7 +65,7 @@ class TruncationTable {
   void start_truncation(InodeId inode, File& file);
   // Audits the first call of a truncation, and sets the seal or the times.
   void record_start(const QueuedCall& call, const std::string& path, metadata::InodeRecord& record);
-  // Returns the count of frozen parts that it has written.
+  // Returns the count of resized groups that it has written.
   size_t start_applying(File& file);
   void finish_seal(InodeId inode, File& file);
   // Returns nothing until the primaries have answered. The caller then repeats the call.

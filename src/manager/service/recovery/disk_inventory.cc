@@ -83,27 +83,6 @@ bool DiskInventory::is_map_current(const ClusterMap& map) const {
   });
 }
 
-bool DiskInventory::has_unapplied_part(const wire::Truncation& truncation) const {
-  return std::ranges::any_of(truncation.frozen_parts(), [&](const wire::FilePart& frozen) {
-    const bool drops_last_chunk =
-        frozen.has_last_chunk_version() &&
-        get_chunk_range(get_chunk_index(frozen.size() - 1)).begin >= truncation.size();
-    // A write below the truncation's size also raises the modification time.
-    const auto is_unapplied = [&](const wire::FilePart& copy) {
-      return copy.size() == frozen.size() &&
-             (copy.modification_time_ns() == frozen.modification_time_ns() ||
-              (drops_last_chunk && decode_version(copy.last_chunk_version()) ==
-                                       decode_version(frozen.last_chunk_version())));
-    };
-    const auto may_be_applied = [&](const wire::FilePart& copy) {
-      return copy.modification_time_ns() > frozen.modification_time_ns() && !is_unapplied(copy);
-    };
-    const auto copies = part_copies.find({truncation.inode(), frozen.group()});
-    return copies != part_copies.end() && std::ranges::any_of(copies->second, is_unapplied) &&
-           std::ranges::none_of(copies->second, may_be_applied);
-  });
-}
-
 bool DiskInventory::has_disk(const wire::Member& member) const {
   const auto entry = disks.find(member.target());
   return entry != disks.end() &&

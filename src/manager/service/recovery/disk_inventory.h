@@ -18,8 +18,6 @@ struct DiskInventory {
 
   std::map<TargetId, Entry> disks;
   std::map<InodeId, std::vector<wire::StoredFile>> files;
-  // For each frozen part of a truncation in the newest map, its present copies.
-  std::map<std::pair<InodeId, GroupId>, std::vector<wire::FilePart>> part_copies;
   // Revisions from this one on belong to a history that started from an old store and saved no
   // data. Its maps and backups are not used.
   Revision revision_limit = UINT64_MAX;
@@ -34,9 +32,6 @@ struct DiskInventory {
   [[nodiscard]] ClusterMap find_newest_map(const MetadataImage& image) const;
   // True if no disk can have applied a later map than `map`.
   [[nodiscard]] bool is_map_current(const ClusterMap& map) const;
-  // True if part_copies show that a group has not applied `truncation`. Requires that they include
-  // a copy with every committed mutation.
-  [[nodiscard]] bool has_unapplied_part(const wire::Truncation& truncation) const;
   // True if the member's target is present, with the disk that the member had.
   [[nodiscard]] bool has_disk(const wire::Member& member) const;
   // Returns the in-sync targets whose disks are not present.

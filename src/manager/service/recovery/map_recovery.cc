@@ -148,18 +148,23 @@ void merge_tombstones(const wire::MapUpdate& saved_map, const MetadataImage& ima
 
 void recover_map(const DiskInventory& inventory, const MetadataImage& image, Revision revision,
                  Revision diverged_revision, ClusterMap& map) {
-  // A truncation that may have finished would drop the bytes that were written after it.
-  const auto missing_disks = inventory.list_missing_disks(map);
-  const bool are_truncations_current = inventory.is_map_current(map) && missing_disks.empty();
-  // A recovery since the map may have abandoned a truncation that a group has not applied.
-  const bool are_parts_conclusive =
-      !may_hide_changes(missing_disks) &&
+  const bool are_truncations_current =
+      inventory.is_map_current(map) && inventory.list_missing_disks(map).empty();
+  // A recovery since the map may have abandoned a truncation that a group has not recorded.
+  const bool are_records_conclusive =
       inventory.get_seen_revision() < map.revision + kRecoverySkippedRevisions;
-  std::erase_if(map.truncations, [&](const auto& entry) {
-    if (are_parts_conclusive && inventory.has_unapplied_part(entry.second)) return false;
+  for (auto& [inode, truncation] : map.truncations) {
     // The lost history may have finished it, at a revision below map.revision.
-    if (diverged_revision > entry.second.start_revision()) return true;
-    return !are_truncations_current || entry.second.phase() != wire::Truncation::APPLYING;
+    if (!are_truncations_current || diverged_revision > truncation.start_revision()) {
+      truncation.set_may_have_finished(true);
+    }
+  }
+  // Repeating a finished truncation would drop later writes, unless the groups have recorded it.
+  std::erase_if(map.truncations, [&](const auto& entry) {
+    const wire::Truncation& truncation = entry.second;
+    return truncation.phase() != wire::Truncation::APPLYING ||
+           (truncation.may_have_finished() &&
+            (truncation.resized_groups_size() < 2 || !are_records_conclusive));
   });
   // The lost history may have lifted a seal and changed the file, whose pages a mount has kept.
   for (auto& [inode, seal] : map.seals) seal.set_revision(revision);

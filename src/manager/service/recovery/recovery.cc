@@ -161,14 +161,9 @@ Status Recovery::check_source() {
 
 Status Recovery::list_files() {
   const ClusterMap map = inventory_.find_newest_map(*image_);
-  std::map<GroupId, std::vector<InodeId>> frozen_inodes;
-  for (const auto& [inode, truncation] : map.truncations) {
-    for (const auto& part : truncation.frozen_parts()) frozen_inodes[part.group()].push_back(inode);
-  }
   for (const auto& [id, entry] : inventory_.disks) {
     for (const auto& copy : entry.description.copies()) {
       if (copy.group() < map.groups.size()) read_files(id, copy.group(), 0);
-      for (const InodeId inode : frozen_inodes[copy.group()]) read_part(id, copy.group(), inode);
     }
   }
   request_descriptions();
@@ -320,15 +315,6 @@ void Recovery::read_files(TargetId target, GroupId group, InodeId first_inode) {
       }
     }
     if (!reply.files().empty()) read_files(target, group, reply.files().rbegin()->inode() + 1);
-  });
-}
-
-void Recovery::read_part(TargetId target, GroupId group, InodeId inode) {
-  wire::DiskCommand command;
-  command.mutable_describe_part()->set_group(group);
-  command.mutable_describe_part()->set_inode(inode);
-  send_command(target, std::move(command), [=, this](const wire::DiskReply& reply) {
-    inventory_.part_copies[{inode, group}].push_back(reply.part());
   });
 }
 

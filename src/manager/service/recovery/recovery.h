@@ -42,7 +42,6 @@ class Recovery {
   void read_store();
   void read_backup(TargetId target);
   void read_files(TargetId target, GroupId group, InodeId first_inode);
-  void read_part(TargetId target, GroupId group, InodeId inode);
   void read_chunks(TargetId target, InodeId inode, size_t part_index, uint64_t first_chunk);
   [[nodiscard]] bool is_usable(const metadata::Head& head) const;
   // Returns false unless source_decoder_ has a backup of the file system on the disks.

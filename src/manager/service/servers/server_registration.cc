@@ -231,6 +231,7 @@ void ServerRegistration::apply_report(RegisteredTarget& target, const TargetRepo
   target.statistics = report.statistics();
   target.inconsistent_inodes.assign(report.inconsistent_inodes().begin(),
                                     report.inconsistent_inodes().end());
+  target.corrupt_inodes.assign(report.corrupt_inodes().begin(), report.corrupt_inodes().end());
   target.failure.clear();
   wire::Target& entry = *target.record.mutable_target();
   if (entry.is_up()) return;

@@ -21,6 +21,7 @@ struct RegisteredTarget {
   metadata::TargetRecord record;
   wire::TargetStatistics statistics;
   std::vector<InodeId> inconsistent_inodes;
+  std::vector<InodeId> corrupt_inodes;
   bool is_running = false;  // According to its server.
   std::string failure;      // Why it is not running.
   TargetHealth health;

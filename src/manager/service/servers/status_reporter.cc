@@ -67,9 +67,17 @@ void StatusReporter::fill_status(wire::ClusterStatus& status) const {
     inodes.erase(std::unique(inodes.begin(), inodes.end()), inodes.end());
     status.add_problems(fmt::format(
         "the replicas of some files differ or refer to a missing stripe, as for inode {}: the "
-        "servers' logs name the chunks. A read or copy of such a file may lack bytes that another "
+        "servers' logs name the chunks. Reads of such a file may fail for bytes that another "
         "replica has, so do not delete it: see \"Replicas that differ\" in docs/troubleshooting.md",
         status.inconsistent_inodes(0)));
+  }
+  if (auto& inodes = *status.mutable_corrupt_inodes(); !inodes.empty()) {
+    std::sort(inodes.begin(), inodes.end());
+    inodes.erase(std::unique(inodes.begin(), inodes.end()), inodes.end());
+    status.add_problems(fmt::format(
+        "some files have corrupt bytes that no running replica can supply, as for inode {}: "
+        "`seamfs holes` lists their records",
+        status.corrupt_inodes(0)));
   }
 }
 
@@ -114,6 +122,9 @@ void StatusReporter::fill_disk_status(const RegisteredServer& server,
     (*status.mutable_target_statistics())[id] = target.statistics;
     for (const InodeId inode : target.inconsistent_inodes) {
       if (!state_.map.is_deleted(inode)) status.add_inconsistent_inodes(inode);
+    }
+    for (const InodeId inode : target.corrupt_inodes) {
+      if (!state_.map.is_deleted(inode)) status.add_corrupt_inodes(inode);
     }
     if (target.record.target().is_up() || registry_.is_unresponsive(server)) continue;
     if (!target.failure.empty()) {

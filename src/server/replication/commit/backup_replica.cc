@@ -4,20 +4,9 @@
 
 #include "server/replication/resync/chunk_digests.h"
 #include "server/replication/resync/file_totals.h"
-#include "server/replication/resync/truncate_history.h"
 #include "shared/common/test_hooks.h"
-#include "shared/protocol/conversions.h"
 
 namespace seamfs::replication {
-namespace {
-
-RangeSet find_holes(ByteRange range, const ExtentList& extents) {
-  RangeSet holes(range);
-  for (const Extent& extent : extents) holes.erase(extent.get_range());
-  return holes;
-}
-
-}  // namespace
 
 BackupReplica::BackupReplica(ReplicationContext& context, GroupLog& log, const wire::Group& view,
                              Route route)
@@ -28,13 +17,9 @@ void BackupReplica::reply_to_attach(const wire::Attach& attach) {
   if (attach.has_version() && log_.has_tail_from(primary_version)) {
     log_.send_tail(primary_version, route_);
   }
-  for (const wire::ChunkAddress& finding : log_.get_scrub_state().findings()) {
-    // A primary of version 0.2.0 accepts an empty acknowledgement, and ignores the finding.
-    wire::GroupMessage& message = context_.channels.add_message(route_);
-    message.mutable_acknowledgement();
-    message.set_inconsistent_inode(finding.inode());
-  }
-  wire::AttachReply& reply = *context_.channels.add_message(route_).mutable_attach_reply();
+  wire::GroupMessage& message = context_.channels.add_message(route_);
+  *message.mutable_findings() = log_.get_findings().encode();
+  wire::AttachReply& reply = *message.mutable_attach_reply();
   encode_copy_state(log_.get_state(), reply.mutable_copy());
   reply.set_is_exact(log_.is_exact());
   schedule_acknowledgement();
@@ -51,9 +36,9 @@ Status BackupReplica::handle_request(const wire::GroupMessage& request, MessageP
 
 bool BackupReplica::load_index(const wire::GroupMessage& request, const MessagePayload& payload) {
   if (state_ != State::kResyncing) return true;
-  const auto resume = [&connections = context_.accepted_connections, weak = weak_from_this(),
-                       requests = held_requests_] {
-    if (const auto backup = weak.lock()) return backup->resume_held_requests();
+  const auto resume = [this, &connections = context_.accepted_connections,
+                       token = scope_.get_token(), requests = held_requests_] {
+    if (!token.expired()) return resume_held_requests();
     for (const auto& held : *requests)
       connections.remove_backlog(count_inline_bytes(held.second.extents));
   };
@@ -94,11 +79,14 @@ bool BackupReplica::load_index(const wire::GroupMessage& request, const MessageP
       },
       resume);
   if (!is_loaded || !request.has_copy() || replaced_chunk_ ||
-      select_retention(chunk, request, payload.extents) != Retention::kPartial) {
+      reconciler_
+          ->list_unexplained_bytes(store, chunk, get_file_attributes(request.copy()), payload)
+          .empty()) {
     return is_loaded;
   }
-  store.read_intact_parts(chunk, [weak = weak_from_this(), resume](Result<ChunkData> data) {
-    if (const auto backup = weak.lock()) backup->replaced_chunk_ = *std::move(data);
+  auto keep_chunk = scope_.bind([this](ChunkData data) { replaced_chunk_ = std::move(data); });
+  store.read_intact_parts(chunk, [keep_chunk, resume](Result<ChunkData> data) mutable {
+    keep_chunk(*std::move(data));
     resume();
   });
   return false;
@@ -135,11 +123,7 @@ Status BackupReplica::apply_request(const wire::GroupMessage& request, MessagePa
     case wire::GroupMessage::kStartResync:
       if (state_ != State::kAttached) break;
       state_ = State::kResyncing;
-      known_commit_ = log_.get_known_commit(view_);
-      was_exact_ = log_.is_exact();
-      for (const wire::TruncateHistory::Entry& entry : log_.get_truncate_history().entries()) {
-        if (decode_version(entry.version()) > known_commit_) changed_inodes_.insert(entry.inode());
-      }
+      reconciler_.emplace(log_, view_, request.start_resync());
       log_.mark_inexact();
       return {};
     case wire::GroupMessage::kPage:
@@ -152,14 +136,17 @@ Status BackupReplica::apply_request(const wire::GroupMessage& request, MessagePa
     case wire::GroupMessage::kDigestRequest:
       if (state_ != State::kStreaming) break;
       log_.set_scrub_state(request.digest_request().state());
-      if (const auto& scrub = log_.get_scrub_state(); scrub.has_cursor()) {
-        send_digests(request.digest_request().request_id(), decode_key(scrub.cursor()));
+      if (const auto& cursor = log_.get_scrub_cursor()) {
+        send_digests(request.digest_request().request_id(), *cursor);
       }
       return {};
+    case wire::GroupMessage::kMergeRequest:
+      if (state_ != State::kStreaming) break;
+      return send_chunk(request.merge_request());
     case wire::GroupMessage::kCopy:
       if (state_ != State::kResyncing) break;
       check_space();
-      return apply_copy(request, std::move(payload));
+      return apply_copy(request.copy(), std::move(payload));
     default:
       break;
   }
@@ -187,17 +174,11 @@ Status BackupReplica::start_stream(const wire::StartStream& start) {
   }
   const Version data_version = state_ == State::kResyncing ? decode_version(start.data_version())
                                                            : log_.get_state().data_version;
-  wire::TruncateHistory truncate_history = log_.get_truncate_history();
-  if (state_ == State::kResyncing) {
-    truncate_history =
-        start.has_truncate_history() ? start.truncate_history() : make_truncate_history(version);
-  }
+  wire::GroupHistory history = reconciler_ ? reconciler_->get_history() : log_.get_history();
   state_ = State::kStreaming;
-  changed_inodes_.clear();
-  untruncated_end_indexes_.clear();
+  reconciler_.reset();
   kept_chunks_.clear();
-  log_.mark_exact(version, data_version, std::move(truncate_history),
-                  make_acknowledger(version, 0));
+  log_.mark_exact(version, data_version, std::move(history), make_acknowledger(version, 0));
   return {};
 }
 
@@ -205,7 +186,6 @@ Status BackupReplica::handle_entry(const wire::LogEntry& header, MessagePayload 
   auto entry = decode_entry(route_.group, header, std::move(payload));
   SEAMFS_RETURN_IF_ERROR(entry);
   if (state_ == State::kResyncing && header.kind() != wire::LogEntry::MARKER) {
-    changed_inodes_.insert(entry->mutation.inode);
     // All queries come first, because one that follows a queued append would block.
     std::vector<LogEntry> parts = split_by_chunk(*entry);
     std::vector<Version> local_versions(parts.size());
@@ -241,8 +221,7 @@ void BackupReplica::apply_during_resync(LogEntry entry, Version local_version) {
   if (!is_chunk_current && SEAMFS_RULE("R5")) {
     SEAMFS_COVER("replication.resync_version_mismatch");
     if (mutation.kind == Mutation::Kind::kWrite) return;
-    const bool is_committed = local_version > kIncompleteVersion && local_version <= known_commit_;
-    mutation.version = is_committed ? kCroppedVersion : kIncompleteVersion;
+    mutation.version = kIncompleteVersion;
   }
   Task on_durable = [&connections = context_.accepted_connections,
                      byte_count = count_inline_bytes(mutation.extents)] {
@@ -258,31 +237,21 @@ Status BackupReplica::compare_page(const wire::ListingPage& header) {
   ListingPage local =
       read_listing_page(context_.store, context_.map, route_.group, expected->begin);
   const ListingKey end = std::min(expected->end, local.end);
-  for (const auto& [key, value] : local.items) {
-    const ListingValue& expected_value = expected->items.try_emplace(key).first->second;
-    if (key < end && value.chunk_version > known_commit_ && value != expected_value) {
-      changed_inodes_.insert(key.inode);
-    }
-  }
+  for (const auto& [key, value] : local.items) expected->items.try_emplace(key);
 
   wire::ListingDifference difference;
   encode_key(end, difference.mutable_end());
   for (const auto& [key, value] : expected->items) {
-    if (key >= end && (key.inode != end.inode || end.position == 0)) break;
-    record_truncate_evidence(key, value);
-    if (key >= end) continue;
-    if (key.position == 0) listed_file_.has_equal_state = value == local.items[key];
-    if (is_listed_file_unchanged(end)) raise_untruncated_end_index(UINT64_MAX);
-    if (value == local.items[key] || context_.map.is_deleted(key.inode)) continue;
-    if (known_commit_ != Version{})
-      untruncated_end_indexes_.try_emplace(key.inode, listed_file_.untruncated_end_index);
+    if (key >= end) break;
+    const bool is_equal = value == local.items[key] && value.chunk_version != kIncompleteVersion;
+    if (is_equal || context_.map.is_deleted(key.inode)) continue;
     // What the listing lacks is requested like any difference. Only a copy, for which the primary
     // has looked up this very chunk and file, deletes anything (D2).
     const ChunkId chunk{route_.group, key.inode, key.position == 0 ? 0 : key.position - 1};
     const bool is_listed = value != ListingValue{};
     if (!is_listed) SEAMFS_COVER("replication.resync_surplus_chunk");
     if (key.position == 0 && is_listed) {
-      set_file_state(key.inode, value.size_floor, value.modification_time_ns, value.stored_layout);
+      set_file_state(key.inode, value);
     } else if (is_listed || SEAMFS_RULE("D2")) {
       encode_chunk(chunk, difference.add_chunks());
     } else {
@@ -291,35 +260,6 @@ Status BackupReplica::compare_page(const wire::ListingPage& header) {
   }
   *context_.channels.add_message(route_).mutable_difference() = std::move(difference);
   return {};
-}
-
-// A truncate removes all chunks above its size. A chunk that the primary has had since
-// `known_commit_` therefore excludes a later truncate below it. If the last truncate, which set the
-// size floor, was below it, there has been no later one at all.
-void BackupReplica::record_truncate_evidence(ListingKey key, const ListingValue& value) {
-  if (key.position == 0 || key.inode != listed_file_.inode) listed_file_ = {.inode = key.inode};
-  if (value == ListingValue{}) return;
-  if (key.position == 0) listed_file_.size_floor = value.size_floor;
-  if (!is_issued_by_primary(value.chunk_version) || value.chunk_version > known_commit_) return;
-  const uint64_t index = key.position - 1;
-  raise_untruncated_end_index(listed_file_.size_floor <= index * kChunkBytes ? UINT64_MAX : index);
-}
-
-// Each truncate raises the modification time within one history. An uncommitted mutation can have
-// any time, so equal times exclude a truncate only if this copy of the file is known to have none.
-bool BackupReplica::is_listed_file_unchanged(ListingKey compared_end) const {
-  return listed_file_.has_equal_state && was_exact_ &&
-         !changed_inodes_.contains(listed_file_.inode) &&
-         (listed_file_.inode < compared_end.inode ||
-          log_.get_state().data_version <= known_commit_);
-}
-
-void BackupReplica::raise_untruncated_end_index(uint64_t end_index) {
-  listed_file_.untruncated_end_index = std::max(listed_file_.untruncated_end_index, end_index);
-  if (const auto entry = untruncated_end_indexes_.find(listed_file_.inode);
-      entry != untruncated_end_indexes_.end()) {
-    entry->second = std::max(entry->second, end_index);
-  }
 }
 
 void BackupReplica::compare_totals(const wire::FileTotalsPage& expected) {
@@ -340,17 +280,31 @@ void BackupReplica::send_digests(uint64_t request_id, ListingKey begin) {
       [&context = context_, group = route_.group, begin, page] {
         *page = read_digest_page(context.store, context.map, group, begin);
       },
-      [this, weak = weak_from_this(), request_id, page] {
-        if (weak.expired()) return;
+      scope_.bind([this, request_id, page] {
         page->set_request_id(request_id);
         page->set_map_revision(context_.map.revision);
         encode_version(log_.get_version(), page->mutable_version());
         *context_.channels.add_message(route_).mutable_digests() = std::move(*page);
-      });
+      }));
 }
 
-Status BackupReplica::apply_copy(const wire::GroupMessage& request, MessagePayload payload) {
-  const wire::ChunkCopy& copy = request.copy();
+Status BackupReplica::send_chunk(const wire::MergeRequest& request) {
+  const auto chunk = decode_chunk(route_.group, request.chunk());
+  SEAMFS_RETURN_IF_ERROR(chunk);
+  context_.store.read_intact_parts(
+      *chunk, scope_.bind([this, request_id = request.request_id()](const Result<ChunkData>& data) {
+        context_.channels.add_message(route_, *data).set_merge_reply(request_id);
+      }));
+  return {};
+}
+
+wire::FileAttributes BackupReplica::get_file_attributes(const wire::ChunkCopy& copy) const {
+  wire::FileAttributes file = copy.file();
+  if (copy.repeats_file_metadata()) file.set_metadata(file_metadata_);
+  return file;
+}
+
+Status BackupReplica::apply_copy(const wire::ChunkCopy& copy, MessagePayload payload) {
   const std::optional<ChunkData> local = std::exchange(replaced_chunk_, std::nullopt);
   const auto chunk = decode_chunk(route_.group, copy.chunk());
   SEAMFS_RETURN_IF_ERROR(chunk);
@@ -360,155 +314,73 @@ Status BackupReplica::apply_copy(const wire::GroupMessage& request, MessagePaylo
                       "the copy of inode={} chunk_index={} has a wrong version for extent_count={}",
                       chunk->inode, chunk->index, payload.extents.size());
   }
+  const wire::FileAttributes file = get_file_attributes(copy);
+  file_metadata_ = file.metadata();
   if (!payload.extents.empty() && !copy.is_urgent() && refuses_moves()) {
     *context_.channels.add_message(route_).mutable_refused_copy() = copy.chunk();
     return {};
   }
-  const FileState file = context_.store.get_file_state(route_.group, chunk->inode);
-  const bool keeps_chunk = select_retention(*chunk, request, payload.extents) == Retention::kAll;
-  if (context_.store.get_chunk_version(*chunk) > known_commit_) {
-    changed_inodes_.insert(chunk->inode);
+  // All queries come first, because one that follows a queued append would block.
+  const std::vector<ExtentVersion> kept_bytes =
+      local ? reconciler_->list_unexplained_bytes(context_.store, *chunk, file, payload)
+            : std::vector<ExtentVersion>();
+  if (const ListingValue expected = decode_file(file);
+      expected != describe_file(context_.store.get_file_state(route_.group, chunk->inode))) {
+    set_file_state(chunk->inode, expected);
   }
-  if (file.size_floor != copy.size_floor() ||
-      file.modification_time_ns != copy.modification_time_ns() ||
-      file.stored_layout != copy.stored_layout()) {
-    set_file_state(chunk->inode, copy.size_floor(), copy.modification_time_ns(),
-                   copy.stored_layout());
-  }
-  Mutation mutation =
-      make_chunk_replacement(*chunk, decode_version(copy.version()), std::move(payload));
-  const bool keeps_bytes = keeps_chunk || (local && add_lost_bytes(*local, request, mutation));
-  Task send_reply = [&channels = context_.channels, route = route_,
-                     inconsistent_inode = keeps_bytes ? chunk->inode : 0] {
-    wire::GroupMessage& reply = channels.add_message(route);
-    reply.set_is_copy_durable(true);
-    reply.set_inconsistent_inode(inconsistent_inode);
-  };
-  // Only a truncate removes committed bytes, so the primary has lost those that its copy lacks.
-  if (keeps_bytes) {
+  Version version = decode_version(copy.version());
+  FindingList findings;
+  if (local && !kept_bytes.empty()) {
     SEAMFS_COVER("replication.resync_kept_chunk");
     spdlog::error("inode={} chunk={} differs between replicas: the primary lacks {}", chunk->inode,
-                  chunk->index, mutation.extents.empty() ? "it" : "bytes of it");
+                  chunk->index, payload.extents.empty() ? "it" : "bytes of it");
+    for (const ExtentVersion& kept : kept_bytes) {
+      findings.add_range(wire::Finding::MISSING_BYTES, chunk->inode, kept.range);
+    }
+    log_.get_findings().add_findings(findings.encode());
+    log_.save_commit_point();
     inodes_with_kept_chunks_.insert(chunk->inode);
     kept_chunks_.insert(*chunk);
-    log_.add_findings({chunk->inode});
+    payload = add_kept_bytes(payload, *local, kept_bytes);
+    if (version == Version{}) version = kIncompleteVersion;
   }
-  if (keeps_chunk) {
-    if (mutation.extents.empty()) {
-      send_reply();
-      return {};
-    }
-    mutation.kind = Mutation::Kind::kWrite;
-  }
-  log_.apply_unordered(std::move(mutation), std::move(send_reply));
+  log_.apply_unordered(make_chunk_replacement(*chunk, version, std::move(payload)),
+                       [&channels = context_.channels, route = route_, findings] {
+                         wire::GroupMessage& reply = channels.add_message(route);
+                         reply.set_is_copy_durable(true);
+                         *reply.mutable_findings() = findings.encode();
+                       });
   return {};
 }
 
-ByteRange BackupReplica::get_untruncated_range(ChunkId chunk,
-                                               const wire::GroupMessage& request) const {
-  const wire::ChunkCopy& copy = request.copy();
-  const auto end_index = untruncated_end_indexes_.find(chunk.inode);
-  if ((end_index != untruncated_end_indexes_.end() && chunk.index < end_index->second) ||
-      (copy.has_truncate_bound() && decode_version(copy.truncate_bound()) <= known_commit_)) {
-    return chunk.get_range();
-  }
-  uint64_t end = chunk.get_range().begin;
-  for (const wire::ExtentVersion& bound : request.extent_versions()) {
-    if (decode_version(bound.version()) <= known_commit_)
-      end = std::max(end, decode_range(bound.range()).end);
-  }
-  return {chunk.get_range().begin, std::min(end, chunk.get_range().end)};
-}
-
-bool BackupReplica::precedes_copy(Version version, const wire::ChunkCopy& copy) const {
-  // One primary orders all mutations of an epoch, and each history has a prefix of them.
-  const Version copy_version = decode_version(copy.version());
-  return version > kIncompleteVersion &&
-         (version <= known_commit_ ||
-          (version.epoch == copy_version.epoch && version <= copy_version));
-}
-
-BackupReplica::Retention BackupReplica::select_retention(ChunkId chunk,
-                                                         const wire::GroupMessage& request,
-                                                         const ExtentList& extents) const {
-  const ByteRange range = get_untruncated_range(chunk, request);
-  const auto has_local_bytes = [&](ByteRange hole) {
-    return !context_.store.list_written_ranges(chunk, hole, 1).empty();
-  };
-  if (known_commit_ == Version{} || range.empty() ||
-      std::ranges::none_of(find_holes(range, extents).list_ranges(), has_local_bytes) ||
-      !SEAMFS_RULE("D2.unchanged")) {
-    return Retention::kNone;
-  }
-  const Version version = context_.store.get_chunk_version(chunk);
-  return range == chunk.get_range() && precedes_copy(version, request.copy()) ? Retention::kAll
-                                                                              : Retention::kPartial;
-}
-
-bool BackupReplica::add_lost_bytes(const ChunkData& local, const wire::GroupMessage& request,
-                                   Mutation& replacement) const {
-  const ChunkId chunk = get_affected_chunk(replacement);
-  const RangeSet holes = find_holes(get_untruncated_range(chunk, request), replacement.extents);
-  RangeSet lost_ranges;
-  Version newest_version;
-  const auto add_lost_ranges = [&](const ExtentVersion& part) {
-    if (!precedes_copy(part.version, request.copy())) return;
-    for (const ByteRange range : holes.list_ranges(part.range)) lost_ranges.insert(range);
-    newest_version = std::max(newest_version, part.version);
-  };
-  // Only the chunk's version covers references and extents of formats 1 and 2.
-  add_lost_ranges({chunk.get_range(), local.version});
-  std::ranges::for_each(local.extent_versions, add_lost_ranges);
-
-  std::map<uint64_t, std::pair<Extent, SessionId>> extents_by_offset;
-  for (size_t index = 0; index < local.extents.size(); ++index) {
-    for (const ByteRange range : lost_ranges.list_ranges(local.extents[index].get_range())) {
-      extents_by_offset[range.begin] = {local.extents[index].crop(range), local.writers[index]};
-    }
-  }
-  if (extents_by_offset.empty()) return false;
-  if (replacement.extents.empty()) replacement.version = newest_version;
-  for (size_t index = 0; index < replacement.extents.size(); ++index) {
-    const Extent& extent = replacement.extents[index];
-    extents_by_offset[extent.offset] = {extent, replacement.writers[index]};
-  }
-  replacement.extents.clear();
-  replacement.writers.clear();
-  for (auto& [offset, written] : extents_by_offset) {
-    replacement.extents.push_back(std::move(written.first));
-    replacement.writers.push_back(written.second);
-  }
-  return true;
-}
-
-void BackupReplica::set_file_state(InodeId inode, uint64_t size_floor, int64_t modification_time_ns,
-                                   uint64_t stored_layout) {
-  changed_inodes_.insert(inode);
+void BackupReplica::set_file_state(InodeId inode, const ListingValue& file) {
   log_.apply_unordered({.kind = Mutation::Kind::kSetFileState,
                         .group = route_.group,
+                        .version = file.write_version,
                         .inode = inode,
-                        .size_floor = size_floor,
-                        .modification_time_ns = modification_time_ns,
-                        .stored_layout = SEAMFS_RULE("U2.resync") ? stored_layout : 0},
+                        .size_floor = file.size_floor,
+                        .modification_time_ns = file.modification_time_ns,
+                        .stored_layout = SEAMFS_RULE("U2.resync") ? file.stored_layout : 0,
+                        .file_metadata = file.metadata},
                        [] {});
 }
 
 Task BackupReplica::make_acknowledger(Version version, uint64_t byte_count) {
   context_.accepted_connections.add_backlog(byte_count);
-  return
-      [&connections = context_.accepted_connections, weak = weak_from_this(), version, byte_count] {
-        connections.remove_backlog(byte_count);
-        const auto backup = weak.lock();
-        if (!backup) return;
-        backup->durable_version_ = std::max(backup->durable_version_, version);
-        backup->schedule_acknowledgement();
-      };
+  auto acknowledge = scope_.bind([this, version] {
+    durable_version_ = std::max(durable_version_, version);
+    schedule_acknowledgement();
+  });
+  return [&connections = context_.accepted_connections, acknowledge = std::move(acknowledge),
+          byte_count]() mutable {
+    connections.remove_backlog(byte_count);
+    acknowledge();
+  };
 }
 
 void BackupReplica::schedule_acknowledgement() {
   if (std::exchange(is_acknowledgement_scheduled_, true)) return;
-  context_.runtime.defer([this, weak = weak_from_this()] {
-    if (weak.expired()) return;
+  context_.runtime.defer(scope_.bind([this] {
     is_acknowledgement_scheduled_ = false;
     is_reported_full_ = context_.ledger.is_full();
     is_shortage_reported_ = context_.ledger.is_space_short();
@@ -519,7 +391,7 @@ void BackupReplica::schedule_acknowledgement() {
     reply.set_is_full(is_reported_full_);
     reply.set_is_space_short(is_shortage_reported_);
     reply.set_refuses_moves(is_move_refusal_reported_);
-  });
+  }));
 }
 
 }  // namespace seamfs::replication

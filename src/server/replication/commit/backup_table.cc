@@ -74,13 +74,15 @@ void BackupTable::synchronize_backup(BackupState& backup) {
   SEAMFS_COVER("replication.resync");
   spdlog::info("resync of group={} to target={} begins", state_.group.id(), backup.member.target);
   backup.state = BackupState::State::kResyncing;
-  backup.inconsistent_inodes.clear();  // The resync finds the differences that remain.
-  backup.resync = std::make_shared<Resync>(context_, state_.log, backup.route, [this, &backup] {
-    const std::set<InodeId>& inodes = backup.resync->get_inconsistent_inodes();
-    backup.inconsistent_inodes.insert(inodes.begin(), inodes.end());
-    backup.resync.reset();
-    start_stream(backup, state_.log.get_version());
-  });
+  backup.findings = {};  // The resync finds the differences that remain.
+  backup.resync =
+      std::make_shared<Resync>(context_, state_.log.get_history(), backup.route, [this, &backup] {
+        for (const InodeId inode : backup.resync->get_inconsistent_inodes()) {
+          backup.findings.add_range(wire::Finding::OTHER_DAMAGE, inode, kWholeFile);
+        }
+        backup.resync.reset();
+        start_stream(backup, state_.log.get_version());
+      });
   context_.resync_scheduler.add_resync(backup.resync);
 }
 
@@ -88,15 +90,12 @@ void BackupTable::start_stream(BackupState& backup, Version version) {
   const bool ends_resync = backup.state == BackupState::State::kResyncing;
   backup.state = BackupState::State::kStreaming;
   state_.tracker.add_stream(backup.member);
-  state_.log.add_findings(backup.inconsistent_inodes);
+  state_.log.get_findings().add_findings(backup.findings.encode());
   wire::StartStream& start = *context_.channels.add_message(backup.route).mutable_start_stream();
   encode_version(version, start.mutable_version());
   encode_version(state_.log.get_state().data_version, start.mutable_data_version());
-  if (ends_resync) {
-    *start.mutable_truncate_history() = state_.log.get_truncate_history();
-    // The backup's next resync needs a commit point, even if the group stays idle until then (D2).
-    send_commit(backup);
-  }
+  // The backup's next resync needs a commit point, even if the group stays idle until then (D2).
+  if (ends_resync) send_commit(backup);
   state_.log.send_tail(version, backup.route);
 }
 

@@ -25,7 +25,7 @@ struct BackupState {
   bool refuses_moves = false;
   std::shared_ptr<Resync> resync;
   // The findings that it had stored when it was attached, or else those of its resync.
-  std::set<InodeId> inconsistent_inodes;
+  FindingList findings;
 };
 
 // Attaches the reachable holders of a group, and brings each to the primary's version.

@@ -1,6 +1,6 @@
 #include "server/replication/commit/group_log.h"
 
-#include "server/replication/resync/truncate_history.h"
+#include "server/replication/commit/group_history.h"
 
 namespace seamfs::replication {
 namespace {
@@ -22,14 +22,9 @@ GroupLog::GroupLog(ReplicationContext& context, GroupId group) : context_(contex
   state_.is_partial = !matches_disk(exact_disk_id_, get_disk_id());
   is_exact_ = is_valid && !metadata.is_inexact() && !state_.is_partial;
   commit_before_resync_ = decode_version(metadata.commit_before_resync());
-  // Format 1 has no data version.
-  truncate_history_ =
-      metadata.has_truncate_history()
-          ? metadata.truncate_history()
-          : make_truncate_history(state_.data_version == Version{} ? state_.version
-                                                                   : state_.data_version);
-  scrub_state_ = metadata.scrub();
-  saved_scrub_state_ = scrub_state_.SerializeAsString();
+  history_ = load_history(metadata, state_.version, state_.data_version);
+  set_scrub_state(metadata.scrub());
+  saved_scrub_state_ = get_scrub_state().SerializeAsString();
 }
 
 DiskId GroupLog::get_disk_id() const { return context_.map.targets.at(context_.target).disk_id(); }
@@ -44,10 +39,9 @@ Version GroupLog::get_known_commit(const wire::Group& group, Version limit) cons
 
 void GroupLog::append_entry(LogEntry entry, Task on_durable) {
   SEAMFS_CHECK(is_exact_ && entry.previous_version == state_.version, "group={}", group_);
+  if (is_marker(entry.mutation.version)) record_epoch_end(history_, state_.version);
   if (entry.mutation.kind == Mutation::Kind::kTruncate) {
-    // The history is stored first, so that no crash leaves an unlisted truncate.
-    add_truncate(truncate_history_, entry.mutation);
-    context_.store.append(make_metadata_mutation(state_.version, false), [] {});
+    findings_.erase_range(entry.mutation.inode, {entry.mutation.truncate_size, UINT64_MAX});
   }
   if (entry.mutation.keeps_data_version) {
     // The limit is stored first, so that no crash turns the entry into a write.
@@ -77,9 +71,9 @@ void GroupLog::mark_inexact() {
   context_.store.append(make_metadata_mutation(state_.version, false), [] {});
 }
 
-void GroupLog::mark_exact(Version version, Version data_version,
-                          wire::TruncateHistory truncate_history, Task on_durable) {
-  truncate_history_ = std::move(truncate_history);
+void GroupLog::mark_exact(Version version, Version data_version, wire::GroupHistory history,
+                          Task on_durable) {
+  history_ = std::move(history);
   is_exact_ = true;
   exact_disk_id_ = get_disk_id();
   state_.is_partial = false;
@@ -98,23 +92,27 @@ void GroupLog::record_commit(Version committed) {
 }
 
 void GroupLog::save_commit_point() {
-  std::string scrub_state = scrub_state_.SerializeAsString();
+  std::string scrub_state = get_scrub_state().SerializeAsString();
   if (saved_commit_point_ == state_.committed_version && saved_scrub_state_ == scrub_state) return;
   saved_scrub_state_ = std::move(scrub_state);
   saved_commit_point_ = state_.committed_version;
   context_.store.append(make_metadata_mutation(state_.version, false), [] {});
 }
 
-void GroupLog::add_findings(const std::set<InodeId>& inodes) {
-  for (const InodeId inode : inodes) {
-    if (scrub_state_.findings_size() < kMaxFindingCount && !has_finding(inode)) {
-      scrub_state_.add_findings()->set_inode(inode);
-    }
-  }
+wire::GroupScrubState GroupLog::get_scrub_state() const {
+  wire::GroupScrubState state = scrub_progress_;
+  if (scrub_cursor_) encode_key(*scrub_cursor_, state.mutable_cursor());
+  *state.mutable_findings() = findings_.encode();
+  return state;
 }
 
-bool GroupLog::has_finding(InodeId inode) const {
-  return std::ranges::count(scrub_state_.findings(), inode, &wire::ChunkAddress::inode) > 0;
+void GroupLog::set_scrub_state(const wire::GroupScrubState& state) {
+  scrub_cursor_ = state.has_cursor() ? std::optional(decode_key(state.cursor())) : std::nullopt;
+  scrub_progress_ = state;
+  scrub_progress_.clear_cursor();
+  scrub_progress_.clear_findings();
+  findings_ = {};
+  findings_.add_findings(state.findings());
 }
 
 bool GroupLog::has_tail_from(Version version) const {
@@ -156,8 +154,8 @@ Mutation GroupLog::make_metadata_mutation(Version version, bool sets_group_versi
     encode_version(data_version_limit_, metadata.mutable_data_version_limit());
   }
   encode_version(state_.committed_version, metadata.mutable_committed_version());
-  *metadata.mutable_scrub() = scrub_state_;
-  *metadata.mutable_truncate_history() = truncate_history_;
+  *metadata.mutable_scrub() = get_scrub_state();
+  *metadata.mutable_history() = history_;
   encode_version(commit_before_resync_, metadata.mutable_commit_before_resync());
   return {.kind = Mutation::Kind::kSetGroupMetadata,
           .group = group_,

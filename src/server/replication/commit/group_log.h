@@ -2,15 +2,14 @@
 
 #include <deque>
 #include <optional>
-#include <set>
 
 #include "server/replication/commit/log_entry.h"
 #include "server/replication/context.h"
+#include "server/replication/finding_list.h"
+#include "server/replication/resync/listing.h"
 #include "shared/common/disk_id.h"
 
 namespace seamfs::replication {
-
-inline constexpr int kMaxFindingCount = 256;
 
 // This target's copy of a group, and the entries beyond the known commit point.
 //
@@ -28,29 +27,26 @@ class GroupLog {
   // `group`, or the zero version. It outlasts resyncs, also interrupted ones.
   [[nodiscard]] Version get_known_commit(const wire::Group& group,
                                          Version limit = kMaxVersion) const;
-  // The history is complete only in an exact copy.
-  [[nodiscard]] const wire::TruncateHistory& get_truncate_history() const {
-    return truncate_history_;
-  }
+  [[nodiscard]] const wire::GroupHistory& get_history() const { return history_; }
 
   // Requires an exact copy at entry.previous_version.
   void append_entry(LogEntry entry, Task on_durable);
   // Applies a mutation that does not set the group's version. Skips deleted files.
   void apply_unordered(Mutation mutation, Task on_durable);
   void mark_inexact();
-  void mark_exact(Version version, Version data_version, wire::TruncateHistory truncate_history,
+  void mark_exact(Version version, Version data_version, wire::GroupHistory history,
                   Task on_durable);
 
   // Forgets the entries up to `committed`.
   void record_commit(Version committed);
   // Stores the commit point if it has changed, so that the copy can prove it after a restart (R7).
   void save_commit_point();
-  [[nodiscard]] const wire::GroupScrubState& get_scrub_state() const { return scrub_state_; }
-  // The next save_commit_point() stores it.
-  void set_scrub_state(const wire::GroupScrubState& state) { scrub_state_ = state; }
-  // The files are reported until a scrub finds their replicas equal.
-  void add_findings(const std::set<InodeId>& inodes);
-  [[nodiscard]] bool has_finding(InodeId inode) const;
+  // The next save_commit_point() stores the changes of the scrub's cursor and of the findings.
+  [[nodiscard]] wire::GroupScrubState get_scrub_state() const;
+  void set_scrub_state(const wire::GroupScrubState& state);
+  [[nodiscard]] const std::optional<ListingKey>& get_scrub_cursor() const { return scrub_cursor_; }
+  void set_scrub_cursor(std::optional<ListingKey> cursor) { scrub_cursor_ = cursor; }
+  [[nodiscard]] FindingList& get_findings() { return findings_; }
   void clear_tail() { tail_.clear(); }
   // True if the entries in memory lead from `version` to get_version().
   [[nodiscard]] bool has_tail_from(Version version) const;
@@ -69,11 +65,13 @@ class GroupLog {
       data_version_limit_;  // Up to it, no mutation after `state_.data_version` counts as a write.
   Version saved_commit_point_;
   Version commit_before_resync_;
-  wire::TruncateHistory truncate_history_;
+  wire::GroupHistory history_;
   DiskId exact_disk_id_ = 0;  // The disk's ID when the copy was last exact.
   bool is_exact_ = false;
   std::deque<LogEntry> tail_;
-  wire::GroupScrubState scrub_state_;
+  wire::GroupScrubState scrub_progress_;  // Without the next two.
+  std::optional<ListingKey> scrub_cursor_;
+  FindingList findings_;
   std::string saved_scrub_state_;  // Serialized.
 };
 

@@ -1,6 +1,6 @@
 #include "server/replication/commit/group_recovery.h"
 
-#include "server/replication/resync/truncate_history.h"
+#include "server/replication/commit/group_history.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::replication {
@@ -50,7 +50,9 @@ void GroupRecovery::recover_group(Task on_marker_durable) {
     log.append_entry({log.get_version(), mutation}, std::move(on_marker_durable));
   } else {
     SEAMFS_COVER("replication.inexact_authority");
-    log.mark_exact(marker, log.get_state().data_version, make_truncate_history(marker),
+    wire::GroupHistory history = log.get_history();
+    record_epoch_end(history, log.get_version());
+    log.mark_exact(marker, log.get_state().data_version, std::move(history),
                    std::move(on_marker_durable));
   }
 }

@@ -11,6 +11,7 @@ std::vector<LogEntry> split_by_chunk(const LogEntry& entry) {
   LogEntry header{entry.previous_version, mutation, entry.previous_chunk_version};
   header.mutation.extents.clear();
   header.mutation.writers.clear();
+  header.mutation.versions.clear();
   std::vector<LogEntry> parts;
   for_each_chunk_run(mutation.extents, [&](uint64_t chunk_index, size_t begin, size_t end) {
     if (!parts.empty())
@@ -20,6 +21,7 @@ std::vector<LogEntry> split_by_chunk(const LogEntry& entry) {
     for (size_t index = begin; index < end; ++index) {
       part.extents.push_back(mutation.extents[index]);
       part.writers.push_back(mutation.writers[index]);
+      if (!mutation.versions.empty()) part.versions.push_back(mutation.versions[index]);
     }
   });
   if (!SEAMFS_RULE("R9.split")) parts.resize(1);
@@ -29,7 +31,8 @@ std::vector<LogEntry> split_by_chunk(const LogEntry& entry) {
 wire::LogEntry& send_entry(GroupChannels& channels, const Route& route, const LogEntry& entry) {
   const Mutation& mutation = entry.mutation;
   wire::LogEntry& output =
-      *channels.add_message(route, mutation.extents, mutation.writers).mutable_entry();
+      *channels.add_message(route, mutation.extents, mutation.writers, mutation.versions)
+           .mutable_entry();
   if (mutation.kind == Mutation::Kind::kTruncate) output.set_kind(wire::LogEntry::TRUNCATE);
   if (mutation.kind == Mutation::Kind::kSetGroupMetadata) output.set_kind(wire::LogEntry::MARKER);
   encode_version(mutation.version, output.mutable_version());
@@ -43,6 +46,7 @@ wire::LogEntry& send_entry(GroupChannels& channels, const Route& route, const Lo
   }
   output.set_stored_layout(mutation.stored_layout);
   output.set_space_account(mutation.space_account);
+  output.set_file_metadata(mutation.file_metadata);
   output.set_keeps_data_version(mutation.keeps_data_version);
   output.set_inode(mutation.inode);
   output.set_chunk_index(mutation.chunk_index);
@@ -86,7 +90,9 @@ Result<LogEntry> decode_entry(GroupId group, const wire::LogEntry& entry, Messag
                     .modification_time_ns = entry.modification_time_ns(),
                     .stored_layout = entry.stored_layout(),
                     .space_account = entry.space_account(),
-                    .keeps_data_version = entry.keeps_data_version()};
+                    .keeps_data_version = entry.keeps_data_version(),
+                    .versions = std::move(payload.versions),
+                    .file_metadata = entry.file_metadata()};
   if (entry.kind() == wire::LogEntry::TRUNCATE) mutation.kind = Mutation::Kind::kTruncate;
   if (entry.kind() == wire::LogEntry::MARKER) mutation.kind = Mutation::Kind::kSetGroupMetadata;
   return LogEntry{previous_version, std::move(mutation),
@@ -119,7 +125,8 @@ Mutation make_chunk_replacement(ChunkId chunk, Version version, MessagePayload p
           .inode = chunk.inode,
           .chunk_index = chunk.index,
           .extents = std::move(payload.extents),
-          .writers = std::move(payload.writers)};
+          .writers = std::move(payload.writers),
+          .versions = std::move(payload.versions)};
 }
 
 Status check_payload(ChunkId chunk, const MessagePayload& payload) {

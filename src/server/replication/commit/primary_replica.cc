@@ -1,6 +1,7 @@
 #include "server/replication/commit/primary_replica.h"
 
 #include "server/replication/resync/resync_scheduler.h"
+#include "server/replication/truncate_record.h"
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/packed_references.h"
 
@@ -79,16 +80,14 @@ bool PrimaryReplica::has_served_recently() {
 void PrimaryReplica::notify_if_serving() {
   if (is_serving_notified_ || !is_serving()) return;
   is_serving_notified_ = true;
-  context_.runtime.defer([this, weak = weak_from_this()] {
-    if (!weak.expired() && is_serving()) context_.handle_group_serving(state_.group.id());
-  });
+  context_.runtime.defer(scope_.bind([this] {
+    if (is_serving()) context_.handle_group_serving(state_.group.id());
+  }));
 }
 
 void PrimaryReplica::add_scrub_report(wire::TargetReport& report) const {
   if (scrubber_.is_scrubbing()) report.mutable_statistics()->set_scrubs_running(1);
-  for (const wire::ChunkAddress& finding : state_.log.get_scrub_state().findings()) {
-    report.add_inconsistent_inodes(finding.inode());
-  }
+  for (const InodeId inode : get_findings().list_inodes()) report.add_inconsistent_inodes(inode);
   for (const auto& [target, backup] : backups_.get_backups()) {
     if (!backup.resync) continue;
     for (const InodeId inode : backup.resync->get_inconsistent_inodes()) {
@@ -117,10 +116,8 @@ void PrimaryReplica::submit(Mutation mutation, Callback<void> callback) {
   mutation.keeps_data_version &=
       state_.log.get_state().data_version.epoch < state_.group.loss().revision() &&
       SEAMFS_RULE("S6.data_version") && SEAMFS_RULE("S6.accepted_loss");
-  if (mutation.kind == Mutation::Kind::kTruncate) {
-    truncate_version_ = mutation.version;
-    scrubber_.record_truncate(mutation.version);
-  }
+  if (mutation.kind == Mutation::Kind::kTruncate) record_truncate(mutation);
+  scrubber_.record_mutation(mutation);
   commit_queue_.add_waiter(mutation.version, count_inline_bytes(mutation.extents),
                            std::move(callback));
   context_.resync_scheduler.record_client_write(count_inline_bytes(mutation.extents),
@@ -141,12 +138,32 @@ void PrimaryReplica::submit(Mutation mutation, Callback<void> callback) {
   state_.log.append_entry(std::move(entry), make_durability_recorder(version));
 }
 
+void PrimaryReplica::record_truncate(Mutation& truncate) {
+  truncate_version_ = truncate.version;
+  if (truncate.truncate_size == kMaxFileBytes) return;
+  const FileState file = context_.store.get_file_state(truncate.group, truncate.inode);
+  TruncateRecord record(file.metadata);
+  record.add_truncate(truncate, file.data_end);
+  truncate.file_metadata = record.serialize();
+}
+
+void PrimaryReplica::submit_repair(Mutation mutation, Callback<void> callback) {
+  if (!is_serving()) {
+    return context_.runtime.defer(
+        [callback = std::move(callback), group = mutation.group]() mutable {
+          callback(make_error(EAGAIN, "group={} does not serve", group));
+        });
+  }
+  const ChunkId chunk = get_affected_chunk(mutation);
+  submit(std::move(mutation), std::move(callback));
+  context_.handle_restored_chunk(chunk);
+}
+
 Task PrimaryReplica::make_durability_recorder(Version version) {
-  return [this, weak = weak_from_this(), version] {
-    if (weak.expired()) return;
+  return scope_.bind([this, version] {
     state_.tracker.record_durable(context_.self, version);
     advance_commit();
-  };
+  });
 }
 
 void PrimaryReplica::wait_for_commit(Callback<void> callback) {
@@ -160,15 +177,16 @@ Status PrimaryReplica::handle_reply(TargetId target, const Route& route,
   BackupState& backup = *found;
   // Keeps the resync alive while it finishes.
   const std::shared_ptr<Resync> resync = backup.resync;
-  if (const InodeId inode = reply.inconsistent_inode(); inode != 0) {
-    backup.inconsistent_inodes.insert(inode);
-    if (resync) state_.log.add_findings({inode});
-  }
+  backup.findings.add_findings(reply.findings());
+  if (resync) state_.log.get_findings().add_findings(reply.findings());
   if (reply.has_acknowledgement()) {
     return handle_acknowledgement(backup, reply.acknowledgement());
   }
   if (reply.has_space_reply()) return space_credits_.handle_reply(target, reply.space_reply());
   if (reply.has_digests()) return scrubber_.handle_digests(target, reply.digests());
+  if (reply.has_merge_reply()) {
+    return scrubber_.handle_copy(target, reply.merge_reply(), std::move(payload));
+  }
   if (reply.has_is_detached()) {
     detach_backup(target);
   } else if (reply.has_entry() && backup.state == BackupState::State::kAttaching) {
@@ -222,10 +240,10 @@ void PrimaryReplica::advance_commit() {
 void PrimaryReplica::read(ChunkId chunk, ByteRange range, int repair_count,
                           Callback<ChunkData> callback) {
   context_.store.read(chunk, range,
-                      [this, weak = weak_from_this(), chunk, range, repair_count,
+                      [this, token = scope_.get_token(), chunk, range, repair_count,
                        truncate_version = truncate_version_,
                        callback = std::move(callback)](Result<ChunkData> data) mutable {
-                        if (weak.expired())
+                        if (token.expired())
                           return callback(std::unexpected(make_step_down_error(chunk.group)));
                         finish_read(chunk, range, repair_count, truncate_version, std::move(data),
                                     std::move(callback));
@@ -249,15 +267,16 @@ void PrimaryReplica::finish_read(ChunkId chunk, ByteRange range, int repair_coun
   if (data.error().code != EBADMSG || repair_count == kMaxRepairsPerRead) {
     return callback(std::unexpected(Error{EIO, data.error().message}));
   }
-  context_.repairer.repair_chunk(chunk, [this, weak = weak_from_this(), chunk, range, repair_count,
-                                         callback = std::move(callback)](Status status) mutable {
-    if (weak.expired()) return callback(std::unexpected(make_step_down_error(chunk.group)));
-    if (context_.map.is_deleted(chunk.inode)) {
-      return callback(make_error(ESTALE, "inode={} is deleted", chunk.inode));
-    }
-    if (!status) return callback(std::unexpected(status.error()));
-    read(chunk, range, repair_count + 1, std::move(callback));
-  });
+  context_.repairer.repair_for_read(
+      chunk, [this, token = scope_.get_token(), chunk, range, repair_count,
+              callback = std::move(callback)](Status status) mutable {
+        if (token.expired()) return callback(std::unexpected(make_step_down_error(chunk.group)));
+        if (context_.map.is_deleted(chunk.inode)) {
+          return callback(make_error(ESTALE, "inode={} is deleted", chunk.inode));
+        }
+        if (!status) return callback(std::unexpected(status.error()));
+        read(chunk, range, repair_count + 1, std::move(callback));
+      });
 }
 
 }  // namespace seamfs::replication

@@ -8,13 +8,13 @@
 #include "server/replication/commit/space_credits.h"
 #include "server/replication/repair/damage_handler.h"
 #include "server/replication/repair/group_scrubber.h"
+#include "shared/common/callback_scope.h"
 
 namespace seamfs::replication {
 
 // The replication role of a group's primary for one lease epoch. It orders and commits the
-// mutations (R1), and drives the recovery, the backups and the in-sync set. Must be owned by a
-// shared_ptr.
-class PrimaryReplica : public std::enable_shared_from_this<PrimaryReplica> {
+// mutations (R1), and drives the recovery, the backups and the in-sync set.
+class PrimaryReplica {
  public:
   // Serves only after `old_leases` have ended.
   PrimaryReplica(ReplicationContext& context, GroupLog& log, const wire::Group& group,
@@ -52,11 +52,7 @@ class PrimaryReplica : public std::enable_shared_from_this<PrimaryReplica> {
   }
   [[nodiscard]] bool accepts_moves() const;
   SpaceCredits& get_space_credits() { return space_credits_; }
-  [[nodiscard]] bool is_inconsistent(InodeId inode) const {
-    // A full list of findings may omit any inode.
-    return state_.log.has_finding(inode) ||
-           state_.log.get_scrub_state().findings_size() >= kMaxFindingCount;
-  }
+  [[nodiscard]] const FindingList& get_findings() const { return state_.log.get_findings(); }
   void submit(Mutation mutation, Callback<void> callback);
   void wait_for_commit(Callback<void> callback);
   void read(ChunkId chunk, ByteRange range, int repair_count, Callback<ChunkData> callback);
@@ -64,6 +60,8 @@ class PrimaryReplica : public std::enable_shared_from_this<PrimaryReplica> {
  private:
   Task make_durability_recorder(Version version);
   Status handle_acknowledgement(BackupState& backup, const wire::Acknowledgement& acknowledgement);
+  void record_truncate(Mutation& truncate);
+  void submit_repair(Mutation mutation, Callback<void> callback);
   void advance_commit();
   void notify_if_serving();
   void finish_read(ChunkId chunk, ByteRange range, int repair_count, Version truncate_version,
@@ -78,10 +76,12 @@ class PrimaryReplica : public std::enable_shared_from_this<PrimaryReplica> {
   GroupRecovery recovery_;
   CommitQueue commit_queue_;
   CommitTimer commit_timer_{context_.self, state_.tracker, context_.monitor.get_delays()};
-  GroupScrubber scrubber_{state_, backups_, [this] { return is_serving(); }};
+  GroupScrubber scrubber_{state_, backups_, [this] { return is_serving(); },
+                          std::bind_front(&PrimaryReplica::submit_repair, this)};
   TimePoint last_serving_time_ = TimePoint::min();
   Version truncate_version_;  // Of the last truncate.
   bool is_serving_notified_ = false;
+  CallbackScope scope_;
 };
 
 }  // namespace seamfs::replication

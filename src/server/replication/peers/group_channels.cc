@@ -77,12 +77,18 @@ Status GroupChannels::dispatch_batch(TargetId sender, ReceivedMessage message,
     auto extents = reader.read_extents(item.extents());
     SEAMFS_RETURN_IF_ERROR(extents);
     SEAMFS_RETURN_IF_ERROR(unpack_references(item.packed_references(), *extents));
-    if (item.writers_size() != std::ssize(*extents)) {
-      return make_error(EINVAL, "writer_count={} differs from extent_count={}", item.writers_size(),
-                        extents->size());
+    if (item.writers_size() != std::ssize(*extents) ||
+        (item.versions_size() != 2 * item.writers_size() &&
+         !(item.has_entry() && item.versions().empty()))) {
+      return make_error(EINVAL, "writer_count={} or version_count={} differs from extent_count={}",
+                        item.writers_size(), item.versions_size() / 2, extents->size());
+    }
+    MessagePayload payload{std::move(*extents), {item.writers().begin(), item.writers().end()}};
+    for (int index = 0; index < item.versions_size(); index += 2) {
+      payload.versions.push_back({item.versions(index), item.versions(index + 1)});
     }
     return handler(sender, {message.connection, item.group(), item.exchange_id()}, item,
-                   {std::move(*extents), {item.writers().begin(), item.writers().end()}});
+                   std::move(payload));
   };
   for (const wire::GroupMessage& item : batch.messages()) {
     if (Status status = dispatch_message(item); !status) {
@@ -101,7 +107,8 @@ std::optional<Route> GroupChannels::open_route(TargetId target, GroupId group) {
 }
 
 wire::GroupMessage& GroupChannels::add_message(const Route& route, const ExtentList& extents,
-                                               const std::vector<SessionId>& writers) {
+                                               const std::vector<SessionId>& writers,
+                                               const std::vector<Version>& versions) {
   Batch& batch = get_batch(route.connection);
   if (batch.payload_bytes >= kBatchPayloadBytes ||
       batch.header.peer_message().batch().messages_size() >= kBatchMessageCount) {
@@ -111,7 +118,8 @@ wire::GroupMessage& GroupChannels::add_message(const Route& route, const ExtentL
       *batch.header.mutable_peer_message()->mutable_batch()->add_messages();
   message.set_group(route.group);
   message.set_exchange_id(route.exchange_id);
-  if (has_several_chunks(extents)) {
+  // A copy of a chunk can have thousands of references.
+  if (has_several_chunks(extents) || (!versions.empty() && count_inline_bytes(extents) == 0)) {
     message.set_packed_references(pack_references(extents));
     batch.payload_bytes += message.packed_references().size();
   } else {
@@ -119,6 +127,10 @@ wire::GroupMessage& GroupChannels::add_message(const Route& route, const ExtentL
     batch.payload_bytes += kExtentHeaderBytes * extents.size();
   }
   message.mutable_writers()->Add(writers.begin(), writers.end());
+  for (const Version version : versions) {
+    message.add_versions(version.epoch);
+    message.add_versions(version.sequence);
+  }
   batch.payload_bytes += count_inline_bytes(extents);
   return message;
 }

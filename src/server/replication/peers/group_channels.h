@@ -14,7 +14,12 @@ namespace seamfs::replication {
 struct MessagePayload {
   ExtentList extents;
   std::vector<SessionId> writers;  // One for each extent.
+  std::vector<Version> versions;   // Likewise. May be empty in a log entry.
 };
+
+inline MessagePayload make_payload(ChunkData data) {
+  return {std::move(data.extents), std::move(data.writers), std::move(data.versions)};
+}
 
 // One exchange with a peer about a group.
 struct Route {
@@ -50,7 +55,11 @@ class GroupChannels {
   std::optional<Route> open_route(TargetId target, GroupId group);
   // Queues a message and returns it. The caller sets its body before the next call.
   wire::GroupMessage& add_message(const Route& route, const ExtentList& extents = {},
-                                  const std::vector<SessionId>& writers = {});
+                                  const std::vector<SessionId>& writers = {},
+                                  const std::vector<Version>& versions = {});
+  wire::GroupMessage& add_message(const Route& route, const ChunkData& chunk) {
+    return add_message(route, chunk.extents, chunk.writers, chunk.versions);
+  }
   // Lets the message that add_message() has just returned wait 1 ms for others.
   void mark_as_lazy(const Route& route) { ++batches_.at(route.connection).lazy_message_count; }
   [[nodiscard]] size_t get_queued_bytes(const Route& route) const {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "server/replication/chunk_builder.h"
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
 
@@ -16,28 +17,25 @@ constexpr int kMaxAttemptCount = 12;
 constexpr Duration kFetchTimeout = 5s;
 constexpr Duration kRetryDelay = 250ms;
 constexpr size_t kMaxExtentVersionCount = 65536;  // Of one reply, whose header is limited.
+constexpr size_t kMaxUnrepairedFileCount = 256;
 
-// Puts `extents` into `chunk`, and drops its bytes from `end` on.
-void overwrite_bytes(ChunkData& chunk, const ExtentList& extents,
-                     const std::vector<SessionId>& writers, uint64_t end = UINT64_MAX) {
-  std::map<uint64_t, std::pair<Extent, SessionId>> extents_by_offset;
-  RangeSet overwritten({end, UINT64_MAX});
-  for (size_t index = 0; index < extents.size(); ++index) {
-    overwritten.insert(extents[index].get_range());
-    extents_by_offset[extents[index].offset] = {extents[index], writers[index]};
+// Puts `written` into `chunk`, and drops its bytes from `end` on.
+void overwrite_bytes(ChunkData& chunk, const MessagePayload& written, uint64_t end = UINT64_MAX) {
+  ChunkBuilder builder;
+  builder.exclude_range({end, UINT64_MAX});
+  for (size_t index = 0; index < written.extents.size(); ++index) {
+    builder.add_extent(written.extents[index], written.writers[index], written.versions[index]);
+  }
+  for (const ByteRange range : builder.get_taken_ranges().list_ranges()) {
+    chunk.corrupt_ranges.erase(range);
   }
   for (size_t index = 0; index < chunk.extents.size(); ++index) {
-    for (const ByteRange range : overwritten.list_gaps(chunk.extents[index].get_range())) {
-      extents_by_offset[range.begin] = {chunk.extents[index].crop(range), chunk.writers[index]};
-    }
+    builder.add_extent(chunk.extents[index], chunk.writers[index], chunk.versions[index]);
   }
-  for (const ByteRange range : overwritten.list_ranges()) chunk.corrupt_ranges.erase(range);
-  chunk.extents.clear();
-  chunk.writers.clear();
-  for (auto& [offset, written] : extents_by_offset) {
-    chunk.extents.push_back(std::move(written.first));
-    chunk.writers.push_back(written.second);
-  }
+  MessagePayload result = builder.build_payload();
+  chunk.extents = std::move(result.extents);
+  chunk.writers = std::move(result.writers);
+  chunk.versions = std::move(result.versions);
 }
 
 // Returns the end of the last written byte, or 0.
@@ -55,8 +53,9 @@ void apply_entry(const LogEntry& entry, ChunkData& chunk) {
     return;
   }
   SEAMFS_COVER("replication.repair_merged_write");
-  overwrite_bytes(chunk, mutation.extents, mutation.writers,
-                  is_truncate ? mutation.truncate_size : UINT64_MAX);
+  MessagePayload written{mutation.extents, mutation.writers, mutation.versions};
+  written.versions.resize(written.extents.size(), mutation.version);
+  overwrite_bytes(chunk, written, is_truncate ? mutation.truncate_size : UINT64_MAX);
   chunk.version = get_data_end(chunk) == 0 ? Version{} : mutation.version;
 }
 
@@ -70,7 +69,8 @@ RangeSet find_shared_ranges(const ChunkData& chunk, const ChunkData& source,
   while (local != chunk.extent_versions.end() && remote != source.extent_versions.end()) {
     const auto [older, newer] = std::minmax(local->version, remote->version);
     const bool is_shared = older == newer || newer <= shared_commit;
-    if (is_shared && is_issued_by_primary(older) && local->range.overlaps(remote->range)) {
+    if (is_shared && !is_unverified(local->version) && !is_unverified(remote->version) &&
+        is_issued_by_primary(older) && local->range.overlaps(remote->range)) {
       for (const ByteRange range :
            chunk.corrupt_ranges.list_ranges(local->range.intersect(remote->range))) {
         ranges.insert(range);
@@ -89,9 +89,10 @@ void copy_shared_bytes(ChunkData& chunk, const ChunkData& source, Version shared
       SEAMFS_COVER("replication.repair_shared_extent");
       shared.extents.push_back(source.extents[index].crop(range));
       shared.writers.push_back(source.writers[index]);
+      shared.versions.push_back(source.versions[index]);
     }
   }
-  overwrite_bytes(chunk, shared.extents, shared.writers);
+  overwrite_bytes(chunk, shared);
 }
 
 }  // namespace
@@ -121,6 +122,17 @@ void ChunkRepairer::repair_chunk(ChunkId chunk, Callback<void> callback) {
   start_waiting_repairs();
 }
 
+void ChunkRepairer::repair_for_read(ChunkId chunk, Callback<void> callback) {
+  repair_chunk(chunk, std::move(callback));
+  if (!unrepaired_chunks_.contains(chunk.inode)) return;
+  std::erase(waiting_, chunk);
+  Repair& repair = running_.try_emplace(chunk, Repair{.chunk = chunk}).first->second;
+  if (repair.unasked_sources) return;
+  const std::vector<TargetId> sources = list_sources(chunk.group);
+  repair.unasked_sources.emplace(sources.begin(), sources.end());
+  fetch_chunk(repair);
+}
+
 void ChunkRepairer::record_entry(const LogEntry& entry) {
   if (running_.empty()) return;
   for (LogEntry& part : split_by_chunk(entry)) {
@@ -143,29 +155,64 @@ void ChunkRepairer::retry_fetches() {
   for (const auto& [chunk, repair] : running_) {
     if (runtime_.get_time() >= repair.retry_time) expired.push_back(chunk);
   }
-  for (const ChunkId chunk : expired) {
-    Version version;
-    if (!store_.can_query([&] { version = store_.get_chunk_version(chunk); })) {
-      version = kIncompleteVersion;  // The chunk is assumed to exist.
-    }
-    if (version == Version{}) {
-      finish_repair(chunk, {});
-    } else if (running_.at(chunk).attempt_count < kMaxAttemptCount) {
-      fetch_chunk(running_.at(chunk));
-    } else {
-      SEAMFS_COVER("replication.repair_failed");
-      finish_repair(chunk, make_error(EIO, "no replica has an intact copy of inode={} chunk={}",
-                                      chunk.inode, chunk.index));
-    }
+  for (const ChunkId chunk : expired) retry_fetch(chunk);
+}
+
+void ChunkRepairer::retry_fetch(ChunkId chunk) {
+  Version version;
+  if (!store_.can_query([&] { version = store_.get_chunk_version(chunk); })) {
+    version = kIncompleteVersion;  // The chunk is assumed to exist.
+  }
+  Repair& repair = running_.at(chunk);
+  if (version == Version{}) {
+    finish_repair(chunk, {});
+  } else if (repair.unasked_sources ? !repair.unasked_sources->empty()
+                                    : repair.attempt_count < kMaxAttemptCount) {
+    fetch_chunk(repair);
+  } else {
+    SEAMFS_COVER("replication.repair_failed");
+    finish_repair(chunk, make_error(EIO, "no replica has an intact copy of inode={} chunk={}",
+                                    chunk.inode, chunk.index));
   }
 }
 
-void ChunkRepairer::fetch_chunk(Repair& repair) {
+void ChunkRepairer::check_unrepaired_chunk() {
+  if (unrepaired_chunks_.empty() || std::exchange(is_checking_, true)) return;
+  auto next = unrepaired_chunks_.upper_bound(checked_inode_);
+  if (next == unrepaired_chunks_.end()) next = unrepaired_chunks_.begin();
+  checked_inode_ = next->first;
+  // A repair in progress has found the chunk corrupt again.
+  if (callbacks_.contains(next->second)) {
+    is_checking_ = false;
+    return;
+  }
+  store_.read_intact_parts(next->second, [this](const Result<ChunkData>& data) {
+    is_checking_ = false;
+    if (data->corrupt_ranges.empty()) unrepaired_chunks_.erase(checked_inode_);
+  });
+}
+
+std::vector<InodeId> ChunkRepairer::list_unrepaired_inodes() const {
+  std::vector<InodeId> inodes;
+  inodes.reserve(unrepaired_chunks_.size());
+  for (const auto& [inode, chunk] : unrepaired_chunks_) inodes.push_back(inode);
+  return inodes;
+}
+
+std::vector<TargetId> ChunkRepairer::list_sources(GroupId group) const {
   std::vector<TargetId> sources;
-  if (const auto group = map_.groups.find(repair.chunk.group); group != map_.groups.end()) {
-    for (const TargetId target : list_holders(group->second)) {
+  if (const auto entry = map_.groups.find(group); entry != map_.groups.end()) {
+    for (const TargetId target : list_holders(entry->second)) {
       if (!monitor_.is_suspected(target)) sources.push_back(target);
     }
+  }
+  return sources;
+}
+
+void ChunkRepairer::fetch_chunk(Repair& repair) {
+  std::vector<TargetId> sources = list_sources(repair.chunk.group);
+  if (auto& unasked = repair.unasked_sources; unasked && !unasked->empty()) {
+    sources = {unasked->extract(unasked->begin()).value()};
   }
   repair.entries = read_tail_(repair.chunk);
   repair.route.reset();
@@ -187,11 +234,11 @@ Status ChunkRepairer::handle_fetch(const Route& route, const wire::GroupMessage&
   store_.read_intact_parts(
       *chunk, [this, route, accepts_corruption = request.accepts_corrupt_ranges(),
                known_commit = get_known_commit_(route.group, kMaxVersion)](Result<ChunkData> data) {
-        if (data->version == kIncompleteVersion || data->version == kCroppedVersion ||
+        if (!is_issued_by_primary(data->version) ||
             (!accepts_corruption && !data->corrupt_ranges.empty())) {
           data = ChunkData{};
         }
-        wire::GroupMessage& reply = channels_.add_message(route, data->extents, data->writers);
+        wire::GroupMessage& reply = channels_.add_message(route, *data);
         encode_version(data->version, reply.mutable_fetched_version());
         for (const ByteRange range : data->corrupt_ranges.list_ranges()) {
           encode_range(range, reply.add_corrupt_ranges());
@@ -215,7 +262,7 @@ Status ChunkRepairer::handle_fetch_reply(const Route& route, const wire::GroupMe
   if (found == running_.end()) return {};
   SEAMFS_RETURN_IF_ERROR(check_payload(found->first, payload));
   ChunkData copy{decode_version(reply.fetched_version()), std::move(payload.extents),
-                 std::move(payload.writers)};
+                 std::move(payload.writers), std::move(payload.versions)};
   for (const wire::Range& range : reply.corrupt_ranges()) {
     copy.corrupt_ranges.insert(decode_range(range));
   }
@@ -251,7 +298,7 @@ void ChunkRepairer::accept_copy(ChunkId chunk, int attempt_count, ChunkData copy
                          (version == local_version || is_adopted);
   if (is_usable && !copy.corrupt_ranges.empty() && version == repair.intact_parts.version) {
     SEAMFS_COVER("replication.repair_merged_copies");
-    overwrite_bytes(copy, repair.intact_parts.extents, repair.intact_parts.writers);
+    overwrite_bytes(copy, make_payload(repair.intact_parts));
   }
   if (!is_usable || !copy.corrupt_ranges.empty()) {
     repair.route.reset();
@@ -262,14 +309,14 @@ void ChunkRepairer::accept_copy(ChunkId chunk, int attempt_count, ChunkData copy
         accept_copy(chunk, attempt_count, *std::move(data), /*is_local=*/true);
       });
     }
+    if (repair.unasked_sources) return retry_fetch(chunk);
     repair.retry_time = runtime_.get_time() + (repair.attempt_count > 2 ? kRetryDelay : 0ms);
     return;
   }
   SEAMFS_COVER("replication.chunk_repaired");
   if (!map_.is_deleted(chunk.inode)) {
-    store_.append(
-        make_chunk_replacement(chunk, version, {std::move(copy.extents), std::move(copy.writers)}),
-        [] {});
+    if (!SEAMFS_RULE("R9.version")) copy.versions.clear();
+    store_.append(make_chunk_replacement(chunk, version, make_payload(std::move(copy))), [] {});
   }
   if (is_adopted) {
     SEAMFS_COVER("replication.repair_adopted_newer_version");
@@ -281,7 +328,11 @@ void ChunkRepairer::accept_copy(ChunkId chunk, int attempt_count, ChunkData copy
 }
 
 void ChunkRepairer::finish_repair(ChunkId chunk, const Status& status) {
-  if (!status) spdlog::error("{}", status.error().message);
+  if (!status) {
+    if (!running_.at(chunk).unasked_sources) spdlog::error("{}", status.error().message);
+    if (unrepaired_chunks_.size() < kMaxUnrepairedFileCount)
+      unrepaired_chunks_[chunk.inode] = chunk;
+  }
   running_.erase(chunk);
   runtime_.defer([callbacks = std::move(callbacks_.extract(chunk).mapped()), status]() mutable {
     for (Callback<void>& callback : callbacks) callback(status);

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "server/replication/commit/log_entry.h"
 #include "server/replication/peers/peer_monitor.h"
@@ -11,10 +12,8 @@ namespace seamfs::replication {
 
 // The version of a chunk whose content is unknown. No primary issues it.
 inline constexpr Version kIncompleteVersion{0, 1};
-// The version of a chunk that had only committed bytes when a truncate cropped it during a resync.
-// It precedes every commit. Like kIncompleteVersion, it identifies no content.
-inline constexpr Version kCroppedVersion{0, 2};
-constexpr bool is_issued_by_primary(Version version) { return version > kCroppedVersion; }
+// Format 3 also gave (0, 2) to such chunks.
+constexpr bool is_issued_by_primary(Version version) { return version > Version{0, 2}; }
 inline constexpr Version kMaxVersion{UINT64_MAX, UINT64_MAX};
 
 // Replaces corrupt chunks by those of other holders (P8). A chunk's version determines its
@@ -37,9 +36,15 @@ class ChunkRepairer {
 
   // `callback` may be empty. EIO: no holder returned some of its bytes.
   void repair_chunk(ChunkId chunk, Callback<void> callback);
+  // As repair_chunk(). If a repair of the file has failed before, it asks each holder only once, so
+  // that a client can check a file with many corrupt chunks.
+  void repair_for_read(ChunkId chunk, Callback<void> callback);
   // Must see every entry that an exact copy applies.
   void record_entry(const LogEntry& entry);
   void retry_fetches();
+  // Reads one of the chunks whose repair has failed, and forgets it if it is no longer corrupt.
+  void check_unrepaired_chunk();
+  [[nodiscard]] std::vector<InodeId> list_unrepaired_inodes() const;
 
   Status handle_fetch(const Route& route, const wire::GroupMessage& request);
   Status handle_fetch_reply(const Route& route, const wire::GroupMessage& reply,
@@ -53,6 +58,7 @@ class ChunkRepairer {
   struct Repair {
     ChunkId chunk;
     int attempt_count = 0;
+    std::optional<std::set<TargetId>> unasked_sources;  // If it asks each holder only once.
     std::optional<Route> route;
     TimePoint retry_time;
     std::vector<LogEntry> entries;  // Those that the fetched chunk may lack.
@@ -62,9 +68,11 @@ class ChunkRepairer {
   };
 
   void start_waiting_repairs();
+  [[nodiscard]] std::vector<TargetId> list_sources(GroupId group) const;
   void fetch_chunk(Repair& repair);
   // `copy` is the result of attempt `attempt_count`, from a holder or from the local store.
   void accept_copy(ChunkId chunk, int attempt_count, ChunkData copy, bool is_local);
+  void retry_fetch(ChunkId chunk);
   void finish_repair(ChunkId chunk, const Status& status);
 
   Runtime& runtime_;
@@ -79,6 +87,9 @@ class ChunkRepairer {
   std::map<ChunkId, std::vector<Callback<void>>> callbacks_;  // Of running and waiting repairs.
   std::deque<ChunkId> waiting_;
   std::map<ChunkId, Repair> running_;
+  std::map<InodeId, ChunkId> unrepaired_chunks_;  // One of each file.
+  InodeId checked_inode_ = 0;
+  bool is_checking_ = false;
   uint64_t corrupt_count_ = 0;
   uint64_t repaired_count_ = 0;
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "server/replication/resync/chunk_digests.h"
+#include "shared/common/callbacks.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::replication {
@@ -19,20 +20,30 @@ std::string describe_copy(TargetId target, const wire::DigestPage& page, Listing
   return fmt::format("server {} {} it", get_server_id(target), has_chunk ? "has" : "lacks");
 }
 
+// Returns the offset of `key` in the file, or one of its ends if the key is of another file.
+uint64_t get_file_offset(ListingKey key, InodeId inode) {
+  if (key.inode != inode) return key.inode < inode ? 0 : UINT64_MAX;
+  return (std::max<uint64_t>(key.position, 1) - 1) * kChunkBytes;
+}
+
 }  // namespace
 
 void GroupScrubber::start_scrub() {
   wire::GroupScrubState scrub = state_.log.get_scrub_state();
-  scrub.mutable_cursor()->Clear();
   scrub.set_generation(std::max(scrub.generation(), context_.map.scrub_generation));
   scrub.clear_has_skipped_replica();
   state_.log.set_scrub_state(scrub);
+  move_cursor({});
+}
+
+void GroupScrubber::move_cursor(ListingKey cursor) {
+  state_.log.set_scrub_cursor(cursor);
   step_.reset();
   timer_.cancel();
 }
 
 bool GroupScrubber::is_scrub_due() const {
-  const wire::GroupScrubState& scrub = state_.log.get_scrub_state();
+  const wire::GroupScrubState scrub = state_.log.get_scrub_state();
   if (scrub.generation() < context_.map.scrub_generation) return true;
   // Version 0.2.0 may have left replicas that differ, so they are compared once all are present.
   const auto is_streaming = [](const auto& entry) {
@@ -43,15 +54,38 @@ bool GroupScrubber::is_scrub_due() const {
          std::ssize(backups) + 1 >= kReplicaCount && std::ranges::all_of(backups, is_streaming);
 }
 
+void GroupScrubber::record_mutation(const Mutation& mutation) {
+  if (mutation.kind == Mutation::Kind::kTruncate) {
+    truncate_version_ = mutation.version;
+    if (step_) step_->findings.erase_range(mutation.inode, {mutation.truncate_size, UINT64_MAX});
+  }
+  if (step_ && step_->merger) step_->merger->record_mutation(mutation);
+}
+
 void GroupScrubber::resume_scrub() {
   if (is_scrub_due()) start_scrub();
+  // Each new stream may bring the bytes that are missing.
+  for (const auto& [target, backup] : backups_.get_backups()) {
+    if (backup.state != BackupState::State::kStreaming ||
+        std::exchange(known_streams_[target], backup.route) == backup.route) {
+      continue;
+    }
+    if (const auto first = state_.log.get_findings().find_first_missing_byte()) {
+      if (!is_scrubbing()) {  // This scrub leaves out the pages before its cursor.
+        wire::GroupScrubState scrub = state_.log.get_scrub_state();
+        scrub.set_has_skipped_replica(true);
+        state_.log.set_scrub_state(scrub);
+      }
+      const ListingKey key{first->first, get_chunk_index(first->second) + 1};
+      move_cursor(std::min(key, state_.log.get_scrub_cursor().value_or(kListingEnd)));
+    }
+  }
   if (is_scrubbing()) {
     if (!step_ && !timer_.is_pending()) start_step();
     return;
   }
-  // Findings are only added between scrubs, so their count shows a change.
-  const int finding_count = state_.log.get_scrub_state().findings_size();
-  if (std::exchange(informed_finding_count_, finding_count) != finding_count) {
+  if (informed_findings_ != state_.log.get_findings()) {
+    informed_findings_ = state_.log.get_findings();
     informed_routes_.clear();
   }
   for (const auto& [target, backup] : backups_.get_backups()) {
@@ -74,8 +108,8 @@ void GroupScrubber::schedule_step(Duration delay) {
 }
 
 void GroupScrubber::start_step() {
-  step_ = std::make_shared<Step>();
-  step_->begin = decode_key(state_.log.get_scrub_state().cursor());
+  step_ = std::make_unique<Step>();
+  step_->begin = state_.log.get_scrub_cursor().value_or(ListingKey{});
   ++request_id_;
   for (const auto& [target, backup] : backups_.get_backups()) send_state(backup);
   step_->awaited_targets.empty() ? load_local_page() : schedule_step(kReplyTimeout);
@@ -92,109 +126,145 @@ Status GroupScrubber::handle_digests(TargetId target, const wire::DigestPage& pa
   return {};
 }
 
+Status GroupScrubber::handle_copy(TargetId target, uint64_t request_id, MessagePayload copy) {
+  if (!step_ || !step_->merger) return {};
+  return step_->merger->handle_copy(target, request_id, std::move(copy));
+}
+
 void GroupScrubber::load_local_page() {
   timer_.cancel();
-  const std::weak_ptr<Step> weak = step_;
-  const auto read_page = [this, weak] {
-    if (weak.expired()) return;
+  auto read_page = [this] {
     step_->references.clear();
     step_->local_page = read_digest_page(context_.store, context_.map, state_.group.id(),
                                          step_->begin, &step_->references);
   };
-  context_.store.load_index(read_page, [this, weak] {
-    if (!weak.expired()) compare_pages();
-  });
+  context_.store.load_index(step_->scope.bind(read_page),
+                            step_->scope.bind([this] { compare_pages(); }));
 }
 
 void GroupScrubber::compare_pages() {
   step_->end = std::min(step_->end, decode_key(step_->local_page.end()));
   for (const auto& [target, page] : step_->pages) {
-    for (const ListingKey key : list_differing_chunks(page, step_->local_page, step_->end)) {
+    const PageComparison comparison = compare_digest_pages(page, step_->local_page, step_->end);
+    for (const ListingKey key : comparison.differing_keys) {
       // A truncate or a deletion that only one side knows may explain the difference.
       if (truncate_version_ > decode_version(page.version()) ||
           page.map_revision() > context_.map.revision) {
         SEAMFS_COVER("scrub.repeated_page");
         return schedule_step(kStepInterval);
       }
-      step_->findings[key] = fmt::format("differs between replicas: primary {}, and {}",
-                                         describe_copy(context_.target, step_->local_page, key),
-                                         describe_copy(target, page, key));
+      step_->unmerged_chunks[key] =
+          fmt::format("primary {}, and {}", describe_copy(context_.target, step_->local_page, key),
+                      describe_copy(target, page, key));
+    }
+    for (const ListingKey key : comparison.uncompared_keys) {
+      if (state_.log.get_findings().has_missing_bytes(key.inode,
+                                                      get_chunk_range(key.position - 1))) {
+        step_->unmerged_chunks.try_emplace(key);
+      }
     }
   }
-  std::set<StripeId> checked_stripes;
-  for (const auto& [key, data] : step_->references) {
-    if (key < step_->end) check_references(key, data, checked_stripes);
-  }
-  finish_check();
+  merge_next_chunk();
 }
 
-void GroupScrubber::check_references(ListingKey key, const ChunkData& data,
-                                     std::set<StripeId>& checked_stripes) {
-  // The operator has accepted that this copy may refer to stripes that were collected later.
-  if (context_.map.get_lost_end(state_.group.id(), key.inode) > 0) return;
-  for (const Extent& extent : data.extents) {
-    const StripeId stripe = extent.reference.stripe;
-    if (!checked_stripes.insert(stripe).second) continue;
-    ++step_->unfinished_check_count;
-    context_.locate_stripe(key.inode, extent.reference,
-                           [this, weak = std::weak_ptr(step_), key, stripe](const Status& status) {
-                             if (weak.expired()) return;
-                             if (status || status.error().code != ENOENT) return finish_check();
-                             confirm_missing_stripe(key, stripe);
-                           });
+void GroupScrubber::merge_next_chunk() {
+  step_->merger.reset();
+  timer_.cancel();
+  if (step_->unmerged_chunks.empty()) return check_references();
+  const auto next = step_->unmerged_chunks.extract(step_->unmerged_chunks.begin());
+  const ChunkId chunk{state_.group.id(), next.key().inode, next.key().position - 1};
+  const auto finish = [this, chunk,
+                       difference = next.mapped()](const ChunkMerger::Outcome& outcome) {
+    const std::string description =
+        fmt::format("differs between replicas or has unverified bytes: {}", difference);
+    for (const ByteRange range : outcome.differing_ranges.list_ranges()) {
+      add_finding(wire::Finding::MISSING_BYTES, chunk.inode, range, description);
+    }
+    if (outcome.differing_ranges.empty() && !outcome.has_written && !difference.empty() &&
+        outcome.is_unchanged) {
+      add_finding(wire::Finding::OTHER_DAMAGE, chunk.inode, chunk.get_range(), description);
+    }
+    merge_next_chunk();
+  };
+  schedule_step(kReplyTimeout);
+  step_->merger.emplace(state_, backups_, chunk, ++request_id_, submit_, finish);
+}
+
+void GroupScrubber::check_references() {
+  std::vector<std::pair<ListingKey, StripeReference>> references;
+  std::set<StripeId> stripes;
+  for (const auto& [key, data] : step_->references) {
+    // The operator has accepted that this copy may refer to stripes that were collected later.
+    if (key >= step_->end || context_.map.get_lost_end(state_.group.id(), key.inode) > 0) continue;
+    for (const Extent& extent : data.extents) {
+      if (stripes.insert(extent.reference.stripe).second) {
+        references.emplace_back(key, extent.reference);
+      }
+    }
   }
+  const auto check_reference = [&](size_t index, Callback<void> callback) {
+    const auto& [key, reference] = references[index];
+    context_.locate_stripe(
+        key.inode, reference,
+        step_->scope.bind([this, key, stripe = reference.stripe,
+                           callback = std::move(callback)](const Status& status) mutable {
+          if (status || status.error().code != ENOENT) return callback({});
+          confirm_missing_stripe(key, stripe, std::move(callback));
+        }));
+  };
+  join_all<void>(references.size(), check_reference, [this](const auto&) { finish_step(); });
 }
 
 // The reference may have been replaced and its stripe collected meanwhile.
-void GroupScrubber::confirm_missing_stripe(ListingKey key, StripeId stripe) {
-  const auto has_reference = [&store = context_.store, stripe,
-                              chunk = ChunkId{state_.group.id(), key.inode, key.position - 1}] {
+void GroupScrubber::confirm_missing_stripe(ListingKey key, StripeId stripe,
+                                           Callback<void> callback) {
+  const ChunkId chunk{state_.group.id(), key.inode, key.position - 1};
+  const auto has_reference = [&store = context_.store, stripe, chunk] {
     return std::ranges::any_of(
         store.list_references(chunk, kWholeFile).extents,
         [stripe](const Extent& extent) { return extent.reference.stripe == stripe; });
   };
-  context_.store.load_index(has_reference, [=, this, weak = std::weak_ptr(step_)] {
-    if (weak.expired()) return;
-    if (!is_serving_()) return step_.reset();
-    if (has_reference()) {
-      step_->findings[key] = fmt::format("refers to stripe {}, which has no fragment", stripe);
-    }
-    finish_check();
-  });
+  context_.store.load_index(
+      has_reference, step_->scope.bind([=, this, callback = std::move(callback)]() mutable {
+        if (!is_serving_()) return step_.reset();
+        if (has_reference()) {
+          add_finding(wire::Finding::OTHER_DAMAGE, chunk.inode, chunk.get_range(),
+                      fmt::format("refers to stripe {}, which has no fragment", stripe));
+        }
+        callback({});
+      }));
 }
 
-void GroupScrubber::finish_check() {
-  if (--step_->unfinished_check_count > 0) return;
-  const std::shared_ptr<Step> step = std::exchange(step_, nullptr);
-  std::map<InodeId, uint64_t> chunk_indexes;
-  for (const wire::ChunkAddress& finding : state_.log.get_scrub_state().findings()) {
-    const ListingKey key{finding.inode(), finding.index() + 1};
+void GroupScrubber::add_finding(FindingList::Kind kind, InodeId inode, ByteRange range,
+                                const std::string& description) {
+  if (context_.map.is_deleted(inode)) return;
+  SEAMFS_COVER("scrub.inconsistent_chunk");
+  spdlog::error("inode={} chunk={} {}", inode, get_chunk_index(range.begin), description);
+  step_->findings.add_range(kind, inode, range);
+}
+
+void GroupScrubber::finish_step() {
+  const std::unique_ptr<Step> step = std::move(step_);
+  FindingList& findings = state_.log.get_findings();
+  for (const InodeId inode : findings.list_inodes()) {
     const bool has_uncompared_copy =
         std::ssize(step->pages) + 1 < kReplicaCount ||
         std::ranges::any_of(backups_.get_backups(), [&](const auto& entry) {
-          return !step->pages.contains(entry.first) &&
-                 entry.second.inconsistent_inodes.contains(key.inode);
+          return !step->pages.contains(entry.first) && entry.second.findings.covers_file(inode);
         });
-    if (key < step->begin || key >= step->end || has_uncompared_copy) {
-      chunk_indexes[key.inode] = finding.index();
+    if (context_.map.is_deleted(inode)) {
+      findings.erase_range(inode, kWholeFile);
+    } else if (!has_uncompared_copy) {
+      findings.erase_range(
+          inode, {get_file_offset(step->begin, inode), get_file_offset(step->end, inode)});
     }
   }
-  for (const auto& [key, description] : step->findings) {
-    if (context_.map.is_deleted(key.inode)) continue;
-    SEAMFS_COVER("scrub.inconsistent_chunk");
-    spdlog::error("inode={} chunk={} {}", key.inode, key.position - 1, description);
-    chunk_indexes[key.inode] = key.position - 1;
-  }
+  findings.add_findings(step->findings.encode());
   wire::GroupScrubState scrub = state_.log.get_scrub_state();
-  scrub.clear_findings();
   scrub.clear_cursor();
   if (std::ssize(step->pages) + 1 < kReplicaCount ||
       step->pages.size() < backups_.get_backups().size()) {
     scrub.set_has_skipped_replica(true);
-  }
-  for (const auto& [inode, index] : chunk_indexes) {
-    if (scrub.findings_size() < kMaxFindingCount)
-      encode_chunk({0, inode, index}, scrub.add_findings());
   }
   if (step->end != kListingEnd) {
     encode_key(step->end, scrub.mutable_cursor());

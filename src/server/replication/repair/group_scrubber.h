@@ -6,28 +6,33 @@
 #include <set>
 
 #include "server/replication/commit/backup_table.h"
+#include "server/replication/repair/chunk_merger.h"
+#include "shared/common/callback_scope.h"
 
 namespace seamfs::replication {
 
 // The primary's part of a scrub (D4): it compares the replicas of a group page by page, and checks
-// that the stripe of each reference exists. It changes no file and delays no commit. Every member
-// stores the position and the findings.
+// that the stripe of each reference exists. It merges the chunks that differ, and delays no commit.
+// Every member stores the position and the findings.
 class GroupScrubber {
  public:
-  GroupScrubber(PrimaryState& state, BackupTable& backups, std::function<bool()> is_serving)
+  GroupScrubber(PrimaryState& state, BackupTable& backups, std::function<bool()> is_serving,
+                ChunkMerger::Submitter submit)
       : state_(state),
         backups_(backups),
         is_serving_(std::move(is_serving)),
+        submit_(std::move(submit)),
         timer_(context_.runtime) {}
 
   // Starts a scrub, or makes the one in progress start over.
   void start_scrub();
   // Called periodically while the group serves.
   void resume_scrub();
-  void record_truncate(Version version) { truncate_version_ = version; }
+  void record_mutation(const Mutation& mutation);
   Status handle_digests(TargetId target, const wire::DigestPage& page);
+  Status handle_copy(TargetId target, uint64_t request_id, MessagePayload copy);
 
-  [[nodiscard]] bool is_scrubbing() const { return state_.log.get_scrub_state().has_cursor(); }
+  [[nodiscard]] bool is_scrubbing() const { return state_.log.get_scrub_cursor().has_value(); }
 
  private:
   // The work on one page. Its callbacks do nothing once it is destroyed.
@@ -38,28 +43,37 @@ class GroupScrubber {
     std::map<TargetId, wire::DigestPage> pages;
     wire::DigestPage local_page;
     std::map<ListingKey, ChunkData> references;
-    size_t unfinished_check_count = 1;
-    std::map<ListingKey, std::string> findings;
+    // The chunks that are still to be merged, and how each differs, if it does.
+    std::map<ListingKey, std::string> unmerged_chunks;
+    std::optional<ChunkMerger> merger;
+    FindingList findings;
+    CallbackScope scope;
   };
 
   [[nodiscard]] bool is_scrub_due() const;
+  void move_cursor(ListingKey cursor);
   void send_state(const BackupState& backup);
   void schedule_step(Duration delay);
   void start_step();
   void load_local_page();
   void compare_pages();
-  void check_references(ListingKey key, const ChunkData& data, std::set<StripeId>& checked_stripes);
-  void confirm_missing_stripe(ListingKey key, StripeId stripe);
-  void finish_check();
+  void merge_next_chunk();
+  void check_references();
+  void confirm_missing_stripe(ListingKey key, StripeId stripe, Callback<void> callback);
+  void add_finding(FindingList::Kind kind, InodeId inode, ByteRange range,
+                   const std::string& description);
+  void finish_step();
 
   PrimaryState& state_;
   BackupTable& backups_;
   const std::function<bool()> is_serving_;
+  const ChunkMerger::Submitter submit_;
   ReplicationContext& context_ = state_.context;
   Timer timer_;
-  std::shared_ptr<Step> step_;
+  std::unique_ptr<Step> step_;
   std::map<TargetId, Route> informed_routes_;
-  int informed_finding_count_ = 0;
+  FindingList informed_findings_;
+  std::map<TargetId, Route> known_streams_;
   uint64_t request_id_ = 0;
   Version truncate_version_;
 };

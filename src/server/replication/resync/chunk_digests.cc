@@ -23,7 +23,7 @@ uint64_t hash_range(ByteRange range, uint64_t label) {
 
 uint64_t compute_digest(const std::vector<WrittenRange>& ranges, const ExtentList& references) {
   uint64_t digest = 0;
-  for (const auto& [range, writer] : ranges) digest += hash_range(range, writer);
+  for (const WrittenRange& written : ranges) digest += hash_range(written.range, written.writer);
   for (const Extent& extent : references) {
     digest += hash_range(extent.get_range(), extent.reference.stripe);
   }
@@ -47,6 +47,8 @@ wire::DigestPage read_digest_page(Store& store, const ClusterMap& map, GroupId g
       encode_key({file.inode, index + 1}, item.mutable_key());
       encode_version(version, item.mutable_version());
       const auto ranges = store.list_written_ranges(chunk, kWholeFile, kPageExtentCount);
+      item.set_has_unverified_bytes(
+          std::ranges::any_of(ranges, is_unverified, &WrittenRange::version));
       if (ranges.size() < kPageExtentCount) {
         ChunkData data = store.list_references(chunk, kWholeFile);
         item.set_digest(compute_digest(ranges, data.extents));
@@ -64,23 +66,27 @@ wire::DigestPage read_digest_page(Store& store, const ClusterMap& map, GroupId g
   return page;
 }
 
-std::vector<ListingKey> list_differing_chunks(const wire::DigestPage& older,
-                                              const wire::DigestPage& newer, ListingKey end) {
+PageComparison compare_digest_pages(const wire::DigestPage& older, const wire::DigestPage& newer,
+                                    ListingKey end) {
   std::map<ListingKey, std::pair<wire::DigestPage::Chunk, wire::DigestPage::Chunk>> chunks;
   for (const auto& chunk : older.chunks()) chunks[decode_key(chunk.key())].first = chunk;
   for (const auto& chunk : newer.chunks()) chunks[decode_key(chunk.key())].second = chunk;
-  std::vector<ListingKey> keys;
+  PageComparison comparison;
   for (const auto& [key, copies] : chunks) {
     const auto& [old_chunk, new_chunk] = copies;
     const Version version = decode_version(new_chunk.version());
-    if (key >= end || version > decode_version(older.version())) continue;
-    if (version != decode_version(old_chunk.version()) ||
-        (old_chunk.has_digest() && new_chunk.has_digest() &&
-         old_chunk.digest() != new_chunk.digest())) {
-      keys.push_back(key);
+    if (key >= end) break;
+    const bool is_written = version > decode_version(older.version());
+    const bool has_digests = old_chunk.has_digest() && new_chunk.has_digest();
+    if (!is_written && (version != decode_version(old_chunk.version()) ||
+                        old_chunk.has_unverified_bytes() || new_chunk.has_unverified_bytes() ||
+                        (has_digests && old_chunk.digest() != new_chunk.digest()))) {
+      comparison.differing_keys.push_back(key);
+    } else if (is_written || !has_digests) {
+      comparison.uncompared_keys.push_back(key);
     }
   }
-  return keys;
+  return comparison;
 }
 
 }  // namespace seamfs::replication

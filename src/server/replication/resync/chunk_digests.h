@@ -11,9 +11,13 @@ wire::DigestPage read_digest_page(Store& store, const ClusterMap& map, GroupId g
                                   ListingKey begin,
                                   std::map<ListingKey, ChunkData>* references = nullptr);
 
-// Returns the chunks below `end` that differ and that no write has changed since `older` was read.
-// Requires that no truncate lies between the two pages.
-std::vector<ListingKey> list_differing_chunks(const wire::DigestPage& older,
-                                              const wire::DigestPage& newer, ListingKey end);
+struct PageComparison {
+  std::vector<ListingKey> differing_keys;   // Includes the chunks with unverified bytes.
+  std::vector<ListingKey> uncompared_keys;  // Written since `older` was read, or without a digest.
+};
+
+// Compares the chunks below `end`. Requires that no truncate lies between the two pages.
+PageComparison compare_digest_pages(const wire::DigestPage& older, const wire::DigestPage& newer,
+                                    ListingKey end);
 
 }  // namespace seamfs::replication

@@ -13,6 +13,32 @@ bool is_valid_key(ListingKey key) { return key.position <= get_chunk_index(kMaxF
 
 }  // namespace
 
+ListingValue describe_file(const FileState& file) {
+  return {{},
+          file.size_floor,
+          file.modification_time_ns,
+          file.stored_layout,
+          file.write_version,
+          file.metadata};
+}
+
+ListingValue decode_file(const wire::FileAttributes& file) {
+  return {{},
+          file.size_floor(),
+          file.modification_time_ns(),
+          file.stored_layout(),
+          decode_version(file.write_version()),
+          file.metadata()};
+}
+
+void encode_file(const ListingValue& file, wire::FileAttributes* output) {
+  output->set_size_floor(file.size_floor);
+  output->set_modification_time_ns(file.modification_time_ns);
+  output->set_stored_layout(file.stored_layout);
+  encode_version(file.write_version, output->mutable_write_version());
+  output->set_metadata(file.metadata);
+}
+
 ListingPage read_listing_page(Store& store, const ClusterMap& map, GroupId group,
                               ListingKey begin) {
   ListingPage page{.begin = begin, .end = kListingEnd};
@@ -21,11 +47,7 @@ ListingPage read_listing_page(Store& store, const ClusterMap& map, GroupId group
   for (const FileState& file : files) {
     if (map.is_deleted(file.inode)) continue;
     const uint64_t position = file.inode == begin.inode ? begin.position : 0;
-    if (position == 0) {
-      page.items[{file.inode, 0}] = {.size_floor = file.size_floor,
-                                     .modification_time_ns = file.modification_time_ns,
-                                     .stored_layout = file.stored_layout};
-    }
+    if (position == 0) page.items[{file.inode, 0}] = describe_file(file);
     const ChunkId first{group, file.inode, position == 0 ? 0 : position - 1};
     for (const ChunkInfo& chunk : store.list_chunks(first, remaining_count)) {
       page.items[{file.inode, chunk.index + 1}] = {.chunk_version = chunk.version};
@@ -56,8 +78,8 @@ Result<ListingPage> decode_page(const wire::ListingPage& page) {
       return make_error(EINVAL, "listing item is outside its page: inode={} position={}", key.inode,
                         key.position);
     }
-    result.items[key] = {decode_version(item.chunk_version()), item.size_floor(),
-                         item.modification_time_ns(), item.stored_layout()};
+    result.items[key] = key.position == 0 ? decode_file(item.file())
+                                          : ListingValue{decode_version(item.chunk_version())};
   }
   return result;
 }
@@ -68,10 +90,11 @@ void encode_page(const ListingPage& page, wire::ListingPage* output) {
   for (const auto& [key, value] : page.items) {
     wire::ListingPage::Item& item = *output->add_items();
     encode_key(key, item.mutable_key());
-    encode_version(value.chunk_version, item.mutable_chunk_version());
-    item.set_size_floor(value.size_floor);
-    item.set_modification_time_ns(value.modification_time_ns);
-    item.set_stored_layout(value.stored_layout);
+    if (key.position == 0) {
+      encode_file(value, item.mutable_file());
+    } else {
+      encode_version(value.chunk_version, item.mutable_chunk_version());
+    }
   }
 }
 

@@ -23,8 +23,14 @@ struct ListingValue {
   uint64_t size_floor = 0;
   int64_t modification_time_ns = 0;
   uint64_t stored_layout = 0;
+  Version write_version;
+  std::string metadata;
   bool operator==(const ListingValue&) const = default;
 };
+
+ListingValue describe_file(const FileState& file);
+ListingValue decode_file(const wire::FileAttributes& file);
+void encode_file(const ListingValue& file, wire::FileAttributes* output);
 
 // All files and chunks of a group in [begin, end), except deleted files.
 struct ListingPage {

@@ -4,10 +4,7 @@
 
 #include "server/replication/resync/file_totals.h"
 #include "server/replication/resync/resync_scheduler.h"
-#include "server/replication/resync/truncate_history.h"
 #include "shared/common/test_hooks.h"
-#include "shared/protocol/conversions.h"
-#include "shared/protocol/packed_references.h"
 
 namespace seamfs::replication {
 namespace {
@@ -47,9 +44,10 @@ IndexedChunk query_chunk(Store& store, ChunkId chunk) {
 
 }  // namespace
 
-Resync::Resync(ReplicationContext& context, const GroupLog& log, Route route, Task on_finished)
-    : context_(context), log_(log), route_(route), on_finished_(std::move(on_finished)) {
-  context_.channels.add_message(route_).set_start_resync(true);
+Resync::Resync(ReplicationContext& context, const wire::GroupHistory& history, Route route,
+               Task on_finished)
+    : context_(context), route_(route), on_finished_(std::move(on_finished)) {
+  *context_.channels.add_message(route_).mutable_start_resync() = history;
 }
 
 bool Resync::must_skip_writes() const {
@@ -328,30 +326,18 @@ void Resync::send_copy(ChunkId chunk, const ChunkData& data, StepPointer step) {
   SEAMFS_CHECK(data.extents.empty() == (data.version == Version{}), "inode={} chunk_index={}",
                chunk.inode, chunk.index);
   const FileState file = context_.store.get_file_state(chunk.group, chunk.inode);
-  const bool is_packed = count_inline_bytes(data.extents) == 0;
-  wire::GroupMessage& message =
-      is_packed ? context_.channels.add_message(route_)
-                : context_.channels.add_message(route_, data.extents, data.writers);
-  if (is_packed) {
-    message.set_packed_references(pack_references(data.extents));
-    message.mutable_writers()->Add(data.writers.begin(), data.writers.end());
-  }
   sent_copies_.push_back(std::move(step));
-  wire::ChunkCopy& copy = *message.mutable_copy();
+  wire::ChunkCopy& copy = *context_.channels.add_message(route_, data).mutable_copy();
   encode_chunk(chunk, copy.mutable_chunk());
   encode_version(data.version, copy.mutable_version());
-  const wire::TruncateHistory& history = log_.get_truncate_history();
-  encode_version(get_truncate_bound(history, chunk.inode, chunk.get_range().end),
-                 copy.mutable_truncate_bound());
-  for (const ExtentVersion& bound : list_partial_truncate_bounds(history, chunk)) {
-    wire::ExtentVersion& output = *message.add_extent_versions();
-    encode_range(bound.range, output.mutable_range());
-    encode_version(bound.version, output.mutable_version());
-  }
   copy.set_is_urgent(is_urgent_);
-  copy.set_size_floor(file.size_floor);
-  copy.set_stored_layout(file.stored_layout);
-  copy.set_modification_time_ns(file.modification_time_ns);
+  encode_file(describe_file(file), copy.mutable_file());
+  if (const std::pair metadata(chunk.inode, file.metadata); metadata == sent_file_metadata_) {
+    copy.set_repeats_file_metadata(true);
+    copy.mutable_file()->clear_metadata();
+  } else {
+    sent_file_metadata_ = metadata;
+  }
   context_.resync_bytes_total += count_inline_bytes(data.extents);
 }
 

@@ -21,7 +21,8 @@ namespace seamfs::replication {
 class Resync : public std::enable_shared_from_this<Resync> {
  public:
   // `on_finished` runs when the backup will equal the local copy after what has been sent.
-  Resync(ReplicationContext& context, const GroupLog& log, Route route, Task on_finished);
+  Resync(ReplicationContext& context, const wire::GroupHistory& history, Route route,
+         Task on_finished);
 
   void forward_entry(const LogEntry& entry);
   Status handle_difference(const wire::ListingDifference& difference);
@@ -79,7 +80,6 @@ class Resync : public std::enable_shared_from_this<Resync> {
   void finish_step();
 
   ReplicationContext& context_;
-  const GroupLog& log_;
   const Route route_;
   Task on_finished_;
   Phase phase_ = Phase::kListing;
@@ -91,6 +91,7 @@ class Resync : public std::enable_shared_from_this<Resync> {
   std::set<InodeId> differing_inodes_;  // According to this pass's totals.
   std::set<InodeId> inconsistent_inodes_;
   wire::FileTotalsPage sent_totals_;
+  std::pair<InodeId, std::string> sent_file_metadata_;  // With the last copy.
   // The chunk indexes that remain to be looked up. Complete files stay, with an empty range.
   std::map<InodeId, ByteRange> lookup_indexes_;
   std::set<ChunkId> pending_chunks_;

@@ -1,21 +1,43 @@
 #include "server/service/files/lost_ranges.h"
 
 #include "server/service/leases/lease_reclaim.h"
+#include "shared/common/test_hooks.h"
 
 namespace seamfs::server {
 
-Status check_read_for_loss(const ClusterMap& map, ChunkId chunk, ByteRange range,
-                           const ExtentList& extents) {
+namespace {
+
+Status check_hole(const ClusterMap& map, const replication::FindingList& findings, ChunkId chunk,
+                  ByteRange hole) {
+  if (hole.empty()) return {};
+  if (hole.begin < map.get_lost_end(chunk.group, chunk.inode)) {
+    return make_error(EIO, "inode={} offset={} is part of the loss that was accepted in group={}",
+                      chunk.inode, hole.begin, chunk.group);
+  }
+  if (findings.has_missing_bytes(chunk.inode, hole) && SEAMFS_RULE("D5")) {
+    return make_error(EIO,
+                      "inode={} offset={} is missing in a replica of group={}; see `seamfs status`",
+                      chunk.inode, hole.begin, chunk.group);
+  }
+  return {};
+}
+
+}  // namespace
+
+Status check_read_for_loss(const ClusterMap& map, const replication::FindingList& findings,
+                           ChunkId chunk, ByteRange range, const ExtentList& extents) {
   for (const Extent& extent : extents) {
-    if (extent.offset > range.begin) break;
+    SEAMFS_RETURN_IF_ERROR(check_hole(map, findings, chunk, {range.begin, extent.offset}));
     range.begin = extent.get_range().end;
   }
-  if (range.empty() || range.begin >= map.get_lost_end(chunk.group, chunk.inode)) return {};
-  return make_error(EIO, "inode={} offset={} is part of the loss that was accepted in group={}",
-                    chunk.inode, range.begin, chunk.group);
+  return check_hole(map, findings, chunk, range);
 }
 
 Status check_read_for_stale_bytes(const ClusterMap& map, ChunkId chunk, const ChunkData& data) {
+  if (std::ranges::any_of(data.versions, is_unverified) && SEAMFS_RULE("D5.unverified")) {
+    return make_error(EIO, "inode={} chunk={} has bytes that a lost write may have replaced",
+                      chunk.inode, chunk.index);
+  }
   const SessionId last_stale_session =
       map.get_unsalvaged_loss(chunk.group, chunk.inode).last_stale_session();
   for (size_t index = 0; last_stale_session != 0 && index < data.extents.size(); ++index) {

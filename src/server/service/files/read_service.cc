@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "server/replication/truncate_record.h"
 #include "server/service/files/extent_listing.h"
 #include "server/service/files/lost_ranges.h"
 #include "shared/common/test_hooks.h"
@@ -379,7 +380,8 @@ void ReadService::finish_read(Read& read, Version version, ExtentList extents) {
     return;
   }
   const Status status =
-      check_read_for_loss(group_.server.map, read.get_chunk(), read.range, extents);
+      check_read_for_loss(group_.server.map, group_.server.replicator.get_findings(group_.id),
+                          read.get_chunk(), read.range, extents);
   if (!status) return fail(read, status.error());
   if (extents.size() == 1 && extents.front().is_reference() &&
       extents.front().get_range() == read.range && !read.needs_read_lease()) {
@@ -409,14 +411,22 @@ void ReadService::finish_read(Read& read, Version version, ExtentList extents) {
 void ReadService::start_listing(Read& read) {
   const Request& request = *read.request;
   wire::DataResponse response;
-  *response.mutable_extent_list() = list_extents(
-      group_.server.store, group_.id, request.get_inode(), request.message.list_extents());
-  response.mutable_extent_list()->set_has_accepted_loss(
-      read.range.begin < group_.server.map.get_lost_end(group_.id, request.get_inode()));
-  if (const Revision base = request.message.list_extents().base_revision();
-      base != 0 && base >= start_revision_) {
-    if (const auto size = group_.server.truncation_log.find_min_size(request.get_inode(), base)) {
-      response.mutable_extent_list()->set_min_truncation_size(*size);
+  ServerContext& server = group_.server;
+  const InodeId inode = request.get_inode();
+  const wire::ExtentListRequest& body = request.message.list_extents();
+  wire::ExtentListReply& list = *response.mutable_extent_list() =
+      list_extents(server.store, group_.id, inode, body);
+  const replication::FindingList& findings = server.replicator.get_findings(group_.id);
+  list.set_has_accepted_loss(read.range.begin < server.map.get_lost_end(group_.id, inode) ||
+                             findings.has_missing_bytes(inode, read.range));
+  if (findings.covers_file(inode) || server.store.get_statistics().damaged_segment_count > 0) {
+    for (auto& entry : *list.mutable_entries()) entry.set_may_be_unreadable(true);
+  }
+  if (body.base_revision() != 0) {
+    const replication::TruncateRecord record(
+        server.store.get_file_state(group_.id, inode).metadata);
+    if (const auto size = record.find_min_size(body.base_revision())) {
+      list.set_min_truncation_size(*size);
     }
   }
   auto finish = [this, reference = make_reference(read), response = std::move(response),

@@ -105,7 +105,6 @@ class ReadService {
   void erase(const Read& read);
 
   GroupContext& group_;
-  const Revision start_revision_ = group_.server.map.revision;  // It has led the group since then.
   LeaseService& leases_;
   FlushRounds flush_rounds_;
   absl::node_hash_map<Key, Read> reads_;

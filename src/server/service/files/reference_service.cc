@@ -166,7 +166,7 @@ Status ReferenceService::start_request(const wire::FragmentRequest& request, Ext
     }
     close_stripe(request.stripe());
     // A backup may have references that this copy lacks.
-    if (server.replicator.is_inconsistent(group_.id, request.inode())) {
+    if (server.replicator.get_findings(group_.id).covers_file(request.inode())) {
       response.mutable_maintenance()->set_is_lost(true);
     }
     encode_references(current, request.stripe(), response);
@@ -271,6 +271,23 @@ Result<Mutation> ReferenceService::make_replacement(const wire::FragmentRequest&
     }
     mutation.extents = extents;
     mutation.writers.assign(replace.writers().begin(), replace.writers().end());
+    const auto query_versions = [&] {
+      for (const Extent& extent : extents) {
+        Version& version = mutation.versions.emplace_back();
+        for (const WrittenRange& written :
+             server.store.list_written_ranges(chunk, extent.get_range(), SIZE_MAX)) {
+          if (!is_unverified(version)) {
+            version = is_unverified(written.version) ? written.version
+                                                     : std::max(version, written.version);
+          }
+        }
+      }
+    };
+    if (!server.store.can_query(query_versions) ||
+        std::ranges::any_of(mutation.versions, is_unverified)) {
+      return make_error(EAGAIN, "chunk {} of inode {} is not in memory or has unverified bytes",
+                        chunk.index, chunk.inode);
+    }
     return mutation;
   }
   for (size_t index = 0; index < current.extents.size(); ++index) {
@@ -282,6 +299,7 @@ Result<Mutation> ReferenceService::make_replacement(const wire::FragmentRequest&
     for (; extent != extents.end() && extent->offset < range.end; ++extent) {
       mutation.extents.push_back(extent->crop(range));
       mutation.writers.push_back(current.writers[index]);
+      mutation.versions.push_back(current.versions[index]);
     }
   }
   return mutation;

@@ -103,7 +103,6 @@ bool SizeService::load_index(Query& query) {
 }
 
 void SizeService::handle_map_change(const MapChange& change) {
-  server_.truncation_log.record_truncations(server_.map);
   // The map's own revision would stall size queries until every server has reached a manager.
   if (change.is_snapshot) server_.thaw_revisions.fill(server_.map.thaw_revision);
   for (const InodeId inode : change.thawed_inodes)
@@ -147,6 +146,14 @@ void SizeService::answer_after_commit(Request request) {
       }
     }
     const FileState state = server_.store.get_file_state(group, inode);
+    if (const auto& findings = server_.replicator.get_findings(group);
+        findings.has_missing_bytes(inode, kWholeFile) && SEAMFS_RULE("D5.size")) {
+      reply.set_has_accepted_loss(true);
+      if (findings.has_missing_bytes(inode, {state.get_size(), kMaxFileBytes})) {
+        reply.set_is_lower_bound(true);
+        reply.set_is_hidden(true);
+      }
+    }
     reply.set_stored_bytes(std::min(reply.stored_bytes() + state.stored_bytes, kMaxFileBytes));
     if (state.get_size() <= reply.size() &&
         state.modification_time_ns <= reply.modification_time_ns()) {

@@ -1,5 +1,6 @@
 #include "server/service/files/truncation_service.h"
 
+#include "server/replication/truncate_record.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::server {
@@ -9,14 +10,14 @@ bool is_same_phase(const wire::Truncation& left, const wire::Truncation& right) 
   return left.id() == right.id() && left.phase() == right.phase();
 }
 
-// In APPLYING, frozen_parts has an entry for each group, so a copy per group would be quadratic.
+// In APPLYING, resized_groups has an entry for each group, so a copy per group would be quadratic.
 wire::Truncation copy_progress_fields(const wire::Truncation& truncation) {
   wire::Truncation copy;
   copy.set_id(truncation.id());
   copy.set_inode(truncation.inode());
   copy.set_phase(truncation.phase());
   if (truncation.phase() == wire::Truncation::FREEZING) {
-    *copy.mutable_frozen_parts() = truncation.frozen_parts();
+    *copy.mutable_resized_groups() = truncation.resized_groups();
   }
   return copy;
 }
@@ -74,19 +75,19 @@ void TruncationService::report_freeze(wire::Truncation truncation) {
   const InodeId inode = truncation.inode();
   Store& store = group_.server.store;
   const auto query_rows = [&store, group = group_.id, inode] {
-    describe_file_part(store, group, inode);
+    std::ignore = store.get_file_state(group, inode);
   };
   if (loading_inodes_.contains(inode) ||
       !store.query_or_load(query_rows, make_resume_task(inode))) {
     loading_inodes_.insert(inode);
     return;
   }
-  const wire::FilePart part = describe_file_part(store, group_.id, inode);
+  const uint64_t size = store.get_file_state(group_.id, inode).get_size();
   const bool records_size = decode_layout(truncation.layout()).get_group(0) == group_.id;
-  if (records_size ? part.size() == truncation.size() : part.size() <= truncation.size()) {
+  if (records_size ? size == truncation.size() : size <= truncation.size()) {
     return start_phase(truncation)({});
   }
-  *truncation.add_frozen_parts() = part;
+  truncation.add_resized_groups(group_.id);
   // A failover must not undo the reported state.
   group_.server.replicator.wait_for_commit(group_.id, start_phase(truncation));
 }
@@ -120,20 +121,27 @@ void TruncationService::apply(const wire::Truncation& truncation) {
   // A backup may have bytes beyond the local size, if this copy has lost them (D2).
   const bool may_drop_bytes =
       !truncation.is_grow_only() && (state.get_size() > 0 || state.modification_time_ns != 0 ||
-                                     server.replicator.is_inconsistent(group_.id, inode));
-  if (server.map.is_deleted(inode) || (!records_size && !may_drop_bytes)) {
+                                     server.replicator.get_findings(group_.id).covers_file(inode));
+  const bool is_applied = truncation.may_have_finished() && SEAMFS_RULE("M5.truncate") &&
+                          (std::ranges::count(truncation.resized_groups(), group_.id) == 0 ||
+                           replication::TruncateRecord(state.metadata).get_last_revision() >=
+                               truncation.start_revision());
+  if (server.map.is_deleted(inode) || is_applied || (!records_size && !may_drop_bytes)) {
     server.replicator.wait_for_commit(group_.id, start_phase(truncation));
     return;
   }
-  server.replicator.submit({.kind = Mutation::Kind::kTruncate,
-                            .group = group_.id,
-                            .inode = inode,
-                            .truncate_size = size,
-                            .size_floor = size,
-                            .modification_time_ns = std::max(server.runtime.get_wall_time_ns(),
-                                                             state.modification_time_ns + 1),
-                            .stored_layout = pack_layout(decode_layout(truncation.layout()))},
-                           start_phase(truncation));
+  server.replicator.submit(
+      {.kind = Mutation::Kind::kTruncate,
+       .group = group_.id,
+       .inode = inode,
+       .truncate_size =
+           truncation.is_grow_only() && SEAMFS_RULE("D2.growth") ? kMaxFileBytes : size,
+       .size_floor = size,
+       .modification_time_ns =
+           std::max(server.runtime.get_wall_time_ns(), state.modification_time_ns + 1),
+       .stored_layout = pack_layout(decode_layout(truncation.layout())),
+       .truncate_revision = truncation.start_revision()},
+      start_phase(truncation));
 }
 
 Callback<void> TruncationService::start_phase(const wire::Truncation& truncation) {

@@ -13,7 +13,7 @@ namespace seamfs::server {
 class TruncationService {
  public:
   // Called when the group has completed a phase, and again until the map shows the next one.
-  // After FREEZING, the truncation's frozen_parts has the group's part if APPLYING will change it.
+  // After FREEZING, the truncation's resized_groups has the group if APPLYING will resize it.
   using ProgressHandler = std::function<void(const wire::Truncation&, GroupId)>;
 
   TruncationService(GroupContext& group, LeaseService& leases, ProgressHandler handle_progress);

@@ -18,8 +18,21 @@ FileState make_file_state(InodeId inode, const FileRow& file, const RowEraser& e
           file.size_floor,
           file.modification_time_ns,
           is_unknown ? kMaxFileBytes : stored_bytes,
-          file.extension.stored_layout,
-          !is_unknown && !eraser.may_have_dropped_chunks(file)};
+          file.extension.properties.stored_layout,
+          !is_unknown && !eraser.may_have_dropped_chunks(file),
+          file.extension.properties.history.write_version,
+          file.extension.properties.history.metadata};
+}
+
+bool changes_chunks(const LogRecord& record) {
+  return record.kind == RecordKind::kWrite || record.kind == RecordKind::kTruncate ||
+         record.kind == RecordKind::kReplaceChunk;
+}
+
+bool is_empty(const FileRow& file) {
+  const FileProperties& properties = file.extension.properties;
+  return file.id == 0 && file.size_floor == 0 && file.modification_time_ns == 0 &&
+         properties.stored_layout == 0 && properties.history.metadata.empty();
 }
 
 }  // namespace
@@ -43,7 +56,8 @@ void Catalog::load_state(FileId next_file_id) {
 
 void Catalog::prefetch_records(std::span<const LogRecord> records) {
   const LogRecord& first = records.front();
-  if (records.back().kind == RecordKind::kSetLayout) records = records.first(records.size() - 1);
+  while (records.size() > 1 && !changes_chunks(records.back()))
+    records = records.first(records.size() - 1);
   prefetch_record(first);
   const FileRow* file = records.size() > 1 ? find_file(first.group, first.inode) : nullptr;
   if (file == nullptr) return;
@@ -102,8 +116,7 @@ void Catalog::prefetch_record(const LogRecord& record) {
   const FileRow* file = files_.find({file_set, record.inode});
   const bool is_truncate = record.kind == RecordKind::kTruncate;
   const uint64_t index = is_truncate ? get_chunk_index(record.size_floor) : record.chunk_index;
-  if (file == nullptr || record.kind == RecordKind::kSetFileState ||
-      record.kind == RecordKind::kSetLayout || index >= file->get_end_index()) {
+  if (file == nullptr || !changes_chunks(record) || index >= file->get_end_index()) {
     return;
   }
   const RowKey key = file->get_chunk_key(index);
@@ -140,20 +153,26 @@ void Catalog::apply_record(const LogRecord& record, LogAddress payload_address,
 
 void Catalog::apply_file_record(RowKey key, const LogRecord& record, LogAddress payload_address) {
   FileRow& file = files_.modify(key);
-  if (file == FileRow{}) eraser_.record_creation(record.inode);
+  if (is_empty(file)) eraser_.record_creation(record.inode);
   const bool has_stored_bytes = file.id == 0 || file.extension.stored_bytes > 0;
   const uint64_t byte_balance = chunks_.get_byte_balance();
+  FileProperties& properties = file.extension.properties;
   if (record.kind == RecordKind::kSetFileState) {
     file.size_floor = record.size_floor;
     file.modification_time_ns = record.modification_time_ns;
-    file.extension.stored_layout = 0;
+    properties = {.history = {.write_version = record.version}};
   } else if (record.kind == RecordKind::kSetLayout) {
-    file.extension.stored_layout = record.size_floor;
+    properties.stored_layout = record.size_floor;
+  } else if (record.kind == RecordKind::kSetFileMetadata) {
+    properties.history.metadata = record.group_metadata;
   } else if (record.kind == RecordKind::kReplaceChunk) {
     replace_chunk(file, record, payload_address);
   } else {
     if (record.kind == RecordKind::kWrite) {
       write_chunk(file, record, payload_address);
+      properties.history.write_version = std::max(properties.history.write_version, record.version);
+    } else if (record.kind == RecordKind::kSetSizeFloor) {
+      file.size_floor = record.size_floor;
     } else {
       truncate_file(file, record.size_floor, record.version);
     }
@@ -161,7 +180,7 @@ void Catalog::apply_file_record(RowKey key, const LogRecord& record, LogAddress 
   }
   if (has_stored_bytes) file.extension.stored_bytes += chunks_.get_byte_balance() - byte_balance;
   if (file.data_end == 0) eraser_.drop_chunks(file, 0);
-  if (file == FileRow{}) files_.erase(key);
+  if (is_empty(file)) files_.erase(key);
 }
 
 void Catalog::write_chunk(FileRow& file, const LogRecord& record, LogAddress payload_address) {

@@ -41,17 +41,37 @@ struct ChunkRun {
   bool operator==(const ChunkRun&) const = default;
 };
 
+struct FileHistory {
+  Version write_version;
+  std::string metadata;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.write_version.epoch, self.write_version.sequence, self.metadata);
+  }
+  bool operator==(const FileHistory&) const = default;
+};
+
+// What a file keeps when it has no chunk.
+struct FileProperties {
+  uint64_t stored_layout = 0;
+  FileHistory history;
+
+  static auto tie_fields(auto& self) { return std::tie(self.stored_layout); }
+  static auto& get_extension(auto& self) { return self.history; }
+  bool operator==(const FileProperties&) const = default;
+};
+
 struct FileExtension {
   // Includes truncated chunks until they are erased. 0 for the chunks of format 1: unknown.
   uint64_t stored_bytes = 0;
   std::vector<ChunkRun> later_runs;  // Both fields ascend. Each large truncate begins one.
   bool has_fragments = false;        // Then `data_end` counts chunks and not bytes.
-  uint64_t stored_layout = 0;
+  FileProperties properties;
 
   static auto tie_fields(auto& self) {
     return std::tie(self.stored_bytes, self.later_runs, self.has_fragments);
   }
-  static auto& get_extension(auto& self) { return self.stored_layout; }
+  static auto& get_extension(auto& self) { return self.properties; }
   bool operator==(const FileExtension&) const = default;
 };
 

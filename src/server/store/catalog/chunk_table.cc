@@ -36,6 +36,14 @@ bool append_extents(const ExtentMap& map, ByteRange range, size_t max_count,
   return true;
 }
 
+void set_chunk_version(ChunkRow& chunk, Version version) {
+  if (chunk.is_paged() && chunk.pages.default_version == RowVersion{}) {
+    chunk.pages.default_version = {chunk.version};
+  }
+  if (SEAMFS_RULE("U3.version")) chunk.extents.set_missing_versions(chunk.version);
+  chunk.version = version;
+}
+
 }  // namespace
 
 ChunkTable::ChunkTable(StoreContext& context, SegmentTable& segments)
@@ -53,6 +61,11 @@ std::vector<ExtentLocation> ChunkTable::list_extents(RowKey key, ByteRange range
   for (uint64_t mask = chunk->pages.mask & get_page_mask(range); mask != 0; mask &= mask - 1) {
     const ExtentMap* page = pages_.find(get_page_key(key, std::countr_zero(mask)));
     if (page == nullptr || !append_extents(*page, range, max_count, extents)) break;
+  }
+  const RowVersion& default_version = chunk->pages.default_version;
+  for (ExtentLocation& extent : extents) {
+    if (extent.version != Version{} || is_fragment_group(chunk->group)) continue;
+    extent.version = default_version != RowVersion{} ? default_version : chunk->version;
   }
   return extents;
 }
@@ -92,7 +105,7 @@ const ChunkRow& ChunkTable::write_extents(RowKey key, bool is_new, const LogReco
   ChunkRow& chunk = is_new ? chunks_.replace(key) : chunks_.modify(key);
   chunk.group = record.group;
   chunk.inode = record.inode;
-  chunk.version = record.version;
+  set_chunk_version(chunk, record.version);
   absl::InlinedVector<ExtentLocation, 4> extents;
   const Version version = is_fragment_group(record.group) ? Version{} : record.version;
   for (const RecordExtent& extent : record.extents) {
@@ -139,7 +152,7 @@ void ChunkTable::insert_into_pages(RowKey key, ChunkPages& pages,
   pages.end = std::max<uint64_t>(pages.end, extents.back().get_range().end);
   std::vector<ExtentLocation> parts;
   for (uint64_t page = 0; !extents.empty(); ++page) {
-    page = std::max(page, extents.front().offset / kPageBytes);
+    page = std::max<uint64_t>(page, extents.front().offset / kPageBytes);
     const ByteRange range{page * kPageBytes, (page + 1) * kPageBytes};
     for (parts.clear(); !extents.empty() && extents.front().offset < range.end;
          extents = extents.subspan(1)) {
@@ -156,7 +169,7 @@ void ChunkTable::insert_into_pages(RowKey key, ChunkPages& pages,
 
 void ChunkTable::crop_chunk(RowKey key, uint64_t size, Version version) {
   ChunkRow& chunk = chunks_.modify(key);
-  chunk.version = version;
+  set_chunk_version(chunk, version);
   chunk.extents.erase({size, kChunkBytes}, std::bind_front(&ChunkTable::account_extent, this));
   crop_pages(key, chunk.pages, size);
   if (chunk.get_end() == 0) chunks_.erase(key);

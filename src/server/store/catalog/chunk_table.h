@@ -11,11 +11,19 @@ namespace seamfs::store {
 // Part of the disk format: a fragmented chunk has one extent map for each page of this size.
 inline constexpr uint64_t kPageBytes = kChunkBytes / 64;
 
+// A Version as the optional last member of a row.
+struct RowVersion : Version {
+  static auto tie_fields(auto& self) { return std::tie(self.epoch, self.sequence); }
+  bool operator==(const RowVersion&) const = default;
+};
+
 struct ChunkPages {
-  uint64_t mask = 0;  // One bit for each page that has extents.
-  uint32_t end = 0;   // Of the last extent.
+  uint64_t mask = 0;           // One bit for each page that has extents.
+  uint32_t end = 0;            // Of the last extent.
+  RowVersion default_version;  // Of the extents without one. If zero, the chunk's version applies.
 
   static auto tie_fields(auto& self) { return std::tie(self.mask, self.end); }
+  static auto& get_extension(auto& self) { return self.default_version; }
   bool operator==(const ChunkPages&) const = default;
 };
 
@@ -40,7 +48,8 @@ struct ChunkRow {
 
 // The extent maps of all chunks, and their accounting in the segment table. No row is large, so
 // that the cost of an operation follows its range, and not the fragmentation of its chunk. Ranges
-// are relative to the chunk.
+// are relative to the chunk. An extent that formats 1 to 3 stored without a version gets that of
+// its chunk, before the first change of the chunk.
 class ChunkTable final : public CheckpointedTable {
  public:
   ChunkTable(StoreContext& context, SegmentTable& segments);

@@ -6,35 +6,38 @@ namespace seamfs::store {
 
 ExtentLocation ExtentLocation::from_record(const RecordExtent& extent, LogAddress address,
                                            Version version) {
-  if (!extent.is_reference()) {
-    return {.offset = extent.offset,
-            .length = extent.length,
-            .stored_bytes = extent.length,
-            .checksum = extent.checksum,
-            .address = address,
-            .writer = extent.writer,
-            .stripe = version.epoch,
-            .fragment_index = static_cast<uint32_t>(version.sequence >> 32),
-            .position = static_cast<uint32_t>(version.sequence)};
-  }
   const StripeReference& reference = extent.reference;
+  const bool is_reference = extent.is_reference();
   return {.offset = extent.offset,
-          .length = reference.length,
+          .length = is_reference ? reference.length : extent.length,
           .skipped_bytes = reference.skipped_bytes,
-          .stored_bytes = reference.stored_bytes,
-          .checksum = extent.checksum,
-          .writer = extent.writer,
-          .stripe = reference.stripe,
+          .stored_bytes = is_reference ? reference.stored_bytes : extent.length,
           .set = reference.set,
-          .holder = reference.holder,
           .fragment_index = reference.fragment_index,
-          .position = reference.position};
+          .position = reference.position,
+          .checksum = extent.checksum,
+          .holder = reference.holder,
+          .stripe = reference.stripe,
+          .address = is_reference ? 0 : address,
+          .writer = extent.writer,
+          .version = extent.has_prefix() ? extent.version : version};
+}
+
+StripeReference ExtentLocation::get_reference() const {
+  return {stripe,
+          static_cast<StripeSetId>(set),
+          holder,
+          static_cast<uint32_t>(fragment_index),
+          static_cast<uint32_t>(position),
+          static_cast<uint32_t>(stored_bytes),
+          static_cast<uint32_t>(skipped_bytes),
+          static_cast<uint32_t>(length)};
 }
 
 bool ExtentLocation::is_continued_by(const ExtentLocation& next) const {
   return address == next.address && stripe == next.stripe &&
          fragment_index == next.fragment_index && position == next.position &&
-         writer == next.writer && get_range().end == next.offset;
+         writer == next.writer && version == next.version && get_range().end == next.offset;
 }
 
 ExtentLocation ExtentLocation::crop(ByteRange range) const {
@@ -48,6 +51,12 @@ ExtentLocation ExtentLocation::crop(ByteRange range) const {
 
 void ExtentMap::insert(std::span<const ExtentLocation> extents, ChangeHandler handle_change) {
   cover_ranges(extents, /*is_insertion=*/true, handle_change);
+}
+
+void ExtentMap::set_missing_versions(Version version) {
+  for (ExtentLocation& extent : extents_) {
+    if (extent.version == Version{}) extent.version = version;
+  }
 }
 
 void ExtentMap::prefetch_memory() const {
@@ -66,8 +75,7 @@ void ExtentMap::prefetch_offset(uint64_t offset) const {
 }
 
 void ExtentMap::erase(ByteRange range, ChangeHandler handle_change) {
-  const ExtentLocation hole{static_cast<uint32_t>(range.begin),
-                            static_cast<uint32_t>(range.size())};
+  const ExtentLocation hole{.offset = range.begin, .length = range.size()};
   if (!range.empty()) cover_ranges({&hole, 1}, /*is_insertion=*/false, handle_change);
 }
 

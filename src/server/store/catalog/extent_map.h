@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "server/store/encoding.h"
 #include "server/store/log/log_format.h"
 
 namespace seamfs::store {
@@ -12,47 +13,28 @@ namespace seamfs::store {
 // The visible part of one extent in the log or in a stripe. Later writes may have covered the rest,
 // but the checksum still covers all of it.
 struct ExtentLocation {
-  uint32_t offset = 0;  // Of the visible part, in the chunk.
-  uint32_t length = 0;
-  uint32_t skipped_bytes = 0;  // Stored bytes before the visible part.
-  uint32_t stored_bytes = 0;
+  uint64_t offset : 21 = 0;  // Of the visible part, in the chunk.
+  uint64_t length : 21 = 0;
+  uint64_t skipped_bytes : 22 = 0;  // Stored bytes before the visible part.
+  uint64_t stored_bytes : 17 = 0;
+  // These three, `holder` and `stripe` are the other fields of a StripeReference.
+  uint64_t set : 22 = 0;
+  uint64_t fragment_index : 5 = 0;
+  uint64_t position : 20 = 0;
   uint32_t checksum = 0;
+  TargetId holder = 0;
+  StripeId stripe = 0;
   LogAddress address = 0;  // Of the first stored byte. 0 for a reference, which has no segment.
   SessionId writer = 0;
-  // The other fields of a StripeReference. An inline extent keeps its version in `stripe`,
-  // `fragment_index` and `position`, so that a location fits in one cache line.
-  StripeId stripe = 0;
-  StripeSetId set = 0;
-  TargetId holder = 0;
-  uint32_t fragment_index = 0;
-  uint32_t position = 0;
+  // Zero for fragments, and in a row of formats 1 to 3 that had none. See ChunkTable.
+  Version version;
 
-  static constexpr uint64_t kPrefixMarker = kChunkBytes;
-
-  // A reference ignores `version`.
+  // `version` applies unless `extent` has its own.
   static ExtentLocation from_record(const RecordExtent& extent, LogAddress address,
                                     Version version);
-  static auto tie_prefix(auto& self) {
-    return std::tie(self.stripe, self.fragment_index, self.position);
-  }
-  static auto tie_fields(auto& self) {
-    return std::tie(self.offset, self.length, self.skipped_bytes, self.stored_bytes, self.checksum,
-                    self.address, self.writer);
-  }
-  static auto tie_reference(auto& self) {
-    return std::tie(self.stripe, self.set, self.holder, self.fragment_index, self.position);
-  }
 
   [[nodiscard]] bool is_reference() const { return address == 0; }
-  [[nodiscard]] bool has_prefix() const { return get_version() != Version{}; }
-  // Of the mutation that stored the extent. Zero for references, fragments and formats 1 and 2.
-  [[nodiscard]] Version get_version() const {
-    return is_reference() ? Version{}
-                          : Version{stripe, (uint64_t{fragment_index} << 32) | position};
-  }
-  [[nodiscard]] StripeReference get_reference() const {
-    return {stripe, set, holder, fragment_index, position, stored_bytes, skipped_bytes, length};
-  }
+  [[nodiscard]] StripeReference get_reference() const;
   // True if `next` is the following part of the same stored extent.
   [[nodiscard]] bool is_continued_by(const ExtentLocation& next) const;
   [[nodiscard]] ByteRange get_range() const { return {offset, uint64_t{offset} + length}; }
@@ -61,6 +43,8 @@ struct ExtentLocation {
   bool operator==(const ExtentLocation&) const = default;
 };
 
+static_assert(sizeof(ExtentLocation) == 64, "a location fits in one cache line");
+
 // Maps the bytes of one chunk to the log. Ranges are relative to the chunk.
 class ExtentMap {
  public:
@@ -68,11 +52,14 @@ class ExtentMap {
   // covered in part is removed, and its remainders are added.
   using ChangeHandler = absl::FunctionRef<void(const ExtentLocation&, bool is_added)>;
 
-  static auto tie_fields(auto& self) { return std::tie(self.extents_); }
+  // See extent_encoding.cc. decode() also reads formats 1 to 3.
+  void encode(Encoder& output) const;
+  [[nodiscard]] bool decode(std::string_view& input);
 
   // `extents` are ascending, disjoint and not empty.
   void insert(std::span<const ExtentLocation> extents, ChangeHandler handle_change);
   void erase(ByteRange range, ChangeHandler handle_change);
+  void set_missing_versions(Version version);
 
   // Ascending and disjoint.
   [[nodiscard]] const std::vector<ExtentLocation>& get_extents() const { return extents_; }

@@ -36,7 +36,7 @@ void RowEraser::drop_chunks(FileRow& file, uint64_t first_index) {
   if (first_index > 0) return;
   file.id = 0;
   file.data_end = 0;
-  file.extension = {.stored_layout = file.extension.stored_layout};
+  file.extension = {.properties = std::move(file.extension.properties)};
 }
 
 void RowEraser::drop_run(FileId id, uint64_t first_index) {

@@ -11,12 +11,13 @@ namespace {
 static_assert(std::endian::native == std::endian::little);
 static_assert(sizeof(FrameHeader) == 56 && std::has_unique_object_representations_v<FrameHeader>);
 
-RecordKind get_record_kind(Mutation::Kind kind) {
-  switch (kind) {
+RecordKind get_record_kind(const Mutation& mutation) {
+  switch (mutation.kind) {
     case Mutation::Kind::kWrite:
       return RecordKind::kWrite;
     case Mutation::Kind::kTruncate:
-      return RecordKind::kTruncate;
+      return mutation.truncate_size == kMaxFileBytes ? RecordKind::kSetSizeFloor
+                                                     : RecordKind::kTruncate;
     case Mutation::Kind::kReplaceChunk:
       return RecordKind::kReplaceChunk;
     case Mutation::Kind::kSetFileState:
@@ -62,8 +63,9 @@ bool verify_payload(const std::vector<LogRecord>& records, std::span<const std::
 
 // Returns the record of mutation.extents[begin, end).
 LogRecord make_record(const Mutation& mutation, uint64_t chunk_index, size_t begin, size_t end) {
-  const bool is_truncate = mutation.kind == Mutation::Kind::kTruncate;
-  LogRecord record{.kind = get_record_kind(mutation.kind),
+  const RecordKind kind = get_record_kind(mutation);
+  const bool is_truncate = kind == RecordKind::kTruncate;
+  LogRecord record{.kind = kind,
                    .group = mutation.group,
                    .version = mutation.version,
                    .sets_group_version = mutation.sets_group_version,
@@ -74,6 +76,8 @@ LogRecord make_record(const Mutation& mutation, uint64_t chunk_index, size_t beg
                    .group_metadata = mutation.group_metadata};
   SEAMFS_CHECK(mutation.writers.size() == mutation.extents.size(), "writer_count={}",
                mutation.writers.size());
+  SEAMFS_CHECK(mutation.versions.empty() || mutation.versions.size() == mutation.extents.size(),
+               "version_count={}", mutation.versions.size());
   const ByteRange chunk_range = ChunkId{mutation.group, mutation.inode, chunk_index}.get_range();
   for (size_t index = begin; index < end; ++index) {
     const Extent& extent = mutation.extents[index];
@@ -82,6 +86,9 @@ LogRecord make_record(const Mutation& mutation, uint64_t chunk_index, size_t beg
     record.extents.push_back({static_cast<uint32_t>(extent.offset % kChunkBytes),
                               static_cast<uint32_t>(extent.data.size()), extent.checksum,
                               mutation.writers[index], extent.reference});
+    if (!mutation.versions.empty() && mutation.versions[index] != mutation.version) {
+      record.extents.back().version = mutation.versions[index];
+    }
   }
   return record;
 }
@@ -108,6 +115,12 @@ MutationRecords make_records(const Mutation& mutation) {
                        .inode = mutation.inode,
                        .size_floor = mutation.stored_layout});
   }
+  if (!mutation.file_metadata.empty()) {
+    records.push_back({.kind = RecordKind::kSetFileMetadata,
+                       .group = mutation.group,
+                       .inode = mutation.inode,
+                       .group_metadata = mutation.file_metadata});
+  }
   return records;
 }
 
@@ -120,7 +133,7 @@ bool LogRecord::is_valid() const {
   }
   const uint64_t end_index = is_fragment_group(group) ? UINT64_MAX : get_chunk_index(kMaxFileBytes);
   return end <= kChunkBytes && chunk_index < end_index && kind >= RecordKind::kWrite &&
-         kind <= RecordKind::kSetLayout;
+         kind <= RecordKind::kSetSizeFloor;
 }
 
 uint64_t LogRecord::get_payload_bytes() const {

@@ -45,7 +45,9 @@ enum class RecordKind : uint8_t {
   kDeleteGroup = 6,
   // Bytes that compaction copied. Only a checkpoint refers to them, so replay skips them.
   kRelocation = 7,
-  kSetLayout = 8,  // `size_floor` is the stored layout.
+  kSetLayout = 8,        // `size_floor` is the stored layout.
+  kSetFileMetadata = 9,  // `group_metadata` is the file's.
+  kSetSizeFloor = 10,    // As kTruncate, but drops no bytes.
 };
 
 struct RecordExtent {
@@ -54,7 +56,11 @@ struct RecordExtent {
   uint32_t checksum = 0;
   SessionId writer = 0;
   StripeReference reference;
+  Version version;  // Zero: that of the record.
 
+  static constexpr uint64_t kPrefixMarker = kChunkBytes;
+
+  static auto tie_prefix(auto& self) { return std::tie(self.version.epoch, self.version.sequence); }
   static auto tie_fields(auto& self) {
     return std::tie(self.offset, self.length, self.checksum, self.writer);
   }
@@ -63,6 +69,7 @@ struct RecordExtent {
     return std::tie(fields.stripe, fields.set, fields.holder, fields.fragment_index,
                     fields.position, fields.stored_bytes, fields.skipped_bytes, fields.length);
   }
+  [[nodiscard]] bool has_prefix() const { return version != Version{}; }
   [[nodiscard]] bool is_reference() const { return length == 0; }
   [[nodiscard]] ByteRange get_range() const {
     return {offset, uint64_t{offset} + length + reference.length};

@@ -188,11 +188,12 @@ void SpaceReclaimer::run_compaction_step(SegmentId source) {
 void SpaceReclaimer::relocate_extent(const ExtentScan::LiveExtent& live) {
   const ExtentLocation& location = live.location;
   const Extent extent = make_extent(location, live.payload, 0);
-  const RecordExtent copy{location.offset, location.length, extent.checksum, location.writer};
+  const RecordExtent copy{static_cast<uint32_t>(location.offset),
+                          static_cast<uint32_t>(location.length), extent.checksum, location.writer};
   const LogAddress address =
       writer_.append_record({.kind = RecordKind::kRelocation, .extents = {copy}}, {extent});
   catalog_.get_chunks().relocate_extent(
-      live.chunk, ExtentLocation::from_record(copy, address, location.get_version()));
+      live.chunk, ExtentLocation::from_record(copy, address, location.version));
   compacted_bytes_ += location.length;
 }
 

@@ -29,9 +29,7 @@ void append_extent_versions(const ChunkRead& read, std::span<const ExtentLocatio
   for (const ExtentLocation& location : locations) {
     if (location.is_reference()) continue;
     const uint64_t offset = read.chunk.get_range().begin + location.offset;
-    const Version version = location.get_version();
-    data.extent_versions.push_back(
-        {{offset, offset + location.length}, version == Version{} ? read.version : version});
+    data.extent_versions.push_back({{offset, offset + location.length}, location.version});
   }
 }
 
@@ -53,17 +51,21 @@ Status append_extents(const ChunkRead& read, std::span<const ExtentLocation> loc
       ++end;
       continue;
     }
+    Version version = first.version;
     for (++end; end < locations.size(); ++end) {
       const ExtentLocation& next = locations[end];
       if (next.offset != locations[end - 1].get_range().end || next.writer != first.writer ||
           first.is_reference() || next.is_reference() || payloads[end].empty() ||
+          is_unverified(next.version) != is_unverified(first.version) ||
           next.get_range().end - first.offset > max_joined_bytes) {
         break;
       }
+      version = std::max(version, next.version);
     }
     data.extents.push_back(join_extents(locations.subspan(begin, end - begin),
                                         payloads.subspan(begin), chunk.get_range().begin));
     data.writers.push_back(first.writer);
+    data.versions.push_back(version);
   }
   return {};
 }
@@ -135,6 +137,7 @@ void start_chunk_read(StoreContext& context, SegmentTable& segments, ExtentReade
         ChunkData data{.version = read.version};
         data.extents.reserve(locations.size());
         data.writers.reserve(locations.size());
+        data.versions.reserve(locations.size());
         const Status status = append_extents(read, locations, payloads, 0, data);
         finish_read(context, read, status, std::move(data));
       });

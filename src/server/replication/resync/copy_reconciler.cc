@@ -1,0 +1,81 @@
+#include "server/replication/resync/copy_reconciler.h"
+
+#include "server/replication/chunk_builder.h"
+#include "server/replication/commit/group_history.h"
+#include "server/replication/truncate_record.h"
+#include "shared/common/test_hooks.h"
+
+namespace seamfs::replication {
+
+CopyReconciler::CopyReconciler(const GroupLog& log, const wire::Group& view,
+                               wire::GroupHistory history)
+    : history_(std::move(history)),
+      lease_epoch_(view.lease_epoch()),
+      state_(log.get_state()),
+      known_commit_(log.get_known_commit(view)),
+      precedes_accepted_loss_(state_.version.epoch < view.loss().revision() ||
+                              has_lost_history(view, state_)) {}
+
+bool CopyReconciler::has_applied(Version version) const {
+  return version <= known_commit_ ||
+         (!state_.is_partial && version.epoch == state_.version.epoch && version <= state_.version);
+}
+
+std::vector<ExtentVersion> CopyReconciler::list_unexplained_bytes(
+    Store& store, ChunkId chunk, const wire::FileAttributes& file,
+    const MessagePayload& copy) const {
+  if (precedes_accepted_loss_ || store.get_chunk_version(chunk) == Version{} ||
+      !SEAMFS_RULE("D2.unexplained")) {
+    return {};
+  }
+  RangeSet holes(chunk.get_range());
+  for (size_t index = 0; index < copy.extents.size(); ++index) {
+    if (!is_unverified(copy.versions[index])) holes.erase(copy.extents[index].get_range());
+  }
+  TruncateRecord truncates(file.metadata());
+  truncates.add_format3_truncates(history_.format3_truncates(), chunk.inode);
+  // The primary may have lost a newer write to the same bytes, or the record of a truncate.
+  const bool is_current = (has_applied(decode_version(file.write_version())) &&
+                           has_applied(decode_version(history_.migration_version())) &&
+                           has_applied(truncates.get_evicted_version())) ||
+                          !SEAMFS_RULE("D2.unverified");
+
+  std::vector<ExtentVersion> kept_bytes;
+  for (const ByteRange hole : holes.list_ranges()) {
+    for (const WrittenRange& written : store.list_written_ranges(chunk, hole, SIZE_MAX)) {
+      const Version version = remove_unverified_mark(written.version);
+      if (version > known_commit_ && is_abandoned(history_, lease_epoch_, version) &&
+          SEAMFS_RULE("D2.abandoned")) {
+        SEAMFS_COVER("replication.resync_abandoned_extent");
+        continue;
+      }
+      const ByteRange range = written.range.intersect(
+          {0, SEAMFS_RULE("D2.truncate") ? truncates.find_truncated_offset(version) : UINT64_MAX});
+      if (range != written.range) SEAMFS_COVER("replication.resync_truncated_extent");
+      if (range.empty()) continue;
+      // Versions before `first_epoch` may have been abandoned too.
+      const bool is_verified =
+          is_current && (version <= known_commit_ || version.epoch >= history_.first_epoch());
+      kept_bytes.push_back({range, is_verified ? written.version : mark_as_unverified(version)});
+    }
+  }
+  return kept_bytes;
+}
+
+MessagePayload add_kept_bytes(const MessagePayload& copy, const ChunkData& local,
+                              const std::vector<ExtentVersion>& kept_bytes) {
+  ChunkBuilder builder;
+  auto extent = local.extents.begin();
+  for (const auto& [range, version] : kept_bytes) {
+    while (extent != local.extents.end() && extent->get_range().end <= range.begin) ++extent;
+    // The bytes are absent if they are corrupt.
+    if (extent == local.extents.end() || !extent->get_range().overlaps(range)) continue;
+    builder.add_extent(extent->crop(range), local.writers[extent - local.extents.begin()], version);
+  }
+  for (size_t index = 0; index < copy.extents.size(); ++index) {
+    builder.add_extent(copy.extents[index], copy.writers[index], copy.versions[index]);
+  }
+  return builder.build_payload();
+}
+
+}  // namespace seamfs::replication
