@@ -131,12 +131,3 @@ def test_flock_of_a_directory_excludes_another_node(child_descriptors):
     fcntl.flock(child_descriptors[0], fcntl.LOCK_EX)
     with pytest.raises(BlockingIOError):
         fcntl.flock(child_descriptors[1], fcntl.LOCK_EX | fcntl.LOCK_NB)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="getcwd sends no request")
-def test_getcwd_follows_a_remote_rename(directories):
-    (directories[0] / "out").mkdir()
-    with contextlib.chdir(directories[0] / "out"):
-        (directories[1] / "out").rename(directories[1] / "done")
-        time.sleep(3)  # Exceeds the timeouts of the kernel's entries and attributes.
-        assert Path.cwd() == directories[0] / "done"

@@ -32,7 +32,6 @@ def test_open_beside_remote_creation_and_deletion(directories):
     open_beside_remote_deletion(directories, 0o777)
 
 
-@pytest.mark.xfail(raises=OSError, strict=False, reason="a race that is lost twice gives ESTALE")
 def test_open_of_a_set_id_file_beside_remote_deletion(directories):
     open_beside_remote_deletion(directories, 0o4777)
 

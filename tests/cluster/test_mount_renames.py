@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
+from local_cluster import wait_until
 from mount_calls import repeat_in_background
 from test_mount_caches import pause_nodes
 
@@ -95,7 +96,6 @@ def test_open_in_a_directory_that_was_moved_from_a_busy_parent(directories):
             assert contents[-1] in (b"", None) and contents.count(None) <= MAX_TIMEOUT_COUNT
 
 
-@pytest.mark.xfail(raises=OSError, reason="the move times out; can pass by timing")
 def test_open_in_a_directory_that_was_moved_from_a_blocked_parent(private_cluster):
     def create_directory(descriptor):  # Holds the old parent's lock until the write is saved.
         os.pwrite(descriptor, b"new", 0)
@@ -140,6 +140,30 @@ def test_one_of_two_concurrent_renames_succeeds(directories, kind):
             assert claim_job(first, index, 0) != other_claim.result()
 
 
+def find_working_directory():
+    with contextlib.suppress(FileNotFoundError):
+        return Path.cwd()
+    return None
+
+
+@pytest.mark.parametrize(
+    ("source", "destination", "expected"),
+    [
+        ("job/out", "job/done", "job/done"),
+        ("job/out", "done", "done"),
+        ("job", "done", "done/out"),
+        ("staged", "job/out", None),
+    ],
+)
+def test_getcwd_follows_a_remote_rename(directories, source, destination, expected):
+    first, second = directories[:2]
+    for name in ("job/out", "staged"):
+        (first / name).mkdir(parents=True)
+    with contextlib.chdir(first / "job/out"):
+        (second / source).rename(second / destination)
+        wait_until(lambda: find_working_directory() == (expected and first / expected), timeout=30)
+
+
 def test_getcwd_in_a_directory_that_was_moved_from_a_busy_parent(directories):
     def create_directory():
         (second / "incoming" / uuid.uuid4().hex).mkdir()
@@ -149,7 +173,6 @@ def test_getcwd_in_a_directory_that_was_moved_from_a_busy_parent(directories):
         (first / name).mkdir(parents=True)
     with contextlib.chdir(second / "incoming/job"), repeat_in_background(*[create_directory] * 8):
         (first / "incoming/job").rename(first / "done/job")
-        time.sleep(1.1)  # Exceeds the timeout of the kernel's attributes.
         os.stat(".")
         assert Path.cwd() in (second / "incoming/job", second / "done/job")
 
@@ -190,7 +213,6 @@ def test_removal_of_a_directory_that_another_node_rotates(directories, descripto
     assert error_codes <= {errno.ENOENT}
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="the kernel retries once")
 def test_rename_of_two_directories_that_another_node_has_moved(directories, request):
     first, second = directories[:2]
     for name in ("incoming/job", "incoming/result", "processing", "done"):

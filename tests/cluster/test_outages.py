@@ -29,9 +29,9 @@ def test_open_files_work_without_managers(short_timeout_cluster):
         client.open("file", "r+") as file,
     ):
         descriptor = mounted_file.fileno()
+        fcntl.lockf(descriptor, fcntl.LOCK_EX)
         with pause_processes([cluster.get_process_id(f"manager-{index}") for index in range(3)]):
             time.sleep(2 * SESSION_TIMEOUT_SECONDS)
-            fcntl.lockf(descriptor, fcntl.LOCK_EX)
             os.pwrite(descriptor, b"mount", 0)
             assert file.pread(9, 0) == b"mount"
             file.pwrite(b"api", 4)
@@ -39,6 +39,7 @@ def test_open_files_work_without_managers(short_timeout_cluster):
             assert os.pread(descriptor, 9, 0) == b"mounapi"
             assert os.fstat(descriptor).st_size == file.stat().st_size == 7
             os.fsync(descriptor)
+            fcntl.lockf(descriptor, fcntl.LOCK_UN)
             second_file.close()
         client.mkdir("after")
         file.pwrite(b"!", 7)

@@ -1048,7 +1048,6 @@ with seamfs.Client(sys.argv[1]) as client, client.open(sys.argv[2], "w") as file
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="changing the user needs root")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only open clears set-ID bits")
 def test_write_through_an_older_handle_clears_set_id_bits(client, mounts, unique_name, run_program):
     run_program(SET_ID_WRITER_PROGRAM, mounts[0] / unique_name)
     assert stat.S_IMODE(client.stat(unique_name).st_mode) == 0o777

@@ -82,7 +82,8 @@ struct DirectoryScenario {
   }
 
   SimulatedCluster cluster{
-      {.network = {.min_latency = kRoundTrip / 2, .max_latency = kRoundTrip / 2}}};
+      {.network = {.min_latency = kRoundTrip / 2, .max_latency = kRoundTrip / 2},
+       .manager = {.group_count = 4, .trash_retention = 1h}}};
   const Status connection_status = cluster.connect_clients();
   InodeId directory = 0;
   std::vector<InodeId> inodes;

@@ -72,7 +72,7 @@ TEST_F(MetadataRecoveryTest, RenameDuringFirstScanOfTermIsReportedAsMissing) {
   create_directories(10'000);
   for (const bool restarts_servers : {false, true}) {
     cluster.run_for(5s);
-    // The scan must outlast the inode leases of the previous term, for which the rename waits.
+    // The scan must outlast the client's reconnect, for which the rename waits (M11).
     cluster.get_metadata().set_faults({.min_latency = 20ms, .max_latency = 20ms});
     cluster.start_manager(cluster.find_leader().value());
     ASSERT_OK(rename_entry(kRootInode, "1", kRootInode, "renamed"));

@@ -86,7 +86,11 @@ TEST_F(RevivedEntryTest, FileInTheTrashGetsNoName) {
   revive_entry_after([this] { return remove_entry("old"); });
   {
     const DisabledRule rule("M6.entry");
-    ASSERT_OK(look_up(kRootInode, "old"));
+    wire::NamespaceRequest request;  // Asks for no lease on the name.
+    request.set_inode(kRootInode);
+    request.set_name("old");
+    request.mutable_lookup();
+    ASSERT_OK(execute_call(cluster, 0, request));
   }
   EXPECT_EQ(get_error_code(look_up(kRootInode, "old")), ENOENT);
   EXPECT_THAT(list_names(), testing::IsEmpty());

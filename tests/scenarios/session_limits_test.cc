@@ -28,16 +28,16 @@ class SessionLimitsTest : public ScenarioFixture {
     return cluster.get_map().sessions.contains(session_a);
   }
 
-  // Makes every kind of call on the open files, once per second.
+  // Makes every kind of call on the open files, once per second. A lock needs a manager (M11).
   void use_open_files(Duration duration) {
     for (uint64_t round = 0; round < static_cast<uint64_t>(duration / 1s); ++round) {
       const Duration start_time = cluster.get_time();
       const ByteRange record = get_record_range(round % 5 * 30);
-      ASSERT_OK(file_a.lock(wire::FileLock::EXCLUSIVE, record));
       ASSERT_OK(write_range(file_a, record, round));
       ASSERT_OK(verify_range(file_b, record, round));
       ASSERT_OK(file_a.lock(wire::FileLock::UNLOCKED, record));
       ASSERT_OK(file_a.sync());
+      ASSERT_OK(file_a.append("x"));
       ASSERT_GE(file_c.get_size().value(), record.end);
       ASSERT_LT(cluster.get_time() - start_time, 1s);
       cluster.run_for(1s);
@@ -55,8 +55,10 @@ TEST_F(SessionLimitsTest, OpenFilesWorkWhileManagersAreCutOffAndNobodyIsMarkedDo
       was_marked_down |= !target.is_up();
     }
   });
+  ASSERT_OK(file_a.lock(wire::FileLock::EXCLUSIVE, kWholeFile));
   cut_from_managers("");
   ASSERT_NO_FATAL_FAILURE(use_open_files(150s));
+  EXPECT_EQ(get_error_code(file_b.lock(wire::FileLock::SHARED, kWholeFile, false)), EAGAIN);
   // One server finds the managers later than the others.
   cluster.get_fabric().heal_partitions();
   cut_from_managers(get_server_name(0));

@@ -1,6 +1,5 @@
 #include <sys/stat.h>
 
-#include "client/api/open_path.h"
 #include "scenario.h"
 
 namespace seamfs::simulation {
@@ -23,7 +22,7 @@ class SetIdRemovalTest : public ScenarioFixture {
   }
   PendingCall<void> start_removal() {
     return start_client_call<void>(cluster, kNodeA, [this](Client& client, auto callback) {
-      start_set_id_removal(client, inode, std::move(callback));
+      client.remove_set_id_bits(inode, std::move(callback));
     });
   }
 
@@ -41,6 +40,34 @@ TEST_F(SetIdRemovalTest, ClearsTheBitsOfAModeThatAnotherNodeSetsMeanwhile) {
   cluster.get_fabric().release_messages(hold);
   ASSERT_OK(removal.wait_for_result());
   EXPECT_EQ(look_up_file().value().inode().mode(), S_IFREG | 0750);
+}
+
+TEST_F(SetIdRemovalTest, WriterSendsNoRequestAfterChangesThatSetNoBits) {
+  ASSERT_OK(change_mode(0600));
+  ASSERT_OK(file_b.truncate(1));
+  cluster.get_fabric().hold_messages([](const MessageView& message) {
+    return message.header.manager_request().has_namespace_request();
+  });
+  ASSERT_OK(start_removal().wait_for_result(1ms));
+}
+
+TEST_F(SetIdRemovalTest, WriterSeesBitsThatWereSetAfterAnEarlierRevoke) {
+  ASSERT_OK(change_mode(0600));
+  ASSERT_OK(change_mode(04755));
+  ASSERT_OK(start_removal().wait_for_result());
+  EXPECT_EQ(look_up_file().value().inode().mode(), S_IFREG | 0755);
+}
+
+TEST_F(SetIdRemovalTest, OnlyOneWriteWaitsForAbsentManagers) {
+  ASSERT_OK(change_mode(04755));
+  const HoldId hold = cluster.get_fabric().hold_messages([](const MessageView& message) {
+    return message.header.manager_request().namespace_request().has_set_attributes();
+  });
+  ASSERT_OK(start_removal().wait_for_result(6s));
+  ASSERT_OK(start_removal().wait_for_result(1s));
+  cluster.get_fabric().release_messages(hold);
+  cluster.run_for(5s);
+  EXPECT_EQ(look_up_file().value().inode().mode(), S_IFREG | 0755);
 }
 
 }  // namespace

@@ -98,7 +98,7 @@ class StaleAnswerScenario {
     cluster_.run_for(2500ms);
     cluster_.get_client_node(0).resume();
     const auto look_up = [](Client& client, Callback<wire::Inode> callback) {
-      client.lookup(kRootInode, "survey", std::move(callback));
+      client.refresh_inode(kRootInode, std::move(callback));
     };
     const auto lookup = start_client_call<wire::Inode>(cluster_, 0, look_up);
     cluster_.run_for(1ms);

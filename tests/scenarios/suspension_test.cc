@@ -709,6 +709,7 @@ TEST(TruncationRangeTest, CallsBelowTheNewSizeDoNotWait) {
   ASSERT_OK(write_range(test.writer, get_record_range(2)));
   test.cluster.get_fabric().isolate_node(get_client_name(0));
   const auto truncation = test.peer.start_truncate(kRecord.end);
+  ASSERT_TRUE(test.cluster.run_until([&] { return !test.cluster.get_map().truncations.empty(); }));
   test.cluster.run_for(1s);
   const auto later_write = test.peer.start_write(kRecord.end, "x");
   ASSERT_OK(save_range(test.peer, kRecord));

@@ -65,6 +65,8 @@ class BlockingClient {
     transport_->run_exclusive([this, &function] { function(client_); });
   }
 
+  // As Client::may_have_set_id_files(). Takes no lock.
+  [[nodiscard]] bool may_have_set_id_files() const { return client_.may_have_set_id_files(); }
   Status write(HandleId handle, uint64_t offset, std::span<const std::byte> bytes);
   // A stop request makes a blocked call fail with EINTR.
   Result<std::optional<wire::FileLock>> lock(HandleId handle, wire::LockRequest request,

@@ -23,6 +23,21 @@ Status check_writable(const seamfs_file* file) {
   return make_error(EBADF, "the file is not open for writing");
 }
 
+// For a call that changes the file's content.
+Status prepare_change(const seamfs_file* file) {
+  SEAMFS_RETURN_IF_ERROR(check_writable(file));
+  BlockingClient& client = get_client(file);
+  if (!client.may_have_set_id_files() || is_root_user()) return {};
+  Completion<void> completion;
+  client.run_exclusive([&](Client& locked_client) {
+    locked_client.remove_set_id_bits(locked_client.get_handle_inode(file->handle),
+                                     completion.make_callback());
+  });
+  // This fails only if the session or the file has ended or is sealed, and then so does the change.
+  std::ignore = completion.wait();
+  return {};
+}
+
 Status check_readable(const seamfs_file* file) {
   if ((file->flags & O_ACCMODE) != O_WRONLY) return {};
   return make_error(EBADF, "the file is not open for reading");
@@ -46,7 +61,7 @@ template <typename Body>
 ssize_t run_write(seamfs_file* file, Body body) {
   return run_c_call({file}, [&] {
     auto result = [&]() -> std::invoke_result_t<Body> {
-      SEAMFS_RETURN_IF_ERROR(check_writable(file));
+      SEAMFS_RETURN_IF_ERROR(prepare_change(file));
       SEAMFS_RETURN_IF_ERROR(check_exit_timeout());
       return body();
     }();
@@ -216,21 +231,21 @@ int seamfs_fstat(seamfs_file* file, struct stat* attributes) {
 
 int seamfs_ftruncate(seamfs_file* file, uint64_t size) {
   return run_c_call({file}, [&]() -> Status {
-    SEAMFS_RETURN_IF_ERROR(check_writable(file));
+    SEAMFS_RETURN_IF_ERROR(prepare_change(file));
     return get_client(file).call_for(get_own_process(), &Client::truncate_file, file->handle, size);
   });
 }
 
 int seamfs_extend(seamfs_file* file, uint64_t size) {
   return run_c_call({file}, [&]() -> Status {
-    SEAMFS_RETURN_IF_ERROR(check_writable(file));
+    SEAMFS_RETURN_IF_ERROR(prepare_change(file));
     return get_client(file).call(&Client::extend_file, file->handle, size);
   });
 }
 
 int seamfs_fallocate(seamfs_file* file, uint64_t offset, uint64_t length) {
   return run_c_call({file}, [&]() -> Status {
-    SEAMFS_RETURN_IF_ERROR(check_writable(file));
+    SEAMFS_RETURN_IF_ERROR(prepare_change(file));
     return allocate_range(get_client(file), get_own_process(), file->handle, offset, length,
                           /*keeps_size=*/false);
   });

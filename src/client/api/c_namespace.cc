@@ -193,9 +193,7 @@ int seamfs_chown(seamfs_client* client, const char* path, uid_t uid, gid_t gid) 
     // Any further field would undo another node's change since the lookup.
     if (uid != static_cast<uid_t>(-1)) changes.set_uid(uid);
     if (gid != static_cast<gid_t>(-1)) changes.set_gid(gid);
-    if (S_ISREG(inode.mode()) && (inode.mode() & (S_ISUID | S_ISGID)) != 0) {
-      changes.set_mode(inode.mode() & ALLPERMS & ~(S_ISUID | S_ISGID));
-    }
+    changes.set_set_id_removal(AttributeChanges::REMOVE_BITS);
     const bool is_own_user = !changes.has_uid() || uid == inode.uid();
     const bool is_own_group = !changes.has_gid() || gid == inode.gid() || is_group_member(gid);
     if (!is_root_user() && !(is_own_user && is_own_group)) {

@@ -1,41 +1,16 @@
 #include "client/api/open_path.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "client/api/path_resolver.h"
 #include "client/api/permissions.h"
 #include "client/api/posix_types.h"
-#include "shared/common/callbacks.h"
 #include "shared/common/escape.h"
 
 namespace seamfs {
 namespace {
-
-constexpr uint32_t kInvalidUid = UINT32_MAX;  // Owns no file.
-constexpr int kMaxSetIdRemovalAttemptCount = 32;
-
-bool has_set_id_bits(const wire::Inode& inode) { return (inode.mode() & (S_ISUID | S_ISGID)) != 0; }
-
-void attempt_set_id_removal(Client& client, InodeId inode, int remaining_attempt_count,
-                            Callback<void> callback) {
-  const auto change_mode = [=, &client](const wire::Inode& file, Callback<void> done) {
-    if (!has_set_id_bits(file) || file.is_sealed()) return done({});
-    wire::NamespaceRequest::SetAttributes changes;
-    changes.set_mode(file.mode() & ALLPERMS & ~(S_ISUID | S_ISGID));
-    // The manager lets a non-owner change no other bit, so an outdated mode fails with EPERM.
-    auto handle_status = [=, &client, done = std::move(done)](const Status& status) mutable {
-      if (status || status.error().code != EPERM || remaining_attempt_count == 1) {
-        return done(status);
-      }
-      attempt_set_id_removal(client, inode, remaining_attempt_count - 1, std::move(done));
-    };
-    const CallingProcess own_process = client.exchange_calling_process({.uid = kInvalidUid});
-    client.set_attributes(inode, changes, std::move(handle_status));
-    client.exchange_calling_process(own_process);
-  };
-  client.refresh_inode(inode, on_success<wire::Inode>(std::move(callback), change_mode));
-}
 
 Result<CreateResult> create_file(BlockingClient& client, const ResolvedPath& path, mode_t mode) {
   if (path.has_trailing_slash)
@@ -79,7 +54,7 @@ Result<HandleId> open_path(BlockingClient& client, std::string_view path, int fl
     return make_error(EISDIR, "{} is a directory", quote_bytes(path));
   SEAMFS_RETURN_IF_ERROR(check_access(file->inode, get_required_access(flags)));
   SEAMFS_RETURN_IF_ERROR(check_seal(file->inode, flags));
-  if (!is_root_user()) SEAMFS_RETURN_IF_ERROR(clear_set_id_bits(client, file->inode.id(), flags));
+  if (!is_root_user()) SEAMFS_RETURN_IF_ERROR(clear_set_id_bits(client, file->inode, flags));
   return open_inode(client, file->inode.id(), flags);
 }
 
@@ -98,20 +73,13 @@ Status check_seal(const wire::Inode& inode, int flags) {
   return make_error(EPERM, "inode={} is sealed, and cannot be opened for writing", inode.id());
 }
 
-void start_set_id_removal(Client& client, InodeId inode, Callback<void> callback) {
-  attempt_set_id_removal(client, inode, kMaxSetIdRemovalAttemptCount, std::move(callback));
-}
-
-Status clear_set_id_bits(BlockingClient& client, InodeId inode, int flags) {
-  if ((get_required_access(flags) & W_OK) == 0) return {};
-  const auto file = client.call(&Client::get_inode, inode);
-  SEAMFS_RETURN_IF_ERROR(file);
-  if (!has_set_id_bits(*file)) return {};
-  Completion<void> completion;
-  client.run_exclusive([&](Client& locked_client) {
-    start_set_id_removal(locked_client, inode, completion.make_callback());
-  });
-  return completion.wait();
+Status clear_set_id_bits(BlockingClient& client, const wire::Inode& inode, int flags) {
+  if ((get_required_access(flags) & W_OK) == 0 || (inode.mode() & (S_ISUID | S_ISGID)) == 0) {
+    return {};
+  }
+  wire::NamespaceRequest::SetAttributes changes;
+  changes.set_set_id_removal(wire::NamespaceRequest::SetAttributes::REMOVE_BITS);
+  return client.call(&Client::set_attributes, inode.id(), changes);
 }
 
 }  // namespace seamfs

@@ -16,12 +16,8 @@ Result<HandleId> open_path(BlockingClient& client, std::string_view path, int fl
 // Opens an existing inode, and empties it if `flags` has O_TRUNC.
 Result<HandleId> open_inode(BlockingClient& client, InodeId inode, int flags);
 
-// Clears the set-ID bits of `inode`, and keeps the other bits of a concurrent chmod. Fails with
-// EPERM if one overtakes every attempt. Requires the runtime lock.
-void start_set_id_removal(Client& client, InodeId inode, Callback<void> callback);
-// Clears the set-user-ID and set-group-ID bits, for an open with `flags` by a user other than
-// root. POSIX does that at the first write, where it would cost a check per write.
-Status clear_set_id_bits(BlockingClient& client, InodeId inode, int flags);
+// Clears the set-user-ID and set-group-ID bits, for an open with `flags` by a user other than root.
+Status clear_set_id_bits(BlockingClient& client, const wire::Inode& inode, int flags);
 // Fails with EPERM if `flags` would change a sealed file. The servers would refuse its writes.
 Status check_seal(const wire::Inode& inode, int flags);
 

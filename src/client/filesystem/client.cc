@@ -7,8 +7,11 @@
 
 #include "client/filesystem/directory_prefetcher.h"
 #include "client/filesystem/inode_cache.h"
-#include "client/filesystem/leased_inodes.h"
+#include "client/filesystem/inode_reader.h"
+#include "client/filesystem/lock_confirmer.h"
+#include "client/filesystem/prefetched_files.h"
 #include "client/filesystem/session_manager.h"
+#include "client/filesystem/set_id_remover.h"
 #include "shared/common/callbacks.h"
 #include "shared/common/test_hooks.h"
 
@@ -21,9 +24,12 @@ Client::Client(Runtime& runtime, Network& network, ClientOptions options)
       node_name_(options.node_name.substr(0, kMaxNodeNameBytes)),
       calling_process_{options.process_id, options.uid},
       sessions_(std::make_unique<SessionManager>(runtime, network, std::move(options))),
-      inodes_(std::make_unique<InodeCache>(runtime)),
-      leases_(std::make_unique<LeasedInodes>(runtime, *this)),
-      prefetcher_(std::make_unique<DirectoryPrefetcher>(runtime, *leases_)),
+      inodes_(sessions_->get_inodes()),
+      inode_reader_(std::make_unique<InodeReader>(runtime, *this, inodes_)),
+      locks_(std::make_unique<LockConfirmer>(*sessions_, inodes_, *inode_reader_)),
+      set_id_remover_(std::make_unique<SetIdRemover>(runtime, *this, inodes_, *inode_reader_)),
+      prefetched_files_(std::make_unique<PrefetchedFiles>(runtime, *this, inodes_)),
+      prefetcher_(std::make_unique<DirectoryPrefetcher>(runtime, *prefetched_files_)),
       disconnect_timer_(runtime) {}
 
 Client::~Client() = default;
@@ -103,7 +109,7 @@ void Client::open_handle(InodeId inode, bool is_writable, Callback<HandleId> cal
                                               Session& session) -> Result<HandleId> {
     if (is_disconnecting_) return make_error(ENOTCONN, "the client is disconnecting");
     const FileLayout layout = get_file_layout(file);
-    inodes_->pin(file);
+    inodes_.pin(file);
     ++open_files_[layout.inode].handle_count;
     handles_[next_handle_] = {layout.inode, session.get_id(),
                               session.get_data_client().open(layout), is_writable,
@@ -112,15 +118,14 @@ void Client::open_handle(InodeId inode, bool is_writable, Callback<HandleId> cal
   };
   const auto finish_open = [this, is_writable, add_handle](
                                const wire::Inode& file, Session* session, Callback<HandleId> done) {
-    const Duration delay = sessions_->get_declared_files().get_write_delay(file.id());
-    if (is_writable && delay > Duration::zero() && SEAMFS_RULE("M11.write_delay")) {
-      runtime_.schedule(delay, [this, inode = file.id(), done = std::move(done)]() mutable {
-        open(inode, std::move(done));
-      });
-      return;
+    const InodeId id = file.id();
+    if (is_writable && SEAMFS_RULE("M11.own_open")) inodes_.release_data_lease(id);
+    const Result<HandleId> handle = add_handle(file, *session);
+    if (!handle || !is_writable || !sessions_->get_declared_files().has_data_leases(id) ||
+        !SEAMFS_RULE("M11.data")) {
+      return done(handle);
     }
-    if (is_writable && SEAMFS_RULE("M11.own_open")) leases_->drop_inode(file.id());
-    done(add_handle(file, *session));
+    revoke_data_leases(*handle, std::move(done));
   };
   auto open_inode = [this, finish_open](const wire::Inode& file, Callback<HandleId> done) {
     if (const Status status = check_data_access(); !status)
@@ -133,6 +138,30 @@ void Client::open_handle(InodeId inode, bool is_writable, Callback<HandleId> cal
         file.id(), on_success<Session*>(std::move(done), std::bind_front(finish_open, file)));
   };
   get_inode(inode, on_success<wire::Inode>(std::move(callback), std::move(open_inode)));
+}
+
+// The handle keeps the file declared meanwhile, which prevents new leases of level DATA.
+void Client::revoke_data_leases(HandleId handle, Callback<HandleId> callback) {
+  const Handle file = handles_.at(handle);
+  wire::NamespaceRequest request;
+  request.set_inode(file.inode);
+  request.mutable_revoke_data_leases();
+  auto handle_reply = [this, handle, file, callback = std::move(callback)](
+                          const Result<wire::NamespaceReply>& reply) mutable {
+    if (reply && find_handle(handle)) {
+      sessions_->get_declared_files().record_data_lease_revoke(file.inode);
+      return callback(handle);
+    }
+    close(handle, [](const Status&) {});
+    if (!reply && file.session == get_session_id()) return callback(std::unexpected(reply.error()));
+    open(file.inode, std::move(callback));
+  };
+  send_namespace_request(std::move(request), std::move(handle_reply), file.session);
+}
+
+InodeId Client::get_handle_inode(HandleId handle) const {
+  const auto entry = handles_.find(handle);
+  return entry != handles_.end() ? entry->second.inode : 0;
 }
 
 void Client::close(HandleId handle, Callback<void> callback) {
@@ -158,7 +187,7 @@ void Client::release_file(InodeId inode) {
   const auto file = open_files_.find(inode);
   if (--file->second.handle_count > 0) return;
   open_files_.erase(file);
-  inodes_->unpin(inode);
+  inodes_.unpin(inode);
   sessions_->release_file(inode);
   if (is_disconnecting_ && open_files_.empty()) runtime_.defer([this] { finish_disconnect(); });
 }
@@ -381,10 +410,10 @@ void Client::hint_writes(HandleId handle, const StridedRange& pattern) {
 
 void Client::read(HandleId handle, ByteRange range, Callback<ReadResult> callback) {
   const Result<Handle> found = find_handle(handle);
-  if (!found || !leases_->has_entry(found->inode)) {
+  if (!found || !prefetched_files_->has_entry(found->inode)) {
     return run_on_handle(handle, std::move(callback), &DataClient::read, range);
   }
-  leases_->find_bytes(
+  prefetched_files_->find_bytes(
       found->inode, range,
       [this, handle, range, callback = std::move(callback)](const ReadResult* leased) mutable {
         if (leased != nullptr) return make_deferred(runtime_, std::move(callback))(*leased);
@@ -415,19 +444,17 @@ OperationId Client::lock(HandleId handle, wire::LockRequest request,
     callback(std::unexpected(found.error()));
     return 0;
   }
-  // The previous holder may have deleted or changed any file before its unlock.
-  if (request.lock().kind() != wire::FileLock::APPEND &&
-      request.lock().mode() != wire::FileLock::UNLOCKED) {
-    callback = [this, callback = std::move(callback)](auto result) mutable {
-      if (result) inodes_->record_lock();
-      callback(std::move(result));
-    };
-  }
-  return get_data_client().lock(found->data_handle, std::move(request), std::move(callback));
+  auto send_request = [this, handle, request](LockConfirmer::LockCallback done) -> OperationId {
+    const Result<Handle> file = find_handle(handle);
+    if (file) return get_data_client().lock(file->data_handle, request, std::move(done));
+    done(std::unexpected(file.error()));
+    return 0;
+  };
+  return locks_->request_lock(found->inode, request, std::move(send_request), std::move(callback));
 }
 
 void Client::cancel_lock(HandleId handle, OperationId operation) {
-  if (find_handle(handle)) get_data_client().cancel_lock(operation);
+  if (find_handle(handle)) locks_->cancel_lock(operation);
 }
 
 void Client::get_file_attributes(HandleId handle, Callback<FileAttributes> callback) {

@@ -4,7 +4,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -17,8 +16,11 @@ namespace seamfs {
 
 class DirectoryPrefetcher;
 class InodeCache;
-class LeasedInodes;
+class InodeReader;
+class LockConfirmer;
+class PrefetchedFiles;
 class SessionManager;
+class SetIdRemover;
 
 inline constexpr std::chrono::seconds kDisconnectTimeout{30};
 
@@ -37,6 +39,12 @@ struct FileAttributes {
 struct CreateResult {
   wire::Inode inode;
   bool is_created = false;
+};
+
+struct InodeName {
+  InodeId directory = 0;
+  std::string name;
+  bool is_leased = false;  // Otherwise it may change without a call of the directory handler.
 };
 
 struct DirectoryPage {
@@ -87,14 +95,20 @@ class Client {
 
   // Each call that changes the namespace, an attribute or a size first waits until this client's
   // earlier writes to all files are saved or lost. So does an unlock.
+  //
+  // lookup() and get_inode() may return outdated times, and an outdated link count of a directory.
   void lookup(InodeId parent, std::string name, Callback<wire::Inode> callback);
   // As lookup(). It saves the round trip of the open that follows.
   void look_up_for_open(InodeId parent, std::string name, Callback<wire::Inode> callback);
-  // May miss another node's changes of the last second, unless lookup() has returned them.
+  // While no manager is in contact, it returns the last known inode of an open file or the root.
   void get_inode(InodeId inode, Callback<wire::Inode> callback);
   // As get_inode(), but always asks the manager.
   void refresh_inode(InodeId inode, Callback<wire::Inode> callback);
-  // get_inode(), with the current size and write time from the storage servers (P4).
+  // Fails with ENOENT if the inode has no name, or its record does not have it yet.
+  void get_inode_name(InodeId inode, Callback<InodeName> callback);
+  // `handler` gets each directory whose name is no longer leased. It must not call the Client.
+  void set_directory_handler(std::function<void(InodeId)> handler);
+  // get_inode(), with current times, and the size from the storage servers (P4).
   void get_attributes(InodeId inode, Callback<FileAttributes> callback);
   void create(InodeId parent, std::string name, wire::NamespaceRequest::Create request,
               Callback<CreateResult> callback);
@@ -110,6 +124,11 @@ class Client {
   // A new modification time supersedes the earlier writes of all nodes, which are saved for it.
   void set_attributes(InodeId inode, wire::NamespaceRequest::SetAttributes changes,
                       Callback<void> callback);
+  // For a change of an open file's content. Sends no request if a lease shows that it has no set-ID
+  // bits. Without managers it succeeds after 5 s, and the removal stays queued.
+  void remove_set_id_bits(InodeId inode, Callback<void> callback);
+  // False if that call would do nothing for any file. Needs no runtime lock.
+  [[nodiscard]] bool may_have_set_id_files() const;
   void truncate(InodeId inode, uint64_t size, Callback<void> callback);
   // Sends any call as it is.
   void execute_call(wire::NamespaceRequest request, Callback<wire::NamespaceReply> callback) {
@@ -159,6 +178,7 @@ class Client {
                        Callback<ReadResult> callback);
   void list_extents(HandleId handle, ByteRange range, bool is_coherent,
                     Callback<ExtentListing> callback);
+  // A grant waits until the client knows whether the open files were deleted or changed before it.
   OperationId lock(HandleId handle, wire::LockRequest request,
                    Callback<std::optional<wire::FileLock>> callback);
   void cancel_lock(HandleId handle, OperationId operation);
@@ -169,6 +189,8 @@ class Client {
   // As extend_file(). Like a truncate, it also declares that no lost byte lies above `size` (R8).
   void confirm_file_size(HandleId handle, uint64_t size, Callback<void> callback);
 
+  // Returns 0 if the handle is not open.
+  [[nodiscard]] InodeId get_handle_inode(HandleId handle) const;
   [[nodiscard]] bool is_open(InodeId inode) const { return open_files_.contains(inode); }
   // As DataClient::is_file_in_use().
   [[nodiscard]] bool is_file_in_use(InodeId inode) const;
@@ -204,6 +226,8 @@ class Client {
   // Storage servers refuse the admin certificate, so a request to them would wait forever.
   [[nodiscard]] Status check_data_access() const;
   void open_handle(InodeId inode, bool is_writable, Callback<HandleId> callback);
+  // Passes the new writable `handle` to `callback` once no other session caches the file (M11).
+  void revoke_data_leases(HandleId handle, Callback<HandleId> callback);
   void release_file(InodeId inode);
   // Passes the file's loss to `handle`, and the first time also to the writable handles of its
   // process.
@@ -234,8 +258,8 @@ class Client {
   void resize_file(HandleId handle, uint64_t size, ResizeMode mode, Callback<void> callback);
   void send_truncate(wire::NamespaceRequest request, Callback<void> callback,
                      SessionId required_session = 0);
-  // `timeout_after_lock` extends the wait for an open file whose cached inode precedes a lock.
-  void query_inode(InodeId inode, Duration timeout_after_lock, Callback<wire::Inode> callback);
+  void look_up_entry(InodeId parent, std::string name, bool declares_file,
+                     Callback<wire::Inode> callback);
   void query_attributes(InodeId inode, Callback<FileAttributes> callback);
   // Sends both requests at once.
   void query_inode_and_size(const FileLayout& layout, Callback<FileAttributes> callback);
@@ -249,14 +273,15 @@ class Client {
   const std::string node_name_;
   CallingProcess calling_process_;
   std::unique_ptr<SessionManager> sessions_;
-  std::unique_ptr<InodeCache> inodes_;
-  std::unique_ptr<LeasedInodes> leases_;
+  InodeCache& inodes_;
+  std::unique_ptr<InodeReader> inode_reader_;
+  std::unique_ptr<LockConfirmer> locks_;
+  std::unique_ptr<SetIdRemover> set_id_remover_;
+  std::unique_ptr<PrefetchedFiles> prefetched_files_;
   std::unique_ptr<DirectoryPrefetcher> prefetcher_;
   std::map<HandleId, Handle> handles_;
   std::map<HandleId, RangeSet> rewritten_ranges_;  // The lost bytes that a handle has written.
   std::map<InodeId, OpenFile> open_files_;
-  std::set<InodeId> overdue_refreshes_;  // Open files whose inode the manager has not sent in time.
-  TimePoint overdue_start_time_;         // When the first was sent, or a later reply arrived.
   HandleId next_handle_ = 1;
   bool is_admin_ = false;  // Known once the manager has returned an inode.
 

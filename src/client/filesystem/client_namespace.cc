@@ -4,8 +4,10 @@
 #include "client/filesystem/client.h"
 #include "client/filesystem/directory_prefetcher.h"
 #include "client/filesystem/inode_cache.h"
-#include "client/filesystem/leased_inodes.h"
+#include "client/filesystem/inode_reader.h"
+#include "client/filesystem/prefetched_files.h"
 #include "client/filesystem/session_manager.h"
+#include "client/filesystem/set_id_remover.h"
 #include "shared/common/callbacks.h"
 #include "shared/protocol/conversions.h"
 
@@ -16,10 +18,6 @@ using Request = wire::NamespaceRequest;
 using Reply = wire::NamespaceReply;
 
 constexpr uint32_t kDirectoryPageEntries = 1000;
-// How long stat of an open file waits for a manager before it uses the last known inode.
-constexpr Duration kOpenFileRefreshTimeout = std::chrono::milliseconds(250);
-// The same after a lock. It outlasts a short stall, and applies once to each absence.
-constexpr Duration kRefreshTimeoutAfterLock = std::chrono::seconds(2);
 
 Request make_request(InodeId inode, std::string name = {}) {
   Request request;
@@ -50,10 +48,12 @@ Status validate_request(const Request& request) {
   return {};
 }
 
-Callback<Reply> extract_inode(Callback<wire::Inode> callback) {
-  return on_success<Reply>(std::move(callback), [](Reply reply, Callback<wire::Inode> done) {
-    done(std::move(*reply.mutable_inode()));
-  });
+Request make_create_call(InodeId parent, std::string name, Request::Create create) {
+  Request request = make_request(parent, std::move(name));
+  *request.mutable_create() = std::move(create);
+  request.set_lease_level(wire::InodeLease::ATTRIBUTES);
+  request.set_directory_lease_level(wire::InodeLease::NAME);
+  return request;
 }
 
 Callback<Reply> extract_create_result(Callback<CreateResult> callback) {
@@ -111,28 +111,15 @@ void Client::call_namespace(Request request, Callback<Reply> callback, SessionId
 void Client::send_namespace_request(Request request, Callback<Reply> callback,
                                     SessionId required_session) {
   const bool is_change = !is_read_only(request);
-  if (is_change) {
-    leases_->start_change(request);
-    prefetcher_->observe_change();
-  }
-  auto handle_response = [this, is_change, start_time = runtime_.get_time(),
-                          lock_count = inodes_->get_lock_count(),
-                          generation = sessions_->get_declared_files().get_generation(),
+  if (is_change) prefetcher_->observe_change();
+  auto handle_response = [this, generation = sessions_->get_declared_files().get_generation(),
                           callback = std::move(callback)](auto response) mutable {
-    if (is_change) {
-      inodes_->invalidate_all();
-      leases_->finish_change();
-    }
     if (!response) return callback(std::unexpected(std::move(response.error())));
     Reply& reply = *response->mutable_namespace_reply();
     is_admin_ |= reply.is_admin();
-    if (reply.has_directory()) {
-      inodes_->insert_unless_outdated(reply.directory(), start_time, lock_count);
-    }
-    if (reply.has_inode()) inodes_->insert(reply.inode(), lock_count);
-    if (reply.has_write_delay_ms()) {
+    if (reply.is_declared()) {
       sessions_->get_declared_files().record_declaration(reply.inode().id(), generation,
-                                                         reply.write_delay_ms());
+                                                         reply.has_data_leases());
     }
     callback(std::move(reply));
   };
@@ -151,62 +138,53 @@ void Client::change_namespace(Request request, Callback<void> callback,
 }
 
 void Client::lookup(InodeId parent, std::string name, Callback<wire::Inode> callback) {
-  prefetcher_->observe_lookup(parent, name);
-  leases_->look_up(parent, std::move(name), /*declares_file=*/false, std::move(callback));
+  look_up_entry(parent, std::move(name), /*declares_file=*/false, std::move(callback));
 }
 
 void Client::look_up_for_open(InodeId parent, std::string name, Callback<wire::Inode> callback) {
+  look_up_entry(parent, std::move(name), /*declares_file=*/true, std::move(callback));
+}
+
+void Client::look_up_entry(InodeId parent, std::string name, bool declares_file,
+                           Callback<wire::Inode> callback) {
   prefetcher_->observe_lookup(parent, name);
-  leases_->look_up(parent, std::move(name), /*declares_file=*/true, std::move(callback));
+  const InodeCache::Name key{parent, std::move(name)};
+  prefetched_files_->wait_for_lookup(
+      key, [this, key, declares_file, callback = std::move(callback)]() mutable {
+        inode_reader_->look_up(key, declares_file, std::move(callback));
+      });
 }
 
-// A mount calls this for its own lookups, which time out after 2 s.
 void Client::get_inode(InodeId inode, Callback<wire::Inode> callback) {
-  query_inode(inode, /*timeout_after_lock=*/Duration::zero(), std::move(callback));
-}
-
-void Client::query_inode(InodeId inode, Duration timeout_after_lock,
-                         Callback<wire::Inode> callback) {
-  if (const wire::Inode* fresh = inodes_->find_fresh(inode)) {
-    return make_deferred(runtime_, std::move(callback))(*fresh);
-  }
-  const wire::Inode* stale = inodes_->find_any(inode);
-  // A mount needs the root directory to lower the size of an open file.
-  if (stale == nullptr || (inode != kRootInode && !open_files_.contains(inode))) {
-    return refresh_inode(inode, std::move(callback));
-  }
-  Duration timeout =
-      overdue_refreshes_.contains(inode) ? Duration::zero() : kOpenFileRefreshTimeout;
-  if (inode != kRootInode && inodes_->precedes_lock(inode)) {
-    const Duration elapsed =
-        overdue_refreshes_.empty() ? Duration::zero() : runtime_.get_time() - overdue_start_time_;
-    timeout = std::max(timeout, timeout_after_lock - elapsed);
-  }
-  if (timeout == Duration::zero()) return make_deferred(runtime_, std::move(callback))(*stale);
-  // Absent managers must not stall open files. The first of the two results is used.
-  auto shared_callback = std::make_shared<Callback<wire::Inode>>(std::move(callback));
-  const TimerId timer = runtime_.schedule(timeout, [this, shared_callback, timeout, old = *stale] {
-    if (overdue_refreshes_.empty()) overdue_start_time_ = runtime_.get_time() - timeout;
-    overdue_refreshes_.insert(old.id());
-    SEAMFS_COVER("filesystem.stale_inode_used");
-    std::exchange(*shared_callback, nullptr)(old);
-  });
-  refresh_inode(inode, [this, inode, shared_callback, timer](Result<wire::Inode> result) {
-    overdue_refreshes_.erase(inode);
-    if (result) overdue_start_time_ = runtime_.get_time();  // A slow manager is not absent.
-    runtime_.cancel(timer);
-    if (*shared_callback) (*shared_callback)(std::move(result));
-  });
+  inode_reader_->read_inode(inode, wire::InodeLease::NAME, std::move(callback));
 }
 
 void Client::refresh_inode(InodeId inode, Callback<wire::Inode> callback) {
-  Request request = make_request(inode);
-  request.mutable_get_inode();
-  call_namespace(std::move(request), extract_inode(std::move(callback)));
+  inode_reader_->fetch_inode(inode, wire::InodeLease::NAME, std::move(callback));
 }
 
+void Client::get_inode_name(InodeId inode, Callback<InodeName> callback) {
+  auto find_name = [this, inode](const wire::Inode& /*attributes*/, Callback<InodeName> done) {
+    const bool is_leased = inodes_.find_leased(inode, wire::InodeLease::NAME) != nullptr;
+    const InodeCache::Name* name = inodes_.find_last_name(inode);
+    if (name == nullptr) return done(make_error(ENOENT, "inode={} has no known name", inode));
+    done(InodeName{name->first, name->second, is_leased});
+  };
+  get_inode(inode, on_success<wire::Inode>(std::move(callback), find_name));
+}
+
+void Client::set_directory_handler(std::function<void(InodeId)> handler) {
+  inodes_.set_directory_handler(std::move(handler));
+}
+
+void Client::remove_set_id_bits(InodeId inode, Callback<void> callback) {
+  set_id_remover_->remove_bits(inode, std::move(callback));
+}
+
+bool Client::may_have_set_id_files() const { return inodes_.has_set_id_candidates(); }
+
 void Client::get_attributes(InodeId inode, Callback<FileAttributes> callback) {
-  leases_->find_attributes(
+  prefetched_files_->find_attributes(
       inode, [this, inode, callback = std::move(callback)](const FileAttributes* leased) mutable {
         if (leased == nullptr) return query_attributes(inode, std::move(callback));
         make_deferred(runtime_, std::move(callback))(*leased);
@@ -214,10 +192,9 @@ void Client::get_attributes(InodeId inode, Callback<FileAttributes> callback) {
 }
 
 void Client::query_attributes(InodeId inode, Callback<FileAttributes> callback) {
-  if (is_open(inode) && inodes_->find_fresh(inode) == nullptr) {
-    if (const wire::Inode* stale = inodes_->find_any(inode)) {
-      return query_inode_and_size(get_file_layout(*stale), std::move(callback));
-    }
+  if (is_open(inode) && inodes_.find_leased(inode, wire::InodeLease::ATTRIBUTES) == nullptr) {
+    return query_inode_and_size(get_file_layout(*inodes_.find_last_known(inode)),
+                                std::move(callback));
   }
   auto add_size = [this](wire::Inode file, Callback<FileAttributes> done) {
     if (!S_ISREG(file.mode())) {
@@ -230,7 +207,8 @@ void Client::query_attributes(InodeId inode, Callback<FileAttributes> callback) 
                merged(merge_attributes(std::move(file), size));
              }));
   };
-  get_inode(inode, on_success<wire::Inode>(std::move(callback), std::move(add_size)));
+  inode_reader_->read_inode(inode, wire::InodeLease::ATTRIBUTES,
+                            on_success<wire::Inode>(std::move(callback), std::move(add_size)));
 }
 
 void Client::query_inode_and_size(const FileLayout& layout, Callback<FileAttributes> callback) {
@@ -247,10 +225,11 @@ void Client::query_inode_and_size(const FileLayout& layout, Callback<FileAttribu
     }
   };
   const auto query = std::make_shared<Query>(Query{std::move(callback)});
-  query_inode(layout.inode, kRefreshTimeoutAfterLock, [query](Result<wire::Inode> inode) {
-    query->inode.emplace(std::move(inode));
-    query->finish_if_complete();
-  });
+  inode_reader_->read_inode(layout.inode, wire::InodeLease::ATTRIBUTES,
+                            [query](Result<wire::Inode> inode) {
+                              query->inode.emplace(std::move(inode));
+                              query->finish_if_complete();
+                            });
   get_size(layout, [query](Result<FileSize> size) {
     query->size.emplace(std::move(size));
     query->finish_if_complete();
@@ -259,15 +238,13 @@ void Client::query_inode_and_size(const FileLayout& layout, Callback<FileAttribu
 
 void Client::create(InodeId parent, std::string name, Request::Create request,
                     Callback<CreateResult> callback) {
-  Request envelope = make_request(parent, std::move(name));
-  *envelope.mutable_create() = std::move(request);
+  Request envelope = make_create_call(parent, std::move(name), std::move(request));
   call_namespace(std::move(envelope), extract_create_result(std::move(callback)));
 }
 
 void Client::create_for_open(InodeId parent, std::string name, Request::Create request,
                              Callback<CreateResult> callback) {
-  Request envelope = make_request(parent, std::move(name));
-  *envelope.mutable_create() = std::move(request);
+  Request envelope = make_create_call(parent, std::move(name), std::move(request));
   envelope.set_declares_file(true);
   call_namespace(std::move(envelope), extract_create_result(std::move(callback)));
 }
@@ -301,6 +278,7 @@ void Client::set_attributes(InodeId inode, Request::SetAttributes changes,
                             Callback<void> callback) {
   Request request = make_request(inode);
   *request.mutable_set_attributes() = std::move(changes);
+  request.set_lease_level(wire::InodeLease::ATTRIBUTES);
   if (!request.set_attributes().has_modification_time_ns()) {
     return change_namespace(std::move(request), std::move(callback));
   }

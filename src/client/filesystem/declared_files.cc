@@ -1,6 +1,5 @@
 #include "client/filesystem/declared_files.h"
 
-#include <algorithm>
 #include <utility>
 
 #include "shared/common/callbacks.h"
@@ -25,26 +24,30 @@ void DeclaredFiles::declare_file(InodeId inode, Callback<Session*> callback) {
   }
 }
 
-void DeclaredFiles::record_declaration(InodeId inode, uint64_t generation,
-                                       uint32_t write_delay_ms) {
+void DeclaredFiles::record_declaration(InodeId inode, uint64_t generation, bool has_data_leases) {
   if (files_.contains(inode)) return;
   if ((generation != 0 && generation == get_generation()) || !SEAMFS_RULE("L7.generation")) {
-    return confirm_file(inode, write_delay_ms);
+    return confirm_file(inode, has_data_leases);
   }
   // The manager may have the declaration, which must then be withdrawn.
   declare_file(inode, [](const Result<Session*>&) {});
 }
 
-Duration DeclaredFiles::get_write_delay(InodeId inode) const {
+bool DeclaredFiles::has_data_leases(InodeId inode) const {
   const auto file = files_.find(inode);
-  return file != files_.end() ? file->second.writable_time - runtime_.get_time() : Duration{};
+  return file != files_.end() && file->second.has_data_leases;
 }
 
-void DeclaredFiles::confirm_file(InodeId inode, uint32_t write_delay_ms) {
+void DeclaredFiles::record_data_lease_revoke(InodeId inode) {
+  if (const auto file = files_.find(inode); file != files_.end()) {
+    file->second.has_data_leases = false;
+  }
+}
+
+void DeclaredFiles::confirm_file(InodeId inode, bool has_data_leases) {
   File& file = files_[inode];
   file.is_confirmed = file.may_have_leases = true;
-  file.writable_time =
-      std::max(file.writable_time, runtime_.get_time() + std::chrono::milliseconds(write_delay_ms));
+  file.has_data_leases |= has_data_leases;
   resume_waiters(inode);
 }
 
@@ -120,7 +123,7 @@ void DeclaredFiles::handle_response(const wire::ManagerResponse& response) {
       fail_waiters(file, decode_error(response.error()));
       if (!file.may_have_leases) files_.erase(inode);
     } else {
-      confirm_file(inode, response.write_delay_ms());
+      confirm_file(inode, response.has_data_leases());
     }
   }
 }

@@ -26,9 +26,11 @@ class DeclaredFiles {
   // Changes whenever the manager may lose a declaration. 0 while it does not have the set.
   [[nodiscard]] uint64_t get_generation() const { return is_set_sent_ ? generation_ : 0; }
   // A namespace call that started at `generation` has declared the file.
-  void record_declaration(InodeId inode, uint64_t generation, uint32_t write_delay_ms);
-  // Returns how long another session may still have an inode lease on a declared file (M11).
-  [[nodiscard]] Duration get_write_delay(InodeId inode) const;
+  void record_declaration(InodeId inode, uint64_t generation, bool has_data_leases);
+  // True if another session may have an inode lease of level DATA on a declared file (M11).
+  [[nodiscard]] bool has_data_leases(InodeId inode) const;
+  // No session gets another such lease while the file stays declared.
+  void record_data_lease_revoke(InodeId inode);
 
   // The current connection has carried a grant of `session`, and thus the map.
   void handle_grant(Session& session);
@@ -47,13 +49,13 @@ class DeclaredFiles {
     bool is_confirmed = false;  // The manager counts it as open.
     bool may_have_leases = false;
     bool has_handle = false;
-    TimePoint writable_time;
+    bool has_data_leases = false;
     std::vector<Callback<Session*>> waiters;
   };
 
   void send_open(InodeId inode);
   void send_request(wire::DeclareFiles declaration);
-  void confirm_file(InodeId inode, uint32_t write_delay_ms);
+  void confirm_file(InodeId inode, bool has_data_leases);
   void resume_waiters(InodeId inode);
   void fail_waiters(File& file, const Error& error);
 

@@ -4,8 +4,6 @@
 #include <cmath>
 #include <utility>
 
-#include "shared/protocol/lookup.h"
-
 namespace seamfs {
 namespace {
 
@@ -13,10 +11,10 @@ constexpr size_t kMaxListingCount = 8;
 constexpr size_t kMaxEntryCount = 32'768;  // Of one listing.
 constexpr size_t kMinWindowCount = 3;
 constexpr size_t kMaxWindowCount = 64;
-constexpr Duration kMaxVisitInterval = 5 * kInodeLeaseDuration;
-// At a steady rate, a window lasts for half of a lease.
+constexpr Duration kMaxVisitInterval = std::chrono::milliseconds(500);
+// At a steady rate, a window has the visits of the next 50 ms.
 constexpr double kWindowFactor = 2;
-constexpr Duration kDecayTime = kInodeLeaseDuration / 4;
+constexpr Duration kDecayTime = std::chrono::milliseconds(25);
 // A program may skip entries, as with a file name pattern.
 constexpr size_t kMaxSkippedCount = 3;
 
@@ -44,6 +42,7 @@ void DirectoryPrefetcher::observe_lookup(InodeId directory, const std::string& n
   if (entry == entries.end() || entry->name() != name) return;
   const size_t index = entry - entries.begin();
   const size_t expected_index = std::exchange(listing->next_index, index + 1);
+  if (index + 1 < expected_index) listing->prefetched_end_index = 0;
   if (index < expected_index || index > expected_index + kMaxSkippedCount) return;
   listings_.splice(listings_.begin(), listings_, listing);
 
@@ -54,18 +53,20 @@ void DirectoryPrefetcher::observe_lookup(InodeId directory, const std::string& n
   if (earlier_count == 0 || elapsed > kMaxVisitInterval) return;
   const size_t window_count = std::clamp<size_t>(std::lround(earlier_count * kWindowFactor),
                                                  kMinWindowCount, kMaxWindowCount);
-  const auto scope =
-      listing->are_files_opened ? LeasedInodes::Scope::kContents : LeasedInodes::Scope::kAttributes;
-  // Without its own lease, a visit may take longer than the leases of the next entries.
-  for (size_t next = index; next <= index + window_count && next < entries.size(); ++next) {
-    leases_.prefetch_entry(directory, entries[next].name(), scope);
+  const auto scope = listing->are_files_opened ? PrefetchedFiles::Scope::kContents
+                                               : PrefetchedFiles::Scope::kAttributes;
+  size_t& next = listing->prefetched_end_index;
+  for (next = std::max(next, index); next <= index + window_count && next < entries.size();) {
+    files_.prefetch_entry({directory, entries[next++].name()}, scope);
   }
 }
 
 void DirectoryPrefetcher::observe_open(InodeId inode) {
   for (Listing& listing : listings_) {
-    listing.are_files_opened |=
-        listing.next_index > 0 && listing.entries[listing.next_index - 1].inode() == inode;
+    if (listing.next_index > 0 && listing.entries[listing.next_index - 1].inode() == inode &&
+        !std::exchange(listing.are_files_opened, true)) {
+      listing.prefetched_end_index = 0;
+    }
   }
 }
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "client/filesystem/leased_inodes.h"
+#include "client/filesystem/prefetched_files.h"
 
 namespace seamfs {
 
@@ -12,8 +12,8 @@ namespace seamfs {
 // `ls -l` and tar do, and has the next entries prefetched.
 class DirectoryPrefetcher {
  public:
-  DirectoryPrefetcher(const Runtime& runtime, LeasedInodes& leases)
-      : runtime_(runtime), leases_(leases) {}
+  DirectoryPrefetcher(const Runtime& runtime, PrefetchedFiles& files)
+      : runtime_(runtime), files_(files) {}
 
   void observe_page(InodeId directory, const DirectoryPage& page);
   void observe_lookup(InodeId directory, const std::string& name);
@@ -26,11 +26,12 @@ class DirectoryPrefetcher {
     InodeId directory = 0;
     std::vector<wire::NamespaceReply::Entry> entries;  // Ascending by name.
     size_t next_index = 0;                             // Follows the last entry that was looked up.
+    size_t prefetched_end_index = 0;
     bool are_files_opened = false;
   };
 
   const Runtime& runtime_;
-  LeasedInodes& leases_;
+  PrefetchedFiles& files_;
   std::list<Listing> listings_;    // The most recently used first.
   double recent_visit_count_ = 0;  // With exponential decay.
   TimePoint last_visit_time_;

@@ -4,6 +4,13 @@
 #include "shared/protocol/conversions.h"
 
 namespace seamfs {
+namespace {
+
+bool changes_inodes(const wire::ManagerRequest& request) {
+  return get_compatible_level(request.namespace_request()) != wire::InodeLease::DATA;
+}
+
+}  // namespace
 
 uint64_t ManagerCalls::get_lowest_pending_id() const {
   return calls_.empty() ? next_request_id_ : calls_.begin()->first;
@@ -18,7 +25,11 @@ void ManagerCalls::send_queued(SessionId session) {
   if (!link_.is_connected()) return;
   for (auto entry = calls_.lower_bound(first_queued_id_); entry != calls_.end(); ++entry) {
     Call& call = entry->second;
-    if (std::exchange(call.was_sent, true)) SEAMFS_COVER("filesystem.call_resent");
+    if (std::exchange(call.was_sent, true)) {
+      SEAMFS_COVER("filesystem.call_resent");
+    } else if (changes_inodes(call.request)) {
+      inodes_.start_change(call.request.namespace_request());
+    }
     call.request.set_request_id(entry->first);
     call.request.set_session(session);
     call.request.set_lowest_pending_request_id(get_lowest_pending_id());
@@ -57,6 +68,11 @@ void ManagerCalls::fail_all(const Error& error) {
 void ManagerCalls::complete(uint64_t request_id, Result<wire::ManagerResponse> result) {
   auto node = calls_.extract(request_id);
   if (!node) return;
+  // The cache must see replies and revokes in the order of their arrival, so this is not deferred.
+  if (const Call& call = node.mapped(); call.was_sent && changes_inodes(call.request)) {
+    inodes_.finish_change(call.request.namespace_request());
+  }
+  if (result && result->has_namespace_reply()) inodes_.handle_reply(result->namespace_reply());
   runtime_.defer([callback = std::move(node.mapped().callback),
                   result = std::move(result)]() mutable { callback(std::move(result)); });
 }

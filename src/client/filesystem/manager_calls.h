@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "client/filesystem/inode_cache.h"
 #include "shared/cluster/manager_link.h"
 
 namespace seamfs {
@@ -14,10 +15,11 @@ struct CallPolicy {
 };
 
 // A client's unanswered calls to the manager. A call keeps its request ID when it is resent, so
-// that it takes effect once.
+// that it takes effect once. Tells `inodes` of each change and each reply.
 class ManagerCalls {
  public:
-  ManagerCalls(Runtime& runtime, ManagerLink& link) : runtime_(runtime), link_(link) {}
+  ManagerCalls(Runtime& runtime, ManagerLink& link, InodeCache& inodes)
+      : runtime_(runtime), link_(link), inodes_(inodes) {}
 
   uint64_t allocate_request_id() { return next_request_id_++; }
   [[nodiscard]] uint64_t get_lowest_pending_id() const;
@@ -47,6 +49,7 @@ class ManagerCalls {
 
   Runtime& runtime_;
   ManagerLink& link_;
+  InodeCache& inodes_;
   std::map<uint64_t, Call> calls_;
   uint64_t next_request_id_ = 1;
   uint64_t first_queued_id_ = 0;

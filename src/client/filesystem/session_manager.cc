@@ -42,7 +42,8 @@ SessionManager::SessionManager(Runtime& runtime, Network& network, ClientOptions
       network_(network),
       options_(std::move(options)),
       link_(runtime, network, options_.manager_addresses, *this),
-      calls_(runtime, link_),
+      inodes_(runtime, std::bind_front(&SessionManager::send_inode_releases, this)),
+      calls_(runtime, link_, inodes_),
       files_(runtime, link_, calls_),
       renewal_interval_(kMaxRenewalInterval),
       renewal_timer_(runtime),
@@ -181,12 +182,21 @@ void SessionManager::send_keepalives() {
   keepalive_timer_.start(renewal_interval_ / kKeepalivesPerRenewal, [this] { send_keepalives(); });
 }
 
+void SessionManager::send_inode_releases(wire::InodeLeaseList releases) {
+  if (!session_) return;
+  wire::ManagerRequest request;
+  request.set_session(session_->get_id());
+  *request.mutable_inode_releases() = std::move(releases);
+  link_.send(std::move(request));
+}
+
 void SessionManager::handle_manager_connect() {
   is_manager_accepted_ = link_.get_installation_id() != kPendingInstallationId &&
                          (installation_id_ == kUnknownInstallationId ||
                           link_.get_installation_id() == installation_id_);
   link_.offer_placement(map_);
   files_.handle_reconnect();
+  inodes_.handle_reconnect();
   send_time_by_request_id_.clear();
   send_session_request();
   calls_.handle_reconnect();
@@ -215,6 +225,7 @@ void SessionManager::handle_probe_response(const wire::ManagerResponse& response
 void SessionManager::handle_manager_response(wire::ManagerResponse response) {
   if (!is_manager_accepted_) return handle_probe_response(response);
   if (response.has_map_update()) return handle_map_update(response.map_update());
+  if (response.has_inode_revokes()) return inodes_.handle_revokes(response.inode_revokes());
   const bool is_session_ended = response.error().code() == ESHUTDOWN;
   const auto session_request = send_time_by_request_id_.extract(response.request_id());
   if (files_.is_pending(response.request_id())) {
@@ -267,6 +278,7 @@ void SessionManager::handle_grant(const wire::SessionGrant& grant, TimePoint sen
   } else if (grant.session() == session_->get_id()) {
     session_->extend_validity(valid_until);
   }
+  if (grant.session() == session_->get_id()) inodes_.handle_grant(send_time);
   if (start_callback_) {
     deadline_timer_.cancel();
     runtime_.defer(
@@ -296,6 +308,7 @@ void SessionManager::end_session() {
   Session& session = *ended_sessions_.emplace_back(std::move(session_));
   session.end();
   files_.handle_session_end();
+  inodes_.handle_session_end();
   add_counters(session.get_data_client().get_statistics(), ended_statistics_);
   // A timer runs after all tasks that the data path has deferred.
   cleanup_timer_.start(0s, [this] { ended_sessions_.clear(); });

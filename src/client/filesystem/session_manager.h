@@ -34,6 +34,7 @@ class SessionManager final : private ManagerLink::Listener {
   // that is open already.
   void declare_file(InodeId inode, Callback<Session*> callback);
   DeclaredFiles& get_declared_files() { return files_; }
+  InodeCache& get_inodes() { return inodes_; }
   UnreportedLosses& get_losses() { return losses_; }
   // The file's last handle is closed.
   void release_file(InodeId inode) { files_.release_file(inode); }
@@ -56,6 +57,7 @@ class SessionManager final : private ManagerLink::Listener {
   void send_session_request();
   void handle_renewal_timer();
   void send_keepalives();
+  void send_inode_releases(wire::InodeLeaseList releases);
   void check_connect_progress(TimePoint start_time);
   void end_session();
   void resume_waiters();
@@ -68,6 +70,7 @@ class SessionManager final : private ManagerLink::Listener {
   Network& network_;
   ClientOptions options_;
   ManagerLink link_;
+  InodeCache inodes_;
   ManagerCalls calls_;
   DeclaredFiles files_;
   ClusterMap map_;

@@ -63,6 +63,9 @@ int arm_epoll(int epoll, int operation, int device) {
 Status DeviceFilter::install(fuse_session* session, bool is_read_only) {
   // Without the first flag, a blocked lookup of the InodeProbe would block all others in the root.
   requested_flags_ = FUSE_PARALLEL_DIROPS | FUSE_INIT_EXT | kSyncfsFlag;
+  // Otherwise the kernel removes set-ID bits by writing back a mode, and so undoes a remote chmod.
+  // libfuse 3.14 does not pass on FUSE_CAP_HANDLE_KILLPRIV.
+  requested_flags_ |= FUSE_HANDLE_KILLPRIV;
   // A writable shared mapping would succeed, and fail only at write-back.
   if (is_read_only) requested_flags_ |= kAllowMmapFlag;
   const fuse_custom_io functions{

@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <stop_token>
 
 #include "client/data/data_client.h"
 #include "shared/common/range_set.h"
@@ -24,7 +25,8 @@ struct LockOwner {
 // Thread-safe.
 //
 // The kernel reuses the owner of an open file description before the mount has handled the RELEASE
-// of its previous handle, so the registry records which bytes a newer handle has requested.
+// of its previous handle, so the registry records which bytes a newer handle has locked. Bytes
+// that it is still requesting are unlocked only if that request fails.
 class LockRegistry {
  public:
   struct Entry {
@@ -36,11 +38,21 @@ class LockRegistry {
   };
   using StartUnlock = std::function<void(const LockOwner&, ByteRange)>;
 
-  // Call it before a request for a lock.
-  void insert(const LockOwner& owner, HandleId handle, ByteRange range);
-  // Call it after a successful request, which may be an unlock.
-  void record_grant(const LockOwner& owner, HandleId handle, ByteRange range,
-                    wire::FileLock::Mode mode, uint64_t request_id);
+  // A request for a lock, from start_request() to finish_request().
+  struct PendingRequest {
+    LockOwner owner;
+    HandleId handle = 0;
+    ByteRange range;
+    RangeSet deferred_bytes;       // The RELEASE of another handle has left them locked.
+    std::stop_source stop_source;  // A stop is requested when bytes are deferred.
+    bool is_handle_released = false;
+  };
+
+  void start_request(PendingRequest& request);
+  // `granted_mode` is UNLOCKED after a failure. Then it calls `start_unlock` as release_handle().
+  void finish_request(PendingRequest& request, wire::FileLock::Mode granted_mode,
+                      uint64_t request_id, const StartUnlock& start_unlock);
+  void record_unlock(const LockOwner& owner, ByteRange range);
   // These two return the entry of the owner's newest handle. extract() removes all its entries.
   [[nodiscard]] std::optional<Entry> find(const LockOwner& owner) const;
   std::optional<Entry> extract(const LockOwner& owner);
@@ -48,7 +60,7 @@ class LockRegistry {
   [[nodiscard]] std::optional<uint64_t> find_first_request_id(
       InodeId inode, const std::function<bool(const LockOwner&, HandleId)>& matches) const;
   // Removes the entries of `handle`, and calls `start_unlock` for the bytes that their owners have
-  // not requested through another handle. insert() waits meanwhile, so later requests follow.
+  // not requested through another handle. Later requests wait meanwhile, and so follow.
   void release_handle(InodeId inode, HandleId handle, const StartUnlock& start_unlock);
 
   // Returns false if kMaxWaiterCount requests are registered. Otherwise call remove_waiter() later.
@@ -67,7 +79,11 @@ class LockRegistry {
   // Each waiter occupies one of the mount's workers, and the holder's unlock needs another.
   static constexpr size_t kMaxWaiterCount = 4096;
 
+  void release_bytes(const LockOwner& owner, HandleId handle, RangeSet bytes,
+                     const StartUnlock& start_unlock);
+
   mutable std::mutex mutex_;
+  std::multimap<LockOwner, PendingRequest*> requests_;
   std::map<LockOwner, std::map<HandleId, Entry>> entries_;
   size_t waiter_count_ = 0;
 };

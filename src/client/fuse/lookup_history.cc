@@ -8,7 +8,6 @@ namespace seamfs {
 namespace {
 
 constexpr size_t kMinPrunedThreadCount = 1024;
-constexpr Duration kRetryTimeout = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -41,13 +40,11 @@ bool LookupHistory::is_alias(pid_t thread_id, const Lookup& lookup) {
 void LookupHistory::record_refusal(pid_t thread_id, const EntryName& entry) {
   const std::lock_guard lock(mutex_);
   threads_[thread_id].refused_entry = entry;
-  retry_deadline_ = std::chrono::steady_clock::now() + kRetryTimeout;
 }
 
 void LookupHistory::record_move(pid_t thread_id, Lookup lookup) {
   const std::lock_guard lock(mutex_);
   threads_[thread_id].move = std::move(lookup);
-  retry_deadline_ = std::chrono::steady_clock::now() + kRetryTimeout;
 }
 
 std::optional<LookupHistory::Lookup> LookupHistory::start_request(pid_t thread_id,
@@ -63,10 +60,6 @@ std::optional<LookupHistory::Lookup> LookupHistory::start_request(pid_t thread_i
   }
   if (!thread.move || thread.move->entry == entry) return std::nullopt;
   return std::exchange(thread.move, std::nullopt);
-}
-
-bool LookupHistory::expects_retry() const {
-  return std::chrono::steady_clock::now() < retry_deadline_.load();
 }
 
 }  // namespace seamfs

@@ -3,7 +3,6 @@
 #include <sys/types.h>
 
 #include <array>
-#include <atomic>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -34,8 +33,6 @@ class LookupHistory {
   // Call for each LOOKUP, and with an empty `entry` for each GETATTR. Returns a recorded move once
   // the thread has left the lookup of that directory.
   std::optional<Lookup> start_request(pid_t thread_id, const EntryName& entry);
-  // While true, directories' attributes are not cached, so that a repeated call sends GETATTR.
-  [[nodiscard]] bool expects_retry() const;
 
  private:
   struct Thread {
@@ -44,7 +41,6 @@ class LookupHistory {
     std::optional<Lookup> move;
   };
 
-  std::atomic<TimePoint> retry_deadline_{};
   std::mutex mutex_;
   std::map<pid_t, Thread> threads_;
   size_t live_thread_count_ = 0;  // After the last removal of exited threads.

@@ -37,7 +37,7 @@ void record_fuse_message(fuse_log_level /*level*/, const char* format, va_list a
 }
 
 void negotiate_capabilities(void* /*state*/, fuse_conn_info* connection) {
-  connection->want &= ~(FUSE_CAP_WRITEBACK_CACHE | FUSE_CAP_HANDLE_KILLPRIV);
+  connection->want &= ~FUSE_CAP_WRITEBACK_CACHE;
   // A read() from the page cache then sends GETATTR first, and so waits for a stopped mount (P6).
   connection->want |= FUSE_CAP_AUTO_INVAL_DATA;
   // O_TRUNC then arrives as SETATTR, under the inode lock, so the cached size is known exactly.

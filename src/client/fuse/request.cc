@@ -74,6 +74,16 @@ void RequestTable::wait_for_name_changes(const Request& request, InodeId directo
   });
 }
 
+bool RequestTable::has_running_change(InodeId directory) {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(entries_, [directory](const auto& item) {
+    const Entry& entry = item.second;
+    return !entry.is_abandoned &&
+           (entry.kind == HandlerKind::kRename ||
+            (entry.kind == HandlerKind::kChange && entry.inode == directory));
+  });
+}
+
 void RequestTable::wait_for_guarded_changes(const Request& request,
                                             std::optional<uint64_t> lock_request_id) {
   if (!lock_request_id) return;

@@ -68,6 +68,8 @@ class RequestTable {
   void erase(uint64_t id);
   // Waits for the earlier abandoned requests that may change a name in `directory`.
   void wait_for_name_changes(const Request& request, InodeId directory);
+  // True if the caller of a request holds the kernel's lock of `directory`, or that of renames.
+  [[nodiscard]] bool has_running_change(InodeId directory);
   // Waits for the abandoned changes of any file that began under the lock of `lock_request_id`.
   void wait_for_guarded_changes(const Request& request, std::optional<uint64_t> lock_request_id);
 

@@ -22,10 +22,10 @@ Status load_into(Table& table, void (Table::*load)(const Record&), const KeyValu
   return {};
 }
 
-// The client's check may have used an earlier owner. Any writer may clear the set-ID bits.
+// The client's check may have used an earlier owner. Any writer may remove the set-ID bits.
 Status check_attribute_owner(const NamespaceRequest& call, const wire::Inode& inode) {
   const NamespaceRequest::SetAttributes& changes = call.set_attributes();
-  const uint32_t protected_bits = ALLPERMS & ~(inode.mode() & (S_ISUID | S_ISGID));
+  const uint32_t protected_bits = ALLPERMS & ~(inode.mode() & kSetIdBits);
   const bool needs_ownership =
       changes.has_uid() || changes.has_gid() ||
       (changes.has_mode() && ((changes.mode() ^ inode.mode()) & protected_bits) != 0);
@@ -37,6 +37,13 @@ void apply_attributes(const NamespaceRequest::SetAttributes& attributes, int64_t
                       wire::Inode& inode) {
   if (attributes.has_mode()) {
     inode.set_mode((inode.mode() & S_IFMT) | (attributes.mode() & ALLPERMS));
+  }
+  if (attributes.set_id_removal() != NamespaceRequest::SetAttributes::KEEP_BITS &&
+      S_ISREG(inode.mode())) {
+    const bool keeps_group_bit =
+        attributes.set_id_removal() == NamespaceRequest::SetAttributes::REMOVE_EXECUTABLE_BITS &&
+        (inode.mode() & S_IXGRP) == 0;
+    inode.set_mode(inode.mode() & ~(keeps_group_bit ? S_ISUID : kSetIdBits));
   }
   if (attributes.has_uid()) inode.set_uid(attributes.uid());
   if (attributes.has_gid()) inode.set_gid(attributes.gid());
@@ -97,6 +104,7 @@ Status ControlService::load_record(const KeyValue& record) {
 
 void ControlService::start(bool is_warm) {
   inodes_.create_root_if_absent();
+  inode_leases_.start(sessions_.list_renewed_sessions(add_drift_margin(kInodeLeaseValidity)));
   if (is_warm) sessions_.resume_timers();
 }
 
@@ -111,7 +119,12 @@ Status ControlService::execute_request(const Request& request) {
     case ManagerRequest::kOpenSession:
       return session_service_.open_session(request);
     case ManagerRequest::kRenewSession:
-      return session_service_.renew_session(request);
+      SEAMFS_RETURN_IF_ERROR(session_service_.renew_session(request));
+      inode_leases_.record_renewal(request);
+      return {};
+    case ManagerRequest::kInodeReleases:
+      if (sessions_.check_request(request)) inode_leases_.release_leases(request);
+      return {};
     case ManagerRequest::kDeclareFiles:
       return declare_files(request);
     case ManagerRequest::kNamespaceRequest:
@@ -129,6 +142,7 @@ Status ControlService::execute_request(const Request& request) {
       return {};
     case ManagerRequest::kCloseSession:
       session_service_.close_session(message.session());
+      inode_leases_.close_session(message.session());
       break;
     case ManagerRequest::kRevokeCertificate:
       SEAMFS_RETURN_IF_ERROR(revoke_certificate(request));
@@ -187,7 +201,7 @@ void ControlService::check_timeouts() {
   session_service_.check_timeouts();
   losses_.save_changes();
   results_.collect_garbage();
-  inode_leases_.erase_expired_leases();
+  inode_leases_.erase_expired_entries();
   reservations_.advance_measurement();
   trash_measurer_.advance_measurement();
   trash_purger_.purge_due_files();
@@ -262,14 +276,13 @@ Status ControlService::execute_namespace_request(const Request& request) {
 
   const SessionId session = request.message.session();
   const NamespaceRequest& call = request.message.namespace_request();
-  const auto changed_inodes = directories_.list_changed_inodes(call);
-  SEAMFS_RETURN_IF_ERROR(changed_inodes);
+  const auto changes = directories_.list_changes(call);
+  SEAMFS_RETURN_IF_ERROR(changes);
   // Only the client knows whether it held one of those locks, and then ends its session (P5).
-  if (!changed_inodes->empty() && suspensions_.has_revoked_locks(session) &&
-      SEAMFS_RULE("L12.changes")) {
+  if (!changes->empty() && suspensions_.has_revoked_locks(session) && SEAMFS_RULE("L12.changes")) {
     return make_error(kLeaseConflict, "session={} may have lost a lock", session);
   }
-  SEAMFS_RETURN_IF_ERROR(inode_leases_.check_change(session, *changed_inodes));
+  SEAMFS_RETURN_IF_ERROR(inode_leases_.check_changes(session, *changes));
   if (call.has_truncate() || call.set_protection().has_is_sealed()) {
     return truncations_.enqueue_truncation(request);
   }
@@ -296,45 +309,78 @@ Status ControlService::execute_namespace_request(const Request& request) {
       call.has_set_protection() || call.has_restored_id() || call.has_purged_id() ||
       call.has_reserve() || call.has_unreserve()) {
     results_.save_result(session, caller.request_id, *reply);
-    extend_reply(session, call, *reply);
+    extend_reply(request, *reply);
     state_.respond_after_backup(caller, *reply);
   } else {
-    extend_reply(session, call, *reply);
+    extend_reply(request, *reply);
     state_.respond(caller, reply);
   }
   return {};
 }
 
-void ControlService::extend_reply(SessionId session, const NamespaceRequest& call,
-                                  wire::NamespaceReply& reply) {
+void ControlService::extend_reply(const Request& request, wire::NamespaceReply& reply) {
+  const SessionId session = request.message.session();
+  const NamespaceRequest& call = request.message.namespace_request();
   const InodeId inode = reply.inode().id();
   const bool is_regular = S_ISREG(reply.inode().mode());
-  if (call.lookup().lease() != wire::NO_LEASE && call.name() != "." && call.name() != ".." &&
-      (!truncations_.is_pending(inode) || !SEAMFS_RULE("M11.truncation"))) {
-    const bool covers_data = is_regular && call.lookup().lease() == wire::DATA_LEASE &&
-                             (!open_files_.may_be_open(inode, session) || !SEAMFS_RULE("M11.open"));
-    if (inode_leases_.try_grant(session, reply.inode(), covers_data)) {
-      reply.set_lease(covers_data ? wire::DATA_LEASE : wire::INODE_LEASE);
-    }
-  }
   if (call.declares_file() && is_regular && open_files_.try_declare_file(session, inode)) {
-    reply.set_write_delay_ms(inode_leases_.get_write_delay_ms(session, inode));
+    reply.set_is_declared(true);
+    reply.set_has_data_leases(!reply.is_created() &&
+                              inode_leases_.may_have_data_leases(inode, session));
   }
-  if (!call.has_create() && !call.has_remove()) return;
+  // The call has read both records, so only a deleted inode is not found.
+  if (const auto record = inode != 0 ? inodes_.find_inode(inode) : make_error(ESTALE, "no inode")) {
+    *reply.mutable_inode() = record->inode();
+    *reply.mutable_lease() = grant_lease(
+        request, *record,
+        S_ISDIR(record->inode().mode()) ? call.directory_lease_level() : call.lease_level());
+  }
+  if (!call.has_create() && !call.has_remove() && !call.has_rename()) return;
   if (const auto directory = inodes_.find_inode(call.inode())) {
     *reply.mutable_directory() = directory->inode();
+    *reply.mutable_directory_lease() = grant_lease(request, *directory, wire::InodeLease::NONE);
   }
 }
 
+wire::InodeLease ControlService::grant_lease(const Request& request,
+                                             const metadata::InodeRecord& record,
+                                             LeaseLevel requested_level) {
+  const SessionId session = request.message.session();
+  const wire::Inode& inode = record.inode();
+  if (requested_level >= wire::InodeLease::DATA &&
+      (!S_ISREG(inode.mode()) ||
+       (open_files_.may_be_open(inode.id(), session) && SEAMFS_RULE("M11.open")))) {
+    requested_level = wire::InodeLease::ATTRIBUTES;
+  }
+  LeaseLevel max_level = wire::InodeLease::DATA;
+  if (truncations_.is_pending(inode.id()) && SEAMFS_RULE("M11.truncation")) {
+    max_level = truncations_.has_pending_seal_change(inode.id()) ? wire::InodeLease::SET_ID
+                                                                 : wire::InodeLease::NAME;
+  }
+  // A record of format 2 gets its name at its first lookup. A client needs the name to find the
+  // lease that its own unlink lowers.
+  if (record.name().empty() && inode.link_count() != 0 && inode.id() != kRootInode) {
+    max_level = wire::InodeLease::SET_ID;
+  }
+  wire::InodeLease lease =
+      inode_leases_.grant_lease(request, inode.id(), requested_level, max_level,
+                                open_files_.get_declared_files(session).contains(inode.id()));
+  if (!record.name().empty()) {
+    lease.set_directory(record.directory());
+    lease.set_name(record.name());
+  }
+  return lease;
+}
+
 Status ControlService::declare_files(const Request& request) {
+  SEAMFS_RETURN_IF_ERROR(open_files_.declare_files(request));
   const wire::DeclareFiles& files = request.message.declare_files();
   wire::ManagerResponse response;
   // The pages repeat earlier declarations.
   if (!files.is_last_page() && files.opened_inodes_size() == 1) {
-    const InodeId inode = files.opened_inodes(0);
-    response.set_write_delay_ms(inode_leases_.get_write_delay_ms(request.message.session(), inode));
+    response.set_has_data_leases(
+        inode_leases_.may_have_data_leases(files.opened_inodes(0), request.message.session()));
   }
-  SEAMFS_RETURN_IF_ERROR(open_files_.declare_files(request));
   state_.respond(request.get_caller(), std::move(response));
   return {};
 }
@@ -362,6 +408,8 @@ Result<wire::NamespaceReply> ControlService::execute_namespace_call(const Namesp
     case NamespaceRequest::kSetProtection:
     case NamespaceRequest::kSetAttributes:
       return execute_inode_call(call);
+    case NamespaceRequest::kRevokeDataLeases:
+      return reply;
     case NamespaceRequest::kGetCapacity: {
       const FileCapacity capacity = reservations_.compute_unreserved_capacity();
       reply.set_total_bytes(capacity.total_bytes);

@@ -35,6 +35,9 @@ class ControlService {
   // Adds the changes that follow from those in the batch.
   void complete_batch();
 
+  // True if a request that failed with kLeaseConflict may succeed now.
+  [[nodiscard]] bool take_lease_progress() { return inode_leases_.take_progress(); }
+
   [[nodiscard]] const IsolationDetector& get_isolation() const { return isolation_; }
   [[nodiscard]] const ServerRegistration& get_registration() const { return registration_; }
   [[nodiscard]] const StatusReporter& get_status_reporter() const { return status_reporter_; }
@@ -50,8 +53,9 @@ class ControlService {
   Status execute_namespace_request(const Request& request);
   Status declare_files(const Request& request);
   // Adds the parts of a reply that hold only now, and so must not be saved with its result.
-  void extend_reply(SessionId session, const wire::NamespaceRequest& call,
-                    wire::NamespaceReply& reply);
+  void extend_reply(const Request& request, wire::NamespaceReply& reply);
+  wire::InodeLease grant_lease(const Request& request, const metadata::InodeRecord& record,
+                               LeaseLevel requested_level);
   Result<wire::NamespaceReply> execute_namespace_call(const wire::NamespaceRequest& call);
   Result<wire::NamespaceReply> execute_inode_call(const wire::NamespaceRequest& call);
   Status set_protection(const wire::NamespaceRequest& call, metadata::InodeRecord& record);
@@ -72,7 +76,7 @@ class ControlService {
   LossTable losses_{state_};
   StripeRepairTable stripe_repairs_{state_};
   ResultTable results_{state_};
-  InodeLeases inode_leases_{state_.context.runtime};
+  InodeLeases inode_leases_{state_};
   InodeTable inodes_{state_, open_files_};
   ReservationTable reservations_;
   TrashTable trash_{state_, inodes_};

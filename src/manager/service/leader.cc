@@ -112,7 +112,7 @@ void Leader::schedule_step() {
   if (committer_.is_busy() || std::exchange(is_step_scheduled_, true)) return;
   context_.runtime.defer(scope_.bind([this] {
     is_step_scheduled_ = false;
-    run_step();
+    if (!committer_.is_busy()) run_step();  // The end of a transaction schedules the next step.
   }));
 }
 
@@ -132,6 +132,7 @@ void Leader::run_step() {
     skip_revisions();
   }
   execute_queue(control_queue_);
+  if (service_.take_lease_progress()) requeue_requests(conflicting_requests_);
   if (is_tick_due_ && !refusal_ && disks_.are_most_disks_foreign()) {
     refuse_service(std::unexpected(
         RevisionCheck::make_refusal("most disks hold the data of another installation than etcd")));

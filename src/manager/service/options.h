@@ -25,8 +25,9 @@ struct ManagerOptions {
   // A server that has been down for this long is replaced from the remaining ones.
   Duration replacement_timeout = std::chrono::seconds(60);
   FailureTimeouts failure_timeouts;
-  uint64_t cache_bytes = 64 * kMiB;  // For inodes and directory entries.
-  Duration trash_retention{};        // For which a deleted file can be restored.
+  uint64_t cache_bytes = 64 * kMiB;          // For inodes and directory entries.
+  size_t max_inode_lease_count = 1'000'000;  // Beyond those on open files, and 128 per session.
+  Duration trash_retention{};                // For which a deleted file can be restored.
   // Optional. Returns the conditions of the metadata store for a status report, without blocking.
   std::function<std::vector<std::string>()> list_store_warnings;
   // Optional. True if the metadata store has no space for further files. Does not block.

@@ -46,6 +46,7 @@ Status check_role(const ManagerRequest& request, Role role) {
     case ManagerRequest::kRenewSession:
     case ManagerRequest::kCloseSession:
     case ManagerRequest::kDeclareFiles:
+    case ManagerRequest::kInodeReleases:
     case ManagerRequest::kNamespaceRequest:
       if (role == Role::kClient || role == Role::kAdmin) return {};
       return make_error(EACCES, "this request needs a client certificate (client.toml)");
@@ -73,8 +74,8 @@ Status check_certificate(const ManagerRequest& request, const CertificateInfo& c
   }
   const wire::NamespaceRequest& call = request.namespace_request();
   if (certificate.is_read_only && request.has_namespace_request() && !call.has_lookup() &&
-      !call.has_get_inode() && !call.has_read_directory() && !call.has_get_capacity() &&
-      !call.has_list_events() && !call.has_list_reservations()) {
+      !call.has_get_inode() && !call.has_revoke_data_leases() && !call.has_read_directory() &&
+      !call.has_get_capacity() && !call.has_list_events() && !call.has_list_reservations()) {
     return make_error(EROFS, "certificate {} is read-only", quote_bytes(certificate.name));
   }
   return {};

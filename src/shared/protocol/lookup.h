@@ -7,7 +7,6 @@ namespace seamfs {
 
 inline constexpr int kMaxLookupRangeCount = 1024;
 inline constexpr Duration kLookupLeaseDuration = std::chrono::milliseconds(500);
-inline constexpr Duration kInodeLeaseDuration = std::chrono::milliseconds(100);
 
 inline ByteRange get_lookup_range(const wire::LookupRequest& lookup, int index) {
   return {lookup.offsets(index), lookup.offsets(index) + lookup.lengths(index)};

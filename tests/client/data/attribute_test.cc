@@ -23,10 +23,18 @@ class AttributeTest : public ClientClusterTest {
     return start_client_call<void>(cluster, index, start).wait_for_result();
   }
 
-  HoldId hold_namespace_replies(size_t index) {
+  // `file` belongs to client 1.
+  uint32_t get_link_count(const ScriptedFile& file) {
+    const auto start = [&](Client& client, Callback<FileAttributes> done) {
+      client.get_file_attributes(file.get_handle(), std::move(done));
+    };
+    const auto call = start_client_call<FileAttributes>(cluster, 1, start);
+    return call.wait_for_result().value().inode.link_count();
+  }
+
+  HoldId hold_manager_messages(size_t index) {
     return cluster.get_fabric().hold_messages([index](const MessageView& message) {
-      return message.destination == get_client_name(index) &&
-             message.header.manager_response().has_namespace_reply();
+      return message.destination == get_client_name(index) && message.header.has_manager_response();
     });
   }
 
@@ -136,82 +144,77 @@ TEST_F(AttributeTest, LockRefreshesTheAttributesOfOtherFiles) {
   EXPECT_EQ(get_attributes(1).inode.link_count(), 0);
 }
 
-TEST_F(AttributeTest, ReplyThatALockOvertakesIsNotReused) {
-  const HoldId hold = hold_namespace_replies(1);
-  const auto refresh = start_client_call<wire::Inode>(cluster, 1, [&](Client& client, auto done) {
-    client.refresh_inode(files[1].get_inode().id(), std::move(done));
-  });
-  wait_until_held(hold);
-  ASSERT_TRUE(remove_file(0));
-  ASSERT_TRUE(files[1].lock(wire::FileLock::EXCLUSIVE, kWholeFile));
-  cluster.get_fabric().release_messages(hold);
-  ASSERT_EQ(refresh.wait_for_result().value().link_count(), 1);
-  EXPECT_EQ(get_attributes(1).inode.link_count(), 0);
+TEST_F(AttributeTest, LockWaitsUntilAManagerConfirmsItsFile) {
+  for (const bool is_blocking : {false, true}) {
+    ScriptedFile file(cluster, 1, "survey");
+    const HoldId hold = hold_manager_messages(1);
+    ASSERT_TRUE(remove_file(0));
+    const auto lock = file.start_lock(wire::FileLock::EXCLUSIVE, kWholeFile, is_blocking);
+    cluster.run_for(20s);
+    EXPECT_FALSE(lock.is_finished());
+    cluster.get_fabric().release_messages(hold);
+    ASSERT_TRUE(lock.wait_for_result());
+    const HoldId second_hold = hold_manager_messages(1);
+    EXPECT_EQ(get_link_count(file), 0);
+    cluster.get_fabric().release_messages(second_hold);
+  }
 }
 
-TEST_F(AttributeTest, LinkCountAfterALockWaitsForAStalledManager) {
-  const HoldId hold = hold_namespace_replies(1);
-  cluster.run_for(std::chrono::seconds(2));
-  ASSERT_EQ(get_attributes(1).inode.link_count(), 1);  // Its refresh is now overdue.
+TEST_F(AttributeTest, LockConfirmsTheOtherOpenFiles) {
   ASSERT_TRUE(remove_file(0));
-  ASSERT_TRUE(files[1].lock(wire::FileLock::EXCLUSIVE, kWholeFile));
-  const auto call = start_client_call<FileAttributes>(cluster, 1, [&](Client& client, auto done) {
-    client.get_file_attributes(files[1].get_handle(), std::move(done));
-  });
-  cluster.run_for(std::chrono::seconds(1));
-  cluster.get_fabric().release_messages(hold);
-  EXPECT_EQ(call.wait_for_result().value().inode.link_count(), 0);
+  ScriptedFile lock_file(cluster, 1, "lock");
+  ASSERT_TRUE(lock_file.lock(wire::FileLock::SHARED, kWholeFile));
+  hold_manager_messages(1);
+  EXPECT_EQ(get_link_count(files[1]), 0);
 }
 
-TEST_F(AttributeTest, LinkCountAfterALockWaitsIfAnEarlierReplyHasJustArrived) {
-  const ScriptedFile first_file(cluster, 1, "first");
-  const ScriptedFile second_file(cluster, 1, "second");
-  const auto start_query = [this](const ScriptedFile& file) {
-    return start_client_call<FileAttributes>(cluster, 1, [&](Client& client, auto done) {
-      client.get_file_attributes(file.get_handle(), std::move(done));
-    });
+TEST_F(AttributeTest, LockThatWaitsForAManagerCanBeCancelled) {
+  hold_manager_messages(1);
+  cluster.run_for(5s);
+  const auto start = [&](Client& client, Callback<std::optional<wire::FileLock>> done) {
+    wire::LockRequest request;
+    request.set_is_blocking(true);
+    request.mutable_lock()->set_mode(wire::FileLock::EXCLUSIVE);
+    request.mutable_lock()->mutable_range()->set_end(1);
+    const HandleId handle = files[1].get_handle();
+    client.cancel_lock(handle, client.lock(handle, request, std::move(done)));
   };
-  const auto hold_inode = [this](const ScriptedFile& file) {
-    return cluster.get_fabric().hold_messages([id = file.get_inode().id()](const auto& message) {
-      return message.header.manager_response().namespace_reply().inode().id() == id;
-    });
-  };
-  ASSERT_TRUE(remove_file(0));
-  cluster.run_for(2s);  // The cached inodes expire.
-  const HoldId first_hold = hold_inode(first_file);
-  const HoldId second_hold = hold_inode(second_file);
-  ASSERT_TRUE(start_query(first_file).wait_for_result());
-  ASSERT_TRUE(start_query(second_file).wait_for_result());
-  cluster.run_for(2s);
-  cluster.get_fabric().release_messages(first_hold);
-  cluster.run_for(10ms);
-  ASSERT_EQ(cluster.get_fabric().get_held_count(second_hold), 1);
-
-  ASSERT_TRUE(files[1].lock(wire::FileLock::EXCLUSIVE, kWholeFile));
-  const auto call = start_query(files[1]);
-  cluster.run_for(1s);
-  cluster.get_fabric().release_messages(second_hold);
-  EXPECT_EQ(call.wait_for_result().value().inode.link_count(), 0);
+  const auto lock = start_client_call<std::optional<wire::FileLock>>(cluster, 1, start);
+  EXPECT_EQ(get_error_code(lock.wait_for_result(1ms)), EINTR);
+  EXPECT_TRUE(files[0].lock(wire::FileLock::EXCLUSIVE, kWholeFile, /*is_blocking=*/false));
 }
 
-// A mount's lookup of a truncated file calls get_inode(), and fails with ESTALE after 2 s.
-TEST_F(AttributeTest, LockDoesNotExtendTheTimeoutOfGetInode) {
-  hold_namespace_replies(1);
-  ASSERT_TRUE(files[1].lock(wire::FileLock::EXCLUSIVE, kWholeFile));
-  const auto call = start_client_call<wire::Inode>(cluster, 1, [&](Client& client, auto done) {
-    client.get_inode(files[1].get_inode().id(), std::move(done));
-  });
-  cluster.run_for(300ms);
-  EXPECT_TRUE(call.is_finished());
+TEST_F(AttributeTest, LinkCountWaitsForASlowManager) {
+  ASSERT_TRUE(remove_file(0));
+  const HoldId hold = hold_manager_messages(1);
+  cluster.schedule(1s, [&] { cluster.get_fabric().release_messages(hold); });
+  EXPECT_EQ(get_link_count(files[1]), 0);
 }
 
-// Expected failure: journal/bugs/mount/stale-link-count-after-a-lock.md.
-TEST_F(AttributeTest, LinkCountAfterALockIsCurrentWithoutAManager) {
-  ASSERT_TRUE(remove_file(0));
-  hold_namespace_replies(1);
-  ASSERT_TRUE(files[1].lock(wire::FileLock::EXCLUSIVE, kWholeFile));
-  const uint32_t link_count = get_attributes(1).inode.link_count();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(link_count, 0), "link_count");
+TEST_F(AttributeTest, SlowManagerDelaysNoLockAndNoStat) {
+  ASSERT_EQ(get_link_count(files[1]), 1);
+  for (int count = 0; count < 10; ++count) {
+    const HoldId hold = hold_manager_messages(1);
+    cluster.run_for(1500ms);
+    const Duration start_time = cluster.get_time();
+    ASSERT_TRUE(files[1].lock(wire::FileLock::EXCLUSIVE, kWholeFile));
+    ASSERT_EQ(get_link_count(files[1]), 1);
+    ASSERT_LT(cluster.get_time() - start_time, 50ms);
+    cluster.get_fabric().release_messages(hold);
+    cluster.run_for(10ms);
+  }
+}
+
+TEST_F(AttributeTest, AbsentManagersDelayOneStatOfAllOpenFiles) {
+  const ScriptedFile other_file(cluster, 1, "other");
+  hold_manager_messages(1);
+  cluster.run_for(4s);
+  const Duration start_time = cluster.get_time();
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_EQ(get_link_count(files[1]), 1);
+    ASSERT_EQ(get_link_count(other_file), 1);
+  }
+  EXPECT_LT(cluster.get_time() - start_time, 400ms);
 }
 
 TEST_F(AttributeTest, SizeIncludesTheUnsavedWriteOfAnotherNode) {

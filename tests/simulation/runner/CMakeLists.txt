@@ -5,6 +5,8 @@ target_link_libraries(seamfs_simulator PRIVATE seamfs_simulation)
 add_test(NAME simulator.fixed_seeds COMMAND seamfs_simulator --seeds 1..500 --jobs 6)
 add_test(NAME simulator.metadata_loss
          COMMAND seamfs_simulator --faults metadata_loss --seeds 1..1000 --jobs 6)
+add_test(NAME simulator.inode_leases
+         COMMAND seamfs_simulator --faults inode_leases --seeds 1..100 --jobs 2)
 add_test(NAME simulator.beyond_fault_model
          COMMAND seamfs_simulator --mode beyond --seeds 1..300 --jobs 6)
 add_test(NAME simulator.racks COMMAND seamfs_simulator --racks --seeds 1..150 --jobs 6)

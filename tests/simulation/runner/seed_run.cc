@@ -9,6 +9,7 @@
 #include "simulation/runner/disk_swapper.h"
 #include "simulation/runner/failure_domain_checker.h"
 #include "simulation/runner/fault_injector.h"
+#include "simulation/runner/inode_lease_run.h"
 #include "simulation/runner/leadership_checker.h"
 #include "simulation/runner/metadata_loss.h"
 #include "simulation/runner/replica_checker.h"
@@ -315,6 +316,8 @@ RunResult run_seed(uint64_t seed, const RunOptions& options) {
   if (options.fault_filter == "metadata_loss" ||
       (options.is_beyond_fault_model && options.fault_filter.empty() && seed % 4 == 0)) {
     result.status = check_metadata_loss(cluster);
+  } else if (options.fault_filter == "inode_leases") {
+    result.status = check_inode_leases(cluster);
   } else {
     Scenario scenario(cluster, draw_workload_options(random, chosen, options.call_rate_factor),
                       options);

@@ -23,6 +23,17 @@ EntryName KernelInode::get_entry() const {
   return entry_;
 }
 
+void KernelInode::set_last_attributes(const wire::Inode& inode) {
+  if (S_ISREG(inode.mode())) return;
+  const std::lock_guard lock(mutex_);
+  last_attributes_ = std::make_unique<wire::Inode>(inode);
+}
+
+std::optional<wire::Inode> KernelInode::get_last_attributes() const {
+  const std::lock_guard lock(mutex_);
+  return last_attributes_ ? std::optional(*last_attributes_) : std::nullopt;
+}
+
 std::shared_ptr<KernelInode> KernelInodes::add_lookup(const wire::Inode& inode) {
   const std::lock_guard lock(mutex_);
   Entry& entry = entries_[inode.id()];

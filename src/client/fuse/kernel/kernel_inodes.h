@@ -6,6 +6,7 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <tuple>
 
@@ -42,24 +43,22 @@ class KernelInode {
   // Of the last reply with attributes, or 0. The kernel drops all pages when it changes.
   std::atomic<int64_t> modification_time_ns = 0;
   std::atomic<InodeId> parent = 0;  // Of a directory's dentry, or 0 if that is not known.
-  // Whether a mode had set-ID bits since the last start of their removal, and whether that runs.
-  std::atomic<bool> may_have_set_id_bits = false;
-  std::atomic<bool> is_removing_set_id_bits = false;
 
-  void observe_mode(mode_t mode) {
-    if ((mode & (S_ISUID | S_ISGID)) != 0) may_have_set_id_bits = true;
-  }
   // Records what the kernel is known to have cached.
   void set_permissions(const Permissions& permissions);
   [[nodiscard]] bool has_permissions(const Permissions& permissions) const;
   // Records where a directory's dentry is known to be. Also sets `parent`.
   void set_entry(EntryName entry);
   [[nodiscard]] EntryName get_entry() const;
+  // Of a directory or symbolic link. The manager deletes those although a process still uses them.
+  void set_last_attributes(const wire::Inode& inode);
+  [[nodiscard]] std::optional<wire::Inode> get_last_attributes() const;
 
  private:
   mutable std::mutex mutex_;
   Permissions permissions_;
   EntryName entry_;
+  std::unique_ptr<wire::Inode> last_attributes_;
 };
 
 // The inodes that the kernel references. Thread-safe.

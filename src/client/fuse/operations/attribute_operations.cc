@@ -1,4 +1,5 @@
 // Attributes of files and of the file system, and truncation.
+#include <fcntl.h>
 #include <sys/syscall.h>
 
 #include "client/api/open_path.h"
@@ -10,14 +11,22 @@
 namespace seamfs {
 namespace {
 
-constexpr double kDirectoryAttributeSeconds = 1;
-
+// The kernel caches no attributes. It could not drop them when the leases of a stopped mount run
+// out, and the size of a regular file changes without a revoke (P4).
 int send_attributes(fuse_req_t request, KernelInode& inode, const FileAttributes& attributes) {
   inode.modification_time_ns = attributes.inode.modification_time_ns();
-  inode.observe_mode(attributes.inode.mode());
+  inode.set_last_attributes(attributes.inode);
   const struct stat result = make_stat(attributes);
-  const auto& mount = *static_cast<MountState*>(fuse_req_userdata(request));
-  return fuse_reply_attr(request, &result, get_attribute_timeout(mount, attributes));
+  return fuse_reply_attr(request, &result, /*attr_timeout=*/0);
+}
+
+// Returns the attributes of a directory or symbolic link that a process uses after its removal.
+Result<FileAttributes> get_removed_attributes(const KernelInode& inode) {
+  std::optional<wire::Inode> attributes = inode.get_last_attributes();
+  if (!attributes) return make_error(ESTALE, "inode={} was deleted", inode.id);
+  attributes->set_link_count(0);
+  const uint64_t size = attributes->symlink_target().size();
+  return FileAttributes{*std::move(attributes), size, size};
 }
 
 // A read() sends the same request as SEEK_END, but holds no inode lock.
@@ -36,19 +45,30 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* file) 
     request.reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
     return {};
   }
+  if (inode == kRootInode && is_probe_request(request)) {
+    // The permission check of a probe needs no times, for which it could wait for a manager.
+    const auto root = request.mount.client.call(&Client::get_inode, inode);
+    SEAMFS_RETURN_IF_ERROR(root);
+    const struct stat result = make_stat({*root});
+    request.reply(fuse_reply_attr, &result, /*attr_timeout=*/0);
+    return {};
+  }
   finish_directory_move(request);
   PageCache& pages = request.mount.pages;
   const auto kernel_inode = request.mount.inodes.get_inode(inode);
-  const auto attributes = file != nullptr && pages.is_cached_handle(file->fh)
-                              ? validate_pages(request, *kernel_inode, file->fh)
-                              : refresh_size(request, inode);
+  auto attributes = file != nullptr && pages.is_cached_handle(file->fh)
+                        ? validate_pages(request, *kernel_inode, file->fh)
+                        : refresh_size(request, inode);
+  if (!attributes && attributes.error().code == ESTALE) {
+    attributes = get_removed_attributes(*kernel_inode);
+  }
   SEAMFS_RETURN_IF_ERROR(attributes);
   SEAMFS_RETURN_IF_ERROR(attributes->check_size());
   if (file != nullptr && attributes->has_accepted_loss && attributes->size == 0) {
     // SEEK_END would return the kernel's size, which SizePublisher keeps at 1.
     return make_error(EIO, "inode={} may have lost all its bytes", inode);
   }
-  if (S_ISDIR(attributes->inode.mode()))
+  if (S_ISDIR(attributes->inode.mode()) && attributes->inode.link_count() != 0)
     refresh_parent(request.mount, *kernel_inode, attributes->inode);
   request.reply(send_attributes, std::ref(*kernel_inode), std::cref(*attributes));
   return {};
@@ -63,6 +83,9 @@ wire::NamespaceRequest::SetAttributes make_changes(const struct stat& values, in
   if (has_field(FUSE_SET_ATTR_MODE)) changes.set_mode(values.st_mode & ALLPERMS);
   if (has_field(FUSE_SET_ATTR_UID)) changes.set_uid(values.st_uid);
   if (has_field(FUSE_SET_ATTR_GID)) changes.set_gid(values.st_gid);
+  if (has_field(FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID)) {
+    changes.set_set_id_removal(wire::NamespaceRequest::SetAttributes::REMOVE_EXECUTABLE_BITS);
+  }
   if (has_field(FUSE_SET_ATTR_ATIME)) {
     changes.set_access_time_ns(get_time(values.st_atim, FUSE_SET_ATTR_ATIME_NOW));
   }
@@ -134,6 +157,17 @@ Status change_size(Request& request, KernelInode& inode, const fuse_file_info* f
   return status;
 }
 
+// A SETATTR without fields is that of chown(path, -1, -1), or precedes a change of the content,
+// which removes the bits by itself. The kernel has checked no permission.
+Status remove_set_id_bits_of_owner(Request& request, InodeId inode) {
+  const auto file = request.mount.client.call(&Client::get_inode, inode);
+  SEAMFS_RETURN_IF_ERROR(file);
+  if (request.caller.uid != 0 && request.caller.uid != file->uid()) return {};
+  wire::NamespaceRequest::SetAttributes changes;
+  changes.set_set_id_removal(wire::NamespaceRequest::SetAttributes::REMOVE_EXECUTABLE_BITS);
+  return call_for_caller(request, &Client::set_attributes, inode, changes);
+}
+
 Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, int fields,
                       fuse_file_info* file) {
   const auto kernel_inode = request.mount.inodes.get_inode(inode);
@@ -142,8 +176,14 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
   }
   if (const auto changes = make_changes(*values, fields); changes.ByteSizeLong() > 0) {
     SEAMFS_RETURN_IF_ERROR(call_for_caller(request, &Client::set_attributes, inode, changes));
+  } else if ((fields & FUSE_SET_ATTR_SIZE) == 0) {
+    SEAMFS_RETURN_IF_ERROR(remove_set_id_bits_of_owner(request, inode));
   }
-  if ((fields & FUSE_SET_ATTR_SIZE) != 0) remove_set_id_bits(request, kernel_inode);
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0 && request.caller.uid != 0) {
+    const auto truncated = request.mount.client.call(&Client::get_inode, inode);
+    SEAMFS_RETURN_IF_ERROR(truncated);
+    SEAMFS_RETURN_IF_ERROR(clear_set_id_bits(request.mount.client, *truncated, O_WRONLY));
+  }
   auto attributes = request.mount.sizes.query_attributes(*kernel_inode);
   SEAMFS_RETURN_IF_ERROR(attributes);
   // No notification of an older size may follow the reply.
@@ -194,12 +234,6 @@ Result<FileAttributes> refresh_size(Request& request, InodeId inode, bool may_ha
   } while (!attributes && attributes.error().code == EBUSY && request.check_unanswered());
   if (origin.has_inode_lock) record_locked_request(request, inode);
   return attributes;
-}
-
-double get_attribute_timeout(const MountState& mount, const FileAttributes& attributes) {
-  return S_ISREG(attributes.inode.mode()) || mount.lookups.expects_retry()
-             ? 0
-             : kDirectoryAttributeSeconds;
 }
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {

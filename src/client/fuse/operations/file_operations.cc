@@ -52,7 +52,7 @@ Status reply_with_handle(Request& request, InodeId inode, HandleId handle, bool 
                          fuse_file_info* file, SendReply send_reply) {
   MountState& mount = request.mount;
   const int access_mode = file->flags & O_ACCMODE;
-  mount.refresher.add_handle(inode, handle, /*is_readable=*/access_mode != O_WRONLY);
+  if (access_mode != O_WRONLY) mount.refresher.add_handle(inode, handle);
   if (access_mode != O_RDONLY) mount.inodes.get_inode(inode)->size.add_writable_handle(handle);
   record_opening_process(request, inode, handle);
   file->fh = handle;
@@ -66,7 +66,7 @@ Status handle_open(Request& request, fuse_ino_t inode, fuse_file_info* file) {
   SEAMFS_RETURN_IF_ERROR(attributes);
   SEAMFS_RETURN_IF_ERROR(check_seal(*attributes, file->flags));
   if (request.caller.uid != 0) {  // The kernel does not do this for direct_io.
-    SEAMFS_RETURN_IF_ERROR(clear_set_id_bits(request.mount.client, inode, file->flags));
+    SEAMFS_RETURN_IF_ERROR(clear_set_id_bits(request.mount.client, *attributes, file->flags));
   }
   const auto handle = open_inode(request.mount.client, inode, file->flags & O_ACCMODE);
   SEAMFS_RETURN_IF_ERROR(handle);
@@ -90,8 +90,8 @@ bool has_access(const Request& request, const wire::Inode& inode, unsigned acces
 // no permission, truncates nothing, and applies the reply's size unconditionally. Every other case
 // fails with ESTALE, on which the kernel repeats the open.
 Status check_existing_file(Request& request, InodeId parent, const wire::Inode& inode, int flags) {
-  bool is_allowed = S_ISREG(inode.mode()) && (inode.mode() & (S_ISUID | S_ISGID)) == 0 &&
-                    check_seal(inode, flags) && !request.mount.inodes.contains(inode.id()) &&
+  if (S_ISDIR(inode.mode())) return make_error(EISDIR, "inode={} is a directory", inode.id());
+  bool is_allowed = S_ISREG(inode.mode()) && !request.mount.inodes.contains(inode.id()) &&
                     has_access(request, inode, get_required_access(flags));
   if (is_allowed && (flags & O_TRUNC) != 0 && inode.uid() != request.caller.uid) {
     // The kernel applies fs.protected_regular only after the reply.
@@ -100,12 +100,14 @@ Status check_existing_file(Request& request, InodeId parent, const wire::Inode& 
     is_allowed = (directory->mode() & S_ISVTX) == 0 || directory->uid() == inode.uid();
   }
   if (!is_allowed) return make_error(ESTALE, "another node has created inode={}", inode.id());
+  SEAMFS_RETURN_IF_ERROR(check_seal(inode, flags));
   return request.check_unanswered();
 }
 
 // Truncates an existing file if `flags` ask for that, and makes its known size current.
 Status prepare_existing_file(Request& request, KernelInode& inode, HandleId handle, int flags) {
   MountState& mount = request.mount;
+  if ((get_required_access(flags) & W_OK) != 0) remove_set_id_bits(request, inode.id);
   if ((flags & O_TRUNC) != 0) {
     SEAMFS_RETURN_IF_ERROR(
         mount.client.call_for(request.get_process(), &Client::truncate_file, handle, 0));
@@ -232,7 +234,7 @@ Status handle_fallocate(Request& request, fuse_ino_t inode, int mode, off_t offs
   if (mode != 0 && !keeps_size) return make_error(EOPNOTSUPP, "fallocate mode {:#x}", mode);
   SEAMFS_RETURN_IF_ERROR(allocate_range(request.mount.client, request.get_process(), file->fh,
                                         offset, length, keeps_size));
-  remove_set_id_bits(request, request.mount.inodes.get_inode(inode));
+  remove_set_id_bits(request, inode);
   if (keeps_size) return {};
   const uint64_t end = offset + length;
   const auto kernel_inode = record_locked_request(request, inode);

@@ -43,6 +43,10 @@ Status handle_readdir(Request& request, fuse_ino_t inode, size_t size, off_t off
   }
   if (offset == 1) {
     const auto directory = request.mount.client.call(&Client::get_inode, inode);
+    // The C library reads ENOENT as the end of a directory that was removed.
+    if (!directory && directory.error().code == ESTALE) {
+      return make_error(ENOENT, "directory={} was removed", inode);
+    }
     SEAMFS_RETURN_IF_ERROR(directory);
     add_entry("..", std::max(directory->parent(), kRootInode), S_IFDIR);
   }

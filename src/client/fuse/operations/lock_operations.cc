@@ -29,14 +29,27 @@ void wait_before_unlock(Request& request, const LockOwner& owner) {
                                           mount.locks.find_first_request_id(owner.inode, is_owner));
 }
 
-// A signal to the calling process ends a blocked request with EINTR.
-Status send_lock_request(Request& request, HandleId handle, wire::LockRequest lock_request,
-                         bool is_blocking) {
-  MountState& mount = request.mount;
+// Calls `release` with a function that starts an unlock through `handle`, and waits for those.
+void run_unlocks(MountState& mount, HandleId handle,
+                 absl::FunctionRef<void(const LockRegistry::StartUnlock&)> release) {
+  std::list<Completion<std::optional<wire::FileLock>>> unlocks;
+  release([&](const LockOwner& owner, ByteRange range) {
+    wire::LockRequest unlock = *make_lock_request(owner.kind, owner.id, F_UNLCK, 0, 0);
+    encode_range(range, unlock.mutable_lock()->mutable_range());
+    mount.client.run_exclusive([&](Client& client) {
+      client.lock(handle, std::move(unlock), unlocks.emplace_back().make_callback());
+    });
+  });
+  // An unlock fails only when the session or the file has ended, and with it the locks.
+  for (auto& unlock : unlocks) std::ignore = unlock.wait();
+}
+
+// A stop request ends a blocked call with EINTR.
+Status send_lock_request(MountState& mount, HandleId handle, wire::LockRequest lock_request,
+                         bool is_blocking, const std::stop_token& stop_token) {
   const bool is_waiter = is_blocking && mount.locks.try_add_waiter();
   lock_request.set_is_blocking(is_waiter);
-  const auto result = mount.client.lock(handle, std::move(lock_request),
-                                        is_waiter ? request.watch_interrupts() : std::stop_token());
+  const auto result = mount.client.lock(handle, std::move(lock_request), stop_token);
   if (is_waiter) mount.locks.remove_waiter();
   if (is_blocking && !is_waiter && !result && result.error().code == EAGAIN) {
     return make_error(ENOLCK, "too many calls wait for locks on this mount");
@@ -45,19 +58,40 @@ Status send_lock_request(Request& request, HandleId handle, wire::LockRequest lo
   return {};
 }
 
+// A wait restarts after the RELEASE of an earlier handle, whose bytes the holder may need first.
+Status acquire_lock(Request& request, const LockOwner& owner, HandleId handle,
+                    const wire::LockRequest& lock_request, bool is_blocking) {
+  MountState& mount = request.mount;
+  const wire::FileLock& lock = lock_request.lock();
+  const std::stop_token signal_token = is_blocking ? request.watch_interrupts() : std::stop_token();
+  while (true) {
+    LockRegistry::PendingRequest pending{owner, handle, decode_range(lock.range())};
+    const std::stop_callback forward_signal(signal_token,
+                                            [&pending] { pending.stop_source.request_stop(); });
+    mount.locks.start_request(pending);
+    Status status = send_lock_request(mount, handle, lock_request, is_blocking,
+                                      pending.stop_source.get_token());
+    run_unlocks(mount, handle, [&](const LockRegistry::StartUnlock& start_unlock) {
+      mount.locks.finish_request(pending, status ? lock.mode() : wire::FileLock::UNLOCKED,
+                                 request.origin.request_id, start_unlock);
+    });
+    if (status || status.error().code != EINTR || signal_token.stop_requested()) return status;
+  }
+}
+
 Status set_lock(Request& request, InodeId inode, HandleId handle, wire::LockRequest lock_request,
                 bool is_blocking) {
   const wire::FileLock lock = lock_request.lock();
   MountState& mount = request.mount;
   const LockOwner owner{inode, lock.kind(), lock.owner()};
-  const ByteRange range = decode_range(lock.range());
   if (lock.mode() != wire::FileLock::EXCLUSIVE) wait_before_unlock(request, owner);
-  if (lock.mode() != wire::FileLock::UNLOCKED) mount.locks.insert(owner, handle, range);
-  SEAMFS_RETURN_IF_ERROR(send_lock_request(request, handle, std::move(lock_request), is_blocking));
-  mount.locks.record_grant(owner, handle, range, lock.mode(), request.origin.request_id);
-  if (lock.mode() != wire::FileLock::UNLOCKED) {
-    SEAMFS_RETURN_IF_ERROR(refresh_size(request, inode));
+  if (lock.mode() == wire::FileLock::UNLOCKED) {
+    SEAMFS_RETURN_IF_ERROR(mount.client.lock(handle, std::move(lock_request)));
+    mount.locks.record_unlock(owner, decode_range(lock.range()));
+    return {};
   }
+  SEAMFS_RETURN_IF_ERROR(acquire_lock(request, owner, handle, lock_request, is_blocking));
+  SEAMFS_RETURN_IF_ERROR(refresh_size(request, inode));
   return {};
 }
 
@@ -133,16 +167,9 @@ void release_handle_locks(Request& request, InodeId inode, HandleId handle) {
   const auto is_handle = [handle](const LockOwner& /*owner*/, HandleId id) { return id == handle; };
   mount.requests.wait_for_guarded_changes(request,
                                           mount.locks.find_first_request_id(inode, is_handle));
-  std::list<Completion<std::optional<wire::FileLock>>> unlocks;
-  mount.locks.release_handle(inode, handle, [&](const LockOwner& owner, ByteRange range) {
-    wire::LockRequest unlock = *make_lock_request(owner.kind, owner.id, F_UNLCK, 0, 0);
-    encode_range(range, unlock.mutable_lock()->mutable_range());
-    mount.client.run_exclusive([&](Client& client) {
-      client.lock(handle, std::move(unlock), unlocks.emplace_back().make_callback());
-    });
+  run_unlocks(mount, handle, [&](const LockRegistry::StartUnlock& start_unlock) {
+    mount.locks.release_handle(inode, handle, start_unlock);
   });
-  // An unlock fails only when the session or the file has ended, and with it the locks.
-  for (auto& unlock : unlocks) std::ignore = unlock.wait();
 }
 
 void add_lock_operations(fuse_lowlevel_ops& operations) {

@@ -5,7 +5,6 @@
 
 #include <csignal>
 
-#include "client/api/directory_reader.h"
 #include "client/api/posix_types.h"
 #include "client/api/removal.h"
 #include "client/fuse/operations/operations.h"
@@ -14,66 +13,65 @@ namespace seamfs {
 namespace {
 
 constexpr Duration kPathLookupTimeout = std::chrono::seconds(2);
+constexpr Duration kLastPathLookupTimeout = std::chrono::milliseconds(250);
 constexpr Duration kMoveRetryInterval = std::chrono::microseconds(200);
 
-Result<std::string> find_name(BlockingClient& client, const wire::Inode& directory) {
-  DirectoryReader reader(client, directory.parent());
-  for (uint64_t index = 0;; ++index) {
-    const auto entry = reader.get_entry(index);
-    SEAMFS_RETURN_IF_ERROR(entry);
-    if (*entry == nullptr) return make_error(ENOENT, "inode={} has moved again", directory.id());
-    if ((*entry)->inode() == directory.id()) return (*entry)->name();
-  }
-}
-
 // Returns the path from the root. Concurrent renames can make it wrong.
-Result<std::string> find_path(BlockingClient& client, InodeId id) {
-  std::string path;
-  while (id != kRootInode) {
-    const auto directory = client.call(&Client::refresh_inode, id);
-    SEAMFS_RETURN_IF_ERROR(directory);
-    const auto name = find_name(client, *directory);
+Result<std::filesystem::path> find_path(BlockingClient& client, const EntryName& entry) {
+  std::filesystem::path path = entry.name;
+  for (InodeId id = entry.parent; id != kRootInode;) {
+    const auto name = client.call(&Client::get_inode_name, id);
     SEAMFS_RETURN_IF_ERROR(name);
-    path.insert(0, path.empty() ? *name : *name + "/");
-    if (path.size() >= PATH_MAX) return make_error(ENAMETOOLONG, "the path exceeds PATH_MAX");
-    id = directory->parent();
+    path = name->name / path;
+    if (path.native().size() >= PATH_MAX) {
+      return make_error(ENAMETOOLONG, "the path exceeds PATH_MAX");
+    }
+    id = name->directory;
   }
   return path;
 }
 
-// Makes the kernel move the dentry of `inode` to `entry`, from a thread that holds no lock. The
-// kernel only tries the locks of the old parent and of renames, and otherwise reports ESTALE.
-// Makes one attempt unless `is_required`: retries delay the caller, and the lookup of the old path
-// makes getcwd() fail in the directory until the dentry has moved.
-void move_dentry(MountState& mount, KernelInode& inode, const EntryName& entry, bool is_required) {
-  const auto find_entry_path = [&](const EntryName& name) -> Result<std::filesystem::path> {
-    const auto directory = find_path(mount.client, name.parent);
-    SEAMFS_RETURN_IF_ERROR(directory);
-    return std::filesystem::path(*directory) / name.name;
-  };
-  const auto look_up_path = [&](const std::filesystem::path& path) {
-    const Status status = mount.probe.look_up_path(path, kPathLookupTimeout);
-    return status ? 0 : status.error().code;
-  };
-  const auto path = find_entry_path(entry);
-  if (!path) return;
-  int error_code = look_up_path(*path);
-  if (error_code == ESTALE) {
-    if (!is_required) return;
-    // This frees the old dentry unless it is in use, and the move then needs no lock.
-    if (const auto old_path = find_entry_path(inode.get_entry())) look_up_path(*old_path);
-  }
-  const auto deadline = std::chrono::steady_clock::now() + kPathLookupTimeout;
-  while (error_code == ESTALE && std::chrono::steady_clock::now() < deadline) {
-    std::this_thread::sleep_for(kMoveRetryInterval);
-    error_code = look_up_path(*path);
-  }
-  if (error_code == ESTALE || error_code == ETIMEDOUT || error_code == ENOENT) return;
-  inode.set_entry(entry);
+// Returns 0 or the errno of the kernel's lookup of `entry`.
+int look_up_in_kernel(MountState& mount, const EntryName& entry, Duration timeout) {
+  const auto path = find_path(mount.client, entry);
+  const Status status =
+      path ? mount.probe.look_up_path(*path, timeout) : std::unexpected(path.error());
+  return status ? 0 : status.error().code;
 }
 
-bool is_probe_request(const Request& request) {
-  return tgkill(getpid(), request.caller.pid, 0) == 0;
+// Makes the kernel move the dentry of `inode` to `entry`, from a thread that holds no lock. The
+// kernel only tries the locks of the old parent and of renames, and otherwise reports ESTALE.
+int try_move_dentry(MountState& mount, KernelInode& inode, const EntryName& entry,
+                    Duration timeout = kPathLookupTimeout) {
+  const int error_code = look_up_in_kernel(mount, entry, timeout);
+  if (error_code != ESTALE && error_code != ETIMEDOUT && error_code != ENOENT) {
+    inode.set_entry(entry);
+  }
+  return error_code;
+}
+
+// Repeats the move. That delays the caller, and the lookup of the old path makes getcwd() fail in
+// the directory until the dentry has moved. The caller may itself hold a lock that the move needs,
+// so the attempts go on only while another cause is known.
+void force_dentry_move(Request& request, KernelInode& inode, const EntryName& entry) {
+  using Clock = std::chrono::steady_clock;
+  MountState& mount = request.mount;
+  const EntryName old_entry = inode.get_entry();
+  int error_code = try_move_dentry(mount, inode, entry);
+  // This frees the old dentry unless it is in use, and the move then needs no lock.
+  if (error_code == ESTALE) look_up_in_kernel(mount, old_entry, kPathLookupTimeout);
+  auto deadline = Clock::now() + kPathLookupTimeout;
+  while (error_code == ESTALE && Clock::now() < deadline && request.check_unanswered()) {
+    std::this_thread::sleep_for(kMoveRetryInterval);
+    if (mount.requests.has_running_change(old_entry.parent)) {
+      deadline = Clock::now() + kPathLookupTimeout;
+    }
+    error_code = try_move_dentry(mount, inode, entry);
+  }
+  if (error_code != ESTALE && error_code != ETIMEDOUT) return;
+  // The lookups, or the holder of a lock, may have waited for the managers.
+  std::ignore = mount.client.call(&Client::refresh_inode, inode.id);
+  try_move_dentry(mount, inode, entry, kLastPathLookupTimeout);
 }
 
 bool may_be_renaming(pid_t thread_id) {
@@ -93,7 +91,6 @@ void record_directory_entry(Request& request, InodeId id, const EntryName& entry
   inode->parent = 0;
   if (is_probe_request(request)) return;
   request.mount.lookups.record_move(request.caller.pid, {entry, id, true});
-  request.mount.notifier.invalidate_attributes(entry.parent);
 }
 
 // Looks up `entry`, and records the result in the caller's history.
@@ -113,7 +110,6 @@ Result<wire::Inode> look_up_entry(Request& request, const EntryName& entry) {
   if (mount.lookups.is_alias(thread_id, lookup) && may_be_renaming(thread_id)) {
     if (lookup.is_directory) record_directory_entry(request, lookup.inode, entry);
     mount.lookups.record_refusal(thread_id, entry);
-    mount.notifier.invalidate_attributes(entry.parent);
     return make_error(ESTALE, "inode={} was renamed after its last lookup", inode->id());
   }
   mount.lookups.record_lookup(thread_id, lookup);
@@ -173,8 +169,9 @@ void handle_forget(fuse_req_t request, fuse_ino_t inode, uint64_t lookup_count) 
 }
 
 Status handle_readlink(Request& request, fuse_ino_t inode) {
-  const auto link = request.mount.client.call(&Client::get_inode, inode);
-  SEAMFS_RETURN_IF_ERROR(link);
+  // The target never changes, and stays readable after the link's removal.
+  const auto link = request.mount.inodes.get_inode(inode)->get_last_attributes();
+  if (!link) return make_error(EINVAL, "inode={} is not a symbolic link", inode);
   request.reply(fuse_reply_readlink, link->symlink_target().c_str());
   return {};
 }
@@ -222,6 +219,7 @@ Status handle_remove(Request& request, fuse_ino_t parent, const char* name) {
       request.caller.pid != 0) {
     return make_error(ENOENT, "expected_inode={} was renamed", removal.remove().expected_inode());
   }
+  if (status) request.mount.inodes.get_inode(removal.remove().expected_inode())->set_entry({});
   return status;
 }
 
@@ -237,6 +235,7 @@ Status handle_rename(Request& request, fuse_ino_t parent, const char* name, fuse
   const InodeId directory = lookups.find_directory(request.caller.pid, {parent, name});
   rename.set_expected_replaced_inode(lookups.find_directory(request.caller.pid, new_entry));
   SEAMFS_RETURN_IF_ERROR(call_for_caller(request, &Client::rename, parent, name, rename));
+  request.mount.inodes.get_inode(rename.expected_replaced_inode())->set_entry({});
   if (directory != 0 && request.check_unanswered()) {
     request.mount.inodes.get_inode(directory)->set_entry(new_entry);
   }
@@ -244,6 +243,10 @@ Status handle_rename(Request& request, fuse_ino_t parent, const char* name, fuse
 }
 
 }  // namespace
+
+bool is_probe_request(const Request& request) {
+  return tgkill(getpid(), request.caller.pid, 0) == 0;
+}
 
 fuse_entry_param make_probe_directory_entry() {
   constexpr double kTimeoutSeconds = 1e9;
@@ -260,32 +263,52 @@ fuse_entry_param make_probe_directory_entry() {
 
 fuse_entry_param register_entry(MountState& mount, FileAttributes attributes) {
   const auto inode = mount.inodes.add_lookup(attributes.inode);
+  // The times of a lookup may be older than those of the last GETATTR.
+  if (!inode->get_last_attributes()) inode->set_last_attributes(attributes.inode);
   if (S_ISREG(attributes.inode.mode())) {
-    inode->observe_mode(attributes.inode.mode());
     attributes.size = inode->size.get_known_size();
     if (const int64_t time_ns = inode->modification_time_ns) {
       attributes.inode.set_modification_time_ns(time_ns);
     }
   }
-  // The kernel caches no names, so every path resolution sees other nodes' renames (P3).
+  // The kernel caches no names or attributes, so each use of them checks the client's lease (P3).
   return {.ino = attributes.inode.id(),
           .attr = make_stat(attributes),
-          .attr_timeout = get_attribute_timeout(mount, attributes),
+          .attr_timeout = 0,
           .entry_timeout = 0};
 }
 
 void refresh_parent(MountState& mount, KernelInode& inode, const wire::Inode& directory) {
   if (inode.id == kRootInode || inode.parent == directory.parent()) return;
-  if (const auto name = find_name(mount.client, directory)) {
-    move_dentry(mount, inode, {directory.parent(), *name}, /*is_required=*/false);
+  if (const auto name = mount.client.call(&Client::get_inode_name, inode.id)) {
+    try_move_dentry(mount, inode, {name->directory, name->name});
   }
+}
+
+bool update_dentry(MountState& mount, InodeId directory) {
+  const auto inode = mount.inodes.get_inode(directory);
+  if (inode->get_entry().parent == 0) return true;  // The kernel has no name for it.
+  const auto name = mount.client.call(&Client::get_inode_name, directory);
+  const EntryName old_entry = inode->get_entry();
+  if (old_entry.parent == 0) return true;
+  if (!name) {
+    // A lookup that finds another inode or none drops the dentry.
+    if (name.error().code == ESTALE) look_up_in_kernel(mount, old_entry, kPathLookupTimeout);
+    return true;
+  }
+  const EntryName entry{name->directory, name->name};
+  if (entry != old_entry) try_move_dentry(mount, *inode, entry);
+  return name->is_leased && inode->get_entry() == entry;
 }
 
 void finish_directory_move(Request& request, const EntryName& entry) {
   const auto move = request.mount.lookups.start_request(request.caller.pid, entry);
   if (!move) return;
   const auto inode = request.mount.inodes.get_inode(move->inode);
-  if (inode->parent == 0) move_dentry(request.mount, *inode, move->entry, /*is_required=*/true);
+  if (inode->parent != 0) return;
+  force_dentry_move(request, *inode, move->entry);
+  // The call may use further directories that have moved, and has no second retry.
+  if (inode->parent != 0) request.mount.directories.update_recent_dentries();
 }
 
 void add_namespace_operations(fuse_lowlevel_ops& operations) {

@@ -4,6 +4,7 @@
 #include "client/fuse/appender.h"
 #include "client/fuse/caller.h"
 #include "client/fuse/device_filter.h"
+#include "client/fuse/directory_follower.h"
 #include "client/fuse/kernel/kernel_inodes.h"
 #include "client/fuse/kernel/page_cache.h"
 #include "client/fuse/kernel/size_refresher.h"
@@ -18,6 +19,10 @@
 
 namespace seamfs {
 
+// Moves or drops the dentry of a directory that another node has renamed or removed. Returns false
+// if the directory may still change without a revoke, or the kernel could not move the dentry.
+bool update_dentry(MountState& mount, InodeId directory);
+
 // The user data of the FUSE session.
 struct MountState {
   BlockingClient& client;
@@ -27,13 +32,14 @@ struct MountState {
   LockRegistry locks;
   KernelInodes inodes;
   SizePublisher sizes{client, notifier, probe};
-  SizeRefresher refresher{client, inodes, sizes};
+  SizeRefresher refresher{inodes, sizes};
   PageCache pages{client, notifier, sizes};
   Appender appender{client};
   NameResolver names{client};
   LookupHistory lookups;
   RequestTable requests;
   RequestPoller poller;
+  DirectoryFollower directories{client, [this](InodeId id) { return update_dentry(*this, id); }};
 };
 
 // Adapts a handler that returns a Status. Unless the handler has replied, that is the reply.
@@ -59,14 +65,14 @@ std::shared_ptr<KernelInode> record_locked_request(Request& request, InodeId ino
 // Makes every later call on this node use the file's current size.
 Result<FileAttributes> refresh_size(Request& request, InodeId inode,
                                     bool may_have_inode_lock = true);
-// The size of a regular file changes without notice, so the kernel must not cache it (P4).
-double get_attribute_timeout(const MountState& mount, const FileAttributes& attributes);
+// True if the caller is a thread of the mount process.
+bool is_probe_request(const Request& request);
 // Returns the entry of the InodeProbe's directory, which the kernel may cache without limit.
 fuse_entry_param make_probe_directory_entry();
 // Returns the entry for a reply, and counts the reference that the kernel takes with it.
 fuse_entry_param register_entry(MountState& mount, FileAttributes attributes);
 // Moves the dentry of a `directory` that has a new parent. The kernel resolves ".." from dentries,
-// after a permission check that sends GETATTR once the attributes have expired.
+// after a permission check that sends GETATTR.
 void refresh_parent(MountState& mount, KernelInode& inode, const wire::Inode& directory);
 // Moves the dentry of a directory that the caller's last LOOKUP has found under a new parent, in
 // case the kernel could not and repeats the call. `entry` is empty for a GETATTR.
@@ -91,7 +97,7 @@ Status call_for_caller(Request& request, const Arguments&... arguments) {
 
 // For a change of the file's content. Does nothing if the caller is root. Without managers it
 // returns after a timeout, and the removal stays queued.
-void remove_set_id_bits(Request& request, const std::shared_ptr<KernelInode>& inode);
+void remove_set_id_bits(Request& request, InodeId inode);
 
 // For close(): releases the fcntl locks of the closing process.
 void release_process_locks(Request& request, InodeId inode, const fuse_file_info& file);

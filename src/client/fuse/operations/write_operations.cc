@@ -1,17 +1,12 @@
 // Requests that write bytes.
 #include <fcntl.h>
 
-#include <future>
-
 #include "client/api/batch_read.h"
-#include "client/api/open_path.h"
 #include "client/fuse/operations/operations.h"
 #include "client/fuse/write_call.h"
 
 namespace seamfs {
 namespace {
-
-constexpr Duration kSetIdRemovalTimeout = std::chrono::seconds(5);
 
 void record_written_range(MountState& mount, KernelInode& inode, ByteRange range) {
   mount.sizes.record_growth(inode, range.end);
@@ -72,7 +67,7 @@ Status handle_write(Request& request, fuse_ino_t inode_id, const char* data, siz
   if (file->writepage) return make_error(EIO, "whole pages of a shared mapping are refused");
   MountState& mount = request.mount;
   const auto inode = mount.inodes.get_inode(inode_id);
-  remove_set_id_bits(request, inode);
+  remove_set_id_bits(request, inode->id);
   const WritePiece piece{inode_id,
                          file->fh,
                          file->flags,
@@ -143,7 +138,7 @@ Status handle_copy(Request& request, fuse_ino_t output_inode, HandleId output,
                    uint64_t output_offset, HandleId input, ByteRange range) {
   MountState& mount = request.mount;
   const auto inode = record_locked_request(request, output_inode);
-  remove_set_id_bits(request, inode);
+  remove_set_id_bits(request, inode->id);
   size_t copied_bytes = 0;
   while (!range.empty()) {
     SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
@@ -167,22 +162,11 @@ Status handle_copy(Request& request, fuse_ino_t output_inode, HandleId output,
 
 }  // namespace
 
-void remove_set_id_bits(Request& request, const std::shared_ptr<KernelInode>& inode) {
-  if (request.caller.uid == 0 || !inode->may_have_set_id_bits ||
-      inode->is_removing_set_id_bits.exchange(true)) {
-    return;
-  }
-  inode->may_have_set_id_bits = false;
-  const auto completion = std::make_shared<std::promise<void>>();
-  const auto result = completion->get_future();
-  const auto finish_removal = [inode, completion](const Status& status) {
-    if (!status) inode->may_have_set_id_bits = true;  // The next write tries again.
-    inode->is_removing_set_id_bits = false;
-    completion->set_value();
-  };
-  request.mount.client.run_exclusive(
-      [&](Client& client) { start_set_id_removal(client, inode->id, finish_removal); });
-  result.wait_for(kSetIdRemovalTimeout);
+void remove_set_id_bits(Request& request, InodeId inode) {
+  BlockingClient& client = request.mount.client;
+  if (request.caller.uid == 0 || !client.may_have_set_id_files()) return;
+  // This fails only if the session or the file has ended or is sealed, and then so does the change.
+  std::ignore = client.call(&Client::remove_set_id_bits, inode);
 }
 
 void add_write_operations(fuse_lowlevel_ops& operations) {

@@ -89,27 +89,35 @@ wire::NamespaceReply make_reply(const metadata::InodeRecord& record) {
 
 }  // namespace
 
-Result<std::vector<InodeId>> DirectoryTree::list_changed_inodes(
+Result<std::vector<InodeChange>> DirectoryTree::list_changes(
     const wire::NamespaceRequest& request) {
-  if (request.has_set_attributes() || request.has_truncate() || request.has_set_protection() ||
-      request.has_create() || request.has_restored_id()) {
-    return std::vector<InodeId>{request.inode()};
-  }
-  std::vector<InodeId> inodes;
-  const auto add_entry = [&](InodeId directory, const std::string& name) -> Status {
-    const auto entry = find_entry(directory, name);
+  const LeaseLevel level = get_compatible_level(request);
+  std::vector<InodeChange> changes;
+  if (level == wire::InodeLease::DATA) return changes;
+  if (request.has_create() || request.has_remove() || request.has_rename()) {
+    const auto entry = find_entry(request.inode(), request.name());
     SEAMFS_RETURN_IF_ERROR(entry);
-    inodes.push_back(directory);
-    if (entry->target && SEAMFS_RULE("M11.target")) inodes.push_back(entry->target->inode().id());
-    return {};
-  };
-  if (request.has_remove() || request.has_rename()) {
-    SEAMFS_RETURN_IF_ERROR(add_entry(request.inode(), request.name()));
+    if (entry->target.has_value() == request.has_create()) return changes;
+    if (entry->target && SEAMFS_RULE("M11.target")) {
+      changes.push_back({entry->target->inode().id(), wire::InodeLease::SET_ID});
+    }
   }
+  changes.push_back({request.inode(), level});
   if (request.has_rename()) {
-    SEAMFS_RETURN_IF_ERROR(add_entry(request.rename().new_parent(), request.rename().new_name()));
+    const auto entry = find_entry(request.rename().new_parent(), request.rename().new_name());
+    SEAMFS_RETURN_IF_ERROR(entry);
+    changes.push_back({request.rename().new_parent(), level});
+    if (entry->target && SEAMFS_RULE("M11.target")) {
+      changes.push_back({entry->target->inode().id(), wire::InodeLease::SET_ID});
+    }
   }
-  return inodes;
+  if (request.has_restored_id() && SEAMFS_RULE("M11.restore")) {
+    const auto deleted = trash_.find_entry(request.restored_id());
+    SEAMFS_RETURN_IF_ERROR(deleted);
+    changes.push_back(
+        {deleted->event.inode(), wire::InodeLease::SET_ID, /*is_known_to_caller=*/false});
+  }
+  return changes;
 }
 
 Result<wire::NamespaceReply> DirectoryTree::look_up(const wire::NamespaceRequest& request) {

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "manager/service/files/inode_leases.h"
 #include "manager/service/files/reservation_table.h"
 #include "manager/service/files/trash_table.h"
 
@@ -20,8 +21,8 @@ class DirectoryTree {
         open_files_(open_files),
         reservations_(reservations) {}
 
-  // Returns the inodes whose attributes or names `request` may change.
-  Result<std::vector<InodeId>> list_changed_inodes(const wire::NamespaceRequest& request);
+  // Returns what `request` may change of any inode or its name.
+  Result<std::vector<InodeChange>> list_changes(const wire::NamespaceRequest& request);
   Result<wire::NamespaceReply> look_up(const wire::NamespaceRequest& request);
   Result<wire::NamespaceReply> create(const wire::NamespaceRequest& request);
   Result<wire::NamespaceReply> remove(const wire::NamespaceRequest& request);

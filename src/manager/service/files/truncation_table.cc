@@ -62,6 +62,14 @@ Status TruncationTable::enqueue_truncation(const Request& request) {
   return {};
 }
 
+bool TruncationTable::has_pending_seal_change(InodeId inode) const {
+  const auto file = files_.find(inode);
+  if (file == files_.end()) return false;
+  return (file->second.running && file->second.running->has_is_sealed()) ||
+         std::ranges::any_of(file->second.queue,
+                             [](const QueuedCall& call) { return call.is_sealed.has_value(); });
+}
+
 bool TruncationTable::has_pending_call(SessionId session) const {
   const auto call = connection_by_call_.lower_bound({session, 0});
   return call != connection_by_call_.end() && call->first.first == session;

@@ -37,6 +37,7 @@ class TruncationTable {
   // Starts queued truncations and moves running ones to their next phase.
   void advance_truncations();
   [[nodiscard]] bool is_pending(InodeId inode) const { return files_.contains(inode); }
+  [[nodiscard]] bool has_pending_seal_change(InodeId inode) const;
   // True if a call of the session is queued or running.
   [[nodiscard]] bool has_pending_call(SessionId session) const;
 

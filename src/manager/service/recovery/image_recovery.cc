@@ -188,6 +188,7 @@ ClusterMap recover_image(const DiskInventory& inventory, const wire::RecoverRequ
     image.erase_records(keys::kOpenTrash);
   }
   *image.head.mutable_last_recovery() = std::move(report);
+  image.head.set_has_unlisted_lease_holders(true);
   return map;
 }
 

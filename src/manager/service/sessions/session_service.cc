@@ -182,6 +182,7 @@ void SessionService::record_contact(SessionState& session) {
 
 void SessionService::grant_session(SessionState& session, const Request& request, bool is_urgent) {
   record_contact(session);  // Commits before the grant is sent.
+  save_silence(session);    // Even in a full batch, for list_renewed_sessions().
   relay_duration_ = {};
   session.connection_sequence = std::max(session.connection_sequence, request.connection_sequence);
   wire::ManagerResponse response;

@@ -200,6 +200,14 @@ Result<wire::SessionList> SessionTable::list_sessions(const wire::ListSessions& 
   return list;
 }
 
+std::set<SessionId> SessionTable::list_renewed_sessions(Duration duration) const {
+  std::set<SessionId> ids;
+  for (const auto& [id, session] : sessions_) {
+    if (std::chrono::milliseconds(session.record.silence_ms()) < duration) ids.insert(id);
+  }
+  return ids;
+}
+
 bool SessionTable::is_active(SessionId id) const {
   const auto session = sessions_.find(id);
   return session != sessions_.end() &&

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "manager/service/control_state.h"
 #include "manager/service/sessions/session_fence.h"
@@ -55,6 +56,8 @@ class SessionTable {
   Status check_active(SessionId id) const;
   Result<wire::SessionList> list_sessions(const wire::ListSessions& request);
   std::map<SessionId, SessionState>& get_sessions() { return sessions_; }
+  // Omits the sessions to which no leader has granted a renewal in the last `duration`.
+  [[nodiscard]] std::set<SessionId> list_renewed_sessions(Duration duration) const;
   [[nodiscard]] bool is_active(SessionId id) const;
   [[nodiscard]] Duration get_silence(const SessionState& session) const;
   [[nodiscard]] Duration get_hard_timeout(const SessionState& session) const;
