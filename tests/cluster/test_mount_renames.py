@@ -177,18 +177,7 @@ def test_getcwd_in_a_directory_that_was_moved_from_a_busy_parent(directories):
         assert Path.cwd() in (second / "incoming/job", second / "done/job")
 
 
-@pytest.mark.parametrize(
-    "call",
-    [
-        "rmdir",
-        pytest.param(
-            "rename",
-            marks=pytest.mark.xfail(
-                raises=AssertionError, reason="the kernel retries once; can pass by timing"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("call", ["rmdir", "rename"])
 def test_removal_of_a_directory_that_another_node_rotates(directories, descriptors, call):
     def rotate_directory():
         with contextlib.suppress(FileExistsError):

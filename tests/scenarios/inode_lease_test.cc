@@ -339,6 +339,26 @@ TEST(InodeLeaseTest, DeadClientDelaysOnlyTheFirstChange) {
   ASSERT_OK(removal.wait_for_result(50ms));
 }
 
+TEST(InodeLeaseTest, HeldNameDelaysAChangeUntilItsReleaseOrTimeout) {
+  InodeLeaseScenario scenario;
+  const auto run_on_reader = [&](auto function) {
+    scenario.cluster.get_client_node(kReader).get_runtime().run_exclusive(
+        [&] { function(scenario.cluster.get_client(kReader)); });
+  };
+  for (const size_t index : {0, 1}) {
+    const std::string name = DirectoryScenario::get_name(index);
+    const InodeId inode = scenario.look_up_file(index).value().id();
+    run_on_reader(
+        [&](Client& client) { ASSERT_TRUE(client.hold_name(scenario.directory, name, inode)); });
+    const auto removal =
+        scenario.start_call<void>(kWriter, &Client::remove, scenario.directory, name, false);
+    scenario.cluster.run_for(1s);
+    EXPECT_FALSE(removal.is_finished());
+    if (index == 0) run_on_reader([&](Client& client) { client.release_name(inode); });
+    ASSERT_OK(removal.wait_for_result(index == 0 ? 50ms : 1050ms));
+  }
+}
+
 TEST(InodeLeaseTest, DeadClientThatResolvedAPathDelaysNoCreate) {
   InodeLeaseScenario scenario;
   ASSERT_OK(scenario.stat_file(kTarget));

@@ -106,6 +106,10 @@ class Client {
   void refresh_inode(InodeId inode, Callback<wire::Inode> callback);
   // Fails with ENOENT if the inode has no name, or its record does not have it yet.
   void get_inode_name(InodeId inode, Callback<InodeName> callback);
+  // Delays other nodes' changes of `inode` and its name until release_name(), for at most 2 s.
+  // Returns false unless a lease shows that it has this name.
+  [[nodiscard]] bool hold_name(InodeId parent, std::string name, InodeId inode);
+  void release_name(InodeId inode);
   // `handler` gets each directory whose name is no longer leased. It must not call the Client.
   void set_directory_handler(std::function<void(InodeId)> handler);
   // get_inode(), with current times, and the size from the storage servers (P4).

@@ -173,6 +173,12 @@ void Client::get_inode_name(InodeId inode, Callback<InodeName> callback) {
   get_inode(inode, on_success<wire::Inode>(std::move(callback), find_name));
 }
 
+bool Client::hold_name(InodeId parent, std::string name, InodeId inode) {
+  return inodes_.hold_name({parent, std::move(name)}, inode);
+}
+
+void Client::release_name(InodeId inode) { inodes_.release_name(inode); }
+
 void Client::set_directory_handler(std::function<void(InodeId)> handler) {
   inodes_.set_directory_handler(std::move(handler));
 }

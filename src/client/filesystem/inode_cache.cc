@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kMaxFileCount = 4096;  // Beside the open files.
 constexpr size_t kMaxDirectoryCount = 16'384;
+constexpr Duration kMaxHoldDuration = std::chrono::seconds(2);
 constexpr int kMaxReleasesPerRequest = 1024;
 
 std::vector<InodeId> list_changed_inodes(const wire::NamespaceRequest& request) {
@@ -51,7 +52,11 @@ void InodeCache::handle_revokes(const wire::InodeLeaseList& revokes) {
     entry.last_id = std::max(entry.last_id, revoke.id());
     if (entry.inode.id() == 0) record_use(revoke.inode(), entry);
     lower_level(revoke.inode(), revoke.level());
-    queue_release(revoke.inode(), revoke.level(), revoke.id());
+    if (const auto hold = holds_.find(revoke.inode()); hold != holds_.end()) {
+      hold->second.revokes.push_back(revoke);
+    } else {
+      queue_release(revoke.inode(), revoke.level(), revoke.id());
+    }
   }
   evict_entries();
 }
@@ -77,6 +82,7 @@ void InodeCache::drop_earlier_leases() {
 
 void InodeCache::drop_all_leases() {
   max_evicted_id_ = 0;
+  holds_.clear();
   for (auto& [inode, entry] : entries_) {
     entry.last_id = entry.last_grant_id = 0;
     set_level(inode, entry, wire::InodeLease::NONE);
@@ -132,6 +138,24 @@ void InodeCache::release_data_lease(InodeId inode) {
   if (entry == entries_.end() || entry->second.level != wire::InodeLease::DATA) return;
   set_level(inode, entry->second, wire::InodeLease::ATTRIBUTES);
   queue_release(inode, wire::InodeLease::ATTRIBUTES, entry->second.last_id);
+}
+
+bool InodeCache::hold_name(const Name& name, InodeId inode) {
+  const wire::Inode* leased = find_leased(name);
+  if (leased == nullptr || leased->id() != inode) return false;
+  Hold& hold = holds_.try_emplace(inode, runtime_).first->second;
+  if (!hold.timer.is_pending()) {
+    hold.timer.start(kMaxHoldDuration, [this, inode] { release_name(inode); });
+  }
+  return true;
+}
+
+void InodeCache::release_name(InodeId inode) {
+  const auto hold = holds_.extract(inode);
+  if (!hold) return;
+  for (const wire::InodeLease& revoke : hold.mapped().revokes) {
+    queue_release(inode, revoke.level(), revoke.id());
+  }
 }
 
 const wire::Inode* InodeCache::find_leased(InodeId inode, LeaseLevel level) {

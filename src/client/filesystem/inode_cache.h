@@ -38,6 +38,9 @@ class InodeCache {
   void start_change(const wire::NamespaceRequest& request);
   void finish_change(const wire::NamespaceRequest& request);
   void release_data_lease(InodeId inode);
+  // As Client::hold_name() and Client::release_name().
+  [[nodiscard]] bool hold_name(const Name& name, InodeId inode);
+  void release_name(InodeId inode);
 
   // These return null without a usable lease of `level`, or of level NAME.
   const wire::Inode* find_leased(InodeId inode, LeaseLevel level);
@@ -80,6 +83,13 @@ class InodeCache {
     std::list<InodeId>::iterator recency_position;
   };
 
+  struct Hold {
+    explicit Hold(Runtime& runtime) : timer(runtime) {}
+
+    std::vector<wire::InodeLease> revokes;  // Not acknowledged yet.
+    Timer timer;
+  };
+
   void drop_earlier_leases();
   void drop_all_leases();
   void apply_grant(const wire::Inode& inode, const wire::InodeLease& lease);
@@ -109,6 +119,7 @@ class InodeCache {
 
   std::multiset<std::pair<InodeId, LeaseLevel>> changing_inodes_;  // With the compatible level.
   std::multiset<Name> changing_names_;
+  std::map<InodeId, Hold> holds_;
 
   std::set<InodeId> open_files_;
   std::set<InodeId> unleased_open_files_;  // Below level NAME.

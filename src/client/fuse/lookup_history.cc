@@ -8,6 +8,7 @@ namespace seamfs {
 namespace {
 
 constexpr size_t kMinPrunedThreadCount = 1024;
+constexpr Duration kRetryTimeout = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -45,6 +46,20 @@ void LookupHistory::record_refusal(pid_t thread_id, const EntryName& entry) {
 void LookupHistory::record_move(pid_t thread_id, Lookup lookup) {
   const std::lock_guard lock(mutex_);
   threads_[thread_id].move = std::move(lookup);
+}
+
+void LookupHistory::record_rename(pid_t thread_id, EntryName destination) {
+  const std::lock_guard lock(mutex_);
+  Thread& thread = threads_[thread_id];
+  thread.stale_destination = std::move(destination);
+  thread.retry_deadline = std::chrono::steady_clock::now() + kRetryTimeout;
+}
+
+bool LookupHistory::is_repeated_destination(pid_t thread_id, const EntryName& entry) {
+  const std::lock_guard lock(mutex_);
+  const Thread& thread = threads_[thread_id];
+  return thread.stale_destination == entry &&
+         std::chrono::steady_clock::now() < thread.retry_deadline;
 }
 
 std::optional<LookupHistory::Lookup> LookupHistory::start_request(pid_t thread_id,

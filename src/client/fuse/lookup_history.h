@@ -30,6 +30,11 @@ class LookupHistory {
   void record_refusal(pid_t thread_id, const EntryName& entry);
   // The kernel may fail to move the directory of `lookup`, and then repeats the thread's call.
   void record_move(pid_t thread_id, Lookup lookup);
+  // The thread's rename has failed with ESTALE, because its `destination` has another inode by now.
+  // An empty `destination` records any other result.
+  void record_rename(pid_t thread_id, EntryName destination);
+  // True if the kernel is probably repeating that rename.
+  bool is_repeated_destination(pid_t thread_id, const EntryName& entry);
   // Call for each LOOKUP, and with an empty `entry` for each GETATTR. Returns a recorded move once
   // the thread has left the lookup of that directory.
   std::optional<Lookup> start_request(pid_t thread_id, const EntryName& entry);
@@ -39,6 +44,8 @@ class LookupHistory {
     std::array<Lookup, 2> lookups;  // Of different entries, newest first.
     std::optional<EntryName> refused_entry;
     std::optional<Lookup> move;
+    EntryName stale_destination;
+    TimePoint retry_deadline;
   };
 
   std::mutex mutex_;

@@ -93,13 +93,29 @@ void record_directory_entry(Request& request, InodeId id, const EntryName& entry
   request.mount.lookups.record_move(request.caller.pid, {entry, id, true});
 }
 
+// The kernel repeats a rename only once, so its destination must not change again before it.
+Result<wire::Inode> look_up_and_hold(MountState& mount, const EntryName& entry) {
+  const auto deadline = std::chrono::steady_clock::now() + kPathLookupTimeout;
+  while (true) {
+    auto inode = mount.names.look_up(entry.parent, entry.name.c_str());
+    if (!inode || !S_ISDIR(inode->mode())) return inode;
+    bool is_held = false;
+    mount.client.run_exclusive(
+        [&](Client& client) { is_held = client.hold_name(entry.parent, entry.name, inode->id()); });
+    if (is_held || std::chrono::steady_clock::now() >= deadline) return inode;
+    std::this_thread::sleep_for(kMoveRetryInterval);  // Another node's change is under way.
+  }
+}
+
 // Looks up `entry`, and records the result in the caller's history.
 Result<wire::Inode> look_up_entry(Request& request, const EntryName& entry) {
   MountState& mount = request.mount;
   const pid_t thread_id = request.caller.pid;
   mount.requests.wait_for_name_changes(request, entry.parent);
   finish_directory_move(request, entry);
-  auto inode = mount.names.look_up(entry.parent, entry.name.c_str());
+  auto inode = mount.lookups.is_repeated_destination(thread_id, entry)
+                   ? look_up_and_hold(mount, entry)
+                   : mount.names.look_up(entry.parent, entry.name.c_str());
   if (!inode) {
     mount.lookups.record_lookup(thread_id, {entry});
     return inode;
@@ -234,7 +250,12 @@ Status handle_rename(Request& request, fuse_ino_t parent, const char* name, fuse
   const EntryName new_entry{new_parent, new_name};
   const InodeId directory = lookups.find_directory(request.caller.pid, {parent, name});
   rename.set_expected_replaced_inode(lookups.find_directory(request.caller.pid, new_entry));
-  SEAMFS_RETURN_IF_ERROR(call_for_caller(request, &Client::rename, parent, name, rename));
+  const Status status = call_for_caller(request, &Client::rename, parent, name, rename);
+  request.mount.client.run_exclusive(
+      [&](Client& client) { client.release_name(rename.expected_replaced_inode()); });
+  const bool is_stale = !status && status.error().code == ESTALE;
+  lookups.record_rename(request.caller.pid, is_stale ? new_entry : EntryName{});
+  SEAMFS_RETURN_IF_ERROR(status);
   request.mount.inodes.get_inode(rename.expected_replaced_inode())->set_entry({});
   if (directory != 0 && request.check_unanswered()) {
     request.mount.inodes.get_inode(directory)->set_entry(new_entry);
