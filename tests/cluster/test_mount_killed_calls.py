@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
-from local_cluster import SEAMFS, wait_until
+from local_cluster import SEAMFS, start_mount_process, wait_until
 from test_mount_command import start_blocked_process
 from test_outages import pause_processes
 
@@ -91,11 +91,10 @@ def test_killed_removal_spares_a_later_write(private_cluster, call):
     assert target.read_bytes() == b"new"
 
 
-def test_killed_call_blocks_no_unrelated_unlock(private_cluster):
+def test_killed_query_blocks_no_unlock(private_cluster):
     private_cluster.start("--servers", 3)
     mount = private_cluster.mount()
     (mount / "directory").mkdir()
-    (mount / "other").touch()
     directory = os.open(mount / "directory", os.O_RDONLY)
     lister = subprocess.Popen(
         [sys.executable, "-c", f"import os; input(); os.listdir({directory})"],
@@ -103,14 +102,28 @@ def test_killed_call_blocks_no_unrelated_unlock(private_cluster):
         pass_fds=[directory],
         bufsize=0,
     )
-    truncater = start_blocked_process("os.ftruncate(file, 1)", mount / "other")
     manager_ids = [private_cluster.get_process_id(f"manager-{index}") for index in range(3)]
     with (mount / "lock").open("wb") as lock, ThreadPoolExecutor(1) as pool:
         fcntl.lockf(lock, fcntl.LOCK_EX)
         with pause_processes(manager_ids):
             kill_during_call(lister)
             pool.submit(fcntl.lockf, lock, fcntl.LOCK_UN).result(60)
+    os.close(directory)
+
+
+def test_killed_change_blocks_no_unlock_of_a_later_lock(private_cluster, tmp_path):
+    private_cluster.start("--servers", 3, "--set", "session_timeout_s=600")
+    mount = private_cluster.mount()
+    (mount / "other").touch()
+    truncater = start_blocked_process("os.ftruncate(file, 1)", mount / "other")
+    with (
+        start_mount_process(private_cluster, tmp_path) as holder,
+        (tmp_path / "other").open("r+b", buffering=0) as held_file,
+        (mount / "lock").open("wb") as lock,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        held_file.write(b"leased")  # The truncate waits for this write lease.
+        with pause_processes([holder.pid]):
             kill_during_call(truncater)
             for operation in (fcntl.LOCK_EX, fcntl.LOCK_UN):
                 pool.submit(fcntl.lockf, lock, operation).result(60)
-    os.close(directory)

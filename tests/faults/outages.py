@@ -71,9 +71,6 @@ def run_worker(state_directory, worker):
 
     def write_record():
         offset = get_offset(worker, record_counts[worker])
-        if "lockf" in calls:
-            time_call("lockf", fcntl.LOCK_UN, 1, worker)
-            time_call("lockf", fcntl.LOCK_EX, 1, worker)
         time_call("pwrite", make_record(offset), offset)
         record_counts[worker] += 1
         if record_counts[worker] % 8 == 0:
@@ -90,6 +87,8 @@ def run_worker(state_directory, worker):
             record_counts[writer] += 1
 
     record_counts = [0] * WRITER_COUNT
+    if "lockf" in calls and worker < WRITER_COUNT:  # A new lock would wait for the managers.
+        time_call("lockf", fcntl.LOCK_EX, 1, worker)
     (state_directory / f"started-{worker}").touch()
     while not (state_directory / "stop").exists():
         if worker < WRITER_COUNT:
