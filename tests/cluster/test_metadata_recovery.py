@@ -1,18 +1,23 @@
 """Follows "Recover from the loss of etcd" in docs/troubleshooting.md."""
 
+import contextlib
+import http.client
 import json
 import os
 import shutil
 import signal
+import ssl
 import subprocess
 import time
+import tomllib
 
 import pytest
 import seamfs
-from local_cluster import SEAMFS, run_seamfs, wait_until
+from local_cluster import MANAGERS, SEAMFS, is_running, run_seamfs, wait_until
 
 SURVEY = ("--file", "/survey", "--writers", 4, "--duration", 20, "--json")
 CONTROL_NODES = [f"{kind}-{index}" for kind in ("manager", "etcd") for index in range(3)]
+ETCD_CLIENT_PORT_OFFSET = 2
 
 
 class EtcdRestartLoopError(Exception):
@@ -324,38 +329,117 @@ def test_etcd_directory_of_another_installation_is_refused(
     cluster.wait_until_healthy()
 
 
-@pytest.mark.loads_library
-def test_old_etcd_members_yield_to_a_paused_manager(private_cluster, tmp_path):
-    cluster = private_cluster
+def send_etcd_request(cluster, index, path, body=None):
+    """Returns None if member `index` does not answer, or refuses the request."""
+    directory = cluster.directory / f"manager-{index}"
+    context = ssl.create_default_context(cafile=directory / "etcd-authority.pem")
+    context.load_cert_chain(directory / "etcd.pem", directory / "etcd.key")
+    manager = tomllib.loads((cluster.directory / "cluster.toml").read_text())["manager"][index]
+    connection = http.client.HTTPSConnection(
+        manager["host"], manager["port"] + ETCD_CLIENT_PORT_OFFSET, timeout=10, context=context
+    )
+    with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
+        connection.request("POST", path, json.dumps(body or {}))
+        response = connection.getresponse()
+        return json.load(response) if response.status == http.HTTPStatus.OK else None
+    return None
+
+
+def list_etcd_members(cluster, index):
+    """Returns the IDs by name, as member `index` has applied them."""
+    response = send_etcd_request(cluster, index, "/v3/cluster/member/list") or {"members": []}
+    return {member.get("name"): member["ID"] for member in response["members"]}
+
+
+def signal_control_nodes(cluster, signal_number, index):
+    for kind in ("etcd", "manager"):
+        os.kill(cluster.get_process_id(f"{kind}-{index}"), signal_number)
+
+
+def save_file_without_member_2(cluster, old_directory):
+    """Leaves an earlier copy of member 0's data in `old_directory`."""
     cluster.start("--servers", 3)
     cluster.wait_until_healthy()
-
-    def signal_nodes(signal_number, index):
-        for kind in ("etcd", "manager"):
-            os.kill(cluster.get_process_id(f"{kind}-{index}"), signal_number)
-
-    member = cluster.directory / "etcd-0/data/member"
     cluster.kill_nodes(*CONTROL_NODES)
-    shutil.copytree(member, tmp_path / "old")
+    shutil.copytree(cluster.directory / "etcd-0/data/member", old_directory)
     for node in ("manager-0", "manager-1"):
         cluster.start_node(node)
     wait_until(lambda: has_status_text(cluster, "fully replicated"))
     write_file(cluster, "/survey", b"saved")
-    signal_nodes(signal.SIGSTOP, 1)
-    cluster.kill_nodes("manager-0", "etcd-0")
+
+
+def roll_back_member_0(cluster, old_directory):
+    member = cluster.directory / "etcd-0/data/member"
     shutil.rmtree(member)
-    shutil.move(tmp_path / "old", member)
+    shutil.move(old_directory, member)
+
+
+@pytest.mark.loads_library
+def test_old_etcd_members_yield_to_a_paused_manager(private_cluster, tmp_path):
+    cluster = private_cluster
+    save_file_without_member_2(cluster, tmp_path / "old")
+    signal_control_nodes(cluster, signal.SIGSTOP, 1)
+    cluster.kill_nodes("manager-0", "etcd-0")
+    roll_back_member_0(cluster, tmp_path / "old")
     for node in ("manager-0", "manager-2"):
         cluster.start_node(node)
     wait_until(lambda: has_status_text(cluster, "refuses to serve"))
+    # Until both have removed the paused member, Raft could append their entries to its log.
+    wait_until(
+        lambda: all(
+            list_etcd_members(cluster, index).keys() == {"etcd-0", "etcd-2"} for index in (0, 2)
+        )
+    )
 
-    signal_nodes(signal.SIGCONT, 1)
-    try:
-        cluster.wait_until_healthy()
-    except AssertionError as error:
-        if (exit_count := count_log_messages(cluster, "manager-*", "has exited; see")) >= 10:
-            raise EtcdRestartLoopError(f"etcd has exited {exit_count} times") from error
-        raise
+    signal_control_nodes(cluster, signal.SIGCONT, 1)
+    cluster.wait_until_healthy()
+    assert read_file(cluster, "/survey") == b"saved"
+
+
+@pytest.mark.loads_library
+@pytest.mark.xfail(
+    raises=EtcdRestartLoopError, reason="journal/bugs/metadata/paused-etcd-member.md"
+)
+def test_only_current_etcd_member_starts_with_its_removal_in_its_log(private_cluster, tmp_path):
+    """A member that resumes just before its removal can receive that entry from the old quorum."""
+    cluster = private_cluster
+    cluster.start("--servers", 3)
+    cluster.wait_until_healthy()
+    cluster.kill_nodes(*CONTROL_NODES)
+    members = {index: cluster.directory / f"etcd-{index}/data/member" for index in (0, 2)}
+    for index, member in members.items():
+        shutil.copytree(member, tmp_path / f"old-{index}")
+    cluster.start()
+    cluster.wait_until_healthy()
+    write_file(cluster, "/survey", b"saved")
+    cluster.kill_nodes(*MANAGERS)
+    member_id = wait_until(lambda: list_etcd_members(cluster, 0).get("etcd-1"))
+
+    def remove_member_1():
+        for index in members:  # A leader is certain to apply its own removal.
+            path = "/v3/maintenance/transfer-leadership"
+            send_etcd_request(cluster, index, path, {"targetID": member_id})
+        send_etcd_request(cluster, 1, "/v3/cluster/member/remove", {"ID": member_id})
+        return not is_running(cluster.get_process_id("etcd-1"))
+
+    def count_exits():
+        return count_log_messages(cluster, "manager-1", "etcd-1 has exited")
+
+    wait_until(remove_member_1)
+    cluster.kill_nodes("etcd-0", "etcd-2")
+    for index, member in members.items():
+        shutil.rmtree(member)
+        shutil.move(tmp_path / f"old-{index}", member)
+    old_exit_count = count_exits()
+    for node in MANAGERS:
+        cluster.start_node(node)
+
+    wait_until(lambda: count_exits() >= old_exit_count + 3 or cluster.is_healthy())
+    if count_exits() >= old_exit_count + 3:
+        cluster.kill_nodes(*MANAGERS)
+        database = (cluster.directory / "etcd-1/data/member/snap/db").read_bytes()
+        assert b"survey" in database, "the only current database was replaced"
+        raise EtcdRestartLoopError("etcd-1 has exited at 3 starts")
     assert read_file(cluster, "/survey") == b"saved"
 
 

@@ -31,5 +31,10 @@
   refuses service until `seamfs recover`. No fix was attempted: the logs alone do not tell which of two skips the servers have seen.
   `StartModelTest.RecoversAfterOldDisksCommitAnAbandonedSkip` is expected to fail.
 
-In 0.4.0 the test lost its mark. It had accepted any failed assertion, also that of the saved bytes, and a failure in one run of 100 cannot be a strict
-expected failure. The known symptom now raises `EtcdRestartLoopError`, so that it is recognized, and fails the test like any other.
+In 0.4.0 the test was split. Its mark had accepted any failed assertion, also that of the saved bytes, and a failure in one run of 100 cannot be a strict
+expected failure. It had resumed the member as soon as the status named the refusal, which is when the supervisors start to remove that member.
+It now waits until both old members have applied the removal, after which they exchange no entry with the resumed one.
+
+`test_only_current_etcd_member_starts_with_its_removal_in_its_log` is the strict expected failure. It builds a state that the race can leave: the only current
+log contains its own member's removal. That member then exits about a second after each start, and the others wait for its data, which stay intact.
+The symptom is that of the rare failure, but that its mixed log held this entry is an inference. A fix must rewrite the membership of that member, and was not attempted.
