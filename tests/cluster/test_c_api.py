@@ -359,6 +359,48 @@ def test_exit_handler_can_write_in_a_program_that_uses_openssl(
     assert read(open_file(client, unique_name), 100, 0) == b"late"
 
 
+DLOPEN_PROGRAM = r"""
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <openssl/ssl.h>
+#include <seamfs/seamfs.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+#define CALL(function, ...) ((typeof(&function))dlsym(library, #function))(__VA_ARGS__)
+
+static void* library;
+static seamfs_file* file;
+
+/* The first step of OpenSSL's cleanup. */
+static void check_disconnected(void) {
+  if (CALL(seamfs_pwrite, file, "late", 4, 0) >= 0) _exit(2);
+  if (system("grep -qs '^seamfs-' /proc/$PPID/task/*/comm") == 0) _exit(3);
+}
+
+int main(int argument_count, char** arguments) {
+  SSL_CTX_free(SSL_CTX_new(TLS_method()));
+  OPENSSL_atexit(check_disconnected);
+  library = dlopen(arguments[3], RTLD_NOW);
+  seamfs_client* client;
+  if (CALL(seamfs_connect, arguments[1], NULL, &client) < 0) return 1;
+  if (CALL(seamfs_open, client, arguments[2], O_WRONLY | O_CREAT, 0644, &file) < 0) return 1;
+  return CALL(seamfs_pwrite, file, "data", 4, 0) < 0;
+}
+"""
+
+
+def test_exit_disconnects_before_the_cleanup_of_openssl(cluster, client, unique_name, tmp_path):
+    program = tmp_path / "program"
+    subprocess.run(
+        ["cc", f"-I{REPOSITORY}/include", "-o", program, "-xc", "-", "-lssl", "-lcrypto"],
+        input=DLOPEN_PROGRAM.encode(),
+        check=True,
+    )
+    subprocess.run([program, cluster.client_file, unique_name, LIBRARY], check=True, timeout=120)
+    assert read(open_file(client, unique_name), 100, 0) == b"data"
+
+
 UNFLUSHED_STREAM_PROGRAM = r"""
 #define _GNU_SOURCE
 #include <fcntl.h>

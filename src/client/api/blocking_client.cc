@@ -26,9 +26,12 @@ Result<std::unique_ptr<BlockingClient>> BlockingClient::connect(const ClientConf
 BlockingClient::BlockingClient(std::unique_ptr<Transport> transport, const ClientOptions& options)
     : transport_(std::move(transport)), client_(*transport_, *transport_, options) {}
 
-BlockingClient::~BlockingClient() {
-  std::ignore = disconnect();
+BlockingClient::~BlockingClient() { std::ignore = stop(); }
+
+Status BlockingClient::stop() {
+  Status status = disconnect();
   transport_->stop();
+  return status;
 }
 
 Status BlockingClient::disconnect() {

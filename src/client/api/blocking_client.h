@@ -36,6 +36,8 @@ class BlockingClient {
 
   // As Client::disconnect(). Calls in progress on other threads fail.
   Status disconnect();
+  // Disconnects and joins the network threads. No call completes afterwards.
+  Status stop();
 
   // Calls a Client method and waits for its callback: call(&Client::lookup, parent, name).
   template <typename Method, typename... Arguments>

@@ -59,6 +59,7 @@ bool must_sync_writes(const seamfs_file* file) {
 // As run_c_call(), for a `body` that writes to `file`.
 template <typename Body>
 ssize_t run_write(seamfs_file* file, Body body) {
+  if (const Status status = check_clients_running(); !status) report_failed_write(status.error());
   return run_c_call({file}, [&] {
     auto result = [&]() -> std::invoke_result_t<Body> {
       SEAMFS_RETURN_IF_ERROR(prepare_change(file));

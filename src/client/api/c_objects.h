@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "client/api/blocking_client.h"
+#include "client/api/exit_handler.h"
 #include "client/api/fork_detector.h"
 #include "seamfs/seamfs.h"
 
@@ -63,6 +64,7 @@ int64_t run_c_call(std::initializer_list<RequiredPointer> pointers, Body body) n
       if (pointer.is_inherited)
         return report_error({EBADF, "the client was created before fork()"});
     }
+    if (const Status status = check_clients_running(); !status) return report_error(status.error());
     const auto result = body();
     if (!result) return report_error(result.error());
     if constexpr (std::is_void_v<typename decltype(result)::value_type>) {

@@ -31,6 +31,7 @@ std::mutex registry_mutex;                        // Requires a ForkGuard.
 std::vector<seamfs_client*>* registry = nullptr;  // Never destroyed.
 std::atomic<pid_t> exiting_thread = 0;
 std::atomic<bool> has_timed_out = false;
+std::atomic<bool> are_clients_stopped = false;
 FILE* disconnect_stream = nullptr;  // Its flush disconnects the clients.
 
 // Takes no lock of stdio, because the caller may be the flush of a stream.
@@ -101,6 +102,12 @@ void disconnect_all_clients() {
   save_on_all_clients([](const ExitingClient& entry) { return entry.client->disconnect(); });
 }
 
+// No thread of a client calls OpenSSL afterwards.
+void stop_all_clients() {
+  are_clients_stopped = true;
+  save_on_all_clients([](const ExitingClient& entry) { return entry.client->stop(); });
+}
+
 // glibc locks its list of streams during the final flush. That blocks fopen(), and thus the
 // resolution of host names. A size query connects to all primaries of a file before that.
 void connect_to_primaries() {
@@ -123,9 +130,18 @@ bool start_disconnect_timer() try {
   return false;
 }
 
+// OpenSSL refuses a change of its allocator after the first allocation. Null pointers change
+// nothing.
+bool may_openssl_be_initialized() {
+  CRYPTO_malloc_fn allocate = nullptr;
+  CRYPTO_get_mem_functions(&allocate, nullptr, nullptr);
+  return allocate != CRYPTO_malloc || CRYPTO_set_mem_functions(nullptr, nullptr, nullptr) == 0;
+}
+
 [[gnu::constructor]] void prepare_exit() {
-  // Only OpenSSL's first initialization can turn off its cleanup at exit, which would precede the
-  // last connections of a client.
+  // Only OpenSSL's first initialization can turn off its cleanup at exit, after which a connection
+  // would use freed memory. If that is too late, as in Python, this handler precedes the cleanup.
+  if (may_openssl_be_initialized()) std::ignore = std::atexit(stop_all_clients);
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
   // The final flush visits the newest stream first. It therefore reaches this one after those of
   // the program, and before stdout, whose reader may be slow or gone.
@@ -139,6 +155,7 @@ bool start_disconnect_timer() try {
 // Runs after the exit handlers and static destructors of all code that links this library.
 [[gnu::destructor]] void begin_write_through() {
   exiting_thread = gettid();
+  if (are_clients_stopped) return;
   sync_all_clients();
   if (has_timed_out || list_own_clients().empty()) return;
   connect_to_primaries();
@@ -167,6 +184,11 @@ void unregister_for_exit(seamfs_client& client) {
 }
 
 bool is_write_through() { return exiting_thread != 0; }
+
+Status check_clients_running() {
+  if (!are_clients_stopped) return {};
+  return make_error(ESHUTDOWN, "the exit has disconnected all clients before OpenSSL's cleanup");
+}
 
 Status check_exit_timeout() {
   if (!has_timed_out || !is_write_through()) return {};

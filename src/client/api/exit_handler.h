@@ -9,6 +9,8 @@
 //   returns.
 //   3. After glibc has flushed the program's stdio streams, the sessions are closed, which releases
 //      their leases and locks.
+// If OpenSSL was initialized before this library was loaded, the sessions are closed earlier:
+// before OpenSSL's exit handler.
 
 namespace seamfs {
 
@@ -18,6 +20,9 @@ void unregister_for_exit(seamfs_client& client);
 
 // True from step 2 on.
 bool is_write_through();
+
+// Fails once the clients have been stopped for OpenSSL's exit handler. No call would complete.
+Status check_clients_running();
 
 // Fails if the exit has timed out. A call could then wait for a lock that its own thread holds.
 Status check_exit_timeout();
