@@ -121,6 +121,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [An infinite timeout raised `OverflowError` in Python](bugs/libraries/infinite-timeout-overflows.md)
 - [`seamfs_lstat` refused a link with a trailing slash](bugs/libraries/lstat-with-trailing-slash.md)
 - [OpenSSL was cleaned up before the last writes at exit](bugs/libraries/openssl-cleanup-at-exit.md)
+- [Wrappers that stayed open at exit lost accepted bytes](bugs/libraries/python-wrapper-open-at-finalization.md)
 - [`pread_wait` timed out on saved bytes](bugs/libraries/pread-wait-of-saved-bytes.md)
 - [Python: the position in mode a](bugs/libraries/python-append-position.md)
 - [`pwrite_batch` stored a generator's last record at every offset](bugs/libraries/python-batch-reused-buffer.md)

@@ -34,7 +34,8 @@ No call tells when a thread has left a `TextIOWrapper`. So the file records the 
 until each of them has started another call or has ended. Their late writes to the file are synced at once. An idle thread of a pool therefore
 keeps the session until the next `close()` or the exit. Text that a running call holds is not yet saved when another thread reads `closed` as true.
 
-At interpreter exit nothing is closed any more: the wrappers are flushed, and the library [ends the session](process-exit-and-fork.md#late-flushes).
+At interpreter exit the wrappers are flushed, and [closed after the last exit handler](../bugs/libraries/python-wrapper-open-at-finalization.md).
+The other files stay open, and the library [ends the session](process-exit-and-fork.md#late-flushes).
 The first version lost the writes of finalizers, because NumPy's `ctypes` attribute imports a module, which fails at that time.
 
 ## Cost

@@ -9,6 +9,7 @@ import gc
 import io
 import sys
 import threading
+import traceback
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 
@@ -71,6 +72,7 @@ def _call_if_open(function: Callable[[], object]) -> None:
 @dataclass
 class FileUsage:
     is_wrapped: bool = False  # Each wrapper calls writable() when it is created.
+    refuses_wrappers: bool = False  # Nothing would flush a new one.
     thread_ids: set[int] = field(default_factory=set)  # These may be in a call of a wrapper.
     closer: "FileCloser | None" = None
 
@@ -173,15 +175,16 @@ class FileCloser:
             with self._lock, self._enter_save():
                 run_all(self._list_save_steps())
 
-    def close(self) -> None:
-        """Saves all bytes, and closes the file unless a thread may still add some."""
+    def close(self, *, is_forced: bool = False) -> None:
+        """Saves all bytes. Closes the file if no thread can still add some, or if `is_forced`."""
         with self._lock, self._enter_save():
             if self.is_finished:
                 return
-            self._usage.thread_ids.discard(threading.get_ident())
+            if not self._is_write_interrupted():
+                self._usage.thread_ids.discard(threading.get_ident())
             # A thread that ends after this test is covered by a later call.
             is_shared = not self._usage.thread_ids.isdisjoint(sys._current_frames())
-            is_last_call = not (is_shared and self._has_text_wrapper())
+            is_last_call = is_forced or not (is_shared and self._has_text_wrapper())
             try:
                 run_all(self._list_close_steps() if is_last_call else self._list_save_steps())
             except OSError as error:
@@ -203,6 +206,13 @@ class FileCloser:
         error, self._error = self._error, None
         if error is not None:
             raise error
+
+    def _is_write_interrupted(self) -> bool:
+        """Returns whether the caller is a signal handler inside a write() of the file."""
+        return any(
+            frame.f_code.co_name == "write" and frame.f_locals.get("self") is self._file
+            for frame, _ in traceback.walk_stack(sys._getframe())
+        )
 
     def _list_save_steps(self) -> list[Callable[[], object]]:
         return [*(wrapper.flush for wrapper in reversed(self._get_wrappers())), self._sync_file]

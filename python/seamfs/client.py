@@ -5,6 +5,7 @@ import contextlib
 import ctypes
 import os
 import threading
+import time
 import types
 import weakref
 from collections.abc import Callable, Iterator
@@ -36,7 +37,8 @@ _FLAGS_BY_MODE = {
     "a": os.O_WRONLY | os.O_CREAT | os.O_APPEND,
     "c": os.O_WRONLY | os.O_CREAT,
 }
-
+# At exit, for a daemon thread that may be in a call of a TextIOWrapper.
+_LATE_CALL_TIMEOUT_SECONDS = 0.5
 
 _connected_clients: set["Client"] = set()
 
@@ -44,6 +46,16 @@ _connected_clients: set["Client"] = set()
 @atexit.register
 def _save_clients_at_exit() -> None:
     run_all([client._save_at_exit for client in _connected_clients.copy()])
+
+
+class _LastExitHandler:
+    """atexit releases its arguments after the last handler, and before Python is finalized."""
+
+    def __del__(self) -> None:
+        run_all([client._close_wrapped_files for client in _connected_clients.copy()])
+
+
+atexit.register(id, _LastExitHandler())
 
 
 def _encode_path(path: PathLike) -> bytes:
@@ -92,6 +104,7 @@ class Client:
         # Reentrant, because a signal handler may call close().
         self._files_lock = threading.RLock()
         self._is_closing = False
+        self._refuses_wrappers = False
         self._closers: list[FileCloser] = []  # Keeps the wrappers alive until they are closed.
         self._is_disconnect_deferred = False
         _connected_clients.add(self)
@@ -113,7 +126,7 @@ class Client:
         )
 
     def _save_at_exit(self) -> None:
-        """Leaves the files open for later exit handlers and finalizers. The library closes them."""
+        """Leaves the files open for later exit handlers."""
         if self._is_closing:
             self.close()
             return
@@ -126,6 +139,36 @@ class Client:
             # The close() of a subclass may write, and Python may never finalize the object.
             if any(isinstance(type(wrapper).close, types.FunctionType) for wrapper in stack):
                 run_all([wrapper.close for wrapper in reversed(stack)])
+
+    def _close_wrapped_files(self) -> None:
+        """Python may never flush a wrapper again. The library saves and closes the other files."""
+        if self._handle.is_inherited():
+            return
+        with self._files_lock:
+            self._refuses_wrappers = True
+            for file in self._files:
+                file._usage.refuses_wrappers = True
+            files = [file for file in self._files if file._usage.is_wrapped]
+        closers = self._begin_close(files)
+        with contextlib.ExitStack() as cleanup:
+            for closer in closers:
+                cleanup.callback(closer.raise_error)
+                cleanup.callback(closer.close, is_forced=True)
+            for closer in closers:
+                closer.close()
+            deadline = time.monotonic() + _LATE_CALL_TIMEOUT_SECONDS
+            while time.monotonic() < deadline and not all(closer.is_finished for closer in closers):
+                time.sleep(0.001)
+
+    def _begin_close(self, files: list[File]) -> list[FileCloser]:
+        with self._files_lock:
+            closers = [file._begin_close(self._finish_deferred_close) for file in files]
+            self._closers = closers
+        # One search of the heap serves all files.
+        wrapped_files = [file for file in files if file._usage.is_wrapped]
+        for file, wrappers in zip(wrapped_files, find_wrappers(wrapped_files), strict=True):
+            file._begin_close(self._finish_deferred_close).set_wrappers(wrappers)
+        return closers
 
     def _close_at_worker_exit(self) -> None:
         try:
@@ -140,12 +183,7 @@ class Client:
         with self._files_lock:
             self._is_closing = True
             files = list(self._files)
-            closers = [file._begin_close(self._finish_deferred_close) for file in files]
-            self._closers = closers
-        # One search of the heap serves all files.
-        wrapped_files = [file for file in files if file._usage.is_wrapped]
-        for file, wrappers in zip(wrapped_files, find_wrappers(wrapped_files), strict=True):
-            file._begin_close(self._finish_deferred_close).set_wrappers(wrappers)
+        closers = self._begin_close(files)
         if any(closer.find_locked_buffer() is not None for closer in closers):
             for file in files:
                 file._cancel_close()
@@ -194,6 +232,7 @@ class Client:
             file = File(handle, self._handle, flags)
             with self._files_lock:
                 self._files.add(file)
+                file._usage.refuses_wrappers = self._refuses_wrappers
             if self._is_closing:
                 file.close()
                 raise ValueError("the client is closed")

@@ -304,6 +304,8 @@ class File(io.RawIOBase):
     def writable(self) -> bool:
         self._check_open()
         self._usage.is_wrapped = self._is_writable()
+        if self._usage.is_wrapped and self._usage.refuses_wrappers:
+            raise ValueError("the file accepts no io wrapper after Python's last exit handler")
         return self._is_writable()
 
     def _is_writable(self) -> bool:
@@ -399,7 +401,7 @@ class File(io.RawIOBase):
     def close(self) -> None:
         """Saves the writes, after the calls of other threads have returned."""
         if sys.is_finalizing():
-            return  # A wrapper may be finalized after its file. The library closes it at exit.
+            return  # A later finalizer may still write. The library closes the file at exit.
         try:
             if self._usage.closer is not None and not self._handle.is_inherited():
                 self._usage.closer.save()

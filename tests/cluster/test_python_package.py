@@ -362,12 +362,13 @@ def run_program(cluster, unique_name, tmp_path):
     def run_source(source, *arguments):
         program = tmp_path / "program.py"
         program.write_text(source)
-        subprocess.run(
+        return subprocess.run(
             [sys.executable, program, cluster.client_file, unique_name, *arguments],
             env={**os.environ, "PYTHONPATH": str(Path(seamfs.__file__).parents[1])},
+            stdout=subprocess.PIPE,
             check=True,
             timeout=120,
-        )
+        ).stdout
 
     return run_source
 
@@ -459,7 +460,7 @@ if __name__ == "__main__":
         "run_worker('fork', write_with_other_start_method)",
         "late_functions.append(lambda: open_writer(client).write(b'data'))",
         "open_writer(client).write(b'da'); late_functions.append(lambda: writer.write(b'ta'))",
-        "writer = LateWriter(open_writer(client))",
+        "writer = LateWriter(client.open(sys.argv[2], 'w'))",
         "keep_in_daemon_thread(TrailerWriter(client.open(sys.argv[2], 'w')))",
     ],
     ids=[
@@ -477,6 +478,68 @@ if __name__ == "__main__":
 def test_exit_saves_writes(client, unique_name, run_program, statement):
     run_program(EXIT_PROGRAM, statement)
     assert client.open(unique_name).read() == b"data"
+
+
+LATE_WRAPPER_PROGRAM = """
+import atexit, io, logging, os, sys, threading
+
+late_functions = []  # They run after the exit handler of the package.
+atexit.register(lambda: [function() for function in late_functions])
+import seamfs
+
+file = seamfs.Client(sys.argv[1]).open(sys.argv[2], "w")
+has_written = threading.Event()
+
+def create_wrapper(file=file, kind=sys.argv[3], io=io):
+    stream = file if kind == "text" else io.BufferedWriter(file)
+    return stream if kind == "buffer" else io.TextIOWrapper(stream)
+
+def write_byte(stream, data=b"x" if sys.argv[3] == "buffer" else "x", write=os.write):
+    stream.write(data)
+    write(1, b"x")  # Counts the accepted bytes.
+
+def write_until_refused(stream):
+    while True:
+        write_byte(stream)
+        has_written.set()
+
+def start_daemon(function, *arguments):
+    threading.Thread(target=function, args=arguments, daemon=True).start()
+
+def wait_for_write():
+    has_written.clear()
+    has_written.wait()
+
+class Finalizer:
+    def __init__(self, function, *arguments):
+        self.function, self.arguments = function, arguments
+
+    def __del__(self):
+        self.function(*self.arguments)
+
+exec(sys.argv[4])
+"""
+LATE_WRAPPER_STATEMENTS = {
+    "handler_beside_daemon": "wrapper = create_wrapper(); "
+    "start_daemon(lambda: threading.Event().wait()); "
+    "late_functions.append(lambda: write_byte(wrapper))",
+    "busy_daemon": "start_daemon(write_until_refused, create_wrapper()); "
+    "late_functions.append(wait_for_write)",
+    "finalizer": "finalizer = Finalizer(write_byte, create_wrapper())",
+    "finalizer_in_module": "logging.finalizer = Finalizer(write_byte, create_wrapper())",
+    "wrapper_of_finalizer": "finalizer = Finalizer(lambda: (wrapper := create_wrapper(), "
+    "setattr(wrapper, 'close', int), write_byte(wrapper)))",
+}
+
+
+@pytest.mark.parametrize("kind", ["buffer", "text", "buffered_text"])
+@pytest.mark.parametrize("scenario", LATE_WRAPPER_STATEMENTS)
+def test_exit_saves_every_byte_that_a_wrapper_accepts(
+    client, unique_name, run_program, scenario, kind
+):
+    accepted_bytes = run_program(LATE_WRAPPER_PROGRAM, kind, LATE_WRAPPER_STATEMENTS[scenario])
+    assert client.open(unique_name).read().startswith(accepted_bytes)
+    assert accepted_bytes or "finalizer" in scenario
 
 
 def test_open_beside_client_close_returns_no_freed_file(client, unique_name, monkeypatch):
@@ -774,6 +837,19 @@ def test_text_write_that_overlaps_client_close_is_saved(cluster, client, unique_
     file = closing_client.open(unique_name, "w")
     wrapper = WRAPPER_FACTORIES[kind](file)
     call_before_next(wrapper.buffer, "write", lambda: run_in_thread(closing_client.close))
+    accepted_count = 0
+    with pytest.raises(ValueError, match="closed"):
+        while True:
+            accepted_count += wrapper.write("x" * 50)
+    assert client.stat(unique_name).st_size == accepted_count
+    assert not is_connected(closing_client)
+
+
+def test_client_close_in_a_signal_handler_keeps_the_pending_text(cluster, client, unique_name):
+    closing_client = seamfs.Client(cluster.client_file)
+    file = closing_client.open(unique_name, "w")
+    wrapper = io.TextIOWrapper(file)
+    call_before_next(file, "pwrite", closing_client.close)  # A handler runs in the same thread.
     accepted_count = 0
     with pytest.raises(ValueError, match="closed"):
         while True:
