@@ -10,7 +10,7 @@ declare -A package_sets=(
     protobuf-compiler zlib1g-dev"
   [test]="etcd-client fio iproute2 libaio1 libgmock-dev libgtest-dev nftables openssl
     python3-numpy python3-pytest python3-pytest-timeout python3-pytest-xdist python3-segyio rsync"
-  [lint]="clang-19 clang-format-19 clang-tidy-19 git libclang-rt-19-dev mypy"
+  [lint]="clang-19 clang-format-19 git libclang-rt-19-dev mypy"
   [package]="dpkg-dev file git python3-pip python3-setuptools python3-venv python3-wheel"
 )
 [[ $(uname -m) != x86_64 ]] || package_sets[client]+=" libipsec-mb-dev"

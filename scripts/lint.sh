@@ -1,13 +1,15 @@
 #!/usr/bin/env bash
-# Runs the formatters and linters. Needs ruff or micromamba on PATH.
+# Runs the formatters and linters. Needs micromamba on PATH.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 scripts/install-packages.sh build test lint
-if ! command -v ruff >/dev/null; then  # Debian 12 has no ruff.
-  [[ -d build/ruff ]] || micromamba create -q -y -p "$PWD/build/ruff" -c conda-forge ruff=0.16.9
-  PATH=$PATH:$PWD/build/ruff/bin
-fi
+# Debian 12 has no ruff, and its clang-tidy takes four times as long, in the system's headers.
+tool_directory=${XDG_CACHE_HOME:-$HOME/.cache}/seamfs-lint-tools-22.1.0-0.16.9
+[[ -x $tool_directory/bin/ruff && -x $tool_directory/bin/clang-tidy ]] ||
+  micromamba create -q -y -p "$tool_directory" -c conda-forge \
+    clang-22=22.1.0 clang-tools=22.1.0 ruff=0.16.9
+PATH=$tool_directory/bin:$PATH
 
 git ls-files -z '*.c' '*.cc' '*.h' | xargs -0 clang-format-19 --dry-run --Werror
 ruff check

@@ -17,7 +17,7 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 CACHE_DIRECTORY = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache")) / "seamfs-tidy"
-CLANG_TIDY = "clang-tidy-19"
+CLANG_TIDY = "clang-tidy"
 
 
 @functools.cache
