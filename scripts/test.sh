@@ -11,11 +11,13 @@ export SEAMFS_BUILD_DIRECTORY=$PWD/build/$preset
 
 if [[ $preset == test ]]; then
   worker_count=$(($(nproc) > 3 ? $(nproc) : 0))
-  selection=(tests -m 'not realtime')
+  test_directory=tests
+  excluded_marker=none
 else
   worker_count=$(($(nproc) > 3 ? $(nproc) / 2 : 0))
   # The Python interpreter cannot load an instrumented libseamfs.so.
-  selection=(tests/cluster -m 'not realtime and not loads_library')
+  test_directory=tests/cluster
+  excluded_marker=loads_library
 fi
 unshare --net true 2>/dev/null || worker_count=0  # Each worker needs its own ports.
 pytest=(/usr/bin/python3 -m pytest --durations 10 -p no:cacheprovider)
@@ -25,8 +27,10 @@ for suite in "${suites[@]}"; do
   case $suite in
     ctest) scripts/isolate.sh ctest --preset "$preset" --parallel "$(nproc)" ;;
     functional)
-      scripts/isolate.sh --tmpfs "${pytest[@]}" --numprocesses $worker_count "${selection[@]}" ;;
-    realtime) scripts/isolate.sh "${pytest[@]}" tests -m realtime ;;
+      scripts/isolate.sh --tmpfs "${pytest[@]}" --numprocesses $worker_count $test_directory \
+        -m "not realtime and not $excluded_marker" ;;
+    realtime)
+      scripts/isolate.sh "${pytest[@]}" $test_directory -m "realtime and not $excluded_marker" ;;
     *)
       echo "unknown suite $suite; expected ctest, functional or realtime" >&2
       exit 2 ;;

@@ -110,7 +110,7 @@ void CollectionScan::add_candidate(std::deque<Candidate>& queue, ListedStripe st
   queue.push_back({std::move(stripe), now + options_.grace_time});
 }
 
-void CollectionScan::add_page(StripePage page, const MemberTable& members, TimePoint now) {
+void CollectionScan::add_page(StripePage page, const MemberTable& /*members*/, TimePoint now) {
   if (suspect_range_) {
     const auto [inode, first_stripe] = suspect_range_->first;
     RangeSet& ranges = suspects_.at(inode);
