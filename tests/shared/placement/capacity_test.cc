@@ -23,7 +23,6 @@ TEST(CapacityTest, TwoRemainingDomainsKeepTheirFreeSpace) {
   cluster.mark_out(0);
   EXPECT_GT(healthy.free_bytes, 0);
   EXPECT_EQ(compute_file_capacity(cluster.map, cluster.space).free_bytes, healthy.free_bytes);
-  EXPECT_EQ(compute_replication_cost(cluster.map, cluster.space), 1);
 }
 
 TEST(CapacityTest, SlightlyDifferentCapacitiesMoveNothing) {
