@@ -11,4 +11,4 @@ case $preset in
   *) scripts/install-packages.sh build test ;;
 esac
 cmake --preset "$preset" --log-level WARNING
-nice cmake --build "build/$preset" --parallel "$(nproc)"
+nice cmake --build "build/$preset" --parallel "$(nproc)" -- -k 0
