@@ -51,6 +51,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Reserved space](decisions/reservations.md)
 - [A restore of a directory returns one state](decisions/restore-one-state.md)
 - [Copying references in pages](decisions/resync-pages.md)
+- [Revocable inode leases](decisions/revocable-inode-leases.md)
 - [The rolling upgrade to format 3](decisions/rolling-upgrade.md)
 - [One lock per node instead of shards](decisions/runtime-lock.md)
 - [Sessions without managers, and two time limits](decisions/session-limits.md)
@@ -191,6 +192,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A pause of the mount process ended a large append](bugs/mount/paused-mount-ends-an-append.md)
 - [Splices, mappings and asynchronous reads end at a stale size](bugs/mount/reads-at-a-stale-size.md)
 - [A refused read lock downgraded the caller's write lock](bugs/mount/refused-lock-downgrades.md)
+- [A refused lock kept a closed descriptor's lock](bugs/mount/refused-lock-keeps-a-closed-lock.md)
 - [An append failed with `ENOSPC` although bytes of it were saved](bugs/mount/retried-append-stored-twice.md)
 - [`sendfile` reports the end of the file at lost bytes](bugs/mount/sendfile-after-an-accepted-loss.md)
 - [Splices returned zeros beside an append after another node's truncate](bugs/mount/short-page-read-beside-an-append.md)
@@ -211,10 +213,12 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [The audit log named the mount's user, and threads](bugs/namespace/audit-names-the-mount.md)
 - [A concurrent chmod cancelled the removal of set-ID bits](bugs/namespace/chmod-cancels-a-set-id-removal.md)
 - [chmod restores a replaced mtime](bugs/namespace/chmod-restores-a-future-mtime.md)
+- [chown undid a concurrent chmod](bugs/namespace/chown-undoes-a-chmod.md)
 - [open(O_CREAT) failed with ESTALE](bugs/namespace/create-beside-unlink.md)
 - [`flock` of a directory is local to its mount](bugs/namespace/directory-flock-is-local.md)
 - [ESTALE after another node has moved a directory](bugs/namespace/estale-after-a-directory-move.md)
 - [ESTALE while another node rotates a directory](bugs/namespace/estale-beside-a-directory-rotation.md)
+- [fstat of a removed directory failed with ESTALE](bugs/namespace/fstat-of-a-removed-directory.md)
 - [getcwd keeps the old path after another node's rename](bugs/namespace/getcwd-after-a-remote-rename.md)
 - [getcwd fails in a directory that was moved from a busy parent](bugs/namespace/getcwd-fails-in-a-moved-directory.md)
 - [A late save changes no modification time](bugs/namespace/late-save-keeps-the-modification-time.md)

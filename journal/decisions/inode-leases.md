@@ -47,3 +47,5 @@ The races are scripted, each with and without its rule. The random seeds list no
 
 One bug was landed: the code for a waiting request was `EALREADY`, which `seamfs recover` also returns, so that command hung. The
 simulator's metadata-loss seeds found it.
+
+[Revocable leases](revocable-inode-leases.md) have since replaced these.

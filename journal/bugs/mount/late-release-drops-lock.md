@@ -7,3 +7,5 @@
 - **Test:** `test_late_release_keeps_lock_of_newer_handle` keeps RELEASE in the kernel's queue. It forces the reuse of an owner, but not a release during the new request's round trip.
 - **Failed attempt:** the first fix kept one bounding range for each handle. An independent tester, a model, showed that a closed handle's lock between two newer ones then stayed (`test_late_release_unlocks_bytes_between_newer_locks`).
 - **Cost:** an OFD lock of the closed handle on bytes that the new handle has requested, even without success, and whose RELEASE is late, lasts until the new handle unlocks it or closes.
+
+That cost has [ended](refused-lock-keeps-a-closed-lock.md).

@@ -13,3 +13,6 @@
   - The refresh of sizes is serial, and now waits for each file's inode after a lock. With replies of 0.8 s and ten files, a `splice` missed
     another node's growth for 9 s instead of 3.5 s, and for 19 s with replies of 1.8 s. Appends beside remote truncates then fell from
     2,092 to 326 per minute. The fix stays, because two holders of a lock lose saved updates.
+
+Ended by [revocable inode leases](../../decisions/revocable-inode-leases.md), which deleted that wait.
+`SlowManagerDelaysNoLockAndNoStat` covers replies that take 1.5 s.

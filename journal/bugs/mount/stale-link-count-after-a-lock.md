@@ -23,3 +23,6 @@
 - **Still open.** If no manager answers for 2 s, `fstat` returns the last known inode. Only the managers know of an `unlink`, and
   locks and `fstat` must work without them, so a longer timeout would only narrow the window.
   `LinkCountAfterALockIsCurrentWithoutAManager` is expected to fail. A comparison of `stat` with `fstat` is not affected.
+
+Ended by [revocable inode leases](../../decisions/revocable-inode-leases.md): a lock now waits until its inode is confirmed.
+`LockWaitsUntilAManagerConfirmsItsFile` replaces the expected failure.

@@ -14,3 +14,6 @@
 - **Limit.** CREATE still leaves these to the kernel's retry, and so fails if the race is lost twice: a refusal, a file that is not
   regular, sealed, set-ID or already in this kernel's cache, and `O_TRUNC` of another user's file in a sticky directory.
   `test_open_of_a_set_id_file_beside_remote_deletion` is expected to fail.
+
+CREATE now also handles set-ID files, sealed files and directories itself, and that test passes. The other cases
+[remain](../../decisions/revocable-inode-leases.md#what-the-kernel-leaves).

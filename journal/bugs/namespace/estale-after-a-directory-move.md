@@ -13,3 +13,6 @@
   call can wait for 2 s.
 - **Tests.** `test_rename_of_a_directory_that_another_node_has_moved`,
   `test_open_in_a_directory_that_was_moved_from_a_busy_parent`.
+
+With [revocable inode leases](../../decisions/revocable-inode-leases.md) the mount moves dentries right after the remote rename, and a
+retry moves all recently renamed directories. `test_rename_of_two_directories_that_another_node_has_moved` passes.

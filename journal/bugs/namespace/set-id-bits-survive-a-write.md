@@ -13,3 +13,6 @@
   `test_truncate_by_path_clears_the_set_gid_bit`, `test_write_clears_the_set_id_bits_of_another_node` and
   `test_set_id_file_is_writable_without_managers`.
   `test_write_through_an_older_handle_clears_set_id_bits` is expected to fail.
+
+Ended by [revocable inode leases](../../decisions/revocable-inode-leases.md): setting a bit revokes the writers' leases, and the
+library checks before each change too.

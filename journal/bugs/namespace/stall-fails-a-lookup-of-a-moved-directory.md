@@ -7,3 +7,7 @@
 - **Open.** The caller may itself hold one of those locks, and the mount cannot tell that from another holder. Without the timeout such a
   call would never return, and a longer one only moves the limit. No fix was tried.
 - **Test.** `test_open_in_a_directory_that_was_moved_from_a_blocked_parent` is expected to fail.
+
+With [revocable inode leases](../../decisions/revocable-inode-leases.md) the move needs no directory listing. Its attempts now go on
+while another request holds the kernel's lock, and one more follows once a manager answers. The blocked parent's test passes. The
+stall has no test.

@@ -51,6 +51,7 @@ if(NOT SEAMFS_SANITIZERS)
     L15.wait:none L15.drop:none L15.unheld:none L15.crop:none L15.references:none
     L15.drop_written:none L15.unsaved:none L15.expiry: C4.thaw:none
     C8:none C8.crop:none C8.flush:none C8.growth:none
+    M11.wait:inode_leases M11.reconnect:inode_leases M11.order:inode_leases
     S2: S4.keep:crash)
   add_rule_searches(R1.domains:rack_outage OPTIONS --racks)
   add_rule_searches(R6.identity:none R6.version:none R8:none OPTIONS --mode beyond)
