@@ -252,6 +252,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [`holes` called a file complete whose stripes were collected](bugs/replication/holes-after-a-group-loss.md)
 - [`holes` and `seal --check` pass a record that is corrupt on all replicas](bugs/replication/holes-passes-a-corrupt-record.md)
 - [A server that was down missed a scrub](bugs/replication/missed-scrub.md)
+- [A missing stripe kept its file's other stripes from being collected](bugs/replication/missing-stripe-retains-the-others.md)
 - [A drain deleted the intact replicas of reported files](bugs/replication/moves-of-differing-replicas.md)
 - [A read waited for all queued repairs](bugs/replication/read-behind-queued-repairs.md)
 - [The documented repair of differing replicas did not repair them](bugs/replication/repair-of-differing-replicas.md)

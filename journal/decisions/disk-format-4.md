@@ -47,7 +47,7 @@ waited for a repair's 12 attempts. Once a repair of the file has failed, a read 
 
 ## Cost and limits
 
-- The source grew. The guesses were about 400 lines, and repair, ranged findings and the row encoding are new.
+- The source grew by 924 lines, where a reduction was expected: repair, ranged findings and the row encoding are new.
 - No command makes unverified bytes readable. They must be written again.
 - Bytes from before format 4 are never restored automatically.
 - A backup that misses more than 128 ascending truncates of one file, each of which drops bytes, causes a finding in an intact group.

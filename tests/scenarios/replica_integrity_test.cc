@@ -331,6 +331,10 @@ TEST_F(ReplicaIntegrityTest, ScrubReportsAReferenceWhoseStripeHasNoFragment) {
                           .chunk_index = reference.stripe});
   }
   EXPECT_THAT(run_scrub(), ElementsAre(inode));
+  // The replicas are equal, so the finding retains no other stripe of the file.
+  const stripe::StripeAddress address = read_stored_stripes(cluster).begin()->first;
+  ASSERT_OK(save_range(file, get_range(0, kStripedBytes), 2));
+  EXPECT_TRUE(cluster.run_until([&] { return !read_stored_stripes(cluster).contains(address); }));
 }
 
 TEST_F(ReplicaIntegrityTest, NextPrimaryContinuesTheScrub) {

@@ -34,9 +34,10 @@ struct FileSize {
 };
 
 inline std::unexpected<Error> make_hidden_size_error(InodeId inode, uint64_t size) {
-  return make_error(
-      EIO, "inode={} may have lost its end beyond size={}; `seamfs salvage` makes it readable",
-      inode, size);
+  return make_error(EIO,
+                    "inode={} may have lost its end beyond size={}; see `seamfs status`. After an "
+                    "accepted loss, `seamfs salvage` makes it readable",
+                    inode, size);
 }
 
 struct ExtentListing {

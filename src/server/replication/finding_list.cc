@@ -16,7 +16,7 @@ void fill_smallest_gaps(RangeSet& ranges) {
 }  // namespace
 
 void FindingList::add_range(Kind kind, InodeId inode, ByteRange range) {
-  FileRanges& files = kind == wire::Finding::MISSING_BYTES ? missing_bytes_ : other_damage_;
+  FileRanges& files = files_by_kind_.at(kind);
   if (range.empty() || (files.size() >= kMaxFindingFileCount && !files.contains(inode))) return;
   files[inode].insert(range);
   fill_smallest_gaps(files[inode]);
@@ -25,30 +25,30 @@ void FindingList::add_range(Kind kind, InodeId inode, ByteRange range) {
 void FindingList::add_findings(const WireFindings& findings) {
   for (const wire::Finding& finding : findings) {
     add_range(
-        finding.kind(), finding.inode(),
+        wire::Finding::Kind_IsValid(finding.kind()) ? finding.kind() : wire::Finding::MISSING_BYTES,
+        finding.inode(),
         finding.has_range() ? decode_range(finding.range()).intersect(kWholeFile) : kWholeFile);
   }
 }
 
 void FindingList::erase_range(InodeId inode, ByteRange range) {
-  for (FileRanges* files : {&missing_bytes_, &other_damage_}) {
-    const auto file = files->find(inode);
-    if (file == files->end()) continue;
+  for (FileRanges& files : files_by_kind_) {
+    const auto file = files.find(inode);
+    if (file == files.end()) continue;
     file->second.erase(range);
     fill_smallest_gaps(file->second);
-    if (file->second.empty()) files->erase(file);
+    if (file->second.empty()) files.erase(file);
   }
 }
 
 WireFindings FindingList::encode() const {
   WireFindings findings;
-  for (const Kind kind : {wire::Finding::MISSING_BYTES, wire::Finding::OTHER_DAMAGE}) {
-    for (const auto& [inode, ranges] :
-         kind == wire::Finding::MISSING_BYTES ? missing_bytes_ : other_damage_) {
+  for (size_t kind = 0; kind < files_by_kind_.size(); ++kind) {
+    for (const auto& [inode, ranges] : files_by_kind_[kind]) {
       for (const ByteRange range : ranges.list_ranges()) {
         wire::Finding& finding = *findings.Add();
         finding.set_inode(inode);
-        finding.set_kind(kind);
+        finding.set_kind(static_cast<Kind>(kind));
         encode_range(range, finding.mutable_range());
       }
     }
@@ -58,26 +58,36 @@ WireFindings FindingList::encode() const {
 
 std::set<InodeId> FindingList::list_inodes() const {
   std::set<InodeId> inodes;
-  for (const FileRanges* files : {&missing_bytes_, &other_damage_}) {
-    for (const auto& [inode, ranges] : *files) inodes.insert(inode);
+  for (const FileRanges& files : files_by_kind_) {
+    for (const auto& [inode, ranges] : files) inodes.insert(inode);
   }
   return inodes;
 }
 
+bool FindingList::overlaps(Kind kind, InodeId inode, ByteRange range) const {
+  const FileRanges& files = files_by_kind_[kind];
+  const auto file = files.find(inode);
+  return file != files.end() ? file->second.overlaps(range) : files.size() >= kMaxFindingFileCount;
+}
+
 bool FindingList::covers_file(InodeId inode) const {
-  return has_missing_bytes(inode, kWholeFile) || other_damage_.contains(inode) ||
-         other_damage_.size() >= kMaxFindingFileCount;
+  return has_differing_replicas(inode) ||
+         overlaps(wire::Finding::MISSING_STRIPE, inode, kWholeFile);
+}
+
+bool FindingList::has_differing_replicas(InodeId inode) const {
+  return has_missing_bytes(inode, kWholeFile) ||
+         overlaps(wire::Finding::OTHER_DIFFERENCE, inode, kWholeFile);
 }
 
 bool FindingList::has_missing_bytes(InodeId inode, ByteRange range) const {
-  const auto file = missing_bytes_.find(inode);
-  return file != missing_bytes_.end() ? file->second.overlaps(range)
-                                      : missing_bytes_.size() >= kMaxFindingFileCount;
+  return overlaps(wire::Finding::MISSING_BYTES, inode, range);
 }
 
 std::optional<std::pair<InodeId, uint64_t>> FindingList::find_first_missing_byte() const {
-  if (missing_bytes_.empty()) return std::nullopt;
-  const auto& [inode, ranges] = *missing_bytes_.begin();
+  const FileRanges& files = files_by_kind_[wire::Finding::MISSING_BYTES];
+  if (files.empty()) return std::nullopt;
+  const auto& [inode, ranges] = *files.begin();
   return std::pair(inode, ranges.get_bounds().begin);
 }
 

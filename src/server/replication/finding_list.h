@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <set>
@@ -26,6 +27,7 @@ class FindingList {
 
   [[nodiscard]] std::set<InodeId> list_inodes() const;
   [[nodiscard]] bool covers_file(InodeId inode) const;
+  [[nodiscard]] bool has_differing_replicas(InodeId inode) const;
   // True if a replica may lack bytes of `range`.
   [[nodiscard]] bool has_missing_bytes(InodeId inode, ByteRange range) const;
   // Returns the lowest inode with missing bytes, and their lowest offset.
@@ -35,8 +37,9 @@ class FindingList {
  private:
   using FileRanges = std::map<InodeId, RangeSet>;
 
-  FileRanges missing_bytes_;
-  FileRanges other_damage_;
+  [[nodiscard]] bool overlaps(Kind kind, InodeId inode, ByteRange range) const;
+
+  std::array<FileRanges, wire::Finding::Kind_ARRAYSIZE> files_by_kind_;
 };
 
 }  // namespace seamfs::replication

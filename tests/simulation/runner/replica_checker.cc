@@ -108,7 +108,7 @@ Status compare_all_groups(SimulatedCluster& cluster, const StripeAddresses& lost
   return status;
 }
 
-// A scrub that has met a lost stripe retains the file's other stripes until the next scrub.
+// A finding of differing replicas retains the file's stripes until the next scrub.
 void repeat_scrub_with_findings(SimulatedCluster& cluster) {
   if (ClusterOperator(cluster).get_status().inconsistent_inodes().empty()) return;
   wire::ManagerRequest request;

@@ -78,7 +78,7 @@ void BackupTable::synchronize_backup(BackupState& backup) {
   backup.resync =
       std::make_shared<Resync>(context_, state_.log.get_history(), backup.route, [this, &backup] {
         for (const InodeId inode : backup.resync->get_inconsistent_inodes()) {
-          backup.findings.add_range(wire::Finding::OTHER_DAMAGE, inode, kWholeFile);
+          backup.findings.add_range(wire::Finding::OTHER_DIFFERENCE, inode, kWholeFile);
         }
         backup.resync.reset();
         start_stream(backup, state_.log.get_version());

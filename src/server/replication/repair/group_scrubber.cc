@@ -182,7 +182,7 @@ void GroupScrubber::merge_next_chunk() {
     }
     if (outcome.differing_ranges.empty() && !outcome.has_written && !difference.empty() &&
         outcome.is_unchanged) {
-      add_finding(wire::Finding::OTHER_DAMAGE, chunk.inode, chunk.get_range(), description);
+      add_finding(wire::Finding::OTHER_DIFFERENCE, chunk.inode, chunk.get_range(), description);
     }
     merge_next_chunk();
   };
@@ -228,7 +228,7 @@ void GroupScrubber::confirm_missing_stripe(ListingKey key, StripeId stripe,
       has_reference, step_->scope.bind([=, this, callback = std::move(callback)]() mutable {
         if (!is_serving_()) return step_.reset();
         if (has_reference()) {
-          add_finding(wire::Finding::OTHER_DAMAGE, chunk.inode, chunk.get_range(),
+          add_finding(wire::Finding::MISSING_STRIPE, chunk.inode, chunk.get_range(),
                       fmt::format("refers to stripe {}, which has no fragment", stripe));
         }
         callback({});

@@ -166,7 +166,7 @@ Status ReferenceService::start_request(const wire::FragmentRequest& request, Ext
     }
     close_stripe(request.stripe());
     // A backup may have references that this copy lacks.
-    if (server.replicator.get_findings(group_.id).covers_file(request.inode())) {
+    if (server.replicator.get_findings(group_.id).has_differing_replicas(request.inode())) {
       response.mutable_maintenance()->set_is_lost(true);
     }
     encode_references(current, request.stripe(), response);

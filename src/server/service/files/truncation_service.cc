@@ -120,8 +120,9 @@ void TruncationService::apply(const wire::Truncation& truncation) {
       truncation.is_grow_only() ? std::max(truncation.size(), state.get_size()) : truncation.size();
   // A backup may have bytes beyond the local size, if this copy has lost them (D2).
   const bool may_drop_bytes =
-      !truncation.is_grow_only() && (state.get_size() > 0 || state.modification_time_ns != 0 ||
-                                     server.replicator.get_findings(group_.id).covers_file(inode));
+      !truncation.is_grow_only() &&
+      (state.get_size() > 0 || state.modification_time_ns != 0 ||
+       server.replicator.get_findings(group_.id).has_differing_replicas(inode));
   const bool is_applied = truncation.may_have_finished() && SEAMFS_RULE("M5.truncate") &&
                           (std::ranges::count(truncation.resized_groups(), group_.id) == 0 ||
                            replication::TruncateRecord(state.metadata).get_last_revision() >=
