@@ -38,7 +38,7 @@ _FLAGS_BY_MODE = {
     "c": os.O_WRONLY | os.O_CREAT,
 }
 # At exit, for a daemon thread that may be in a call of a TextIOWrapper.
-_LATE_CALL_TIMEOUT_SECONDS = 0.5
+_LATE_CALL_TIMEOUT_MS = 500
 
 _connected_clients: set["Client"] = set()
 
@@ -156,8 +156,9 @@ class Client:
                 cleanup.callback(closer.close, is_forced=True)
             for closer in closers:
                 closer.close()
-            deadline = time.monotonic() + _LATE_CALL_TIMEOUT_SECONDS
-            while time.monotonic() < deadline and not all(closer.is_finished for closer in closers):
+            for _ in range(_LATE_CALL_TIMEOUT_MS):  # A stall of the process does not count.
+                if all(closer.is_finished for closer in closers):
+                    break
                 time.sleep(0.001)
 
     def _begin_close(self, files: list[File]) -> list[FileCloser]:

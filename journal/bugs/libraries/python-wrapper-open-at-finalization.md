@@ -1,7 +1,7 @@
 # Wrappers that stayed open at exit lost accepted bytes
 
 - **Found by** an independent tester, a model, before the release of 0.4.0. Version 0.3.0 raised `ValueError` in all these cases.
-- **Symptom.** Writes to an `io` wrapper after the package's exit handler succeeded, and were lost without a message. Of 21 such programs, 16 lost bytes.
+- **Symptom.** Writes to an `io` wrapper after the package's exit handler succeeded, and were lost without a message. Of 24 such programs, 19 lost bytes.
 - **Cause.** The handler flushed the wrappers and relied on their finalizers for the rest. Any daemon thread that runs a function of a module keeps
   that module's wrappers alive. A wrapper in another module can be finalized when its file no longer works, and `io` discards that error. And a finalized
   `TextIOWrapper` still accepted text, because its file stayed open.
