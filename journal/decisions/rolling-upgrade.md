@@ -13,3 +13,5 @@ a live stripe. So spans must not exist while such a server can run.
 
 `test_rolling_upgrade.py` kills and restarts three managers and six servers in turn, in both orders, under one survey of each
 release. Every byte was verified. The longest fsync of the four surveys was 0.45 to 0.90 s.
+
+**Ended in 0.4.0,** which is [installed with all nodes stopped](no-mixed-versions.md).

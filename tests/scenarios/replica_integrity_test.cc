@@ -199,6 +199,11 @@ TEST_F(LostReferenceTest, CollectionKeepsAStripeOfTheBackupsBeforeAScrub) {
   EXPECT_EQ(run_collection(), kStripeCount);
 }
 
+TEST_F(LostReferenceTest, StripeIsLostWithoutTheCheckOfBackups) {
+  const DisabledRule rule("S5.backups");
+  EXPECT_EQ(run_collection(), kStripeCount - 1);
+}
+
 TEST_F(ReplicaIntegrityTest, AbsentBackupDelaysNoCollectionInAFileWithSpans) {
   save_chunks(1, kStripedBytes);
   const stripe::StripeAddress address = read_stored_stripes(cluster).begin()->first;
@@ -218,31 +223,83 @@ class Format2LostReferenceTest : public LostReferenceTest {
     options.manager.stripes.span_bytes = kChunkBytes;
     return options;
   }
+
+  // Leaves the reference of chunk 3 only on `backup`, and no record of a scrub on any replica.
+  void restore_state_of_format_2() {
+    const auto targets = cluster.get_map().groups.at(0).targets();
+    for (const TargetId target : targets) {
+      wire::ReplicaMetadata metadata;
+      ASSERT_TRUE(metadata.ParseFromString(cluster.get_store(target).get_group_metadata(0)));
+      ASSERT_TRUE(metadata.scrub().has_compared_all_replicas());
+      metadata.clear_scrub();
+      change_store(target, {.kind = Mutation::Kind::kSetGroupMetadata,
+                            .group_metadata = metadata.SerializeAsString()});
+      if (target != backup) {
+        change_store(target, {.kind = Mutation::Kind::kReplaceChunk, .chunk_index = 3});
+      }
+    }
+    cluster.run_for(2s);
+  }
+
+  void stop_backup_for_maintenance() {
+    wire::ManagerRequest request;
+    request.mutable_set_maintenance()->add_servers(backup);
+    request.mutable_set_maintenance()->set_duration_s(3600);
+    cluster.send_admin_request(request);
+    cluster.stop_server(backup);
+  }
+
+  void SetUp() override {
+    LostReferenceTest::SetUp();
+    cluster.run_for(2s);
+  }
 };
 
-TEST_F(Format2LostReferenceTest, AbsentBackupDelaysNoCollectionInAFileWithoutSpans) {
-  cluster.stop_server(backup);
-  ASSERT_OK(file.truncate(0));
-  cluster.get_fabric().release_messages(close_hold);
-  cluster.run_for(make_options().manager.replacement_timeout * 3 / 4);
-  const size_t stripe_count = read_stored_stripes(cluster).size();
-  EXPECT_EQ(run_collection(), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stripe_count, 0), "stripe_count");
+class UnverifiedGroupTest : public Format2LostReferenceTest {};
+INSTANTIATE_TEST_SUITE_P(Rule, UnverifiedGroupTest, testing::Bool());
+
+TEST_F(ReplicaIntegrityTest, GroupComparesItsReplicasOnlyOnce) {
+  save_chunks(1, kStripedBytes);
+  cluster.run_for(5s);
+  test_hooks::path_counts.clear();
+  restart_servers();
+  EXPECT_EQ(test_hooks::path_counts["scrub.group_complete"], 0);
 }
 
-TEST_F(Format2LostReferenceTest, CollectionWaitsForTheOnlyBackupWithAReference) {
-  const auto targets = cluster.get_map().groups.at(0).targets();
-  for (const TargetId target : targets) {
-    if (target != backup)
-      change_store(target, {.kind = Mutation::Kind::kReplaceChunk, .chunk_index = 3});
-  }
-  cluster.run_for(2s);
-  wire::ManagerRequest request;
-  request.mutable_set_maintenance()->add_servers(backup);
-  request.mutable_set_maintenance()->set_duration_s(3600);
-  cluster.send_admin_request(request);
-  cluster.stop_server(backup);
-  ASSERT_EQ(run_collection(), kStripeCount);
+TEST_F(Format2LostReferenceTest, AbsentBackupDelaysNoCollectionInAFileWithoutSpans) {
+  stop_backup_for_maintenance();
+  ASSERT_OK(file.truncate(0));
+  EXPECT_EQ(run_collection(), 0);
+  EXPECT_FALSE(cluster.get_map().targets.at(backup).is_out());
+}
+
+TEST_F(Format2LostReferenceTest, UpgradeStartsAScrubThatKeepsTheReferenceOfAnAbsentBackup) {
+  restore_state_of_format_2();
+  test_hooks::path_counts.clear();
+  restart_servers();
+  EXPECT_GT(test_hooks::path_counts["scrub.group_complete"], 0);
+  stop_backup_for_maintenance();
+  EXPECT_EQ(run_collection(), kStripeCount);
+  ASSERT_OK(cluster.connect_client(1));
+  ScriptedFile reader(cluster, 1, "survey");
+  ASSERT_OK(verify_range(reader, get_range(3, kStripedBytes)));
+}
+
+TEST_P(UnverifiedGroupTest, CollectionWaitsForTheOnlyBackupWithAReference) {
+  const DisabledRule rule(GetParam() ? "" : "S5.unverified");
+  restore_state_of_format_2();
+  // No scrub can compare all replicas.
+  const HoldId hold = cluster.get_fabric().hold_messages([](const MessageView& message) {
+    return std::ranges::any_of(message.header.peer_message().batch().messages(),
+                               &wire::GroupMessage::has_digests);
+  });
+  restart_servers();
+  stop_backup_for_maintenance();
+  cluster.run_for(5s);
+  cluster.get_fabric().release_messages(hold);
+  ASSERT_THAT(run_scrub(), IsEmpty());
+  ASSERT_EQ(run_collection(), GetParam() ? kStripeCount : kStripeCount - 1);
+  if (!GetParam()) return;
   cluster.start_server(backup);
   cluster.run_for(60s);
   for (const auto& [address, fragments] : read_stored_stripes(cluster)) {

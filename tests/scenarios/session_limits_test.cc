@@ -1,7 +1,5 @@
 // Absent managers, and clients that are cut off or dead (L5 to L7, L9 to L11).
 
-#include <gtest/gtest-spi.h>
-
 #include "scenarios/scenario.h"
 
 namespace seamfs::simulation {

@@ -108,6 +108,21 @@ struct CollectionScenario {
     cluster.run_for(20s);
   }
 
+  // Truncates a stripe away. Before it is collected, its group restarts without the third member.
+  void retain_dead_stripe() {
+    const HoldId hold = fabric.hold_messages([](const MessageView& message) {
+      return std::ranges::any_of(message.header.fragment_requests().requests(),
+                                 &wire::FragmentRequest::has_close);
+    });
+    ASSERT_OK(save_range(file, kBatch));
+    ASSERT_OK(file.truncate(0));
+    cluster.stop_server(group.targets(2));
+    for (const int index : {0, 1}) cluster.start_server(group.targets(index));
+    cluster.run_for(10s);
+    fabric.release_messages(hold);
+    cluster.run_for(90s);
+  }
+
   SimulatedCluster cluster;
   Fabric& fabric = cluster.get_fabric();
   ClusterOperator administrator{cluster};
@@ -309,6 +324,37 @@ TEST(StripeCollectionTest, KeepsStripeThatAbsentDiskMayReferTo) {
   expect_rule_is_needed("S5.gap", run_recovery_without_newest_disk);
 }
 
+TEST(StripeCollectionTest, CollectsOverwrittenStripesAfterAFullStopWithAnEmptyDisk) {
+  expect_rule_is_needed("S5.overwritten", [](CollectionScenario& scenario) {
+    SimulatedCluster& cluster = scenario.cluster;
+    EXPECT_TRUE(save_range(scenario.file, kBatch));
+    EXPECT_TRUE(save_range(scenario.file, {kBatchBytes, 2 * kBatchBytes}));
+    for (size_t server = 0; server < kServerCount; ++server) cluster.stop_server(server);
+    cluster.get_disk(scenario.group.targets(2)).restore_image({});
+    for (size_t server = 0; server < kServerCount; ++server) cluster.start_server(server);
+    cluster.run_for(10s);
+    EXPECT_TRUE(cluster.wait_for_full_replication());
+    EXPECT_TRUE(save_range(scenario.file, kBatch, 2) && scenario.file.truncate(kBatchBytes));
+    cluster.run_for(5s);
+    EXPECT_TRUE(scenario.verify_uncached(kBatch, 2));
+    return scenario.count_stripes() == 1;
+  });
+}
+
+TEST(StripeCollectionTest, KeepsStripeOfAnAbsentDiskUntilItsLastByteIsOverwritten) {
+  CollectionScenario scenario;
+  scenario.roll_back_two_members();
+  const stripe::StripeAddress address = read_stored_stripes(scenario.cluster).begin()->first;
+  const auto is_kept_after_write = [&](ByteRange range) {
+    EXPECT_TRUE(save_range(scenario.file, range, 3));
+    scenario.cluster.run_for(5s);
+    return read_stored_stripes(scenario.cluster).contains(address);
+  };
+  EXPECT_TRUE(is_kept_after_write({0, kBatchBytes - 1}));
+  EXPECT_TRUE(is_kept_after_write({kBatchBytes, kBatchBytes + 100}));
+  EXPECT_FALSE(is_kept_after_write({kBatchBytes - 1, kBatchBytes}));
+}
+
 TEST(StripeCollectionTest, KeepsStripeWithoutManifestThatAbsentDiskMayReferTo) {
   expect_rule_is_needed("S5.search", run_recovery_with_corrupt_manifests);
 }
@@ -341,12 +387,7 @@ TEST(StripeCollectionTest, TruncateReleasesStripesOfAcceptedLoss) {
 TEST(StripeCollectionTest, ContinuesWhenAbsentDiskReturnsOrItsLossIsAccepted) {
   for (const bool disk_returns : {true, false}) {
     CollectionScenario scenario;
-    ASSERT_OK(save_range(scenario.file, kBatch));
-    scenario.cluster.stop_server(scenario.group.targets(2));
-    for (const int index : {0, 1}) scenario.cluster.start_server(scenario.group.targets(index));
-    scenario.cluster.run_for(10s);
-    ASSERT_OK(scenario.file.truncate(0));
-    scenario.cluster.run_for(90s);
+    scenario.retain_dead_stripe();
     ASSERT_EQ(scenario.count_stripes(), 1);
     EXPECT_GT(scenario.sum_statistic(&wire::TargetStatistics::retained_stripes_total), 0);
     if (disk_returns) {
@@ -362,11 +403,8 @@ TEST(StripeCollectionTest, ContinuesWhenAbsentDiskReturnsOrItsLossIsAccepted) {
 TEST(StripeCollectionTest, DeletesCorruptLeftoverAlthoughADiskIsAbsent) {
   CollectionScenario scenario;
   SimulatedCluster& cluster = scenario.cluster;
-  ASSERT_OK(save_range(scenario.file, kBatch));
-  cluster.stop_server(scenario.group.targets(2));
-  for (const int index : {0, 1}) cluster.start_server(scenario.group.targets(index));
-  cluster.run_for(90s);
-  ASSERT_OK(scenario.file.truncate(0));
+  scenario.retain_dead_stripe();
+  ASSERT_EQ(scenario.count_stripes(), 1);
   const auto [address, stored] = *read_stored_stripes(cluster).begin();
   for (size_t index = 1; index < stored.size(); ++index) {
     const TargetId holder = stored[index].holder;

@@ -345,6 +345,112 @@ TEST_P(StripeIntegrityTest, RestartedServerStartsOnlyAScrubThatItMissed) {
   EXPECT_EQ(restart_and_count_scrubbed_bytes(), 0);
 }
 
+TEST_P(StripeIntegrityTest, ScrubOfADiskSurvivesACrashBeforeACheckpoint) {
+  select_rule("scrub.checkpoint");
+  disk_options.store.scrub_interval = 10'000h;
+  disk_options.store.checkpoint_interval = 30s;
+  disk_options.store.scrub_bytes_per_second = 4 * kKiB;
+  start_cluster(4);
+  wire::ManagerRequest request;
+  request.mutable_start_scrub();
+  cluster->send_admin_request(request);
+  cluster->run_for(5s);
+  ASSERT_TRUE(cluster->get_store(0).get_statistics().is_scrubbing);
+  cluster->start_server(0);
+  cluster->run_for(5s);
+  EXPECT_EQ(cluster->get_store(0).get_statistics().is_scrubbing, has_rule());
+}
+
+class ParityScrubTest : public StripeIntegrityTest {
+ protected:
+  static constexpr size_t kStripeCount = 200;
+
+  // Stops the coordinator in the middle of a scrub, and starts it again after `outage`. Returns
+  // the number of parity checks of each stripe.
+  std::map<StripeId, int> interrupt_scrub(Duration outage, bool restarts_managers) {
+    collection_options.check_interval = 50ms;
+    start_cluster(4, kStripeCount);
+    EXPECT_TRUE(wait_for_repair());
+    const auto check_counts = std::make_shared<std::map<StripeId, int>>();
+    cluster->add_message_observer([check_counts](const MessageView& message) {
+      for (const auto& request : message.header.fragment_requests().requests()) {
+        if (request.maintain().goal() == wire::MaintenanceTask::SCRUB &&
+            request.maintain().fragments_size() == 4) {
+          ++(*check_counts)[request.stripe()];
+        }
+      }
+    });
+    const HoldId hold = cluster->get_fabric().hold_messages([=](const MessageView& message) {
+      return check_counts->size() >= kStripeCount / 2 &&
+             std::ranges::any_of(message.header.fragment_requests().requests(),
+                                 &wire::FragmentRequest::has_maintain);
+    });
+    wire::ManagerRequest request;
+    request.mutable_start_scrub();
+    cluster->send_admin_request(request);
+    EXPECT_TRUE(cluster->run_until([&] { return cluster->get_fabric().get_held_count(hold) > 0; }));
+    cluster->run_for(5s);
+    const TargetId coordinator = cluster->get_map().stripe_sets.at(0).coordinator();
+    cluster->stop_server(coordinator);
+    for (size_t index = 0; restarts_managers && index < kManagerCount; ++index) {
+      cluster->start_manager(index);
+    }
+    EXPECT_LT(check_counts->size(), kStripeCount);
+    cluster->get_fabric().release_messages(hold);
+    cluster->run_for(outage);
+    cluster->start_server(coordinator);
+    EXPECT_TRUE(cluster->run_until([&] {
+      cluster->run_for(1s);
+      return is_scrub_finished();
+    }));
+    return *check_counts;
+  }
+
+  bool is_scrub_finished() {
+    return administrator->get_status().map().stripe_sets(0).scrub().is_finished();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Rule, ParityScrubTest, testing::Bool());
+
+TEST_P(ParityScrubTest, ResumesAfterTheRestartOfTheCoordinatorAndTheManagers) {
+  select_rule("scrub.resume");
+  const std::map<StripeId, int> check_counts = interrupt_scrub(0s, /*restarts_managers=*/true);
+  EXPECT_EQ(check_counts.size() == kStripeCount, has_rule());
+  EXPECT_EQ(check_counts.begin()->second, 1);
+}
+
+TEST_P(ParityScrubTest, WaitsForAnAbsentMember) {
+  select_rule("scrub.pause");
+  EXPECT_EQ(interrupt_scrub(12s, /*restarts_managers=*/false).size() == kStripeCount, has_rule());
+}
+
+TEST_P(StripeIntegrityTest, IrreparableFragmentOfARetainedStripeIsDeleted) {
+  select_rule("S4.irreparable");
+  start_cluster(4, /*batch_count=*/1);
+  const auto [address, fragments] = read_stripe();
+  // The stripe is incomplete and unreferenced, and a missing disk may refer to it.
+  const TargetId blank_target = file->get_group(0).targets(2);
+  stripe::StripeAddress incomplete = address;
+  ++incomplete.stripe;
+  std::vector<TargetId> holders;
+  for (const StoredFragment& fragment : fragments) {
+    if (fragment.holder == blank_target || holders.size() == 2) continue;
+    holders.push_back(fragment.holder);
+    copy_fragment(incomplete, fragment, fragment.holder);
+  }
+  cluster->run_for(1s);
+  corrupt_extent(read_stored_stripes(*cluster).at(incomplete).front(), 0);
+  for (size_t index = 0; index < 4; ++index) cluster->stop_server(index);
+  cluster->get_disk(blank_target).restore_image({});
+  for (size_t index = 0; index < 4; ++index) cluster->start_server(index);
+  cluster->run_for(10s);
+  run_scrub();
+  EXPECT_EQ(sum_statistic(&wire::TargetStatistics::corrupt_fragments), has_rule() ? 0 : 1);
+  EXPECT_EQ(read_stored_stripes(*cluster).at(incomplete).size(), has_rule() ? 1 : 2);
+  ASSERT_OK(verify_file());
+}
+
 TEST_P(StripeIntegrityTest, NewCoordinatorLearnsOfOverwrittenStripes) {
   select_rule("collection.repeated_report");
   start_cluster(6, /*batch_count=*/0);

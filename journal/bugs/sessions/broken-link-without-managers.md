@@ -17,3 +17,5 @@
   `WriterThatMissesAWholeGroupWithoutManagersIsNotSkipped`.
 - **Limits.** A client of 0.2.0 asks for no relay, and the second kind of relay needs format 3.
   `ReadWithoutManagersSeesAnOldClientThatMissesAServer` and `ReadWithoutManagersSeesAWriterThatMissesAWholeGroup` are expected to fail.
+
+**Since 0.4.0** [no older node can join](../../decisions/no-mixed-versions.md), so the cases that needed one have ended.

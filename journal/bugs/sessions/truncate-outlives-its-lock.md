@@ -21,3 +21,5 @@
   the record without the rule `L12.cancel`.
 - **Limit.** A leading manager that runs 0.2.0 still has the bug. `OldManagerTest.TruncationOfAnEndedSessionErasesNoLaterWrite` is
   expected to fail. The simulator cannot run 0.2.0, so the test disables `L12.cancel` instead.
+
+**Since 0.4.0** [no older node can join](../../decisions/no-mixed-versions.md), so the cases that needed one have ended.

@@ -6,3 +6,5 @@
   The revoke then waits until the refused bytes are saved.
 - **State.** Open, with no attempt.
 - **Test.** `OldServerTest.TruncationOfRefusedBytesNeedsNoSpace` is expected to fail.
+
+**Since 0.4.0** [no older node can join](../../decisions/no-mixed-versions.md), so the cases that needed one have ended.

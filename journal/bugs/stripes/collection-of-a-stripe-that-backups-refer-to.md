@@ -18,3 +18,5 @@
 - **Limit.** A collector that still runs 0.2.0 asks only the primary. Refusing its requests would also stop its repair, on which
   each step of a rolling upgrade waits. `OldCollectorKeepsAStripeOfTheBackups` is expected to fail. The simulator cannot run 0.2.0,
   so the test disables the rule `S5.backups` instead.
+
+**Since 0.4.0** [no older node can join](../../decisions/no-mixed-versions.md), so the cases that needed one have ended.

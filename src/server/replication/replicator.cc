@@ -294,6 +294,9 @@ class ReplicatorImplementation final : public Replicator {
   const FindingList& get_findings(GroupId group) override {
     return get_primary_role(group).get_findings();
   }
+  bool has_compared_all_replicas(GroupId group) override {
+    return get_primary_role(group).has_compared_all_replicas();
+  }
 
   void submit(Mutation mutation, Callback<void> callback) override {
     PrimaryReplica& primary = get_primary_role(mutation.group);

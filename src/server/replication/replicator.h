@@ -97,6 +97,8 @@ class Replicator {
   // Returns the damage that scrubs and resyncs have found. Unlike the others, it also works while
   // the primary does not serve.
   [[nodiscard]] virtual const replication::FindingList& get_findings(GroupId group) = 0;
+  // True if a scrub has compared all replicas, so that the findings have every older difference.
+  [[nodiscard]] virtual bool has_compared_all_replicas(GroupId group) = 0;
   // Orders a kWrite or kTruncate, assigns its version and applies it to the local store before
   // it returns. Succeeds once it is committed. A client's write must have passed check_space().
   // ENOSPC: a member is full and nothing was changed. Successful callbacks of a group run in order.

@@ -7,6 +7,7 @@
 #include "server/replication/replicator.h"
 #include "server/service/client_table.h"
 #include "server/service/files/layout_verifier.h"
+#include "server/service/files/overwrite_table.h"
 #include "server/service/manager_session.h"
 #include "shared/common/callback_scope.h"
 
@@ -95,6 +96,7 @@ class GroupContext {
   ServerContext& server;
   const GroupId id;
   const uint64_t lease_epoch;
+  OverwriteTable overwrites;
   CallbackScope scope;
 };
 

@@ -85,16 +85,33 @@ void ManagerSession::handle_response(const wire::ManagerResponse& response,
   }
 }
 
+void ManagerSession::update_scrub(uint64_t generation) {
+  constexpr Duration kScrubSaveDelay = std::chrono::minutes(1);  // Many checkpoint intervals.
+  if (!scrub_generation_) {
+    const auto stored_generation = metadata_replica_.get_stored_scrub_generation();
+    saved_scrub_generation_ =
+        SEAMFS_RULE("scrub.missed") ? stored_generation.value_or(generation) : generation;
+    scrub_generation_ = saved_scrub_generation_;
+  }
+  if (generation > std::exchange(*scrub_generation_, generation)) {
+    observer_.start_scrub();
+    scrub_save_time_ = runtime_.get_time() + kScrubSaveDelay;
+  }
+  // The store resumes a scrub only after a checkpoint. Until then a restart must start it again.
+  if (saved_scrub_generation_ != generation &&
+      (runtime_.get_time() >= scrub_save_time_ || !store_.get_statistics().is_scrubbing ||
+       !SEAMFS_RULE("scrub.checkpoint"))) {
+    saved_scrub_generation_ = generation;
+  }
+}
+
 void ManagerSession::handle_grant(const wire::ServerGrant& grant, TimePoint heartbeat_time) {
   responsive_until_ = heartbeat_time + kResponsiveHeartbeatCount * options_.heartbeat_interval;
   last_grant_ = grant;
-  metadata_replica_.handle_grant(grant);
-
-  if (!scrub_generation_ && SEAMFS_RULE("scrub.missed")) {
-    scrub_generation_ = metadata_replica_.get_stored_scrub_generation();
-  }
-  if (scrub_generation_ && grant.scrub_generation() > *scrub_generation_) observer_.start_scrub();
-  scrub_generation_ = grant.scrub_generation();
+  update_scrub(grant.scrub_generation());
+  wire::ServerGrant saved_grant = grant;
+  saved_grant.set_scrub_generation(saved_scrub_generation_);
+  metadata_replica_.handle_grant(saved_grant);
   if (!std::exchange(is_registered_, true)) observer_.handle_registration();
 }
 

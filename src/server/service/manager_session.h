@@ -72,6 +72,7 @@ class ManagerSession {
   Status record_creation_revision(Revision revision);
 
  private:
+  void update_scrub(uint64_t generation);
   void handle_grant(const wire::ServerGrant& grant, TimePoint heartbeat_time);
   void apply_map_update(const wire::MapUpdate& update);
   void save_map(const wire::MapUpdate& update, const RangeSet& deleted_inodes);
@@ -86,7 +87,9 @@ class ManagerSession {
   uint64_t write_stamp_ = 0;
   bool is_registered_ = false;
   TimePoint responsive_until_ = TimePoint::min();
-  std::optional<uint64_t> scrub_generation_;
+  std::optional<uint64_t> scrub_generation_;  // Of the latest grant.
+  uint64_t saved_scrub_generation_ = 0;
+  TimePoint scrub_save_time_;
   wire::ServerGrant last_grant_;
 };
 

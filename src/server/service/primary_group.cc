@@ -324,7 +324,21 @@ void PrimaryGroup::submit_flush(Request request) {
     request.acknowledge_flush();
   };
   server.observe_write(mutation);
-  server.replicator.submit(std::move(mutation), std::move(finish));
+  if (server.map.groups.at(id).gaps().empty()) {
+    return server.replicator.submit(std::move(mutation), std::move(finish));
+  }
+  std::vector<ByteRange> ranges(mutation.extents.size());
+  std::ranges::transform(mutation.extents, ranges.begin(), &Extent::get_range);
+  auto record_ranges = scope.bind([this, layout, ranges = std::move(ranges)] {
+    for (const ByteRange range : ranges)
+      overwrites.record_range(server.map.groups.at(id), layout, range);
+  });
+  server.replicator.submit(std::move(mutation),
+                           [record_ranges = std::move(record_ranges),
+                            finish = std::move(finish)](const Status& status) mutable {
+                             if (status) record_ranges();
+                             finish(status);
+                           });
 }
 
 void PrimaryGroup::drop_leases(SessionId session) {

@@ -97,10 +97,7 @@ void Target::run_periodic_work() {
   fragments_.get_maintenance().run_periodic_work();
 }
 
-void Target::start_scrub() {
-  store_.start_scrub();
-  fragments_.get_maintenance().start_scrub();
-}
+void Target::start_scrub() { store_.start_scrub(); }
 
 void Target::send_to_manager(wire::ManagerRequest request) {
   request.set_disk_index(get_disk_index(id_));

@@ -1,1 +1,1 @@
-seamfs_add_library(seamfs_admin seamfs_api seamfs_cluster seamfs_command seamfs_config seamfs_metrics seamfs_rpc)
+seamfs_add_library(seamfs_admin seamfs_api seamfs_cluster seamfs_command seamfs_config seamfs_metrics seamfs_placement seamfs_rpc)

@@ -188,8 +188,7 @@ Result<int> start_scrub(AdminConnection& admin, const Arguments& /*arguments*/) 
   wire::ManagerRequest request;
   request.mutable_start_scrub();
   SEAMFS_RETURN_IF_ERROR(admin.call(request));
-  fmt::print(
-      "The scrub starts. `seamfs status` marks each server as scrubbing until it is done.\n");
+  fmt::print("The scrub starts. `seamfs status` shows what remains, also after restarts.\n");
   return 0;
 }
 

@@ -4,6 +4,7 @@
 
 #include "shared/common/escape.h"
 #include "shared/common/range_set.h"
+#include "shared/placement/evidence.h"
 #include "tools/admin/affected_files.h"
 #include "tools/admin/stripe_report.h"
 
@@ -135,8 +136,18 @@ void assess_losses(const wire::ClusterStatus& status, Health& health) {
         status.waiting_groups_size(), describe_outcomes(classify_groups(status.waiting_groups()))));
   }
   std::vector<GroupId> lossy_groups;
+  std::vector<GroupId> retaining_groups;
   for (const wire::Group& group : status.map().groups()) {
     if (group.has_loss()) lossy_groups.push_back(group.id());
+    const auto is_retaining = [&](const auto& gap) { return retains_stripes(group, gap); };
+    if (std::ranges::any_of(group.gaps(), is_retaining)) retaining_groups.push_back(group.id());
+  }
+  if (!retaining_groups.empty() && !status.map().stripe_sets().empty()) {
+    health.notes.push_back(
+        fmt::format("Groups {} restarted without one of their disks, and keep unreferenced stripes "
+                    "that only this disk may refer to. If it is lost for good, `seamfs accept-loss "
+                    "ADMIN_FILE` frees their space.",
+                    format_groups(retaining_groups)));
   }
   const bool has_files = !status.affected_files().empty() || status.has_more_affected_files();
   if (lossy_groups.empty() || !has_files) return;

@@ -93,6 +93,18 @@ void assess_stripes(const wire::ClusterStatus& status, Health& health) {
         unfinished_set_count, status.map().stripe_sets_size(), health.incomplete_stripe_count,
         repaired_count, estimate.format_sentence(), cause));
   }
+  const auto unscrubbed_count =
+      std::ranges::count_if(status.map().stripe_sets(), [&](const wire::StripeSet& set) {
+        const uint64_t generation = status.map().scrub_generation();
+        return generation > 0 &&
+               (set.scrub().generation() < generation || !set.scrub().is_finished());
+      });
+  if (unscrubbed_count > 0) {
+    health.notes.push_back(
+        fmt::format("The scrub has yet to verify the parity of {} of {} stripe sets. It waits "
+                    "while a set has a disk that is down or under repair.",
+                    unscrubbed_count, status.map().stripe_sets_size()));
+  }
   uint64_t accepted_count = 0;
   for (const wire::StripeSet& set : status.map().stripe_sets()) {
     accepted_count += set.accepted_loss().stripe_count();

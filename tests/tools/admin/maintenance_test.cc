@@ -38,6 +38,21 @@ TEST(MaintenanceTest, ReplacedServerIsAWarning) {
   EXPECT_THAT(assess_health(status).warnings, has_message);
 }
 
+TEST(MaintenanceTest, ScrubIsShownUntilEveryStripeSetHasFinishedIt) {
+  wire::ClusterStatus status;
+  wire::StripeScrubPosition& scrub = *status.mutable_map()->add_stripe_sets()->mutable_scrub();
+  const auto has_note = testing::Contains(testing::HasSubstr("parity of 1 of 1 stripe sets"));
+  EXPECT_THAT(assess_health(status).notes, testing::IsEmpty());
+  status.mutable_map()->set_scrub_generation(2);
+  scrub.set_generation(1);
+  scrub.set_is_finished(true);
+  EXPECT_THAT(assess_health(status).notes, has_note);
+  scrub.set_generation(2);
+  EXPECT_THAT(assess_health(status).notes, testing::IsEmpty());
+  scrub.set_is_finished(false);
+  EXPECT_THAT(assess_health(status).notes, has_note);
+}
+
 // As during a move within rack-0, while the assigned member in a third rack is in its resync.
 TEST(MaintenanceTest, FailureDomainWithTwoOfThreeReplicasIsNotSafeToStop) {
   wire::ClusterStatus status;

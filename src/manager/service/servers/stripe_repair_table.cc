@@ -17,7 +17,7 @@ namespace {
 using Disk = wire::WaitingGroup::Disk;
 using Member = wire::StripeSet::Member;
 
-constexpr Duration kWatermarkSaveDelay = std::chrono::milliseconds(2500);
+constexpr Duration kSaveDelay = std::chrono::milliseconds(2500);
 
 bool is_accepted(const wire::LostStripes& lost, const wire::LostStripes& accepted) {
   return lost.stripe_count() <= accepted.stripe_count() &&
@@ -63,6 +63,7 @@ bool StripeRepairTable::handle_report(TargetId sender, const wire::StripeReport&
       continue;
     }
     reports_[progress.set()] = progress;
+    record_scrub_position(progress);
     record_watermarks(progress);
     const wire::DegradedStripeSet assessment = assess_set(set->second);
     if (assessment.progress().is_complete() && !assessment.has_loss()) {
@@ -71,6 +72,14 @@ bool StripeRepairTable::handle_report(TargetId sender, const wire::StripeReport&
     update_maintenance_fields(progress);
   }
   return has_new_members;
+}
+
+// Only a new coordinator needs the position, so it is published with the set's next change.
+void StripeRepairTable::record_scrub_position(const wire::RepairProgress& progress) {
+  wire::StripeSet& set = state_.map.stripe_sets.at(progress.set());
+  if (progress.scrub().SerializeAsString() == set.scrub().SerializeAsString()) return;
+  *set.mutable_scrub() = progress.scrub();
+  save_deadlines_.try_emplace(set.id(), state_.get_active_time() + kSaveDelay);
 }
 
 // Only a member that restarts needs its watermark, so it is published with the set's next change.
@@ -90,7 +99,7 @@ void StripeRepairTable::record_watermarks(const wire::RepairProgress& progress) 
     const auto order = decode_version(reported.version()) <=> decode_version(member->watermark());
     if (std::is_gt(order)) {
       *member->mutable_watermark() = reported.version();
-      save_deadlines_.try_emplace(set.id(), state_.get_active_time() + kWatermarkSaveDelay);
+      save_deadlines_.try_emplace(set.id(), state_.get_active_time() + kSaveDelay);
     }
     const bool is_outdated = std::is_lt(order) && SEAMFS_RULE("S4.watermark");
     has_new_condition |= is_outdated != member->is_outdated();

@@ -22,6 +22,7 @@ class StripeRepairTable {
   [[nodiscard]] wire::DegradedStripeSet assess_set(const wire::StripeSet& set) const;
   // Returns true if it has removed a member.
   bool complete_repair(const wire::RepairProgress& progress);
+  void record_scrub_position(const wire::RepairProgress& progress);
   void record_watermarks(const wire::RepairProgress& progress);
   void update_maintenance_fields(const wire::RepairProgress& progress);
 

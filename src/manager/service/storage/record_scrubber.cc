@@ -37,6 +37,10 @@ void RecordScrubber::handle_page(const std::vector<KeyValue>& records) {
   Head& head = state_.head;
   if (state_.get_corruption() || !head.is_serving()) return;
   is_page_pending_ = false;
+  if (scanner_->is_finished() && head.finished_scrub_generation() != scrub_generation_) {
+    head.set_finished_scrub_generation(scrub_generation_);
+    state_.mark_changed();
+  }
   if (head.checksum_state() != Head::NEW_RECORDS) return;
   for (const KeyValue& record : records) {
     if (record.key != keys::kHead) state_.rewrite_record(record);

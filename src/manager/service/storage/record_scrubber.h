@@ -9,7 +9,7 @@ namespace seamfs {
 class RecordScrubber {
  public:
   explicit RecordScrubber(ControlState& state)
-      : state_(state), scrub_generation_(state.head.scrub_generation()) {}
+      : state_(state), scrub_generation_(state.head.finished_scrub_generation()) {}
 
   // Called in each step of the leader.
   void advance_scrub();
@@ -21,7 +21,7 @@ class RecordScrubber {
   ControlState& state_;
   std::optional<StoreScanner> scanner_;
   bool is_page_pending_ = false;
-  uint64_t scrub_generation_;
+  uint64_t scrub_generation_;  // At the start of the latest scan.
   TimePoint last_start_time_;  // An active time.
 };
 

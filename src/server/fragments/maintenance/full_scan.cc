@@ -8,10 +8,15 @@ constexpr Duration kRetryDelay = std::chrono::seconds(1);
 
 }  // namespace
 
-void FullScan::start_pass() {
-  retry_key_ = {};
+void FullScan::start_pass(StripeKey first_key) {
+  retry_key_ = first_key;
   retry_time_ = {};
   written_bytes_ = 0;
+}
+
+StripeKey FullScan::get_position() const {
+  return std::min({cursor_, retry_key_, queue_.empty() ? kEndKey : queue_.front().get_key(),
+                   running_keys_.empty() ? kEndKey : *running_keys_.begin()});
 }
 
 void FullScan::set_is_paused(bool is_paused) {
@@ -31,7 +36,7 @@ void FullScan::drop_queue() {
 }
 
 std::optional<ListingRange> FullScan::select_range(const MemberTable& /*members*/, TimePoint now) {
-  if (cursor_ == kEndKey && queue_.empty() && running_count_ == 0 && now >= retry_time_) {
+  if (cursor_ == kEndKey && queue_.empty() && running_keys_.empty() && now >= retry_time_) {
     cursor_ = std::exchange(retry_key_, kEndKey);
   }
   if (is_paused_ || cursor_ == kEndKey || queue_.size() >= kMinQueuedCount) return std::nullopt;
@@ -53,13 +58,13 @@ std::optional<StripeState> FullScan::take_stripe(TimePoint /*now*/) {
   if (queue_.empty()) return std::nullopt;
   StripeState state{std::move(queue_.front()), goal_};
   queue_.pop_front();
-  ++running_count_;
+  running_keys_.insert(state.stripe.get_key());
   return state;
 }
 
 void FullScan::record_result(const StripeState& state,
                              const Result<wire::MaintenanceResult>& result, TimePoint now) {
-  --running_count_;
+  running_keys_.extract(state.stripe.get_key());
   if (result) {
     written_bytes_ += result->written_bytes();
   } else if (result.error().code != ENOENT) {  // The stripe was collected, or repair takes over.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "server/fragments/maintenance/stripe_scan.h"
 
@@ -18,12 +19,12 @@ class FullScan final : public StripeScan {
                      TimePoint now) override;
   void handle_member_change(const MemberTable& members, TimePoint now) override;
 
-  void start_pass();
+  void start_pass(StripeKey first_key = {});
   // Keeps the position.
   void set_is_paused(bool is_paused);
-  [[nodiscard]] bool is_finished() const {
-    return cursor_ == kEndKey && retry_key_ == kEndKey && queue_.empty() && running_count_ == 0;
-  }
+  // The pass has finished all stripes below this key.
+  [[nodiscard]] StripeKey get_position() const;
+  [[nodiscard]] bool is_finished() const { return get_position() == kEndKey; }
   [[nodiscard]] uint64_t get_written_bytes() const { return written_bytes_; }  // In this pass.
 
  private:
@@ -36,7 +37,7 @@ class FullScan final : public StripeScan {
   StripeKey retry_key_ = kEndKey;
   TimePoint retry_time_;
   std::deque<ListedStripe> queue_;
-  size_t running_count_ = 0;
+  std::multiset<StripeKey> running_keys_;
   uint64_t written_bytes_ = 0;
 };
 

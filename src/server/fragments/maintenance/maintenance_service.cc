@@ -96,10 +96,6 @@ void MaintenanceService::record_put_latency(uint64_t microseconds) {
   put_microseconds_ += std::min(microseconds, kMaxPutMicroseconds);
 }
 
-void MaintenanceService::start_scrub() {
-  for (auto& [id, maintainer] : maintainers_) maintainer.start_scrub();
-}
-
 void MaintenanceService::run_periodic_work() {
   corruption_.erase_deleted_fragments();
   corruption_.synchronize_with_store();

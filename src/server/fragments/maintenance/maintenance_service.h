@@ -24,7 +24,6 @@ class MaintenanceService {
   // `microseconds` is what a client has measured.
   void record_put_latency(uint64_t microseconds);
   CropReporter& get_crop_reporter() { return crop_reporter_; }
-  void start_scrub();
   // To be called once per heartbeat interval.
   void run_periodic_work();
   void collect_statistics(wire::TargetStatistics& statistics) const;

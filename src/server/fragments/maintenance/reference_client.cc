@@ -10,39 +10,44 @@
 namespace seamfs::fragments {
 namespace {
 
-// True if the group may have committed a reference at `offset` that its present history lacks.
-bool may_have_lost_reference(const ClusterMap& map, const FileLayout& layout, uint64_t offset,
-                             Revision stripe_revision) {
+// True if the group has an accepted loss that may include a reference at `offset`.
+bool may_be_in_loss(const ClusterMap& map, const FileLayout& layout, uint64_t offset,
+                    Revision stripe_revision) {
   const wire::Group& group = map.groups.at(layout.get_group(offset));
-  if (stripe_revision < group.loss().revision() &&
-      offset < map.get_lost_end(group.id(), layout.inode) && SEAMFS_RULE("S5.loss")) {
-    return true;
-  }
+  return stripe_revision < group.loss().revision() &&
+         offset < map.get_lost_end(group.id(), layout.inode) && SEAMFS_RULE("S5.loss");
+}
+
+// True if a missing disk may have committed a reference that the group's present history lacks.
+bool may_be_in_gap(const wire::Group& group, Revision stripe_revision) {
   return std::ranges::any_of(group.gaps(), [&](const wire::HistoryGap& gap) {
     return retains_stripes(group, gap) && gap.data_version().epoch() <= stripe_revision &&
            stripe_revision < gap.lease_epoch() && SEAMFS_RULE("S5.gap");
   });
 }
 
-// Version 0.2.0 has never stored a file with spans, so an absent backup does not delay its
-// collection.
+// An absent backup may have the only reference only if version 0.2.0 has left the replicas
+// different. It has never stored a file with spans.
 std::vector<TargetId> list_required_backups(const ClusterMap& map, const wire::Group& group,
-                                            const FileLayout& layout) {
+                                            const LiveExtents& live) {
   std::vector<TargetId> backups = list_backups(map, group);
-  if (layout.span_shift != 0) {
+  if (live.layout.span_shift != 0 || !live.unverified_groups.contains(group.id()) ||
+      !SEAMFS_RULE("S5.unverified")) {
     std::erase_if(backups, [&](TargetId backup) { return !map.targets.at(backup).is_up(); });
   }
   return backups;
 }
 
-bool has_absent_backup(const ClusterMap& map, const FileLayout& layout, const ExtentList& extents) {
+bool has_absent_backup(const ClusterMap& map, const LiveExtents& live, const ExtentList& extents) {
   std::set<GroupId> groups;
-  for (const Extent& extent : extents) groups.insert(layout.get_group(extent.offset));
+  for (const Extent& extent : extents) groups.insert(live.layout.get_group(extent.offset));
   return std::ranges::any_of(groups, [&](GroupId group) {
-    return std::ranges::any_of(list_required_backups(map, map.groups.at(group), layout),
+    return std::ranges::any_of(list_required_backups(map, map.groups.at(group), live),
                                [&](TargetId backup) { return !map.targets.at(backup).is_up(); });
   });
 }
+
+std::vector<TargetId> list_primary(const wire::Group& group) { return {group.primary()}; }
 
 // Leaves one reference for each stored extent. `references` name one stripe.
 void merge_references(ExtentList& references) {
@@ -88,6 +93,9 @@ struct ReferenceClient::Join {
     result->liveness.live_bytes += count_bytes(reply->extents);
     // In the response to a Close, `is_lost` means that the primary may have lost references.
     result->liveness.may_have_lost_references |= reply->response->maintenance().is_lost();
+    for (const wire::Range& range : reply->response->overwritten_ranges()) {
+      result->overwritten_ranges.insert(decode_range(range));
+    }
     result->is_fragmented |= references.size() > stripe::kMaxStripeExtentCount;
     if (result->is_fragmented) merge_references(references);
   }
@@ -118,10 +126,15 @@ void ReferenceClient::close_stripe(const ListedStripe& stripe, Callback<LiveExte
     request.mutable_close()->set_stripe_revision(fetched->manifest.revision());
     ExtentList extents = stripe::list_references(fetched->manifest, address.set, address.stripe);
     LiveExtents live{.layout = layout, .liveness = {.total_bytes = count_bytes(extents)}};
-    live.liveness.may_have_lost_references =
-        std::ranges::any_of(extents, [&](const Extent& extent) {
-          return may_have_lost_reference(map_, layout, extent.offset, fetched->manifest.revision());
-        });
+    const Revision revision = fetched->manifest.revision();
+    std::vector<ByteRange> gap_ranges;
+    for (const Extent& extent : extents) {
+      live.liveness.may_have_lost_references |=
+          may_be_in_loss(map_, layout, extent.offset, revision);
+      if (may_be_in_gap(map_.groups.at(layout.get_group(extent.offset)), revision)) {
+        gap_ranges.push_back(extent.get_range());
+      }
+    }
     if (!SEAMFS_RULE("S5.all_groups")) {
       std::erase_if(extents,
                     [&, first = layout.get_group(extents.front().offset)](const Extent& extent) {
@@ -129,20 +142,25 @@ void ReferenceClient::close_stripe(const ListedStripe& stripe, Callback<LiveExte
                     });
     }
     send_to_groups(
-        Receivers::kPrimaries, request, layout, extents,
-        [this, request, extents, live,
+        request, layout, extents, list_primary,
+        [this, request, extents, live, gap_ranges,
          callback = std::move(callback)](Result<LiveExtents> found) mutable {
           if (!found) return callback(std::unexpected(found.error()));
           live.references = std::move(found->references);
           live.is_fragmented = found->is_fragmented;
+          live.unverified_groups = std::move(found->unverified_groups);
           live.liveness.live_bytes = found->liveness.live_bytes;
-          live.liveness.may_have_lost_references |= found->liveness.may_have_lost_references;
+          live.liveness.may_have_lost_references |=
+              found->liveness.may_have_lost_references ||
+              std::ranges::any_of(gap_ranges, [&](ByteRange range) {
+                return !found->overwritten_ranges.contains(range) || !SEAMFS_RULE("S5.overwritten");
+              });
           live.liveness.may_supersede_absent_disk =
               std::ranges::any_of(live.references, [&](const Extent& extent) {
                 return may_supersede_absent_disk(
                     map_.groups.at(live.layout.get_group(extent.offset)));
               });
-          live.liveness.has_absent_backup = has_absent_backup(map_, live.layout, extents);
+          live.liveness.has_absent_backup = has_absent_backup(map_, live, extents);
           // The backups also reveal an uncommitted overwrite and an absent disk.
           if (live.references.empty() && !live.liveness.may_have_lost_references &&
               SEAMFS_RULE("S5.backups") && SEAMFS_RULE("S5.commit") && SEAMFS_RULE("S5.gap")) {
@@ -157,6 +175,9 @@ void ReferenceClient::close_stripe(const ListedStripe& stripe, Callback<LiveExte
 void ReferenceClient::check_backups(wire::FragmentRequest request, const ExtentList& extents,
                                     LiveExtents live, Callback<LiveExtents> callback) {
   const FileLayout layout = live.layout;
+  const auto list_receivers = [this, live](const wire::Group& group) {
+    return list_required_backups(map_, group, live);
+  };
   auto handle_references = [this, live = std::move(live), callback = std::move(callback)](
                                const Result<LiveExtents>& found) mutable {
     if (!found) return callback(std::unexpected(found.error()));
@@ -170,8 +191,7 @@ void ReferenceClient::check_backups(wire::FragmentRequest request, const ExtentL
     live.liveness.may_have_lost_references = !found->references.empty();
     callback(std::move(live));
   };
-  send_to_groups(Receivers::kBackups, std::move(request), layout, extents,
-                 std::move(handle_references));
+  send_to_groups(std::move(request), layout, extents, list_receivers, std::move(handle_references));
 }
 
 void ReferenceClient::rewrite_extents(const stripe::StripeAddress& address, uint64_t epoch,
@@ -234,12 +254,13 @@ void ReferenceClient::write_bytes(Rewrite rewrite, const ExtentList& bytes) {
 }
 
 void ReferenceClient::replace_references(Rewrite rewrite, const ExtentList& extents) {
-  send_to_groups(Receivers::kPrimaries, std::move(rewrite.request), rewrite.layout, extents,
+  send_to_groups(std::move(rewrite.request), rewrite.layout, extents, list_primary,
                  discard_extents(std::move(rewrite.callback)));
 }
 
-void ReferenceClient::send_to_groups(Receivers receivers, wire::FragmentRequest request,
-                                     const FileLayout& layout, const ExtentList& extents,
+void ReferenceClient::send_to_groups(wire::FragmentRequest request, const FileLayout& layout,
+                                     const ExtentList& extents,
+                                     const ReceiverSelector& list_receivers,
                                      Callback<LiveExtents> callback) {
   std::map<uint64_t, ExtentList> chunks;
   for (const Extent& extent : extents) chunks[get_chunk_index(extent.offset)].push_back(extent);
@@ -252,9 +273,7 @@ void ReferenceClient::send_to_groups(Receivers receivers, wire::FragmentRequest 
     } else {
       request.mutable_replace()->set_group(group.id());
     }
-    for (const TargetId target : receivers == Receivers::kBackups
-                                     ? list_required_backups(map_, group, layout)
-                                     : std::vector<TargetId>{group.primary()}) {
+    for (const TargetId target : list_receivers(group)) {
       ++join->unfinished_count;
       send_pages(target, request, chunk, 0, join);
     }
@@ -279,6 +298,10 @@ void ReferenceClient::send_pages(TargetId receiver, wire::FragmentRequest reques
                        extents = std::move(extents),
                        join = std::move(join)](const Result<stripe::FragmentReply>& reply) mutable {
     join->add_reply(reply);
+    if (join->result && request.has_close() &&
+        !reply->response->maintenance().are_replicas_equal()) {
+      join->result->unverified_groups.insert(request.close().group());
+    }
     const uint64_t next_offset = join->result ? reply->response->next_offset() : 0;
     if (next_offset == 0) return join->finish_chunk();
     if (next_offset <= range.begin || next_offset >= range.end) {

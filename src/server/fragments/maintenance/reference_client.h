@@ -1,7 +1,11 @@
 #pragma once
 
+#include <functional>
+#include <set>
+
 #include "server/fragments/maintenance/stripe_plan.h"
 #include "server/store/store.h"
+#include "shared/common/range_set.h"
 #include "shared/stripe/stripe_reader.h"
 #include "shared/stripe/stripe_writer.h"
 
@@ -14,6 +18,8 @@ struct LiveExtents {
   ExtentList references;
   bool is_fragmented = false;  // The live bytes have more extents than a stripe can hold.
   Liveness liveness;
+  std::set<GroupId> unverified_groups;  // No scrub has found their replicas equal.
+  RangeSet overwritten_ranges;          // See wire::FragmentResponse.
 };
 
 // Returns the holders of `group` that must confirm its primary's answer before a stripe is deleted,
@@ -51,7 +57,7 @@ class ReferenceClient {
   };
 
   struct Join;
-  enum class Receivers { kPrimaries, kBackups };
+  using ReceiverSelector = std::function<std::vector<TargetId>(const wire::Group&)>;
 
   // Returns `live`, with `may_have_lost_references` if a backup refers to the stripe of `request`.
   // The primaries must have answered `request` without references.
@@ -60,8 +66,9 @@ class ReferenceClient {
   void write_bytes(Rewrite rewrite, const ExtentList& bytes);
   void replace_references(Rewrite rewrite, const ExtentList& extents);
   // Sends `request`, a Close or a Replace, for each chunk of `extents`, and joins the results.
-  void send_to_groups(Receivers receivers, wire::FragmentRequest request, const FileLayout& layout,
-                      const ExtentList& extents, Callback<LiveExtents> callback);
+  void send_to_groups(wire::FragmentRequest request, const FileLayout& layout,
+                      const ExtentList& extents, const ReceiverSelector& list_receivers,
+                      Callback<LiveExtents> callback);
   // Sends `request` for the parts of `extents` from `offset` on, which are in one chunk, until the
   // receiver has covered all of them.
   void send_pages(TargetId receiver, wire::FragmentRequest request, ExtentList extents,

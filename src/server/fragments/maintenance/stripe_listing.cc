@@ -123,7 +123,7 @@ class PageListing : public std::enable_shared_from_this<PageListing> {
 MemberTable::MemberTable(const ClusterMap& map, const wire::StripeSet& entry)
     : set(entry.id()),
       epoch(entry.epoch()),
-      has_lost_disks(entry.has_accepted_loss() || has_more_losses_than_parity(map, entry)),
+      has_lost_disks(has_more_losses_than_parity(map, entry)),
       min_fragment_bytes(std::max(entry.min_fragment_bytes(), 1U)) {
   std::map<std::string_view, size_t> domains;
   std::set<size_t> absent_domains;

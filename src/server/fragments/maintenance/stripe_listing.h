@@ -57,7 +57,7 @@ struct MemberTable {
   std::map<TargetId, Member> running_members;
   size_t absent_domain_count = 0;      // With a member that is down and not out.
   bool has_new_domains = false;        // A member's failure domain differs from the last repair's.
-  bool has_lost_disks = false;         // More than parity replaces, whether accepted or not.
+  bool has_lost_disks = false;         // More than parity replaces, and not accepted yet.
   bool has_interrupted_drain = false;  // See is_drain_interrupted().
   // The limits of a stripe that is written now.
   uint32_t max_data_count = 0;

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "server/fragments/maintenance/stripe_task.h"
+#include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
 
 namespace seamfs::fragments {
@@ -34,6 +35,11 @@ StripeMaintainer::StripeMaintainer(const FragmentContext& context, stripe::Fragm
                   context.runtime.get_time()),
       timer_(context.runtime) {
   members_.set = set;
+  const wire::StripeScrubPosition& saved = context_.map.stripe_sets.at(set).scrub();
+  scrub_generation_ = saved.generation();
+  if (scrub_generation_ > 0 && !saved.is_finished() && SEAMFS_RULE("scrub.resume")) {
+    scrub_.start_pass({saved.next_inode(), saved.next_stripe()});
+  }
   timer_.start(context_.collection.check_interval, [this] { handle_tick(); });
 }
 
@@ -117,6 +123,17 @@ bool StripeMaintainer::has_polled_all_members() const {
   return watermarks_.size() == members_.running_members.size();
 }
 
+void StripeMaintainer::update_scrub() {
+  if (scrub_generation_ < context_.map.scrub_generation) {
+    scrub_generation_ = context_.map.scrub_generation;
+    scrub_.start_pass();
+  }
+  // It would pass over the stripes that lack a fragment.
+  scrub_.set_is_paused(
+      (members_.absent_domain_count > 0 || !repair_.get_progress().is_complete()) &&
+      SEAMFS_RULE("scrub.pause"));
+}
+
 void StripeMaintainer::update_balancing() {
   const TimePoint now = context_.runtime.get_time();
   const wire::StripeSet& set = context_.map.stripe_sets.at(members_.set);
@@ -136,6 +153,7 @@ void StripeMaintainer::update_balancing() {
 }
 
 void StripeMaintainer::advance_scans() {
+  update_scrub();
   const TimePoint now = context_.runtime.get_time();
   const size_t max_count = pacer_.get_max_task_count(members_.running_members.size());
   size_t prior_count = 0;
@@ -252,6 +270,13 @@ void StripeMaintainer::report_progress() {
   last_report_.set_bytes_per_second(static_cast<uint64_t>(rate));
   last_report_.set_is_reclaiming(collection_.is_reclaiming(now));
   last_report_.set_is_balancing(is_balancing_);
+  if (scrub_generation_ > 0) {
+    wire::StripeScrubPosition& position = *last_report_.mutable_scrub();
+    position.set_generation(scrub_generation_);
+    position.set_next_inode(scrub_.get_position().first);
+    position.set_next_stripe(scrub_.get_position().second);
+    position.set_is_finished(scrub_.is_finished());
+  }
   for (const auto& [target, version] : watermarks_) {
     wire::RepairProgress::Watermark& watermark = *last_report_.add_watermarks();
     watermark.set_target(target);

@@ -22,7 +22,6 @@ class StripeMaintainer {
   void handle_map_change();
   void handle_corruption_report();
   void handle_crop_report(const wire::FragmentRequest& request);
-  void start_scrub() { scrub_.start_pass(); }
   void collect_statistics(wire::TargetStatistics& statistics) const;
 
  private:
@@ -36,6 +35,7 @@ class StripeMaintainer {
   void handle_tick();
   void poll_members();
   [[nodiscard]] bool has_polled_all_members() const;
+  void update_scrub();
   void update_balancing();
   void advance_scans();
   void start_listing(ScanState& state);
@@ -62,6 +62,7 @@ class StripeMaintainer {
   TimePoint next_poll_time_;
   TimePoint next_balancing_time_;
   bool is_balancing_ = false;
+  uint64_t scrub_generation_ = 0;  // Of the latest pass of `scrub_`.
   wire::RepairProgress last_report_;
   TimePoint last_report_time_;
   Timer timer_;

@@ -115,9 +115,8 @@ class StripePlanner {
   StripeAction plan_action() {
     if (stripe_.fragments.empty()) return {kKeep};
     if (state_.liveness && state_.liveness->live_bytes == 0) {
-      if (!state_.liveness->may_have_lost_references || is_corrupt_remainder()) {
-        return {kDeleteStripe};
-      }
+      if (!state_.liveness->may_have_lost_references) return {kDeleteStripe};
+      if (has_irreparable_fragment()) return {kDeleteCorruptFragments};
       return {.kind = kKeep,
               .needs_leaving_member =
                   state_.goal == wire::MaintenanceTask::REPAIR && needs_leaving_member()};
@@ -299,12 +298,14 @@ class StripePlanner {
            1 + parity_count / stripe_.data_count > kMaxSizeRatio * (1 + parity_count / data_count);
   }
 
-  // True if the stripe has a corrupt fragment, and was incomplete even before the set lost disks.
-  // Nothing can repair that fragment, so its disk would be reported as damaged without end.
-  [[nodiscard]] bool is_corrupt_remainder() const {
+  // True if the stripe has a corrupt fragment that nothing can repair, so that its disk would be
+  // reported as damaged without end. If the missing disks return, the intact fragments suffice for
+  // a stripe that was ever complete, unless more than its parity are corrupt.
+  [[nodiscard]] bool has_irreparable_fragment() const {
     return state_.goal == wire::MaintenanceTask::REPAIR && members_.absent_domain_count == 0 &&
-           !members_.has_lost_disks && stripe_.fragments.size() < stripe_.data_count &&
-           std::ranges::any_of(stripe_.fragments, &ListedFragment::is_corrupt);
+           !members_.has_lost_disks && !is_decodable() &&
+           std::ranges::any_of(stripe_.fragments, &ListedFragment::is_corrupt) &&
+           SEAMFS_RULE("S4.irreparable");
   }
 
   [[nodiscard]] bool allows_replacement() const {

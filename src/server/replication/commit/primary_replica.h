@@ -53,6 +53,9 @@ class PrimaryReplica {
   [[nodiscard]] bool accepts_moves() const;
   SpaceCredits& get_space_credits() { return space_credits_; }
   [[nodiscard]] const FindingList& get_findings() const { return state_.log.get_findings(); }
+  [[nodiscard]] bool has_compared_all_replicas() const {
+    return state_.log.get_scrub_state().has_compared_all_replicas();
+  }
   void submit(Mutation mutation, Callback<void> callback);
   void wait_for_commit(Callback<void> callback);
   void read(ChunkId chunk, ByteRange range, int repair_count, Callback<ChunkData> callback);

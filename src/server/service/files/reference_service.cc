@@ -168,8 +168,13 @@ Status ReferenceService::start_request(const wire::FragmentRequest& request, Ext
     // A backup may have references that this copy lacks.
     if (server.replicator.get_findings(group_.id).has_differing_replicas(request.inode())) {
       response.mutable_maintenance()->set_is_lost(true);
+    } else if (server.replicator.has_compared_all_replicas(group_.id)) {
+      response.mutable_maintenance()->set_are_replicas_equal(true);
     }
     encode_references(current, request.stripe(), response);
+    for (const ByteRange part : group_.overwrites.list_ranges(request.inode(), range)) {
+      encode_range(part, response.add_overwritten_ranges());
+    }
     auto respond = make_responder(std::move(response), std::move(callback));
     // A failover may undo an overwrite that is not committed.
     if (SEAMFS_RULE("S5.commit")) {

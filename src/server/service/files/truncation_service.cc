@@ -94,6 +94,11 @@ void TruncationService::report_freeze(wire::Truncation truncation) {
 
 void TruncationService::apply(const wire::Truncation& truncation) {
   const ServerContext& server = group_.server;
+  if (!truncation.is_grow_only()) {
+    group_.overwrites.record_range(server.map.groups.at(group_.id),
+                                   decode_layout(truncation.layout()),
+                                   {truncation.size(), kMaxFileBytes});
+  }
   const InodeId inode = truncation.inode();
   const bool records_size = decode_layout(truncation.layout()).get_group(0) == group_.id;
   const ChunkId boundary{group_.id, inode, get_chunk_index(truncation.size())};
