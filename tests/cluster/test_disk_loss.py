@@ -225,7 +225,6 @@ def salvage_after_disk_loss(cluster, name):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a PID namespace needs root")
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the kernel's size is 1")
 def test_untraced_append_to_a_wholly_lost_file_leaves_no_hole(survey_cluster, tmp_path):
     survey_cluster.kill_nodes("server-2")
     with seamfs.Client(survey_cluster.client_file) as client, client.open("new", "w") as file:
@@ -234,25 +233,27 @@ def test_untraced_append_to_a_wholly_lost_file_leaves_no_hole(survey_cluster, tm
     unshare = ["unshare", "--pid", "--fork", "--kill-child"]
     with start_mount_process(survey_cluster, tmp_path, unshare):
         wait_until(lambda: os.access(tmp_path / "new", os.R_OK))
-        with open(tmp_path / "new", "r+b") as file, contextlib.suppress(OSError):
+        with open(tmp_path / "new", "r+b") as file:
+            with expect_errno(errno.EIO):
+                os.pwritev(file.fileno(), [b"new"], 0, os.RWF_APPEND)
+            assert os.fstat(file.fileno()).st_size == 0
+            os.ftruncate(file.fileno(), 0)
             os.pwritev(file.fileno(), [b"new"], 0, os.RWF_APPEND)
-        if (size := (tmp_path / "new").stat().st_size) not in (0, len(b"new")):
-            pytest.fail(f"an append of 3 bytes at size 0 has left {size=}")
+        assert (tmp_path / "new").read_bytes() == b"new"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the kernel sends no request")
 def test_sendfile_at_the_surviving_size_reports_an_accepted_loss(survey_cluster):
     survey_cluster.kill_nodes("server-2")
     save_range(survey_cluster, 4 * MIB, 8 * MIB)
     salvage_after_disk_loss(survey_cluster, "survey")
     path = survey_cluster.mount() / "survey"
     wait_until(lambda: os.access(path, os.R_OK))
-    with (
-        open(path, "rb") as source,
-        open(os.devnull, "wb") as sink,
-        pytest.raises(OSError, match=os.strerror(errno.EIO)),
-    ):
-        os.sendfile(sink.fileno(), source.fileno(), 4 * MIB, MIB)
+    with open(path, "rb") as source, open(os.devnull, "wb") as sink:
+        for offset in (4 * MIB, 1 << 40):
+            with expect_errno(errno.EIO):
+                os.sendfile(sink.fileno(), source.fileno(), offset, MIB)
+        assert os.fstat(source.fileno()).st_size == 4 * MIB
+        assert os.sendfile(sink.fileno(), source.fileno(), 0, MIB) == MIB
 
 
 def test_holes_lists_the_collected_stripe_of_an_old_copy(private_cluster):

@@ -68,19 +68,19 @@ def test_truncate_drops_other_nodes_cached_bytes(descriptors):
     assert os.pread(reader, 4 * MIB, 0) == b"x" * 10 + bytes(2 * MIB - 10)
 
 
-def test_seek_data_and_hole_are_byte_exact(descriptors):
+def test_seeks_report_holes_of_whole_blocks(descriptors):
     first, second, reader = descriptors
     os.ftruncate(reader, 5 * MIB)
-    os.pwrite(first, b"x" * MIB, 101)
-    os.pwrite(second, b"y" * 7, MIB + 101)
+    os.pwrite(first, b"x" * MIB, 613)
+    os.pwrite(second, b"y" * 7, MIB + 1100)  # After a hole within two blocks.
     os.pwrite(reader, b"z", 3 * MIB + 1)
     assert os.lseek(reader, 0, os.SEEK_HOLE) == 0
-    assert os.lseek(reader, 0, os.SEEK_DATA) == 101
-    assert os.lseek(reader, 200, os.SEEK_DATA) == 200
-    assert os.lseek(reader, 101, os.SEEK_HOLE) == MIB + 108
-    assert os.lseek(reader, MIB + 108, os.SEEK_DATA) == 3 * MIB + 1
+    assert os.lseek(reader, 0, os.SEEK_DATA) == 512
+    assert os.lseek(reader, 600, os.SEEK_DATA) == 600
+    assert os.lseek(reader, 512, os.SEEK_HOLE) == MIB + 1536
+    assert os.lseek(reader, MIB + 1536, os.SEEK_DATA) == 3 * MIB
     with expect_errno(errno.ENXIO):
-        os.lseek(reader, 3 * MIB + 2, os.SEEK_DATA)
+        os.lseek(reader, 3 * MIB + 512, os.SEEK_DATA)
     with expect_errno(errno.ENXIO):
         os.lseek(reader, 5 * MIB, os.SEEK_HOLE)
 

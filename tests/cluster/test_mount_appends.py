@@ -11,7 +11,7 @@ import resource
 import signal
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from linux_aio import UringQueue, has_io_uring, write_with_aio
@@ -249,12 +249,35 @@ def test_append_stays_whole_beside_an_overwrite(descriptors, pause_append):
     assert hash(os.pread(reader, 4 * MIB, 0)) == hash((b"o" * MIB).ljust(result.result(), b"x"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the append returns a short count")
-def test_append_stays_whole_beside_a_write_into_its_next_piece(descriptors, pause_append):
-    appender, other, _ = descriptors
+@pytest.mark.parametrize(
+    ("offset", "length"), [(MIB + 100, 1), (MIB, 5), (MIB - 5, MIB + 10), (3 * MIB - 1, 7)]
+)
+def test_append_stays_whole_beside_a_write_into_its_next_piece(
+    descriptors, pause_append, offset, length
+):
+    appender, other, reader = descriptors
     with pause_append(appender, other) as result:
-        os.pwritev(other, [b"o"], MIB + 100, os.RWF_DSYNC)
-    assert result.result() == 3 * MIB
+        os.pwritev(other, [b"o" * length], offset, os.RWF_DSYNC)
+    assert result.result() == 3 * MIB or (result.may_time_out and result.result() == MIB)
+    expected = bytearray((b"x" * result.result()).ljust(offset, b"\0"))
+    expected[offset : offset + length] = b"o" * length
+    assert hash(os.pread(reader, 4 * MIB, 0)) == hash(bytes(expected))
+
+
+def test_untraced_append_does_not_land_inside_a_running_append(
+    descriptors, untraced_descriptor, pause_append
+):
+    appender, other, reader = descriptors
+
+    def append_byte():
+        with contextlib.suppress(OSError):  # ESTALE, after which the size is current.
+            return os.pwritev(untraced_descriptor, [b"+"], 0, os.RWF_APPEND)
+        return os.pwritev(untraced_descriptor, [b"+"], 0, os.RWF_APPEND)
+
+    with ThreadPoolExecutor(1) as pool, pause_append(appender, other) as result:
+        assert os.fstat(untraced_descriptor).st_size == MIB
+        wait([pool.submit(append_byte)], timeout=0.5)  # Expires, because it needs the lock.
+    assert hash(os.pread(reader, 4 * MIB, 0)) == hash(b"x" * result.result() + b"+")
 
 
 def test_append_stays_whole_beside_a_truncate_and_rewrite(descriptors, pause_append):

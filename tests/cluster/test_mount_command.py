@@ -1,6 +1,8 @@
 """The mount process: options, metrics, errors, signals and session expiry."""
 
 import concurrent.futures
+import contextlib
+import ctypes
 import errno
 import fcntl
 import http.client
@@ -12,9 +14,21 @@ import socket
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
-from local_cluster import RECORD_SIZE, SEAMFS, expect_errno, run_seamfs, wait_until
+from local_cluster import (
+    MANAGERS,
+    RECORD_SIZE,
+    SEAMFS,
+    expect_errno,
+    run_seamfs,
+    start_mount_process,
+    wait_until,
+)
+from test_mount_caches import KERNEL_VERSION, needs_root
+
+SYS_PIDFD_GETFD = 438
 
 
 def find_session(cluster, node_name):
@@ -34,7 +48,8 @@ def read_metrics(port):
     ("mount_point_name", "options", "expected_text"),
     [
         ("missing", [], "missing"),
-        (".", ["-o", "no_such_option"], "no_such_option"),
+        (".", ["-o", "no_such_option"], "unknown option(s): `-o no_such_option'"),
+        (".", ["-o", "max_read=131072"], "maximum read size"),
         (".", ["-o", "cache_mib=1"], "cache_mib=1"),
     ],
 )
@@ -51,6 +66,73 @@ def test_accepts_arguments_of_mount_helper(cluster):
     mount = cluster.mount("-n", "-o", "ro,_netdev,nofail,x-systemd.automount,cache_mib=16")
     with expect_errno(errno.EROFS):
         (mount / "file").touch()
+
+
+def test_fstab_mount_blocks_calls_until_the_cluster_runs(private_cluster, tmp_path):
+    private_cluster.start("--servers", 3)
+    (private_cluster.mount() / "file").write_bytes(b"saved")
+    private_cluster.kill_nodes(*MANAGERS)
+    helper = tmp_path / "sbin/mount.seamfs"
+    helper.parent.mkdir()
+    helper.write_bytes((Path(__file__).parents[2] / "src/client/fuse/mount.seamfs").read_bytes())
+    (tmp_path / "bin").symlink_to(Path(SEAMFS).resolve().parent)
+    mount = tmp_path / "mount"
+    mount.mkdir()
+    subprocess.run(["sh", helper, private_cluster.client_file, mount], check=True)
+    with contextlib.ExitStack() as stack:
+        stack.callback(subprocess.run, ["fusermount3", "-uz", mount], check=True)
+        pool = stack.enter_context(concurrent.futures.ThreadPoolExecutor())
+        content, space = pool.submit((mount / "file").read_bytes), pool.submit(os.statvfs, mount)
+        finished, _ = concurrent.futures.wait([content, space], timeout=0.5)
+        private_cluster.start()
+        assert not finished
+        assert content.result() == b"saved"
+        assert space.result().f_blocks > 0
+
+
+@needs_root
+def test_mount_has_the_source_and_options_of_its_fstab_line(cluster, tmp_path):
+    mount = cluster.mount("-o", "noexec,noatime,sync")
+    command = ["findmnt", "--noheadings", "--output", "SOURCE,OPTIONS", mount]
+    source, options = subprocess.check_output(command, text=True).split()
+    assert source == str(cluster.client_file)
+    assert {"rw", "nosuid", "nodev", "noexec", "noatime", "sync"} <= set(options.split(","))
+    (tmp_path / "fstab").write_text(f"{source} {mount} seamfs defaults 0 0\n")
+    command = ["mount", "--all", "--fake", "--verbose", "--fstab", tmp_path / "fstab"]
+    assert "already mounted" in subprocess.check_output(command, text=True)
+
+
+@needs_root
+@pytest.mark.skipif(KERNEL_VERSION < (6, 18), reason="the kernel sends fuseblk no SYNCFS")
+@pytest.mark.skipif(not os.path.exists("/dev/loop-control"), reason="needs a loop device")
+def test_syncfs_saves_accepted_writes(private_cluster, tmp_path):
+    private_cluster.start("--servers", 3)
+    with start_mount_process(private_cluster, tmp_path) as process:
+        file = (tmp_path / "file").open("wb", 0)
+        with contextlib.suppress(OSError), file:  # close() fails without the mount process.
+            file.write(bytes(RECORD_SIZE))
+            assert ctypes.CDLL(None).syncfs(file.fileno()) == 0
+            process.kill()
+            process.wait()
+    assert len((private_cluster.mount() / "file").read_bytes()) == RECORD_SIZE
+
+
+@needs_root
+def test_calls_fail_after_a_kill_that_leaves_the_device_open(private_cluster, tmp_path):
+    """A copy of the descriptor stands in for a killed thread that waits for a locked page."""
+    private_cluster.start("--servers", 3)
+    with contextlib.ExitStack() as stack:
+        pool = stack.enter_context(concurrent.futures.ThreadPoolExecutor())
+        process = stack.enter_context(start_mount_process(private_cluster, tmp_path))
+        entries = Path(f"/proc/{process.pid}/fd").iterdir()
+        device = next(entry for entry in entries if entry.resolve() == Path("/dev/fuse"))
+        stack.callback(os.close, process_descriptor := os.pidfd_open(process.pid))
+        copy = ctypes.CDLL(None).syscall(SYS_PIDFD_GETFD, process_descriptor, int(device.name), 0)
+        stack.callback(os.close, copy)
+        process.kill()
+        process.wait()
+        error = pool.submit(os.statvfs, tmp_path).exception(60)
+        assert error.errno in (errno.ENOTCONN, errno.ECONNABORTED)
 
 
 def test_admin_certificate_is_refused_instead_of_waiting(cluster, mounts, unique_name, tmp_path):

@@ -101,7 +101,6 @@ def test_late_append_reply_exposes_no_zeros_after_a_later_truncate(private_clust
         assert callers[0].read_splice(100, 0) == b"f"
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the kernel may preempt a splice or the append")
 def test_splices_beside_an_append_at_an_outdated_size_return_no_zeros(directories, descriptors):
     """The read-ahead of a splice covers the page at which the kernel places the append."""
 

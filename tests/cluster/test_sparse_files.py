@@ -20,7 +20,7 @@ def list_data_ranges(path):
     return ranges
 
 
-def round_to_tar_blocks(ranges):
+def round_to_blocks(ranges):
     rounded = []
     for begin, end in ranges:
         block_begin = begin // 512 * 512
@@ -55,7 +55,7 @@ def test_copy_keeps_holes(directories, descriptors, command, ranges):
     (directories[1] / "next").write_text("next member")
     subprocess.run(["sh", "-c", command], cwd=directories[1], check=True)
     copy = directories[2] / "output" / "file"
-    assert list_data_ranges(copy) == (round_to_tar_blocks(ranges) if "tar" in command else ranges)
+    assert list_data_ranges(copy) == round_to_blocks(ranges)
     assert copy.read_bytes() == (directories[2] / "file").read_bytes()
 
 
@@ -77,7 +77,6 @@ def test_renamed_tar_writes_a_valid_sparse_archive(directories, descriptors, tmp
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="dropping a capability needs root")
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an untraced copy gets exact holes")
 def test_untraced_copy_of_tar_writes_a_valid_archive(cluster, descriptors, unique_name, tmp_path):
     mount = tmp_path / "mount"
     mount.mkdir()

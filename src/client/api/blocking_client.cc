@@ -23,6 +23,17 @@ Result<std::unique_ptr<BlockingClient>> BlockingClient::connect(const ClientConf
   return client;
 }
 
+Result<std::unique_ptr<BlockingClient>> BlockingClient::start_connection(const ClientConfig& config,
+                                                                         Callback<void> callback) {
+  auto transport = Transport::create(config.transport);
+  SEAMFS_RETURN_IF_ERROR(transport);
+  auto client = std::make_unique<BlockingClient>(std::move(*transport), config.client);
+  client->run_exclusive([&](Client& inner) { inner.connect(std::move(callback)); });
+  client->is_connected_ = true;
+  prefault_buffer_pool();
+  return client;
+}
+
 BlockingClient::BlockingClient(std::unique_ptr<Transport> transport, const ClientOptions& options)
     : transport_(std::move(transport)), client_(*transport_, *transport_, options) {}
 

@@ -30,6 +30,10 @@ struct CallbackValue<void (Client::*)(Parameters...)>
 class BlockingClient {
  public:
   static Result<std::unique_ptr<BlockingClient>> connect(const ClientConfig& config);
+  // As connect(), without waiting. Calls block until the session exists, or fail with the error
+  // that `callback` gets.
+  static Result<std::unique_ptr<BlockingClient>> start_connection(const ClientConfig& config,
+                                                                  Callback<void> callback);
   BlockingClient(std::unique_ptr<Transport> transport, const ClientOptions& options);
   // Disconnects, unless disconnect() has been called. No call may be in progress.
   ~BlockingClient();

@@ -7,9 +7,8 @@
 namespace seamfs::client {
 
 struct SizeSample : FileSize {
-  Revision revision = 0;        // The lowest map revision of the servers that answered.
-  Revision thaw_revision = 0;   // At or above the end of the file's last truncation.
-  bool is_lower_bound = false;  // An accepted loss may include the end of the file.
+  Revision revision = 0;       // The lowest map revision of the servers that answered.
+  Revision thaw_revision = 0;  // At or above the end of the file's last truncation.
 };
 
 // Derives committed file sizes by asking each primary server once. Calls for one file share a

@@ -31,6 +31,7 @@ struct FileAttributes {
   uint64_t stored_bytes = 0;  // As in FileSize.
   bool has_accepted_loss = false;
   bool is_size_hidden = false;
+  bool is_size_lower_bound = false;
 
   // Fails with EIO if no application may be given `size` (R8).
   [[nodiscard]] Status check_size() const;

@@ -74,7 +74,8 @@ FileAttributes merge_attributes(wire::Inode inode, const FileSize& size) {
     }
     inode.set_change_time_ns(std::max(inode.change_time_ns(), write_time));
   }
-  return {std::move(inode), size.size, size.stored_bytes, size.has_accepted_loss, size.is_hidden};
+  return {std::move(inode),       size.size,      size.stored_bytes,
+          size.has_accepted_loss, size.is_hidden, size.is_lower_bound};
 }
 
 }  // namespace

@@ -62,8 +62,10 @@ void SessionManager::start(Callback<void> callback) {
 
 void SessionManager::check_connect_progress(TimePoint start_time) {
   const Duration elapsed = runtime_.get_time() - start_time;
+  // Without a timeout the managers may not run yet, so only a refused certificate is final.
   const bool is_rejected =
-      !link_.is_connected() && elapsed >= kRejectionTimeout && link_.is_rejected_by_all();
+      !link_.is_connected() && elapsed >= kRejectionTimeout && link_.is_rejected_by_all() &&
+      (options_.connect_timeout != Duration::max() || link_.get_connect_error().code == EACCES);
   if (elapsed < options_.connect_timeout && !is_rejected) {
     deadline_timer_.start(kConnectCheckInterval,
                           [this, start_time] { check_connect_progress(start_time); });

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "client/api/posix_types.h"
+#include "shared/protocol/conversions.h"
 
 namespace seamfs {
 namespace {
@@ -51,17 +52,64 @@ Result<ByteRange> Appender::append_piece(const WritePiece& piece, const WriteCal
   return range;
 }
 
-// Truncates and ambiguous writes take no lock. If such a write gets between two pieces, the call
-// ends short. If a truncate has cut the previous piece, the whole call counts as earlier than that
-// truncate, which then removes its remaining pieces too.
+// Only another node's bytes can end where one of its appends has yet to continue.
+Status Appender::write_into_hole(const WritePiece& piece) {
+  // This request shows that the file's last append on this mount has ended.
+  SplitCall call = take_call(piece, std::nullopt);
+  unlock_file(call);
+  if (!piece.follows_own_piece && piece.kernel_offset > 0) {
+    SEAMFS_RETURN_IF_ERROR(
+        client_.lock(call.handle, make_append_lock_request(call.handle, F_RDLCK)));
+    call.is_locked = true;
+  }
+  Status status = client_.call(&Client::write_exclusive, piece.handle,
+                               copy_to_extents(piece.kernel_offset, piece.bytes));
+  unlock_file(call);
+  return status;
+}
+
+// The range was a hole at the call's first piece. So its bytes are from later writes, which replace
+// those of the append.
+Result<uint64_t> Appender::fill_holes(const SplitCall& call, std::span<const std::byte> bytes) {
+  const uint64_t end = call.file_end + bytes.size();
+  ByteRange hole{call.file_end, end};
+  for (bool is_repeated = false; hole.begin < end;) {
+    const auto offset =
+        client_.call(&Client::continue_append, call.handle,
+                     Buffer::copy_from(bytes.subspan(hole.begin - call.file_end, hole.size())),
+                     PreviousPiece{hole.begin, /*is_adjacent=*/true});
+    if (offset) {
+      hole = {hole.end, end};
+      continue;
+    }
+    if (offset.error().code != EEXIST) return offset;
+    const auto listing = client_.call(&Client::list_extents, call.handle, hole, true);
+    SEAMFS_RETURN_IF_ERROR(listing);
+    if (listing->entries.empty()) {  // The next attempt notices if a truncate has removed them.
+      if (std::exchange(is_repeated, true)) return offset;
+      continue;
+    }
+    const ByteRange written = decode_range(listing->entries.front().range());
+    hole = written.begin > hole.begin ? ByteRange{hole.begin, written.begin}
+                                      : ByteRange{std::min(written.end, end), end};
+  }
+  return call.file_end;
+}
+
+// Truncates and positioned writes take no lock. The whole call counts as earlier than one that gets
+// between two pieces. So a truncate that has cut the previous piece removes the remaining ones too.
 Result<ByteRange> Appender::save_piece(SplitCall& call, const WritePiece& piece) {
   if (call.is_truncated) return ByteRange{};
-  Buffer data = Buffer::copy_from(piece.bytes);
-  const auto offset =
-      call.file_end == 0
-          ? client_.call(&Client::append, call.handle, std::move(data), call.is_locked)
-          : client_.call(&Client::continue_append, call.handle, std::move(data),
-                         PreviousPiece{call.file_end, call.byte_count.has_value()});
+  Result<uint64_t> offset;
+  if (call.file_end == 0) {
+    offset =
+        client_.call(&Client::append, call.handle, Buffer::copy_from(piece.bytes), call.is_locked);
+  } else if (call.byte_count) {
+    offset = fill_holes(call, piece.bytes);
+  } else {
+    offset = client_.call(&Client::continue_append, call.handle, Buffer::copy_from(piece.bytes),
+                          PreviousPiece{call.file_end, /*is_adjacent=*/false});
+  }
   if (offset) {
     call.file_end = *offset + piece.bytes.size();
     return ByteRange{*offset, call.file_end};

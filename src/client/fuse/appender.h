@@ -19,6 +19,9 @@ class Appender {
   // Fails with ETIMEDOUT if its call has lost the lock, so that the call returns the count of the
   // earlier pieces.
   Result<ByteRange> append_piece(const WritePiece& piece, const WriteCall& write_call);
+  // Writes a piece that may be an append at an outdated size. Fails with EEXIST unless its range is
+  // a hole that no running append will fill.
+  Status write_into_hole(const WritePiece& piece);
   // Returns whether a call of known length expects `piece`.
   bool is_next_piece(const WritePiece& piece);
   // Call after the reply to a piece, and before the next one runs.
@@ -50,6 +53,8 @@ class Appender {
   // Removes and returns the call that `piece` continues, or returns a new one.
   SplitCall take_call(const WritePiece& piece, std::optional<uint64_t> byte_count);
   Result<ByteRange> save_piece(SplitCall& call, const WritePiece& piece);
+  // Saves `bytes` at `call.file_end`, and returns that offset.
+  Result<uint64_t> fill_holes(const SplitCall& call, std::span<const std::byte> bytes);
   void unlock_file(SplitCall& call);
 
   BlockingClient& client_;

@@ -130,10 +130,10 @@ std::vector<ByteRange> list_overridden_uids(pid_t thread_id) {
   return uids;
 }
 
-std::optional<std::string> read_program_name(pid_t thread_id) {
-  const std::string line = read_proc_file(thread_id, "comm");
-  if (line.empty()) return std::nullopt;
-  return line.substr(0, line.size() - 1);
+ThreadState read_thread_state(pid_t thread_id) {
+  const std::string status = read_proc_file(thread_id, "status");
+  if (status.contains("\nState:\tR")) return ThreadState::kRunnable;
+  return status.contains("\nState:\tD") ? ThreadState::kUninterruptible : ThreadState::kOther;
 }
 
 uint32_t read_process_id(pid_t thread_id) {
@@ -155,12 +155,6 @@ bool can_override_permissions(pid_t thread_id) {
   const uint64_t capabilities = parse_field(read_proc_file(thread_id, "status"), 16, "CapEff");
   return (capabilities & 1U << CAP_DAC_OVERRIDE) != 0 &&
          read_proc_file(thread_id, "uid_map") == read_proc_file(getpid(), "uid_map");
-}
-
-std::string read_executable_path(pid_t thread_id) {
-  if (!has_own_proc()) return {};
-  std::error_code error;
-  return std::filesystem::read_symlink(fmt::format("/proc/{}/exe", thread_id), error);
 }
 
 bool is_thread_killed(pid_t thread_id) {

@@ -56,11 +56,11 @@ std::optional<DescriptorState> read_descriptor(pid_t thread_id, int descriptor);
 // Returns the soft RLIMIT_FSIZE, unless it is unlimited or /proc hides the thread.
 std::optional<uint64_t> read_file_size_limit(pid_t thread_id);
 
-// Returns the name of the thread's program, unless /proc hides the thread. Needs no permission.
-std::optional<std::string> read_program_name(pid_t thread_id);
+// A thread that waits for a locked page is kUninterruptible. One that /proc hides is kOther.
+enum class ThreadState { kRunnable, kUninterruptible, kOther };
 
-// Returns the path of the thread's executable, or an empty string if it is not visible.
-std::string read_executable_path(pid_t thread_id);
+// Needs no permission.
+ThreadState read_thread_state(pid_t thread_id);
 
 // Returns the uids of the thread's user namespace if it has CAP_CHOWN or CAP_FOWNER there.
 std::vector<ByteRange> list_overridden_uids(pid_t thread_id);

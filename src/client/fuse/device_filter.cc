@@ -18,7 +18,7 @@ constexpr uint64_t kSyncfsFlag = 1ULL << 44;     // FUSE_HAS_SYNCFS, of protocol
 
 struct CurrentRequest {
   uint64_t id = 0;
-  uint64_t offered_flags = 0;  // Of INIT.
+  std::optional<uint64_t> offered_flags;  // Of INIT.
   InodeId locked_inode = 0;
   std::future<void> previous_finished;
   std::optional<std::promise<void>> finished;
@@ -146,14 +146,16 @@ ssize_t DeviceFilter::try_read_request(int device, void* buffer, size_t size) {
   return header.len;
 }
 
-ssize_t DeviceFilter::write_reply(int device, iovec* parts, int part_count) const {
-  const uint64_t flags = std::exchange(current_request.offered_flags, 0) & requested_flags_;
-  if (flags != 0 && part_count > 1) {
-    auto& init = *static_cast<fuse_init_out*>(parts[1].iov_base);
-    init.flags |= static_cast<uint32_t>(flags);
-    init.flags2 |= static_cast<uint32_t>(flags >> 32);
-  }
-  return writev(device, parts, part_count);
+ssize_t DeviceFilter::write_reply(int device, iovec* parts, int part_count) {
+  const auto offered_flags = std::exchange(current_request.offered_flags, std::nullopt);
+  if (!offered_flags || part_count == 1) return writev(device, parts, part_count);
+  const uint64_t flags = *offered_flags & requested_flags_;
+  auto& init = *static_cast<fuse_init_out*>(parts[1].iov_base);
+  init.flags |= static_cast<uint32_t>(flags);
+  init.flags2 |= static_cast<uint32_t>(flags >> 32);
+  const ssize_t result = writev(device, parts, part_count);
+  is_initialized_ = result >= 0;
+  return result;
 }
 
 }  // namespace seamfs

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <fuse_lowlevel.h>
 
+#include <atomic>
 #include <future>
 #include <mutex>
 
@@ -19,6 +20,8 @@ class DeviceFilter {
   // Call after fuse_session_mount(). The session's user data must be the MountState of this object.
   Status install(fuse_session* session, bool is_read_only);
 
+  // True once the kernel has taken a successful reply to INIT.
+  [[nodiscard]] bool is_initialized() const { return is_initialized_; }
   // Returns the ID of the request that this thread handles.
   static uint64_t get_request_id();
   // Returns whether the kernel held an inode lock when it sent that request.
@@ -37,9 +40,10 @@ class DeviceFilter {
 
   ssize_t read_request(int device, void* buffer, size_t size);
   ssize_t try_read_request(int device, void* buffer, size_t size);
-  ssize_t write_reply(int device, iovec* parts, int part_count) const;
+  ssize_t write_reply(int device, iovec* parts, int part_count);
 
   uint64_t requested_flags_ = 0;
+  std::atomic<bool> is_initialized_ = false;
   FileDescriptor epoll_;
   std::mutex read_mutex_;
   std::mutex order_mutex_;

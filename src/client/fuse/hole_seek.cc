@@ -5,33 +5,14 @@
 #include <algorithm>
 
 #include "client/api/seek.h"
-#include "client/fuse/caller.h"
 #include "shared/common/arithmetic.h"
 
 namespace seamfs {
 namespace {
 
-constexpr uint64_t kTarBlockBytes = 512;
+constexpr uint64_t kBlockBytes = 512;
 
-// Bounds the search. Each segment of GNU tar is smaller, even in a static build.
-constexpr uint64_t kMaxTarSegmentBytes = 2 * kMiB;
-
-// A renamed GNU tar still contains the name of its environment variable.
-bool may_be_gnu_tar(pid_t caller) {
-  const auto program = read_program_name(caller);
-  if (!program || program == "tar" || program == "gtar") return true;
-  const std::string path = read_executable_path(caller);
-  if (path.empty()) return false;
-  return path.ends_with("/tar") ||
-         std::ranges::any_of(list_mappings(caller, path), [caller](const Mapping& mapping) {
-           if (mapping.addresses.size() > kMaxTarSegmentBytes) return false;
-           const auto text =
-               read_array<char>(caller, mapping.addresses.begin, mapping.addresses.size());
-           return std::string_view(text.data(), text.size()).contains("TAR_OPTIONS");
-         });
-}
-
-uint64_t get_block_begin(uint64_t offset) { return offset - offset % kTarBlockBytes; }
+uint64_t get_block_begin(uint64_t offset) { return offset - offset % kBlockBytes; }
 
 Result<uint64_t> find_data_block(BlockingClient& client, HandleId handle, uint64_t offset) {
   const auto data = find_data(client, handle, get_block_begin(offset));
@@ -47,18 +28,14 @@ Result<uint64_t> find_hole_block(BlockingClient& client, HandleId handle, uint64
     SEAMFS_RETURN_IF_ERROR(data);
     const auto hole = find_hole(client, handle, *data);
     SEAMFS_RETURN_IF_ERROR(hole);
-    offset = std::max(offset, round_up(*hole, kTarBlockBytes));
+    offset = std::max(offset, round_up(*hole, kBlockBytes));
   }
   return file_size;
 }
 
 }  // namespace
 
-Result<uint64_t> seek_for_caller(BlockingClient& client, HandleId handle, uint64_t offset,
-                                 int whence, pid_t caller) {
-  if (!may_be_gnu_tar(caller)) {
-    return (whence == SEEK_DATA ? find_data : find_hole)(client, handle, offset);
-  }
+Result<uint64_t> seek_block(BlockingClient& client, HandleId handle, uint64_t offset, int whence) {
   // This also saves other nodes' writes at `offset`, so that the size covers them.
   auto data = find_data_block(client, handle, offset);
   const auto attributes = client.call(&Client::get_file_attributes, handle);

@@ -1,16 +1,23 @@
 #include "client/fuse/mount.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <future>
+#include <mutex>
 #include <thread>
 
+#include "client/fuse/block_mount.h"
 #include "client/fuse/client_metrics.h"
 #include "client/fuse/operations/operations.h"
+#include "client/fuse/watchdog.h"
+#include "shared/common/escape.h"
 
 namespace seamfs {
 namespace {
@@ -20,20 +27,32 @@ constexpr unsigned kMaxWorkerCount = 10'000;
 constexpr unsigned kMaxIdleWorkerCount = 128;
 constexpr unsigned kMaxAsynchronousRequestCount = 4096;
 constexpr Duration kProbeDirectoryTimeout = std::chrono::seconds(5);
+constexpr Duration kRefusalTimeout = std::chrono::seconds(3);
 constexpr int kLoopEndSignal = SIGUSR1;
 constexpr int kLoopWakeSignal = SIGUSR2;
 
 using FuseSession = std::unique_ptr<fuse_session, decltype(&fuse_session_destroy)>;
 
-// libfuse reports the causes of failures only through its log function.
-thread_local std::string last_fuse_message;
+// libfuse reports the causes of failures only through its log function, from any thread, and may
+// build one line in several calls.
+std::mutex fuse_message_mutex;
+std::string last_fuse_message;
 
 void record_fuse_message(fuse_log_level /*level*/, const char* format, va_list arguments) {
   std::array<char, 1024> text{};
   vsnprintf(text.data(), text.size(), format, arguments);
-  last_fuse_message = text.data();
-  std::erase(last_fuse_message, '\n');
-  spdlog::debug("{}", last_fuse_message);
+  thread_local std::string line;
+  line += text.data();
+  if (!line.ends_with('\n')) return;
+  std::erase(line, '\n');
+  spdlog::debug("{}", line);
+  const std::lock_guard lock(fuse_message_mutex);
+  last_fuse_message = std::exchange(line, {});
+}
+
+std::string get_fuse_message(std::string_view default_message) {
+  const std::lock_guard lock(fuse_message_mutex);
+  return last_fuse_message.empty() ? std::string(default_message) : last_fuse_message;
 }
 
 void negotiate_capabilities(void* /*state*/, fuse_conn_info* connection) {
@@ -52,7 +71,16 @@ bool is_read_only(const MountOptions& options) {
          std::ranges::count(options.fuse_options, "rw") == 0;
 }
 
-Result<FuseSession> create_session(const MountOptions& options, MountState& state) {
+std::vector<std::string> list_fuse_options(const MountOptions& options, BlockingClient& client) {
+  std::vector<std::string> list{"default_permissions", "subtype=seamfs",
+                                "fsname=" + options.source.string()};
+  if (geteuid() == 0) list.emplace_back("allow_other");
+  list.insert(list.end(), options.fuse_options.begin(), options.fuse_options.end());
+  if (client.get_certificate().is_read_only) list.emplace_back("ro");
+  return list;
+}
+
+Result<FuseSession> create_session(const std::vector<std::string>& options, MountState& state) {
   fuse_lowlevel_ops operations{.init = negotiate_capabilities};
   add_namespace_operations(operations);
   add_attribute_operations(operations);
@@ -62,11 +90,7 @@ Result<FuseSession> create_session(const MountOptions& options, MountState& stat
   add_lock_operations(operations);
 
   char* option_list = nullptr;
-  fuse_opt_add_opt(&option_list, "default_permissions,subtype=seamfs");
-  fuse_opt_add_opt_escaped(&option_list, ("fsname=" + options.source.string()).c_str());
-  if (geteuid() == 0) fuse_opt_add_opt(&option_list, "allow_other");
-  for (const auto& option : options.fuse_options) fuse_opt_add_opt(&option_list, option.c_str());
-  if (state.client.get_certificate().is_read_only) fuse_opt_add_opt(&option_list, "ro");
+  for (const auto& option : options) fuse_opt_add_opt_escaped(&option_list, option.c_str());
   fuse_args arguments{};
   for (const char* argument : {"seamfs", "-o", static_cast<const char*>(option_list)}) {
     fuse_opt_add_arg(&arguments, argument);
@@ -75,12 +99,25 @@ Result<FuseSession> create_session(const MountOptions& options, MountState& stat
                       fuse_session_destroy);
   fuse_opt_free_args(&arguments);
   std::free(option_list);
-  if (!session) return make_error(EINVAL, "{}", last_fuse_message);
-  if (fuse_session_mount(session.get(), options.mount_point.c_str()) != 0) {
-    return make_error(EIO, "cannot mount on {}: {}", options.mount_point.string(),
-                      last_fuse_message.empty() ? "fusermount3 failed" : last_fuse_message);
-  }
+  if (!session) return make_error(EINVAL, "{}", get_fuse_message("invalid mount options"));
   return session;
+}
+
+// Prefers the type fuseblk where only that gets SYNCFS.
+Status mount_session(fuse_session* session, const std::filesystem::path& mount_point,
+                     const std::vector<std::string>& options) {
+  std::string target = mount_point;
+  if (can_block_mount_receive_syncfs() && std::ranges::count(options, "ro") == 0) {
+    if (auto device = create_block_mount(mount_point, options)) {
+      target = fmt::format("/dev/fd/{}", device->release());  // libfuse adopts the descriptor.
+    } else {
+      spdlog::info("mounting without a loop device, so syncfs may not reach the mount: {}",
+                   device.error().message);
+    }
+  }
+  if (fuse_session_mount(session, target.c_str()) == 0) return {};
+  return make_error(EIO, "cannot mount on {}: {}", quote_bytes(mount_point.string()),
+                    get_fuse_message("fusermount3 failed"));
 }
 
 // Threads that start later inherit the mask, so only sigwait() receives these signals.
@@ -93,7 +130,7 @@ sigset_t block_stop_signals() {
 }
 
 Status serve_requests(fuse_session* session, MountState& mount, const sigset_t& signals,
-                      const std::function<void()>& on_mounted) {
+                      const std::function<Status()>& on_initialized) {
   std::atomic<bool> has_loop_ended = false;
   std::jthread loop([&] {
     fuse_loop_config* config = fuse_loop_cfg_create();
@@ -104,13 +141,19 @@ Status serve_requests(fuse_session* session, MountState& mount, const sigset_t& 
     has_loop_ended = true;
     kill(getpid(), kLoopEndSignal);
   });
-  mount.probe.cache_directory(kProbeDirectoryTimeout);
-  on_mounted();
+  while (!mount.device.is_initialized() && !has_loop_ended) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  Status status = mount.device.is_initialized()
+                      ? on_initialized()
+                      : make_error(EPROTO, "the mount has failed at INIT: {}",
+                                   get_fuse_message("the kernel has ended the connection"));
   int signal = kLoopEndSignal;
-  while (signal == kLoopEndSignal && !has_loop_ended) sigwait(&signals, &signal);
+  while (status && signal == kLoopEndSignal && !has_loop_ended) sigwait(&signals, &signal);
 
-  Status status = mount.client.disconnect();  // Also ends the requests that are blocked.
-  mount.notifier.set_session(nullptr);        // A notification may need the workers to finish.
+  // Also ends the requests that are blocked.
+  if (Status disconnection = mount.client.disconnect(); status) status = std::move(disconnection);
+  mount.notifier.set_session(nullptr);  // A notification may need the workers to finish.
   fuse_session_exit(session);
   // libfuse notices the exit when a signal interrupts its wait, which may not have begun yet.
   struct sigaction interrupt{};
@@ -130,24 +173,53 @@ dev_t get_device_number(const std::filesystem::path& path) {
   return makedev(attributes.stx_dev_major, attributes.stx_dev_minor);
 }
 
-// libfuse unmounts by path, where another mount may follow a lazy unmount. It skips that if the
-// session's descriptor reports POLLERR, as a pipe without a reader does.
-void unmount_session(fuse_session* session, bool is_at_mount_point) {
-  if (std::array<int, 2> ends{}; !is_at_mount_point && pipe(ends.data()) == 0) {
-    dup2(ends[1], fuse_session_fd(session));
+// Unmounts by path, unless the connection has ended or another mount has followed a lazy unmount.
+// libfuse skips its own unmount if the descriptor reports POLLERR, as a pipe without a reader does.
+void unmount_session(fuse_session* session, const std::filesystem::path& mount_point,
+                     dev_t device_number) {
+  pollfd device{.fd = fuse_session_fd(session)};
+  const bool is_at_mount_point =
+      get_device_number(mount_point) == device_number && poll(&device, 1, 0) == 0;
+  const bool is_block_mount = major(device_number) != 0;
+  // This also closes /dev/fuse, so that the unmount of a fuseblk does not wait for a reply.
+  if (std::array<int, 2> ends{}; (!is_at_mount_point || is_block_mount) && pipe(ends.data()) == 0) {
+    dup2(ends[1], device.fd);
     for (const int descriptor : ends) close(descriptor);
   }
+  if (is_at_mount_point && is_block_mount) umount2(mount_point.c_str(), MNT_DETACH);
   fuse_session_unmount(session);
+}
+
+// With `waits_for_cluster`, returns at once, and `connection` later gets the result.
+Result<std::unique_ptr<BlockingClient>> create_client(const MountOptions& options,
+                                                      std::promise<Status> connection) {
+  ClientConfig config = options.config;
+  config.client.process_id = getpid();  // It was loaded before fork().
+  if (!options.waits_for_cluster) {
+    connection.set_value({});
+    return BlockingClient::connect(config);
+  }
+  config.client.connect_timeout = Duration::max();
+  return BlockingClient::start_connection(
+      config, [connection = std::move(connection)](const Status& status) mutable {
+        if (!status) spdlog::error("the mount has no session: {}", status.error().message);
+        connection.set_value(status);
+      });
 }
 
 }  // namespace
 
 Status run_mount(const MountOptions& options, const std::function<void()>& on_mounted) {
   const sigset_t signals = block_stop_signals();
+  auto watchdog = Watchdog::start();
+  SEAMFS_RETURN_IF_ERROR(watchdog);
+  // If a killed process were the last of its mount namespace, the kernel would end a fuseblk mount
+  // before it closes /dev/fuse, and wait for the reply to DESTROY. This descriptor reverses that.
+  const FileDescriptor mount_namespace(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC));
   fuse_set_log_func(record_fuse_message);
-  ClientConfig config = options.config;
-  config.client.process_id = getpid();  // It was loaded before fork().
-  const auto client = BlockingClient::connect(config);
+  std::promise<Status> connection_promise;
+  auto connection = connection_promise.get_future();
+  const auto client = create_client(options, std::move(connection_promise));
   SEAMFS_RETURN_IF_ERROR(client);
 
   Result<std::unique_ptr<MetricsExporter>> exporter;
@@ -156,14 +228,28 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
     SEAMFS_RETURN_IF_ERROR(exporter);
   }
   MountState state{.client = **client, .probe = InodeProbe(options.mount_point)};
-  const auto session = create_session(options, state);
+  const auto fuse_options = list_fuse_options(options, **client);
+  const auto session = create_session(fuse_options, state);
   SEAMFS_RETURN_IF_ERROR(session);
+  SEAMFS_RETURN_IF_ERROR(mount_session(session->get(), options.mount_point, fuse_options));
+  const dev_t device_number = get_device_number(options.mount_point);
+  if (const Status status = watchdog->watch_connection(device_number); !status) {
+    spdlog::info("{}", status.error().message);
+  }
   state.poller.set_device(fuse_session_fd(session->get()));
   state.notifier.set_session(session->get());
-  SEAMFS_RETURN_IF_ERROR(state.device.install(session->get(), is_read_only(options)));
-  const dev_t device_number = get_device_number(options.mount_point);
-  Status status = serve_requests(session->get(), state, signals, on_mounted);
-  unmount_session(session->get(), get_device_number(options.mount_point) == device_number);
+  Status status = state.device.install(session->get(), is_read_only(options));
+  const auto on_initialized = [&]() -> Status {
+    // A refused certificate fails the mount. An absent cluster does not.
+    if (connection.wait_for(kRefusalTimeout) == std::future_status::ready) {
+      SEAMFS_RETURN_IF_ERROR(connection.get());
+    }
+    state.probe.cache_directory(connection.valid() ? Duration::zero() : kProbeDirectoryTimeout);
+    on_mounted();
+    return {};
+  };
+  if (status) status = serve_requests(session->get(), state, signals, on_initialized);
+  unmount_session(session->get(), options.mount_point, device_number);
   return status;
 }
 

@@ -12,12 +12,13 @@ struct MountOptions {
   std::filesystem::path source;  // Shown in /proc/mounts.
   std::filesystem::path mount_point;
   std::vector<std::string> fuse_options;
-  std::string metrics_address;  // Empty for no metrics.
+  std::string metrics_address;     // Empty for no metrics.
+  bool waits_for_cluster = false;  // Mounts before a manager answers, and blocks calls until then.
 };
 
-// Connects, mounts and calls `on_mounted`. Serves until the file system is unmounted. On SIGINT,
-// SIGTERM or SIGHUP it saves the open files, unmounts and returns. The process must have no
-// other thread.
+// Connects, mounts and calls `on_mounted` after the reply to INIT. Serves until the file system is
+// unmounted. On SIGINT, SIGTERM or SIGHUP it saves the open files, unmounts and returns. The
+// process must have no other thread.
 Status run_mount(const MountOptions& options, const std::function<void()>& on_mounted);
 
 }  // namespace seamfs

@@ -17,6 +17,7 @@ struct MountArguments {
   std::vector<std::string> options;
   std::string metrics_address;
   bool is_foreground = false;
+  bool waits_for_cluster = false;
   bool is_dry_run = false;
 };
 
@@ -54,7 +55,8 @@ Result<MountOptions> make_options(const MountArguments& arguments) {
   SEAMFS_RETURN_IF_ERROR(config);
   MountOptions options{.config = *config,
                        .source = std::filesystem::absolute(arguments.cluster_file),
-                       .metrics_address = arguments.metrics_address};
+                       .metrics_address = arguments.metrics_address,
+                       .waits_for_cluster = arguments.waits_for_cluster};
   std::error_code error;
   options.mount_point = std::filesystem::canonical(arguments.mount_point, error);
   if (error || !std::filesystem::is_directory(options.mount_point, error)) {
@@ -86,6 +88,8 @@ void add_mount_command(CLI::App& app) {
   command.add_option("MOUNT_POINT", arguments->mount_point, "An existing directory")->required();
   command.add_flag("--foreground", arguments->is_foreground,
                    "Serve in this process until unmounted, and log to stderr");
+  command.add_flag("--wait-for-cluster", arguments->waits_for_cluster,
+                   "Mount even if no manager answers, and block calls until one does");
   command.add_option("--metrics-address", arguments->metrics_address,
                      "Serve Prometheus metrics at HOST:PORT");
   command

@@ -18,6 +18,7 @@ struct WritePiece {
   pid_t thread_id = 0;
   uint64_t kernel_offset = 0;  // Stale for an append, but consecutive within a call.
   std::span<const std::byte> bytes;
+  bool follows_own_piece = false;  // As in KernelSize::WriteEvidence.
 };
 
 // The last two may each be a positioned write or one with RWF_APPEND. For kPossibleAppend, the

@@ -11,6 +11,11 @@
 #include <thread>
 
 namespace seamfs {
+namespace {
+
+constexpr Duration kLockPollInterval = std::chrono::milliseconds(5);
+
+}  // namespace
 
 InodeProbe::InodeProbe(std::filesystem::path mount_point) : mount_point_(std::move(mount_point)) {
   std::random_device random;
@@ -91,12 +96,18 @@ void InodeProbe::wait_for_lookups(InodeId inode, uint64_t size) {
   lookups_->lookup_finished.wait(lock, [&] { return lookups_->get_min_size(inode) >= size; });
 }
 
-// The kernel checks no permission for a name that begins with "system.".
 bool InodeProbe::lock_inode(InodeId inode, Duration timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  return lock_inode(inode, [deadline] { return std::chrono::steady_clock::now() >= deadline; });
+}
+
+// The kernel checks no permission for a name that begins with "system.".
+bool InodeProbe::lock_inode(InodeId inode, absl::FunctionRef<bool()> has_timed_out) {
   const auto call = [](const char* path, struct statx* /*attributes*/) {
     return removexattr(path, "system.seamfs");
   };
-  const auto result = run_call(call, fmt::format("{}.{}", inode, timeout_count_.load()), timeout);
+  const auto result = run_call(call, fmt::format("{}.{}", inode, timeout_count_.load()),
+                               kLockPollInterval, has_timed_out);
   return !result && result.error().code == EOPNOTSUPP;
 }
 
@@ -117,7 +128,8 @@ void InodeProbe::queue_lock(InodeId inode) {
 }
 
 Result<struct statx> InodeProbe::run_call(Call call, const std::string& name_suffix,
-                                          Duration timeout) {
+                                          Duration timeout,
+                                          absl::FunctionRef<bool()> has_timed_out) {
   const auto path = mount_point_ / name_prefix_ / (name_prefix_ + name_suffix);
   std::packaged_task task([call = std::move(call), path]() -> Result<struct statx> {
     struct statx attributes{};
@@ -129,7 +141,9 @@ Result<struct statx> InodeProbe::run_call(Call call, const std::string& name_suf
   });
   auto result = task.get_future();
   std::thread(std::move(task)).detach();
-  if (result.wait_for(timeout) == std::future_status::ready) return result.get();
+  do {
+    if (result.wait_for(timeout) == std::future_status::ready) return result.get();
+  } while (!has_timed_out());
   ++timeout_count_;
   return make_error(ETIMEDOUT, "the call with name_suffix={} is blocked", name_suffix);
 }

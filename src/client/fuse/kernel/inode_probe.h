@@ -55,6 +55,8 @@ class InodeProbe {
   void wait_for_lookups(InodeId inode, uint64_t size);
   // Sends a REMOVEXATTR, for which the kernel takes the inode lock. Returns whether it arrived.
   bool lock_inode(InodeId inode, Duration timeout);
+  // As lock_inode(), until `has_timed_out`, which is polled, returns true.
+  bool lock_inode(InodeId inode, absl::FunctionRef<bool()> has_timed_out);
   // As lock_inode(), without waiting. Does nothing while the inode's previous such call runs.
   void queue_lock(InodeId inode);
 
@@ -70,7 +72,10 @@ class InodeProbe {
   // Fills its second argument and returns as a system call does.
   using Call = std::function<int(const char* path, struct statx* attributes)>;
 
-  Result<struct statx> run_call(Call call, const std::string& name_suffix, Duration timeout);
+  // Calls `has_timed_out` after each `timeout`.
+  Result<struct statx> run_call(
+      Call call, const std::string& name_suffix, Duration timeout,
+      absl::FunctionRef<bool()> has_timed_out = [] { return true; });
 
   std::filesystem::path mount_point_;
   std::string name_prefix_;

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -39,6 +40,11 @@ class KernelInode {
   SharedQuery attribute_query;
   std::mutex raise_mutex;  // Held from reading the known size until the kernel has it.
   std::atomic<uint64_t> notified_size = 0;  // Of the notification in progress, or 0.
+  std::atomic<pid_t> notifying_thread_id = 0;
+  // Orders the start of a notification with the reply to a SETATTR, and guards the next two.
+  std::mutex setattr_mutex;
+  std::function<void(uint64_t size)> send_setattr_reply;  // Set while that reply waits for pages.
+  uint64_t setattr_count = 0;
   std::atomic<bool> has_pages = false;
   // Of the last reply with attributes, or 0. The kernel drops all pages when it changes.
   std::atomic<int64_t> modification_time_ns = 0;

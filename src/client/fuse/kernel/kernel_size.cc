@@ -52,9 +52,11 @@ bool KernelSize::needs_locked_request(RequestOrigin origin) {
                           (forced_size_->can_lower && forced_size_->size < known_size_));
 }
 
-bool KernelSize::has_excess_reply() const {
+std::optional<KernelSize::ExcessReply> KernelSize::find_excess_reply() const {
   const std::lock_guard lock(mutex_);
-  return forced_size_ && forced_size_->size > known_size_;
+  if (!forced_size_ || forced_size_->size <= known_size_ || unanswered_write_) return std::nullopt;
+  return ExcessReply{forced_size_->thread_id, forced_size_->size, forced_size_->can_lower,
+                     forced_size_->written_range};
 }
 
 void KernelSize::remove_size_limit() {
@@ -109,6 +111,7 @@ void KernelSize::remove_handle(HandleId handle) {
 KernelSize::WriteEvidence KernelSize::start_write(RequestOrigin origin, HandleId handle,
                                                   ByteRange range) {
   const std::lock_guard lock(mutex_);
+  unanswered_write_ = range;
   // The kernel applies the ends of an asynchronous call's pieces only after the last one.
   if (forced_size_ && (forced_size_->can_lower || forced_size_->size != range.begin)) {
     clear_forced_size();
@@ -120,6 +123,7 @@ KernelSize::WriteEvidence KernelSize::start_write(RequestOrigin origin, HandleId
   // An asynchronous call waits for its replies too if it extends the cached size.
   return {.may_be_append = is_at_size || is_next_piece,
           .is_locked = range.end > sizes_.get_max_size(),
+          .follows_own_piece = is_next_piece && !piece->has_failed,
           .follows_failed_piece = is_next_piece && piece->has_failed && !is_at_size,
           .may_continue_failed_call = failed_call_end_.has_value()};
 }
@@ -135,10 +139,11 @@ void KernelSize::record_growth(uint64_t end) {
 void KernelSize::record_write_reply(RequestOrigin origin, uint64_t end, bool is_locked) {
   const std::lock_guard lock(mutex_);
   has_abandoned_write_ = false;
+  const ByteRange range = std::exchange(unanswered_write_, std::nullopt).value_or(ByteRange{});
   sizes_.erase_superseded(end);
   if (sizes_.has_current_size({0, end})) {
     sizes_.insert(end);
-    forced_size_ = {end, false, origin.thread_id};
+    forced_size_ = {.size = end, .thread_id = origin.thread_id, .written_range = range};
     if (is_locked) supersede_sizes({0, end}, sizes_.advance_sequence());
   }
   if (is_locked) sizes_.erase_superseded();
@@ -151,8 +156,14 @@ void KernelSize::record_append_piece(uint64_t end, bool has_failed) {
   sizes_.erase_superseded(end);
 }
 
+void KernelSize::finish_write() {
+  const std::lock_guard lock(mutex_);
+  unanswered_write_.reset();
+}
+
 void KernelSize::record_failed_write(uint64_t end, bool is_abandoned) {
   const std::lock_guard lock(mutex_);
+  unanswered_write_.reset();
   failed_call_end_ = end;
   has_abandoned_write_ |= is_abandoned;
 }

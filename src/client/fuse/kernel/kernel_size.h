@@ -39,9 +39,18 @@ class KernelSize {
   struct WriteEvidence {
     bool may_be_append = false;
     bool is_locked = false;             // Otherwise the caller may be in a later call already.
+    bool follows_own_piece = false;     // This mount has written up to the offset.
     bool follows_failed_piece = false;  // Of a call that may be an append.
     // The kernel would count no piece of that call, and truncate to its cached size.
     bool may_continue_failed_call = false;
+  };
+
+  // A reply to WRITE or SETATTR with more than the known size, which the kernel may yet apply.
+  struct ExcessReply {
+    pid_t thread_id = 0;
+    uint64_t size = 0;
+    bool is_setattr = false;
+    ByteRange written_range;  // The kernel drops its pages before it applies `size`.
   };
 
   KernelSize() { sizes_.insert(0); }
@@ -55,8 +64,9 @@ class KernelSize {
   // True if only a locked request can show that the kernel has applied an outdated reply, or that
   // the caller's next write has not read a superseded size.
   [[nodiscard]] bool needs_locked_request(RequestOrigin origin);
-  // True if the kernel may yet apply a reply to WRITE or SETATTR with more than the known size.
-  [[nodiscard]] bool has_excess_reply() const;
+  // Returns nothing from start_write() until that piece's reply, because the kernel applies a size
+  // only at the end of a call.
+  [[nodiscard]] std::optional<ExcessReply> find_excess_reply() const;
   // For when no locked request can confirm the end of a SETATTR.
   void remove_size_limit();
   // The cached size has become at least the snapshot's `size_limit`, or at most its `known_size`.
@@ -79,6 +89,8 @@ class KernelSize {
   void record_write_reply(RequestOrigin origin, uint64_t end, bool is_locked);
   // The next piece of a call that may be an append would arrive at `end`.
   void record_append_piece(uint64_t end, bool has_failed);
+  // Call before the reply to a WRITE that fails.
+  void finish_write();
   // With `is_abandoned`, the kernel was not given the known size before the reply.
   void record_failed_write(uint64_t end, bool is_abandoned);
 
@@ -97,6 +109,7 @@ class KernelSize {
     bool is_limit = false;
     bool is_reached = false;  // By a notification.
     bool replaces_larger_size = false;
+    ByteRange written_range;
   };
 
   struct Barrier {
@@ -124,6 +137,7 @@ class KernelSize {
   std::optional<AppendPiece> last_piece_;
   std::optional<uint64_t> failed_call_end_;
   bool has_abandoned_write_ = false;
+  std::optional<ByteRange> unanswered_write_;
 };
 
 }  // namespace seamfs

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "client/fuse/hold_point.h"
+
 namespace seamfs {
 namespace {
 
@@ -103,6 +105,7 @@ void PageCache::close_file(InodeId inode, HandleId handle) {
 Result<ReadResult> PageCache::read_pages(Request& request, KernelInode& inode, HandleId handle,
                                          ByteRange range) {
   inode.has_pages = true;
+  wait_at_hold_point("page_read");
   Lock lock(mutex_);
   const auto fill = fills_.insert(fills_.end(), {&request, inode.id, range});
   state_changed_.notify_all();

@@ -6,6 +6,9 @@
 #include <algorithm>
 #include <thread>
 
+#include "client/fuse/caller.h"
+#include "client/fuse/hold_point.h"
+
 namespace seamfs {
 namespace {
 
@@ -20,9 +23,55 @@ constexpr int kMaxIgnoredCount = 3;
 // The lookups pause for a part of their duration so far, because a truncate may last very long.
 constexpr int kPauseDivisor = 16;
 
+// A thread that is uninterruptible for so long after a reply waits for a locked page.
+constexpr Duration kPageWaitDuration = std::chrono::milliseconds(100);
+
+bool is_read_ahead(ByteRange range) { return range.size() > static_cast<uint64_t>(getpagesize()); }
+
+// Measures for how long a polled condition has been true.
+class ConditionTimer {
+ public:
+  Duration update_duration(bool is_true) {
+    const TimePoint now = std::chrono::steady_clock::now();
+    if (!is_true || !start_time_) start_time_ = is_true ? std::optional(now) : std::nullopt;
+    return now - start_time_.value_or(now);
+  }
+
+ private:
+  std::optional<TimePoint> start_time_;
+};
+
+// A notification raises the size before it waits for a page.
+void wait_for_outdated_notification(const KernelInode& inode) {
+  for (Duration elapsed{};
+       elapsed < kProbeTimeout && inode.notified_size > inode.size.get_known_size();) {
+    const ThreadState state = read_thread_state(inode.notifying_thread_id);
+    if (state == ThreadState::kUninterruptible && elapsed >= kPageWaitDuration) return;
+    std::this_thread::sleep_for(kMinProbeTimeout);
+    if (state != ThreadState::kRunnable) elapsed += kMinProbeTimeout;
+  }
+}
+
+// Returns the number of the SETATTR whose reply waits for pages, or 0.
+uint64_t get_waiting_setattr(KernelInode& inode) {
+  const std::lock_guard lock(inode.setattr_mutex);
+  return inode.send_setattr_reply ? inode.setattr_count : 0;
+}
+
+// `cached_size` is from a lookup that began while the SETATTR `setattr_number` waited, so it has
+// not fallen since. A reply below it raises nothing, and needs no notification before it.
+void send_lowering_reply(KernelInode& inode, uint64_t setattr_number, uint64_t cached_size) {
+  const std::lock_guard lock(inode.setattr_mutex);
+  const uint64_t size = inode.size.get_known_size();
+  if (inode.send_setattr_reply && inode.setattr_count == setattr_number && size < cached_size &&
+      inode.notified_size <= cached_size) {
+    std::exchange(inode.send_setattr_reply, nullptr)(size);
+  }
+}
+
 // The kernel ends a splice or copy at its size without a request, which would hide the EIO (R8).
-bool needs_larger_kernel_size(const FileAttributes& attributes) {
-  return attributes.is_size_hidden || (attributes.has_accepted_loss && attributes.size == 0);
+bool has_unknown_end(const FileAttributes& attributes) {
+  return attributes.is_size_hidden || attributes.is_size_lower_bound;
 }
 
 }  // namespace
@@ -32,12 +81,10 @@ Result<FileAttributes> SizePublisher::query_attributes(KernelInode& inode) {
     inode.size.start_query();
     auto result = client_.call(&Client::get_attributes, inode.id);
     if (!result) return result;
-    uint64_t min_size = needs_larger_kernel_size(*result) ? 1 : 0;
-    if (result->is_size_hidden) min_size = std::max(min_size, inode.size.get_known_size());
-    inode.size.finish_query(std::max(result->size, min_size));
+    inode.size.finish_query(has_unknown_end(*result) ? kMaxFileBytes : result->size);
     return result;
   });
-  if (attributes && !needs_larger_kernel_size(*attributes)) {
+  if (attributes && !has_unknown_end(*attributes)) {
     attributes->size = inode.size.get_known_size();
   }
   return attributes;
@@ -96,8 +143,11 @@ uint64_t SizePublisher::raise_size_locked(KernelInode& inode) {
     if (!snapshot.may_be_smaller || snapshot.size_limit == 0) return snapshot.size_limit;
     prepare_growth(inode, snapshot.min_cached_size, snapshot.size_limit);
     // A short READ that finds a smaller size after this check waits for the notification.
+    std::unique_lock lock(inode.setattr_mutex);
+    inode.notifying_thread_id = gettid();
     inode.notified_size = snapshot.size_limit;
-    const bool is_current = snapshot.size_limit <= inode.size.get_known_size();
+    const bool is_current = snapshot.size_limit <= inode.size.take_snapshot().size_limit;
+    lock.unlock();
     if (is_current) {
       notifier_.raise_size(inode.id, snapshot.size_limit);
       inode.size.record_raise(snapshot);
@@ -107,13 +157,37 @@ uint64_t SizePublisher::raise_size_locked(KernelInode& inode) {
   }
 }
 
+// The notification may wait for the page of a READ, and that READ for this reply to lower the size.
+// Its handler then sends the reply.
+void SizePublisher::reply_to_setattr(KernelInode& inode,
+                                     std::function<void(uint64_t size)> send_reply) {
+  std::unique_lock lock(inode.setattr_mutex);
+  inode.send_setattr_reply = std::move(send_reply);
+  const uint64_t setattr_number = ++inode.setattr_count;
+  lock.unlock();
+  // No notification of an older size may follow the reply.
+  const std::lock_guard raise_lock(inode.raise_mutex);
+  const uint64_t size = raise_size_locked(inode);
+  lock.lock();
+  if (inode.send_setattr_reply && inode.setattr_count == setattr_number) {
+    std::exchange(inode.send_setattr_reply, nullptr)(size);
+  }
+  lock.unlock();
+}
+
 Status SizePublisher::lower_size(KernelInode& inode, bool waits_for_root) {
+  return lower_size_until(inode, waits_for_root, [](uint64_t /*cached_size*/) { return false; });
+}
+
+Status SizePublisher::lower_size_until(KernelInode& inode, bool waits_for_root,
+                                       absl::FunctionRef<bool(uint64_t cached_size)> should_stop) {
   KernelSize::Snapshot snapshot = inode.size.take_snapshot();
   if (!snapshot.may_be_larger && !(snapshot.is_lowering_pending && inode.has_pages)) return {};
   return repeat_lookup(inode.id, waits_for_root, [&](const struct statx& cached) {
     const KernelSize::Snapshot previous = std::exchange(snapshot, inode.size.take_snapshot());
     if (cached.stx_size <= previous.known_size) inode.size.record_lowering(previous);
-    return cached.stx_size <= std::max(previous.known_size, snapshot.known_size);
+    return cached.stx_size <= std::max(previous.known_size, snapshot.known_size) ||
+           should_stop(cached.stx_size);
   });
 }
 
@@ -124,31 +198,62 @@ void SizePublisher::publish_under_lock(KernelInode& inode) {
 
 // The holder of the inode lock may wait for one of the READ's pages, and its size would then expose
 // the zeros in the others. So a read-ahead fails, after which the kernel reads each page by itself.
+// A single page may be answered once the holder waits for it, because the holder then drops it.
+// The time in which the holder only lacks a CPU does not count.
 Status SizePublisher::wait_for_excess_reply(KernelInode& inode, ByteRange range) {
-  if (!inode.size.has_excess_reply()) return {};
-  const bool is_read_ahead = range.size() > static_cast<uint64_t>(getpagesize());
-  probe_.lock_inode(inode.id, is_read_ahead ? kReadAheadTimeout : kProbeTimeout);
-  if (!is_read_ahead || !inode.size.has_excess_reply()) return {};
+  if (!inode.size.find_excess_reply()) return {};
+  ConditionTimer wait_timer, sleep_timer, page_timer;
+  probe_.lock_inode(inode.id, [&] {
+    const auto reply = inode.size.find_excess_reply();
+    if (!reply) return true;
+    if (is_read_ahead(range)) return wait_timer.update_duration(true) >= kReadAheadTimeout;
+    const ThreadState state = read_thread_state(reply->thread_id);
+    const bool may_await_page = state == ThreadState::kUninterruptible &&
+                                (reply->is_setattr || reply->written_range.overlaps(range));
+    return page_timer.update_duration(may_await_page) >= kPageWaitDuration ||
+           sleep_timer.update_duration(state != ThreadState::kRunnable) >= kProbeTimeout;
+  });
+  if (!is_read_ahead(range) || !inode.size.find_excess_reply()) return {};
   return make_error(ESTALE, "the kernel may yet raise the size of inode={} beyond its end",
                     inode.id);
+}
+
+// The kernel ignores lookups until a SETATTR has ended, which may wait for the pages of this READ:
+// in its handler, or in the kernel after the reply. Only a failure ends the second wait.
+Status SizePublisher::lower_size_for_read(KernelInode& inode, ByteRange range) {
+  uint64_t setattr_number = 0;
+  ConditionTimer deadlock_timer;
+  bool is_deadlocked = false;
+  const auto should_stop = [&](uint64_t cached_size) {
+    wait_at_hold_point("ignored_lookup");
+    send_lowering_reply(inode, std::exchange(setattr_number, get_waiting_setattr(inode)),
+                        cached_size);
+    const auto reply = inode.size.find_excess_reply();
+    const bool may_await_page =
+        reply && reply->is_setattr && reply->size == cached_size &&
+        read_thread_state(reply->thread_id) == ThreadState::kUninterruptible;
+    // A read-ahead fails first, because the kernel hides its failure.
+    is_deadlocked = deadlock_timer.update_duration(may_await_page) >=
+                    (is_read_ahead(range) ? 1 : 3) * kPageWaitDuration;
+    return is_deadlocked;
+  };
+  Status status;
+  int count = 0;
+  do {
+    status = lower_size_until(inode, /*waits_for_root=*/false, should_stop);
+  } while (!status && status.error().code == EBUSY && ++count < kMaxPageAttemptCount);
+  if (!status) return make_error(ESTALE, "{}", status.error().message);
+  if (!is_deadlocked) return {};
+  return make_error(ESTALE, "a SETATTR of inode={} with an outdated size waits for offset={}",
+                    inode.id, range.begin);
 }
 
 // The kernel fills the rest with zeros, which are file content if its cached size covers them.
 Status SizePublisher::prepare_short_read(KernelInode& inode, ByteRange range, uint64_t end) {
   if (end < inode.size.get_known_size()) SEAMFS_RETURN_IF_ERROR(query_attributes(inode));
-  // The notification may wait for this READ's page, but only after it has raised the size.
-  for (Duration elapsed{};
-       elapsed < kProbeTimeout && inode.notified_size > inode.size.get_known_size();
-       elapsed += kMinProbeTimeout) {
-    std::this_thread::sleep_for(kMinProbeTimeout);
-  }
+  wait_for_outdated_notification(inode);
   SEAMFS_RETURN_IF_ERROR(wait_for_excess_reply(inode, range));
-  Status status = lower_size(inode);
-  for (int count = 1; count < kMaxPageAttemptCount && !status && status.error().code == EBUSY;
-       ++count) {
-    status = lower_size(inode);
-  }
-  if (!status) return make_error(ESTALE, "{}", status.error().message);
+  SEAMFS_RETURN_IF_ERROR(lower_size_for_read(inode, range));
   inode.size.record_short_read(end);
   return {};
 }

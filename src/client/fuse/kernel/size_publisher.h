@@ -19,7 +19,8 @@ class SizePublisher {
   SizePublisher(BlockingClient& client, KernelNotifier& notifier, InodeProbe& probe)
       : client_(client), notifier_(notifier), probe_(probe) {}
 
-  // Asks the servers, and updates the known size.
+  // Asks the servers, and updates the known size. That is kMaxFileBytes while an accepted loss may
+  // include the end of the file.
   Result<FileAttributes> query_attributes(KernelInode& inode);
   // This node has written up to `end`. Call before the reply. May wait for a READ request.
   void record_growth(KernelInode& inode, uint64_t end);
@@ -30,8 +31,9 @@ class SizePublisher {
   Status publish_size(KernelInode& inode, bool waits_for_root = false);
   // May wait for a READ request.
   void raise_size(KernelInode& inode);
-  // Requires `inode.raise_mutex`. Returns the size that the kernel now has at least.
-  uint64_t raise_size_locked(KernelInode& inode);
+  // Calls `send_reply` with the size for the reply to a SETATTR, once the kernel has at least that
+  // size. It may run on another thread, but before this call returns.
+  void reply_to_setattr(KernelInode& inode, std::function<void(uint64_t size)> send_reply);
   // Fails with EBUSY if the kernel ignores the replies, as it does during a truncate or fallocate,
   // and with ESTALE if the lookups are blocked. A request on the root directory can block them for
   // as long as the cluster is unavailable. With `waits_for_root`, that is no failure.
@@ -50,6 +52,12 @@ class SizePublisher {
   std::atomic<size_t> root_request_count = 0;  // Handlers that run for the root directory.
 
  private:
+  // Requires `inode.raise_mutex`. Returns the size that the kernel now has at least.
+  uint64_t raise_size_locked(KernelInode& inode);
+  // As lower_size(). `should_stop` gets the cached size after each ignored reply.
+  Status lower_size_until(KernelInode& inode, bool waits_for_root,
+                          absl::FunctionRef<bool(uint64_t cached_size)> should_stop);
+  Status lower_size_for_read(KernelInode& inode, ByteRange range);
   Status wait_for_excess_reply(KernelInode& inode, ByteRange range);
   void prepare_growth(KernelInode& inode, uint64_t old_size, uint64_t new_size);
   Status publish_permissions(KernelInode& inode, bool waits_for_root);

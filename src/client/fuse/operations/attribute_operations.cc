@@ -5,6 +5,7 @@
 #include "client/api/open_path.h"
 #include "client/api/posix_types.h"
 #include "client/fuse/caller.h"
+#include "client/fuse/hold_point.h"
 #include "client/fuse/operations/operations.h"
 #include "shared/common/escape.h"
 
@@ -64,9 +65,9 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* file) 
   }
   SEAMFS_RETURN_IF_ERROR(attributes);
   SEAMFS_RETURN_IF_ERROR(attributes->check_size());
-  if (file != nullptr && attributes->has_accepted_loss && attributes->size == 0) {
-    // SEEK_END would return the kernel's size, which SizePublisher keeps at 1.
-    return make_error(EIO, "inode={} may have lost all its bytes", inode);
+  if (file != nullptr && attributes->is_size_lower_bound) {
+    // SEEK_END would return the kernel's size, which SizePublisher keeps at the maximum.
+    return make_error(EIO, "inode={} may have lost its end", inode);
   }
   if (S_ISDIR(attributes->inode.mode()) && attributes->inode.link_count() != 0)
     refresh_parent(request.mount, *kernel_inode, attributes->inode);
@@ -104,18 +105,6 @@ bool may_be_write_rollback(Request& request, KernelInode& inode, HandleId handle
   return !call || call->number != SYS_ftruncate || call->arguments[1] != size;
 }
 
-// A truncate declares that no lost byte lies above `size` (R8), which a rollback must not do.
-// truncate(1) never writes. The call of any other program fails with EIO.
-Status limit_accepted_loss(Request& request, InodeId inode, HandleId handle, uint64_t size) {
-  BlockingClient& client = request.mount.client;
-  const bool is_truncate_program = read_program_name(request.caller.pid) == "truncate";
-  SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
-  if (!is_truncate_program) {
-    return make_error(EIO, "inode={} may have lost its end; truncate it by path", inode);
-  }
-  return client.call_for(request.get_process(), &Client::confirm_file_size, handle, size);
-}
-
 // Fails unless the file has that `size`. The kernel then gets the true size, after which the retry
 // of an ftruncate() is unambiguous.
 Status confirm_size(Request& request, KernelInode& inode, HandleId handle, uint64_t size) {
@@ -127,8 +116,9 @@ Status confirm_size(Request& request, KernelInode& inode, HandleId handle, uint6
   const auto attributes = mount.sizes.query_attributes(inode);
   SEAMFS_RETURN_IF_ERROR(attributes);
   if (attributes->size == size) {
-    return listing->has_accepted_loss ? limit_accepted_loss(request, inode.id, handle, size)
-                                      : Status{};
+    if (!listing->has_accepted_loss) return {};
+    // A truncate declares that no lost byte lies above `size` (R8), which a rollback must not do.
+    return make_error(EIO, "inode={} may have lost its end; truncate it by path", inode.id);
   }
   mount.sizes.raise_size(inode);
   record_locked_request(request, inode.id);
@@ -171,6 +161,7 @@ Status remove_set_id_bits_of_owner(Request& request, InodeId inode) {
 Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, int fields,
                       fuse_file_info* file) {
   const auto kernel_inode = request.mount.inodes.get_inode(inode);
+  wait_at_hold_point("setattr");
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
     SEAMFS_RETURN_IF_ERROR(change_size(request, *kernel_inode, file, values->st_size));
   }
@@ -186,16 +177,20 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
   }
   auto attributes = request.mount.sizes.query_attributes(*kernel_inode);
   SEAMFS_RETURN_IF_ERROR(attributes);
-  // No notification of an older size may follow the reply.
-  const std::lock_guard lock(kernel_inode->raise_mutex);
+  const auto send_reply = [&](uint64_t size) {
+    attributes->size = size;
+    request.reply([&](fuse_req_t fuse_request) {
+      kernel_inode->size.record_setattr_reply(request.origin, size);
+      return send_attributes(fuse_request, *kernel_inode, *attributes);
+    });
+  };
   if (S_ISREG(attributes->inode.mode())) {
     record_locked_request(request, inode);
-    attributes->size = request.mount.sizes.raise_size_locked(*kernel_inode);
+    wait_at_hold_point("setattr_reply");
+    request.mount.sizes.reply_to_setattr(*kernel_inode, send_reply);
+  } else {
+    send_reply(attributes->size);
   }
-  request.reply([&](fuse_req_t fuse_request) {
-    kernel_inode->size.record_setattr_reply(request.origin, attributes->size);
-    return send_attributes(fuse_request, *kernel_inode, *attributes);
-  });
   return {};
 }
 

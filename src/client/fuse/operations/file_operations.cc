@@ -56,7 +56,9 @@ Status reply_with_handle(Request& request, InodeId inode, HandleId handle, bool 
   if (access_mode != O_RDONLY) mount.inodes.get_inode(inode)->size.add_writable_handle(handle);
   record_opening_process(request, inode, handle);
   file->fh = handle;
-  Status status = mount.pages.open_file(inode, is_sealed, *file);
+  // A cached read() sends the same GETATTR as SEEK_END, which fails if the end may be lost.
+  const bool has_known_end = mount.inodes.get_inode(inode)->size.get_known_size() < kMaxFileBytes;
+  Status status = mount.pages.open_file(inode, is_sealed && has_known_end, *file);
   if (!status || !send_reply()) std::ignore = close_handle(mount, inode, handle);
   return status;
 }
@@ -249,8 +251,7 @@ Status handle_fallocate(Request& request, fuse_ino_t inode, int mode, off_t offs
 
 Status handle_lseek(Request& request, fuse_ino_t inode, off_t offset, int whence,
                     fuse_file_info* file) {
-  const auto position =
-      seek_for_caller(request.mount.client, file->fh, offset, whence, request.caller.pid);
+  const auto position = seek_block(request.mount.client, file->fh, offset, whence);
   SEAMFS_RETURN_IF_ERROR(refresh_size(request, inode));
   SEAMFS_RETURN_IF_ERROR(position);
   request.reply(fuse_reply_lseek, static_cast<off_t>(*position));

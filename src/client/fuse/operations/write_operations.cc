@@ -2,6 +2,7 @@
 #include <fcntl.h>
 
 #include "client/api/batch_read.h"
+#include "client/fuse/hold_point.h"
 #include "client/fuse/operations/operations.h"
 #include "client/fuse/write_call.h"
 
@@ -11,6 +12,13 @@ namespace {
 void record_written_range(MountState& mount, KernelInode& inode, ByteRange range) {
   mount.sizes.record_growth(inode, range.end);
   mount.pages.drop_written_pages(inode, range);
+}
+
+// An append at an outdated size raises the cached one to `kernel_end`, beyond the end of the file.
+void drop_pages_beyond_end(MountState& mount, const KernelInode& inode, uint64_t kernel_end) {
+  if (const uint64_t known_size = inode.size.get_known_size(); known_size < kernel_end) {
+    mount.pages.drop_written_pages(inode, {known_size, kernel_end});
+  }
 }
 
 // An append arrives at the kernel's cached size, and RWF_APPEND leaves no other sign.
@@ -30,8 +38,17 @@ Result<WriteCall> classify_write(Request& request, const WritePiece& piece,
 // Writes only into a hole. Otherwise the kernel gets the true size, so that the retry of an append
 // moves there and the retry of a positioned write is unambiguous.
 Status write_without_loss(MountState& mount, KernelInode& inode, const WritePiece& piece) {
-  Status status = mount.client.call(&Client::write_exclusive, piece.handle,
-                                    copy_to_extents(piece.kernel_offset, piece.bytes));
+  if (piece.kernel_offset >= kMaxFileBytes) {
+    const auto attributes = mount.sizes.query_attributes(inode);
+    SEAMFS_RETURN_IF_ERROR(attributes);
+    if (attributes->is_size_lower_bound) {
+      return make_error(EIO, "inode={} may have lost its end; truncate it to append", inode.id);
+    }
+    const int code = attributes->size == kMaxFileBytes ? EFBIG : ESTALE;
+    SEAMFS_RETURN_IF_ERROR(mount.sizes.lower_size(inode));
+    return make_error(code, "offset={} is not below the maximum file size", piece.kernel_offset);
+  }
+  Status status = mount.appender.write_into_hole(piece);
   if (status || status.error().code != EEXIST) return status;
   SEAMFS_RETURN_IF_ERROR(mount.sizes.query_attributes(inode));
   return make_error(ESTALE, "inode={} has grown beyond offset={}", inode.id, piece.kernel_offset);
@@ -68,14 +85,15 @@ Status handle_write(Request& request, fuse_ino_t inode_id, const char* data, siz
   MountState& mount = request.mount;
   const auto inode = mount.inodes.get_inode(inode_id);
   remove_set_id_bits(request, inode->id);
-  const WritePiece piece{inode_id,
-                         file->fh,
-                         file->flags,
-                         request.caller.pid,
-                         static_cast<uint64_t>(offset),
-                         std::as_bytes(std::span(data, size))};
+  WritePiece piece{inode_id,
+                   file->fh,
+                   file->flags,
+                   request.caller.pid,
+                   static_cast<uint64_t>(offset),
+                   std::as_bytes(std::span(data, size))};
   const uint64_t end = offset + size;
   auto evidence = inode->size.start_write(request.origin, file->fh, {piece.kernel_offset, end});
+  piece.follows_own_piece = evidence.follows_own_piece;
   if (evidence.may_be_append && mount.appender.is_next_piece(piece)) evidence.is_locked = true;
 
   const auto call = classify_write(request, piece, evidence);
@@ -99,14 +117,16 @@ Status handle_write(Request& request, fuse_ino_t inode_id, const char* data, siz
   if (!call || call->kind != WriteKind::kPositioned) {
     inode->size.record_append_piece(end, !file_range);
   }
+  wait_at_hold_point("write");
   if (file_range) mount.sizes.prepare_write_reply(*inode, end);
   const bool is_answered = request.reply([&](fuse_req_t fuse_request) {
-    if (!file_range) return fuse_reply_err(fuse_request, file_range.error().code);
-    inode->size.record_write_reply(request.origin, end, evidence.is_locked);
-    // An append at an outdated size raises the cached one beyond the end of the file.
-    if (const uint64_t known_size = inode->size.get_known_size(); known_size < end) {
-      mount.pages.drop_written_pages(*inode, {known_size, end});
+    if (!file_range) {
+      inode->size.finish_write();
+      drop_pages_beyond_end(mount, *inode, piece.kernel_offset);  // The end of the earlier pieces.
+      return fuse_reply_err(fuse_request, file_range.error().code);
     }
+    inode->size.record_write_reply(request.origin, end, evidence.is_locked);
+    drop_pages_beyond_end(mount, *inode, end);
     return fuse_reply_write(fuse_request, size);
   });
   if (!is_answered || !file_range) inode->size.record_failed_write(end, !is_answered);
