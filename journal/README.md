@@ -29,6 +29,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Fragments on the index members](decisions/index-weights.md)
 - [Inode leases](decisions/inode-leases.md)
 - [The kernel's cached size and pages](decisions/kernel-caches.md)
+- [What a mount cannot change in the kernel](decisions/kernel-limits.md)
 - [The primary's lease table](decisions/lease-table.md)
 - [Assumptions about libraries and the kernel](decisions/library-assumptions.md)
 - [Lookups and read-ahead](decisions/lookups-and-read-ahead.md)
@@ -200,12 +201,14 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [lseek and fstat needed the managers](bugs/mount/size-behind-the-root-lock.md)
 - [Slow replies ended the wait for the inode after a lock](bugs/mount/slow-replies-end-the-wait-after-a-lock.md)
 - [A deleted lock file has two holders](bugs/mount/stale-link-count-after-a-lock.md)
+- [The mount command succeeded without a mount](bugs/mount/success-without-a-mount.md)
 - [syncfs saves nothing on a default mount](bugs/mount/syncfs-saves-nothing.md)
 - [A truncate and a page read wait for each other](bugs/mount/truncate-beside-page-reads.md)
 - [A truncate between two pieces of an append](bugs/mount/truncate-inside-an-append.md)
 - [A lazily unmounted process unmounted its successor](bugs/mount/unmount-of-the-next-mount.md)
 - [RWF_APPEND at a stale size](bugs/mount/uring-append-into-a-hole.md)
 - [A withdrawn append left a torn record](bugs/mount/withdrawn-append-leaves-a-torn-record.md)
+- [A write into the range of a running append split its record](bugs/mount/write-into-a-running-append.md)
 
 ## Bugs: namespace
 

@@ -26,3 +26,5 @@ The request does not tell the two tools apart, so the mount reads the caller's n
 [GNU tar under another name](../bugs/namespace/renamed-tar.md).
 
 Each seek used to list up to 32,768 extents. It now lists 1 MiB first, then 16 times the distance covered.
+
+**Superseded.** The second option is now in use, because [no detection of tar is complete](../bugs/namespace/renamed-tar.md).

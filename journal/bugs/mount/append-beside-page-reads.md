@@ -11,3 +11,6 @@
   beyond the end. That has not been attempted.
 - **Test.** None. The short count was seen once, and no test forces the wait.
 - **Cost.** None.
+
+**Fix of the stall.** A page read does not wait while a WRITE is unanswered, and a failed piece also drops the pages beyond the end. In one run of 12 s with three
+`sendfile` loops and two truncates a second, the slowest of 129 appends of 6 MiB took 0.46 s.

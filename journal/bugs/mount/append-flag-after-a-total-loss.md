@@ -6,3 +6,7 @@
 - **Cause.** The mount keeps the kernel's size at 1, and such a request equals a positioned write at that size.
 - **Status.** Open, with no attempt.
 - **Test.** `test_untraced_append_to_a_wholly_lost_file_leaves_no_hole` is expected to fail.
+
+**Ended.** The size in the kernel is [now 2^62](sendfile-after-an-accepted-loss.md), where no positioned write can start, so such a write fails with `EIO`.
+Failing every write until a truncate was rejected, because rewriting lost records is the documented repair. An untraced `ftruncate` to the surviving size no longer looks like
+a rollback, so the test for the program name `truncate` is gone. The test passes.

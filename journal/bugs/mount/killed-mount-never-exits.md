@@ -7,3 +7,7 @@
 - **State.** Open, with no attempt. Only another process could abort the connection.
 - **Test.** `test_mount_that_is_killed_while_it_drops_pages_exits` forces that wait. It has only run on a Linux 7.3 in which the wait
   is killable (`invalidate_inode_pages2_range_killable`), and passes there.
+
+**Ended.** A child process writes to the `abort` file of the connection. A pipe or pidfd reports nothing while a thread is blocked, so it uses
+the parent-death signal of the main thread. `test_calls_fail_after_a_kill_that_leaves_the_device_open` replaces the old test: it keeps a copy of the
+descriptor, which has the effect of the blocked thread on any kernel.

@@ -12,3 +12,7 @@
 - **Limit.** A copy that starts at or beyond the kernel's size still returns 0. A larger size would break `SEEK_END` in every salvaged file.
 - **Test.** `test_sendfile_reports_an_accepted_loss`.
   `test_sendfile_at_the_surviving_size_reports_an_accepted_loss` is expected to fail.
+
+**Ended.** While the end may be lost, the kernel has the size 2^62, so a copy at any offset sends a READ. `stat` still gives the lower bound.
+The price is the one rejected above: `SEEK_END` fails with `EIO` until a truncate. It used to return a lower bound as if it were the end. A sealed file in that
+state bypasses the page cache, because its cached reads send the same GETATTR as `SEEK_END`.

@@ -10,3 +10,6 @@
 - **Cost.** Each `SEEK_DATA` or `SEEK_HOLE` of another program reads its mappings and those segments.
 - **Limit.** A mount that may not trace the caller recognizes a link, but not a renamed copy. `--hole-detection=raw` avoids the seeks.
   `test_untraced_copy_of_tar_writes_a_valid_archive` is expected to fail.
+
+**Ended.** Every caller gets holes of whole 512-byte blocks, and the detection is deleted. A copy by `cp` now has up to 1,022 zeros in each missing record,
+which stays partial and is still reported. The test passes.

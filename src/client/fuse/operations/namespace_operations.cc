@@ -290,6 +290,8 @@ fuse_entry_param register_entry(MountState& mount, FileAttributes attributes) {
     attributes.size = inode->size.get_known_size();
     if (const int64_t time_ns = inode->modification_time_ns) {
       attributes.inode.set_modification_time_ns(time_ns);
+    } else {
+      inode->modification_time_ns = attributes.inode.modification_time_ns();
     }
   }
   // The kernel caches no names or attributes, so each use of them checks the client's lease (P3).
