@@ -6,5 +6,6 @@
   [failed attempt with the lock](truncate-inside-an-append.md). The final bytes would be the same, because the other write would follow the append.
 - **Fix.** The range was a hole at the first piece, so any byte in it is from a later write. A piece fills only the holes, and the call returns its full count.
   An untraced `RWF_APPEND` at the momentary end would then replace bytes of the record unnoticed, so it waits for the append lock.
+  A new primary can rule out a truncate from the record of format 4, so by reading an overwrite during a failover no longer ends the call.
 - **Tests.** `test_append_stays_whole_beside_a_write_into_its_next_piece` and `test_untraced_append_does_not_land_inside_a_running_append`.
 - **Cost.** One lock request for an untraced write at a size that another node has set. It was not measured.
