@@ -30,3 +30,10 @@
   With two appenders and repeated truncates, an independent tester of the fix, a model, saw stalls of 32 to 67 s, and of 30 to 38 s before the fix. Their cause is not traced.
   They returned the right bytes in 32 rounds.
 - **Cost.** One lookup for an append at an outdated, larger size, and one size query for the first such append after a truncate.
+
+**Later changes.** The 2 s no longer count while the appender is runnable, so a lack of CPU cannot expose zeros. No test forces that. A page in the range of the write
+is answered once the appender has been uninterruptible for 100 ms. The repeating test is now an ordinary one, and preemption of a splice is a documented limit.
+
+**The stall is still open.** Two appenders of 100 bytes ran beside three `sendfile` loops and a truncate every 20 ms. The slowest append of a 12 s run took 5.8 s, and 1 of 757 reads failed.
+Kernel stacks showed eight lookups of the probe in `fuse_change_attributes_i`, each waiting for the page of the READ that had started it. The guess was a changing modification
+time in their replies, which is now fixed from the first entry on. The next run still had 3.6 s, with 773 reads. No read returned zeros.
