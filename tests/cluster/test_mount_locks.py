@@ -100,7 +100,9 @@ def delay_releases(path, control_directory):
     with contextlib.ExitStack() as stack:
         stack.callback(subprocess.run, ["umount", "--lazy", control_directory], check=True)
         stack.callback(path.read_bytes)  # The next RELEASE restarts the queue.
-        limit = control_directory / str(os.minor(path.stat().st_dev)) / "max_background"
+        device = path.stat().st_dev
+        connection = os.major(device) << 20 | os.minor(device)  # The kernel's encoding.
+        limit = control_directory / str(connection) / "max_background"
         stack.callback(limit.write_text, limit.read_text())
         limit.write_text("0")
         yield
