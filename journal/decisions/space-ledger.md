@@ -61,3 +61,17 @@ The code that withdraws a refused append stays, for appends of one flush. So doe
 its grant: a failure would tear the record, and a success would claim bytes that are not saved.
 
 An append that crosses a chunk boundary takes one more round trip to its primaries and their backups. No rate was measured for this change.
+
+## Overwriting a nearly full cluster
+
+A file of 90% of `df`, on six real servers of 512 MiB, is overwritten in place. 0.3.0 finished in 66 s, mostly as replicas, with 32 MiB left. The exact count of
+the log's tail took that slack away. One run each, except where noted:
+
+| Version | Result |
+|---|---|
+| The ledger | `ENOSPC` after 62 s. No disk had a weight, so every overwrite replaced a stripe by replicas |
+| Stripes use members of weight 0 once a third have none (`S7.full`) | `ENOSPC` in both runs. Idle credits held the half margin that this opens |
+| Credits count toward the margins that fragments leave, alone | `ENOSPC` after 66 s |
+| Both | `ENOSPC` after 169 s. Each refused stripe was attempted five times, and its abandoned fragments took the collected space |
+| Both, and such a stripe is attempted once (chosen) | Finished in 58 and 53 s, with the stored bytes level |
+| The credits' change, and weights down to 1.6 margins while collecting | Finished in 125 s, with replicas near the end |

@@ -66,6 +66,38 @@ TEST(FullClusterTest, RefusedOverwriteFailsInsteadOfWaitingForItsOwnSpace) {
   EXPECT_EQ(get_error_code(overwrite_stripe_in_full_cluster()), ETIME);
 }
 
+// Overwrites a file that leaves no disk any weight. Returns the bytes that the disks then store.
+uint64_t count_bytes_after_overwrite() {
+  SimulatedCluster cluster(make_small_disk_options(6, /*has_stripes=*/true));
+  EXPECT_TRUE(cluster.connect_clients());
+  ScriptedFile file(cluster, 0, "survey");
+  EXPECT_TRUE(save_batches(file, 0, 64));
+  cluster.run_for(10s);
+  for (size_t index = 0; index < cluster.get_server_count(); ++index) {
+    // The reserve, and 2 margins of a tenth of the capacity, less a little.
+    SimulatedDisk& disk = cluster.get_disk(index);
+    const uint64_t taken_bytes = kDiskBytes - cluster.get_store(index).get_space().available_bytes;
+    disk.set_capacity(taken_bytes * 1000 / 801);
+  }
+  cluster.run_for(5s);
+  for (const auto& member : cluster.get_map().stripe_sets.at(0).members()) {
+    EXPECT_EQ(member.weight(), 0);
+  }
+  EXPECT_TRUE(save_batches(file, 0, 8));
+  cluster.run_for(15s);
+  uint64_t byte_count = 0;
+  for (size_t index = 0; index < cluster.get_server_count(); ++index) {
+    byte_count += cluster.get_store(index).get_space().stored_bytes;
+  }
+  return byte_count;
+}
+
+TEST(FullClusterTest, OverwriteReplacesStripesByStripes) {
+  const uint64_t byte_count = count_bytes_after_overwrite();
+  const DisabledRule rule("S7.full");
+  EXPECT_GT(count_bytes_after_overwrite(), byte_count + 2 * kBatchBytes);
+}
+
 // Other writers renew `is_reclaiming` for as long as they overwrite, and may take all freed space.
 Status sync_during_endless_collection() {
   SimulatedCluster cluster(make_small_disk_options(6, /*has_stripes=*/true));

@@ -79,7 +79,10 @@ uint64_t SpaceLedger::compute_floor_bytes(const TargetSpace& space, SpaceAccount
   const auto weight = weights_.find(id);
   if (weight == weights_.end() || !SEAMFS_RULE("M10")) {
     if (reserved_bytes_ > 0 && SEAMFS_RULE("M10")) return space.get_limit_bytes(Limit::kWeight);
-    return is_fragment ? space.get_limit_bytes(Limit::kFragments) : 0;
+    // The margins that fragments leave are for inline bytes, so they include the credits.
+    return is_fragment ? subtract_saturating(space.get_limit_bytes(Limit::kFragments),
+                                             held_bytes_ - granted_bytes_)
+                       : 0;
   }
   const Account account = get_account(id);
   if (account.held_bytes + byte_count > account.balance_bytes && weight->second < total_weight_) {
@@ -123,7 +126,7 @@ void SpaceLedger::release_hold(SpaceAccount id, uint64_t byte_count) {
   set_account(id, {account.balance_bytes, account.held_bytes - byte_count});
 }
 
-// The unreserved credits stay below half a margin, so they refuse no fragment that statfs promises.
+// Idle credits are lost to other primaries, so the unreserved ones stay below half a margin.
 uint64_t SpaceLedger::compute_credit_bytes(SpaceAccount id) const {
   const uint64_t margin_bytes = get_margin_bytes(get_space_());
   const Account account = get_account(id);

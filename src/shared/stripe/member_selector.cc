@@ -1,5 +1,6 @@
 #include "shared/stripe/member_selector.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "shared/cluster/stripe_set_loss.h"
@@ -23,18 +24,37 @@ double divide_durations(Duration dividend, Duration divisor) {
   return static_cast<double>(dividend.count()) / static_cast<double>(divisor.count());
 }
 
+// True if more than one member, and at least a third of all, have weight 0. Their last half margin
+// then goes to stripes, because replicas would fill it faster, and for good if they overwrite
+// stripes. A single full disk is avoided instead.
+bool is_cluster_full(const ClusterMap& map) {
+  int64_t member_count = 0;
+  int64_t full_count = 0;
+  for (const auto& [id, set] : map.stripe_sets) {
+    if (set.is_retired()) continue;
+    member_count += set.members_size();
+    full_count += std::ranges::count(set.members(), 0U, &wire::StripeSet::Member::weight);
+  }
+  return full_count > 1 && 3 * full_count >= member_count && SEAMFS_RULE("S7.full");
+}
+
 }  // namespace
 
 std::optional<Placement> MemberSelector::select_placement(const DomainFactors& factors) {
   const bool is_rewrite = space_policy_ == SpacePolicy::kUseReserve;
-  return select_set({factors, !is_rewrite, is_rewrite});
+  Criteria criteria{factors, !is_rewrite, is_rewrite};
+  auto placement = select_set(criteria);
+  if (placement || is_rewrite || !is_cluster_full(map_)) return placement;
+  criteria.uses_full_members = true;
+  return select_set(criteria);
 }
 
 std::optional<Placement> MemberSelector::select_last_resort(bool is_reserved,
                                                             bool uses_late_members) {
   const DomainFactors factors;
   Criteria criteria{.factors = factors, .uses_late_members = uses_late_members};
-  if (auto placement = select_set(criteria); placement || !is_reserved) return placement;
+  auto placement = select_set(criteria);
+  if (placement || (!is_reserved && !is_cluster_full(map_))) return placement;
   criteria.uses_full_members = true;
   return select_set(criteria);
 }
@@ -81,6 +101,8 @@ std::optional<Placement> MemberSelector::select_members(const wire::StripeSet& s
     placement.targets.push_back(target);
   }
   if (hosts.size() < min_width) return std::nullopt;
+  placement.has_full_members =
+      criteria.uses_full_members && space_policy_ == SpacePolicy::kKeepReserve;
   placement.max_data_count =
       std::min<uint32_t>(set.max_data_count(), hosts.size() - set.parity_count());
   return placement;

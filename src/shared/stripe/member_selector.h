@@ -21,6 +21,7 @@ struct Placement {
   uint32_t parity_count = 0;
   // In distinct failure domains, the preferred ones first. Those beyond the stripe are its spares.
   std::vector<TargetId> targets;
+  bool has_full_members = false;  // A client has found no placement without members of weight 0.
 };
 
 enum class SpacePolicy {

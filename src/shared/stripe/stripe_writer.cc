@@ -187,13 +187,19 @@ void StripeWriter::handle_failure(Write& write, uint32_t index, TargetId target,
       return resend_fragment(write, index);
     }
   }
-  if (concerns_only_file(error)) return finish_write(write, std::unexpected(error));
+  // Further attempts would fill the other members with abandoned fragments.
+  const bool is_last_attempt = error.code == ENOSPC && attempt.placement.has_full_members &&
+                               attempt.used_target_count == attempt.placement.targets.size();
+  if (concerns_only_file(error) || is_last_attempt) {
+    return finish_write(write, std::unexpected(error));
+  }
   const auto set = map_.stripe_sets.find(attempt.placement.set);
   if (set == map_.stripe_sets.end() || set->second.epoch() != attempt.placement.epoch) {
     return restart_write(write, error);
   }
   // The first EAGAIN usually means that a new map is on its way to one of the two nodes.
-  if (error.code != EAGAIN || write.attempt_count > 1) {
+  if ((error.code != EAGAIN || write.attempt_count > 1) &&
+      !(error.code == ENOSPC && attempt.placement.has_full_members)) {
     selector_.record_failure(target, attempt.median_latency);
   }
   if (!attempt.fragments[index].pending_puts.empty()) return;

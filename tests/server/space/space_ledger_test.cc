@@ -82,6 +82,7 @@ TEST_F(SpaceLedgerTest, UnreservedCreditsStayBelowHalfAMargin) {
   EXPECT_GT(held_bytes, kMarginBytes / 4);
   EXPECT_LE(held_bytes, kMarginBytes / 2);
   EXPECT_FALSE(ledger.is_space_short());
+  EXPECT_EQ(fill_disk(kUnreservedAccount, kFragment), 850);
   space.available_bytes = held_bytes - 1;
   EXPECT_TRUE(ledger.is_space_short());
   EXPECT_TRUE(ledger.is_full());
