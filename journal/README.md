@@ -218,6 +218,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [chmod restores a replaced mtime](bugs/namespace/chmod-restores-a-future-mtime.md)
 - [chown undid a concurrent chmod](bugs/namespace/chown-undoes-a-chmod.md)
 - [open(O_CREAT) failed with ESTALE](bugs/namespace/create-beside-unlink.md)
+- [Data files were taken for journals, and journals for data files](bugs/namespace/data-files-taken-for-journals.md)
 - [`flock` of a directory is local to its mount](bugs/namespace/directory-flock-is-local.md)
 - [ESTALE after another node has moved a directory](bugs/namespace/estale-after-a-directory-move.md)
 - [ESTALE while another node rotates a directory](bugs/namespace/estale-beside-a-directory-rotation.md)

@@ -27,7 +27,8 @@ The trash keeps no old bytes, so no moment is safe for such a file, and it needs
 | The suffix `-journal` | Knows one program, and omits the journal of a crashed writer after `rm -r`, which the database needs |
 | Deleted by the process that created it | Also matches a script that writes results and removes the wrong directory |
 | Deleted under a lock | Also matches every deletion of a script that holds a lock file, and misses SQLite with `nolock` |
-| Its name extends that of a file that the deleting process has open for writing (chosen) | Also matches `a.bak`, if the writer of `a` deletes it. Its own path still restores it |
+| Its name extends that of a file that the deleting process has open for writing | Also matches `a.sgy`, if the writer of `a` deletes it, and misses inherited descriptors and all but the last 256 |
+| That with a known suffix, or an SQLite journal that its creator deletes while the database exists (chosen, after [a test](../bugs/namespace/data-files-taken-for-journals.md)) | Misses a journal with an unknown suffix |
 
 A mount that cannot see its callers takes them for one process here. Ignoring their open files, as the first version did, still lost 500 of the 1,000 rows.
 

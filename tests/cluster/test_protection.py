@@ -402,6 +402,16 @@ def test_program_removes_its_auxiliary_files_from_protected_directory(protected_
     assert sorted(os.listdir(protected_directories[1])) == ["line", "picks.db"]
 
 
+@pytest.mark.parametrize("name", ["line.sgy", "line-2.sgy", "line.bak", "line.block", "a-journal"])
+@pytest.mark.parametrize("mode", ["rb", "ab"])
+def test_creator_cannot_delete_data_beside_an_open_file(protected_directories, name, mode):
+    directory = protected_directories[0]
+    with (directory / "line").open(mode):
+        (directory / name).write_bytes(CONTENT)
+        with expect_errno(errno.EPERM):
+            (directory / name).unlink()
+
+
 def test_other_files_keep_their_inherited_protection(client, protected_directories):
     directory, other_directory = protected_directories[:2]
     prefix = f"{directory.name}/"
@@ -410,13 +420,13 @@ def test_other_files_keep_their_inherited_protection(client, protected_directori
         with expect_errno(errno.EPERM):
             path.unlink()
 
-    for name in ("line.index", "line2", "line.explicit"):
+    for name in ("line.lock", "line2.lock", "line.explicit.lock"):
         (directory / name).write_bytes(b"x")
-    client.protect(prefix + "line.explicit")
-    expect_refusal(directory / "line.index")
-    subprocess.run(["sh", "-c", "echo x >line.foreign"], cwd=directory, check=True)
+    client.protect(prefix + "line.explicit.lock")
+    expect_refusal(directory / "line.lock")
+    subprocess.run(["sh", "-c", "echo x >line-journal"], cwd=directory, check=True)
     with (directory / "line").open("rb"):
-        for name in ("line", "line2", "line.explicit", "line.foreign"):
+        for name in ("line", "line2.lock", "line.explicit.lock", "line-journal"):
             expect_refusal(directory / name)
 
     client.reserve(prefix + "reserved", 100)

@@ -8,6 +8,7 @@ import shutil
 import sqlite3
 import stat
 import subprocess
+import sys
 
 import pytest
 from local_cluster import run_seamfs
@@ -63,6 +64,64 @@ def test_restore_undoes_no_sqlite_commit(cluster, directories, deletion):
     journal = (f"{directory.name}/picks.db-journal", "--to", f"{directory.name}/journal")
     run_seamfs("trash", "restore", cluster.client_file, *journal)
     assert (directories[1] / "journal").stat().st_size > 0
+
+
+COMMIT_SCRIPT = """
+import os, sqlite3, sys
+database = sqlite3.connect("picks.db")
+database.execute("create table picks(trace)")
+if sys.argv[1] == "many_handles":
+    descriptors = [os.open(f"empty-{index}", os.O_CREAT) for index in range(300)]
+elif os.fork() != 0:
+    sys.exit(os.wait()[1] != 0)
+for _ in range(2):
+    database.executemany("insert into picks values (?)", ([row] for row in range(500)))
+    database.commit()
+"""
+
+
+@pytest.mark.parametrize("is_protected", [False, True])
+@pytest.mark.parametrize("situation", ["many_handles", "inherited_descriptor"])
+def test_journal_is_recognized_without_a_reported_handle(
+    cluster, directories, situation, is_protected
+):
+    directory = directories[0]
+    (directory / "notes").write_text("notes")
+    if is_protected:
+        run_seamfs("protect", cluster.client_file, directory.name)
+    subprocess.run([sys.executable, "-c", COMMIT_SCRIPT, situation], cwd=directory, check=True)
+    (directory / "notes").unlink()
+    run_restore(cluster, directory)
+    assert count_rows(directories[1]) == 1000
+
+
+def test_journal_of_a_crashed_writer_is_restored(cluster, directories):
+    directory = directories[0]
+    commit_rows(directory)
+    script = """
+import os, sqlite3
+database = sqlite3.connect("picks.db")
+database.execute("pragma cache_size = 1")
+database.executemany("insert into picks values (?)", ([bytes(4000)] for _ in range(100)))
+os._exit(0)
+"""
+    subprocess.run([sys.executable, "-c", script], cwd=directory, check=True)
+    shutil.rmtree(directory)
+    run_restore(cluster, directory)
+    assert sorted(os.listdir(directories[1])) == ["picks.db", "picks.db-journal"]
+    assert count_rows(directories[1]) == 1000
+
+
+def test_files_beside_an_open_file_are_restored(cluster, directories):
+    directory = directories[0]
+    names = ("line.sgy", "line-2.sgy", "line.bak", "field-journal")
+    with (directory / "line").open("w"):
+        for name in names:
+            (directory / name).write_text(name)
+        for name in names:
+            (directory / name).unlink()
+    run_restore(cluster, directory)
+    assert read_tree(directories[1]) == {"line": ""} | {name: name for name in names}
 
 
 def test_mount_that_sees_no_callers_recognizes_journals(cluster, untraced_mounts, unique_name):

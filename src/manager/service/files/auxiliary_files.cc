@@ -1,18 +1,39 @@
 #include "manager/service/files/auxiliary_files.h"
 
 #include <algorithm>
+#include <array>
 
 #include "shared/protocol/limits.h"
 
 namespace seamfs {
 namespace {
 
+constexpr std::string_view kSeparators = ".-";
+constexpr std::array<std::string_view, 4> kSuffixes = {"journal", "wal", "shm", "lock"};
+constexpr size_t kSuperJournalSuffixLength = 11;  // "mj" and 9 hexadecimal digits, in SQLite.
+
+bool has_auxiliary_suffix(std::string_view name) {
+  const std::string_view suffix = name.substr(name.find_last_of(kSeparators) + 1);
+  return std::ranges::find(kSuffixes, suffix) != kSuffixes.end() ||
+         (suffix.size() == kSuperJournalSuffixLength && suffix.starts_with("mj") &&
+          suffix.find_first_not_of("0123456789ABCDEF", 2) == std::string_view::npos);
+}
+
 bool extends_name(std::string_view name, std::string_view main_name) {
   return !main_name.empty() && name.size() > main_name.size() && name.starts_with(main_name) &&
-         std::string_view(".-").contains(name[main_name.size()]);
+         kSeparators.contains(name[main_name.size()]);
 }
 
 }  // namespace
+
+std::string_view get_database_name(std::string_view name) {
+  for (const std::string_view suffix : {"-journal", "-wal", "-shm"}) {
+    if (!name.ends_with(suffix)) continue;
+    name.remove_suffix(suffix.size());
+    return name == "." || name == ".." ? "" : name;
+  }
+  return "";
+}
 
 Result<MainFileAccess> find_main_file_access(InodeTable& inodes,
                                              const wire::NamespaceRequest& request) {
@@ -21,6 +42,7 @@ Result<MainFileAccess> find_main_file_access(InodeTable& inodes,
     return make_error(E2BIG, "open_file_count={} exceeds {}", open_files.size(),
                       kMaxReportedOpenFiles);
   }
+  if (!has_auxiliary_suffix(request.name())) return MainFileAccess::kNone;
   MainFileAccess access = MainFileAccess::kNone;
   Status status;  // The loop continues after a cache miss, so that one read fetches all records.
   for (const auto& file : open_files) {

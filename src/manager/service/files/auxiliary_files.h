@@ -2,11 +2,14 @@
 
 #include "manager/service/files/inode_table.h"
 
-// A file is auxiliary if the process that deletes it has open a main file in the same directory,
-// whose name and a separator begin its own: "picks.db-journal" beside "picks.db".
+// An auxiliary file is a journal or lock file of a main file in the same directory. Its name begins
+// with that of the main file and has a known suffix: "picks.db-journal" beside "picks.db".
 namespace seamfs {
 
 enum class MainFileAccess : uint8_t { kNone, kRead, kWrite };
+
+// Returns the name of the main file if `name` is that of an SQLite journal, and otherwise "".
+std::string_view get_database_name(std::string_view name);
 
 // Returns how the caller of the removal `request` has the main file open. May fail with kCacheMiss.
 Result<MainFileAccess> find_main_file_access(InodeTable& inodes,

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
-#include "manager/service/files/auxiliary_files.h"
 #include "manager/service/storage/keys.h"
 #include "shared/common/escape.h"
 #include "shared/common/test_hooks.h"
@@ -74,6 +73,11 @@ Status check_sticky_bit(const wire::NamespaceRequest& request,
   }
   return make_error(EPERM, "inode={} of a sticky directory belongs to uid={}", target.inode().id(),
                     target.inode().uid());
+}
+
+bool is_creator(const wire::Actor& actor, const metadata::InodeRecord& file) {
+  return actor.process_id() != 0 && file.creator_session() == actor.session() &&
+         file.creator_process_id() == actor.process_id();
 }
 
 std::unexpected<Error> make_missing_entry_error(const wire::NamespaceRequest& request) {
@@ -165,8 +169,8 @@ Result<wire::NamespaceReply> DirectoryTree::create(const wire::NamespaceRequest&
   }
   if (S_ISLNK(inode.mode())) inode.set_symlink_target(create.symlink_target());
   inode.set_is_protected(parent.is_protected() && !S_ISLNK(inode.mode()));
-  if (inode.is_protected()) {
-    inodes_.set_mark(inode.id(), wire::InodeMark::PROTECTED, true);
+  if (inode.is_protected()) inodes_.set_mark(inode.id(), wire::InodeMark::PROTECTED, true);
+  if (inode.is_protected() || !get_database_name(request.name()).empty()) {
     record.set_creator_session(request.actor().session());
     record.set_creator_process_id(request.actor().process_id());
   }
@@ -183,7 +187,7 @@ Result<wire::NamespaceReply> DirectoryTree::remove(const wire::NamespaceRequest&
   if (!entry->target) return make_missing_entry_error(request);
   SEAMFS_RETURN_IF_ERROR(check_sticky_bit(request, entry->directory, *entry->target));
   SEAMFS_RETURN_IF_ERROR(check_type_and_entries(*entry->target, request.remove().is_directory()));
-  const auto main_file_access = find_main_file_access(inodes_, request);
+  const auto main_file_access = determine_main_file_access(request, *entry->target);
   SEAMFS_RETURN_IF_ERROR(main_file_access);
   if (!is_exempt_from_protection(request, *entry->target,
                                  *main_file_access != MainFileAccess::kNone)) {
@@ -204,6 +208,20 @@ Result<wire::NamespaceReply> DirectoryTree::remove(const wire::NamespaceRequest&
   return drop_inode(std::move(*entry->target), action, std::move(*origin), skips_trash);
 }
 
+Result<MainFileAccess> DirectoryTree::determine_main_file_access(
+    const wire::NamespaceRequest& request, const InodeRecord& file) {
+  // The request lists neither inherited descriptors nor more than kMaxReportedOpenFiles.
+  const std::string database_name(get_database_name(request.name()));
+  if (!database_name.empty() && is_creator(request.actor(), file)) {
+    const auto database = find_entry(request.inode(), database_name);
+    SEAMFS_RETURN_IF_ERROR(database);
+    if (database->target && S_ISREG(database->target->inode().mode())) {
+      return MainFileAccess::kWrite;
+    }
+  }
+  return find_main_file_access(inodes_, request);
+}
+
 bool DirectoryTree::is_exempt_from_protection(const wire::NamespaceRequest& request,
                                               const InodeRecord& file, bool is_auxiliary) const {
   const wire::Inode& inode = file.inode();
@@ -212,10 +230,7 @@ bool DirectoryTree::is_exempt_from_protection(const wire::NamespaceRequest& requ
       request.remove().skips_trash() || reservations_.has_reservation(inode.id())) {
     return false;
   }
-  if (is_auxiliary && actor.process_id() != 0 && file.creator_session() == actor.session() &&
-      file.creator_process_id() == actor.process_id()) {
-    return true;
-  }
+  if (is_auxiliary && is_creator(actor, file)) return true;
   return request.remove().empty_inode() == inode.id() &&
          !open_files_.may_be_open(inode.id(), actor.session());
 }

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "manager/service/files/auxiliary_files.h"
 #include "manager/service/files/inode_leases.h"
 #include "manager/service/files/reservation_table.h"
 #include "manager/service/files/trash_table.h"
@@ -52,6 +53,9 @@ class DirectoryTree {
   void delete_obsolete_entry(const std::string& key);
   // Fails with EINVAL if `directory` is `ancestor` or lies below it.
   Status check_outside_subtree(InodeRecord directory, InodeId ancestor);
+  // As find_main_file_access(), but the creator of a journal counts as a writer of its database.
+  Result<MainFileAccess> determine_main_file_access(const wire::NamespaceRequest& request,
+                                                    const InodeRecord& file);
   // True if the removal `request` may delete `file` although that has inherited a protection (M8).
   [[nodiscard]] bool is_exempt_from_protection(const wire::NamespaceRequest& request,
                                                const InodeRecord& file, bool is_auxiliary) const;
