@@ -25,8 +25,7 @@ class FailureMonitor:
                         self._unprovoked_failures.append(f"{path}: {line}")
 
     def record_exit(self, node):
-        if node not in self.faulty_nodes:
-            self._unprovoked_failures.append(f"{self._directory / node}: the process has exited")
+        self._unprovoked_failures.append(f"{self._directory / node}: the process has exited")
 
     def list_unprovoked_failures(self):
         self.scan_logs()

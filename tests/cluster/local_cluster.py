@@ -74,6 +74,7 @@ class LocalCluster:
         self.client_file = self.directory / "client.toml"
         self.admin_file = self.directory / "admin.toml"
         self._mounts = []
+        self._monitored_nodes = set()  # No fault has been announced since their last start.
         self._timeout_options = () if has_production_timeouts else LONG_TIMEOUT_OPTIONS
         self.monitor = FailureMonitor(self.directory)
 
@@ -82,22 +83,34 @@ class LocalCluster:
         # Until all nodes run, the first ones may report the others.
         self.allow_failures(*(f"server-{index}" for index in range(256)), *MANAGERS)
         run_seamfs("local", "up", self.directory, *self._timeout_options, *options)
+        self._monitor_exits(*self.list_nodes())
         if self.is_healthy():
             self.monitor.scan_logs()
             self.monitor.faulty_nodes.clear()
 
     def allow_failures(self, *nodes):
-        """Announces faults of `nodes`. That lasts until start() finds the cluster healthy."""
+        """Announces faults of `nodes`.
+
+        Each may exit until its next start, and be marked down until start() finds the cluster
+        healthy.
+        """
+        self._record_exits()
+        self._monitored_nodes.difference_update(nodes)
         self.monitor.scan_logs()
         self.monitor.faulty_nodes.update(nodes)
 
+    def _monitor_exits(self, *nodes):
+        self._monitored_nodes.update(node for node in nodes if not node.startswith("etcd"))
+
+    def _record_exits(self):
+        for node in sorted(self._monitored_nodes):
+            if not is_running(self.get_process_id(node)):
+                self._monitored_nodes.remove(node)
+                self.monitor.record_exit(node)
+
     def stop(self):
         self.unmount_all()
-        nodes = [node for node in self.list_nodes() if not node.startswith("etcd")]
-        for node in nodes:
-            if not is_running(self.get_process_id(node)):
-                self.monitor.record_exit(node)
-        self.allow_failures(*nodes)
+        self.allow_failures(*self.list_nodes())
         run_seamfs("local", "down", self.directory)
 
     def remove_data(self):
@@ -116,7 +129,9 @@ class LocalCluster:
         path.write_text("[[server]]".join(tables))
 
     def start_node(self, node):
+        self._record_exits()
         run_seamfs("local", "start", self.directory, node)
+        self._monitor_exits(node)
 
     def list_nodes(self):
         return sorted(path.parent.name for path in self.directory.glob("*/pid"))
