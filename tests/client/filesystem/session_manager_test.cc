@@ -22,7 +22,7 @@ struct ScriptedManager : ConnectionHandler {
 
   void handle_message(ReceivedMessage message) override {
     const wire::ManagerRequest& request = message.header.manager_request();
-    if (request.has_declare_files()) return;
+    if (request.has_declare_files() || request.has_inode_releases()) return;
     if (!request.has_open_session() && !request.has_renew_session()) {
       return calls.push_back(request);
     }
