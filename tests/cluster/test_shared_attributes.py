@@ -87,6 +87,11 @@ def test_removed_directory_keeps_its_attributes(directories, request, node, call
     after = os.fstat(descriptor)
     assert (after.st_nlink, after.st_ino, after.st_mode) == (0, before.st_ino, before.st_mode)
     assert os.listdir(descriptor) == []
+    os.fchmod(descriptor, 0o700)
+    os.fchown(descriptor, -1, -1)
+    os.utime(descriptor, ns=(1, 2))
+    after = os.fstat(descriptor)
+    assert (after.st_nlink, stat.S_IMODE(after.st_mode), after.st_mtime_ns) == (0, 0o700, 2)
 
 
 def test_removed_symbolic_link_keeps_its_target(directories, request):

@@ -6,4 +6,5 @@
   directory lists as empty, and the link keeps its target.
 - **Rejected.** Declaring open directories to the manager, which would not cover working directories: the kernel reports none.
 - **Tests.** `test_removed_directory_keeps_its_attributes` and `test_removed_symbolic_link_keeps_its_target`.
-- **Limit.** `fchmod`, `fchown` and `futimens` of such an inode still fail with `ESTALE`.
+- **Later.** `fchmod`, `fchown` and `futimens` of such an inode still failed with `ESTALE`. They now change that mount's copy, which other
+  nodes do not see.

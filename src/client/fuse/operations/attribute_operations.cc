@@ -158,10 +158,27 @@ Status remove_set_id_bits_of_owner(Request& request, InodeId inode) {
   return call_for_caller(request, &Client::set_attributes, inode, changes);
 }
 
-Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, int fields,
-                      fuse_file_info* file) {
-  const auto kernel_inode = request.mount.inodes.get_inode(inode);
-  wait_at_hold_point("setattr");
+// Only this kernel's copy of a removed directory or symbolic link remains to be changed.
+Status change_removed_inode(Request& request, KernelInode& inode,
+                            const wire::NamespaceRequest::SetAttributes& changes) {
+  auto attributes = get_removed_attributes(inode);
+  SEAMFS_RETURN_IF_ERROR(attributes);
+  wire::Inode& removed = attributes->inode;
+  if (changes.has_mode()) removed.set_mode((removed.mode() & S_IFMT) | changes.mode());
+  if (changes.has_uid()) removed.set_uid(changes.uid());
+  if (changes.has_gid()) removed.set_gid(changes.gid());
+  if (changes.has_access_time_ns()) removed.set_access_time_ns(changes.access_time_ns());
+  if (changes.has_modification_time_ns()) {
+    removed.set_modification_time_ns(changes.modification_time_ns());
+  }
+  removed.set_change_time_ns(convert_to_nanoseconds({.tv_nsec = UTIME_NOW}));
+  request.reply(send_attributes, std::ref(inode), std::cref(*attributes));
+  return {};
+}
+
+Status change_attributes(Request& request, const std::shared_ptr<KernelInode>& kernel_inode,
+                         const struct stat* values, int fields, fuse_file_info* file) {
+  const InodeId inode = kernel_inode->id;
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
     SEAMFS_RETURN_IF_ERROR(change_size(request, *kernel_inode, file, values->st_size));
   }
@@ -192,6 +209,16 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
     send_reply(attributes->size);
   }
   return {};
+}
+
+Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, int fields,
+                      fuse_file_info* file) {
+  const auto kernel_inode = request.mount.inodes.get_inode(inode);
+  wait_at_hold_point("setattr");
+  Status status = change_attributes(request, kernel_inode, values, fields, file);
+  if (status || status.error().code != ESTALE || !kernel_inode->get_last_attributes())
+    return status;
+  return change_removed_inode(request, *kernel_inode, make_changes(*values, fields));
 }
 
 // InodeProbe::lock_inode() depends on this request, and the kernel sends no more after ENOSYS.
