@@ -192,6 +192,8 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [sendfile returned zeros beyond a truncate](bugs/mount/page-read-before-a-setattr-reply.md)
 - [A pause of the mount process ended a large append](bugs/mount/paused-mount-ends-an-append.md)
 - [Splices, mappings and asynchronous reads end at a stale size](bugs/mount/reads-at-a-stale-size.md)
+- [A killed lock call blocked its file while the managers were absent](bugs/mount/killed-lock-call-blocks-writes.md)
+- [`umount` fails with `EBUSY` right after a remote rename](bugs/mount/umount-after-a-remote-rename.md)
 - [A refused read lock downgraded the caller's write lock](bugs/mount/refused-lock-downgrades.md)
 - [A refused lock kept a closed descriptor's lock](bugs/mount/refused-lock-keeps-a-closed-lock.md)
 - [An append failed with `ENOSPC` although bytes of it were saved](bugs/mount/retried-append-stored-twice.md)

@@ -60,3 +60,6 @@ first 12 seeds, this many fail without a rule: `wait` 12, `target` 12, `reconnec
   which a stopped mount cannot do. The new name exists only after the change, so the release of the lease cannot wait for the move.
 - `retry_estale` (`include/linux/namei.h`) is false once `LOOKUP_REVAL` is set, so a call has two attempts. A reply to CREATE cannot be a
   symbolic link. Holding the directory's lease during the second attempt, as for a rename's destination, might close that race. Not built.
+- `vfs_rename` (`fs/namei.c`) returns 0 without a request if both names have one inode, so only the second LOOKUP can
+  [stop it](../bugs/namespace/two-renames-succeed.md). That request equals the one of a `stat`, and for a caller outside the mount's PID namespace its thread
+  ID is 0. The mount could only refuse every such lookup of a renamed file, and two refusals would fail an unrelated call. Not built.

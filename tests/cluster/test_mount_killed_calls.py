@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -9,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
-from local_cluster import SEAMFS, start_mount_process, wait_until
+from local_cluster import MANAGERS, SEAMFS, start_mount_process, wait_until
 from test_mount_command import start_blocked_process
 from test_outages import pause_processes
 
@@ -109,6 +110,39 @@ def test_killed_query_blocks_no_unlock(private_cluster):
             kill_during_call(lister)
             pool.submit(fcntl.lockf, lock, fcntl.LOCK_UN).result(60)
     os.close(directory)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)",
+        "fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)",
+        "fcntl.lockf(file, fcntl.LOCK_EX)",
+    ],
+    ids=["lockf", "flock", "blocking_lockf"],
+)
+def test_killed_lock_call_blocks_no_write_without_managers(private_cluster, script):
+    private_cluster.start("--servers", 3)
+    first, second = (private_cluster.mount() / "file" for _ in range(2))
+    manager_ids = [private_cluster.get_process_id(node) for node in MANAGERS]
+    with (
+        first.open("wb", buffering=0) as file,
+        second.open("wb") as holder,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        fcntl.lockf(holder, fcntl.LOCK_EX)
+        victim = start_blocked_process(script, first)
+        if "LOCK_NB" not in script:
+            victim.stdin.write(b"\n")
+        with pause_processes(manager_ids):
+            time.sleep(3.5)  # Exceeds the validity of inode leases.
+            fcntl.lockf(holder, fcntl.LOCK_UN)
+            kill_during_call(victim)
+            assert victim.returncode == -signal.SIGKILL
+            assert pool.submit(file.write, b"record").result(30) == 6
+            pool.submit(os.fsync, file).result(30)
+        for lock_file in (fcntl.lockf, fcntl.flock):
+            pool.submit(lock_file, holder, fcntl.LOCK_EX).result(60)
 
 
 def test_killed_change_blocks_no_unlock_of_a_later_lock(private_cluster, tmp_path):

@@ -25,8 +25,10 @@ def test_open_files_work_without_managers(short_timeout_cluster):
     with (
         open(path, "w+b", buffering=0) as mounted_file,
         open(path, "rb", buffering=0) as second_file,
+        open(path.with_name("log"), "ab", buffering=0) as mounted_log,
         seamfs.Client(cluster.client_file) as client,
         client.open("file", "r+") as file,
+        client.open("log", "a") as log,
     ):
         descriptor = mounted_file.fileno()
         fcntl.lockf(descriptor, fcntl.LOCK_EX)
@@ -39,6 +41,9 @@ def test_open_files_work_without_managers(short_timeout_cluster):
             assert os.pread(descriptor, 9, 0) == b"mounapi"
             assert os.fstat(descriptor).st_size == file.stat().st_size == 7
             os.fsync(descriptor)
+            log.write(b"api")
+            mounted_log.write(b"mount")
+            assert log.stat().st_size == 8
             fcntl.lockf(descriptor, fcntl.LOCK_UN)
             second_file.close()
         client.mkdir("after")

@@ -68,11 +68,15 @@ TEST_F(SessionLimitsTest, OpenFilesWorkWhileManagersAreCutOffAndNobodyIsMarkedDo
 }
 
 TEST_F(SessionLimitsTest, ClientThatReachesOnlyServersKeepsItsSessionAndFollowsFailover) {
+  ASSERT_OK(file_a.lock(wire::FileLock::EXCLUSIVE, kWholeFile));
   cut_from_managers(get_client_name(kNodeA));
   cluster.run_for(130s);
   kill_primary();
   cluster.run_for(4s);
   ASSERT_NO_FATAL_FAILURE(use_open_files(15s));
+  // The lock has survived the failover, and its unlocks have taken effect.
+  EXPECT_EQ(get_error_code(file_b.lock(wire::FileLock::SHARED, kWholeFile, false)), EAGAIN);
+  EXPECT_TRUE(file_b.lock(wire::FileLock::EXCLUSIVE, get_record_range(0), false));
   ASSERT_OK(file_a.close());
 }
 

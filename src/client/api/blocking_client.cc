@@ -74,7 +74,8 @@ Status BlockingClient::write(HandleId handle, uint64_t offset, std::span<const s
 
 Result<std::optional<wire::FileLock>> BlockingClient::lock(HandleId handle,
                                                            wire::LockRequest request,
-                                                           const std::stop_token& stop_token) {
+                                                           const std::stop_token& stop_token,
+                                                           const std::stop_token& abandon_token) {
   Completion<std::optional<wire::FileLock>> completion;
   OperationId operation = 0;
   run_exclusive([&](Client& client) {
@@ -82,6 +83,9 @@ Result<std::optional<wire::FileLock>> BlockingClient::lock(HandleId handle,
   });
   const std::stop_callback cancel_on_stop(stop_token, [&] {
     run_exclusive([&](Client& client) { client.cancel_lock(handle, operation); });
+  });
+  const std::stop_callback abandon_on_stop(abandon_token, [&] {
+    run_exclusive([&](Client& client) { client.abandon_lock(operation); });
   });
   return completion.wait();
 }

@@ -74,9 +74,11 @@ class BlockingClient {
   // As Client::may_have_set_id_files(). Takes no lock.
   [[nodiscard]] bool may_have_set_id_files() const { return client_.may_have_set_id_files(); }
   Status write(HandleId handle, uint64_t offset, std::span<const std::byte> bytes);
-  // A stop request makes a blocked call fail with EINTR.
+  // A stop request makes a blocked call fail with EINTR. One on `abandon_token` calls
+  // Client::abandon_lock().
   Result<std::optional<wire::FileLock>> lock(HandleId handle, wire::LockRequest request,
-                                             const std::stop_token& stop_token = {});
+                                             const std::stop_token& stop_token = {},
+                                             const std::stop_token& abandon_token = {});
   [[nodiscard]] CertificateInfo get_certificate() const {
     return transport_->get_own_certificate();
   }

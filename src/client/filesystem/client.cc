@@ -457,6 +457,8 @@ void Client::cancel_lock(HandleId handle, OperationId operation) {
   if (find_handle(handle)) locks_->cancel_lock(operation);
 }
 
+void Client::abandon_lock(OperationId operation) { locks_->abandon_lock(operation); }
+
 void Client::get_file_attributes(HandleId handle, Callback<FileAttributes> callback) {
   const Result<Handle> found = find_handle(handle);
   if (!found) return make_deferred(runtime_, std::move(callback))(std::unexpected(found.error()));

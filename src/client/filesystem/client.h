@@ -187,6 +187,8 @@ class Client {
   OperationId lock(HandleId handle, wire::LockRequest request,
                    Callback<std::optional<wire::FileLock>> callback);
   void cancel_lock(HandleId handle, OperationId operation);
+  // For a caller that will not use the result. A grant then waits for no manager.
+  void abandon_lock(OperationId operation);
   void get_file_attributes(HandleId handle, Callback<FileAttributes> callback);
   void truncate_file(HandleId handle, uint64_t size, Callback<void> callback);
   // Atomically raises the size to `size`, unless it is larger already.

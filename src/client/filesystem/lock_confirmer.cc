@@ -37,6 +37,13 @@ void LockConfirmer::cancel_lock(OperationId id) {
   sessions_.get_session()->get_data_client().cancel_lock(operation->second.data_operation);
 }
 
+void LockConfirmer::abandon_lock(OperationId id) {
+  const auto operation = operations_.find(id);
+  if (operation == operations_.end()) return;
+  operation->second.needs_confirmation = false;
+  if (operation->second.is_granted) report_grant(id);
+}
+
 void LockConfirmer::send_request(OperationId id) {
   if (!operations_.contains(id)) return;
   const OperationId data_operation = std::exchange(operations_.at(id).send_request, nullptr)(
@@ -48,12 +55,18 @@ void LockConfirmer::send_request(OperationId id) {
 
 void LockConfirmer::handle_result(OperationId id,
                                   const Result<std::optional<wire::FileLock>>& result) {
-  const Operation& operation = operations_.at(id);
+  Operation& operation = operations_.at(id);
   if (!result || !operation.needs_confirmation) return finish_operation(id, result);
-  reader_.confirm_open_files(operation.inode, [this, id, session = operation.session](auto) {
-    if (is_current(session)) return finish_operation(id, std::nullopt);
-    finish_operation(id, std::unexpected(make_expiry_error(session)));
+  operation.is_granted = true;
+  reader_.confirm_open_files(operation.inode, [this, id](const Status& /*status*/) {
+    if (operations_.contains(id)) report_grant(id);
   });
+}
+
+void LockConfirmer::report_grant(OperationId id) {
+  const SessionId session = operations_.at(id).session;
+  if (is_current(session)) return finish_operation(id, std::nullopt);
+  finish_operation(id, std::unexpected(make_expiry_error(session)));
 }
 
 void LockConfirmer::finish_operation(OperationId id, Result<std::optional<wire::FileLock>> result) {

@@ -23,6 +23,8 @@ class LockConfirmer {
                            LockCallback callback);
   // As DataClient::cancel_lock().
   void cancel_lock(OperationId id);
+  // As Client::abandon_lock().
+  void abandon_lock(OperationId id);
 
  private:
   struct Operation {
@@ -32,10 +34,12 @@ class LockConfirmer {
     Sender send_request;  // Null once it has been called.
     OperationId data_operation = 0;
     LockCallback callback;
+    bool is_granted = false;
   };
 
   void send_request(OperationId id);
   void handle_result(OperationId id, const Result<std::optional<wire::FileLock>>& result);
+  void report_grant(OperationId id);
   void finish_operation(OperationId id, Result<std::optional<wire::FileLock>> result);
   [[nodiscard]] bool is_current(SessionId session) const;
 

@@ -44,8 +44,16 @@ std::stop_token Request::watch_interrupts() {
   return source.get_token();
 }
 
+std::stop_token Request::watch_reply() {
+  const std::lock_guard lock(mutex_);
+  std::stop_source& source = reply_source_.emplace();
+  if (request_ == nullptr) source.request_stop();
+  return source.get_token();
+}
+
 fuse_req_t Request::take_request() {
   const std::lock_guard lock(mutex_);
+  if (reply_source_) reply_source_->request_stop();
   if (request_ != nullptr && interruption_) {
     fuse_req_interrupt_func(request_, nullptr, nullptr);  // Waits for a running callback.
     interruption_->request_stop();  // An abandoned request may not have had its INTERRUPT yet.

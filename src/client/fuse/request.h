@@ -42,6 +42,8 @@ class Request {
   Status check_unanswered();
   // Returns a token that any signal to the caller stops.
   std::stop_token watch_interrupts();
+  // Returns a token that a reply stops. Before the handler's own, that means an abandoned request.
+  std::stop_token watch_reply();
 
  private:
   fuse_req_t take_request();
@@ -49,6 +51,7 @@ class Request {
   std::mutex mutex_;
   fuse_req_t request_;  // Null once taken, because a reply frees it.
   std::optional<std::stop_source> interruption_;
+  std::optional<std::stop_source> reply_source_;
 };
 
 // A query changes nothing, so it needs no order with abandoned requests. A control request changes

@@ -44,12 +44,15 @@ void run_unlocks(MountState& mount, HandleId handle,
   for (auto& unlock : unlocks) std::ignore = unlock.wait();
 }
 
-// A stop request ends a blocked call with EINTR.
-Status send_lock_request(MountState& mount, HandleId handle, wire::LockRequest lock_request,
+// A stop request ends a blocked call with EINTR. An abandoned request must not wait for the
+// managers, because all later changes of its file wait for it (P10).
+Status send_lock_request(Request& request, HandleId handle, wire::LockRequest lock_request,
                          bool is_blocking, const std::stop_token& stop_token) {
+  MountState& mount = request.mount;
   const bool is_waiter = is_blocking && mount.locks.try_add_waiter();
   lock_request.set_is_blocking(is_waiter);
-  const auto result = mount.client.lock(handle, std::move(lock_request), stop_token);
+  const auto result =
+      mount.client.lock(handle, std::move(lock_request), stop_token, request.watch_reply());
   if (is_waiter) mount.locks.remove_waiter();
   if (is_blocking && !is_waiter && !result && result.error().code == EAGAIN) {
     return make_error(ENOLCK, "too many calls wait for locks on this mount");
@@ -69,7 +72,7 @@ Status acquire_lock(Request& request, const LockOwner& owner, HandleId handle,
     const std::stop_callback forward_signal(signal_token,
                                             [&pending] { pending.stop_source.request_stop(); });
     mount.locks.start_request(pending);
-    Status status = send_lock_request(mount, handle, lock_request, is_blocking,
+    Status status = send_lock_request(request, handle, lock_request, is_blocking,
                                       pending.stop_source.get_token());
     run_unlocks(mount, handle, [&](const LockRegistry::StartUnlock& start_unlock) {
       mount.locks.finish_request(pending, status ? lock.mode() : wire::FileLock::UNLOCKED,
@@ -91,6 +94,7 @@ Status set_lock(Request& request, InodeId inode, HandleId handle, wire::LockRequ
     return {};
   }
   SEAMFS_RETURN_IF_ERROR(acquire_lock(request, owner, handle, lock_request, is_blocking));
+  SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
   SEAMFS_RETURN_IF_ERROR(refresh_size(request, inode));
   return {};
 }
