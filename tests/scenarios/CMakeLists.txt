@@ -35,3 +35,9 @@ seamfs_add_rule_test(D6.changed scenario_test
                      LostChunkTest.RepairUndoesNoConcurrentWriteOrTruncate)
 seamfs_add_rule_test(M5.truncate scenario_test
                      MetadataRecoveryTest.TruncationInOldBackupDropsNoNewerBytes)
+seamfs_add_rule_test(U3.truncate scenario_test
+                     MissedMigrationTest.BackupAppliesAnUnrecordedTruncate)
+seamfs_add_rule_test(U3.abandoned scenario_test
+                     MissedMigrationTest.BackupDropsAWriteOfAnUnrecordedEpoch)
+seamfs_add_rule_test(D5.unlisted scenario_test
+                     LostChunkTest.FullListOfFindingsCoversTheOtherDamagedFilesOnly)

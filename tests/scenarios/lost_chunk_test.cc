@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "scenarios/replica_integrity_fixture.h"
+#include "server/replication/finding_list.h"
 #include "server/replication/truncate_record.h"
 #include "shared/placement/evidence.h"
 
@@ -159,6 +160,109 @@ TEST_F(LostChunkTest, ReturningDiskAppliesATruncateThatFormat3Stored) {
   restart_backup();
   ASSERT_OK(check_replicas(cluster));
   EXPECT_THAT(list_inconsistent_inodes(), IsEmpty());
+}
+
+// The backup has been stopped since before the migration, and no member has stored a truncate.
+class MissedMigrationTest : public LostChunkTest {
+ protected:
+  void migrate_without_truncates() {
+    const FileState state = cluster.get_store(primary).get_file_state(0, inode);
+    wire::Format3Truncates truncates;
+    encode_version(cluster.get_store(primary).get_group_version(0),
+                   truncates.mutable_start_version());
+    for (const TargetId target : {primary, other_backup, backup}) {
+      if (!cluster.is_target_ready(target)) continue;
+      change_store(target, {.kind = Mutation::Kind::kSetFileState,
+                            .size_floor = state.size_floor,
+                            .modification_time_ns = state.modification_time_ns,
+                            .stored_layout = state.stored_layout});
+    }
+    migrate_from_format3(truncates);
+  }
+
+  void expect_intact_file(uint64_t size) {
+    EXPECT_THAT(run_scrub(), IsEmpty());
+    EXPECT_EQ(open_reader().get_size(), size);
+    ASSERT_OK(check_replicas(cluster));
+  }
+};
+
+TEST_F(MissedMigrationTest, BackupAppliesAnUnrecordedTruncate) {
+  cluster.stop_server(backup);
+  ASSERT_OK(file.truncate(2 * kChunkBytes + 10));
+  ASSERT_OK(save_range(file, get_range(4, 10), 2));
+  migrate_without_truncates();
+  restart_backup();
+  expect_intact_file(get_range(4, 10).end);
+  ScriptedFile reader = open_reader();
+  ASSERT_OK(verify_bytes(reader, 3 * kChunkBytes, std::string(kInlineBytes, '\0')));
+}
+
+TEST_F(MissedMigrationTest, BackupDropsAWriteOfAnUnrecordedEpoch) {
+  fail_over_with_abandoned_write(make_inline_write(9));
+  ASSERT_OK(save_range(file, get_range(0, kInlineBytes)));
+  migrate_from_format3();
+  restart_backup();
+  expect_intact_file(get_range(7, kInlineBytes).end);
+}
+
+TEST_F(MissedMigrationTest, BackupKeepsALostChunkBelowAnOlderOne) {
+  delete_from_other_members({3, 4});
+  cluster.stop_server(backup);
+  ASSERT_OK(file.truncate(get_range(7, 10).end));
+  migrate_without_truncates();
+  restart_backup();
+  EXPECT_EQ(count_backup_bytes(), 7 * kInlineBytes + 10);
+  EXPECT_EQ(get_error_code(open_reader().read(get_range(3, kInlineBytes))), EIO);
+}
+
+TEST_F(MissedMigrationTest, BackupKeepsLostChunksIfAnOlderOneIsAboveTheSizeFloor) {
+  delete_from_other_members({3, 8});
+  cluster.stop_server(backup);
+  ASSERT_OK(save_range(file, get_range(8, kInlineBytes)));
+  migrate_without_truncates();
+  restart_backup();
+  EXPECT_EQ(count_backup_bytes(), 9 * kInlineBytes);
+}
+
+TEST_F(MissedMigrationTest, BackupKeepsTheLostChunksOfAnUnchangedFile) {
+  delete_from_other_members({0, 8});
+  migrate_without_truncates();
+  ScriptedFile other_file(cluster, 0, "other");
+  cluster.stop_server(backup);
+  ASSERT_OK(save_range(other_file, get_range(0, kInlineBytes)));
+  migrate_without_truncates();
+  restart_backup();
+  EXPECT_EQ(count_backup_bytes(), 8 * kInlineBytes);
+}
+
+TEST_F(LostChunkTest, FullListOfFindingsCoversTheOtherDamagedFilesOnly) {
+  std::vector<ScriptedFile> files;
+  for (size_t index = 0; index <= replication::kMaxFindingFileCount; ++index) {
+    files.emplace_back(cluster, 0, fmt::format("damaged-{}", index));
+    ASSERT_OK(save_range(files.back(), get_range(0, kInlineBytes)));
+    ASSERT_OK(save_range(files.back(), get_range(1, kInlineBytes)));
+  }
+  migrate_from_format3();
+  for (const ScriptedFile& damaged_file : files) {
+    inode = damaged_file.get_inode().id();
+    delete_chunks(primary, {0, 1});
+  }
+  run_scrub();
+  const auto read_unlisted_file = [&] {
+    EXPECT_TRUE(cluster.connect_client(1));
+    return ScriptedFile(cluster, 1, files.back().get_inode()).read(get_range(0, kInlineBytes));
+  };
+  EXPECT_EQ(open_reader().get_size(), get_range(7, kInlineBytes).end);
+  restart_servers();
+  ASSERT_OK(files.front().truncate(0));
+  EXPECT_EQ(get_error_code(read_unlisted_file()), EIO);
+  cluster.run_for(10s);
+  EXPECT_EQ(get_error_code(read_unlisted_file()), EIO);
+
+  // The list now names the file, so that a truncate ends its finding.
+  ASSERT_OK(files.back().truncate(0));
+  EXPECT_EQ(read_unlisted_file(), "");
 }
 
 TEST_F(LostChunkTest, GrowthDropsNoBytesThatThePrimaryLacks) {

@@ -1,5 +1,8 @@
 #include "server/replication/finding_list.h"
 
+#include <algorithm>
+
+#include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
 
 namespace seamfs::replication {
@@ -17,17 +20,49 @@ void fill_smallest_gaps(RangeSet& ranges) {
 
 void FindingList::add_range(Kind kind, InodeId inode, ByteRange range) {
   FileRanges& files = files_by_kind_.at(kind);
-  if (range.empty() || (files.size() >= kMaxFindingFileCount && !files.contains(inode))) return;
+  if (range.empty()) return;
+  if (files.size() >= kMaxFindingFileCount && !files.contains(inode)) {
+    return add_unlisted_files(kind, {inode, inode + 1});
+  }
   files[inode].insert(range);
   fill_smallest_gaps(files[inode]);
 }
 
+void FindingList::add_unlisted_files(Kind kind, ByteRange inodes) {
+  if (inodes.empty() || !SEAMFS_RULE("D5.unlisted")) return;
+  unlisted_inodes_by_kind_.at(kind).insert(inodes);
+  fill_smallest_gaps(unlisted_inodes_by_kind_.at(kind));
+}
+
 void FindingList::add_findings(const WireFindings& findings) {
+  size_t format3_count = 0;
   for (const wire::Finding& finding : findings) {
-    add_range(
-        wire::Finding::Kind_IsValid(finding.kind()) ? finding.kind() : wire::Finding::MISSING_BYTES,
-        finding.inode(),
-        finding.has_range() ? decode_range(finding.range()).intersect(kWholeFile) : kWholeFile);
+    const Kind kind =
+        wire::Finding::Kind_IsValid(finding.kind()) ? finding.kind() : wire::Finding::MISSING_BYTES;
+    const ByteRange range = finding.has_range() ? decode_range(finding.range()) : kWholeFile;
+    if (!finding.has_range()) ++format3_count;
+    if (finding.inode() == 0) {
+      add_unlisted_files(kind, range);
+    } else {
+      add_range(kind, finding.inode(), range.intersect(kWholeFile));
+    }
+  }
+  // Format 3 did not store which files its full list omitted.
+  if (format3_count >= kMaxFindingFileCount) {
+    add_unlisted_files(wire::Finding::OTHER_DIFFERENCE, kWholeFile);
+  }
+}
+
+void FindingList::erase_unlisted_files(ByteRange inodes, uint64_t unchecked_offset) {
+  if (inodes.empty()) return;
+  for (size_t kind = 0; kind < unlisted_inodes_by_kind_.size(); ++kind) {
+    RangeSet& unlisted_inodes = unlisted_inodes_by_kind_[kind];
+    const bool has_last_inode = unlisted_inodes.overlaps({inodes.end - 1, inodes.end});
+    unlisted_inodes.erase(inodes);
+    fill_smallest_gaps(unlisted_inodes);
+    if (has_last_inode && unchecked_offset < kMaxFileBytes) {
+      add_range(static_cast<Kind>(kind), inodes.end - 1, {unchecked_offset, kMaxFileBytes});
+    }
   }
 }
 
@@ -44,14 +79,16 @@ void FindingList::erase_range(InodeId inode, ByteRange range) {
 WireFindings FindingList::encode() const {
   WireFindings findings;
   for (size_t kind = 0; kind < files_by_kind_.size(); ++kind) {
-    for (const auto& [inode, ranges] : files_by_kind_[kind]) {
+    const auto encode_ranges = [&](InodeId inode, const RangeSet& ranges) {
       for (const ByteRange range : ranges.list_ranges()) {
         wire::Finding& finding = *findings.Add();
         finding.set_inode(inode);
         finding.set_kind(static_cast<Kind>(kind));
         encode_range(range, finding.mutable_range());
       }
-    }
+    };
+    for (const auto& [inode, ranges] : files_by_kind_[kind]) encode_ranges(inode, ranges);
+    encode_ranges(0, unlisted_inodes_by_kind_[kind]);
   }
   return findings;
 }
@@ -67,7 +104,18 @@ std::set<InodeId> FindingList::list_inodes() const {
 bool FindingList::overlaps(Kind kind, InodeId inode, ByteRange range) const {
   const FileRanges& files = files_by_kind_[kind];
   const auto file = files.find(inode);
-  return file != files.end() ? file->second.overlaps(range) : files.size() >= kMaxFindingFileCount;
+  return (file != files.end() && file->second.overlaps(range)) ||
+         unlisted_inodes_by_kind_[kind].overlaps({inode, inode + 1});
+}
+
+bool FindingList::can_list_more_files() const {
+  for (size_t kind = 0; kind < files_by_kind_.size(); ++kind) {
+    if (!unlisted_inodes_by_kind_[kind].empty() &&
+        files_by_kind_[kind].size() < kMaxFindingFileCount) {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool FindingList::covers_file(InodeId inode) const {

@@ -15,7 +15,7 @@ inline constexpr size_t kMaxFindingFileCount = 256;  // Of each kind.
 using WireFindings = google::protobuf::RepeatedPtrField<wire::Finding>;
 
 // The bytes of a group in which scrubs and resyncs have found damage (D4). To stay small it may
-// cover more than was found, and once it is full it covers every file.
+// cover more than was found. Once it is full, it covers further files whole, as ranges of inodes.
 class FindingList {
  public:
   using Kind = wire::Finding::Kind;
@@ -23,9 +23,14 @@ class FindingList {
   void add_range(Kind kind, InodeId inode, ByteRange range);
   void add_findings(const WireFindings& findings);
   void erase_range(InodeId inode, ByteRange range);
+  // Erases the files of `inodes` that the full list could not take. The last of them stays covered
+  // from `unchecked_offset` on.
+  void erase_unlisted_files(ByteRange inodes, uint64_t unchecked_offset);
   [[nodiscard]] WireFindings encode() const;
 
   [[nodiscard]] std::set<InodeId> list_inodes() const;
+  // True if the list now has room for files that it could not take.
+  [[nodiscard]] bool can_list_more_files() const;
   [[nodiscard]] bool covers_file(InodeId inode) const;
   [[nodiscard]] bool has_differing_replicas(InodeId inode) const;
   // True if a replica may lack bytes of `range`.
@@ -37,9 +42,11 @@ class FindingList {
  private:
   using FileRanges = std::map<InodeId, RangeSet>;
 
+  void add_unlisted_files(Kind kind, ByteRange inodes);
   [[nodiscard]] bool overlaps(Kind kind, InodeId inode, ByteRange range) const;
 
   std::array<FileRanges, wire::Finding::Kind_ARRAYSIZE> files_by_kind_;
+  std::array<RangeSet, wire::Finding::Kind_ARRAYSIZE> unlisted_inodes_by_kind_;
 };
 
 }  // namespace seamfs::replication

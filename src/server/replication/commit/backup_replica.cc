@@ -237,6 +237,7 @@ Status BackupReplica::compare_page(const wire::ListingPage& header) {
   ListingPage local =
       read_listing_page(context_.store, context_.map, route_.group, expected->begin);
   const ListingKey end = std::min(expected->end, local.end);
+  reconciler_->record_listing(*expected, local);
   for (const auto& [key, value] : local.items) expected->items.try_emplace(key);
 
   wire::ListingDifference difference;

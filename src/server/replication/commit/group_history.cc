@@ -16,6 +16,9 @@ wire::GroupHistory load_history(const wire::ReplicaMetadata& metadata, Version v
   history.set_first_epoch(last_write.epoch);
   if (last_write.epoch < version.epoch) record_epoch_end(history, last_write);
   *history.mutable_format3_truncates() = metadata.format3_truncates();
+  if (!metadata.has_format3_truncates()) {  // Formats 1 and 2 stored no truncates.
+    encode_version(last_write, history.mutable_format3_truncates()->mutable_start_version());
+  }
   return history;
 }
 

@@ -26,6 +26,9 @@ uint64_t get_file_offset(ListingKey key, InodeId inode) {
   return (std::max<uint64_t>(key.position, 1) - 1) * kChunkBytes;
 }
 
+// Returns the first inode of which no chunk precedes `key`.
+InodeId get_next_unscanned_inode(ListingKey key) { return key.inode + (key.position > 1 ? 1 : 0); }
+
 }  // namespace
 
 void GroupScrubber::start_scrub() {
@@ -46,12 +49,14 @@ bool GroupScrubber::is_scrub_due() const {
   const wire::GroupScrubState scrub = state_.log.get_scrub_state();
   if (scrub.generation() < context_.map.scrub_generation) return true;
   // Version 0.2.0 may have left replicas that differ, so they are compared once all are present.
+  // Another scrub also names the files that a full list of findings could not take.
   const auto is_streaming = [](const auto& entry) {
     return entry.second.state == BackupState::State::kStreaming;
   };
   const auto& backups = backups_.get_backups();
-  return !scrub.has_compared_all_replicas() && !is_scrubbing() &&
-         std::ssize(backups) + 1 >= kReplicaCount && std::ranges::all_of(backups, is_streaming);
+  return (!scrub.has_compared_all_replicas() || state_.log.get_findings().can_list_more_files()) &&
+         !is_scrubbing() && std::ssize(backups) + 1 >= kReplicaCount &&
+         std::ranges::all_of(backups, is_streaming);
 }
 
 void GroupScrubber::record_mutation(const Mutation& mutation) {
@@ -259,13 +264,17 @@ void GroupScrubber::finish_step() {
           inode, {get_file_offset(step->begin, inode), get_file_offset(step->end, inode)});
     }
   }
+  const bool has_skipped_replica = std::ssize(step->pages) + 1 < kReplicaCount ||
+                                   step->pages.size() < backups_.get_backups().size();
+  if (!has_skipped_replica) {
+    const InodeId end_inode = get_next_unscanned_inode(step->end);
+    findings.erase_unlisted_files({get_next_unscanned_inode(step->begin), end_inode},
+                                  get_file_offset(step->end, end_inode - 1));
+  }
   findings.add_findings(step->findings.encode());
   wire::GroupScrubState scrub = state_.log.get_scrub_state();
   scrub.clear_cursor();
-  if (std::ssize(step->pages) + 1 < kReplicaCount ||
-      step->pages.size() < backups_.get_backups().size()) {
-    scrub.set_has_skipped_replica(true);
-  }
+  if (has_skipped_replica) scrub.set_has_skipped_replica(true);
   if (step->end != kListingEnd) {
     encode_key(step->end, scrub.mutable_cursor());
   } else if (!scrub.has_skipped_replica()) {

@@ -1,5 +1,7 @@
 #include "server/replication/resync/copy_reconciler.h"
 
+#include <algorithm>
+
 #include "server/replication/chunk_builder.h"
 #include "server/replication/commit/group_history.h"
 #include "server/replication/truncate_record.h"
@@ -14,7 +16,52 @@ CopyReconciler::CopyReconciler(const GroupLog& log, const wire::Group& view,
       state_(log.get_state()),
       known_commit_(log.get_known_commit(view)),
       precedes_accepted_loss_(state_.version.epoch < view.loss().revision() ||
-                              has_lost_history(view, state_)) {}
+                              has_lost_history(view, state_)),
+      is_exact_(log.is_exact()),
+      last_unrecorded_truncate_(decode_version(history_.format3_truncates().start_version())) {}
+
+void CopyReconciler::record_listing(const ListingPage& primary_page,
+                                    const ListingPage& local_page) {
+  if (state_.version >= last_unrecorded_truncate_) return;
+  for (const auto& [key, value] : primary_page.items) {
+    uint64_t end_index = 0;
+    if (key.position == 0) {
+      // Each truncate raises the modification time. A resync copies it, also with a live write.
+      const auto local = local_page.items.find(key);
+      if (is_exact_ && local != local_page.items.end() && local->second == value &&
+          value.write_version == Version{} && value.metadata.empty()) {
+        end_index = UINT64_MAX;
+      }
+    } else if (is_issued_by_primary(value.chunk_version) && value.chunk_version <= known_commit_) {
+      // The last truncate has set the size floor. If that is below this chunk, it preceded it.
+      const auto file = primary_page.items.find({key.inode, 0});
+      const bool follows_last_truncate =
+          file != primary_page.items.end() &&
+          file->second.size_floor <= (key.position - 1) * kChunkBytes;
+      end_index = follows_last_truncate ? UINT64_MAX : key.position;
+    }
+    if (end_index == 0) continue;
+    uint64_t& known_end_index = untruncated_end_indexes_[key.inode];
+    known_end_index = std::max(known_end_index, end_index);
+  }
+}
+
+bool CopyReconciler::may_have_unrecorded_removal(ChunkId chunk, Version version,
+                                                 const MessagePayload& copy) const {
+  if (state_.version >= decode_version(history_.migration_version())) return false;
+  // Each history has a prefix of an epoch, so a later write of the epoch proves the commit.
+  const bool is_committed =
+      is_issued_by_primary(version) &&
+      (version <= known_commit_ || version.epoch >= history_.first_epoch() ||
+       std::ranges::any_of(copy.versions, [version](Version other) {
+         return other.epoch == version.epoch && remove_unverified_mark(other) >= version;
+       }));
+  if (!is_committed && SEAMFS_RULE("U3.abandoned")) return true;
+  const auto end_index = untruncated_end_indexes_.find(chunk.inode);
+  return state_.version < last_unrecorded_truncate_ && version < last_unrecorded_truncate_ &&
+         (end_index == untruncated_end_indexes_.end() || chunk.index >= end_index->second) &&
+         SEAMFS_RULE("U3.truncate");
+}
 
 bool CopyReconciler::has_applied(Version version) const {
   return version <= known_commit_ ||
@@ -47,6 +94,9 @@ std::vector<ExtentVersion> CopyReconciler::list_unexplained_bytes(
       if (version > known_commit_ && is_abandoned(history_, lease_epoch_, version) &&
           SEAMFS_RULE("D2.abandoned")) {
         SEAMFS_COVER("replication.resync_abandoned_extent");
+        continue;
+      }
+      if (!is_unverified(written.version) && may_have_unrecorded_removal(chunk, version, copy)) {
         continue;
       }
       const ByteRange range = written.range.intersect(
