@@ -252,6 +252,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Replicas diverged after a primary adopted a newer chunk version](bugs/replication/adopted-chunk-version.md)
 - [The list of affected files stopped at 256 and claimed to be complete](bugs/replication/affected-files-stop-at-256.md)
 - [Clients served outdated bytes after lost disks had returned](bugs/replication/cache-after-accepted-loss.md)
+- [A repair restores truncated bytes](bugs/replication/repair-restores-truncated-bytes.md)
 - [A full list of findings covered too much, and then too little](bugs/replication/full-list-of-findings.md)
 - [A server that was down at the upgrade made intact files unreadable](bugs/replication/upgrade-makes-intact-files-unreadable.md)
 - [fsync succeeded with both copies in one rack](bugs/replication/commit-in-one-rack.md)

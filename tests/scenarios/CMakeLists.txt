@@ -41,3 +41,4 @@ seamfs_add_rule_test(U3.abandoned scenario_test
                      MissedMigrationTest.BackupDropsAWriteOfAnUnrecordedEpoch)
 seamfs_add_rule_test(D5.unlisted scenario_test
                      LostChunkTest.FullListOfFindingsCoversTheOtherDamagedFilesOnly)
+seamfs_add_rule_test(D6.file scenario_test LostFileStateTest.ScrubRestoresNoTruncatedBytes)

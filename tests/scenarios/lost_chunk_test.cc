@@ -1,4 +1,5 @@
 // Replicas that lack chunks, beside truncates, abandoned writes and failovers (D2, D5, D6).
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "scenarios/replica_integrity_fixture.h"
@@ -561,6 +562,48 @@ TEST_F(LostChunkTest, EveryMemberStoresTheFindingOfAResync) {
     ASSERT_TRUE(metadata.ParseFromString(cluster.get_store(target).get_group_metadata(0)));
     EXPECT_EQ(metadata.scrub().findings_size(), 1) << "target=" << target;
   }
+}
+
+// The primary of the file's second group loses its chunk and its file state before a truncate.
+class LostFileStateTest : public ReplicaIntegrityTest {
+ protected:
+  LostFileStateTest() : ReplicaIntegrityTest(make_two_group_options()) {}
+
+  static ClusterOptions make_two_group_options() {
+    ClusterOptions options = make_options();
+    options.manager.group_count = 2;
+    return options;
+  }
+
+  void SetUp() override {
+    ASSERT_OK(save_range(file, lost_range));
+    cluster.run_for(10s);
+    const wire::Group group = file.get_group(lost_range.begin);
+    ASSERT_NE(group.id(), file.get_group(0).id());
+    inode = file.get_inode().id();
+    for (const auto kind : {Mutation::Kind::kReplaceChunk, Mutation::Kind::kSetFileState}) {
+      change_store(group.primary(), {.kind = kind, .group = group.id(), .chunk_index = 1});
+    }
+    ASSERT_OK(file.truncate(0));
+  }
+
+  const ByteRange lost_range = get_range(1, kInlineBytes);
+};
+
+TEST_F(LostFileStateTest, ScrubRestoresNoTruncatedBytes) {
+  EXPECT_THAT(run_scrub(), ElementsAre(inode));
+  EXPECT_EQ(get_error_code(open_reader().read(lost_range)), EIO);
+  ASSERT_OK(file.truncate(0));
+  EXPECT_THAT(run_scrub(), IsEmpty());
+  EXPECT_EQ(open_reader().get_size(), 0);
+}
+
+// Expected to fail: journal/bugs/replication/repair-restores-truncated-bytes.md.
+TEST_F(LostFileStateTest, ScrubRestoresNoTruncatedBytesAfterALaterWrite) {
+  ASSERT_OK(save_range(file, {lost_range.end, lost_range.end + 10}));
+  run_scrub();
+  const bool has_truncated_bytes = open_reader().read(lost_range) == make_bytes(lost_range);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_truncated_bytes), "has_truncated_bytes");
 }
 
 // Mixes writes, truncates, abandoned writes and restarts. If `has_damage`, one target also loses

@@ -53,8 +53,12 @@ void ChunkMerger::add_copy(TargetId target, MessagePayload copy) {
     state_.log.get_findings().add_range(wire::Finding::MISSING_BYTES, chunk_.inode, range);
   }
   Store& store = state_.context.store;
-  store.load_index([&store, chunk = chunk_] { std::ignore = store.get_chunk_version(chunk); },
-                   scope_.bind([this] { submit_write(); }));
+  store.load_index(
+      [&store, chunk = chunk_] {
+        std::ignore = store.get_chunk_version(chunk);
+        std::ignore = store.get_file_state(chunk.group, chunk.inode);
+      },
+      scope_.bind([this] { submit_write(); }));
 }
 
 RangeSet ChunkMerger::find_differing_ranges() const {
@@ -111,7 +115,11 @@ void ChunkMerger::submit_write() {
     }
     std::exchange(on_finished_, nullptr)(outcome);
   };
-  if (payload.extents.empty() || state_.context.map.is_deleted(chunk_.inode) ||
+  // A primary that has lost the file's state has skipped its truncations.
+  const FileState file = state_.context.store.get_file_state(chunk_.group, chunk_.inode);
+  const bool may_be_truncated =
+      file.get_size() == 0 && file.modification_time_ns == 0 && SEAMFS_RULE("D6.file");
+  if (payload.extents.empty() || may_be_truncated || state_.context.map.is_deleted(chunk_.inode) ||
       !SEAMFS_RULE("D6")) {
     return finish(make_error(ENODATA, "no extent is provably current"));
   }
