@@ -81,6 +81,7 @@ void SegmentTable::remove_extent(SegmentId segment, uint64_t byte_count, uint64_
     return;
   }
   usage.live_bytes -= byte_count;
+  usage.removed_bytes += byte_count;
   if (usage.counts.extent_count > 0) --usage.counts.extent_count;
   usage.removal_sequence = std::max(usage.removal_sequence, frame_sequence);
   live_bytes_ -= byte_count;

@@ -25,6 +25,7 @@ struct SegmentUsage {
   SegmentCounts counts;
   // The rest is not stored, and refers to the members of SegmentTable.
   uint64_t removal_sequence = 0;  // The highest given to remove_extent().
+  uint64_t removed_bytes = 0;     // Since the store was opened.
   uint32_t copy_bytes = 0;        // The segment's key in `candidates_`, or 0.
   bool has_chunk_list = false;
   bool is_changed = false;   // It is in `changed_`.
@@ -98,6 +99,10 @@ class SegmentTable final : public CheckpointedTable {
   // Returns 0 if no segment has live bytes.
   [[nodiscard]] SegmentId get_last_live_segment() const;
   [[nodiscard]] uint64_t get_live_bytes() const { return live_bytes_; }
+  [[nodiscard]] uint64_t get_removed_bytes(SegmentId segment) const {
+    const auto usage = segments_.find(segment);
+    return usage == segments_.end() ? 0 : usage->second.removed_bytes;
+  }
 
   void collect_changes(IndexBatch& batch) override;
   void finish_checkpoint() override;

@@ -71,6 +71,7 @@ uint64_t SpaceReclaimer::get_available_bytes(uint64_t queued_bytes) const {
 
 // The free bytes fall by a whole segment, some time after the log has entered one. So this
 // subtracts the written part of the tail segment, and the spare segments that await allocation.
+// The tail's removed extents count as free, because compaction can free them once it is full.
 uint64_t SpaceReclaimer::get_admissible_bytes(uint64_t queued_bytes) const {
   const LogStoreOptions& options = context_.options;
   const DiskSpace space = get_space();
@@ -78,7 +79,8 @@ uint64_t SpaceReclaimer::get_admissible_bytes(uint64_t queued_bytes) const {
   const int64_t device_bytes =
       static_cast<int64_t>(context_.device.get_space().free_bytes) + writer_.get_spare_bytes() -
       static_cast<int64_t>(options.spare_segment_count + 1) * segment_bytes;
-  const auto tail_bytes = static_cast<int64_t>(writer_.get_tail_offset());
+  const auto tail_bytes = static_cast<int64_t>(subtract_saturating(
+      writer_.get_tail_offset(), segments_.get_removed_bytes(writer_.get_tail_segment())));
   const int64_t usable_bytes =
       std::min(device_bytes, static_cast<int64_t>(space.free_bytes) - tail_bytes) +
       static_cast<int64_t>(get_reclaimable_bytes());
