@@ -241,6 +241,7 @@ def test_lock_waiters_leave_workers_for_the_unlock(small_mount):
     assert [call.exception().errno for call in calls if call.exception()] == [errno.ENOLCK]
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="lock ranges end at 2^62")
-def test_lock_beyond_the_maximum_file_size(descriptors):
-    fcntl.lockf(descriptors[0], fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 2**63 - 2)
+def test_lock_beyond_the_maximum_file_size_is_refused(descriptors):
+    fcntl.lockf(descriptors[0], fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 2**62 - 1)
+    with expect_errno(errno.EINVAL):
+        fcntl.lockf(descriptors[0], fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 2**63 - 2)

@@ -999,9 +999,7 @@ def test_new_file_gets_the_umask_without_proc(client, unique_name, run_program, 
         "readall",
         pytest.param(
             "direct_small_buffers",
-            marks=pytest.mark.xfail(
-                strict=False, raises=AssertionError, reason="the read ends at the hole"
-            ),
+            marks=pytest.mark.xfail(raises=EOFError, reason="the read ends at the hole"),
         ),
     ],
 )
@@ -1016,7 +1014,8 @@ def test_large_read_sees_an_unsaved_record_behind_a_hole(
         clients = [stack.enter_context(seamfs.Client(cluster.client_file)) for _ in range(5)]
         writers = [writer_client.open(path, "r+") for writer_client in clients]
         offset = 0
-        for record in generate_records(10):
+        # Write-back can win any single round, and the expected failure ends the loop.
+        for record in generate_records(500 if interface == "direct_small_buffers" else 10):
             for writer in writers:
                 offset += writer.pwrite(record, offset)
             writers[0].pwrite(record, offset + hole_size)
@@ -1030,7 +1029,8 @@ def test_large_read_sees_an_unsaved_record_behind_a_hole(
                 os.preadv(descriptors[0], [data], offset)
             elif interface.endswith("small_buffers"):
                 buffers = [bytearray(1) for _ in range(300)] + [memoryview(data)[300:]]
-                os.preadv(descriptors[0], buffers, offset)
+                if os.preadv(descriptors[0], buffers, offset) <= hole_size:
+                    raise EOFError("the read has ended before the record")
             else:
                 reader.pread_into(data, offset)
             assert np.array_equal(np.frombuffer(data[hole_size:], np.uint8), record)
