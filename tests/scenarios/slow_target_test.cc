@@ -194,6 +194,25 @@ TEST_F(SlowTargetTest, ServerWithToleratedDelayIsNamedInNote) {
   EXPECT_THAT(demotions, IsEmpty());
 }
 
+TEST_F(SlowTargetTest, BriefDelaysOfHealthyServersAreRarelyNamedInNote) {
+  start_cluster();
+  start_survey(kInlineBatchBytes, 0.4);
+  run_survey(4s);
+  const auto has_note = [this] {
+    return std::ranges::any_of(ClusterOperator(*cluster).get_status().notes(),
+                               [](const std::string& note) { return note.contains("is slow"); });
+  };
+  int note_count = 0;
+  int count_without_rule = 0;
+  for (int second = 0; second < 40; ++second) {
+    run_survey(1s);
+    note_count += has_note();
+    const DisabledRule rule("P10.note");
+    count_without_rule += has_note();
+  }
+  EXPECT_LT(2 * note_count, count_without_rule);
+}
+
 TEST_F(SlowTargetTest, HotGroupDemotesNobody) {
   start_cluster();
   start_survey(kInlineBatchBytes, 0.3);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "shared/cluster/performance.h"
+#include "shared/common/test_hooks.h"
 
 namespace seamfs {
 namespace {
@@ -33,6 +34,7 @@ constexpr int kRecoveryDivisor = 3;
 constexpr Duration kSevereDelay = 250ms;
 constexpr Duration kSevereDetectionTime = 1100ms;
 constexpr Duration kDelayAveragingTime = 3s;
+constexpr Duration kLongDelayAveragingTime = 15s;
 constexpr Duration kMinLaggingDelay = 10ms;
 constexpr size_t kMinServerCount = 3;
 
@@ -83,6 +85,7 @@ std::map<TargetId, Slowness> SlownessDetector::find_slow_targets(
     }
   }
   median_average_delay_ = get_server_median(targets_, &Target::average_delay);
+  median_long_average_delay_ = get_server_median(targets_, &Target::long_average_delay);
   return slow_targets;
 }
 
@@ -93,6 +96,8 @@ std::optional<Slowness> SlownessDetector::assess_target(Target& target,
   const Duration delay = std::min(std::max(own.delay, own.pause / 2), kSevereDelay);
   target.average_delay +=
       (delay - target.average_delay) * elapsed.count() / kDelayAveragingTime.count();
+  target.long_average_delay +=
+      (delay - target.long_average_delay) * elapsed.count() / kLongDelayAveragingTime.count();
   const bool is_outlier = own.delay > std::max(kToleratedDelay, kOutlierDelayRatio * median_.delay);
   if (!is_outlier)
     target.peak_write_rate = std::max(target.peak_write_rate, own.average_write_rate);
@@ -163,7 +168,12 @@ bool SlownessDetector::is_suspected(TargetId id) const {
 std::map<TargetId, Slowness> SlownessDetector::list_lagging_targets() const {
   std::map<TargetId, Slowness> lagging_targets;
   for (const auto& [id, target] : targets_) {
-    if (target.average_delay > std::max(kMinLaggingDelay, median_average_delay_ * 5 / 4)) {
+    // Healthy targets also exceed 1.25 times the median, but only for seconds.
+    const bool is_persistent = target.long_average_delay >
+                                   std::max(kMinLaggingDelay, median_long_average_delay_ * 5 / 4) ||
+                               !SEAMFS_RULE("P10.note");
+    const Duration limit = median_average_delay_ * (is_persistent ? 5 : 6) / 4;
+    if (target.average_delay > std::max(kMinLaggingDelay, limit)) {
       lagging_targets[id] = make_slowness(target.average_delay, median_average_delay_);
     }
   }

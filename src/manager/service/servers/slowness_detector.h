@@ -29,6 +29,7 @@ class SlownessDetector {
     std::optional<TimePoint> stall_start;
     double peak_write_rate = 0;  // That it has recently sustained with an ordinary delay.
     Duration average_delay{};
+    Duration long_average_delay{};
   };
 
   [[nodiscard]] Resource find_cause(const TargetPerformance& own) const;
@@ -40,6 +41,7 @@ class SlownessDetector {
   std::map<TargetId, Target> targets_;
   TargetPerformance median_;
   Duration median_average_delay_{};
+  Duration median_long_average_delay_{};
   std::optional<TimePoint> last_time_;
 };
 
