@@ -346,10 +346,12 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [One full disk blocked the repair of stripes](bugs/space/full-disk-blocks-stripe-repair.md)
 - [Concurrent large appends take reserved space](bugs/space/large-appends-take-a-reservation.md)
 - [An open deleted file counted as free space](bugs/space/open-deleted-file-is-free-space.md)
+- [A reserved file's overwrites released its space to other files](bugs/space/overwrites-release-a-reservation.md)
 - [A partly saved append blocks on full disks](bugs/space/partly-saved-append-blocks-on-full-disks.md)
 - [An absent server purged the trash](bugs/space/reboot-purges-the-trash.md)
 - [A reserved file takes another file's reservation](bugs/space/reserved-file-takes-another-reservation.md)
 - [A refused second process made the manager purge files from the trash](bugs/space/second-process-purges-the-trash.md)
+- [Many small reserved files need the managers](bugs/space/small-reserved-files-need-the-managers.md)
 - [The trash was purged early on four servers](bugs/space/trash-is-purged-early-on-four-servers.md)
 - [The trash purged a file whose size was unknown](bugs/space/trash-purges-lost-file.md)
 - [A truncate inside refused bytes froze the file](bugs/space/truncate-inside-refused-bytes.md)

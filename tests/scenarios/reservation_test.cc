@@ -1,6 +1,9 @@
 // Reserved space (M10).
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include <deque>
 
 #include "scenarios/small_disks.h"
 #include "shared/protocol/conversions.h"
@@ -106,15 +109,31 @@ class ReservationTest : public testing::TestWithParam<bool> {
     return save_batches(survey, 0, batch_count);
   }
 
+  // The overwrites add up to the unwritten bytes. Without managers, no new map follows them.
+  Status run_survey_after_overwrites_and_filler() {
+    const uint64_t batch_count = reserve_survey(60);
+    SEAMFS_RETURN_IF_ERROR(save_batches(survey, 0, batch_count / 8));
+    cluster.run_for(3s);
+    for (size_t index = 0; index < kManagerCount; ++index) cluster.stop_manager(index);
+    for (int round = 0; round < 7; ++round) {
+      SEAMFS_RETURN_IF_ERROR(save_batches(survey, 0, batch_count / 8));
+    }
+    cluster.run_for(10s);
+    write_until_full(filler);
+    return save_batches(survey, batch_count / 8, batch_count);
+  }
+
   SimulatedCluster cluster{make_options()};
   const Status connection_status = cluster.connect_clients();
   ScriptedFile survey{cluster, kWriterNode, "survey"};
   ScriptedFile filler{cluster, kAnalysisNode, "filler"};
 };
 class StripedReservationTest : public ReservationTest {};
+class ReplicatedReservationTest : public ReservationTest {};
 
 INSTANTIATE_TEST_SUITE_P(Stripes, ReservationTest, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(Stripes, StripedReservationTest, testing::Values(true));
+INSTANTIATE_TEST_SUITE_P(Stripes, ReplicatedReservationTest, testing::Values(false));
 
 TEST_P(ReservationTest, SurveyFinishesAfterAnotherNodeHasFilledTheCluster) {
   const uint64_t free_bytes = get_free_bytes();
@@ -171,6 +190,41 @@ TEST_P(ReservationTest, ReservedFileTakesNoOtherReservation) {
 TEST_P(ReservationTest, ReservedFileTakesAnotherReservationWithoutAccounts) {
   const DisabledRule rule("M10.accounts");
   EXPECT_EQ(get_error_code(run_survey_after_reserved_filler()), ENOSPC);
+}
+
+TEST_P(ReservationTest, OverwritesReleaseNoSpaceToOtherFiles) {
+  ASSERT_OK(run_survey_after_overwrites_and_filler());
+}
+
+TEST_P(ReservationTest, SurveyFailsIfDebitsReleaseSpaceToOtherFiles) {
+  const DisabledRule rule("M10.overwrites");
+  EXPECT_EQ(get_error_code(run_survey_after_overwrites_and_filler()), ENOSPC);
+}
+
+// Expected to fail: journal/bugs/space/small-reserved-files-need-the-managers.md.
+TEST_P(ReplicatedReservationTest, ManySmallReservationsHoldWithoutManagers) {
+  constexpr ByteRange kFileRange{0, 6 * kBatchBytes};
+  const uint64_t file_count = get_free_bytes() / kFileRange.size() * 9 / 10;
+  std::deque<ScriptedFile> files;
+  while (files.size() < file_count) {
+    const std::string name = std::to_string(files.size());
+    ASSERT_EQ(reserve_range(files.emplace_back(cluster, kWriterNode, name), kFileRange), 0);
+  }
+  cluster.run_for(3s);
+  write_until_full(filler);
+  for (size_t index = 0; index < kManagerCount; ++index) cluster.stop_manager(index);
+  size_t saved_count = 0;
+  Status status;
+  while (saved_count < file_count && (status = save_range(files[saved_count], kFileRange))) {
+    ++saved_count;
+  }
+  ASSERT_TRUE(status || status.error().code == ENOSPC);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(saved_count, file_count), "saved_count");
+  for (size_t index = 0; index < kManagerCount; ++index) cluster.start_manager(index);
+  cluster.run_for(10s);
+  for (; saved_count < file_count; ++saved_count) {
+    ASSERT_OK(save_range(files[saved_count], kFileRange));
+  }
 }
 
 TEST_P(StripedReservationTest, SurveyOfSmallBatchesCanUseAllFreeSpace) {

@@ -99,9 +99,15 @@ bool SpaceLedger::can_admit(SpaceAccount id, WriteKind kind, uint64_t byte_count
   const Account account = get_account(id);
   const bool may_take_balances =
       !SEAMFS_RULE("M10") || (weights_.contains(id) && !SEAMFS_RULE("M10.accounts"));
-  const uint64_t excluded_bytes =
+  uint64_t excluded_bytes =
       may_take_balances ? held_bytes_
                         : promised_bytes_ - account.get_promised_bytes() + account.held_bytes;
+  // A debit may be for bytes that are overwritten, truncated or abandoned, and that the reservation
+  // therefore still covers. Only the manager's measurement releases space to unreserved files.
+  if (!weights_.contains(id) && SEAMFS_RULE("M10") && SEAMFS_RULE("M10.overwrites")) {
+    excluded_bytes =
+        std::max(excluded_bytes, reserved_bytes_ + get_account(kUnreservedAccount).held_bytes);
+  }
   return excluded_bytes + compute_floor_bytes(space, id, kind, byte_count) + byte_count <=
          space.available_bytes;
 }

@@ -52,12 +52,13 @@ TEST_F(SpaceLedgerTest, NoOtherFileTakesABalance) {
 }
 
 TEST_F(SpaceLedgerTest, DebitsLastUntilTheBalancesChange) {
-  ledger.set_balances(800 * kMiB, {{kSurvey, 1}});
+  ledger.set_balances(800 * kMiB, {{kSurvey, 1}, {kOther, 1}});
   ledger.debit_account(kSurvey, 10 * kMiB);  // An overwrite, whose old bytes are reclaimed.
-  ledger.set_balances(800 * kMiB, {{kSurvey, 1}});
-  EXPECT_TRUE(ledger.can_admit(kUnreservedAccount, kInline, 10 * kMiB));
-  ledger.set_balances(800 * kMiB, {{kSurvey, 2}});
+  ledger.set_balances(800 * kMiB, {{kSurvey, 1}, {kOther, 1}});
+  EXPECT_TRUE(ledger.can_admit(kOther, kInline, 585 * kMiB));
   EXPECT_FALSE(ledger.can_admit(kUnreservedAccount, kInline, 1));
+  ledger.set_balances(800 * kMiB, {{kSurvey, 2}, {kOther, 2}});
+  EXPECT_FALSE(ledger.can_admit(kOther, kInline, 576 * kMiB));
   ledger.set_balances(0, {});
   EXPECT_EQ(fill_disk(kUnreservedAccount), 1000);
 }
