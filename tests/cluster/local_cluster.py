@@ -195,7 +195,8 @@ def kill_while_replicated(cluster, select_servers):
 @contextlib.contextmanager
 def start_mount_process(cluster, path, command_prefix=()):
     command = [*command_prefix, SEAMFS, "mount", cluster.client_file, path, "--foreground"]
-    with subprocess.Popen(command) as process:
+    # The kernel sends SIGHUP to a process group that becomes orphaned while a member is stopped.
+    with subprocess.Popen(command, start_new_session=True) as process:
         try:
             wait_until(path.is_mount)
             yield process

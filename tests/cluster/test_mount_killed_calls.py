@@ -21,7 +21,7 @@ MIB = 1 << 20
 def lease_holder(cluster, tmp_path):
     """Yields the process ID and the path of a further mount."""
     with subprocess.Popen(
-        [SEAMFS, "mount", cluster.client_file, tmp_path, "--foreground"]
+        [SEAMFS, "mount", cluster.client_file, tmp_path, "--foreground"], start_new_session=True
     ) as mount:
         wait_until(tmp_path.is_mount)
         yield mount.pid, tmp_path

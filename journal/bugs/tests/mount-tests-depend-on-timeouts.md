@@ -9,3 +9,7 @@
   the tests of set-ID bits wait for the removal, and those of moves repeat the round, at most five times.
   `test_parent_of_an_open_directory_follows_a_remote_rename` had polled for 120 s, and now checks once after the documented 2 s.
 - **Cost.** 2 s of test time.
+
+**`ENOTCONN` after a pause.** Two tests that pause a mount each failed once with it. The kernel sends SIGHUP to a process group that becomes orphaned
+while a member is stopped, and the mount then exits, also if the test runner ignores that signal. A forced run showed this exit. That it caused the two
+failures is not proven. The fixtures now start such a mount in its own session.
