@@ -90,6 +90,14 @@ def test_fstab_mount_blocks_calls_until_the_cluster_runs(private_cluster, tmp_pa
         assert space.result().f_blocks > 0
 
 
+def test_mount_that_waits_for_the_cluster_can_be_unmounted(private_cluster):
+    private_cluster.start("--servers", 3)
+    private_cluster.kill_nodes(*MANAGERS)
+    mount = private_cluster.mount("--wait-for-cluster")
+    time.sleep(0.5)  # Lets a call of the mount process reach its own mount, if it makes one.
+    subprocess.run(["fusermount3", "-u", mount], check=True)
+
+
 @needs_root
 def test_mount_has_the_source_and_options_of_its_fstab_line(cluster, tmp_path):
     mount = cluster.mount("-o", "noexec,noatime,sync")

@@ -28,6 +28,7 @@ constexpr unsigned kMaxIdleWorkerCount = 128;
 constexpr unsigned kMaxAsynchronousRequestCount = 4096;
 constexpr Duration kProbeDirectoryTimeout = std::chrono::seconds(5);
 constexpr Duration kRefusalTimeout = std::chrono::seconds(3);
+constexpr Duration kStopPollInterval = std::chrono::milliseconds(100);
 constexpr int kLoopEndSignal = SIGUSR1;
 constexpr int kLoopWakeSignal = SIGUSR2;
 
@@ -207,6 +208,15 @@ Result<std::unique_ptr<BlockingClient>> create_client(const MountOptions& option
       });
 }
 
+// Without a session the probe's call would block in the mount, and fail each umount with EBUSY.
+void cache_directory_when_connected(InodeProbe& probe, std::future<Status>& connection,
+                                    const std::stop_token& stop_token) {
+  while (connection.wait_for(kStopPollInterval) != std::future_status::ready) {
+    if (stop_token.stop_requested()) return;
+  }
+  if (connection.get()) probe.cache_directory(Duration::zero());
+}
+
 }  // namespace
 
 Status run_mount(const MountOptions& options, const std::function<void()>& on_mounted) {
@@ -239,12 +249,17 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
   state.poller.set_device(fuse_session_fd(session->get()));
   state.notifier.set_session(session->get());
   Status status = state.device.install(session->get(), is_read_only(options));
+  std::jthread connection_waiter;
   const auto on_initialized = [&]() -> Status {
     // A refused certificate fails the mount. An absent cluster does not.
     if (connection.wait_for(kRefusalTimeout) == std::future_status::ready) {
       SEAMFS_RETURN_IF_ERROR(connection.get());
+      state.probe.cache_directory(kProbeDirectoryTimeout);
+    } else {
+      connection_waiter = std::jthread([&](const std::stop_token& stop_token) {
+        cache_directory_when_connected(state.probe, connection, stop_token);
+      });
     }
-    state.probe.cache_directory(connection.valid() ? Duration::zero() : kProbeDirectoryTimeout);
     on_mounted();
     return {};
   };
