@@ -18,6 +18,9 @@ namespace seamfs {
 
 struct MountState;
 
+// The manager, which is in the same program, defines seamfs::Request.
+inline namespace fuse_client {
+
 // A FUSE request while its handler runs. Sends at most one reply. Thread-safe.
 class Request {
  public:
@@ -53,6 +56,8 @@ class Request {
   std::optional<std::stop_source> interruption_;
   std::optional<std::stop_source> reply_source_;
 };
+
+}  // namespace fuse_client
 
 // A query changes nothing, so it needs no order with abandoned requests. A control request changes
 // handles or locks, but no bytes or names. A rename also changes a directory other than its inode.
