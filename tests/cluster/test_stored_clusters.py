@@ -11,6 +11,8 @@ from stored_cluster import create_manifest, list_servers, restore_archive, write
 from test_operations import run_survey
 
 ARCHIVE_DIRECTORY = Path(__file__).parent / "stored_clusters"
+# 0270fed wrote the archives of 0.1.0, with its FUSE class Request renamed so that it runs at -O0.
+# 38d0f23 wrote 0.3.0-outage. The commits that wrote the other archives are not verified.
 RELEASES = ["0.1.0", "0.1.0-disks", "0.2.0-stripes", "0.3.0-stripes", "0.3.0-outage"]
 
 
