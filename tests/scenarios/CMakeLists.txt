@@ -5,6 +5,8 @@ seamfs_add_rule_test(M8 scenario_test ProtectionTest.SealSavesAcceptedWritesAndS
 seamfs_add_rule_test(M7.witness scenario_test
                      WitnessTest.ChangeThatOnlyAMissingServerHasStoredIsReportedAsMissing)
 seamfs_add_rule_test(M9.open scenario_test ProtectionTest.EmptyFileIsPurgedUnlessItIsOpen)
+seamfs_add_rule_test(M9.collected scenario_test TrashCollectionTest.OverwritesPurgeNothing)
+seamfs_add_rule_test(M9.reclaiming scenario_test TrashCollectionTest.OverwritesPurgeNothing)
 seamfs_add_rule_test(R7.accepted scenario_test
                      DiskLossTest.DiskThatReturnsAfterAcceptedLossRestoresItsWrites)
 seamfs_add_rule_test(R8.salvage scenario_test

@@ -21,4 +21,4 @@ A server that has been down since the upgrade still delays old files without spa
 
 A tester's script overwrites 48 MiB forty times on five running disks of 400 MiB. No write waited or failed. At about 135 MiB/s the free space levelled off
 near 200 MiB and the trash stayed. In two faster runs the trash was still purged, as it was for a file with spans, also under 0.3.0.
-The likely cause is that the stripes of the collector's 3 s of grace count as used space. That remains.
+The likely cause is that the stripes of the collector's 3 s of grace count as used space. That [has its own fix](../space/overwrites-purge-the-trash.md).

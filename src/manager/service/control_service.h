@@ -81,7 +81,7 @@ class ControlService {
   ReservationTable reservations_;
   TrashTable trash_{state_, inodes_};
   TrashMeasurer trash_measurer_;
-  TrashPurger trash_purger_{state_, servers_, open_files_, reservations_, trash_};
+  TrashPurger trash_purger_{state_, servers_, stripe_repairs_, open_files_, reservations_, trash_};
   DirectoryTree directories_{state_, inodes_, trash_, open_files_, reservations_};
   TruncationTable truncations_;
 };

@@ -9,6 +9,8 @@ namespace {
 
 // The servers have reported the space of a purged file after this long.
 constexpr Duration kDeletionDelay = std::chrono::seconds(10);
+// The statistics include the first stripes of a series of overwrites after this long.
+constexpr Duration kCollectionDelay = std::chrono::seconds(8);
 // Files give way below a tenth of the capacity. A small cluster needs more for its writers to
 // continue during the deletion.
 constexpr uint64_t kReserveDivisor = 10;
@@ -26,10 +28,14 @@ uint64_t compute_own_capacity(const ClusterMap& map, SpaceTable space) {
 }  // namespace
 
 void TrashPurger::purge_due_files() {
-  if (oldest_entries_.empty()) return read_next_page();
+  record_collected_bytes();
+  if (oldest_entries_.empty()) {
+    shortage_start_time_.reset();
+    return read_next_page();
+  }
   const ManagerOptions& options = state_.context.options;
   const bool is_store_full = options.is_store_full && options.is_store_full();
-  const uint64_t shortage_bytes = compute_shortage_bytes();
+  const uint64_t shortage_bytes = compute_due_bytes();
   uint64_t purged_bytes = 0;
   auto next = oldest_entries_.begin();
   while (next != oldest_entries_.end()) {
@@ -58,7 +64,7 @@ void TrashPurger::purge_due_files() {
     purged_bytes += entry->event.stored_bytes();
   }
   if (next == oldest_entries_.end() && oldest_entries_.size() < kMaxSkippedCount) read_next_page();
-  if (purged_bytes != 0) recent_purges_.emplace_back(state_.get_active_time(), purged_bytes);
+  if (purged_bytes != 0) recent_deletions_.emplace_back(state_.get_active_time(), purged_bytes);
 }
 
 void TrashPurger::read_next_page() {
@@ -75,11 +81,41 @@ void TrashPurger::read_next_page() {
               });
 }
 
-uint64_t TrashPurger::compute_shortage_bytes() {
-  while (!recent_purges_.empty() &&
-         state_.get_active_time() - recent_purges_.front().first > kDeletionDelay) {
-    recent_purges_.pop_front();
+// Overwritten stripes are used space until their collection. The bytes collected within
+// kDeletionDelay estimate them, and end with the overwrites, so they hide no lasting shortage.
+void TrashPurger::record_collected_bytes() {
+  const TimePoint now = state_.get_active_time();
+  while (!recent_deletions_.empty() && now - recent_deletions_.front().first > kDeletionDelay) {
+    recent_deletions_.pop_front();
   }
+  uint64_t byte_count = 0;
+  for (const auto& [server_id, server] : servers_.get_servers()) {
+    for (const auto& [id, target] : server.targets) {
+      if (target.statistics.capacity_bytes() == 0) continue;  // It has not reported in this term.
+      const uint64_t total = target.statistics.collected_stripe_bytes_total();
+      uint64_t& previous_total = collected_bytes_by_target_.try_emplace(id, total).first->second;
+      byte_count += total - std::min(total, previous_total);  // A restart resets the total.
+      previous_total = total;
+    }
+  }
+  if (byte_count != 0 && SEAMFS_RULE("M9.collected"))
+    recent_deletions_.emplace_back(now, byte_count);
+}
+
+uint64_t TrashPurger::compute_due_bytes() {
+  const uint64_t shortage_bytes = compute_shortage_bytes();
+  if (shortage_bytes == 0) {
+    shortage_start_time_.reset();
+    return 0;
+  }
+  const TimePoint now = state_.get_active_time();
+  if (!shortage_start_time_) shortage_start_time_ = now;
+  const bool awaits_collection = now - *shortage_start_time_ < kCollectionDelay &&
+                                 stripe_repairs_.is_reclaiming() && SEAMFS_RULE("M9.reclaiming");
+  return awaits_collection ? 0 : shortage_bytes;
+}
+
+uint64_t TrashPurger::compute_shortage_bytes() {
   const SpaceTable space = servers_.make_space_table();
   if (!has_all_reports(state_.map, space)) return 0;
   // A disk that may return lowers the capacity, so only the space that writes lack now counts.
@@ -99,7 +135,7 @@ uint64_t TrashPurger::compute_shortage_bytes() {
       shortfall && has_all_disks) {
     shortage_bytes = std::max(shortage_bytes, shortfall->min_file_bytes);
   }
-  for (const auto& [time, byte_count] : recent_purges_) {
+  for (const auto& [time, byte_count] : recent_deletions_) {
     shortage_bytes -= std::min(shortage_bytes, byte_count);
   }
   return shortage_bytes;

@@ -140,6 +140,11 @@ void StripeRepairTable::update_maintenance_fields(const wire::RepairProgress& pr
   save_stripe_set(state_, std::move(set));
 }
 
+bool StripeRepairTable::is_reclaiming() const {
+  return std::ranges::any_of(reports_,
+                             [](const auto& entry) { return entry.second.is_reclaiming(); });
+}
+
 void StripeRepairTable::accept_loss(wire::AcceptLossReply& reply) {
   for (wire::DegradedStripeSet& set : list_degraded_sets()) {
     if (!set.has_loss()) continue;

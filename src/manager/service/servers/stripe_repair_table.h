@@ -17,6 +17,8 @@ class StripeRepairTable {
   bool handle_report(TargetId sender, const wire::StripeReport& report);
   void accept_loss(wire::AcceptLossReply& reply);
   [[nodiscard]] std::vector<wire::DegradedStripeSet> list_degraded_sets() const;
+  // True if a collector is about to return space, however full its set is.
+  [[nodiscard]] bool is_reclaiming() const;
 
  private:
   [[nodiscard]] wire::DegradedStripeSet assess_set(const wire::StripeSet& set) const;
