@@ -211,6 +211,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [RWF_APPEND at a stale size](bugs/mount/uring-append-into-a-hole.md)
 - [A withdrawn append left a torn record](bugs/mount/withdrawn-append-leaves-a-torn-record.md)
 - [A write into the range of a running append split its record](bugs/mount/write-into-a-running-append.md)
+- [Two classes were named seamfs::Request](bugs/mount/two-classes-named-request.md)
 
 ## Bugs: namespace
 
@@ -347,6 +348,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Concurrent large appends take reserved space](bugs/space/large-appends-take-a-reservation.md)
 - [An open deleted file counted as free space](bugs/space/open-deleted-file-is-free-space.md)
 - [A reserved file's overwrites released its space to other files](bugs/space/overwrites-release-a-reservation.md)
+- [Fast overwrites purged the trash](bugs/space/overwrites-purge-the-trash.md)
 - [A partly saved append blocks on full disks](bugs/space/partly-saved-append-blocks-on-full-disks.md)
 - [An absent server purged the trash](bugs/space/reboot-purges-the-trash.md)
 - [A reserved file takes another file's reservation](bugs/space/reserved-file-takes-another-reservation.md)
