@@ -11,8 +11,9 @@ from stored_cluster import create_manifest, list_servers, restore_archive, write
 from test_operations import run_survey
 
 ARCHIVE_DIRECTORY = Path(__file__).parent / "stored_clusters"
-# 0270fed wrote the archives of 0.1.0, with its FUSE class Request renamed so that it runs at -O0.
-# 38d0f23 wrote 0.3.0-outage. The commits that wrote the other archives are not verified.
+# 0270fed wrote the archives of 0.1.0 and cf04e5a that of 0.2.0, both with the FUSE class Request
+# renamed so that they run at -O0. 38d0f23 wrote 0.3.0-outage. The commit that wrote 0.3.0-stripes
+# is not verified.
 RELEASES = ["0.1.0", "0.1.0-disks", "0.2.0-stripes", "0.3.0-stripes", "0.3.0-outage"]
 
 
