@@ -1,0 +1,54 @@
+# Tests that do not race the failure detector
+
+## Problem
+
+Three runs of CI in a row failed by one test each. Functional tests ran under a failure detector of 0.9 s, with 14 pytest workers of up to
+22 daemons on 32 cores. Each earlier fix had made one test tolerate a stall, and `is_healthy()` had come to ignore all demotions.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Multiply all of about 290 durations by one factor | Rejected without a trial. Leases are among them, so every kill would wait for the longer lease. |
+| A setting for each timeout | Rejected. The timeouts depend on each other's order, which users would have to know. |
+| One lower bound, for the timeouts after which a *connected* server counts as failed | Chosen. A killed process is still detected by its closed connections: in under 0.5 s in the simulator, with either setting. |
+| The same bound for a manager's takeover | Rejected. Nothing but that timeout detects a killed manager, and each cold start waits for it. It is also the leader's lease, so all managers must agree on it. Elections can therefore still happen under load. tmpfs removes their usual cause, a slow fsync of etcd. |
+
+The fixture now fails on a failure or an exit that the test has not announced. Its first run flagged two tests, which both revoked a
+server's certificate on purpose. A tester (a model) found that it missed the crash of a restarted node, and that no sanitizer
+covered demotion any more. Both are fixed. It does not watch etcd or mounts.
+
+## Compile and lint time
+
+CPU seconds for three typical sources, one run each on a busy machine:
+
+| | GCC `-O2` | GCC `-O1` | GCC `-O0` | Clang `-O1` |
+|---|---|---|---|---|
+| No precompiled header | 45 | 36 | 35 | 34 |
+| The libraries' headers precompiled | 34 | 29 | 26 | 26 |
+| Also the generated messages | | 17 | | 18 |
+
+We had guessed that optimization dominates. Half of the time is parsing, mostly of the messages, so the test builds precompile those. The
+release build and clang-tidy do not, so they still detect a missing `#include`. Relative paths let all checkouts share the compiler cache:
+a second checkout hit 71 of 71 files.
+
+clang-tidy 19 took 26 s for one source, and no check had more than 8% of that: all of them traverse the system's headers. Version 22 skips those, and
+takes 6 s. A source that has passed unchanged takes 0.4 s.
+
+## Rules without tests
+
+The review had listed ten `SEAMFS_RULE` names that no test disables. The lint check found 17, because four were removed only from a Python model of
+the protocol, and three were only named in comments. Existing tests detected the absence of those seven, so `seamfs_add_rule_test` runs such a test without its rule.
+
+## What the first runs found
+
+| Failure | Cause |
+|---|---|
+| `placement_test` did not compile | It still called a function that the space ledger had deleted |
+| Two tests of `SessionManager` counted a call too many | Their scripted manager took the new release of inode leases, which has no response, for a call |
+| `test_open_deleted_file_is_not_free_space` | [A bug](../bugs/space/deleted-bytes-in-the-tail-segment.md) |
+
+None depended on load, although other builds kept the load average between 60 and 130.
+
+Some simulated tests of slow links pass or fail with their seed: eleven more bytes in an inode record made one fsync take 2,115 ms instead of 1,982, against a limit of 2,000.
+They are deterministic, but any change of a message can move them.
