@@ -14,7 +14,7 @@ if [[ $preset == test ]]; then
   test_directory=tests
   excluded_marker=none
 else
-  worker_count=$(($(nproc) > 3 ? $(nproc) / 2 : 0))
+  worker_count=$(($(nproc) > 3 ? $(nproc) * 3 / 4 : 0))
   # The Python interpreter cannot load an instrumented libseamfs.so.
   test_directory=tests/cluster
   excluded_marker=loads_library
