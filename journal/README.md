@@ -16,6 +16,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Leases for writes with and without a pattern](decisions/client-leases.md)
 - [Size, modification time and growth](decisions/coherent-size.md)
 - [Running CI concurrently](decisions/concurrent-ci.md)
+- [Tests that do not race the failure detector](decisions/deterministic-ci.md)
 - [Which disks count as evidence](decisions/disk-evidence.md)
 - [Disk format 4: recorded truncates and a version for every extent](decisions/disk-format-4.md)
 - [Two members of a group fail together](decisions/double-failures.md)
@@ -40,6 +41,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [The mount, the C API and the Python package](decisions/mount-and-api.md)
 - [Appends through a mount](decisions/mount-appends.md)
 - [The narrow index](decisions/narrow-index.md)
+- [No mixed versions](decisions/no-mixed-versions.md)
 - [A file outlives its name on every node](decisions/open-unlinked-files.md)
 - [The default parity count](decisions/parity-count.md)
 - [The library at exit and at fork](decisions/process-exit-and-fork.md)
@@ -82,6 +84,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Baseline](measurements/baseline.md)
 - [One server with eight disks, and 24 GB/s](measurements/core-scaling.md)
 - [What the fixes of 0.3.0 cost a survey](measurements/cost-of-the-fixes.md)
+- [What the redesigns of 0.4.0 cost a survey](measurements/cost-of-the-redesigns.md)
 - [CPU time per record, with the disk out of the way](measurements/cpu-per-record.md)
 - [The virtual disk's throttle, and fair comparisons on it](measurements/disk-throttle.md)
 - [Measurements of 0.1.0](measurements/earlier-measurements.md)
@@ -123,7 +126,6 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [An infinite timeout raised `OverflowError` in Python](bugs/libraries/infinite-timeout-overflows.md)
 - [`seamfs_lstat` refused a link with a trailing slash](bugs/libraries/lstat-with-trailing-slash.md)
 - [OpenSSL was cleaned up before the last writes at exit](bugs/libraries/openssl-cleanup-at-exit.md)
-- [Wrappers that stayed open at exit lost accepted bytes](bugs/libraries/python-wrapper-open-at-finalization.md)
 - [`pread_wait` timed out on saved bytes](bugs/libraries/pread-wait-of-saved-bytes.md)
 - [Python: the position in mode a](bugs/libraries/python-append-position.md)
 - [`pwrite_batch` stored a generator's last record at every offset](bugs/libraries/python-batch-reused-buffer.md)
@@ -137,6 +139,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Ctrl-C in a text write drops earlier text](bugs/libraries/python-interrupt-drops-pending-text.md)
 - [Ctrl-C made a buffered append appear twice](bugs/libraries/python-interrupt-repeats-append.md)
 - [A wrapper counts as closed before its bytes are saved](bugs/libraries/python-wrapper-closed-before-its-save.md)
+- [Wrappers that stayed open at exit lost accepted bytes](bugs/libraries/python-wrapper-open-at-finalization.md)
 - [Restore checks the user of the connection](bugs/libraries/restore-after-seteuid.md)
 - [Fatal signals that did not end a blocked call](bugs/libraries/signals-that-dump-core.md)
 - [Bytes in a stdio buffer are not saved at exit](bugs/libraries/stdio-buffer-at-exit.md)
@@ -182,6 +185,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [An untraced append to a wholly lost file starts at offset 1](bugs/mount/append-flag-after-a-total-loss.md)
 - [An append through a failed handle returns an error but is saved](bugs/mount/append-through-a-failed-handle.md)
 - [An append that fails with `ENOSPC` is saved later](bugs/mount/failed-append-saved-later.md)
+- [A killed lock call blocked its file while the managers were absent](bugs/mount/killed-lock-call-blocks-writes.md)
 - [A mount process that is killed while it drops pages never exits](bugs/mount/killed-mount-never-exits.md)
 - [A killed `unlink` or `rename` removed a file that was saved later](bugs/mount/killed-removal-erases-later-write.md)
 - [A killed process's write landed after its lock had ended](bugs/mount/killed-write-after-unlock.md)
@@ -192,8 +196,6 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [sendfile returned zeros beyond a truncate](bugs/mount/page-read-before-a-setattr-reply.md)
 - [A pause of the mount process ended a large append](bugs/mount/paused-mount-ends-an-append.md)
 - [Splices, mappings and asynchronous reads end at a stale size](bugs/mount/reads-at-a-stale-size.md)
-- [A killed lock call blocked its file while the managers were absent](bugs/mount/killed-lock-call-blocks-writes.md)
-- [`umount` fails with `EBUSY` right after a remote rename](bugs/mount/umount-after-a-remote-rename.md)
 - [A refused read lock downgraded the caller's write lock](bugs/mount/refused-lock-downgrades.md)
 - [A refused lock kept a closed descriptor's lock](bugs/mount/refused-lock-keeps-a-closed-lock.md)
 - [An append failed with `ENOSPC` although bytes of it were saved](bugs/mount/retried-append-stored-twice.md)
@@ -207,11 +209,12 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [syncfs saves nothing on a default mount](bugs/mount/syncfs-saves-nothing.md)
 - [A truncate and a page read wait for each other](bugs/mount/truncate-beside-page-reads.md)
 - [A truncate between two pieces of an append](bugs/mount/truncate-inside-an-append.md)
+- [Two classes were named seamfs::Request](bugs/mount/two-classes-named-request.md)
+- [`umount` fails with `EBUSY` right after a remote rename](bugs/mount/umount-after-a-remote-rename.md)
 - [A lazily unmounted process unmounted its successor](bugs/mount/unmount-of-the-next-mount.md)
 - [RWF_APPEND at a stale size](bugs/mount/uring-append-into-a-hole.md)
 - [A withdrawn append left a torn record](bugs/mount/withdrawn-append-leaves-a-torn-record.md)
 - [A write into the range of a running append split its record](bugs/mount/write-into-a-running-append.md)
-- [Two classes were named seamfs::Request](bugs/mount/two-classes-named-request.md)
 
 ## Bugs: namespace
 
@@ -253,12 +256,10 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Replicas diverged after a primary adopted a newer chunk version](bugs/replication/adopted-chunk-version.md)
 - [The list of affected files stopped at 256 and claimed to be complete](bugs/replication/affected-files-stop-at-256.md)
 - [Clients served outdated bytes after lost disks had returned](bugs/replication/cache-after-accepted-loss.md)
-- [A repair restores truncated bytes](bugs/replication/repair-restores-truncated-bytes.md)
-- [A full list of findings covered too much, and then too little](bugs/replication/full-list-of-findings.md)
-- [A server that was down at the upgrade made intact files unreadable](bugs/replication/upgrade-makes-intact-files-unreadable.md)
 - [fsync succeeded with both copies in one rack](bugs/replication/commit-in-one-rack.md)
 - [A group of two waited if its newer copy had a corrupt chunk](bugs/replication/corrupt-chunk-in-a-group-of-two.md)
 - [A handover lost the finding that replicas differ](bugs/replication/finding-lost-at-a-handover.md)
+- [A full list of findings covered too much, and then too little](bugs/replication/full-list-of-findings.md)
 - [`holes` called a file complete whose stripes were collected](bugs/replication/holes-after-a-group-loss.md)
 - [`holes` and `seal --check` pass a record that is corrupt on all replicas](bugs/replication/holes-passes-a-corrupt-record.md)
 - [A server that was down missed a scrub](bugs/replication/missed-scrub.md)
@@ -266,6 +267,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A drain deleted the intact replicas of reported files](bugs/replication/moves-of-differing-replicas.md)
 - [A read waited for all queued repairs](bugs/replication/read-behind-queued-repairs.md)
 - [The documented repair of differing replicas did not repair them](bugs/replication/repair-of-differing-replicas.md)
+- [A repair restores truncated bytes](bugs/replication/repair-restores-truncated-bytes.md)
 - [Replicas that were damaged in different extents](bugs/replication/replicas-damaged-in-different-extents.md)
 - [A resync dropped lost bytes of a chunk that had changed](bugs/replication/resync-drops-bytes-of-a-changed-chunk.md)
 - [A resync skipped writes to a chunk that the backup had kept](bugs/replication/resync-skips-writes-to-a-kept-chunk.md)
@@ -275,6 +277,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A scrub without the differing member cleared its finding](bugs/replication/scrub-without-a-member-clears-its-finding.md)
 - [A truncate during a resync made a backup drop a lost reference](bugs/replication/truncate-during-a-resync-drops-a-lost-reference.md)
 - [A truncate in thousands of groups never ended](bugs/replication/truncate-in-thousands-of-groups.md)
+- [A server that was down at the upgrade made intact files unreadable](bugs/replication/upgrade-makes-intact-files-unreadable.md)
 
 ## Bugs: servers
 
@@ -342,13 +345,14 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A writer waited without `ENOSPC` while another overwrote](bugs/space/churn-hides-enospc.md)
 - [A server that kept restarting purged the trash](bugs/space/crash-loop-purges-the-trash.md)
 - [Small overwrites blocked other writers on a full cluster](bugs/space/crops-hide-enospc.md)
+- [Deleted bytes in the tail segment did not become free](bugs/space/deleted-bytes-in-the-tail-segment.md)
 - [The advice of a waiting drain omitted the trash](bugs/space/drain-advice-omits-the-trash.md)
 - [The trash did not yield to reservations after a drain](bugs/space/drained-server-keeps-the-trash.md)
 - [One full disk blocked the repair of stripes](bugs/space/full-disk-blocks-stripe-repair.md)
 - [Concurrent large appends take reserved space](bugs/space/large-appends-take-a-reservation.md)
 - [An open deleted file counted as free space](bugs/space/open-deleted-file-is-free-space.md)
-- [A reserved file's overwrites released its space to other files](bugs/space/overwrites-release-a-reservation.md)
 - [Fast overwrites purged the trash](bugs/space/overwrites-purge-the-trash.md)
+- [A reserved file's overwrites released its space to other files](bugs/space/overwrites-release-a-reservation.md)
 - [A partly saved append blocks on full disks](bugs/space/partly-saved-append-blocks-on-full-disks.md)
 - [An absent server purged the trash](bugs/space/reboot-purges-the-trash.md)
 - [A reserved file takes another file's reservation](bugs/space/reserved-file-takes-another-reservation.md)
@@ -368,9 +372,12 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A search could miss a reference that arrived during it](bugs/stripes/close-of-several-chunks.md)
 - [Collection deletes a stripe that the backups refer to](bugs/stripes/collection-of-a-stripe-that-backups-refer-to.md)
 - [A column update took healthy servers down](bugs/stripes/column-update-of-a-stripe.md)
+- [A disk was "repairing" for good](bugs/stripes/corrupt-fragment-of-a-retained-stripe.md)
+- [Overwritten stripes stayed after a full stop with an empty disk](bugs/stripes/full-stop-retains-overwritten-stripes.md)
 - [`accept-loss` never completed for a lost stripe with dead bytes](bugs/stripes/loss-of-overwritten-stripes.md)
 - [Old copies of disks with fragments](bugs/stripes/old-fragment-disks.md)
 - [A rewrite after an accepted loss outranked returned disks](bugs/stripes/rewrite-after-an-accepted-loss.md)
+- [A scrub ended silently at a restart](bugs/stripes/scrub-ends-at-a-restart.md)
 
 ## Bugs: tests
 

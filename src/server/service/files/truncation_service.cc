@@ -94,7 +94,8 @@ void TruncationService::report_freeze(wire::Truncation truncation) {
 
 void TruncationService::apply(const wire::Truncation& truncation) {
   const ServerContext& server = group_.server;
-  if (!truncation.is_grow_only()) {
+  // If a recovery has resumed a finished truncation, later writes may be in its range.
+  if (!truncation.is_grow_only() && !truncation.may_have_finished()) {
     group_.overwrites.record_range(server.map.groups.at(group_.id),
                                    decode_layout(truncation.layout()),
                                    {truncation.size(), kMaxFileBytes});
