@@ -15,6 +15,8 @@ if [[ $preset == test ]]; then
   excluded_marker=none
 else
   worker_count=$(($(nproc) > 3 ? $(nproc) * 3 / 4 : 0))
+  [[ $preset != asan ]] || worker_count=$((worker_count * 2 / 3))  # Each takes 8 GB of memory.
+  export PYTEST_TIMEOUT=600
   # The Python interpreter cannot load an instrumented libseamfs.so.
   test_directory=tests/cluster
   excluded_marker=loads_library

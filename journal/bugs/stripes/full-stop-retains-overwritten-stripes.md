@@ -17,3 +17,6 @@
 
 - **Limit.** Stripes that were dead at the stop, that are only partly overwritten, or whose overwrite spans a failover stay until `accept-loss`.
   They are at most the stripes that existed at the stop.
+
+A tester (a model) found by reading that a truncation which a metadata recovery resumes recorded its range even if it had finished, although later writes may be in it.
+Such a truncation now records nothing, which can only retain stripes. We did not reproduce the case, and it has no test.
