@@ -2,20 +2,21 @@
 # Usage: test.sh [PRESET [SUITE...]]
 # Installs the dependencies, builds PRESET (`test`, `asan` or `tsan`), and runs the suites `ctest`,
 # `functional` and `realtime`, one after the other. The defaults are `test` and all suites.
+# SEAMFS_CORE_COUNT is the share of the cores for `functional`, if other suites run beside it.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 preset=${1:-test}
 suites=("${@:2}")
 ((${#suites[@]} > 0)) || suites=(ctest functional realtime)
 export SEAMFS_BUILD_DIRECTORY=$PWD/build/$preset
+core_count=${SEAMFS_CORE_COUNT:-$(nproc)}
 
 if [[ $preset == test ]]; then
-  worker_count=$(($(nproc) > 3 ? $(nproc) : 0))
+  worker_count=$((core_count > 3 ? core_count : 0))
   test_directory=tests
   excluded_marker=none
 else
-  worker_count=$(($(nproc) > 3 ? $(nproc) * 3 / 4 : 0))
-  [[ $preset != asan ]] || worker_count=$((worker_count * 2 / 3))  # Each takes 8 GB of memory.
+  worker_count=$((core_count > 3 ? core_count / 2 : 0))  # Under ASan, each takes 8 GB of memory.
   export PYTEST_TIMEOUT=600
   # The Python interpreter cannot load an instrumented libseamfs.so.
   test_directory=tests/cluster

@@ -50,8 +50,9 @@ the protocol, and three were only named in comments. Existing tests detected the
 
 None depended on load, although other builds kept the load average between 60 and 130.
 
-We then tried seven workers under ASan beside nine under TSan. An ASan worker takes about 8 GB, the machine ran out of its 125, and the kernel killed a node.
-Tests of both suites failed in those minutes; the logs of the ASan one show etcd timing out for a minute. ASan now has one worker for two cores.
+We then tried seven workers under ASan beside nine under TSan. An ASan worker takes about 8 GB, the machine ran out of its 125, and the kernel killed two servers, which the fixture reported.
+Six tests failed in those minutes: one by etcd timing out for a minute, one by a killed server's metrics, and three by readers that waited for 60 s, whose logs we did not examine.
+The sixth was the known `ESTALE` of a rename whose earlier writes take 2 s. The sanitizers now have one worker for two cores.
 
 Some simulated tests of slow links pass or fail with their seed: eleven more bytes in an inode record made one fsync take 2,115 ms instead of 1,982, against a limit of 2,000.
 They are deterministic, but any change of a message can move them.
