@@ -13,6 +13,10 @@ namespace seamfs {
 
 inline constexpr size_t kMinInSyncCount = 2;  // See can_commit_on() and R4.
 
+// The number of targets that each group is assigned, in a cluster with `domain_count` failure
+// domains that can hold replicas.
+inline size_t get_group_size(size_t /*domain_count*/) { return kReplicaCount; }
+
 // A target during one process of its server.
 struct MemberId {
   TargetId target = 0;
