@@ -1,0 +1,162 @@
+#!/usr/bin/env python3
+"""Runs one machine's part of a survey on separate machines.
+
+Every machine runs `start`, and then `survey`, with the same arguments except --index. The hosts are
+the managers, the servers, the writer machines and the reader machines, in this order.
+report.py summarizes their output directories.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import socket
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+
+MANAGER_COUNT = 3
+SAMPLE_SECONDS = 2
+CPU_FIELDS = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
+
+
+class Machine:
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+        self.cluster_directory: Path = options.directory / "cluster"
+        self.environment = os.environ | {
+            "LD_LIBRARY_PATH": str(options.programs.resolve() / "lib"),
+            "PATH": f"{options.programs.resolve() / 'bin'}:{os.environ['PATH']}",
+        }
+        client_count = len(options.hosts) - MANAGER_COUNT - options.servers
+        self.role_counts = {
+            "manager": MANAGER_COUNT,
+            "server": options.servers,
+            "writer": options.writer_machines,
+            "reader": client_count - options.writer_machines,
+        }
+        roles = [(role, index) for role, n in self.role_counts.items() for index in range(n)]
+        self.role, self.role_index = roles[options.index]
+
+    def start_program(self, arguments: list[Any], output_name: str) -> subprocess.Popen[bytes]:
+        with (
+            open(self.options.output / f"{output_name}.out", "w") as output,
+            open(self.options.output / f"{output_name}.log", "w") as log,
+        ):
+            return subprocess.Popen(
+                list(map(str, arguments)), stdout=output, stderr=log, env=self.environment
+            )
+
+    def format_cluster_file(self) -> str:
+        addresses = [socket.gethostbyname(host) for host in self.options.hosts]
+        directory = self.options.directory
+        lines = list(self.options.set)
+        for address in addresses[:MANAGER_COUNT]:
+            lines += ["[[manager]]", f'host = "{address}"', f'etcd_directory = "{directory}/etcd"']
+        for server_id, address in enumerate(addresses[MANAGER_COUNT:][: self.options.servers]):
+            lines += ["[[server]]", f"id = {server_id}", f'host = "{address}"']
+            lines += [f'data_directories = ["{directory}/data"]', *self.options.set_server]
+        return "\n".join(lines)
+
+    def start_node(self) -> None:
+        if not self.cluster_directory.exists():
+            shutil.copytree(
+                self.options.programs / "authority", self.cluster_directory / "authority"
+            )
+            cluster_file = self.options.directory / "cluster.toml"
+            cluster_file.write_text(self.format_cluster_file())
+            arguments = ["seamfs", "init", cluster_file, self.cluster_directory]
+            subprocess.run(arguments, env=self.environment, check=True, stdout=subprocess.DEVNULL)
+        if self.role in ("manager", "server"):
+            node_file = self.cluster_directory / f"{self.role}-{self.role_index}" / "node.toml"
+            process = self.start_program(["seamfs", self.role, node_file], "node")
+            (self.options.directory / "pid").write_text(str(process.pid))
+
+    def read_node_ticks(self) -> int | None:
+        try:
+            process_id = (self.options.directory / "pid").read_text()
+            fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+        except (FileNotFoundError, ProcessLookupError):
+            return None
+        return int(fields[11]) + int(fields[12])
+
+    def read_counters(self) -> dict[str, float | None]:
+        cpu_ticks = Path("/proc/stat").read_text().split()[1 : 1 + len(CPU_FIELDS)]
+        device = self.options.directory.stat().st_dev
+        disk = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text()
+        network = Path("/sys/class/net") / self.options.interface / "statistics"
+        usage = shutil.disk_usage(self.options.directory)
+        return {
+            "time": round(time.time(), 2),
+            **dict(zip(CPU_FIELDS, map(int, cpu_ticks), strict=True)),
+            "node_ticks": self.read_node_ticks(),
+            "disk_busy_ms": int(disk.split()[9]),
+            "free_bytes": usage.free,
+            **{
+                name: int((network / name).read_text())
+                for name in ("rx_bytes", "tx_bytes", "rx_packets", "tx_packets")
+            },
+        }
+
+    def start_slice(self) -> subprocess.Popen[bytes]:
+        node_count = getattr(self.options, f"{self.role}s")
+        begin, end = (
+            node_count * index // self.role_counts[self.role]
+            for index in (self.role_index, self.role_index + 1)
+        )
+        return self.start_program(
+            [
+                *("seamfs", "bench", "survey", self.cluster_directory / "client.toml", "--json"),
+                *("--writers", self.options.writers, "--readers", self.options.readers),
+                *(f"--{self.role}-slice", f"{begin}:{end}", "--file", self.options.name),
+                *("--start-time", self.options.start_time, *self.options.survey_options.split()),
+            ],
+            self.options.name,
+        )
+
+    def run_survey(self) -> None:
+        """Samples the counters until --end-time. A machine without nodes only samples."""
+        if self.role in ("writer", "reader") and getattr(self.options, f"{self.role}s") > 0:
+            self.start_slice()
+        with open(self.options.output / f"{self.options.name}.samples", "w", buffering=1) as output:
+            print(json.dumps({"role": self.role, "cores": os.cpu_count()}), file=output)
+            for sample_time in range(
+                self.options.start_time, self.options.end_time, SAMPLE_SECONDS
+            ):
+                time.sleep(max(0.0, sample_time - time.time()))
+                print(json.dumps(self.read_counters(), separators=(",", ":")), file=output)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--hosts", nargs="+", required=True)
+    parser.add_argument("--index", type=int, required=True, help="this machine's index in --hosts")
+    parser.add_argument("--servers", type=int, required=True)
+    parser.add_argument("--writer-machines", type=int, required=True)
+    parser.add_argument("--programs", type=Path, required=True, help="the output of pack.sh")
+    parser.add_argument("--directory", type=Path, required=True, help="absolute; for the data")
+    parser.add_argument("--output", type=Path, required=True, help="directory for the results")
+    commands = parser.add_subparsers(required=True)
+
+    start = commands.add_parser("start", help="configure the machine, and start its node")
+    start.add_argument("--set", action="append", default=[], help="a line of cluster.toml")
+    start.add_argument("--set-server", action="append", default=[], help="a line of [[server]]")
+    start.set_defaults(function=Machine.start_node)
+
+    survey = commands.add_parser("survey", help="run a slice, and sample the machine's counters")
+    survey.add_argument("--name", required=True, help="of the survey's file and of the results")
+    survey.add_argument("--writers", type=int, default=400)
+    survey.add_argument("--readers", type=int, default=40)
+    survey.add_argument("--start-time", type=int, required=True, help="seconds since 1970")
+    survey.add_argument("--end-time", type=int, required=True, help="of the sampling")
+    survey.add_argument("--interface", required=True, help="the network interface to sample")
+    survey.add_argument("--survey-options", default="", help="further ones of `bench survey`")
+    survey.set_defaults(function=Machine.run_survey)
+
+    options = parser.parse_args()
+    options.function(Machine(options))
+
+
+if __name__ == "__main__":
+    main()
