@@ -2,7 +2,8 @@
 """Prints where the time of a survey on separate machines went, as Markdown tables.
 
 Each subdirectory of DIRECTORY is the output directory of one machine of machine.py. It also has
-the output of ../network_roofline.py, in the file `network`.
+the output of ../network_roofline.py, in the file `network`: of a server with both directions busy,
+of a writer machine that only sends, and of a reader machine that only receives.
 """
 
 import argparse
@@ -66,7 +67,8 @@ def load_machine(directory: Path, name: str) -> Machine:
     header, *samples = map(json.loads, lines)
     report_file = directory / f"{name}.out"
     report_text = report_file.read_text() if report_file.exists() else ""
-    raw_rate = max(1.0, float((directory / "network").read_text())) * 1e6
+    received_rate, sent_rate = map(float, (directory / "network").read_text().split())
+    raw_rate = max(1.0, sent_rate if header["role"] == "writer" else received_rate) * 1e6
     report = json.loads(report_text) if report_text else None
     return Machine(
         directory.name, header["role"], header["cores"], raw_rate, samples, report_file, report
