@@ -103,6 +103,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [What the first seed sweeps with stripes found](measurements/stripe-sweeps.md)
 - [The survey's speed against the baseline](measurements/survey-speed.md)
 - [Wake-ups and cache misses in the servers](measurements/wake-ups-and-cache-misses.md)
+- [Where the time of the 2 TB survey goes](measurements/where-the-time-goes.md)
 - [The tail of `write`](measurements/write-latency.md)
 
 ## Bugs: certificates
