@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "client/api/posix_types.h"
+#include "client/fuse/hold_point.h"
 #include "shared/protocol/conversions.h"
 
 namespace seamfs {
@@ -42,7 +43,8 @@ Result<ByteRange> Appender::append_piece(const WritePiece& piece, const WriteCal
     call.is_locked = true;
   }
   auto range = save_piece(call, piece);
-  if (range && expects_piece) {
+  const bool is_short = range && !range->empty() && range->size() < piece.bytes.size();
+  if (range && expects_piece && !is_short) {
     call.deadline.reset();
     const std::lock_guard lock(mutex_);
     calls_[piece.inode] = call;
@@ -70,9 +72,14 @@ Status Appender::write_into_hole(const WritePiece& piece) {
 
 // The range was a hole at the call's first piece. So its bytes are from later writes, which replace
 // those of the append.
-Result<uint64_t> Appender::fill_holes(const SplitCall& call, std::span<const std::byte> bytes) {
+Result<ByteRange> Appender::fill_holes(const SplitCall& call, std::span<const std::byte> bytes) {
   const uint64_t end = call.file_end + bytes.size();
   ByteRange hole{call.file_end, end};
+  // The call's count must include the saved bytes. After a truncate (ENODATA) it includes all.
+  const auto end_piece = [&](const Error& error) -> Result<ByteRange> {
+    if (hole.begin == call.file_end || error.code == ENODATA) return std::unexpected(error);
+    return ByteRange{call.file_end, hole.begin};
+  };
   for (bool is_repeated = false; hole.begin < end;) {
     const auto offset =
         client_.call(&Client::continue_append, call.handle,
@@ -80,42 +87,48 @@ Result<uint64_t> Appender::fill_holes(const SplitCall& call, std::span<const std
                      PreviousPiece{hole.begin, /*is_adjacent=*/true});
     if (offset) {
       hole = {hole.end, end};
+      if (!hole.empty()) wait_at_hold_point("append_hole");
       continue;
     }
-    if (offset.error().code != EEXIST) return offset;
+    if (offset.error().code != EEXIST) return end_piece(offset.error());
     const auto listing = client_.call(&Client::list_extents, call.handle, hole, true);
-    SEAMFS_RETURN_IF_ERROR(listing);
+    if (!listing) return end_piece(listing.error());
     if (listing->entries.empty()) {  // The next attempt notices if a truncate has removed them.
-      if (std::exchange(is_repeated, true)) return offset;
+      if (std::exchange(is_repeated, true)) return end_piece(offset.error());
       continue;
     }
     const ByteRange written = decode_range(listing->entries.front().range());
     hole = written.begin > hole.begin ? ByteRange{hole.begin, written.begin}
                                       : ByteRange{std::min(written.end, end), end};
   }
-  return call.file_end;
+  return ByteRange{call.file_end, end};
 }
 
 // Truncates and positioned writes take no lock. The whole call counts as earlier than one that gets
 // between two pieces. So a truncate that has cut the previous piece removes the remaining ones too.
 Result<ByteRange> Appender::save_piece(SplitCall& call, const WritePiece& piece) {
   if (call.is_truncated) return ByteRange{};
-  Result<uint64_t> offset;
+  const auto make_range = [&](const Result<uint64_t>& offset) -> Result<ByteRange> {
+    SEAMFS_RETURN_IF_ERROR(offset);
+    return ByteRange{*offset, *offset + piece.bytes.size()};
+  };
+  Result<ByteRange> range;
   if (call.file_end == 0) {
-    offset =
-        client_.call(&Client::append, call.handle, Buffer::copy_from(piece.bytes), call.is_locked);
+    range = make_range(
+        client_.call(&Client::append, call.handle, Buffer::copy_from(piece.bytes), call.is_locked));
   } else if (call.byte_count) {
-    offset = fill_holes(call, piece.bytes);
+    range = fill_holes(call, piece.bytes);
   } else {
-    offset = client_.call(&Client::continue_append, call.handle, Buffer::copy_from(piece.bytes),
-                          PreviousPiece{call.file_end, /*is_adjacent=*/false});
+    range = make_range(client_.call(&Client::continue_append, call.handle,
+                                    Buffer::copy_from(piece.bytes),
+                                    PreviousPiece{call.file_end, /*is_adjacent=*/false}));
   }
-  if (offset) {
-    call.file_end = *offset + piece.bytes.size();
-    return ByteRange{*offset, call.file_end};
+  if (range) {
+    call.file_end = range->end;
+    return range;
   }
-  const int code = offset.error().code;
-  if (code != ENODATA && code != EEXIST) return std::unexpected(offset.error());
+  const int code = range.error().code;
+  if (code != ENODATA && code != EEXIST) return range;
   // Without a byte count, the piece may be a new call that began after the truncate.
   call.is_truncated = code == ENODATA && call.byte_count;
   if (call.is_truncated) return ByteRange{};

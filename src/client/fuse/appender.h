@@ -16,6 +16,7 @@ class Appender {
   explicit Appender(BlockingClient& client) : client_(client) {}
 
   // Saves the piece and returns its range in the file, which is empty if a truncate has removed it.
+  // A shorter range ends the call: an error has prevented the rest.
   // Fails with ETIMEDOUT if its call has lost the lock, so that the call returns the count of the
   // earlier pieces.
   Result<ByteRange> append_piece(const WritePiece& piece, const WriteCall& write_call);
@@ -53,8 +54,8 @@ class Appender {
   // Removes and returns the call that `piece` continues, or returns a new one.
   SplitCall take_call(const WritePiece& piece, std::optional<uint64_t> byte_count);
   Result<ByteRange> save_piece(SplitCall& call, const WritePiece& piece);
-  // Saves `bytes` at `call.file_end`, and returns that offset.
-  Result<uint64_t> fill_holes(const SplitCall& call, std::span<const std::byte> bytes);
+  // Saves `bytes` at `call.file_end`, and returns their range, or its part before an error.
+  Result<ByteRange> fill_holes(const SplitCall& call, std::span<const std::byte> bytes);
   void unlock_file(SplitCall& call);
 
   BlockingClient& client_;

@@ -91,7 +91,7 @@ Status handle_write(Request& request, fuse_ino_t inode_id, const char* data, siz
                    request.caller.pid,
                    static_cast<uint64_t>(offset),
                    std::as_bytes(std::span(data, size))};
-  const uint64_t end = offset + size;
+  uint64_t end = offset + size;
   auto evidence = inode->size.start_write(request.origin, file->fh, {piece.kernel_offset, end});
   piece.follows_own_piece = evidence.follows_own_piece;
   if (evidence.may_be_append && mount.appender.is_next_piece(piece)) evidence.is_locked = true;
@@ -101,7 +101,10 @@ Status handle_write(Request& request, fuse_ino_t inode_id, const char* data, siz
   if (call && call->byte_count == size && evidence.is_locked) inode->size.record_locked_request();
   const auto file_range =
       call ? write_piece(mount, *inode, piece, *call) : std::unexpected(call.error());
-  if (file_range && !file_range->empty()) record_written_range(mount, *inode, *file_range);
+  if (file_range && !file_range->empty()) {
+    record_written_range(mount, *inode, *file_range);
+    end = piece.kernel_offset + file_range->size();
+  }
   // An append below the kernel's offset may be the first sign of another node's truncate.
   if (file_range && !file_range->empty() &&
       file_range->end < std::min(end, inode->size.get_known_size())) {
@@ -127,7 +130,7 @@ Status handle_write(Request& request, fuse_ino_t inode_id, const char* data, siz
     }
     inode->size.record_write_reply(request.origin, end, evidence.is_locked);
     drop_pages_beyond_end(mount, *inode, end);
-    return fuse_reply_write(fuse_request, size);
+    return fuse_reply_write(fuse_request, end - piece.kernel_offset);
   });
   if (!is_answered || !file_range) inode->size.record_failed_write(end, !is_answered);
   const bool is_appended = file_range && call->kind == WriteKind::kAppend;
