@@ -206,10 +206,21 @@ TEST_P(StripeIntegrityTest, TwoHoldersDoNotDeleteInFavorOfEachOther) {
   const std::array holders{fragments[0].holder, find_other_target(fragments)};
   copy_fragment(address, fragments[0], holders[1]);
   Fabric& fabric = cluster->get_fabric();
-  const HoldId hold = fabric.hold_messages([](const MessageView& message) {
-    return std::ranges::any_of(message.header.fragment_requests().requests(),
-                               &wire::FragmentRequest::has_verify);
+  // Both deletions are pending before either check arrives, and until both checks have replied.
+  const std::set names{get_server_name(holders[0]), get_server_name(holders[1])};
+  std::set<std::string> requesters;
+  std::set<std::string> responders;
+  const auto is_between_holders = [&](const MessageView& message) {
+    return names.contains(message.source) && names.contains(message.destination);
+  };
+  const HoldId requests = fabric.hold_messages([&](const MessageView& message) {
+    const bool is_held = is_between_holders(message) &&
+                         std::ranges::any_of(message.header.fragment_requests().requests(),
+                                             &wire::FragmentRequest::has_verify);
+    if (is_held) requesters.insert(message.source);
+    return is_held;
   });
+  int reply_count = 0;
   SimulatedNode& node = cluster->add_node("coordinator", Role::kServer);
   stripe::FragmentClient client(node.get_runtime(), node.get_network(), cluster->get_map());
   node.get_runtime().run_exclusive([&] {
@@ -217,14 +228,23 @@ TEST_P(StripeIntegrityTest, TwoHoldersDoNotDeleteInFavorOfEachOther) {
       auto request = stripe::make_fragment_request(
           address, cluster->get_map().stripe_sets.at(address.set).epoch());
       request.mutable_delete_duplicate()->set_kept_holder(holders.at(1 - index));
-      client.submit(holders.at(index), std::move(request), [](const auto& /*reply*/) {});
+      client.submit(holders.at(index), std::move(request),
+                    [&](const auto& /*reply*/) { ++reply_count; });
     }
   });
-  EXPECT_TRUE(cluster->run_until([&] { return fabric.get_held_count(hold) >= 2; }));
-  fabric.release_messages(hold);
-  cluster->run_for(50ms);
+  EXPECT_TRUE(cluster->run_until([&] { return requesters == names; }));
+  const HoldId responses = fabric.hold_messages([&](const MessageView& message) {
+    const bool is_held =
+        is_between_holders(message) && !message.header.fragment_responses().responses().empty();
+    if (is_held) responders.insert(message.source);
+    return is_held;
+  });
+  fabric.release_messages(requests);
+  EXPECT_TRUE(cluster->run_until([&] { return responders == names; }));
+  fabric.release_messages(responses);
+  EXPECT_TRUE(cluster->run_until([&] { return reply_count == 2; }));
   node.get_runtime().run_exclusive([&] { client.stop(); });
-  EXPECT_EQ(count_fragments(holders[0]) + count_fragments(holders[1]) > 0, has_rule());
+  EXPECT_EQ(count_fragments(holders[0]) + count_fragments(holders[1]), has_rule() ? 2 : 0);
 }
 
 TEST_P(StripeIntegrityTest, RepairsFragmentsThatAreCorruptAtDifferentPositions) {
