@@ -182,6 +182,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [An append after a short append](bugs/mount/append-after-a-short-append.md)
 - [An append landed on a lost record](bugs/mount/append-after-an-accepted-loss.md)
 - [Large appends stall beside page reads and truncates](bugs/mount/append-beside-page-reads.md)
+- [An append's count omitted saved bytes](bugs/mount/append-count-omits-saved-bytes.md)
 - [An append erased an unreported loss](bugs/mount/append-erases-an-unreported-loss.md)
 - [An untraced append to a wholly lost file starts at offset 1](bugs/mount/append-flag-after-a-total-loss.md)
 - [An append through a failed handle returns an error but is saved](bugs/mount/append-through-a-failed-handle.md)
@@ -259,6 +260,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Clients served outdated bytes after lost disks had returned](bugs/replication/cache-after-accepted-loss.md)
 - [fsync succeeded with both copies in one rack](bugs/replication/commit-in-one-rack.md)
 - [A group of two waited if its newer copy had a corrupt chunk](bugs/replication/corrupt-chunk-in-a-group-of-two.md)
+- [The record evicted the one truncate that an absent holder needed](bugs/replication/evicted-truncate-of-an-absent-holder.md)
 - [A handover lost the finding that replicas differ](bugs/replication/finding-lost-at-a-handover.md)
 - [A full list of findings covered too much, and then too little](bugs/replication/full-list-of-findings.md)
 - [`holes` called a file complete whose stripes were collected](bugs/replication/holes-after-a-group-loss.md)
@@ -271,10 +273,12 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A repair restores truncated bytes](bugs/replication/repair-restores-truncated-bytes.md)
 - [Replicas that were damaged in different extents](bugs/replication/replicas-damaged-in-different-extents.md)
 - [A resync dropped lost bytes of a chunk that had changed](bugs/replication/resync-drops-bytes-of-a-changed-chunk.md)
+- [A resync revived a finding that a truncate had ended](bugs/replication/resync-revives-a-truncated-finding.md)
 - [A resync skipped writes to a chunk that the backup had kept](bugs/replication/resync-skips-writes-to-a-kept-chunk.md)
 - [Restarts deleted the last copies of a chunk that a primary had lost](bugs/replication/resync-spreads-a-lost-chunk.md)
 - [A resync undid a completed truncate](bugs/replication/resync-undoes-a-truncate.md)
 - [`salvage --all` fails above 2,000 files of uncertain layout](bugs/replication/salvage-all-file-limit.md)
+- [A scrub of three copies counted as a scrub of all](bugs/replication/scrub-omits-an-absent-holder.md)
 - [A scrub without the differing member cleared its finding](bugs/replication/scrub-without-a-member-clears-its-finding.md)
 - [A truncate during a resync made a backup drop a lost reference](bugs/replication/truncate-during-a-resync-drops-a-lost-reference.md)
 - [A truncate in thousands of groups never ended](bugs/replication/truncate-in-thousands-of-groups.md)

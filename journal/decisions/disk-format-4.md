@@ -50,7 +50,7 @@ waited for a repair's 12 attempts. Once a repair of the file has failed, a read 
 - The source grew by 924 lines, where a reduction was expected: repair, ranged findings and the row encoding are new.
 - No command makes unverified bytes readable. They must be written again.
 - Bytes from before format 4 are never restored automatically.
-- A backup that misses more than 128 ascending truncates of one file, each of which drops bytes, causes a finding in an intact group.
+- A backup that misses more than 128 ascending truncates of one file, each of which drops bytes, [caused a finding](../bugs/replication/evicted-truncate-of-an-absent-holder.md) in an intact group.
   So did one that missed a truncate which format 3 had not stored, [until a later fix](../bugs/replication/upgrade-makes-intact-files-unreadable.md).
 - A read of a chunk with over 512 extents joins neighbours, so a copy gives them the newest of their versions.
 

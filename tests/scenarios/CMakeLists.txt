@@ -18,7 +18,7 @@ seamfs_add_rule_test(D2.abandoned scenario_test
 seamfs_add_rule_test(D2.truncate scenario_test
                      LostChunkTest.BackupDeletesOnlyTheChunksAboveAMissedTruncate)
 seamfs_add_rule_test(D2.eviction scenario_test
-                     LostChunkTest.BackupAppliesATruncateBesideManyLaterOnes)
+                     TruncateRecordTest.EvictsTruncatesBeyondTheDataFirst)
 seamfs_add_rule_test(D2.growth scenario_test
                      LostChunkTest.GrowthDropsNoBytesThatThePrimaryLacks)
 seamfs_add_rule_test(D2.unverified scenario_test
@@ -44,3 +44,12 @@ seamfs_add_rule_test(U3.abandoned scenario_test
 seamfs_add_rule_test(D5.unlisted scenario_test
                      LostChunkTest.FullListOfFindingsCoversTheOtherDamagedFilesOnly)
 seamfs_add_rule_test(D6.file scenario_test LostFileStateTest.ScrubRestoresNoTruncatedBytes)
+seamfs_add_rule_test(D7 scenario_test
+                     LostFileStateTest.ScrubRestoresNoTruncatedBytesAfterALaterWrite)
+seamfs_add_rule_test(
+  D2.absent scenario_test
+  WasPrimary/MissedTruncatesTest.RecordKeepsTheFirstTruncateThatAHolderMissed/0)
+seamfs_add_rule_test(D4.absent scenario_test
+                     Format2LostReferenceTest.ScrubOfThreeOtherHoldersDoesNotVerifyAnAbsentBackup)
+seamfs_add_rule_test(D5.truncate scenario_test
+                     IsAfterCopies/LostChunkResyncTest.TruncateEndsAFindingOfTheResync/1)

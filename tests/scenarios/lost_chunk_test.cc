@@ -1,5 +1,4 @@
 // Replicas that lack chunks, beside truncates, abandoned writes and failovers (D2, D5, D6).
-#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "scenarios/replica_integrity_fixture.h"
@@ -61,6 +60,14 @@ class LostChunkTest : public ReplicaIntegrityTest {
     const std::string bytes(10, 'x');
     return {.extents = copy_to_extents(get_range(chunk_index, 2 * kStripedBytes).end,
                                        std::as_bytes(std::span(bytes)))};
+  }
+
+  // Truncates the file once in each of the chunks `indexes`, and drops a byte each time.
+  void truncate_ascending(ByteRange indexes) {
+    for (uint64_t index = indexes.begin; index < indexes.end; ++index) {
+      ASSERT_OK(save_range(file, get_range(index, 2)));
+      ASSERT_OK(file.truncate(get_range(index, 1).end));
+    }
   }
 
   uint64_t count_backup_bytes() {
@@ -131,13 +138,44 @@ TEST_F(LostChunkTest, BackupAppliesATruncateBesideManyLaterOnes) {
   ASSERT_OK(check_replicas(cluster));
 }
 
+TEST(TruncateRecordTest, EvictsTruncatesBeyondTheDataFirst) {
+  constexpr uint64_t kDataEnd = 2;
+  replication::TruncateRecord record("");
+  for (uint64_t size = 1; size <= replication::kMaxRecordedTruncateCount + 1; ++size) {
+    record.add_truncate({.version = {1, size}, .truncate_size = size}, kDataEnd, {1, size - 1});
+  }
+  EXPECT_EQ(record.find_truncated_offset({1, 0}), 1);
+}
+
+// The parameter tells whether the absent holder was the primary.
+class MissedTruncatesTest : public LostChunkTest {};
+INSTANTIATE_TEST_SUITE_P(WasPrimary, MissedTruncatesTest, testing::Bool());
+
+TEST_P(MissedTruncatesTest, RecordKeepsTheFirstTruncateThatAHolderMissed) {
+  constexpr uint64_t kCount = replication::kMaxRetainedTruncateCount + 10;
+  truncate_ascending({8, 8 + replication::kMaxRecordedTruncateCount + 10});
+  ASSERT_OK(save_range(file, get_range(200, kInlineBytes)));
+  cluster.run_for(2s);
+  if (GetParam()) std::swap(primary, backup);
+  stop_backup_for_maintenance();
+  ASSERT_OK(file.truncate(200 * kChunkBytes));
+  truncate_ascending({201, 201 + kCount});
+  const FileState state = cluster.get_store(other_backup).get_file_state(0, inode);
+  wire::FileMetadata metadata;
+  ASSERT_TRUE(metadata.ParseFromString(state.metadata));
+  EXPECT_EQ(metadata.truncates_size(), replication::kMaxRetainedTruncateCount);
+  cluster.start_server(backup);
+  cluster.run_for(10s);
+  EXPECT_THAT(run_scrub(), IsEmpty());
+  EXPECT_EQ(count_backup_bytes(), state.stored_bytes);
+  EXPECT_EQ(open_reader().read(get_range(200, kInlineBytes)), std::string(kInlineBytes, '\0'));
+}
+
 TEST_F(LostChunkTest, BytesOfAnEvictedTruncateAreNeitherDeletedNorServed) {
+  const DisabledRule rule("D2.absent");  // As if the backup had been replaced meanwhile.
   cluster.stop_server(backup);
   ASSERT_OK(file.truncate(2 * kChunkBytes));
-  for (uint64_t count = 1; count <= replication::kMaxRecordedTruncateCount; ++count) {
-    ASSERT_OK(save_range(file, get_range(8 + count, 2)));
-    ASSERT_OK(file.truncate(get_range(8 + count, 1).end));
-  }
+  truncate_ascending({9, 9 + replication::kMaxRecordedTruncateCount});
   restart_backup();
   EXPECT_THAT(run_scrub(), ElementsAre(inode));
   EXPECT_NE(cluster.get_store(backup).get_chunk_version({0, inode, 3}), Version{});
@@ -264,6 +302,19 @@ TEST_F(LostChunkTest, FullListOfFindingsCoversTheOtherDamagedFilesOnly) {
   // The list now names the file, so that a truncate ends its finding.
   ASSERT_OK(files.back().truncate(0));
   EXPECT_EQ(read_unlisted_file(), "");
+}
+
+TEST(FindingListTest, FullListCoversNoIntactFileBetweenDamagedOnes) {
+  constexpr InodeId kEndInode = 4000;
+  replication::FindingList findings;
+  for (InodeId inode = 2; inode < kEndInode; inode += 2) {
+    findings.add_range(wire::Finding::MISSING_BYTES, inode, {0, 1});
+  }
+  replication::FindingList decoded;
+  decoded.add_findings(findings.encode());
+  for (InodeId inode = 2; inode < kEndInode; ++inode) {
+    ASSERT_EQ(decoded.covers_file(inode), inode % 2 == 0) << "inode=" << inode;
+  }
 }
 
 TEST_F(LostChunkTest, GrowthDropsNoBytesThatThePrimaryLacks) {
@@ -495,6 +546,27 @@ TEST_P(LostChunkResyncTest, BackupKeepsACroppedReferenceAfterAnInterruptedResync
   EXPECT_EQ(count_backup_bytes(), 7 * kInlineBytes + 30);
 }
 
+// With `true`, the primary receives the finding only after the truncate.
+TEST_P(LostChunkResyncTest, TruncateEndsAFindingOfTheResync) {
+  Fabric& fabric = cluster.get_fabric();
+  const auto hold_items = [&](auto is_held) {
+    return fabric.hold_messages([is_held](const MessageView& message) {
+      return std::ranges::any_of(message.header.peer_message().batch().messages(), is_held);
+    });
+  };
+  hold = hold_items(GetParam() ? &wire::GroupMessage::has_is_copy_durable
+                               : &wire::GroupMessage::has_totals);
+  start_resync(/*is_disk_empty=*/false);
+  ASSERT_TRUE(cluster.run_until([&] { return fabric.get_held_count(hold) > 0; }));
+  ASSERT_OK(file.truncate(7 * kChunkBytes));
+  fabric.release_messages(hold);
+  // A scrub would end the finding too, but only after its first request.
+  hold = hold_items(&wire::GroupMessage::has_digest_request);
+  ASSERT_TRUE(
+      cluster.run_until([&] { return cluster.get_map().groups.at(0).in_sync_size() == 3; }));
+  EXPECT_EQ(open_reader().get_size(), 7 * kChunkBytes);
+}
+
 TEST_P(LostChunkResyncTest, BackupAppliesWritesToTheLostChunk) {
   pause_resync(GetParam());
   const uint64_t offset = get_range(7, kStripedBytes).end;
@@ -554,6 +626,28 @@ TEST_F(LostChunkTest, FindingOutlastsAScrubWithoutTheMemberThatDiffers) {
   EXPECT_THAT(list_inconsistent_inodes(), ElementsAre(inode));
 }
 
+TEST_F(LostChunkTest, FindingOutlastsAScrubOfThreeOtherHolders) {
+  migrate_from_format3();
+  // No move begins while a file has a finding, so this one waits in its resync.
+  const HoldId hold = cluster.get_fabric().hold_messages([](const MessageView& message) {
+    return std::ranges::any_of(message.header.peer_message().batch().messages(),
+                               &wire::GroupMessage::has_page);
+  });
+  drain_other_backup();
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_fabric().get_held_count(hold) > 0; }));
+  delete_from_other_members({3, 4});
+  start_scrub();
+  ASSERT_TRUE(
+      cluster.run_until([] { return test_hooks::path_counts["scrub.inconsistent_chunk"] > 0; }));
+  stop_backup_for_maintenance();
+  cluster.run_for(1s);
+  cluster.get_fabric().release_messages(hold);
+  cluster.run_for(20s);
+  ASSERT_EQ(list_holders(cluster.get_map().groups.at(0)).size(), 4);
+  EXPECT_THAT(run_scrub(), ElementsAre(inode));
+  EXPECT_EQ(get_error_code(open_reader().read(get_range(3, kInlineBytes))), EIO);
+}
+
 TEST_F(LostChunkTest, EveryMemberStoresTheFindingOfAResync) {
   delete_from_other_members({3, 4});
   write_without_backup(get_range(0, kInlineBytes));
@@ -578,19 +672,30 @@ class LostFileStateTest : public ReplicaIntegrityTest {
   void SetUp() override {
     ASSERT_OK(save_range(file, lost_range));
     cluster.run_for(10s);
-    const wire::Group group = file.get_group(lost_range.begin);
+    group = file.get_group(lost_range.begin);
     ASSERT_NE(group.id(), file.get_group(0).id());
     inode = file.get_inode().id();
+    ASSERT_EQ(group.primary(), group.targets(0));
+    delete_file_rows(group.primary());
+  }
+
+  void delete_file_rows(TargetId target) {
     for (const auto kind : {Mutation::Kind::kReplaceChunk, Mutation::Kind::kSetFileState}) {
-      change_store(group.primary(), {.kind = kind, .group = group.id(), .chunk_index = 1});
+      change_store(target, {.kind = kind, .group = group.id(), .chunk_index = 1});
     }
-    ASSERT_OK(file.truncate(0));
   }
 
   const ByteRange lost_range = get_range(1, kInlineBytes);
+  wire::Group group;
 };
 
+// No running replica has the file, so the group skips the truncate.
 TEST_F(LostFileStateTest, ScrubRestoresNoTruncatedBytes) {
+  delete_file_rows(group.targets(1));
+  cluster.stop_server(group.targets(2));
+  ASSERT_OK(file.truncate(0));
+  cluster.start_server(group.targets(2));
+  ASSERT_TRUE(cluster.wait_for_full_replication());
   EXPECT_THAT(run_scrub(), ElementsAre(inode));
   EXPECT_EQ(get_error_code(open_reader().read(lost_range)), EIO);
   ASSERT_OK(file.truncate(0));
@@ -598,12 +703,39 @@ TEST_F(LostFileStateTest, ScrubRestoresNoTruncatedBytes) {
   EXPECT_EQ(open_reader().get_size(), 0);
 }
 
-// Expected to fail: journal/bugs/replication/repair-restores-truncated-bytes.md.
 TEST_F(LostFileStateTest, ScrubRestoresNoTruncatedBytesAfterALaterWrite) {
+  ASSERT_OK(file.truncate(0));
   ASSERT_OK(save_range(file, {lost_range.end, lost_range.end + 10}));
-  run_scrub();
-  const bool has_truncated_bytes = open_reader().read(lost_range) == make_bytes(lost_range);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_truncated_bytes), "has_truncated_bytes");
+  EXPECT_THAT(run_scrub(), IsEmpty());
+  EXPECT_EQ(open_reader().read(lost_range), std::string(lost_range.size(), '\0'));
+}
+
+TEST_F(LostFileStateTest, NextPrimaryServesNoTruncatedBytes) {
+  ASSERT_OK(file.truncate(0));
+  cluster.stop_server(group.primary());
+  cluster.run_for(5s);
+  EXPECT_EQ(open_reader().get_size(), 0);
+}
+
+TEST_F(LostFileStateTest, TruncateOutlastsTheFailureOfAProbedBackup) {
+  const HoldId hold = cluster.get_fabric().hold_messages([](const MessageView& message) {
+    return std::ranges::any_of(message.header.peer_message().batch().messages(),
+                               &wire::GroupMessage::has_totals);
+  });
+  const auto truncation = file.start_truncate(0);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_fabric().get_held_count(hold) >= 2; }));
+  cluster.stop_server(group.targets(2));
+  cluster.get_fabric().release_messages(hold);
+  ASSERT_OK(truncation.wait_for_result());
+  EXPECT_EQ(cluster.get_store(group.targets(1)).get_file_state(group.id(), inode).get_size(), 0);
+}
+
+TEST_F(LostFileStateTest, TruncateCommitsNothingInAGroupWithoutTheFile) {
+  delete_file_rows(group.targets(1));
+  delete_file_rows(group.targets(2));
+  const Version version = cluster.get_store(group.primary()).get_group_version(group.id());
+  ASSERT_OK(file.truncate(0));
+  EXPECT_EQ(cluster.get_store(group.primary()).get_group_version(group.id()), version);
 }
 
 // Mixes writes, truncates, abandoned writes and restarts. If `has_damage`, one target also loses

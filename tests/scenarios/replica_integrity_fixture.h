@@ -93,6 +93,22 @@ class ReplicaIntegrityTest : public testing::TestWithParam<bool> {
     cluster.run_for(15s);
   }
 
+  void stop_backup_for_maintenance() {
+    wire::ManagerRequest request;
+    request.mutable_set_maintenance()->add_servers(backup);
+    request.mutable_set_maintenance()->set_duration_s(3600);
+    cluster.send_admin_request(request);
+    cluster.stop_server(backup);
+  }
+
+  // The fourth server becomes a holder. While `backup` is absent, `other_backup` stays one.
+  void drain_other_backup() {
+    wire::ManagerRequest request;
+    request.mutable_set_draining()->set_server(other_backup);
+    request.mutable_set_draining()->set_is_draining(true);
+    cluster.send_admin_request(request);
+  }
+
   // Restarts the servers on copies that have no history yet, like those of formats 1 to 3.
   void migrate_from_format3(const wire::Format3Truncates& truncates = {}) {
     cluster.run_for(2s);

@@ -241,14 +241,6 @@ class Format2LostReferenceTest : public LostReferenceTest {
     cluster.run_for(2s);
   }
 
-  void stop_backup_for_maintenance() {
-    wire::ManagerRequest request;
-    request.mutable_set_maintenance()->add_servers(backup);
-    request.mutable_set_maintenance()->set_duration_s(3600);
-    cluster.send_admin_request(request);
-    cluster.stop_server(backup);
-  }
-
   void SetUp() override {
     LostReferenceTest::SetUp();
     cluster.run_for(2s);
@@ -306,6 +298,23 @@ TEST_P(UnverifiedGroupTest, CollectionWaitsForTheOnlyBackupWithAReference) {
     EXPECT_GT(fragments.size(), fragments.front().shape.data_count);
   }
   EXPECT_EQ(read_stored_stripes(cluster).size(), kStripeCount);
+}
+
+TEST_F(Format2LostReferenceTest, ScrubOfThreeOtherHoldersDoesNotVerifyAnAbsentBackup) {
+  restore_state_of_format_2();
+  const HoldId hold = cluster.get_fabric().hold_messages([](const MessageView& message) {
+    return std::ranges::any_of(message.header.peer_message().batch().messages(),
+                               &wire::GroupMessage::has_digests);
+  });
+  restart_servers();
+  stop_backup_for_maintenance();
+  cluster.run_for(5s);
+  cluster.get_fabric().release_messages(hold);
+  drain_other_backup();
+  cluster.run_for(20s);
+  ASSERT_EQ(list_holders(cluster.get_map().groups.at(0)).size(), 4);
+  run_scrub();
+  EXPECT_EQ(run_collection(), kStripeCount);
 }
 
 TEST(LostChunkTruncateTest, TruncateReachesBackupsOfAPrimaryThatLostTheEndOfTheFile) {

@@ -8,10 +8,11 @@
 namespace seamfs::replication {
 namespace {
 
-constexpr size_t kMaxRangeCount = 8;  // Of one file.
+constexpr size_t kMaxRangeCount = 8;          // Of one file.
+constexpr size_t kMaxInodeRangeCount = 2048;  // Of the unlisted files of one kind.
 
-void fill_smallest_gaps(RangeSet& ranges) {
-  while (ranges.get_range_count() > kMaxRangeCount) {
+void fill_smallest_gaps(RangeSet& ranges, size_t max_range_count = kMaxRangeCount) {
+  while (ranges.get_range_count() > max_range_count) {
     ranges.insert(std::ranges::min(ranges.list_gaps(ranges.get_bounds()), {}, &ByteRange::size));
   }
 }
@@ -31,7 +32,7 @@ void FindingList::add_range(Kind kind, InodeId inode, ByteRange range) {
 void FindingList::add_unlisted_files(Kind kind, ByteRange inodes) {
   if (inodes.empty() || !SEAMFS_RULE("D5.unlisted")) return;
   unlisted_inodes_by_kind_.at(kind).insert(inodes);
-  fill_smallest_gaps(unlisted_inodes_by_kind_.at(kind));
+  fill_smallest_gaps(unlisted_inodes_by_kind_.at(kind), kMaxInodeRangeCount);
 }
 
 void FindingList::add_findings(const WireFindings& findings) {
@@ -59,7 +60,7 @@ void FindingList::erase_unlisted_files(ByteRange inodes, uint64_t unchecked_offs
     RangeSet& unlisted_inodes = unlisted_inodes_by_kind_[kind];
     const bool has_last_inode = unlisted_inodes.overlaps({inodes.end - 1, inodes.end});
     unlisted_inodes.erase(inodes);
-    fill_smallest_gaps(unlisted_inodes);
+    fill_smallest_gaps(unlisted_inodes, kMaxInodeRangeCount);
     if (has_last_inode && unchecked_offset < kMaxFileBytes) {
       add_range(static_cast<Kind>(kind), inodes.end - 1, {unchecked_offset, kMaxFileBytes});
     }

@@ -298,6 +298,10 @@ class ReplicatorImplementation final : public Replicator {
     return get_primary_role(group).has_compared_all_replicas();
   }
 
+  void probe_backups(GroupId group, InodeId inode, Callback<bool> callback) override {
+    get_primary_role(group).get_file_probe().query_backups(inode, std::move(callback));
+  }
+
   void submit(Mutation mutation, Callback<void> callback) override {
     PrimaryReplica& primary = get_primary_role(mutation.group);
     primary.submit(std::move(mutation), std::move(callback));

@@ -83,7 +83,7 @@ class Replicator {
   // store's metadata may be used. It includes uncommitted mutations: see wait_for_commit().
   [[nodiscard]] virtual bool is_serving(GroupId group) = 0;
 
-  // The next nine require is_serving().
+  // The following require is_serving().
 
   [[nodiscard]] virtual Version get_committed_version(GroupId group) = 0;
   // False if a member of the group has only the space left that clients' writes need.
@@ -99,6 +99,9 @@ class Replicator {
   [[nodiscard]] virtual const replication::FindingList& get_findings(GroupId group) = 0;
   // True if a scrub has compared all replicas, so that the findings have every older difference.
   [[nodiscard]] virtual bool has_compared_all_replicas(GroupId group) = 0;
+  // The result is true if the file has a size on a streaming backup. EAGAIN: one was detached.
+  // The callback does not run once this target is no longer the primary.
+  virtual void probe_backups(GroupId group, InodeId inode, Callback<bool> callback) = 0;
   // Orders a kWrite or kTruncate, assigns its version and applies it to the local store before
   // it returns. Succeeds once it is committed. A client's write must have passed check_space().
   // ENOSPC: a member is full and nothing was changed. Successful callbacks of a group run in order.

@@ -8,6 +8,8 @@
 namespace seamfs::replication {
 
 inline constexpr int kMaxRecordedTruncateCount = 128;
+// Applies instead while an absent holder may need the oldest entry.
+inline constexpr int kMaxRetainedTruncateCount = 2 * kMaxRecordedTruncateCount;
 
 // The truncates of one group's part of a file, which are stored in its FileState::metadata. They
 // tell truncated bytes from lost ones (D2), and whether a truncation has been applied (M5).
@@ -15,8 +17,9 @@ class TruncateRecord {
  public:
   explicit TruncateRecord(const std::string& file_metadata);
 
-  // `data_end` is that of the file before `truncate`.
-  void add_truncate(const Mutation& truncate, uint64_t data_end);
+  // `data_end` is that of the file before `truncate`. Every holder of the group has applied the
+  // mutations up to `shared_version`.
+  void add_truncate(const Mutation& truncate, uint64_t data_end, Version shared_version);
   // Adds those of `inode` that format 3 has stored for the group. The result is only for queries.
   void add_format3_truncates(const wire::Format3Truncates& truncates, InodeId inode);
   [[nodiscard]] std::string serialize() const { return metadata_.SerializeAsString(); }
@@ -31,6 +34,9 @@ class TruncateRecord {
   [[nodiscard]] Revision get_last_revision() const;
 
  private:
+  // Returns the index of the entry that makes room for another one, if one must.
+  [[nodiscard]] std::optional<int> select_evicted_entry(Version shared_version) const;
+
   wire::FileMetadata metadata_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "server/replication/repair/file_probe.h"
 #include "server/replication/resync/chunk_digests.h"
 #include "server/replication/resync/file_totals.h"
 #include "shared/common/test_hooks.h"
@@ -130,6 +131,7 @@ Status BackupReplica::apply_request(const wire::GroupMessage& request, MessagePa
       if (state_ != State::kResyncing) break;
       return compare_page(request.page());
     case wire::GroupMessage::kTotals:
+      if (state_ == State::kStreaming) return answer_probe(request.totals().first_inode());
       if (state_ != State::kResyncing) break;
       compare_totals(request.totals());
       return {};
@@ -287,6 +289,17 @@ void BackupReplica::send_digests(uint64_t request_id, ListingKey begin) {
         encode_version(log_.get_version(), page->mutable_version());
         *context_.channels.add_message(route_).mutable_digests() = std::move(*page);
       }));
+}
+
+Status BackupReplica::answer_probe(InodeId inode) {
+  const auto reply = std::make_shared<wire::ListingDifference>();
+  context_.store.load_index([&store = context_.store, group = route_.group, inode,
+                             reply] { *reply = make_probe_reply(store, group, inode); },
+                            scope_.bind([this, reply] {
+                              *context_.channels.add_message(route_).mutable_difference() =
+                                  std::move(*reply);
+                            }));
+  return {};
 }
 
 Status BackupReplica::send_chunk(const wire::MergeRequest& request) {

@@ -40,6 +40,7 @@ class BackupReplica {
   Status compare_page(const wire::ListingPage& header);
   void compare_totals(const wire::FileTotalsPage& expected);
   void send_digests(uint64_t request_id, ListingKey begin);
+  Status answer_probe(InodeId inode);
   Status send_chunk(const wire::MergeRequest& request);
   Status apply_copy(const wire::ChunkCopy& copy, MessagePayload payload);
   // Returns the primary's attributes of the file of `copy`.

@@ -12,6 +12,13 @@ namespace {
 // would cost the primary more than the commit itself does.
 constexpr uint64_t kMinBacklogForLazyEntries = 8;
 
+void record_truncate(BackupState& backup, const Mutation& truncate) {
+  if (!SEAMFS_RULE("D5.truncate")) return;
+  backup.findings.erase_range(truncate.inode, {truncate.truncate_size, UINT64_MAX});
+  uint64_t& size = backup.truncated_sizes.try_emplace(truncate.inode, UINT64_MAX).first->second;
+  size = std::min(size, truncate.truncate_size);
+}
+
 }  // namespace
 
 void BackupTable::update_backups() {
@@ -89,6 +96,7 @@ void BackupTable::synchronize_backup(BackupState& backup) {
 void BackupTable::start_stream(BackupState& backup, Version version) {
   const bool ends_resync = backup.state == BackupState::State::kResyncing;
   backup.state = BackupState::State::kStreaming;
+  backup.truncated_sizes.clear();
   state_.tracker.add_stream(backup.member);
   state_.log.get_findings().add_findings(backup.findings.encode());
   wire::StartStream& start = *context_.channels.add_message(backup.route).mutable_start_stream();
@@ -97,6 +105,20 @@ void BackupTable::start_stream(BackupState& backup, Version version) {
   // The backup's next resync needs a commit point, even if the group stays idle until then (D2).
   if (ends_resync) send_commit(backup);
   state_.log.send_tail(version, backup.route);
+}
+
+void BackupTable::add_findings(BackupState& backup, const WireFindings& findings) {
+  FindingList current;
+  current.add_findings(findings);
+  // The backup may have sent them before it received a truncate.
+  for (const InodeId inode : current.list_inodes()) {
+    if (const auto size = backup.truncated_sizes.find(inode);
+        size != backup.truncated_sizes.end()) {
+      current.erase_range(inode, {size->second, UINT64_MAX});
+    }
+  }
+  backup.findings.add_findings(current.encode());
+  if (backup.resync) state_.log.get_findings().add_findings(current.encode());
 }
 
 void BackupTable::send_view() {
@@ -112,6 +134,9 @@ void BackupTable::send_entry_to_all(const LogEntry& entry) {
       entry.mutation.version.sequence > announced_version_.sequence + kMinBacklogForLazyEntries &&
       count_inline_bytes(entry.mutation.extents) == 0 && SEAMFS_RULE("R1.batch");
   for (auto& [target, backup] : backups_) {
+    if (backup.resync && entry.mutation.kind == Mutation::Kind::kTruncate) {
+      record_truncate(backup, entry.mutation);
+    }
     if (backup.state == BackupState::State::kResyncing) backup.resync->forward_entry(entry);
     if (backup.state != BackupState::State::kStreaming) continue;
     wire::LogEntry& header = send_entry(context_.channels, backup.route, entry);

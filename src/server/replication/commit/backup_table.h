@@ -26,6 +26,8 @@ struct BackupState {
   std::shared_ptr<Resync> resync;
   // The findings that it had stored when it was attached, or else those of its resync.
   FindingList findings;
+  // The smallest size of each file's truncates during the resync. They end its findings above it.
+  std::map<InodeId, uint64_t> truncated_sizes;
 };
 
 // Attaches the reachable holders of a group, and brings each to the primary's version.
@@ -39,6 +41,7 @@ class BackupTable {
   // Starts a stream or a resync to each attached backup. Requires a recovered group.
   void synchronize_backups();
 
+  void add_findings(BackupState& backup, const WireFindings& findings);
   void send_view();
   void send_entry_to_all(const LogEntry& entry);
   // Lets the backups trim their tails when no entry has followed the last commit.

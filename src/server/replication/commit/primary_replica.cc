@@ -27,6 +27,7 @@ PrimaryReplica::PrimaryReplica(ReplicationContext& context, GroupLog& log, const
 }
 
 void PrimaryReplica::set_group(const wire::Group& group) {
+  update_shared_version();
   state_.group = group;
   MemberSet in_sync;
   for (const wire::Member& member : group.in_sync()) in_sync.insert(decode_member(member));
@@ -47,6 +48,7 @@ void PrimaryReplica::reconcile() {
   backups_.synchronize_backups();
   space_credits_.update_streams();
   damage_handler_.resolve_damage();
+  file_probe_.update_streams();
   // A new member granted no lease to earlier primaries, so as a primary it would not wait for them.
   in_sync_updater_.request_in_sync_set(/*may_add_members=*/!recovery_.has_old_leases());
   advance_commit();
@@ -138,12 +140,19 @@ void PrimaryReplica::submit(Mutation mutation, Callback<void> callback) {
   state_.log.append_entry(std::move(entry), make_durability_recorder(version));
 }
 
+void PrimaryReplica::update_shared_version() {
+  if (std::ssize(list_holders(state_.group)) == state_.group.in_sync_size()) {
+    shared_version_ = state_.log.get_state().committed_version;
+  }
+}
+
 void PrimaryReplica::record_truncate(Mutation& truncate) {
   truncate_version_ = truncate.version;
   if (truncate.truncate_size == kMaxFileBytes) return;
   const FileState file = context_.store.get_file_state(truncate.group, truncate.inode);
   TruncateRecord record(file.metadata);
-  record.add_truncate(truncate, file.data_end);
+  update_shared_version();
+  record.add_truncate(truncate, file.data_end, shared_version_);
   truncate.file_metadata = record.serialize();
 }
 
@@ -177,8 +186,7 @@ Status PrimaryReplica::handle_reply(TargetId target, const Route& route,
   BackupState& backup = *found;
   // Keeps the resync alive while it finishes.
   const std::shared_ptr<Resync> resync = backup.resync;
-  backup.findings.add_findings(reply.findings());
-  if (resync) state_.log.get_findings().add_findings(reply.findings());
+  if (!reply.findings().empty()) backups_.add_findings(backup, reply.findings());
   if (reply.has_acknowledgement()) {
     return handle_acknowledgement(backup, reply.acknowledgement());
   }
@@ -198,6 +206,8 @@ Status PrimaryReplica::handle_reply(TargetId target, const Route& route,
     reconcile();
   } else if (reply.has_difference() && resync) {
     return resync->handle_difference(reply.difference());
+  } else if (reply.has_difference() && backup.state == BackupState::State::kStreaming) {
+    file_probe_.handle_reply(target, reply.difference());
   } else if (reply.has_is_copy_durable() && resync) {
     return resync->finish_copy();
   } else if (reply.has_refused_copy() && resync) {

@@ -7,6 +7,7 @@
 #include "server/replication/commit/group_recovery.h"
 #include "server/replication/commit/space_credits.h"
 #include "server/replication/repair/damage_handler.h"
+#include "server/replication/repair/file_probe.h"
 #include "server/replication/repair/group_scrubber.h"
 #include "shared/common/callback_scope.h"
 
@@ -52,6 +53,7 @@ class PrimaryReplica {
   }
   [[nodiscard]] bool accepts_moves() const;
   SpaceCredits& get_space_credits() { return space_credits_; }
+  FileProbe& get_file_probe() { return file_probe_; }
   [[nodiscard]] const FindingList& get_findings() const { return state_.log.get_findings(); }
   [[nodiscard]] bool has_compared_all_replicas() const {
     return state_.log.get_scrub_state().has_compared_all_replicas();
@@ -63,6 +65,7 @@ class PrimaryReplica {
  private:
   Task make_durability_recorder(Version version);
   Status handle_acknowledgement(BackupState& backup, const wire::Acknowledgement& acknowledgement);
+  void update_shared_version();
   void record_truncate(Mutation& truncate);
   void submit_repair(Mutation mutation, Callback<void> callback);
   void advance_commit();
@@ -76,6 +79,7 @@ class PrimaryReplica {
   SpaceCredits space_credits_{state_, backups_};
   InSyncUpdater in_sync_updater_{state_, backups_};
   DamageHandler damage_handler_{state_, backups_, in_sync_updater_};
+  FileProbe file_probe_{state_, backups_};
   GroupRecovery recovery_;
   CommitQueue commit_queue_;
   CommitTimer commit_timer_{context_.self, state_.tracker, context_.monitor.get_delays()};
@@ -83,6 +87,7 @@ class PrimaryReplica {
                           std::bind_front(&PrimaryReplica::submit_repair, this)};
   TimePoint last_serving_time_ = TimePoint::min();
   Version truncate_version_;  // Of the last truncate.
+  Version shared_version_;    // Every holder has applied the mutations up to it.
   bool is_serving_notified_ = false;
   CallbackScope scope_;
 };

@@ -56,7 +56,14 @@ bool GroupScrubber::is_scrub_due() const {
   const auto& backups = backups_.get_backups();
   return (!scrub.has_compared_all_replicas() || state_.log.get_findings().can_list_more_files()) &&
          !is_scrubbing() && std::ssize(backups) + 1 >= kReplicaCount &&
-         std::ranges::all_of(backups, is_streaming);
+         std::ranges::all_of(backups, is_streaming) && !has_absent_holder();
+}
+
+bool GroupScrubber::has_absent_holder() const {
+  return std::ranges::any_of(list_holders(state_.group), [this](TargetId target) {
+    return target != context_.target && !backups_.get_backups().contains(target) &&
+           !context_.map.targets.at(target).is_out() && SEAMFS_RULE("D4.absent");
+  });
 }
 
 void GroupScrubber::record_mutation(const Mutation& mutation) {
@@ -251,10 +258,10 @@ void GroupScrubber::add_finding(FindingList::Kind kind, InodeId inode, ByteRange
 void GroupScrubber::finish_step() {
   const std::unique_ptr<Step> step = std::move(step_);
   FindingList& findings = state_.log.get_findings();
+  const bool lacks_holder = std::ssize(step->pages) + 1 < kReplicaCount || has_absent_holder();
   for (const InodeId inode : findings.list_inodes()) {
     const bool has_uncompared_copy =
-        std::ssize(step->pages) + 1 < kReplicaCount ||
-        std::ranges::any_of(backups_.get_backups(), [&](const auto& entry) {
+        lacks_holder || std::ranges::any_of(backups_.get_backups(), [&](const auto& entry) {
           return !step->pages.contains(entry.first) && entry.second.findings.covers_file(inode);
         });
     if (context_.map.is_deleted(inode)) {
@@ -264,8 +271,8 @@ void GroupScrubber::finish_step() {
           inode, {get_file_offset(step->begin, inode), get_file_offset(step->end, inode)});
     }
   }
-  const bool has_skipped_replica = std::ssize(step->pages) + 1 < kReplicaCount ||
-                                   step->pages.size() < backups_.get_backups().size();
+  const bool has_skipped_replica =
+      lacks_holder || step->pages.size() < backups_.get_backups().size();
   if (!has_skipped_replica) {
     const InodeId end_inode = get_next_unscanned_inode(step->end);
     findings.erase_unlisted_files({get_next_unscanned_inode(step->begin), end_inode},

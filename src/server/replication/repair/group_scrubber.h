@@ -51,6 +51,8 @@ class GroupScrubber {
   };
 
   [[nodiscard]] bool is_scrub_due() const;
+  // True if a holder that is not out is not attached. Three other copies may be present.
+  [[nodiscard]] bool has_absent_holder() const;
   void move_cursor(ListingKey cursor);
   void send_state(const BackupState& backup);
   void schedule_step(Duration delay);

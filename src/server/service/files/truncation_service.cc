@@ -128,15 +128,19 @@ void TruncationService::apply(const wire::Truncation& truncation) {
   const bool may_drop_bytes =
       !truncation.is_grow_only() &&
       (state.get_size() > 0 || state.modification_time_ns != 0 ||
-       server.replicator.get_findings(group_.id).has_differing_replicas(inode));
+       server.replicator.get_findings(group_.id).has_differing_replicas(inode) ||
+       lost_inodes_.erase(inode) > 0);
   const bool is_applied = truncation.may_have_finished() && SEAMFS_RULE("M5.truncate") &&
                           (std::ranges::count(truncation.resized_groups(), group_.id) == 0 ||
                            replication::TruncateRecord(state.metadata).get_last_revision() >=
                                truncation.start_revision());
-  if (server.map.is_deleted(inode) || is_applied || (!records_size && !may_drop_bytes)) {
+  const bool needs_probe = !truncation.is_grow_only() && SEAMFS_RULE("D7");
+  if (server.map.is_deleted(inode) || is_applied ||
+      (!records_size && !may_drop_bytes && !needs_probe)) {
     server.replicator.wait_for_commit(group_.id, start_phase(truncation));
     return;
   }
+  if (!records_size && !may_drop_bytes) return probe_backups(inode, start_phase(truncation));
   server.replicator.submit(
       {.kind = Mutation::Kind::kTruncate,
        .group = group_.id,
@@ -149,6 +153,17 @@ void TruncationService::apply(const wire::Truncation& truncation) {
        .stored_layout = pack_layout(decode_layout(truncation.layout())),
        .truncate_revision = truncation.start_revision()},
       start_phase(truncation));
+}
+
+void TruncationService::probe_backups(InodeId inode, Callback<void> callback) {
+  auto finish = [this, inode,
+                 callback = std::move(callback)](const Result<bool>& has_file) mutable {
+    if (!has_file) return callback(std::unexpected(has_file.error()));
+    if (!*has_file) return group_.server.replicator.wait_for_commit(group_.id, std::move(callback));
+    lost_inodes_.insert(inode);
+    callback(make_error(EAGAIN, "only a backup has inode={}", inode));
+  };
+  group_.server.replicator.probe_backups(group_.id, inode, group_.scope.bind(std::move(finish)));
 }
 
 Callback<void> TruncationService::start_phase(const wire::Truncation& truncation) {

@@ -32,6 +32,8 @@ class TruncationService {
   // Returns a task that ends the wait of `inode` in loading_inodes_.
   Task make_resume_task(InodeId inode);
   void apply(const wire::Truncation& truncation);
+  // Succeeds if no replica has anything of `inode` to truncate (D7).
+  void probe_backups(InodeId inode, Callback<void> callback);
   // Marks the phase as started and returns the callback that completes it.
   Callback<void> start_phase(const wire::Truncation& truncation);
 
@@ -40,6 +42,7 @@ class TruncationService {
   ProgressHandler handle_progress_;
   std::map<InodeId, Phase> started_phases_;
   std::set<InodeId> loading_inodes_;  // Their truncation waits for the index or a saved map.
+  std::set<InodeId> lost_inodes_;     // Only a backup has them, and their truncation is repeated.
 };
 
 }  // namespace seamfs::server
