@@ -8,3 +8,8 @@ add_executable(fragment_load fragment_load.cc)
 target_link_libraries(fragment_load PRIVATE seamfs_api)
 
 add_executable(delay_relay delay_relay.cc)
+
+if(SEAMFS_BUILD_SERVER)
+  add_executable(mock_fleet mock_fleet.cc)
+  target_link_libraries(mock_fleet PRIVATE seamfs_daemon)
+endif()

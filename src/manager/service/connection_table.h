@@ -2,15 +2,21 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
-#include "shared/cluster/cluster_map.h"
 #include "shared/protocol/network.h"
 
 namespace seamfs {
 
-// The connections that the manager has accepted, and their subscriptions to the map.
+// The connections that the manager has accepted.
 class ConnectionTable {
  public:
+  struct Subscriber {
+    ConnectionId connection = 0;
+    Role role = Role::kClient;
+    uint64_t placement_hash = 0;
+  };
+
   explicit ConnectionTable(Network& network) : network_(network) {}
 
   void insert(ConnectionId connection, Role role) { connections_[connection].role = role; }
@@ -39,35 +45,20 @@ class ConnectionTable {
   }
   // Returns the newest certificates of this manager and of its peers.
   [[nodiscard]] std::vector<CertificateInfo> list_certificates() const;
-  // Sends a snapshot of the committed `map` unless the connection is subscribed. A subscribed
-  // server is told the revision, which it persists (M3).
-  void subscribe(ConnectionId connection, const ClusterMap& map);
-  void publish_update(const wire::MapUpdate& update);
+  // Returns nothing if the connection is closed.
+  [[nodiscard]] std::optional<Subscriber> find_subscriber(ConnectionId connection) const;
 
  private:
   struct Connection {
     Role role = Role::kClient;
     uint64_t greeting_sequence = 0;
-    bool is_subscribed = false;
-    Revision sent_revision = 0;
     int64_t certificate_expiry_time = 0;
     uint64_t placement_hash = 0;
   };
 
-  struct Snapshot {
-    std::optional<Revision> revision;
-    uint64_t placement_hash = 0;
-    wire::ManagerResponse response;
-    wire::ManagerResponse response_without_placement;
-  };
-
-  void send_update(ConnectionId connection, Revision revision, wire::ManagerResponse response);
-
   Network& network_;
   std::map<ConnectionId, Connection> connections_;
   uint64_t last_greeting_sequence_ = 0;
-  Snapshot server_snapshot_;  // Of the current term.
-  Snapshot client_snapshot_;
 };
 
 }  // namespace seamfs

@@ -12,6 +12,8 @@ constexpr Duration kMaxStepInterval = std::chrono::milliseconds(250);
 // These leave room for the request that fills the batch, and for a change of every group.
 constexpr size_t kMaxBatchOperations = 2000;
 constexpr size_t kMaxBatchBytes = kMiB;
+// Copying these takes a small part of the time that a term lasts without a commit.
+constexpr size_t kMaxBatchSnapshotBytes = 64 * kMiB;
 
 }  // namespace
 
@@ -163,7 +165,8 @@ Revision ControlState::get_awaited_backup_revision() const {
 void ControlState::respond_with_grant(Caller caller, wire::ManagerResponse response,
                                       bool is_urgent) {
   response.set_request_id(caller.request_id);
-  batch_.has_urgent_response |= is_urgent;
+  batch_.snapshot_byte_count += publisher_.estimate_snapshot_bytes(caller.connection, map);
+  batch_.has_urgent_response |= is_urgent || batch_.snapshot_byte_count >= kMaxBatchSnapshotBytes;
   batch_.responses.push_back({caller.connection, std::move(response), /*is_grant=*/true});
 }
 
@@ -172,10 +175,12 @@ size_t ControlState::get_operation_count() const {
 }
 
 bool ControlState::is_batch_full() const {
-  return get_operation_count() >= kMaxBatchOperations || batch_.byte_count >= kMaxBatchBytes;
+  return get_operation_count() >= kMaxBatchOperations || batch_.byte_count >= kMaxBatchBytes ||
+         batch_.snapshot_byte_count >= kMaxBatchSnapshotBytes;
 }
 
 void ControlState::submit_batch(bool is_commit_due, Task handle_completion) {
+  publisher_.send_client_updates();
   const bool needs_commit = is_commit_due || batch_.is_changed || batch_.has_urgent_response;
   Transaction transaction{.reads = prepare_reads()};
   if (!needs_commit && transaction.reads.empty()) return;
@@ -217,13 +222,14 @@ std::vector<RangeRead> ControlState::prepare_reads() {
 void ControlState::complete_commit() {
   map.revision = head.revision();
   batch_.byte_count = 0;
+  batch_.snapshot_byte_count = 0;
   batch_.is_changed = false;
   batch_.has_urgent_response = false;
   if (const auto update = std::exchange(batch_.map_update, std::nullopt)) {
-    context.connections.publish_update(*update);
+    publisher_.publish_update(*update, map);
   }
   for (Response& response : std::exchange(batch_.responses, {})) {
-    if (response.is_grant) context.connections.subscribe(response.connection, map);
+    if (response.is_grant) publisher_.subscribe(response.connection, map);
     if (response.awaits_backup && head.revision() > backup_revision_) {
       responses_after_backup_.emplace_back(head.revision(), std::move(response));
     } else {

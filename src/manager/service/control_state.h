@@ -7,6 +7,7 @@
 #include <set>
 
 #include "manager/service/connection_table.h"
+#include "manager/service/map_publisher.h"
 #include "manager/service/options.h"
 #include "manager/service/request_queue.h"
 #include "manager/service/storage/committer.h"
@@ -145,6 +146,7 @@ class ControlState {
   struct Batch {
     RecordMap writes;  // An empty value deletes the key.
     size_t byte_count = 0;
+    size_t snapshot_byte_count = 0;  // For the connections that it subscribes.
     bool is_changed = false;
     std::optional<wire::MapUpdate> map_update;
     std::vector<Response> responses;
@@ -165,6 +167,7 @@ class ControlState {
   void complete_reads(ReadResults results);
 
   Committer& committer_;
+  MapPublisher publisher_{context.runtime, context.connections};
   RecordCache cache_;
   Batch batch_;
   SplitKeys split_keys_;

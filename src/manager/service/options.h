@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "shared/common/failure_timeouts.h"
+#include "shared/common/result.h"
 #include "shared/common/types.h"
 #include "shared/placement/stripe_set_planner.h"
 
@@ -28,6 +29,9 @@ struct ManagerOptions {
   uint64_t cache_bytes = 64 * kMiB;          // For inodes and directory entries.
   size_t max_inode_lease_count = 1'000'000;  // Beyond those on open files, and 128 per session.
   Duration trash_retention{};                // For which a deleted file can be restored.
+  // Runs a task that does not use the runtime lock on another thread. Does not block. The default
+  // suits a runtime without threads.
+  std::function<void(Task)> run_in_background = [](Task task) { task(); };
   // Optional. Returns the conditions of the metadata store for a status report, without blocking.
   std::function<std::vector<std::string>()> list_store_warnings;
   // Optional. True if the metadata store has no space for further files. Does not block.

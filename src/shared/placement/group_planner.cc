@@ -5,7 +5,6 @@
 
 #include "shared/cluster/performance.h"
 #include "shared/placement/evidence.h"
-#include "shared/placement/target_planner.h"
 
 namespace seamfs {
 namespace {
@@ -86,12 +85,17 @@ bool update_primary(const ClusterMap& map, Revision revision, PrimaryCounts& pri
   return had_primary;
 }
 
-bool is_pinned(const ClusterMap& map, const wire::Group& group,
-               const std::set<TargetId>& pinned_targets) {
-  return std::ranges::any_of(group.targets(),
-                             [&](TargetId id) { return pinned_targets.contains(id); }) &&
-         std::ranges::none_of(group.targets(),
-                              [&](TargetId id) { return map.targets.at(id).is_out(); });
+// False if update_primary() would change nothing.
+bool may_need_primary(const ClusterMap& map, const wire::Group& group) {
+  return !has_running_primary(map, group) || needs_handover(map, group);
+}
+
+PrimaryCounts count_primaries(const ClusterMap& map) {
+  PrimaryCounts primary_counts;
+  for (const auto& [id, group] : map.groups) {
+    if (has_running_primary(map, group)) ++primary_counts[group.primary()];
+  }
+  return primary_counts;
 }
 
 wire::Group make_empty_group(const ClusterMap& map, GroupId id, const Targets& targets) {
@@ -132,24 +136,26 @@ bool are_valid_members(const ClusterMap& map, const wire::Group& group,
 
 }  // namespace
 
-std::vector<wire::Group> plan_group_changes(const ClusterMap& map, uint32_t group_count,
-                                            Revision revision, const SpaceTable& space,
-                                            const std::set<TargetId>& pinned_targets) {
-  PrimaryCounts primary_counts;
-  for (const auto& [id, group] : map.groups) {
-    if (has_running_primary(map, group)) ++primary_counts[group.primary()];
-  }
-  const std::vector<Targets> targets = plan_targets(map, group_count, space);
+std::vector<wire::Group> plan_group_changes(const ClusterMap& map, const TargetPlan& plan,
+                                            RangeSet checked_groups, Revision revision) {
+  for (const auto& [id, targets] : plan) checked_groups.insert({id, id + 1});
+  std::optional<PrimaryCounts> primary_counts;
   std::vector<wire::Group> changes;
-  for (GroupId id = 0; id < targets.size(); ++id) {
-    wire::Group group =
-        id < map.groups.size() ? map.groups.at(id) : make_empty_group(map, id, targets[id]);
-    const bool has_new_targets =
-        !std::ranges::equal(group.targets(), targets[id]) && !is_pinned(map, group, pinned_targets);
-    if (has_new_targets) group.mutable_targets()->Assign(targets[id].begin(), targets[id].end());
-    if (update_primary(map, revision, primary_counts, group) || has_new_targets) {
-      group.set_epoch(revision);
-      changes.push_back(std::move(group));
+  for (const ByteRange ids : checked_groups.list_ranges()) {
+    for (auto id = static_cast<GroupId>(ids.begin); id < ids.end; ++id) {
+      const auto planned = plan.find(id);
+      const bool has_new_targets = planned != plan.end();
+      if (!has_new_targets && !may_need_primary(map, map.groups.at(id))) continue;
+      wire::Group group =
+          id < map.groups.size() ? map.groups.at(id) : make_empty_group(map, id, planned->second);
+      if (has_new_targets) {
+        group.mutable_targets()->Assign(planned->second.begin(), planned->second.end());
+      }
+      if (!primary_counts) primary_counts = count_primaries(map);
+      if (update_primary(map, revision, *primary_counts, group) || has_new_targets) {
+        group.set_epoch(revision);
+        changes.push_back(std::move(group));
+      }
     }
   }
   return changes;

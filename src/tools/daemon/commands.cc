@@ -15,6 +15,7 @@
 #include "shared/common/durable_file.h"
 #include "shared/common/escape.h"
 #include "shared/metrics/exporter.h"
+#include "shared/rpc/event_loop.h"
 #include "shared/rpc/transport.h"
 #include "tools/daemon/disk_set.h"
 #include "tools/daemon/node_config.h"
@@ -105,6 +106,10 @@ Status run_manager(const ManagerConfig& config, Transport& transport,
   std::unique_ptr<EtcdSupervisor> supervisor;  // Guarded by the runtime lock.
   options.force_store_quorum = [&supervisor] {
     if (supervisor) supervisor->force_quorum();
+  };
+  rpc::EventLoop planner_loop("planner");
+  options.run_in_background = [&planner_loop](Task task) {
+    planner_loop.post_task(std::move(task));
   };
   Manager manager(transport, transport, **store, std::move(options));
   const absl::Cleanup stop_transport = [&] { transport.stop(); };

@@ -4,8 +4,8 @@
 
 #include <cstring>
 
-#include "shared/placement/group_planner.h"
 #include "shared/placement/loss_planner.h"
+#include "shared/placement/plan_all_groups.h"
 
 namespace seamfs {
 namespace {
@@ -103,7 +103,7 @@ void ReplicatedCluster::change_map(const std::function<void(ClusterMap&)>& chang
   ++map_.revision;
   change(map_);
   const uint32_t group_count = map_.targets.size() == servers_.size() ? options_.group_count : 0;
-  for (const wire::Group& group : plan_group_changes(map_, group_count, map_.revision)) {
+  for (const wire::Group& group : plan_all_groups(map_, group_count, map_.revision)) {
     map_.groups[group.id()] = group;
   }
   simulation.print_trace("map: {}", map_.make_snapshot().ShortDebugString());

@@ -1,6 +1,6 @@
 #include "server/service/scripted_manager.h"
 
-#include "shared/placement/group_planner.h"
+#include "shared/placement/plan_all_groups.h"
 #include "shared/protocol/conversions.h"
 
 namespace seamfs::server {
@@ -98,7 +98,7 @@ void ScriptedManager::commit(wire::MapUpdate update) {
     if (truncation.phase() == wire::Truncation::DONE) update.set_thaw_revision(map_.revision);
   }
   map_.apply_update(update);
-  for (auto& group : plan_group_changes(map_, group_count_, map_.revision)) {
+  for (auto& group : plan_all_groups(map_, group_count_, map_.revision)) {
     *update.add_groups() = std::move(group);
   }
   map_.apply_update(update);

@@ -6,10 +6,15 @@
 #include <ranges>
 #include <set>
 
+#include "shared/placement/membership.h"
+#include "shared/placement/plan_all_groups.h"
+
 namespace seamfs {
 namespace {
 
 using ::testing::IsEmpty;
+
+constexpr int kMaxRoundCount = 30;
 
 // A map with the planner's decisions applied.
 class PlannedCluster {
@@ -29,7 +34,7 @@ class PlannedCluster {
   }
 
   std::vector<wire::Group> apply_plan() {
-    auto changes = plan_group_changes(map, group_count_, ++map.revision);
+    auto changes = plan_all_groups(map, group_count_, ++map.revision);
     for (const wire::Group& group : changes) map.groups[group.id()] = group;
     return changes;
   }
@@ -51,7 +56,7 @@ class PlannedCluster {
   int converge() {
     const auto old_groups = map.groups;
     apply_plan();
-    for (int round = 0; round < 2; ++round) {
+    for (int round = 0, idle_count = 0; round < kMaxRoundCount && idle_count < 2; ++round) {
       for (auto& [id, group] : map.groups) {
         std::set<ServerId> servers(group.targets().begin(), group.targets().end());
         servers.insert(group.primary());
@@ -59,7 +64,7 @@ class PlannedCluster {
             apply_in_sync_request(map, group.primary(), make_request(id, servers), ++map.revision)
                 .value();
       }
-      apply_plan();
+      idle_count = apply_plan().empty() ? idle_count + 1 : 0;
     }
     EXPECT_THAT(apply_plan(), IsEmpty());
     int moved_count = 0;
@@ -171,6 +176,68 @@ TEST(GroupPlannerTest, SeparatesHostsThatHaveSeveralServers) {
     uneven.converge();
     expect_valid_placement(uneven.map);
   }
+}
+
+size_t count_copies(const ClusterMap& map) {
+  size_t copy_count = 0;
+  for (const auto& [id, group] : map.groups) {
+    for (const TargetId target : group.targets()) copy_count += is_in_sync(group, target) ? 0 : 1;
+  }
+  return copy_count;
+}
+
+TEST(GroupPlannerTest, BalancesManyNewTargetsInBoundedSteps) {
+  PlannedCluster cluster(400, 50, 1600);
+  for (ServerId id = 400; id < 560; ++id) cluster.add_server(id, 50 + id % 20);
+  cluster.apply_plan();
+  EXPECT_EQ(count_copies(cluster.map), kMaxCopyCount);
+  EXPECT_THAT(cluster.apply_plan(), IsEmpty());
+  cluster.converge();
+  expect_balanced_placement(cluster.map);
+}
+
+TEST(GroupPlannerTest, ExtendsShortGroupsInBoundedSteps) {
+  PlannedCluster cluster(8, 8, 200);
+  const int group_size = cluster.map.groups.at(0).targets_size();
+  for (auto& [id, group] : cluster.map.groups) {
+    group.mutable_targets()->RemoveLast();
+    group.mutable_in_sync()->RemoveLast();
+  }
+  cluster.apply_plan();
+  EXPECT_EQ(count_copies(cluster.map), 8 * kMaxCopiesPerTarget);
+  cluster.converge();
+  for (const auto& [id, group] : cluster.map.groups) EXPECT_EQ(group.targets_size(), group_size);
+  expect_balanced_placement(cluster.map);
+}
+
+TEST(GroupPlannerTest, BalancesWithTheGroupsThatAreNotPinned) {
+  PlannedCluster cluster(12, 12, 96);
+  cluster.add_server(12, 12);
+  const TargetPlan plan = plan_targets(cluster.map, 96, {}, {11});
+  EXPECT_FALSE(plan.empty());
+  for (const auto& [id, targets] : plan) EXPECT_FALSE(is_assigned(cluster.map.groups.at(id), 11));
+}
+
+TEST(GroupPlannerTest, RemovesTheStaleChangesOfAPlan) {
+  PlannedCluster cluster(12, 12, 96);
+  cluster.map.targets.at(0).set_is_draining(true);
+  const TargetPlan plan = plan_targets(cluster.map, 100);
+  const auto validate_plan = [&](const std::set<TargetId>& changed_targets,
+                                 const std::set<TargetId>& pinned_targets) {
+    TargetPlan result = plan;
+    remove_stale_changes(cluster.map, cluster.map.revision, changed_targets, pinned_targets,
+                         result);
+    return result;
+  };
+  EXPECT_EQ(validate_plan({}, {}), plan);
+  const auto& [id, targets] = *plan.begin();
+  EXPECT_FALSE(validate_plan({targets.back()}, {}).contains(id));
+  EXPECT_FALSE(validate_plan({0}, {}).contains(id));
+  EXPECT_FALSE(validate_plan({}, {0}).contains(id));
+  EXPECT_TRUE(plan.contains(99));
+  EXPECT_FALSE(validate_plan({0}, {}).contains(99));
+  cluster.map.groups.at(id).set_epoch(cluster.map.revision + 1);
+  EXPECT_EQ(validate_plan({}, {}).size(), plan.size() - 1);
 }
 
 TEST(GroupPlannerTest, CreatesNoGroupBelowThreeHosts) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "shared/placement/group_planner.h"
+#include "shared/placement/plan_all_groups.h"
 #include "shared/placement/stripe_set_planner.h"
 
 namespace seamfs {
@@ -41,7 +41,7 @@ struct PlannedSets {
 
   // Returns the number of groups and sets that changed.
   size_t apply_plans() {
-    const auto groups = plan_group_changes(map, group_count, ++map.revision, space);
+    const auto groups = plan_all_groups(map, group_count, ++map.revision, space);
     for (const wire::Group& group : groups) map.groups[group.id()] = group;
     const auto sets = plan_stripe_sets(map, options, map.revision, space);
     for (const wire::StripeSet& set : sets) map.stripe_sets[set.id()] = set;

@@ -28,6 +28,7 @@ void PlacementController::handle_in_sync_request(TargetId sender,
   const auto group = apply_in_sync_request(state_.map, sender, request, state_.get_next_revision());
   if (!group) return;
   save_group(*group);
+  unchecked_groups_.insert({group->id(), group->id() + 1});
   needs_plan_ = true;
 }
 
@@ -63,17 +64,38 @@ void PlacementController::set_unreachable_servers(std::map<ServerId, std::string
 
 void PlacementController::check_timeouts() {
   update_pinned_targets();
-  needs_plan_ |= needs_new_plan(planned_space_, registry_.make_space_table());
+  needs_update_ |= needs_new_plan(planned_space_, registry_.make_space_table());
   const TimePoint now = state_.get_active_time();
   if (state_.context.options.failure_timeouts.demotes_slow_servers) demotions_.update_targets(now);
 }
 
 void PlacementController::update_groups() {
-  needs_plan_ |= registry_.take_change();
-  if (!needs_plan_) return;
+  const std::set<TargetId> changed_targets = registry_.take_changed_targets();
+  planner_.record_changes(changed_targets);
+  needs_update_ |= !changed_targets.empty();
+  TargetPlan plan;
+  if (planner_.has_result()) {
+    update_pinned_targets();
+    needs_plan_ |= !planner_.is_result_empty();
+    plan = planner_.take_result(state_.map, pinned_targets_);
+    needs_update_ |= state_.map.groups.empty() && !plan.empty();
+  }
+  if (needs_update_) unchecked_groups_.insert({0, state_.map.groups.size()});
+  for (const auto& group : plan_group_changes(
+           state_.map, plan, std::exchange(unchecked_groups_, {}), state_.get_next_revision())) {
+    save_group(group);
+  }
+  if (std::exchange(needs_update_, false)) {
+    planned_space_ = registry_.make_space_table();
+    stripe_sets_.update_sets(planned_space_);
+    needs_plan_ = true;
+  }
+  if (needs_plan_ && planner_.is_ready()) start_plan();
+}
+
+void PlacementController::start_plan() {
   update_pinned_targets();
   needs_plan_ = false;
-  planned_space_ = registry_.make_space_table();
   const ManagerOptions& options = state_.context.options;
   if (state_.map.groups.empty() && registry_.get_servers().size() < options.initial_server_count)
     return;
@@ -86,11 +108,7 @@ void PlacementController::update_groups() {
       });
   const auto group_count =
       std::max<uint32_t>(has_format_1_process ? 0 : options.group_count, state_.map.groups.size());
-  for (const auto& group : plan_group_changes(state_.map, group_count, state_.get_next_revision(),
-                                              planned_space_, pinned_targets_)) {
-    save_group(group);
-  }
-  stripe_sets_.update_sets(planned_space_);
+  planner_.start_plan(state_.map, group_count, registry_.make_space_table(), pinned_targets_);
 }
 
 // A move copies the primary's replica and deletes another, which may be the only intact one (P9).
@@ -98,13 +116,14 @@ void PlacementController::update_groups() {
 void PlacementController::update_pinned_targets() {
   const TimePoint now = state_.get_active_time();
   const auto is_deleted = [this](InodeId inode) { return state_.map.is_deleted(inode); };
+  std::erase_if(pin_end_times_, [now](const auto& entry) { return now >= entry.second; });
   std::set<TargetId> pinned_targets;
   for (auto& [id, server] : registry_.get_servers()) {
     for (auto& [target_id, target] : server.targets) {
       if (!std::ranges::all_of(target.inconsistent_inodes, is_deleted)) {
         pin_end_times_[target_id] = now + kPinDuration;
       }
-      if (now < pin_end_times_[target_id] || (server.connection == 0 && server.is_up())) {
+      if (pin_end_times_.contains(target_id) || (server.connection == 0 && server.is_up())) {
         pinned_targets.insert(target_id);
       }
     }

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "manager/service/servers/background_planner.h"
 #include "manager/service/servers/demotion_policy.h"
 #include "manager/service/servers/server_registry.h"
 #include "manager/service/servers/stripe_set_table.h"
@@ -32,11 +33,12 @@ class PlacementController {
   // Moves the primaries off these servers, and back to the others (L14). The values name the
   // clients that cannot reach them.
   void set_unreachable_servers(std::map<ServerId, std::string> client_names);
-  void request_plan() { needs_plan_ = true; }
+  void request_plan() { needs_update_ = true; }
 
   // Called periodically.
   void check_timeouts();
-  // Changes the groups and stripe sets if a target or an in-sync set has changed.
+  // Changes the primaries and stripe sets at once if a target or an in-sync set has changed.
+  // Applies a finished plan of the groups' targets, and starts the next.
   void update_groups();
 
   [[nodiscard]] const DemotionPolicy& get_demotions() const { return demotions_; }
@@ -45,6 +47,7 @@ class PlacementController {
   }
 
  private:
+  void start_plan();
   void update_pinned_targets();
   void save_entry(const wire::Target& entry);
 
@@ -55,8 +58,11 @@ class PlacementController {
   std::map<ServerId, std::string> unreachable_servers_;
   std::map<TargetId, TimePoint> pin_end_times_;  // Active times.
   std::set<TargetId> pinned_targets_;
+  BackgroundPlanner planner_{state_.context.runtime, state_.context.options.run_in_background};
+  bool needs_update_ = true;  // Of all primaries and stripe sets.
   bool needs_plan_ = true;
-  SpaceTable planned_space_;  // The input of the last plan.
+  RangeSet unchecked_groups_;  // They may need another primary.
+  SpaceTable planned_space_;   // The input of the last update.
 };
 
 }  // namespace seamfs

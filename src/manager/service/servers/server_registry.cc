@@ -50,7 +50,7 @@ void ServerRegistry::save_target(const RegisteredTarget& target) {
   wire::MapUpdate change;
   *change.add_targets() = target.record.target();
   state_.change_map(std::move(change));
-  has_change_ = true;
+  changed_targets_.insert(target.record.target().id());
 }
 
 void ServerRegistry::set_connection(ServerId id, const Request& request) {
@@ -90,7 +90,7 @@ SpaceTable ServerRegistry::make_space_table() const {
   for (const auto& [id, server] : servers_) {
     for (const auto& [target_id, target] : server.targets) {
       if (target.statistics.capacity_bytes() > 0)
-        table[target_id] = decode_space(target.statistics);
+        table.emplace(target_id, decode_space(target.statistics));
     }
   }
   return table;

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "manager/service/control_state.h"
@@ -63,8 +64,10 @@ class ServerRegistry {
   void load_server(const metadata::TargetRecord& record);
   // Stores and publishes a changed target.
   void save_target(const RegisteredTarget& target);
-  // True if save_target() has run since the last call.
-  [[nodiscard]] bool take_change() { return std::exchange(has_change_, false); }
+  // Returns the targets that save_target() has stored since the last call.
+  [[nodiscard]] std::set<TargetId> take_changed_targets() {
+    return std::exchange(changed_targets_, {});
+  }
   // Closes the server's previous connection.
   void set_connection(ServerId id, const Request& request);
 
@@ -94,7 +97,7 @@ class ServerRegistry {
   ControlState& state_;
   std::map<ServerId, RegisteredServer> servers_;
   std::map<ConnectionId, ServerId> server_by_connection_;
-  bool has_change_ = false;
+  std::set<TargetId> changed_targets_;
 };
 
 }  // namespace seamfs
