@@ -101,11 +101,12 @@ class Fleet:
 
         self.leader_index = self.wait_for_status(is_balanced)["leading_manager"]
 
-    def count_log_lines(self, text: str) -> int:
-        return sum((self.directory / name / "log").read_text().count(text) for name in MANAGERS)
+    def find_log_lines(self, text: str) -> list[str]:
+        logs = [(self.directory / name / "log").read_text() for name in MANAGERS]
+        return [line for log in logs for line in log.splitlines() if text in line]
 
     def count_terms(self) -> int:
-        return self.count_log_lines(" leads: term=")
+        return len(self.find_log_lines(" leads: term="))
 
     @contextmanager
     def measure_phase(self, name: str) -> Iterator[None]:
@@ -141,9 +142,9 @@ def measure_fleet(fleet: Fleet) -> bool:
     with fleet.measure_phase("servers join"):
         fleet.start_servers(range(server_count, final_server_count))
         fleet.wait_for_balance(final_server_count)
-    failure_count = fleet.count_log_lines(" is down because ")
-    print(f"{failure_count=}")
-    return fleet.count_terms() == term_count and failure_count == 0 and fleet.max_core_count < 1
+    failures = fleet.find_log_lines(" is down because ")
+    print(*fleet.find_log_lines(" no longer leads"), *failures[:10], sep="\n")
+    return fleet.count_terms() == term_count and not failures and fleet.max_core_count < 1
 
 
 def main() -> int:

@@ -11,9 +11,9 @@ constexpr size_t kMinEncodedUpdateBytes = 4 * kKiB;
 // The CPU time of a message, with its encryption and system calls.
 constexpr Duration kMessageCost = 25us;
 constexpr Duration kCostPerKibibyte = 2us;
-constexpr int kBudgetDivisor = 2;  // The clients' updates take this fraction of a core.
+constexpr int kBudgetDivisor = 3;  // The clients' updates take this fraction of a core.
 // The budget that accumulates in this time suffices to tell 4,000 clients of a failover at once.
-constexpr Duration kMaxBudgetAge = 400ms;
+constexpr Duration kMaxBudgetAge = 450ms;
 constexpr size_t kTypicalEntryBytes = 128;
 
 // The bytes of a large message are much cheaper to copy than its fields.
@@ -75,8 +75,7 @@ void MapPublisher::send_snapshot(const ConnectionTable::Subscriber& subscriber,
   header.set_is_snapshot(true);
   header.set_scrub_generation(map.scrub_generation);
   header.set_keeps_placement(subscriber.placement_hash == placement_->hash);
-  wire::ManagerResponse response;
-  std::string& encoded = *response.mutable_encoded_map_update();
+  std::string encoded;
   if (!header.keeps_placement()) encoded = placement_->encoded_snapshot;
   if (subscriber.role == Role::kServer) {
     if (std::exchange(server_state_revision_, map.revision) != map.revision) {
@@ -85,6 +84,12 @@ void MapPublisher::send_snapshot(const ConnectionTable::Subscriber& subscriber,
     encoded += encoded_server_state_;
   }
   encoded += header.SerializeAsString();
+  wire::ManagerResponse response;
+  if (encoded.size() >= kMinEncodedUpdateBytes) {
+    response.set_encoded_map_update(std::move(encoded));
+  } else {
+    SEAMFS_CHECK(response.mutable_map_update()->ParseFromString(encoded));
+  }
   connections_.send(subscriber.connection, std::move(response));
 }
 

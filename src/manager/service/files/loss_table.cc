@@ -28,6 +28,16 @@ void save_limit(ControlState& state, const wire::LossLimit& limit) {
   state.change_map(std::move(change));
 }
 
+std::set<std::pair<uint64_t, GroupId>> list_absent_disks(const ClusterMap& map) {
+  std::set<std::pair<uint64_t, GroupId>> disks;
+  for (const auto& [id, group] : map.groups) {
+    for (const wire::HistoryGap& gap : group.gaps()) {
+      for (const uint64_t disk_id : gap.absent_disks()) disks.emplace(disk_id, id);
+    }
+  }
+  return disks;
+}
+
 }  // namespace
 
 void LossTable::handle_report(TargetId sender, const wire::GroupReport& report) {
@@ -75,11 +85,16 @@ void LossTable::record_present_disk(TargetId sender, const wire::GroupReport& re
   const auto names_disk = [disk_id](const wire::HistoryGap& gap) {
     return std::ranges::count(gap.absent_disks(), disk_id) > 0;
   };
+  if (std::exchange(absent_disks_revision_, state_.head.revision()) != state_.head.revision()) {
+    absent_disks_ = list_absent_disks(state_.map);
+  }
   std::vector<wire::Group> changes;
-  for (const auto& [id, group] : state_.map.groups) {
+  for (auto entry = absent_disks_.lower_bound({disk_id, 0});
+       entry != absent_disks_.end() && entry->first == disk_id; ++entry) {
+    const wire::Group& group = state_.map.groups.at(entry->second);
     // A sender that knows a gap reports any commit that it has inside it.
-    if (!group.has_conflict() && report.revision() >= group.epoch() &&
-        std::ranges::any_of(group.gaps(), names_disk)) {
+    if (group.has_conflict() || report.revision() < group.epoch()) continue;
+    if (std::ranges::any_of(group.gaps(), names_disk)) {
       remove_absent_disks(changes.emplace_back(group), disk_id);
     }
   }
@@ -90,15 +105,18 @@ Result<wire::AcceptLossReply> LossTable::accept_loss(bool is_repair_blocked) {
   const ClusterMap& map = state_.map;
   wire::AcceptLossReply reply;
   std::vector<wire::Group> changes;
+  const std::map<GroupId, CopyTable> degraded_copies = collect_degraded_copies();
   for (const auto& [id, group] : map.groups) {
     if (map.is_fully_replicated(group)) continue;
-    const auto copies = collect_copies(group);
-    if (!copies) return make_error(EAGAIN, "not all servers have described group={} yet", id);
-    const auto waiting = assess_group(map, group, *copies);
+    if (!degraded_copies.contains(id)) {
+      return make_error(EAGAIN, "not all servers have described group={} yet", id);
+    }
+    const CopyTable& copies = degraded_copies.at(id);
+    const auto waiting = assess_group(map, group, copies);
     if (!waiting) continue;
     *reply.add_groups() = *waiting;
     if (!waiting->has_best_target()) continue;
-    changes.push_back(accept_group_loss(map, *waiting, *copies, state_.head.last_inode(),
+    changes.push_back(accept_group_loss(map, *waiting, copies, state_.head.last_inode(),
                                         state_.head.last_session(), state_.get_next_revision()));
   }
   // The command also lets collection continue, but not in the call that restarts groups.
@@ -164,10 +182,8 @@ void LossTable::save_changes() {
 }
 
 void LossTable::fill_status(wire::ClusterStatus& status) const {
-  for (const auto& [id, group] : state_.map.groups) {
-    if (state_.map.is_fully_replicated(group)) continue;
-    const auto copies = collect_copies(group);
-    const auto waiting = copies ? assess_group(state_.map, group, *copies) : std::nullopt;
+  for (const auto& [id, copies] : collect_degraded_copies()) {
+    const auto waiting = assess_group(state_.map, state_.map.groups.at(id), copies);
     if (waiting) *status.add_waiting_groups() = *waiting;
   }
   for (const auto& [inode, limit] : state_.map.loss_limits) {
@@ -175,21 +191,29 @@ void LossTable::fill_status(wire::ClusterStatus& status) const {
   }
 }
 
-std::optional<CopyTable> LossTable::collect_copies(const wire::Group& group) const {
-  CopyTable copies;
-  for (const auto& [id, target] : state_.map.targets) {
+std::map<GroupId, CopyTable> LossTable::collect_degraded_copies() const {
+  const ClusterMap& map = state_.map;
+  std::map<GroupId, CopyTable> reported_copies;
+  Revision min_revision = UINT64_MAX;
+  for (const auto& [id, target] : map.targets) {
     if (!target.is_up()) continue;
-    const auto found = reports_.find(id);
-    if (found == reports_.end()) return std::nullopt;
-    const Report& report = found->second;
-    const auto copy = report.copies.find(group.id());
-    if (report.incarnation != target.incarnation() || report.revision < group.epoch() ||
-        (copy == report.copies.end() && is_holder(group, id))) {
-      return std::nullopt;
-    }
-    if (copy != report.copies.end()) copies[id] = copy->second;
+    const auto report = reports_.find(id);
+    if (report == reports_.end() || report->second.incarnation != target.incarnation()) return {};
+    min_revision = std::min(min_revision, report->second.revision);
+    for (const auto& [group, copy] : report->second.copies) reported_copies[group][id] = copy;
   }
-  return copies;
+  std::map<GroupId, CopyTable> degraded_copies;
+  for (const auto& [id, group] : map.groups) {
+    if (min_revision < group.epoch() || map.is_fully_replicated(group)) continue;
+    CopyTable& copies = reported_copies[id];
+    const auto is_described = [&](TargetId holder) {
+      return copies.contains(holder) || !map.targets.at(holder).is_up();
+    };
+    if (std::ranges::all_of(list_holders(group), is_described)) {
+      degraded_copies[id] = std::move(copies);
+    }
+  }
+  return degraded_copies;
 }
 
 void LossTable::save_group(const wire::Group& group) {

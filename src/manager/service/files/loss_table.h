@@ -32,8 +32,8 @@ class LossTable {
     std::map<GroupId, CopyState> copies;
   };
 
-  // Returns nothing until every target that is up has reported since the group's last change.
-  [[nodiscard]] std::optional<CopyTable> collect_copies(const wire::Group& group) const;
+  // Omits a group until every target that is up has reported since its last change.
+  [[nodiscard]] std::map<GroupId, CopyTable> collect_degraded_copies() const;
   void record_present_disk(TargetId sender, const wire::GroupReport& report);
   void save_group(const wire::Group& group);
 
@@ -41,6 +41,8 @@ class LossTable {
   std::map<TargetId, Report> reports_;
   std::set<GroupId> unsaved_groups_;  // Their commit point in the map is ahead of the stored one.
   TimePoint next_save_time_;
+  std::set<std::pair<uint64_t, GroupId>> absent_disks_;  // Those that the groups' gaps name.
+  Revision absent_disks_revision_ = 0;
 };
 
 // Records that the file has no bytes from `size` on, so that no earlier loss covers them.

@@ -40,7 +40,7 @@ void FailureController::apply_reports() {
   const auto has_no_contact = [this](ServerId id) {
     return registry_.is_unresponsive(registry_.get_servers().at(id));
   };
-  while (true) {
+  while (detector_.has_reports()) {
     const auto failed_targets = detector_.find_failed_targets(
         state_.get_active_time(), has_no_contact, isolation_.can_judge_peers());
     if (failed_targets.empty()) break;

@@ -18,6 +18,7 @@ class FailureDetector {
   void add_report(TargetId reporter, TargetId suspect, TimePoint now);
   // Drops the reports by and about `target`.
   void remove_reports(TargetId target);
+  [[nodiscard]] bool has_reports() const { return !reports_.empty(); }
   [[nodiscard]] bool is_suspected(TargetId target) const;
 
   // Returns targets of one server to mark down, or none. `is_unresponsive` tells whether the
