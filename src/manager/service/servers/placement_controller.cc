@@ -73,13 +73,9 @@ void PlacementController::update_groups() {
   const std::set<TargetId> changed_targets = registry_.take_changed_targets();
   planner_.record_changes(changed_targets);
   needs_update_ |= !changed_targets.empty();
-  TargetPlan plan;
-  if (planner_.has_result()) {
-    update_pinned_targets();
-    needs_plan_ |= !planner_.is_result_empty();
-    plan = planner_.take_result(state_.map, pinned_targets_);
-    needs_update_ |= state_.map.groups.empty() && !plan.empty();
-  }
+  needs_plan_ |= needs_update_;
+  const TargetPlan plan = take_plan();
+  needs_update_ |= state_.map.groups.empty() && !plan.empty();
   if (needs_update_) unchecked_groups_.insert({0, state_.map.groups.size()});
   for (const auto& group : plan_group_changes(
            state_.map, plan, std::exchange(unchecked_groups_, {}), state_.get_next_revision())) {
@@ -88,17 +84,38 @@ void PlacementController::update_groups() {
   if (std::exchange(needs_update_, false)) {
     planned_space_ = registry_.make_space_table();
     stripe_sets_.update_sets(planned_space_);
-    needs_plan_ = true;
   }
-  if (needs_plan_ && planner_.is_ready()) start_plan();
-}
-
-void PlacementController::start_plan() {
+  if (!needs_plan_ || plans_inline() || !planner_.is_ready()) return;
   update_pinned_targets();
   needs_plan_ = false;
+  planner_.start_plan(state_.map, choose_group_count(), registry_.make_space_table(),
+                      pinned_targets_);
+}
+
+bool PlacementController::plans_inline() const {
+  const ManagerOptions& options = state_.context.options;
+  return std::max<size_t>(options.group_count, state_.map.groups.size()) <=
+         options.max_inline_plan_group_count;
+}
+
+// A plan is one step, so another follows unless it is empty.
+TargetPlan PlacementController::take_plan() {
+  if (plans_inline() ? !needs_plan_ : !planner_.has_result()) return {};
+  update_pinned_targets();
+  if (!plans_inline()) {
+    needs_plan_ |= !planner_.is_result_empty();
+    return planner_.take_result(state_.map, pinned_targets_);
+  }
+  TargetPlan plan =
+      plan_targets(state_.map, choose_group_count(), registry_.make_space_table(), pinned_targets_);
+  needs_plan_ = !plan.empty();
+  return plan;
+}
+
+uint32_t PlacementController::choose_group_count() const {
   const ManagerOptions& options = state_.context.options;
   if (state_.map.groups.empty() && registry_.get_servers().size() < options.initial_server_count)
-    return;
+    return 0;
   // A process of format 1 has ended. Its successor would seem to have lost a new group.
   const bool has_format_1_process =
       std::ranges::any_of(registry_.get_servers(), [](const auto& entry) {
@@ -106,9 +123,8 @@ void PlacementController::start_plan() {
         return record.target().is_up() &&
                record.target().incarnation() == record.last_whole_server_incarnation();
       });
-  const auto group_count =
-      std::max<uint32_t>(has_format_1_process ? 0 : options.group_count, state_.map.groups.size());
-  planner_.start_plan(state_.map, group_count, registry_.make_space_table(), pinned_targets_);
+  return std::max<uint32_t>(has_format_1_process ? 0 : options.group_count,
+                            state_.map.groups.size());
 }
 
 // A move copies the primary's replica and deletes another, which may be the only intact one (P9).

@@ -47,7 +47,9 @@ class PlacementController {
   }
 
  private:
-  void start_plan();
+  [[nodiscard]] bool plans_inline() const;
+  [[nodiscard]] uint32_t choose_group_count() const;
+  TargetPlan take_plan();
   void update_pinned_targets();
   void save_entry(const wire::Target& entry);
 
