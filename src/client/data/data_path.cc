@@ -61,7 +61,7 @@ DataPath::FileEntry& DataPath::acquire_file(const FileLayout& layout) {
   FileEntry& entry = files_[layout.inode];
   if (!entry.file) {
     entry.file = std::make_unique<OpenFile>(context_, layout, sizes_, locks_);
-    router_.get_links().use_groups(layout.list_all_groups());
+    router_.get_links().acquire_file_groups(layout.list_all_groups());
     router_.set_idle_probing(true);
   }
   ++entry.reference_count;
@@ -96,9 +96,25 @@ void DataPath::close_unused_files() {
     entry->file->get_leases().release_in_all_groups(
         [](GroupId, const LeaseCache::Lease&) { return std::vector{kWholeFile}; });
     router_.get_links().send_lazy_requests(TimePoint::max());
+    const FileLayout layout = entry->file->get_layout();
     files_.erase(inode);
+    if (!locks_.has_locks(inode) || !locked_files_.try_emplace(inode, layout).second) {
+      router_.get_links().release_file_groups(layout.list_all_groups());
+    }
   }
+  if (!locked_file_timer_.is_pending()) release_unlocked_files();
   router_.set_idle_probing(!files_.empty());
+}
+
+void DataPath::release_unlocked_files() {
+  constexpr Duration kCheckInterval = std::chrono::seconds(5);
+  std::erase_if(locked_files_, [this](const auto& entry) {
+    if (locks_.has_locks(entry.first)) return false;
+    router_.get_links().release_file_groups(entry.second.list_all_groups());
+    return true;
+  });
+  if (locked_files_.empty()) return;
+  locked_file_timer_.start(kCheckInterval, [this] { release_unlocked_files(); });
 }
 
 ClientStatistics DataPath::get_statistics() const {

@@ -57,6 +57,7 @@ class DataPath : private RequestRouter::Listener {
   void revoke_group_leases(GroupId group);
   void handle_renewal();
   void close_unused_files();
+  void release_unlocked_files();
 
   SessionView& session_;
   RequestRouter router_;
@@ -73,6 +74,9 @@ class DataPath : private RequestRouter::Listener {
   std::map<InodeId, FileEntry> files_;
   std::map<GroupId, Revision> loss_revisions_;  // Of the accepted losses in the last map.
   std::vector<InodeId> unused_files_;
+  // Closed, but with locks. They stay declared, so their groups' new primaries await a report (L7).
+  std::map<InodeId, FileLayout> locked_files_;
+  Timer locked_file_timer_{context_.runtime};
   absl::btree_set<CallbackKey> running_callbacks_;
   CoalescedTask close_task_;
 };

@@ -89,7 +89,7 @@ void Primary::check_timeouts() {
 void Primary::send_session_report(const BlockingSessions& blocking_sessions) {
   std::set<SessionId> unreported;
   for (const auto& [id, group] : groups_) {
-    group->get_grace_period().collect_unlisted_sessions(unreported);
+    group->get_grace_period().collect_awaited_sessions(unreported);
   }
   const auto& [lease_holders, lock_holders, overdue, possibly_locked_files] = blocking_sessions;
 

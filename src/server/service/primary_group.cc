@@ -83,13 +83,13 @@ void PrimaryGroup::handle_map_change(const MapChange& change) {
   if (!std::exchange(is_first_update_, false)) {
     for (const SessionId session : change.suspended_sessions) drop_leases(session);
   }
-  if (!grace_period_.is_over()) locks_.get_queues().wake_all();
+  if (grace_period_.awaits_report()) locks_.get_queues().wake_all();
   if (change.is_snapshot || !change.thawed_inodes.empty()) wake_all_waiters();
   if (!server.map.truncations.empty()) schedule_advance();
 }
 
 void PrimaryGroup::check_timeouts(BlockingSessions& blocking_sessions) {
-  if (!grace_period_.is_over()) {
+  if (grace_period_.awaits_report()) {
     grace_period_.count_interval();
     std::set<InodeId> needed_inodes;
     for (const InodeId inode : leases_.get_queues().list_inodes()) needed_inodes.insert(inode);

@@ -12,6 +12,8 @@ constexpr Duration kCheckInterval = 200ms;
 constexpr Duration kProbeDelay = 1s;
 // A silent connection is replaced, because TCP's retransmission backoff outlasts a partition.
 constexpr Duration kSilenceTimeout = 4s;
+// Replaces that while the path works, so that a busy manager is not also sent handshakes.
+constexpr Duration kBusyTimeout = 20s;
 
 // A connection with another node's certificate would stop a server. One with a read-only
 // certificate would end a writable session, whose unsaved writes would be lost.
@@ -124,16 +126,21 @@ void ManagerLink::check_certificate_renewal() {
   }
 }
 
+bool ManagerLink::has_timed_out(ConnectionId connection, Duration silence) const {
+  return silence > kBusyTimeout ||
+         (silence > kSilenceTimeout && !network_.is_path_working(connection));
+}
+
 void ManagerLink::check_connections() {
   const TimePoint now = runtime_.get_time();
   const Duration silence = now - unanswered_since_.value_or(now);
-  if (silence > kSilenceTimeout) disconnect_all_except(0);
+  if (has_timed_out(leader_, silence)) disconnect_all_except(0);
   check_certificate_renewal();
   const bool needs_probes = leader_ == 0 || is_leader_connection_outdated_ || silence > kProbeDelay;
 
   for (Manager& manager : managers_) {
     if (leader_ != 0 && manager.connection == leader_) continue;
-    if (manager.connection != 0 && now - manager.connect_time > kSilenceTimeout) {
+    if (manager.connection != 0 && has_timed_out(manager.connection, now - manager.connect_time)) {
       network_.close(std::exchange(manager.connection, 0));
       manager.last_error = {ETIMEDOUT, "no answer"};
     }

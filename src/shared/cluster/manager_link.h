@@ -45,6 +45,7 @@ class ManagerLink : private ConnectionHandler {
   void handle_message(ReceivedMessage message) override;
   void handle_close(ConnectionId connection, const Error& reason) override;
   void complete_snapshot(wire::MapUpdate& snapshot);
+  [[nodiscard]] bool has_timed_out(ConnectionId connection, Duration silence) const;
   void check_connections();
   void check_certificate_renewal();
   void disconnect_all_except(ConnectionId kept);

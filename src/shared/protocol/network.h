@@ -19,8 +19,13 @@ inline constexpr size_t kMaxPayloadBytes = 16 * kMiB;
 // The role in a peer's certificate.
 enum class Role { kClient, kServer, kManager, kAdmin };
 
-// Control connections carry no payload and are not delayed by the work of data connections.
-enum class TrafficClass { kControl, kData };
+// Control connections carry no payload and are not delayed by the work of data connections. The
+// connections of a shared class to the endpoints of one process are channels of one socket.
+enum class TrafficClass { kControl, kData, kSharedRequests, kSharedFragments };
+
+constexpr bool is_shared(TrafficClass traffic_class) {
+  return traffic_class >= TrafficClass::kSharedRequests;
+}
 
 // Bytes of a payload that are known to have the CRC32C `checksum`.
 struct VerifiedSlice {
@@ -71,8 +76,11 @@ class Network {
 
   // Returns the bytes that send() accepted and the operating system has not.
   [[nodiscard]] virtual size_t get_queued_bytes(ConnectionId connection) const = 0;
-  // Backpressure. Messages that were already read may still be delivered.
+  // Backpressure on an accepted connection. Messages that were already read may still be delivered.
   virtual void set_receive_paused(ConnectionId connection, bool is_paused) = 0;
+  // True if the peer's operating system acknowledges what an outgoing connection sends. A peer that
+  // is silent then is busy or stopped, and another connection would only add to its load.
+  [[nodiscard]] virtual bool is_path_working(ConnectionId /*connection*/) const { return false; }
 
   // Returns null for a connection that is closed or was not accepted, and on a network without
   // certificates. The result is valid until the next call that opens or closes a connection.

@@ -1,64 +1,94 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <atomic>
 #include <mutex>
 
 #include "shared/rpc/event_loop.h"
-#include "shared/rpc/frame_inbox.h"
-#include "shared/rpc/frame_stream.h"
+#include "shared/rpc/frame_outbox.h"
 #include "shared/rpc/handshake.h"
 
 namespace seamfs::rpc {
 
-// The socket I/O of one connection. It reads on one event loop, and any thread may write.
+// The I/O of one socket. It reads on one event loop, and any thread may write. A shared socket
+// carries the channels that its connecting side opens, and any other carries channel 0 alone.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(ConnectionId id, EventLoop& loop, FrameInbox& inbox)
-      : id_(id), loop_(loop), inbox_(inbox), socket_(loop.get_context()) {}
+  // Returns the accepting end of a new channel, or null to refuse it. Runs on the loop's thread.
+  using ChannelAcceptor = std::function<std::shared_ptr<Channel>(
+      const std::shared_ptr<Connection>&, uint32_t number, uint8_t endpoint_index)>;
 
-  // These are thread-safe. A request makes no system call. If it returns true, and after
-  // request_close(), the caller must call wake_loop(). After a send, write_directly() also
-  // suffices.
-  [[nodiscard]] bool request_send(const wire::Envelope& header, BufferList payload);
-  [[nodiscard]] bool request_pause(bool is_paused);
+  // Only the accepting side of a shared socket has `accept_channel`.
+  Connection(EventLoop& loop, bool is_shared, ChannelAcceptor accept_channel = {})
+      : loop_(loop),
+        is_shared_(is_shared),
+        accept_channel_(std::move(accept_channel)),
+        socket_(loop.get_context()) {}
+
+  // These are thread-safe. A request makes no system call. If it returns true, and after the other
+  // requests, the caller must call wake_loop(). After a send, write_directly() also suffices.
+  void request_open(std::shared_ptr<Channel> channel, uint8_t endpoint_index);
+  [[nodiscard]] bool request_send(const std::shared_ptr<Channel>& channel,
+                                  const wire::Envelope& header, BufferList payload);
+  // Leaves a shared socket open.
+  void request_channel_close(const std::shared_ptr<Channel>& channel);
   void request_close() { is_close_requested_ = true; }
   void wake_loop();
   // Writes on the calling thread what the socket takes at once, and leaves the rest to the loop.
   void write_directly();
-  [[nodiscard]] size_t get_queued_bytes() const { return queued_bytes_; }
-  [[nodiscard]] uint64_t get_peer_serial() const { return peer_serial_; }
-  bool take_receive_progress() { return has_receive_progress_.exchange(false); }
+  void send_command(ChannelCommand command);
+  [[nodiscard]] bool is_shared() const { return is_shared_; }
+  [[nodiscard]] bool is_established() const { return is_established_; }
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
+  // Requires is_established().
+  [[nodiscard]] const SessionParameters& get_parameters() const { return parameters_; }
+  [[nodiscard]] const std::string& get_peer_address() const { return peer_address_; }
+  // Changes when bytes of an incomplete frame arrive, and is 0 between frames.
+  [[nodiscard]] uint64_t get_receive_progress() const { return receive_progress_; }
+  // Returns for how long nothing has arrived since a channel was opened, which the peer answers.
+  [[nodiscard]] Duration get_unanswered_duration() const;
+  // As is_socket_acknowledged(). Requires is_established().
+  [[nodiscard]] bool is_acknowledged();
 
   // These run on the loop's thread, or after it has stopped.
   void start(Result<AuthenticatedSocket> socket);
   void close_socket();
+  // Also reports `reason` on every channel.
+  void fail(const Error& reason);
 
  private:
-  struct OutgoingFrame {
-    Result<Buffer> header;
-    BufferList payload;
-  };
+  using Clock = std::chrono::steady_clock;
 
   void process_requests();
   // Requires `write_mutex_`. Returns false if the loop must continue or fail the connection.
   bool write_outbox();
   void write_frames();
+  [[nodiscard]] bool is_reading_paused();
   void wait_until_readable();
   void read_frames();
-  void fail(const Error& reason);
+  void record_received_bytes(bool has_complete_frame);
+  Status route_frames(std::vector<Frame> frames);
+  Status handle_command(ChannelCommand command);
+  Status accept_channel(uint32_t number, uint32_t endpoint_index);
+  std::shared_ptr<Channel> find_channel(uint32_t number);
 
-  const ConnectionId id_;
   EventLoop& loop_;
-  FrameInbox& inbox_;
+  const bool is_shared_;
+  const ChannelAcceptor accept_channel_;
+  FrameOutbox outbox_;
 
-  std::mutex outbox_mutex_;
-  std::vector<OutgoingFrame> outbox_;
-  std::atomic<size_t> queued_bytes_ = 0;
-  std::atomic<uint64_t> peer_serial_ = 0;
+  std::mutex channel_mutex_;
+  absl::flat_hash_map<uint32_t, std::shared_ptr<Channel>> channels_;  // The open ones, by number.
+
   std::atomic<bool> is_send_pending_ = false;
-  std::atomic<bool> has_receive_progress_ = false;
-  std::atomic<bool> is_paused_ = false;
   std::atomic<bool> is_close_requested_ = false;
+  std::atomic<bool> is_established_ = false;
+  std::atomic<bool> is_closed_ = false;
+  std::atomic<uint64_t> receive_progress_ = 0;
+  std::atomic<Clock::time_point> unanswered_since_ = Clock::time_point::max();
+  SessionParameters parameters_;
+  std::string peer_address_;
 
   std::mutex write_mutex_;
   FrameWriter writer_;
@@ -69,10 +99,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_waiting_to_write_ = false;
 
   // Only for the loop's thread.
-  Role peer_role_ = Role::kClient;
-  FeatureSet features_ = 0;
   FrameReader reader_;
-  bool is_closed_ = false;
+  uint32_t selected_channel_ = 0;
+  uint64_t read_count_ = 0;
+  std::optional<Clock::time_point> frame_start_time_;
+  Error close_reason_{ECONNRESET, "the socket was closed"};
   bool is_waiting_to_read_ = false;
 };
 

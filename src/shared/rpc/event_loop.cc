@@ -1,6 +1,8 @@
 #include "shared/rpc/event_loop.h"
 
 #include <openssl/crypto.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
@@ -35,6 +37,11 @@ void EventLoop::stop() {
 void EventLoop::disable_wakeup_preemption() {
   const sched_param parameters{};
   pthread_setschedparam(thread_.native_handle(), SCHED_BATCH, &parameters);
+}
+
+void EventLoop::lower_priority() {
+  constexpr int kNiceIncrement = 5;
+  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + kNiceIncrement);
 }
 
 void EventLoop::post_task(Task task) { asio::post(context_, std::move(task)); }

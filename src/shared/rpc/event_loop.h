@@ -22,6 +22,8 @@ class EventLoop {
   void stop();
   // When no core is idle, the woken thread then waits for its turn, and finds more events at once.
   void disable_wakeup_preemption();
+  // Gives the calling thread a third of the usual share of a busy core.
+  static void lower_priority();
   // Runs `task` on the loop's thread. Thread-safe.
   void post_task(Task task);
   [[nodiscard]] bool is_current_thread() {

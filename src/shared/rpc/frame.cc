@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cstring>
+#include <utility>
 
 namespace seamfs::rpc {
 namespace {
@@ -20,6 +21,10 @@ Status check_sizes(size_t header_size, size_t payload_size, int error_code) {
                     header_size, kMaxHeaderBytes, payload_size, kMaxPayloadBytes);
 }
 
+std::array<uint8_t, 4> make_command_magic(ChannelCommand::Kind kind) {
+  return {'S', 'F', 'C', std::to_underlying(kind)};
+}
+
 Buffer allocate_unless_empty(size_t size) { return size == 0 ? Buffer() : Buffer::allocate(size); }
 
 }  // namespace
@@ -35,6 +40,12 @@ Result<Buffer> encode_frame_header(const wire::Envelope& header, size_t payload_
   prefix.checksum = compute_checksum(prefix, header_bytes);
   std::memcpy(buffer.get_mutable_bytes().data(), &prefix, sizeof(prefix));
   return buffer;
+}
+
+Buffer encode_command(ChannelCommand command) {
+  FramePrefix prefix{make_command_magic(command.kind), command.channel, command.value};
+  prefix.checksum = compute_checksum(prefix, {});
+  return Buffer::copy_from(std::as_bytes(std::span(&prefix, 1)));
 }
 
 Status decode_frame_header(const Buffer& header, wire::Envelope& output) {
@@ -66,7 +77,7 @@ Status FrameParser::commit_bytes(size_t size, std::vector<Frame>& frames) {
     filled_size_ = 0;
     switch (part_) {
       case Part::kPrefix:
-        SEAMFS_RETURN_IF_ERROR(finish_prefix());
+        SEAMFS_RETURN_IF_ERROR(finish_prefix(frames));
         break;
       case Part::kHeader:
         SEAMFS_RETURN_IF_ERROR(finish_header());
@@ -80,7 +91,13 @@ Status FrameParser::commit_bytes(size_t size, std::vector<Frame>& frames) {
   return {};
 }
 
-Status FrameParser::finish_prefix() {
+Status FrameParser::finish_prefix(std::vector<Frame>& frames) {
+  if (const auto kind = static_cast<ChannelCommand::Kind>(prefix_.magic.back());
+      prefix_.magic == make_command_magic(kind) && kind <= ChannelCommand::Kind::kClose &&
+      prefix_.checksum == compute_checksum(prefix_, {})) {
+    frames.push_back({.command = ChannelCommand{kind, prefix_.header_size, prefix_.payload_size}});
+    return {};
+  }
   if (prefix_.magic != FramePrefix().magic) {
     return make_error(EPROTO, "malformed frame: magic={:#010x}",
                       std::bit_cast<uint32_t>(prefix_.magic));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <vector>
 
 #include "shared/common/buffer.h"
@@ -19,10 +20,32 @@ struct FramePrefix {
   uint32_t checksum = 0;  // CRC32C of the fields above and the header.
 };
 
+// Takes the place of a frame on a shared socket. It is encoded as a FramePrefix with the magic
+// "SFC" and the kind, whose sizes are `channel` and `value`.
+struct ChannelCommand {
+  enum class Kind : uint8_t {
+    kOpen,    // `value` is the endpoint index.
+    kSelect,  // The following frames belong to the channel.
+    kCredit,  // The connecting side may send `value` more bytes.
+    kClose,
+  };
+
+  Kind kind = Kind::kOpen;
+  uint32_t channel = 0;
+  uint32_t value = 0;
+};
+
 struct Frame {
   Buffer header;  // Encoded. Its checksum is valid.
   Buffer payload;
+  std::optional<ChannelCommand> command;  // In place of both.
+
+  [[nodiscard]] size_t get_size() const {
+    return sizeof(FramePrefix) + header.size() + payload.size();
+  }
 };
+
+Buffer encode_command(ChannelCommand command);
 
 // Returns the prefix and the header of a frame. Fails with EMSGSIZE above kMaxHeaderBytes or
 // kMaxPayloadBytes.
@@ -45,7 +68,7 @@ class FrameParser {
  private:
   enum class Part { kPrefix, kHeader, kPayload };
 
-  Status finish_prefix();
+  Status finish_prefix(std::vector<Frame>& frames);
   Status finish_header();
 
   Part part_ = Part::kPrefix;

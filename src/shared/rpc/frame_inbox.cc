@@ -1,7 +1,5 @@
 #include "shared/rpc/frame_inbox.h"
 
-#include "shared/protocol/conversions.h"
-
 namespace seamfs::rpc {
 namespace {
 
@@ -10,14 +8,21 @@ constexpr size_t kMaxInboxBytes = kMiB;
 
 }  // namespace
 
-void FrameInbox::add_frames(ConnectionId connection, Role peer_role, FeatureSet features,
-                            std::vector<Frame> frames) {
-  if (frames_.empty()) loop_.post_task([this] { submit_frames(); });
-  for (Frame& frame : frames) {
-    payload_bytes_ += frame.payload.size();
-    auto verified_slices = verify_slices(frame.header.get_bytes(), frame.payload);
-    frames_.push_back(
-        {connection, peer_role, features, std::move(frame), std::move(verified_slices)});
+void FrameInbox::post_task(Task task) {
+  const std::lock_guard lock(stop_mutex_);
+  if (!is_stopped_) loop_.post_task(std::move(task));
+}
+
+void FrameInbox::stop() {
+  const std::lock_guard lock(stop_mutex_);
+  is_stopped_ = true;
+}
+
+void FrameInbox::add_frames(std::vector<ReceivedFrame> frames) {
+  if (frames_.empty() && !frames.empty()) loop_.post_task([this] { submit_frames(); });
+  for (ReceivedFrame& received : frames) {
+    payload_bytes_ += received.frame.payload.size();
+    frames_.push_back(std::move(received));
   }
   if (payload_bytes_ >= kMaxInboxBytes) submit_frames();
 }

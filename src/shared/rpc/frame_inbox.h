@@ -1,5 +1,6 @@
 #pragma once
 
+#include <mutex>
 #include <vector>
 
 #include "shared/rpc/frame.h"
@@ -9,7 +10,7 @@ namespace seamfs::rpc {
 
 // Carries what the connections of one loop receive to the runtime lock, in order. It collects the
 // frames of all sockets that are ready, so that they share one acquisition of the lock, and their
-// output shares frames and disk writes. Only for the loop's thread.
+// output shares frames and disk writes.
 class alignas(64) FrameInbox {
  public:
   // Called under the runtime lock, also for connections that have been closed.
@@ -20,14 +21,6 @@ class alignas(64) FrameInbox {
     virtual void dispatch_failure(ConnectionId connection, const Error& reason) = 0;
   };
 
-  FrameInbox(EventLoop& loop, ThreadedRuntime& runtime, Receiver& receiver)
-      : loop_(loop), runtime_(runtime), receiver_(receiver) {}
-
-  void add_frames(ConnectionId connection, Role peer_role, FeatureSet features,
-                  std::vector<Frame> frames);
-  void add_failure(ConnectionId connection, const Error& reason);
-
- private:
   struct ReceivedFrame {
     ConnectionId connection = 0;
     Role peer_role = Role::kClient;
@@ -36,6 +29,20 @@ class alignas(64) FrameInbox {
     std::vector<VerifiedSlice> verified_slices;
   };
 
+  FrameInbox(EventLoop& loop, ThreadedRuntime& runtime, Receiver& receiver)
+      : loop_(loop), runtime_(runtime), receiver_(receiver) {}
+
+  // These are only for the loop's thread.
+  void add_frames(std::vector<ReceivedFrame> frames);
+  void add_failure(ConnectionId connection, const Error& reason);
+
+  // These are thread-safe. After stop(), which must precede the loop's destruction, tasks are
+  // dropped.
+  [[nodiscard]] bool is_on_loop(const EventLoop& loop) const { return &loop == &loop_; }
+  void post_task(Task task);
+  void stop();
+
+ private:
   void submit_frames();
   static void dispatch_frame(ReceivedFrame received, Receiver& receiver);
 
@@ -44,6 +51,8 @@ class alignas(64) FrameInbox {
   Receiver& receiver_;
   std::vector<ReceivedFrame> frames_;
   size_t payload_bytes_ = 0;
+  std::mutex stop_mutex_;
+  bool is_stopped_ = false;
 };
 
 }  // namespace seamfs::rpc

@@ -16,9 +16,12 @@ Handshake::Handshake(EventLoop& loop, SSL_CTX& context, Greeting greeting,
       timeout_(loop.get_context()),
       socket_(loop.get_context()) {}
 
-void Handshake::start_as_client(const std::string& address, Role expected_role) {
+void Handshake::start_as_client(const std::string& address, Role expected_role,
+                                TicketCache& tickets) {
   if (!done_) return;
   expected_role_ = expected_role;
+  address_ = address;
+  tickets_ = &tickets;
   start_timeout();
   const auto parsed = parse_address(address);
   if (!parsed) return finish(std::unexpected(parsed.error()));
@@ -87,6 +90,12 @@ Status Handshake::watch_socket(Result<FileDescriptor> socket) {
 
 void Handshake::start_tls() {
   session_.emplace(context_, socket_.native_handle(), greeting_, expected_role_);
+  is_connected_ = true;
+  if (tickets_ != nullptr) {
+    const TicketCache::Offer offer = tickets_->make_offer(address_);
+    ticket_generation_ = offer.generation;
+    session_->offer_ticket(offer.ticket);
+  }
   advance_tls();
 }
 
@@ -94,6 +103,9 @@ void Handshake::advance_tls() {
   const auto progress = session_->advance_handshake();
   if (!progress) return finish(std::unexpected(progress.error()));
   if (*progress == TlsSession::Progress::kDone) {
+    if (tickets_ != nullptr) {
+      tickets_->store_ticket(address_, session_->get_ticket(), ticket_generation_);
+    }
     return finish(
         AuthenticatedSocket{FileDescriptor(socket_.release()), session_->get_parameters()});
   }

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <asio/steady_timer.hpp>
+#include <atomic>
 #include <deque>
 
 #include "shared/rpc/event_loop.h"
 #include "shared/rpc/socket.h"
+#include "shared/rpc/ticket_cache.h"
 #include "shared/rpc/tls_session.h"
 
 namespace seamfs::rpc {
@@ -21,10 +23,15 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   Handshake(EventLoop& loop, SSL_CTX& context, Greeting greeting,
             Callback<AuthenticatedSocket> done);
 
-  void start_as_client(const std::string& address, Role expected_role);
+  void start_as_client(const std::string& address, Role expected_role, TicketCache& tickets);
   void start_as_server(FileDescriptor socket);
   // Closes the socket. `done` is not called afterwards.
   void cancel();
+  [[nodiscard]] bool has_received_bytes() const {
+    return session_ && session_->has_received_bytes();
+  }
+  // Thread-safe. True once the peer's operating system has accepted the socket.
+  [[nodiscard]] bool is_path_working() const { return is_connected_; }
 
  private:
   void start_timeout();
@@ -40,6 +47,10 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   Greeting greeting_;
   Callback<AuthenticatedSocket> done_;  // Empty once finished or cancelled.
   std::optional<Role> expected_role_;
+  std::string address_;
+  TicketCache* tickets_ = nullptr;
+  uint64_t ticket_generation_ = 0;
+  std::atomic<bool> is_connected_ = false;
   std::deque<Endpoint> endpoints_;
   asio::ip::tcp::resolver resolver_;
   asio::steady_timer timeout_;

@@ -12,8 +12,10 @@ using namespace std::chrono_literals;
 constexpr size_t kMaxConcurrentHandshakes = 1024;
 // Handshakes may use this fraction of the process's descriptor limit.
 constexpr size_t kDescriptorShareDivisor = 4;
-// While no further handshake may start, one that is older than this is closed.
-constexpr Duration kContendedHandshakeTimeout = 1s;
+// While no further handshake may start, the oldest one is closed at this age. A peer that has begun
+// its handshake is probably slow because of the same overload, and would only repeat it.
+constexpr Duration kSilentHandshakeTimeout = 1s;
+constexpr Duration kStartedHandshakeTimeout = 10s;
 constexpr Duration kRetryDelay = 20ms;
 constexpr Duration kWarningInterval = 1s;
 
@@ -52,10 +54,15 @@ void Listener::accept_connections() {
 }
 
 void Listener::cancel_overdue_handshake() {
-  const PendingHandshake& oldest = handshakes_.front();
-  if (std::chrono::steady_clock::now() - oldest.start_time < kContendedHandshakeTimeout) return;
-  oldest.handshake.lock()->cancel();
-  handshakes_.pop_front();
+  const auto now = std::chrono::steady_clock::now();
+  const auto overdue = std::ranges::find_if(handshakes_, [now](const PendingHandshake& pending) {
+    const bool is_started = pending.handshake.lock()->has_received_bytes();
+    return now - pending.start_time >=
+           (is_started ? kStartedHandshakeTimeout : kSilentHandshakeTimeout);
+  });
+  if (overdue == handshakes_.end()) return;
+  overdue->handshake.lock()->cancel();
+  handshakes_.erase(overdue);
 }
 
 void Listener::start_handshake(FileDescriptor socket, std::string peer_address) {

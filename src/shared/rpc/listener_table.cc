@@ -1,26 +1,35 @@
 #include "shared/rpc/listener_table.h"
 
+#include <spdlog/spdlog.h>
+
 #include "shared/common/address.h"
+#include "shared/common/block_pool.h"
 #include "shared/common/process.h"
 
 namespace seamfs::rpc {
 
-Status ListenerTable::add_endpoint(const std::string& address,
-                                   Listener::AcceptCallback handle_accept) {
+void ListenerTable::add_child(unsigned data_thread_count) {
+  const std::lock_guard lock(mutex_);
+  ++child_count_;
+  child_thread_count_ += std::max(data_thread_count, 1U);
+}
+
+Status ListenerTable::add_endpoint(const std::string& address, Receiver receiver) {
   const std::string socket_address = split_endpoint_address(address).socket_address;
   const std::lock_guard lock(mutex_);
   if (endpoints_.contains(address)) {
     return make_error(EADDRINUSE, "cannot listen on {}: this process already does", address);
   }
   if (!listeners_.contains(socket_address)) {
-    raise_descriptor_limit();  // A server has a connection for each client.
+    raise_descriptor_limit();  // A server has two sockets for each client.
+    loop_.post_task([] { EventLoop::lower_priority(); });
     auto socket = open_listening_socket(socket_address);
     SEAMFS_RETURN_IF_ERROR(socket);
     listeners_[socket_address] = std::make_unique<Listener>(
         loop_, context_, greeting_, std::move(*socket),
         std::bind_front(&ListenerTable::dispatch_socket, this, socket_address));
   }
-  endpoints_[address] = std::move(handle_accept);
+  endpoints_[address] = std::move(receiver);
   return {};
 }
 
@@ -30,15 +39,56 @@ void ListenerTable::remove_endpoint(const std::string& address) {
 }
 
 void ListenerTable::close_sockets() {
+  for (const auto& loop : shared_loops_) loop->stop();
   const std::lock_guard lock(mutex_);
   listeners_.clear();
 }
 
 void ListenerTable::dispatch_socket(const std::string& socket_address, AuthenticatedSocket socket) {
   const std::lock_guard lock(mutex_);
-  const auto endpoint =
-      endpoints_.find(make_endpoint_address(socket_address, socket.parameters.endpoint_index));
-  if (endpoint != endpoints_.end()) endpoint->second(std::move(socket));
+  if (!is_shared(socket.parameters.traffic_class)) {
+    const auto endpoint =
+        endpoints_.find(make_endpoint_address(socket_address, socket.parameters.endpoint_index));
+    if (endpoint != endpoints_.end()) endpoint->second.accept_socket(std::move(socket));
+  } else if (EventLoop* loop = select_shared_loop(socket.parameters)) {
+    loop->post_task([this, loop, socket_address, socket = std::move(socket)]() mutable {
+      std::make_shared<Connection>(
+          *loop, /*is_shared=*/true,
+          std::bind_front(&ListenerTable::dispatch_channel, this, socket_address))
+          ->start(std::move(socket));
+    });
+  }
+}
+
+EventLoop* ListenerTable::select_shared_loop(const SessionParameters& parameters) {
+  if (endpoints_.empty()) return nullptr;
+  if (child_count_ <= 1 && endpoints_.size() == 1) {
+    return &endpoints_.begin()->second.select_loop(parameters);
+  }
+  // Each class has its own round-robin counter, because fragments carry most of the bytes.
+  const size_t index =
+      shared_socket_counts_[parameters.traffic_class]++ % std::max<size_t>(child_thread_count_, 1);
+  if (index == shared_loops_.size()) {
+    try {
+      shared_loops_.push_back(std::make_unique<EventLoop>(fmt::format("seamfs-io-{}", index)));
+    } catch (const std::system_error& error) {
+      spdlog::warn("cannot start a network thread: {}", error.what());
+      shared_socket_counts_.clear();
+      return nullptr;
+    }
+    shared_loops_.back()->disable_wakeup_preemption();
+    shared_loops_.back()->post_task([index] { select_block_pool(index); });
+  }
+  return shared_loops_[index].get();
+}
+
+std::shared_ptr<Channel> ListenerTable::dispatch_channel(
+    const std::string& socket_address, const std::shared_ptr<Connection>& connection,
+    uint32_t number, uint8_t endpoint_index) {
+  const std::lock_guard lock(mutex_);
+  const auto endpoint = endpoints_.find(make_endpoint_address(socket_address, endpoint_index));
+  if (endpoint == endpoints_.end()) return nullptr;
+  return endpoint->second.accept_channel(connection, number);
 }
 
 }  // namespace seamfs::rpc

@@ -5,34 +5,56 @@
 #include <mutex>
 #include <string>
 
+#include "shared/rpc/connection.h"
 #include "shared/rpc/listener.h"
 
 namespace seamfs::rpc {
 
-// The listening sockets of a process. Hands each authenticated connection to the transport that
-// listens at the endpoint which the peer has named. Thread-safe.
+// The listening sockets of a process. Hands each authenticated socket, and each channel of a shared
+// socket, to the transport that listens at the endpoint which the peer has named. Thread-safe.
 class ListenerTable {
  public:
+  // The callbacks must not block.
+  struct Receiver {
+    Listener::AcceptCallback accept_socket;
+    // Returns the loop for a shared socket that no other transport can use.
+    std::function<EventLoop&(const SessionParameters&)> select_loop;
+    std::function<std::shared_ptr<Channel>(const std::shared_ptr<Connection>&, uint32_t number)>
+        accept_channel;
+  };
+
   // `loop` runs the handshakes.
   ListenerTable(EventLoop& loop, SSL_CTX& context, Greeting greeting)
       : loop_(loop), context_(context), greeting_(greeting) {}
 
-  // The first endpoint of a HOST:PORT opens its socket. `handle_accept` must not block.
-  Status add_endpoint(const std::string& address, Listener::AcceptCallback handle_accept);
-  // Its callback does not run afterwards, and connections to it are closed after the handshake.
+  // Announces a transport that will listen. With several, shared sockets get as many threads of
+  // their own as those have together, because any transport may block on its disk.
+  void add_child(unsigned data_thread_count);
+  // The first endpoint of a HOST:PORT opens its socket.
+  Status add_endpoint(const std::string& address, Receiver receiver);
+  // Its callbacks do not run afterwards, and connections to it are closed after the handshake.
   void remove_endpoint(const std::string& address);
-  // Requires a stopped loop.
+  // Requires a stopped loop. Joins the threads of the shared sockets.
   void close_sockets();
 
  private:
   void dispatch_socket(const std::string& socket_address, AuthenticatedSocket socket);
+  // Requires `mutex_`. Returns null if nothing listens.
+  EventLoop* select_shared_loop(const SessionParameters& parameters);
+  std::shared_ptr<Channel> dispatch_channel(const std::string& socket_address,
+                                            const std::shared_ptr<Connection>& connection,
+                                            uint32_t number, uint8_t endpoint_index);
 
   EventLoop& loop_;
   SSL_CTX& context_;
   const Greeting greeting_;
   std::mutex mutex_;
   std::map<std::string, std::unique_ptr<Listener>> listeners_;  // By HOST:PORT.
-  std::map<std::string, Listener::AcceptCallback> endpoints_;   // By endpoint address.
+  std::map<std::string, Receiver> endpoints_;                   // By endpoint address.
+  size_t child_count_ = 0;
+  size_t child_thread_count_ = 0;
+  std::vector<std::unique_ptr<EventLoop>> shared_loops_;
+  std::map<TrafficClass, size_t> shared_socket_counts_;
 };
 
 }  // namespace seamfs::rpc

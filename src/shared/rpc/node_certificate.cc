@@ -30,6 +30,7 @@ void NodeCertificate::reload_files() {
   if (context) {
     file_version_ = version;
     adopt_certificate(**context);
+    tickets_.clear();  // A resumed session keeps the certificates of its first handshake.
     spdlog::info("using the renewed certificate {}", files_.certificate.string());
   } else if (std::exchange(invalid_file_version_, version) != version) {
     spdlog::warn("keeping the previous certificate: {}", context.error().message);

@@ -4,6 +4,7 @@
 
 #include "shared/rpc/openssl_support.h"
 #include "shared/rpc/options.h"
+#include "shared/rpc/ticket_cache.h"
 
 namespace seamfs::rpc {
 
@@ -16,6 +17,7 @@ class NodeCertificate {
 
   SSL_CTX& get_context() { return *context_; }
   CertificateInfo get_info();
+  TicketCache& get_tickets() { return tickets_; }
   // Reads the files if they have changed. Ignores invalid ones, such as a half-copied pair.
   // Only one thread may call this.
   void reload_files();
@@ -31,6 +33,7 @@ class NodeCertificate {
   OpensslPointer<SSL_CTX> context_;
   FileVersion file_version_;
   FileVersion invalid_file_version_;
+  TicketCache tickets_;
 
   std::mutex mutex_;  // Guards the rest.
   OpensslPointer<X509> certificate_;

@@ -24,6 +24,7 @@ struct OpensslDeleter {
   static void free_object(EVP_PKEY* key) { EVP_PKEY_free(key); }
   static void free_object(SSL* session) { SSL_free(session); }
   static void free_object(SSL_CTX* context) { SSL_CTX_free(context); }
+  static void free_object(SSL_SESSION* ticket) { SSL_SESSION_free(ticket); }
   static void free_object(X509* certificate) { X509_free(certificate); }
   static void free_object(X509_EXTENSION* extension) { X509_EXTENSION_free(extension); }
   static void free_object(X509_STORE_CTX* context) { X509_STORE_CTX_free(context); }

@@ -90,6 +90,16 @@ Status get_connect_status(int socket) {
   return {};
 }
 
+bool is_socket_acknowledged(int socket) {
+  constexpr uint32_t kMaxSilenceMs = 1000;
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return false;
+  // A single retransmission may follow one lost packet on an idle socket.
+  return (info.tcpi_retransmits < 2 && info.tcpi_probes < 2) ||
+         info.tcpi_last_ack_recv < kMaxSilenceMs;
+}
+
 std::string get_peer_address(int socket) {
   Endpoint peer;
   auto size = static_cast<socklen_t>(peer.capacity());

@@ -23,6 +23,8 @@ Result<FileDescriptor> accept_socket(int listening_socket, Endpoint& peer);
 // The socket becomes writable when the attempt ends, and get_connect_status() has its result.
 Result<FileDescriptor> start_connecting(const Endpoint& endpoint);
 Status get_connect_status(int socket);
+// False if TCP has been retransmitting for a second or more without any acknowledgement.
+bool is_socket_acknowledged(int socket);
 // Returns HOST:PORT, or an empty string if the socket is no longer connected.
 std::string get_peer_address(int socket);
 

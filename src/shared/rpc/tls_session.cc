@@ -9,10 +9,12 @@
 namespace seamfs::rpc {
 namespace {
 
+constexpr std::chrono::seconds kTicketLifetime = std::chrono::days(7);
+
 struct EncodedGreeting {
   std::array<char, 5> magic{'S', 'E', 'A', 'M', 'F'};
   uint8_t version = kProtocolVersion;
-  uint8_t is_data_connection = 0;
+  uint8_t traffic_class = 0;
   uint8_t encrypt_payload = 1;
   uint8_t endpoint_index = 0;
   std::array<uint8_t, 7> reserved{};  // Ignored by the receiver.
@@ -47,7 +49,50 @@ void capture_secret(const SSL* session, const char* line) {
   OPENSSL_hexstr2buf_ex(reinterpret_cast<unsigned char*>(secret.bytes.data()), secret.bytes.size(),
                         &size, line + text.rfind(' ') + 1, '\0');
   SEAMFS_CHECK(size == secret.bytes.size(), "size={}", size);
-  secret.sequence_number = 1;  // The greeting is record 0.
+  secret.sequence_number = 1;  // For the greeting.
+}
+
+// The record layer continues libssl's sequence numbers, and each ticket has taken one.
+void count_ticket(int is_sent, int /*version*/, int content_type, const void* message, size_t size,
+                  SSL* session, void* /*argument*/) {
+  if (content_type != SSL3_RT_HANDSHAKE || size == 0 ||
+      *static_cast<const uint8_t*>(message) != SSL3_MT_NEWSESSION_TICKET) {
+    return;
+  }
+  auto& secrets = *static_cast<SessionSecrets*>(SSL_get_app_data(session));
+  ++(is_sent != 0 ? secrets.send : secrets.receive).sequence_number;
+}
+
+// A resumption verifies no certificate. A full handshake then refuses an expired one.
+bool has_valid_peer(SSL_SESSION& ticket) {
+  const X509* certificate = SSL_SESSION_get0_peer(&ticket);
+  return certificate != nullptr && X509_cmp_current_time(X509_get0_notAfter(certificate)) > 0;
+}
+
+SSL_TICKET_RETURN check_ticket(SSL* /*session*/, SSL_SESSION* ticket,
+                               const unsigned char* /*key_name*/, size_t /*key_name_size*/,
+                               SSL_TICKET_STATUS status, void* /*argument*/) {
+  const bool is_decrypted = status == SSL_TICKET_SUCCESS || status == SSL_TICKET_SUCCESS_RENEW;
+  return is_decrypted && has_valid_peer(*ticket) ? SSL_TICKET_RETURN_USE_RENEW
+                                                 : SSL_TICKET_RETURN_IGNORE_RENEW;
+}
+
+// The keys depend only on the node's private key and its authority, so that tickets outlive a
+// restart, after which all clients connect at once. Each resumption has its own key exchange.
+Status derive_ticket_keys(SSL_CTX& context, EVP_PKEY& key, const X509& authority) {
+  std::array<unsigned char, 80> keys{};  // A name, and keys for HMAC and AES.
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> salt{};
+  unsigned char* secret = nullptr;
+  const int secret_size = i2d_PrivateKey(&key, &secret);
+  const bool is_derived =
+      secret_size > 0 && X509_digest(&authority, EVP_sha256(), salt.data(), nullptr) == 1 &&
+      PKCS5_PBKDF2_HMAC(reinterpret_cast<const char*>(secret), secret_size, salt.data(),
+                        salt.size(), /*iter=*/1, EVP_sha256(), keys.size(), keys.data()) == 1 &&
+      SSL_CTX_set_tlsext_ticket_keys(&context, keys.data(), keys.size()) == 1;
+  OPENSSL_clear_free(secret, std::max(secret_size, 0));
+  OPENSSL_cleanse(keys.data(), keys.size());
+  if (is_derived) return {};
+  return make_error(EINVAL, "cannot derive the keys of TLS tickets: {}", take_openssl_error());
 }
 
 std::string describe_verification_error(long code) {
@@ -93,12 +138,17 @@ Result<OpensslPointer<SSL_CTX>> create_configured_context() {
     return make_error(EINVAL, "cannot configure TLS 1.3: {}", take_openssl_error());
   }
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  // The record layer starts at a known sequence number, so libssl must send nothing of its own.
-  SSL_CTX_set_num_tickets(context.get(), 0);
+  constexpr std::array<unsigned char, 6> kSessionContext{'s', 'e', 'a', 'm', 'f', 's'};
+  SSL_CTX_set_session_id_context(context.get(), kSessionContext.data(), kSessionContext.size());
+  SSL_CTX_set_num_tickets(context.get(), 1);
+  SSL_CTX_set_timeout(context.get(), kTicketLifetime.count());
+  SSL_CTX_set_session_ticket_cb(context.get(), nullptr, check_ticket, nullptr);
+  SSL_CTX_set_msg_callback(context.get(), count_ticket);
   SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(context.get(), SSL_MODE_NO_AUTO_CHAIN);
   // openssl.cnf may enable kernel TLS, which would protect each record a second time.
-  SSL_CTX_clear_options(context.get(), SSL_OP_ENABLE_KTLS);
+  SSL_CTX_clear_options(context.get(),
+                        SSL_OP_ENABLE_KTLS | SSL_OP_NO_TICKET | SSL_OP_ALLOW_NO_DHE_KEX);
   SSL_CTX_set_keylog_callback(context.get(), capture_secret);
   return context;
 }
@@ -122,6 +172,7 @@ Result<OpensslPointer<SSL_CTX>> create_tls_context(const TlsFiles& files) {
     return make_error(EINVAL, "key {} does not match certificate {}: {}", files.key.string(),
                       files.certificate.string(), take_openssl_error());
   }
+  SEAMFS_RETURN_IF_ERROR(derive_ticket_keys(**context, **key, **authority));
   return context;
 }
 
@@ -132,6 +183,23 @@ TlsSession::TlsSession(SSL_CTX& context, int socket, Greeting greeting,
   SEAMFS_CHECK(session_ && SSL_set_fd(session_.get(), socket) == 1);
   SSL_set_app_data(session_.get(), &secrets_);
   (expected_role ? SSL_set_connect_state : SSL_set_accept_state)(session_.get());
+}
+
+void TlsSession::offer_ticket(const OpensslPointer<SSL_SESSION>& ticket) {
+  const ForkGuard fork_guard;
+  if (ticket && has_valid_peer(*ticket)) SSL_set_session(session_.get(), ticket.get());
+}
+
+OpensslPointer<SSL_SESSION> TlsSession::get_ticket() {
+  const ForkGuard fork_guard;
+  const SSL_SESSION* ticket = SSL_get_session(session_.get());
+  // libssl invalidates its own object when the session ends without a shutdown.
+  return OpensslPointer<SSL_SESSION>(SSL_SESSION_has_ticket(ticket) == 1 ? SSL_SESSION_dup(ticket)
+                                                                         : nullptr);
+}
+
+bool TlsSession::has_received_bytes() const {
+  return BIO_number_read(SSL_get_rbio(session_.get())) > 0;
 }
 
 Result<TlsSession::Progress> TlsSession::advance_handshake() {
@@ -162,6 +230,7 @@ SessionParameters TlsSession::get_parameters() const {
   parameters.features = greeting_.features.supported & peer_greeting_.features.supported;
   parameters.endpoint_index = peer_greeting_.endpoint_index;
   parameters.peer_certificate = get_certificate_info(*SSL_get0_peer_certificate(session_.get()));
+  parameters.is_resumed = SSL_session_reused(session_.get()) == 1;
   return parameters;
 }
 
@@ -170,7 +239,7 @@ Result<TlsSession::Progress> TlsSession::authenticate_peer() {
   if (result != 1) return classify_failure(result);
   const X509* certificate = SSL_get0_peer_certificate(session_.get());
   if (certificate == nullptr) return make_error(EACCES, "the peer sent no certificate");
-  SEAMFS_CHECK(secrets_.send.sequence_number == 1 && secrets_.receive.sequence_number == 1);
+  SEAMFS_CHECK(secrets_.send.sequence_number > 0 && secrets_.receive.sequence_number > 0);
   const auto role = get_certificate_role(*certificate);
   SEAMFS_RETURN_IF_ERROR(role);
   if (expected_role_ && *role != *expected_role_) {
@@ -182,11 +251,10 @@ Result<TlsSession::Progress> TlsSession::authenticate_peer() {
 }
 
 Result<TlsSession::Progress> TlsSession::send_greeting() {
-  const EncodedGreeting encoded{
-      .is_data_connection = greeting_.traffic_class == TrafficClass::kData,
-      .encrypt_payload = greeting_.encrypt_payload,
-      .endpoint_index = greeting_.endpoint_index,
-      .features = greeting_.features};
+  const EncodedGreeting encoded{.traffic_class = static_cast<uint8_t>(greeting_.traffic_class),
+                                .encrypt_payload = greeting_.encrypt_payload,
+                                .endpoint_index = greeting_.endpoint_index,
+                                .features = greeting_.features};
   SSL_set_mode(session_.get(), SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
   const int size = SSL_write(session_.get(), &encoded, sizeof(encoded));
   return size > 0 ? Progress::kDone : classify_failure(size);
@@ -204,11 +272,12 @@ Result<TlsSession::Progress> TlsSession::receive_greeting() {
                       encoded.version, kProtocolVersion,
                       encoded.version < kProtocolVersion ? "the peer" : "this node");
   }
-  if (!has_magic || size != sizeof(encoded) || SSL_pending(session_.get()) != 0) {
+  if (!has_magic || size != sizeof(encoded) || SSL_pending(session_.get()) != 0 ||
+      encoded.traffic_class > static_cast<uint8_t>(TrafficClass::kSharedFragments)) {
     return make_error(EPROTO, "the peer is not a SeamFS node: malformed greeting");
   }
-  peer_greeting_ = {encoded.is_data_connection != 0 ? TrafficClass::kData : TrafficClass::kControl,
-                    encoded.encrypt_payload != 0, encoded.endpoint_index, encoded.features};
+  peer_greeting_ = {static_cast<TrafficClass>(encoded.traffic_class), encoded.encrypt_payload != 0,
+                    encoded.endpoint_index, encoded.features};
   return Progress::kDone;
 }
 

@@ -33,6 +33,7 @@ struct SessionParameters {
   uint8_t endpoint_index = 0;             // Only on the accepting side.
   FeatureSet features = 0;
   CertificateInfo peer_certificate;
+  bool is_resumed = false;
 };
 
 // Runs the TLS handshake and the exchange of greetings on a non-blocking socket, and reads no
@@ -46,11 +47,16 @@ class TlsSession {
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
+  // For the connecting side, before the handshake. `ticket` may be null.
+  void offer_ticket(const OpensslPointer<SSL_SESSION>& ticket);
   // Fails with EACCES if either side refuses the other's certificate, and with EPROTO if the peer
   // speaks another protocol or version, or if either side lacks a required feature.
   Result<Progress> advance_handshake();
   // Requires Progress::kDone.
   [[nodiscard]] SessionParameters get_parameters() const;
+  // Requires Progress::kDone on the connecting side. Returns null if the peer sent no ticket.
+  OpensslPointer<SSL_SESSION> get_ticket();
+  [[nodiscard]] bool has_received_bytes() const;
 
  private:
   Result<Progress> authenticate_peer();

@@ -7,6 +7,7 @@
 #include "shared/rpc/connection.h"
 #include "shared/rpc/listener_table.h"
 #include "shared/rpc/node_certificate.h"
+#include "shared/rpc/socket_pool.h"
 #include "shared/rpc/threaded_runtime.h"
 #include "shared/rpc/transport_loops.h"
 
@@ -44,12 +45,13 @@ class TcpTransport final : public Transport,
         listeners_(parent_listeners != nullptr ? *parent_listeners : own_listeners_) {
     FrameInbox::Receiver& receiver = *this;
     for (EventLoop* loop : loops_.list_connection_loops())
-      inboxes_.try_emplace(loop, *loop, runtime_, receiver);
+      inboxes_[loop] = std::make_shared<FrameInbox>(*loop, runtime_, receiver);
     if (parent_listeners == nullptr) runtime_.run_exclusive([this] { schedule_reload(); });
   }
   ~TcpTransport() override { TcpTransport::stop(); }
 
   Result<std::unique_ptr<Transport>> create_child(unsigned data_thread_count) override {
+    listeners_.add_child(data_thread_count);
     return start({.encrypt_payload = encrypt_payload_,
                   .data_thread_count = data_thread_count,
                   .features = features_},
@@ -80,7 +82,8 @@ class TcpTransport final : public Transport,
   }
   [[nodiscard]] uint64_t get_peer_serial(ConnectionId id) const override {
     const Entry* entry = find_entry(id);
-    return entry != nullptr ? entry->connection->get_peer_serial() : 0;
+    if (entry == nullptr || !entry->socket.connection->is_established()) return 0;
+    return entry->socket.connection->get_parameters().peer_certificate.serial;
   }
   [[nodiscard]] CertificateInfo get_own_certificate() const override {
     return certificate_->get_info();
@@ -89,40 +92,132 @@ class TcpTransport final : public Transport,
   void halt() override {
     remove_endpoints();
     while (!connections_.empty()) close(connections_.begin()->first);
+    for (const Socket& socket : pool_.take_all_sockets()) close_socket(socket);
     runtime_.halt();
   }
 
   void stop() override {
     runtime_.stop();
     remove_endpoints();
+    for (const auto& [loop, inbox] : inboxes_) inbox->stop();
     loops_.stop();
     own_listeners_.close_sockets();
-    for (const auto& [id, entry] : connections_) {
-      entry.connection->close_socket();
-      if (const auto handshake = entry.handshake.lock()) handshake->cancel();
+    std::vector<Socket> sockets = pool_.take_all_sockets();
+    for (const auto& [id, entry] : std::exchange(connections_, {})) {
+      if (entry.socket.inbox) {
+        sockets.push_back(entry.socket);
+      } else {  // The socket's loop may belong to the parent.
+        entry.socket.connection->request_channel_close(entry.channel);
+        entry.socket.connection->write_directly();
+      }
     }
-    connections_.clear();
+    for (const Socket& socket : sockets) {
+      socket.connection->close_socket();
+      if (const auto handshake = socket.handshake.lock()) handshake->cancel();
+    }
   }
 
   Status listen(const std::string& address, ConnectionHandler& handler) override {
-    const auto handle_accept = [this, &handler](AuthenticatedSocket accepted) {
-      const SessionParameters& parameters = accepted.parameters;
-      EventLoop& loop = loops_.select_loop(parameters.traffic_class, parameters.peer_role);
+    const auto select_loop = [this](const SessionParameters& parameters) -> EventLoop& {
+      return loops_.select_loop(parameters.traffic_class, parameters.peer_role);
+    };
+    const auto accept_socket = [this, &handler, select_loop](AuthenticatedSocket accepted) {
+      EventLoop& loop = select_loop(accepted.parameters);
       loop.post_task([this, &loop, &handler, accepted = std::move(accepted)]() mutable {
         adopt_socket(loop, std::move(accepted), handler);
       });
     };
-    SEAMFS_RETURN_IF_ERROR(listeners_.add_endpoint(address, handle_accept));
+    const auto accept_channel = [this, &handler](const std::shared_ptr<Connection>& connection,
+                                                 uint32_t number) {
+      return adopt_channel(connection, number, handler);
+    };
+    SEAMFS_RETURN_IF_ERROR(
+        listeners_.add_endpoint(address, {accept_socket, select_loop, accept_channel}));
     endpoint_addresses_.push_back(address);
     return {};
   }
 
   ConnectionId connect(const std::string& address, Role expected_role, TrafficClass traffic_class,
                        ConnectionHandler& handler) override {
-    const ConnectionId id = allocate_connection_id();
-    EventLoop& loop = loops_.select_loop(traffic_class, std::nullopt);
-    auto connection = create_connection(id, loop);
     const EndpointAddress endpoint = split_endpoint_address(address);
+    Entry entry{.handler = &handler};
+    uint32_t number = 0;
+    if (is_shared(traffic_class)) {
+      entry.pool_entry = pool_.acquire_socket(
+          {endpoint.socket_address, expected_role, traffic_class}, certificate_->get_info().serial);
+      entry.socket = entry.pool_entry->socket;
+      number = ++entry.pool_entry->last_channel_number;
+      wake_after_unlock(entry.socket.connection);
+    } else {
+      entry.socket = start_socket(endpoint, expected_role, traffic_class);
+    }
+    const ConnectionId id = allocate_connection_id();
+    entry.channel = std::make_shared<Channel>(id, number, entry.socket.connection,
+                                              entry.socket.inbox, /*grants_credit=*/false);
+    entry.socket.connection->request_open(entry.channel, endpoint.endpoint_index);
+    connections_.emplace(id, std::move(entry));
+    return id;
+  }
+
+  void send(ConnectionId id, wire::Envelope header, BufferList payload) override {
+    const Entry* entry = find_entry(id);
+    if (entry == nullptr) return;
+    const std::shared_ptr<Connection>& connection = entry->socket.connection;
+    if (!connection->request_send(entry->channel, header, std::move(payload))) return;
+    // Payloads must not delay the heartbeats of the control loop.
+    if (runtime_.get_output_mode() == Output::kHandedOver || loops_.is_dedicated_control_thread()) {
+      return wake_after_unlock(connection);
+    }
+    runtime_.run_after_unlock([connection] { connection->write_directly(); });
+  }
+
+  void close(ConnectionId id) override {
+    auto node = connections_.extract(id);
+    if (node.empty()) return;
+    const Entry& entry = node.mapped();
+    if (!entry.socket.connection->is_shared()) return close_socket(entry.socket);
+    entry.socket.connection->request_channel_close(entry.channel);
+    wake_after_unlock(entry.socket.connection);
+  }
+
+  [[nodiscard]] size_t get_queued_bytes(ConnectionId id) const override {
+    const Entry* entry = find_entry(id);
+    return entry != nullptr ? entry->channel->get_queued_bytes().load() : 0;
+  }
+
+  [[nodiscard]] bool is_path_working(ConnectionId id) const override {
+    const Entry* entry = find_entry(id);
+    return entry != nullptr && entry->socket.is_path_working();
+  }
+
+  bool take_receive_progress(ConnectionId id) override {
+    const auto entry = connections_.find(id);
+    if (entry == connections_.end()) return false;
+    const uint64_t progress = entry->second.socket.connection->get_receive_progress();
+    return std::exchange(entry->second.receive_progress, progress) != progress && progress != 0;
+  }
+
+  void set_receive_paused(ConnectionId id, bool is_paused) override {
+    const Entry* entry = find_entry(id);
+    if (entry == nullptr || !entry->channel->set_paused(is_paused)) return;
+    if (!entry->socket.connection->is_shared()) return wake_after_unlock(entry->socket.connection);
+    runtime_.run_after_unlock([channel = entry->channel] { channel->resume_delivery(); });
+  }
+
+ private:
+  struct Entry {
+    Socket socket;  // Has no inbox if it was accepted and is shared.
+    std::shared_ptr<Channel> channel;
+    ConnectionHandler* handler = nullptr;
+    std::shared_ptr<SocketPool::Entry> pool_entry;
+    std::optional<PeerIdentity> peer;  // Of an accepted connection.
+    uint64_t receive_progress = 0;
+  };
+
+  Socket start_socket(const EndpointAddress& endpoint, Role expected_role,
+                      TrafficClass traffic_class) {
+    EventLoop& loop = loops_.select_loop(traffic_class, std::nullopt);
+    auto connection = std::make_shared<Connection>(loop, is_shared(traffic_class));
     auto handshake = std::make_shared<Handshake>(
         loops_.get_handshake_loop(), certificate_->get_context(),
         Greeting{traffic_class, encrypt_payload_, endpoint.endpoint_index, features_},
@@ -131,58 +226,20 @@ class TcpTransport final : public Transport,
             connection->start(std::move(socket));
           });
         });
-    connections_.emplace(id, Entry{std::move(connection), &handler, handshake});
-    post_to_handshake_loop([handshake = std::move(handshake), endpoint, expected_role] {
-      handshake->start_as_client(endpoint.socket_address, expected_role);
+    post_to_handshake_loop([this, handshake, endpoint, expected_role] {
+      handshake->start_as_client(endpoint.socket_address, expected_role,
+                                 certificate_->get_tickets());
     });
-    return id;
+    return {std::move(connection), inboxes_.at(&loop), handshake};
   }
 
-  void send(ConnectionId id, wire::Envelope header, BufferList payload) override {
-    const Entry* entry = find_entry(id);
-    if (entry == nullptr || !entry->connection->request_send(header, std::move(payload))) return;
-    // Payloads must not delay the heartbeats of the control loop.
-    if (runtime_.get_output_mode() == Output::kHandedOver || loops_.is_dedicated_control_thread()) {
-      return wake_after_unlock(entry->connection);
-    }
-    runtime_.run_after_unlock([connection = entry->connection] { connection->write_directly(); });
-  }
-
-  void close(ConnectionId id) override {
-    auto node = connections_.extract(id);
-    if (node.empty()) return;
-    Entry& entry = node.mapped();
-    entry.connection->request_close();
-    wake_after_unlock(std::move(entry.connection));
-    if (auto handshake = entry.handshake.lock()) {
+  void close_socket(const Socket& socket) {
+    socket.connection->request_close();
+    wake_after_unlock(socket.connection);
+    if (auto handshake = socket.handshake.lock()) {
       post_to_handshake_loop([handshake = std::move(handshake)] { handshake->cancel(); });
     }
   }
-
-  [[nodiscard]] size_t get_queued_bytes(ConnectionId id) const override {
-    const Entry* entry = find_entry(id);
-    return entry != nullptr ? entry->connection->get_queued_bytes() : 0;
-  }
-
-  bool take_receive_progress(ConnectionId id) override {
-    const Entry* entry = find_entry(id);
-    return entry != nullptr && entry->connection->take_receive_progress();
-  }
-
-  void set_receive_paused(ConnectionId id, bool is_paused) override {
-    const Entry* entry = find_entry(id);
-    if (entry != nullptr && entry->connection->request_pause(is_paused)) {
-      wake_after_unlock(entry->connection);
-    }
-  }
-
- private:
-  struct Entry {
-    std::shared_ptr<Connection> connection;
-    ConnectionHandler* handler = nullptr;
-    std::weak_ptr<Handshake> handshake;
-    std::optional<PeerIdentity> peer;  // Of an accepted connection.
-  };
 
   void remove_endpoints() {
     for (const auto& address : std::exchange(endpoint_addresses_, {})) {
@@ -208,23 +265,54 @@ class TcpTransport final : public Transport,
     return entry != connections_.end() ? &entry->second : nullptr;
   }
 
-  std::shared_ptr<Connection> create_connection(ConnectionId id, EventLoop& loop) {
-    return std::make_shared<Connection>(id, loop, inboxes_.at(&loop));
-  }
-
   // Runs on the thread of `loop`.
   void adopt_socket(EventLoop& loop, AuthenticatedSocket socket, ConnectionHandler& handler) {
-    const ConnectionId id = allocate_connection_id();
-    const auto connection = create_connection(id, loop);
-    PeerIdentity peer{socket.parameters.peer_certificate, get_peer_address(socket.socket.get())};
-    bool is_adopted = false;  // Stays false after halt().
+    const auto connection = std::make_shared<Connection>(loop, /*is_shared=*/false);
+    const auto channel = std::make_shared<Channel>(allocate_connection_id(), 0, connection,
+                                                   inboxes_.at(&loop), /*grants_credit=*/false);
+    connection->request_open(channel, 0);
+    const Entry entry{.socket = {connection, inboxes_.at(&loop)},
+                      .channel = channel,
+                      .handler = &handler,
+                      .peer = PeerIdentity{socket.parameters.peer_certificate,
+                                           get_peer_address(socket.socket.get())}};
+    if (add_accepted_entry(entry, socket.parameters.peer_role))
+      connection->start(std::move(socket));
+  }
+
+  // Runs on the thread of the connection's loop, which must not wait for the runtime lock.
+  std::shared_ptr<Channel> adopt_channel(const std::shared_ptr<Connection>& connection,
+                                         uint32_t number, ConnectionHandler& handler) {
+    const SessionParameters& parameters = connection->get_parameters();
+    EventLoop* loop = loops_.find_current_loop();
+    if (loop == nullptr) loop = &loops_.select_loop(parameters.traffic_class, parameters.peer_role);
+    auto channel = std::make_shared<Channel>(allocate_connection_id(), number, connection,
+                                             inboxes_.at(loop), /*grants_credit=*/true);
+    loop->post_task(
+        [this, &handler, channel, weak_connection = std::weak_ptr(connection),
+         peer = PeerIdentity{parameters.peer_certificate, connection->get_peer_address()},
+         role = parameters.peer_role] {
+          const auto connection = weak_connection.lock();
+          if (!connection) return;
+          std::ignore = channel->set_paused(false);
+          if (add_accepted_entry({{connection}, channel, &handler, nullptr, peer}, role)) {
+            return channel->resume_delivery();
+          }
+          connection->request_channel_close(channel);
+          connection->wake_loop();
+        });
+    return channel;
+  }
+
+  // Returns false after halt().
+  bool add_accepted_entry(const Entry& entry, Role peer_role) {
+    bool is_added = false;
     run_exclusive([&] {
-      is_adopted = true;
-      connections_.emplace(
-          id, Entry{.connection = connection, .handler = &handler, .peer = std::move(peer)});
-      handler.handle_accept(id, socket.parameters.peer_role);
+      is_added = true;
+      connections_.emplace(entry.channel->get_id(), entry);
+      entry.handler->handle_accept(entry.channel->get_id(), peer_role);
     });
-    if (is_adopted) connection->start(std::move(socket));
+    return is_added;
   }
 
   void schedule_reload() {
@@ -247,7 +335,7 @@ class TcpTransport final : public Transport,
   const bool encrypt_payload_;
   const FeatureOffer features_;
   std::shared_ptr<NodeCertificate> certificate_;
-  std::map<const EventLoop*, FrameInbox> inboxes_;
+  std::map<const EventLoop*, std::shared_ptr<FrameInbox>> inboxes_;
   TransportLoops loops_;
   ThreadedRuntime runtime_{loops_.get_control_loop(), loops_.get_task_loop()};
   ListenerTable own_listeners_{loops_.get_handshake_loop(),
@@ -258,6 +346,11 @@ class TcpTransport final : public Transport,
   // Guarded by the runtime lock.
   std::vector<std::string> endpoint_addresses_;
   absl::flat_hash_map<ConnectionId, Entry> connections_;
+  SocketPool pool_{runtime_,
+                   [this](const SocketPool::Key& key) {
+                     return start_socket({key.address}, key.expected_role, key.traffic_class);
+                   },
+                   std::bind_front(&TcpTransport::close_socket, this)};
 };
 
 }  // namespace

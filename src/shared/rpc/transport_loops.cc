@@ -38,6 +38,13 @@ std::vector<EventLoop*> TransportLoops::list_connection_loops() {
   return loops;
 }
 
+EventLoop* TransportLoops::find_current_loop() {
+  for (EventLoop* loop : list_connection_loops()) {
+    if (loop->is_current_thread()) return loop;
+  }
+  return nullptr;
+}
+
 // Each kind of connection has its own round-robin counter, because the few connections between
 // servers carry most of the bytes.
 EventLoop& TransportLoops::select_loop(TrafficClass traffic_class,
@@ -47,7 +54,7 @@ EventLoop& TransportLoops::select_loop(TrafficClass traffic_class,
   if (!accepted_role) return *data_loops_[outgoing_count_++ % count];
   if (accepted_role == Role::kServer)
     return *data_loops_[count - 1 - accepted_server_count_++ % count];
-  return *data_loops_[accepted_client_count_++ % count];
+  return *data_loops_[accepted_client_counts_[traffic_class]++ % count];
 }
 
 }  // namespace seamfs::rpc

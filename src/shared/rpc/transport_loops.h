@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -24,8 +25,11 @@ class TransportLoops {
   // Returns every loop that select_loop() can return.
   std::vector<EventLoop*> list_connection_loops();
 
+  // Returns the one of those that runs the calling thread, or null.
+  EventLoop* find_current_loop();
+
   // `accepted_role` is absent for an outgoing connection, and the call then requires the runtime
-  // lock. For an accepted connection it runs on the handshake loop's thread.
+  // lock. For an accepted connection it requires the lock of the ListenerTable.
   EventLoop& select_loop(TrafficClass traffic_class, std::optional<Role> accepted_role);
 
   // True on the control loop's thread, unless it also serves the data connections.
@@ -41,7 +45,7 @@ class TransportLoops {
   std::unique_ptr<EventLoop> task_loop_;
   size_t outgoing_count_ = 0;
   size_t accepted_server_count_ = 0;
-  size_t accepted_client_count_ = 0;
+  std::map<TrafficClass, size_t> accepted_client_counts_;
 };
 
 }  // namespace seamfs::rpc

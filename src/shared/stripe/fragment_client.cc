@@ -121,7 +121,7 @@ void FragmentClient::send_requests(TargetId target) {
     }
     link.incarnation = description->second.incarnation();
     link.connection = network_.connect(get_target_address(description->second), Role::kServer,
-                                       TrafficClass::kData, *this);
+                                       TrafficClass::kSharedFragments, *this);
     targets_.emplace(link.connection, target);
   }
   wire::Envelope header;

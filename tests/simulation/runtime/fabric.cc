@@ -159,19 +159,26 @@ void Fabric::retry_stalled_deliveries() {
   }
 }
 
+bool Fabric::is_direction_blocked(const std::string& source, const std::string& destination) const {
+  return std::ranges::any_of(blocked_directions_, [&](const auto& blocked) {
+    return (blocked.first.empty() || blocked.first == source) &&
+           (blocked.second.empty() || blocked.second == destination);
+  });
+}
+
+bool Fabric::is_path_broken(const EndpointHandle& receiver) const {
+  const SimulatedNetwork* network = find_network(receiver);
+  return receiver->hold != 0 || loop_.get_time() < receiver->stall_end ||
+         (network != nullptr && network->is_powered_off_) ||
+         is_direction_blocked(get_node_name(receiver.get_peer()), get_node_name(receiver));
+}
+
 bool Fabric::is_delivery_stalled(const EndpointHandle& receiver) {
   receiver->hold = 0;
-  if (loop_.get_time() < receiver->stall_end) return true;
+  if (is_path_broken(receiver)) return true;
   const std::string& source = get_node_name(receiver.get_peer());
   const std::string& destination = get_node_name(receiver);
-  for (const auto& [blocked_source, blocked_destination] : blocked_directions_) {
-    if ((blocked_source.empty() || blocked_source == source) &&
-        (blocked_destination.empty() || blocked_destination == destination)) {
-      return true;
-    }
-  }
   if (const SimulatedNetwork* network = find_network(receiver)) {
-    if (network->is_powered_off_) return true;
     if (network->runtime_.is_paused() && !network->runtime_.is_stopped()) return true;
   }
   const Packet& packet = receiver->inbound.front();

@@ -149,6 +149,9 @@ class Fabric {
   void accept_connection(const EndpointHandle& receiver);
   void dispatch_packet(const EndpointHandle& receiver, Packet packet);
   void retry_stalled_deliveries();
+  [[nodiscard]] bool is_direction_blocked(const std::string& source,
+                                          const std::string& destination) const;
+  [[nodiscard]] bool is_path_broken(const EndpointHandle& receiver) const;
   bool is_delivery_stalled(const EndpointHandle& receiver);
   [[nodiscard]] SimulatedNetwork* find_network(const EndpointHandle& endpoint) const;
   [[nodiscard]] const std::string& get_node_name(const EndpointHandle& endpoint) const;

@@ -95,6 +95,13 @@ size_t SimulatedNetwork::get_queued_bytes(ConnectionId connection) const {
   return byte_count - std::min(byte_count, fabric_.options_.socket_buffer_bytes);
 }
 
+// A paused process still acknowledges. A held message stands for a lost packet.
+bool SimulatedNetwork::is_path_working(ConnectionId connection) const {
+  const auto found = endpoints_.find(connection);
+  return found != endpoints_.end() && !fabric_.is_path_broken(found->second) &&
+         !fabric_.is_path_broken(found->second.get_peer());
+}
+
 // TCP shares a limited link among its connections, so each one's first message makes progress.
 bool SimulatedNetwork::take_receive_progress(ConnectionId connection) {
   const auto found = endpoints_.find(connection);

@@ -18,6 +18,7 @@ class SimulatedNetwork : public Network, public ReceiveProgressSource {
   void send(ConnectionId connection, wire::Envelope header, BufferList payload = {}) override;
   void close(ConnectionId connection) override;
   [[nodiscard]] size_t get_queued_bytes(ConnectionId connection) const override;
+  [[nodiscard]] bool is_path_working(ConnectionId connection) const override;
   bool take_receive_progress(ConnectionId connection) override;
   void set_receive_paused(ConnectionId connection, bool is_paused) override;
   [[nodiscard]] const PeerIdentity* find_peer(ConnectionId connection) const override;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "shared/common/test_hooks.h"
+
 namespace seamfs::client {
 namespace {
 
@@ -15,6 +17,13 @@ constexpr int kBusyProbeDelay = 2;
 constexpr int kMinIdleProbeDelay = 4;
 constexpr int kMaxIdleProbesPerInterval = 5;
 constexpr size_t kFurtherRelayCount = 2;
+constexpr Duration kReleaseInterval = std::chrono::seconds(5);
+// The first delivers the releases, and the second the replies to callbacks that crossed them.
+constexpr int kReleaseRoundTripCount = 2;
+// Half of what the manager lists for a session. Otherwise every new primary needs a report.
+constexpr size_t kMaxListedFileCount = 8192;
+// A primary that has taken over within this time may lack the list when the manager falls silent.
+constexpr Duration kListDelay = std::chrono::seconds(10);
 
 // Returns targets of up to kFurtherRelayCount servers, whose links have no unanswered probe.
 std::set<TargetId> select_responsive_targets(const std::map<TargetId, ServerLink>& links) {
@@ -42,43 +51,99 @@ PrimaryLinks::PrimaryLinks(Runtime& runtime, Network& network, SessionView& sess
 
 bool PrimaryLinks::apply_map() {
   std::vector<GroupId> changed_groups;
-  std::vector<GroupId> newly_unreported_groups;
   for (const auto& [id, group] : session_.get_map().groups) {
     if (id >= routes_.size()) routes_.resize(id + 1);
     Route& route = routes_[id];
     if (route.lease_epoch == group.lease_epoch()) continue;
     route = {group.lease_epoch(), group.primary(), route.version + 1};
     changed_groups.push_back(id);
-    if (route.lease_epoch > session_.get_creation_revision() && !used_groups_.contains(id) &&
-        unreported_groups_.insert(id).second) {
-      newly_unreported_groups.push_back(id);
+    if (route.lease_epoch > session_.get_creation_revision()) {
+      takeover_times_[id] = runtime_.get_time();
     }
   }
   if (changed_groups.empty()) return false;
+  if (file_count_ >= kMaxListedFileCount) use_new_primaries(TimePoint::min());
   update_links(changed_groups);
-  for (const GroupId group : newly_unreported_groups) listener_.confirm_report(group);
   return true;
 }
 
-void PrimaryLinks::use_groups(const std::vector<GroupId>& groups) {
+void PrimaryLinks::acquire_file_groups(const std::vector<GroupId>& groups) {
+  if (++file_count_ == kMaxListedFileCount) use_new_primaries(TimePoint::min());
   const size_t old_count = used_groups_.size();
-  used_groups_.insert(groups.begin(), groups.end());
+  for (const GroupId group : groups) ++used_groups_[group].file_count;
   if (used_groups_.size() != old_count) update_links({});
 }
 
-void PrimaryLinks::finish_report(GroupId group, bool is_confirmed) {
-  if (!is_confirmed) used_groups_.insert(group);
-  unreported_groups_.erase(group);
+void PrimaryLinks::release_file_groups(const std::vector<GroupId>& groups) {
+  --file_count_;
+  for (const GroupId group : groups) {
+    GroupUse& use = used_groups_.at(group);
+    --use.file_count;
+    use.is_recent = true;
+  }
+  start_release_timer();
+}
+
+void PrimaryLinks::use_group(GroupId group) {
+  const auto [entry, is_new] = used_groups_.try_emplace(group);
+  entry->second.is_recent = true;
+  if (!is_new) return;
   link_task_.request();
+  start_release_timer();
+}
+
+void PrimaryLinks::use_new_primaries(TimePoint start_time) {
+  for (const auto& [group, time] : takeover_times_) {
+    if (time >= start_time && SEAMFS_RULE("L7.unlisted")) use_group(group);
+  }
+}
+
+void PrimaryLinks::start_release_timer() {
+  if (release_timer_.is_pending()) return;
+  release_timer_.start(kReleaseInterval, [this] { release_idle_groups(); });
+}
+
+void PrimaryLinks::release_idle_groups() {
+  if (is_stopped_) return;
+  const absl::btree_set<GroupId> busy_groups = listener_.list_busy_groups();
+  std::vector<GroupId> idle_groups;
+  for (auto& [group, use] : used_groups_) {
+    if (use.file_count > 0) continue;
+    start_release_timer();
+    if (use.is_releasing || busy_groups.contains(group) || std::exchange(use.is_recent, false)) {
+      continue;
+    }
+    use.is_releasing = true;
+    idle_groups.push_back(group);
+  }
+  for (const GroupId group : idle_groups) {
+    release_group(group, SEAMFS_RULE("L7.release") ? kReleaseRoundTripCount : 0);
+  }
+}
+
+// A primary cannot revoke a lease whose release was lost with the link.
+void PrimaryLinks::release_group(GroupId group, int round_trip_count) {
+  GroupUse& use = used_groups_.at(group);
+  if (use.is_recent || use.file_count > 0) {
+    use.is_releasing = false;
+  } else if (round_trip_count == 0) {
+    SEAMFS_COVER("client.group_released");
+    used_groups_.erase(group);
+    link_task_.request();
+  } else {
+    listener_.confirm_delivery(group, [=, this](const Status& status) {
+      if (!status) used_groups_.at(group).is_recent = true;
+      release_group(group, round_trip_count - 1);
+    });
+  }
 }
 
 void PrimaryLinks::update_links(const std::vector<GroupId>& changed_groups) {
   if (is_stopped_) return;
   absl::btree_set<TargetId> primaries;
-  for (const auto* groups : {&used_groups_, &unreported_groups_}) {
-    for (const GroupId group : *groups) {
-      if (const Route route = get_route(group); route.lease_epoch != 0)
-        primaries.insert(route.primary);
+  for (const auto& [group, use] : used_groups_) {
+    if (const Route route = get_route(group); route.lease_epoch != 0) {
+      primaries.insert(route.primary);
     }
   }
   primary_count_ = primaries.size();
@@ -130,6 +195,7 @@ void PrimaryLinks::set_idle_probing(bool is_enabled) {
 
 void PrimaryLinks::send_keepalive() {
   has_sent_keepalive_ = true;
+  use_new_primaries(runtime_.get_time() - kListDelay);
   wire::DataPathReport report;
   reachability_.fill_report(report);
   for (const TargetId target : keepalive_targets_.select_targets(runtime_, session_.get_map())) {
@@ -207,7 +273,10 @@ void PrimaryLinks::start_liveness_timer() {
 }
 
 void PrimaryLinks::check_liveness() {
-  const absl::btree_set<TargetId> busy_servers = listener_.list_busy_targets();
+  absl::btree_set<TargetId> busy_servers;
+  for (const GroupId group : listener_.list_busy_groups()) {
+    busy_servers.insert(get_route(group).primary);
+  }
   // Without a manager, request_relays() must precede the primaries' callback timeout.
   const int idle_delay =
       std::exchange(has_sent_keepalive_, false)

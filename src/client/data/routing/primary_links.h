@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <map>
@@ -19,7 +20,7 @@ struct Route {
 };
 
 // Knows the primary of each group, and stays connected only to those of the groups that the
-// session has used. Probes these connections, and carries the session's keepalives.
+// session uses. Probes these connections, and carries the session's keepalives.
 class PrimaryLinks : private ServerLink::Listener {
  public:
   class Listener {
@@ -27,12 +28,12 @@ class PrimaryLinks : private ServerLink::Listener {
     virtual ~Listener() = default;
     // Each of `groups`, which is ascending, has a new Route::version.
     virtual void restart_groups(const std::vector<GroupId>& groups) = 0;
-    // Must lead to finish_report(), once the primary of this unused group has the session's report.
-    virtual void confirm_report(GroupId group) = 0;
+    // Calls back once the group's primary has processed the session's report and earlier requests.
+    virtual void confirm_delivery(GroupId group, Callback<void> callback) = 0;
     virtual void handle_batch(TargetId server, const wire::ServerBatch& batch, Buffer payload) = 0;
     [[nodiscard]] virtual bool has_pending_requests() const = 0;
-    // Returns the primaries that owe a response.
-    [[nodiscard]] virtual absl::btree_set<TargetId> list_busy_targets() const = 0;
+    // Returns the groups whose primaries owe a response.
+    [[nodiscard]] virtual absl::btree_set<GroupId> list_busy_groups() const = 0;
     [[nodiscard]] virtual uint64_t get_lease_generation() const = 0;
   };
 
@@ -40,14 +41,11 @@ class PrimaryLinks : private ServerLink::Listener {
 
   // Returns true if a group's primary or lease epoch has changed.
   bool apply_map();
-  // Connects to the primaries of `groups` ahead of the first request.
-  void use_groups(const std::vector<GroupId>& groups);
-  // As use_groups(), but connects from a deferred task.
-  void use_group(GroupId group) {
-    if (used_groups_.insert(group).second) link_task_.request();
-  }
-  // Without a confirmation, the link to the group's primary is kept.
-  void finish_report(GroupId group, bool is_confirmed);
+  // Reports to the primaries of a file's `groups` until the matching release_file_groups() (L7).
+  void acquire_file_groups(const std::vector<GroupId>& groups);
+  void release_file_groups(const std::vector<GroupId>& groups);
+  // Connects from a deferred task, and keeps the link for a few seconds.
+  void use_group(GroupId group);
   void disconnect_all();
   // Replaces every connection, which restarts all groups.
   void reconnect_all();
@@ -77,12 +75,23 @@ class PrimaryLinks : private ServerLink::Listener {
   void send_keepalive();
 
  private:
+  struct GroupUse {
+    size_t file_count = 0;
+    bool is_recent = true;  // Used since the last release_idle_groups().
+    bool is_releasing = false;
+  };
+
   void handle_connect(TargetId server) override;
   void handle_batch(TargetId server, const wire::ServerBatch& batch, Buffer payload) override;
   [[nodiscard]] uint64_t get_lease_generation() const override {
     return listener_.get_lease_generation();
   }
   void update_links(const std::vector<GroupId>& changed_groups);
+  // Reports to the primaries that have taken over since `start_time`.
+  void use_new_primaries(TimePoint start_time);
+  void start_release_timer();
+  void release_idle_groups();
+  void release_group(GroupId group, int round_trip_count);
   // Returns null if the map lacks the target.
   ServerLink* connect_link(TargetId target);
   void request_relays();
@@ -97,9 +106,10 @@ class PrimaryLinks : private ServerLink::Listener {
   // Never erased, so that a server's connection generation only increases.
   std::map<TargetId, ServerLink> links_;
   size_t primary_count_ = 0;  // Of the groups below.
-  absl::btree_set<GroupId> used_groups_;
-  // Unused groups whose primary is newer than the session, and so may wait for its report (L7).
-  absl::btree_set<GroupId> unreported_groups_;
+  absl::btree_map<GroupId, GroupUse> used_groups_;
+  size_t file_count_ = 0;
+  // The groups with a primary that is newer than the session, and when the map named it.
+  absl::btree_map<GroupId, TimePoint> takeover_times_;
   bool is_stopped_ = false;
 
   bool is_idle_probing_ = false;
@@ -108,6 +118,7 @@ class PrimaryLinks : private ServerLink::Listener {
   ReachabilityMonitor reachability_;
   Timer lazy_timer_;
   Timer liveness_timer_;
+  Timer release_timer_{runtime_};
   CoalescedTask link_task_;
 };
 

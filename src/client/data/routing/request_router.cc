@@ -51,13 +51,14 @@ void RequestRouter::set_idle_probing(bool is_enabled) {
 }
 
 // A report has no response. The response to a later request shows that the primary has it.
-void RequestRouter::confirm_report(GroupId group) {
+void RequestRouter::confirm_delivery(GroupId group, Callback<void> callback) {
   wire::DataRequest request = make_request(group, 0);
   request.mutable_renewal();
-  add_request(
-      scope_, std::move(request),
-      [this, group](const Result<Reply>& reply) { links_.finish_report(group, reply.has_value()); },
-      {});
+  add_request(scope_, std::move(request),
+              [callback = std::move(callback)](const Result<Reply>& reply) mutable {
+                callback(reply ? Status() : std::unexpected(reply.error()));
+              },
+              {});
 }
 
 RequestId RequestRouter::submit(const CallbackScope& scope, wire::DataRequest request,
@@ -223,12 +224,10 @@ void RequestRouter::handle_response(const wire::DataResponse& response, Result<R
   if (!is_orphaned) pending.callback(std::move(result));
 }
 
-absl::btree_set<TargetId> RequestRouter::list_busy_targets() const {
-  absl::btree_set<TargetId> targets;
-  for (const auto& [id, pending] : pending_) {
-    targets.insert(get_route(pending.request.group()).primary);
-  }
-  return targets;
+absl::btree_set<GroupId> RequestRouter::list_busy_groups() const {
+  absl::btree_set<GroupId> groups;
+  for (const auto& [id, pending] : pending_) groups.insert(pending.request.group());
+  return groups;
 }
 
 void RequestRouter::fetch_references(const wire::DataResponse& response, ExtentList extents) {

@@ -87,10 +87,10 @@ class RequestRouter : private PrimaryLinks::Listener, private ReferenceResolver:
   using PendingMap = std::map<RequestId, PendingRequest>;
 
   void restart_groups(const std::vector<GroupId>& groups) override;
-  void confirm_report(GroupId group) override;
+  void confirm_delivery(GroupId group, Callback<void> callback) override;
   void handle_batch(TargetId server, const wire::ServerBatch& batch, Buffer payload) override;
   [[nodiscard]] bool has_pending_requests() const override { return !pending_.empty(); }
-  [[nodiscard]] absl::btree_set<TargetId> list_busy_targets() const override;
+  [[nodiscard]] absl::btree_set<GroupId> list_busy_groups() const override;
 
   void handle_response(const wire::DataResponse& response, Result<Reply> result) override;
   [[nodiscard]] bool is_read_cancelled(RequestId id) const override;

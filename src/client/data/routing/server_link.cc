@@ -52,7 +52,7 @@ void ServerLink::connect() {
   if (has_server_restarted()) unanswered_interval_count_ = 0;
   incarnation_ = server->second.incarnation();
   connection_ = network_.connect(get_target_address(server->second), Role::kServer,
-                                 TrafficClass::kData, *this);
+                                 TrafficClass::kSharedRequests, *this);
   batch_.set_receiver_target(server_);
   wire::ClientHello* hello = batch_.mutable_client_batch()->mutable_hello();
   hello->set_session(session_.get_id());
@@ -125,12 +125,16 @@ void ServerLink::check_liveness(int probe_delay) {
     batch_.mutable_client_batch();
     send_batch();
   }
-  const bool is_unanswered = is_in_use() && (probe_age_ || failure_count_ > 0);
+  const bool is_unanswered =
+      is_in_use() && (probe_age_ || failure_count_ > 0) && !network_.is_path_working(connection_);
   unanswered_interval_count_ = is_unanswered ? unanswered_interval_count_ + 1 : 0;
   if (!is_connected()) return;
   if (probe_age_) {
-    // The timeout grows, so that an overloaded server is not also sent handshakes and resends.
-    if (++*probe_age_ < std::min(kMinProbeTimeout * (1 + failure_count_), kMaxProbeTimeout)) return;
+    // An overloaded server must not also be sent handshakes and resends.
+    const int timeout = network_.is_path_working(connection_)
+                            ? kMaxProbeTimeout
+                            : std::min(kMinProbeTimeout * (1 + failure_count_), kMaxProbeTimeout);
+    if (++*probe_age_ < timeout) return;
     SEAMFS_COVER("client.silent_connection");
     spdlog::debug("replacing a silent connection: server={}", server_);
     ++failure_count_;
