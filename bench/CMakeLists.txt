@@ -1,6 +1,9 @@
 add_executable(call_latency call_latency.cc)
 target_link_libraries(call_latency PRIVATE seamfs spdlog::spdlog)
 
+add_executable(client_fleet client_fleet.cc)
+target_link_libraries(client_fleet PRIVATE seamfs spdlog::spdlog)
+
 add_executable(byte_roofline byte_roofline.cc)
 target_link_libraries(byte_roofline PRIVATE seamfs_rpc seamfs_stripe seamfs_asio)
 

@@ -137,6 +137,68 @@ TEST_F(TlsTest, RefusesAClientWithAForeignAnExpiredOrNoCertificate) {
   EXPECT_TRUE(server.accepted.empty());
 }
 
+// Runs both ends of handshakes on the calling thread. Each has a new context, as after a restart.
+class ResumptionTest : public TlsTest {
+ protected:
+  // Offers the ticket of the previous handshake. Returns what the accepting side has learned.
+  Result<SessionParameters> run_handshake() {
+    std::signal(SIGPIPE, SIG_IGN);
+    std::array<int, 2> descriptors{};
+    EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()), 0);
+    const std::array sockets{FileDescriptor(descriptors[0]), FileDescriptor(descriptors[1])};
+    const auto server_context = create_tls_context(server_files).value();
+    TlsSession acceptor(*server_context, sockets[0].get(), {}, std::nullopt);
+    TlsSession connector(*client_context, sockets[1].get(), {}, Role::kServer);
+    connector.offer_ticket(ticket);
+    while (true) {
+      const auto connect_progress = connector.advance_handshake();
+      SEAMFS_RETURN_IF_ERROR(connect_progress);
+      const auto accept_progress = acceptor.advance_handshake();
+      SEAMFS_RETURN_IF_ERROR(accept_progress);
+      if (*accept_progress == TlsSession::Progress::kDone) break;
+    }
+    ticket = connector.get_ticket();
+    return acceptor.get_parameters();
+  }
+
+  TlsFiles server_files = make_options(Role::kServer).tls;
+  OpensslPointer<SSL_CTX> client_context = create_tls_context(client_files).value();
+  OpensslPointer<SSL_SESSION> ticket;
+};
+
+TEST_F(ResumptionTest, KeepsThePeersSerialNumberAcrossARestart) {
+  const SessionParameters first = run_handshake().value();
+  EXPECT_FALSE(first.is_resumed);
+  for (int count = 0; count < 2; ++count) {
+    const SessionParameters next = run_handshake().value();
+    EXPECT_TRUE(next.is_resumed);
+    EXPECT_EQ(next.peer_certificate.serial, first.peer_certificate.serial);
+    EXPECT_NE(next.secrets.value().send.bytes, first.secrets.value().send.bytes);
+  }
+}
+
+TEST_F(ResumptionTest, IgnoresTheTicketOfAnotherServer) {
+  ASSERT_TRUE(run_handshake());
+  server_files = make_options(Role::kServer).tls;
+  EXPECT_FALSE(run_handshake().value().is_resumed);
+}
+
+TEST_F(ResumptionTest, RefusesAClientWhoseCertificateHasExpiredSince) {
+  X509* certificate = SSL_CTX_get0_certificate(client_context.get());
+  const auto authority_key = read_private_key(authority.key).value();
+  // Repeats if the machine stalls for longer than the certificate lasts.
+  do {
+    X509_gmtime_adj(X509_getm_notAfter(certificate), 1);
+    ASSERT_GT(X509_sign(certificate, authority_key.get(), EVP_sha256()), 0);
+  } while (!run_handshake());
+  while (X509_cmp_current_time(X509_get0_notAfter(certificate)) > 0) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  }
+  const auto parameters = run_handshake();
+  ASSERT_FALSE(parameters);
+  EXPECT_THAT(parameters.error(), is_error(EACCES, "has expired"));
+}
+
 TEST_F(TlsTest, RefusesAnotherProtocolVersion) {
   LibsslPeer peer = connect_peer(server, client_files);
   ASSERT_TRUE(peer.exchange_greetings(kProtocolVersion + 1));

@@ -1,0 +1,173 @@
+// Channels on shared sockets.
+
+#include <set>
+#include <thread>
+
+#include "shared/common/address.h"
+#include "shared/rpc/transport_fixture.h"
+
+namespace seamfs {
+namespace {
+
+constexpr TrafficClass kRequests = TrafficClass::kSharedRequests;
+constexpr TrafficClass kFragments = TrafficClass::kSharedFragments;
+
+// A server with `GetParam()` disks, and a client.
+class SharedSocketTest : public CertificateFixture, public testing::WithParamInterface<size_t> {
+ protected:
+  SharedSocketTest() {
+    for (size_t index = 0; index < GetParam(); ++index) {
+      disks.emplace_back(server.transport->create_child(1).value());
+      EXPECT_TRUE(disks.back().listen_on(get_address(index)));
+    }
+  }
+
+  [[nodiscard]] std::string get_address(size_t disk_index) const {
+    return make_endpoint_address(address, disk_index);
+  }
+
+  ConnectionId connect_to_disk(size_t disk_index, TrafficClass traffic_class = kRequests) {
+    return client.connect_to(get_address(disk_index), Role::kServer, traffic_class);
+  }
+
+  // Returns the client's HOST:PORT, which identifies the socket of the disk's next connection.
+  std::string accept_connection(size_t disk_index) {
+    TestNode& disk = disks[disk_index];
+    const ConnectionId id = disk.accepted.pop_value();
+    std::string peer_address;
+    disk.transport->run_exclusive([&] { peer_address = disk.transport->find_peer(id)->address; });
+    return peer_address;
+  }
+
+  size_t get_queued_bytes(ConnectionId id) {
+    size_t size = 0;
+    client.transport->run_exclusive([&] { size = client.transport->get_queued_bytes(id); });
+    return size;
+  }
+
+  void expect_round_trip(ConnectionId id, size_t disk_index) {
+    client.send_message(id, make_header(7), {bytes});
+    const ReceivedMessage request = disks[disk_index].messages.pop_value();
+    disks[disk_index].send_message(request.connection, request.header, {request.payload});
+    const ReceivedMessage response = client.messages.pop_value();
+    EXPECT_EQ(response.connection, id);
+    EXPECT_TRUE(std::ranges::equal(response.payload.get_bytes(), bytes.get_bytes()));
+  }
+
+  TestNode server{make_options(Role::kServer)};
+  std::string address = server.reserve_address();
+  std::deque<TestNode> disks;
+  TestNode client{make_options(Role::kClient)};
+  Buffer bytes = generate_bytes(kMiB, 1);
+};
+
+INSTANTIATE_TEST_SUITE_P(DiskCounts, SharedSocketTest, testing::Values(1, 8));
+
+TEST_P(SharedSocketTest, EachTrafficClassHasOneSocketForAllDisks) {
+  std::set<std::string> sockets;
+  for (const TrafficClass traffic_class : {kRequests, kFragments}) {
+    for (size_t index = 0; index < disks.size(); ++index) {
+      expect_round_trip(connect_to_disk(index, traffic_class), index);
+      sockets.insert(accept_connection(index));
+    }
+  }
+  EXPECT_EQ(sockets.size(), 2);
+}
+
+TEST_P(SharedSocketTest, ReplacedChannelKeepsItsSocket) {
+  const ConnectionId first = connect_to_disk(0);
+  const std::string socket = accept_connection(0);
+  client.transport->run_exclusive([&] {
+    EXPECT_TRUE(client.transport->is_path_working(first));
+    client.transport->send(first, make_header(1));
+    client.transport->close(first);
+  });
+  EXPECT_EQ(get_request_id(disks[0].messages.pop_value().header), 1);
+  EXPECT_EQ(disks[0].close_reasons.pop_value().code, ECONNRESET);
+  expect_round_trip(connect_to_disk(0), 0);
+  EXPECT_EQ(accept_connection(0), socket);
+  EXPECT_TRUE(client.close_reasons.empty());
+}
+
+TEST_P(SharedSocketTest, MissingDiskClosesOnlyItsChannel) {
+  const ConnectionId id = connect_to_disk(0);
+  connect_to_disk(disks.size());
+  EXPECT_EQ(client.close_reasons.pop_value().code, ECONNRESET);
+  expect_round_trip(id, 0);
+}
+
+TEST_P(SharedSocketTest, PausedChannelQueuesAtTheSenderAndDelaysNoOther) {
+  constexpr size_t kMessageCount = 64;
+  const ConnectionId paused = connect_to_disk(0);
+  const ConnectionId accepted = disks[0].accepted.pop_value();
+  Transport& receiver = *disks[0].transport;
+  receiver.run_exclusive([&] { receiver.set_receive_paused(accepted, true); });
+  for (size_t index = 0; index < kMessageCount; ++index) {
+    client.send_message(paused, make_header(index), {bytes});
+  }
+  expect_round_trip(connect_to_disk(0), 0);
+  EXPECT_GT(get_queued_bytes(paused), (kMessageCount - 1) * kMiB);
+  EXPECT_TRUE(disks[0].messages.empty());
+
+  receiver.run_exclusive([&] { receiver.set_receive_paused(accepted, false); });
+  for (size_t index = 0; index < kMessageCount; ++index) {
+    ASSERT_EQ(get_request_id(disks[0].messages.pop_value().header), index);
+  }
+}
+
+TEST_P(SharedSocketTest, KeepsTheOrderOfEachChannelUnderConcurrentSends) {
+  constexpr uint64_t kMessageCount = 300;
+  const auto get_payload = [&](uint64_t index) { return bytes.slice(0, index * 7919 % kMiB); };
+  std::vector<std::jthread> threads;
+  threads.reserve(disks.size());
+  for (size_t disk_index = 0; disk_index < disks.size(); ++disk_index) {
+    threads.emplace_back([&, disk_index] {
+      const ConnectionId id = connect_to_disk(disk_index);
+      for (uint64_t index = 0; index < kMessageCount; ++index) {
+        client.transport->run_exclusive_and_send(
+            [&] { client.transport->send(id, make_header(index), {get_payload(index)}); });
+      }
+      for (uint64_t index = 0; index < kMessageCount; ++index) {
+        const ReceivedMessage message = disks[disk_index].messages.pop_value();
+        ASSERT_EQ(get_request_id(message.header), index);
+        ASSERT_TRUE(
+            std::ranges::equal(message.payload.get_bytes(), get_payload(index).get_bytes()));
+      }
+    });
+  }
+}
+
+TEST_P(SharedSocketTest, StoppedDiskClosesItsChannel) {
+  expect_round_trip(connect_to_disk(0), 0);
+  const ConnectionId last = connect_to_disk(disks.size() - 1);
+  expect_round_trip(last, disks.size() - 1);
+  disks.pop_front();
+  EXPECT_EQ(client.close_reasons.pop_value().code, ECONNRESET);
+  if (!disks.empty()) expect_round_trip(last, disks.size() - 1);
+}
+
+class HungDiskTest : public SharedSocketTest {};
+INSTANTIATE_TEST_SUITE_P(DiskCounts, HungDiskTest, testing::Values(2));
+
+TEST_P(HungDiskTest, DelaysNoOtherDiskOnItsSocket) {
+  constexpr size_t kMessageCount = 64;
+  const ConnectionId hung = connect_to_disk(0);
+  expect_round_trip(hung, 0);
+  disks[0].transport->run_exclusive([&] {
+    const std::jthread sender([&] {
+      for (size_t index = 0; index < kMessageCount; ++index) {
+        client.send_message(hung, make_header(index), {bytes});
+      }
+      connect_to_disk(0);
+      const ConnectionId other = connect_to_disk(1);
+      for (int count = 0; count < 20; ++count) expect_round_trip(other, 1);
+      EXPECT_GT(get_queued_bytes(hung), kMessageCount / 2 * kMiB);
+    });
+  });
+  for (size_t index = 0; index < kMessageCount; ++index) {
+    ASSERT_EQ(get_request_id(disks[0].messages.pop_value().header), index);
+  }
+}
+
+}  // namespace
+}  // namespace seamfs
