@@ -81,9 +81,14 @@ def measure_start(cluster: Path, processes: list[subprocess.Popen[str]], writer_
     )
 
 
-def wait_for_rate(name: str, processes: list[subprocess.Popen[str]], rate: float) -> None:
-    """Returns after the first sample that has 90% of `rate` and no slow save."""
-    socket_count, start_time = count_accepted_sockets(), time.monotonic()
+def wait_for_rate(
+    name: str, processes: list[subprocess.Popen[str]], rate: float, socket_count: int
+) -> None:
+    """Returns after the first sample that has 90% of `rate` and no slow save.
+
+    `socket_count` is the result of count_accepted_sockets() before the fault.
+    """
+    start_time = time.monotonic()
     previous = query_counters(processes)
     max_save_seconds = previous.max_save_seconds
     for _ in range(MAX_SAMPLE_COUNT):
@@ -134,10 +139,11 @@ def run_storms(arguments: argparse.Namespace, seamfs: Path, cluster: Path) -> No
         measure_start(cluster, processes, arguments.writers)
         time.sleep(arguments.interval_ms / 1000)
         rate = arguments.writers * 1000 / arguments.interval_ms
-        wait_for_rate("no fault", processes, rate)
+        wait_for_rate("no fault", processes, rate, count_accepted_sockets())
         for fault in arguments.faults:
+            socket_count = count_accepted_sockets()
             restart_nodes(seamfs, cluster, list_failing_nodes(seamfs, cluster, fault))
-            wait_for_rate(fault, processes, rate)
+            wait_for_rate(fault, processes, rate, socket_count)
         for process in processes:
             process.stdin.close()
         if any(process.wait() for process in processes):

@@ -60,6 +60,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [One lock per node instead of shards](decisions/runtime-lock.md)
 - [Sessions without managers, and two time limits](decisions/session-limits.md)
 - [Keeping an absent client's records](decisions/session-suspension.md)
+- [Two sockets for each server, and reports only to used groups](decisions/shared-sockets.md)
 - [Servers verify a file's layout](decisions/signed-layouts.md)
 - [Detecting slow targets](decisions/slow-targets.md)
 - [A ledger for each disk's space](decisions/space-ledger.md)

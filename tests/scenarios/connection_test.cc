@@ -31,14 +31,11 @@ TEST_F(ConnectionTest, ClientStaysConnectedOnlyToPrimariesOfItsFiles) {
   const std::set<std::string> primaries = contacted_servers;
   EXPECT_EQ(primaries.size(), 2);
 
-  // The new primary of another group gets a report, and no probes afterwards.
+  // The new primary of another group gets no message.
   size_t other_server = 0;
   while (primaries.contains(get_server_name(other_server))) ++other_server;
   cluster.start_server(other_server);
-  cluster.run_for(10s);
-  EXPECT_GT(contacted_servers.size(), 2);
-  contacted_servers.clear();
-  cluster.run_for(10s);
+  cluster.run_for(20s);
   EXPECT_EQ(contacted_servers, primaries);
 }
 

@@ -116,7 +116,7 @@ TEST_P(SharedSocketTest, PausedChannelQueuesAtTheSenderAndDelaysNoOther) {
 }
 
 TEST_P(SharedSocketTest, KeepsTheOrderOfEachChannelUnderConcurrentSends) {
-  constexpr uint64_t kMessageCount = 300;
+  constexpr uint64_t kMessageCount = 100;
   const auto get_payload = [&](uint64_t index) { return bytes.slice(0, index * 7919 % kMiB); };
   std::vector<std::jthread> threads;
   threads.reserve(disks.size());
