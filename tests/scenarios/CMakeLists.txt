@@ -55,4 +55,4 @@ seamfs_add_rule_test(D5.truncate scenario_test
                      IsAfterCopies/LostChunkResyncTest.TruncateEndsAFindingOfTheResync/1)
 seamfs_add_rule_test(L7.release scenario_test ReportScopeTest.LinkStaysUntilItsReleasesHaveArrived)
 seamfs_add_rule_test(L7.unlisted scenario_test
-                     ReportScopeTest.ClientReportsToAPrimaryThatGetsNoListOfOpenFiles)
+                     ReportFallbackTest.ClientReportsToAPrimaryThatGetsNoListOfOpenFiles)

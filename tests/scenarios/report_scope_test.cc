@@ -71,15 +71,19 @@ TEST_F(ReportScopeTest, LinkStaysUntilItsReleasesHaveArrived) {
   ASSERT_OK(peer.start_write(0, "abc").wait_for_result(5s));
 }
 
-TEST_F(ReportScopeTest, ClientReportsToAPrimaryThatGetsNoListOfOpenFiles) {
+// With many disks, no keepalive happens to reach the primary.
+TEST(ReportFallbackTest, ClientReportsToAPrimaryThatGetsNoListOfOpenFiles) {
+  SimulatedCluster cluster({.server_count = 6, .client_count = 2, .disk_counts = {16}});
+  ASSERT_OK(cluster.connect_clients());
+  ScriptedFile peer(cluster, 1, "survey");
   Fabric& fabric = cluster.get_fabric();
   const HoldId hold = fabric.hold_messages([](const MessageView& message) {
     return !message.header.manager_request().session_report().unreported_sessions().empty();
   });
-  stop_primary(peer);
+  cluster.stop_server(get_server_id(peer.get_group(0).primary()));
   ASSERT_TRUE(cluster.run_until([&] { return fabric.get_held_count(hold) > 0; }));
   for (size_t index = 0; index < kManagerCount; ++index) cluster.stop_manager(index);
-  ASSERT_OK(peer.start_write(0, "abc").wait_for_result(5s));
+  ASSERT_OK(peer.start_write(0, "abc").wait_for_result(2500ms));
 }
 
 TEST_F(ReportScopeTest, PrimaryThatIsBusyForSecondsGetsNoSecondHello) {
