@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "client/data/change_listing.h"
 #include "client/data/data_path.h"
 #include "client/data/extent_listing.h"
 
@@ -197,6 +198,14 @@ class SessionDataClient : public DataClient {
           list_file_extents(path_->get_context().router, path_->get_scope(), layout, range,
                             is_coherent, std::move(callback));
         });
+  }
+
+  void list_changes(HandleId id, GroupId group, ByteRange range, Version version,
+                    Callback<wire::ExtentListReply> callback) override {
+    const Handle* handle = start_operation(id, callback);
+    if (handle == nullptr) return;
+    list_group_changes(path_->get_context().router, path_->get_scope(), handle->get_layout(), group,
+                       range, version, std::move(callback));
   }
 
   OperationId lock(HandleId id, wire::LockRequest request,

@@ -10,6 +10,7 @@
 #include "shared/common/buffer.h"
 #include "shared/common/runtime.h"
 #include "shared/common/strided_range.h"
+#include "shared/common/version.h"
 #include "shared/config/client_options.h"
 #include "shared/protocol/network.h"
 
@@ -139,6 +140,9 @@ class DataClient {
   // `is_coherent` that includes other nodes' unsaved writes, which are flushed for it.
   virtual void list_extents(HandleId handle, ByteRange range, bool is_coherent,
                             Callback<ExtentListing> callback) = 0;
+  // Returns one page of a group's saved changes in `range` after `version`. See wire::ChangeList.
+  virtual void list_changes(HandleId handle, GroupId group, ByteRange range, Version version,
+                            Callback<wire::ExtentListReply> callback) = 0;
 
   // Returns the conflicting lock for a test. Fails with EAGAIN on a conflict if not blocking.
   virtual OperationId lock(HandleId handle, wire::LockRequest request,

@@ -436,6 +436,11 @@ void Client::list_extents(HandleId handle, ByteRange range, bool is_coherent,
   run_on_handle(handle, std::move(callback), &DataClient::list_extents, range, is_coherent);
 }
 
+void Client::list_changes(HandleId handle, GroupId group, ByteRange range, Version version,
+                          Callback<wire::ExtentListReply> callback) {
+  run_on_handle(handle, std::move(callback), &DataClient::list_changes, group, range, version);
+}
+
 OperationId Client::lock(HandleId handle, wire::LockRequest request,
                          Callback<std::optional<wire::FileLock>> callback) {
   callback = make_deferred(runtime_, std::move(callback));

@@ -183,6 +183,8 @@ class Client {
                        Callback<ReadResult> callback);
   void list_extents(HandleId handle, ByteRange range, bool is_coherent,
                     Callback<ExtentListing> callback);
+  void list_changes(HandleId handle, GroupId group, ByteRange range, Version version,
+                    Callback<wire::ExtentListReply> callback);
   // A grant waits until the client knows whether the open files were deleted or changed before it.
   OperationId lock(HandleId handle, wire::LockRequest request,
                    Callback<std::optional<wire::FileLock>> callback);

@@ -213,6 +213,28 @@ TEST_F(ReadTest, ListsExtentsByWriterInPages) {
   EXPECT_EQ(last_page.listed_end(), kMaxFileBytes);
 }
 
+TEST_F(ReadTest, ListsChunksThatChangedAfterWatermark) {
+  first.save(0, "ab");
+  first.save(kChunkBytes, "cd");
+  wire::DataRequest request;
+  wire::ExtentListRequest& list = *request.mutable_list_extents();
+  encode_range(kWholeFile, list.mutable_range());
+  list.set_max_count(1);
+  list.mutable_changed_since();
+  const auto page = third.get_response(third.send(request)).extent_list();
+  EXPECT_THAT(page.changes().chunk_indexes(), testing::ElementsAre(0));
+  EXPECT_EQ(page.listed_end(), kChunkBytes);
+
+  list.set_max_count(100);
+  *list.mutable_changed_since() = page.changes().watermark();
+  EXPECT_EQ(third.get_response(third.send(request)).extent_list().changes().chunk_indexes_size(),
+            0);
+  second.save(kChunkBytes + 2, "ef");
+  const auto changes = third.get_response(third.send(request)).extent_list().changes();
+  EXPECT_THAT(changes.chunk_indexes(), testing::ElementsAre(1));
+  EXPECT_EQ(changes.truncated_offset(), kMaxFileBytes);
+}
+
 TEST_F(ReadTest, StopsReadingForClientThatDoesNotReceive) {
   constexpr uint64_t kReadCount = 40;
   const std::string chunk(kChunkBytes, 'a');

@@ -1,5 +1,6 @@
 #include "server/service/files/extent_listing.h"
 
+#include "server/service/files/change_listing.h"
 #include "server/service/leases/lease_reclaim.h"
 #include "shared/protocol/conversions.h"
 
@@ -33,6 +34,7 @@ bool add_entry(const WrittenRange& written, uint32_t max_count, wire::ExtentList
 
 wire::ExtentListReply list_extents(Store& store, GroupId group, InodeId inode,
                                    const wire::ExtentListRequest& request) {
+  if (request.has_changed_since()) return list_changes(store, group, inode, request);
   const ByteRange range = decode_range(request.range());
   const uint32_t max_count = std::min(request.max_count(), kMaxEntriesPerReply);
   wire::ExtentListReply reply;

@@ -6,6 +6,7 @@
 #include "server/service/files/extent_listing.h"
 #include "server/service/files/lost_ranges.h"
 #include "shared/common/test_hooks.h"
+#include "shared/placement/evidence.h"
 #include "shared/protocol/lookup.h"
 
 namespace seamfs::server {
@@ -421,6 +422,10 @@ void ReadService::start_listing(Read& read) {
                              findings.has_missing_bytes(inode, read.range));
   if (findings.covers_file(inode) || server.store.get_statistics().damaged_segment_count > 0) {
     for (auto& entry : *list.mutable_entries()) entry.set_may_be_unreadable(true);
+  }
+  if (list.has_changes()) {
+    encode_version(server.replicator.get_committed_version(group_.id),
+                   list.mutable_changes()->mutable_watermark());
   }
   if (body.base_revision() != 0) {
     const replication::TruncateRecord record(
