@@ -55,6 +55,9 @@ groups:
       - alert: SeamfsSessionsExpired
         expr: increase(seamfs_manager_expired_sessions_total[10m]) > 0
         annotations: {summary: "A client lost its session. Run seamfs holes on its files."}
+      - alert: SeamfsCopyLags
+        expr: seamfs_copy_lag_seconds > 300
+        annotations: {summary: "The second copy of {{ $labels.instance }} is over 5 minutes behind. Check its log and the link."}
       - alert: SeamfsCertificateExpires
         expr: seamfs_certificate_expiry_time_seconds - time() < 30 * 86400
         annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days. Renew it."}

@@ -5,9 +5,9 @@ set -euo pipefail
 
 declare -A package_sets=(
   [client]="ccache cmake fuse3 g++ libabsl-dev libasio-dev libcli11-dev libcurl4-openssl-dev
-    libfuse3-dev libisal-dev libjemalloc-dev libprotobuf-dev libspdlog-dev libssl-dev
-    libtomlplusplus-dev mold ninja-build nlohmann-json3-dev pkg-config prometheus-cpp-dev
-    protobuf-compiler zlib1g-dev"
+    libfuse3-dev libisal-dev libjemalloc-dev libprotobuf-dev libpugixml-dev libspdlog-dev libssl-dev
+    libtomlplusplus-dev libxxhash-dev mold ninja-build nlohmann-json3-dev pkg-config
+    prometheus-cpp-dev protobuf-compiler zlib1g-dev"
   [test]="etcd-client fio iproute2 libaio1 libgmock-dev libgtest-dev nftables openssl
     python3-numpy python3-pytest python3-pytest-timeout python3-pytest-xdist python3-segyio rsync"
   [lint]="clang-19 clang-format-19 git libclang-rt-19-dev mypy"

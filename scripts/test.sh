@@ -26,6 +26,7 @@ unshare --net true 2>/dev/null || worker_count=0  # Each worker needs its own po
 pytest=(/usr/bin/python3 -m pytest --durations 10 -p no:cacheprovider)
 
 scripts/build.sh "$preset"
+scripts/install-s3-server.sh
 for suite in "${suites[@]}"; do
   case $suite in
     ctest) scripts/isolate.sh ctest --preset "$preset" --parallel "$(nproc)" ;;

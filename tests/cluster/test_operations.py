@@ -177,6 +177,7 @@ def test_alert_rules_use_exported_metrics(cluster):
     metrics = fetch_metrics(cluster, "server-0") + fetch_metrics(cluster, "manager-0")
     exported = set(re.findall(r"^(seamfs_\w+)[ {]", metrics, re.MULTILINE))
     used = set(re.findall(r"seamfs_\w+", (REPOSITORY / "packaging" / "alerts.yml").read_text()))
+    used.remove("seamfs_copy_lag_seconds")  # test_copy.py reads it from a follower.
     assert used and used <= exported
 
 

@@ -14,6 +14,10 @@ client_dependencies=$(dpkg --field "$repository"/build/packages/seamfs-client_*.
 server/usr/bin/seamfs local up cluster --servers 4
 trap 'server/usr/bin/seamfs local down cluster' EXIT
 client/usr/bin/seamfs bench survey cluster/client.toml --bytes 20MB
+client/usr/bin/seamfs copy client/usr/share/doc cluster/client.toml:/doc
+client/usr/bin/seamfs verify cluster/client.toml:/doc
+[[ -f client/usr/lib/systemd/system/seamfs-copy@.service ]]
+[[ $(readelf --dynamic client/usr/lib/*/libseamfs.so) != *libcurl* ]]
 
 for requirement in "$repository"/build/packages/*.whl "git+file://$repository"; do
   /usr/bin/python3 -m venv --clear --system-site-packages environment

@@ -8,6 +8,11 @@ namespace {
 constexpr std::pair<std::string_view, std::string_view> kHelpTexts[] = {
     {"certificate_expiry_time_seconds",
      "Time since 1970 at which this node's certificate expires."},
+    {"copy_lag_seconds", "Age of the newest state of the source that the copy has in full."},
+    {"copy_pending_bytes", "Upper bound of the bytes that the present round has yet to read."},
+    {"copy_sent_bytes_total", "File bytes written to the copy."},
+    {"copy_replaced_bytes_total", "Bytes that the copy kept when the source replaced them."},
+    {"copy_failures_total", "Failed attempts to copy an entry or to connect."},
     {"capacity_bytes", "Size of the disk, or its configured limit."},
     {"free_bytes", "Unused bytes, including reserves."},
     {"stored_bytes", "Live bytes of replicas and fragments."},

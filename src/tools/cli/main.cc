@@ -9,6 +9,7 @@
 #include "tools/admin/commands.h"
 #include "tools/bench/bench_command.h"
 #include "tools/command/numbers.h"
+#include "tools/copy/commands.h"
 #include "tools/daemon/commands.h"
 #include "tools/deployment/commands.h"
 #include "tools/inspect/commands.h"
@@ -37,6 +38,8 @@ int main(int argument_count, char** arguments) {
   seamfs::add_holes_command(app);
   seamfs::add_extents_command(app);
   seamfs::add_layout_command(app);
+  seamfs::add_copy_command(app);
+  seamfs::add_verify_command(app);
   seamfs::add_protection_commands(app);
   seamfs::add_reservation_commands(app);
   seamfs::add_event_commands(app);

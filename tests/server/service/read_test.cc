@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "server/service/server_fixture.h"
 
 namespace seamfs::server {

@@ -8,6 +8,8 @@ namespace seamfs::server {
 namespace {
 
 constexpr uint64_t kMaxChunksPerReply = 2048;  // The store is queried under the runtime lock.
+// A store's listing has no upper bound, and most groups have few chunks in a short range.
+constexpr size_t kProbeChunkCount = 32;
 
 }  // namespace
 
@@ -27,9 +29,13 @@ wire::ExtentListReply list_changes(Store& store, GroupId group, InodeId inode,
   if (file.write_version != Version{} && file.write_version <= since) return reply;
 
   const uint64_t max_count = std::min<uint64_t>(request.max_count(), kMaxChunksPerReply);
-  auto chunks = store.list_chunks({group, inode, get_chunk_index(range.begin)}, max_count + 1);
+  const ChunkId first{group, inode, get_chunk_index(range.begin)};
+  auto chunks = store.list_chunks(first, kProbeChunkCount);
+  if (chunks.size() == kProbeChunkCount && get_chunk_range(chunks.back().index).begin < range.end) {
+    chunks = store.list_chunks(first, max_count + 1);
+  }
   if (chunks.size() > max_count) {
-    reply.set_listed_end(std::min(range.end, get_chunk_range(chunks.back().index).begin));
+    reply.set_listed_end(std::min(range.end, get_chunk_range(chunks[max_count].index).begin));
   }
   for (const ChunkInfo& chunk : chunks) {
     if (get_chunk_range(chunk.index).begin >= reply.listed_end()) break;

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "shared/common/result.h"
+#include "tools/copy/format/contents.h"
+
+// The documents that describe a copy. docs/internals/copy.md has their format.
+namespace seamfs::copy {
+
+struct Attributes {
+  uint32_t mode = 0;  // With the file type.
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  int64_t modification_time_ns = 0;
+  uint64_t size = 0;  // Of a regular file.
+  bool is_protected = false;
+  bool is_sealed = false;
+  std::string link_target;
+  std::map<std::string, std::string> extended_attributes;
+
+  bool operator==(const Attributes&) const = default;
+};
+
+struct SegmentRecord {
+  Contents contents;
+  uint64_t end = 0;  // The file's size, cropped to the segment. 0: nothing was copied.
+  // The segment has all changes up to `token`, if Manifest::get_source_key() is still `source_key`.
+  std::string source_key;
+  std::string token;
+  // For S3, by the offset of a piece: Manifest::assembly_count at its last upload.
+  std::map<uint64_t, uint64_t> upload_generations;
+};
+
+struct Manifest {
+  enum class State {
+    kUpdating,  // The data and the segment records may be ahead of the manifest and of each other.
+    kSaved,     // All bytes are durable and verified.
+    kComplete,  // The copy is also a plain file or object, with its attributes and its seal.
+  };
+
+  [[nodiscard]] std::string get_source_key() const;
+  // Covers the size, the holes and the checksums.
+  [[nodiscard]] uint64_t compute_digest() const;
+  [[nodiscard]] RangeSet list_segments() const;
+
+  State state = State::kUpdating;
+  Attributes attributes;
+  // By the offset of each segment with written bytes: Contents::compute_digest().
+  std::map<uint64_t, uint64_t> segment_digests;
+
+  std::string origin;  // Store::get_origin() of the source.
+  std::string source_identity;
+  uint64_t epoch = 0;  // Raising it invalidates the tokens of all segments.
+  std::string token;   // The copy has all changes up to this ChangeList::token.
+
+  std::string copy_identity;  // Empty until the file or object exists.
+  std::string copy_stamp;     // Unless the state is kUpdating.
+
+  std::string upload_id;  // Of the S3 multipart upload that receives the pieces directly.
+  uint64_t assembly_count = 0;
+  uint64_t assembled_digest = 0;  // compute_digest() of the S3 object.
+};
+
+struct DirectoryManifest {
+  Attributes attributes;
+  bool owns_directory = false;  // It was absent or empty, so it gets `attributes`.
+  // Includes the entries that the source has deleted. Except for symbolic links, only the file type
+  // is set.
+  std::map<std::string, Attributes> entries;
+
+  bool operator==(const DirectoryManifest&) const = default;
+};
+
+// `Document` is SegmentRecord, Manifest or DirectoryManifest.
+template <typename Document>
+std::string serialize_document(const Document& document);
+// Fails with EBADMSG if `text` is damaged.
+template <typename Document>
+Result<Document> parse_document(std::string_view text);
+
+}  // namespace seamfs::copy

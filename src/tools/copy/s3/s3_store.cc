@@ -1,0 +1,166 @@
+#include "tools/copy/s3/s3_store.h"
+
+#include <absl/strings/ascii.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "shared/common/escape.h"
+#include "tools/copy/s3/s3_copy.h"
+#include "tools/copy/stores/manifest_directory.h"
+
+namespace seamfs::copy {
+namespace {
+
+constexpr uint64_t kMaxObjectBytes = 5 * 1024 * kGiB;
+
+// A key is printable UTF-8, so each other byte becomes %XX. The manifests have the exact names.
+std::string encode_key(std::string_view bytes) {
+  const std::string escaped = escape_bytes(bytes);
+  std::string key;
+  for (size_t index = 0; index < escaped.size(); ++index) {
+    if (escaped[index] != '\\') {
+      key += escaped[index];
+    } else if (const char kind = escaped[++index]; kind == 'x') {
+      key += "%" + absl::AsciiStrToUpper(escaped.substr(index + 1, 2));
+      index += 2;
+    } else {
+      key += kind == 'n' ? "%0A" : kind == 'r' ? "%0D" : kind == 't' ? "%09" : std::string(1, kind);
+    }
+  }
+  return key;
+}
+
+std::string get_key(const Path& path) { return encode_key(path.relative_path().native()); }
+std::string get_prefix(const Path& path) { return path == "/" ? "" : get_key(path) + "/"; }
+
+EntryStatus make_object_status(const S3Response& object) {
+  return {{.mode = S_IFREG | 0644,
+           .uid = geteuid(),
+           .gid = getegid(),
+           .modification_time_ns = object.modification_time_s * 1'000'000'000,
+           .size = object.content_length},
+          object.etag,
+          fmt::format("{}-{}", object.etag, object.content_length)};
+}
+
+// An object without a manifest, as it was when it was opened.
+class PlainObject : public SourceFile {
+ public:
+  PlainObject(S3Bucket& bucket, std::string key, EntryStatus status)
+      : bucket_(bucket), key_(std::move(key)), status_(std::move(status)) {}
+
+  [[nodiscard]] std::string get_identity() const override { return key_ + status_.identity; }
+  Result<EntryStatus> get_status() override { return status_; }
+
+  Result<ChangeList> list_changes(ByteRange range, const std::string& token,
+                                  uint64_t unit) override {
+    if (token == status_.stamp) return ChangeList{.token = token};
+    range = range.intersect({0, status_.attributes.size});
+    return ChangeList{range.empty() ? RangeSet() : RangeSet(align_range(range, unit)), 0,
+                      status_.stamp};
+  }
+
+  Status read(Piece& piece) override {
+    piece.written = RangeSet(piece.range);
+    return bucket_.read_range(key_, piece.range.begin, piece.get_bytes(piece.range),
+                              status_.identity);
+  }
+
+ private:
+  S3Bucket& bucket_;
+  std::string key_;
+  EntryStatus status_;
+};
+
+// S3 has no locks.
+class AbsentLockFile : public LockFile {
+ public:
+  Status set_lock(uint64_t /*slot*/, int /*type*/, bool /*is_blocking*/) override { return {}; }
+};
+
+class S3Store : public Store {
+ public:
+  S3Store(std::string bucket, S3Config config) : bucket_(std::move(bucket), std::move(config)) {}
+
+  [[nodiscard]] std::string get_location(const Path& path) const override {
+    return "s3://" + bucket_.get_name() + path.native();
+  }
+  [[nodiscard]] std::string get_stored_name(const std::string& name) const override {
+    return encode_key(name);
+  }
+  [[nodiscard]] bool is_file_system() const override { return false; }
+  [[nodiscard]] uint64_t get_max_file_bytes() const override { return kMaxObjectBytes; }
+
+  Result<std::optional<EntryStatus>> get_status(const Path& path) override {
+    if (path != "/") {
+      const auto object = bucket_.head_object(get_key(path));
+      SEAMFS_RETURN_IF_ERROR(object);
+      if (*object && (*object)->content_length > 0) return make_object_status(**object);
+      // Some servers show a directory as an empty object.
+      const auto names = bucket_.list_names(get_prefix(path), /*stops_at_first=*/true);
+      SEAMFS_RETURN_IF_ERROR(names);
+      if (names->empty())
+        return *object ? std::optional(make_object_status(**object)) : std::nullopt;
+    }
+    return EntryStatus{{.mode = S_IFDIR | 0755, .uid = geteuid(), .gid = getegid()}};
+  }
+
+  Result<std::vector<std::string>> list_directory(const Path& path) override {
+    auto names = bucket_.list_names(get_prefix(path));
+    SEAMFS_RETURN_IF_ERROR(names);
+    std::erase(*names, "");
+    if (std::ranges::any_of(*names, [](const auto& name) { return name == "." || name == ".."; })) {
+      return make_error(EINVAL, "a key below {} has the component . or ..",
+                        quote_bytes(get_location(path)));
+    }
+    return names;
+  }
+
+  Result<std::optional<std::string>> read_file(const Path& path) override {
+    return bucket_.get_object(get_key(path));
+  }
+  Status write_document(const Path& path, std::string_view text) override {
+    return bucket_.put_object(get_key(path), text);
+  }
+  Status create_file(const Path& path, std::string_view bytes) override {
+    return write_document(path, bytes);
+  }
+  Status create_directories(const Path& /*path*/) override { return {}; }
+  Status create_symlink(const Path& /*path*/, const std::string& /*target*/) override { return {}; }
+  Status set_attributes(const Path& /*path*/, const Attributes& /*attributes*/) override {
+    return {};
+  }
+
+  Result<std::unique_ptr<LockFile>> open_lock_file(const Path& /*path*/) override {
+    return std::make_unique<AbsentLockFile>();
+  }
+
+  Result<std::unique_ptr<SourceFile>> open_file(const Path& path) override {
+    const auto object = bucket_.head_object(get_key(path));
+    SEAMFS_RETURN_IF_ERROR(object);
+    if (!*object) return make_error(ENOENT, "the object is missing");
+    return std::make_unique<PlainObject>(bucket_, get_key(path), make_object_status(**object));
+  }
+
+  Result<std::unique_ptr<CopyData>> open_copy(const Path& path, Manifest& manifest,
+                                              CopyAccess access, uint64_t expected_size) override {
+    return open_s3_copy(bucket_, get_key(path), get_prefix(get_manifest_path(path) / "staged"),
+                        manifest, access, expected_size);
+  }
+
+ private:
+  S3Bucket bucket_;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<Store>> make_s3_store(const std::string& bucket) {
+  if (bucket.empty() || encode_uri(bucket, /*keeps_slashes=*/false) != bucket) {
+    return make_error(EINVAL, "{} is not the name of a bucket", quote_bytes(bucket));
+  }
+  auto config = load_s3_config();
+  SEAMFS_RETURN_IF_ERROR(config);
+  return std::make_shared<S3Store>(bucket, std::move(*config));
+}
+
+}  // namespace seamfs::copy

@@ -1,0 +1,163 @@
+#include "tools/copy/stores/cluster_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstring>
+
+#include "client/api/batch_read.h"
+#include "client/api/open_path.h"
+#include "client/api/permissions.h"
+#include "client/api/posix_types.h"
+#include "shared/protocol/conversions.h"
+#include "tools/copy/stores/cluster_changes.h"
+
+namespace seamfs::copy {
+namespace {
+
+constexpr Duration kMinReadTimeout = std::chrono::seconds(2);
+constexpr Duration kMaxReadTimeout = std::chrono::minutes(5);
+
+// The signature depends on the installation's key.
+std::string make_identity(const FileLayout& layout) {
+  return fmt::format("{}-{:016x}", layout.inode, layout.signature);
+}
+
+}  // namespace
+
+Result<EntryStatus> make_entry_status(const FileAttributes& attributes) {
+  SEAMFS_RETURN_IF_ERROR(attributes.check_size());
+  const wire::Inode& inode = attributes.inode;
+  if (attributes.is_size_lower_bound) {
+    return make_error(EIO,
+                      "inode={} may have lost its end beyond size={}; `truncate -r FILE FILE` on a "
+                      "mount confirms that size",
+                      inode.id(), attributes.size);
+  }
+  EntryStatus status{.attributes = {.mode = inode.mode(),
+                                    .uid = inode.uid(),
+                                    .gid = inode.gid(),
+                                    .modification_time_ns = inode.modification_time_ns(),
+                                    .size = S_ISREG(inode.mode()) ? attributes.size : 0,
+                                    .is_protected = inode.is_protected(),
+                                    .is_sealed = inode.is_sealed(),
+                                    .link_target = inode.symlink_target()},
+                     .identity = make_identity(get_file_layout(inode))};
+  status.stamp =
+      fmt::format("{}-{}-{}-{}-{}", status.identity, attributes.size, inode.modification_time_ns(),
+                  inode.change_time_ns(), inode.seal_revision());
+  return status;
+}
+
+Result<std::unique_ptr<ClusterFile>> ClusterFile::open(BlockingClient& client, const Path& path,
+                                                       int flags, uint32_t mode) {
+  const auto handle = open_path(client, path.native(), flags | O_NOFOLLOW, mode);
+  SEAMFS_RETURN_IF_ERROR(handle);
+  auto file = std::make_unique<ClusterFile>(client, *handle);
+  InodeId id = 0;
+  client.run_exclusive([&](Client& locked) { id = locked.get_handle_inode(*handle); });
+  const auto inode = client.call(&Client::get_inode, id);
+  SEAMFS_RETURN_IF_ERROR(inode);
+  file->layout_ = get_file_layout(*inode);
+  return file;
+}
+
+ClusterFile::~ClusterFile() {
+  if (has_locks_) {
+    const auto request = make_lock_request(wire::FileLock::POSIX, handle_, F_UNLCK, 0, 0);
+    std::ignore = client_.lock(handle_, *request);
+  }
+  std::ignore = client_.call(&Client::close, handle_);  // Every write that counts was synced.
+}
+
+std::string ClusterFile::get_identity() const { return make_identity(layout_); }
+
+Result<EntryStatus> ClusterFile::get_status() {
+  const auto attributes = client_.call(&Client::get_file_attributes, handle_);
+  SEAMFS_RETURN_IF_ERROR(attributes);
+  return make_entry_status(*attributes);
+}
+
+Result<ChangeList> ClusterFile::list_changes(ByteRange range, const std::string& token,
+                                             uint64_t unit) {
+  return list_cluster_changes(client_, handle_, layout_, range, token, unit);
+}
+
+Status ClusterFile::read(Piece& piece) {
+  // A timeout means a truncate since the listing, or a slow or absent server.
+  for (Duration timeout = kMinReadTimeout;; timeout = std::min(2 * timeout, kMaxReadTimeout)) {
+    auto ranges = list_saved_ranges(piece.range);
+    SEAMFS_RETURN_IF_ERROR(ranges);
+    piece.written = std::move(*ranges);
+    piece.fill_holes();
+    Status status = read_saved_ranges(piece, timeout);
+    if (status || status.error().code != ETIMEDOUT) return status;
+  }
+}
+
+Result<RangeSet> ClusterFile::list_saved_ranges(ByteRange range) {
+  RangeSet ranges;
+  bool has_accepted_loss = false;
+  for (ByteRange rest = range; !rest.empty();) {
+    const auto listing = client_.call(&Client::list_extents, handle_, rest, /*is_coherent=*/false);
+    SEAMFS_RETURN_IF_ERROR(listing);
+    for (const auto& entry : listing->entries) ranges.insert(decode_range(entry.range()));
+    has_accepted_loss |= listing->has_accepted_loss;
+    rest.begin = listing->listed_end;
+  }
+  if (!has_accepted_loss) return ranges;
+  // A read fails with EIO for a hole that may be lost bytes (R8, D5).
+  for (const ByteRange hole : ranges.list_gaps(range)) {
+    SEAMFS_RETURN_IF_ERROR(client_.call(&Client::read, handle_, hole));
+  }
+  return ranges;
+}
+
+Status ClusterFile::read_saved_ranges(const Piece& piece, Duration timeout) {
+  // A larger request would be read in two passes.
+  constexpr uint64_t kRequestBytes = 4 * kMiB;
+  std::vector<seamfs_read_request> requests;
+  for (const ByteRange range : piece.written.list_ranges()) {
+    for (const ByteRange part : list_units(piece.written, kRequestBytes, range)) {
+      requests.push_back({piece.get_bytes(part).data(), part.size(), part.begin});
+    }
+  }
+  SEAMFS_RETURN_IF_ERROR(read_batch(client_, handle_, requests, timeout));
+  for (const seamfs_read_request& request : requests) {
+    SEAMFS_CHECK(std::cmp_equal(request.result, request.length), "offset={}", request.offset);
+  }
+  return {};
+}
+
+Status ClusterFile::save_writes() {
+  SEAMFS_RETURN_IF_ERROR(
+      client_.call(&Client::list_extents, handle_, kWholeFile, /*is_coherent=*/true));
+  return {};
+}
+
+Result<uint64_t> ClusterFile::get_size() {
+  const auto status = get_status();
+  SEAMFS_RETURN_IF_ERROR(status);
+  return status->attributes.size;
+}
+
+Status ClusterFile::write(uint64_t offset, std::span<const std::byte> bytes) {
+  return client_.write(handle_, offset, bytes);
+}
+
+Status ClusterFile::resize(uint64_t size) {
+  return client_.call_for(get_own_process(), &Client::truncate_file, handle_, size);
+}
+
+Status ClusterFile::set_lock(uint64_t slot, int type, bool is_blocking) {
+  auto request = make_lock_request(wire::FileLock::POSIX, handle_, type, slot, 1);
+  SEAMFS_RETURN_IF_ERROR(request);
+  request->set_is_blocking(is_blocking);
+  request->mutable_lock()->set_process_id(getpid());
+  has_locks_ = true;
+  SEAMFS_RETURN_IF_ERROR(client_.lock(handle_, std::move(*request)));
+  return {};
+}
+
+}  // namespace seamfs::copy

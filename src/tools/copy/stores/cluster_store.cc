@@ -1,0 +1,206 @@
+#include "tools/copy/stores/cluster_store.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "client/api/directory_reader.h"
+#include "client/api/path_resolver.h"
+#include "client/api/permissions.h"
+#include "client/api/posix_types.h"
+#include "client/api/protection.h"
+#include "shared/common/escape.h"
+#include "tools/copy/stores/cluster_file.h"
+
+namespace seamfs::copy {
+namespace {
+
+// Dirty bytes must cover the round trips of a distant destination.
+constexpr uint64_t kMinCopyCacheBytes = 256 * kMiB;
+
+template <typename T>
+bool is_missing(const Result<T>& result) {
+  return !result && result.error().code == ENOENT;
+}
+
+class ClusterStore : public Store {
+ public:
+  ClusterStore(std::string cluster_file, std::unique_ptr<BlockingClient> client)
+      : cluster_file_(std::move(cluster_file)), client_(std::move(client)) {}
+
+  [[nodiscard]] std::string get_location(const Path& path) const override {
+    return cluster_file_ + ":" + path.native();
+  }
+  [[nodiscard]] std::string get_origin(const Path& path) const override {
+    return "cluster:" + path.native();
+  }
+  [[nodiscard]] bool is_cluster() const override { return true; }
+
+  Result<std::optional<EntryStatus>> get_status(const Path& path) override {
+    const auto inode = find_inode(path);
+    if (is_missing(inode)) return std::nullopt;
+    SEAMFS_RETURN_IF_ERROR(inode);
+    const auto attributes = client_->call(&Client::get_attributes, inode->id());
+    if (is_missing(attributes)) return std::nullopt;
+    SEAMFS_RETURN_IF_ERROR(attributes);
+    return make_entry_status(*attributes);
+  }
+
+  Result<std::vector<std::string>> list_directory(const Path& path) override {
+    std::vector<std::string> names;
+    const auto inode = find_inode(path);
+    if (is_missing(inode)) return names;
+    SEAMFS_RETURN_IF_ERROR(inode);
+    SEAMFS_RETURN_IF_ERROR(check_access(*inode, R_OK));
+    for (DirectoryReader reader(*client_, inode->id());;) {
+      const auto entry = reader.get_entry(names.size());
+      SEAMFS_RETURN_IF_ERROR(entry);
+      if (*entry == nullptr) return names;
+      names.push_back((*entry)->name());
+    }
+  }
+
+  Result<std::optional<std::string>> read_file(const Path& path) override {
+    const auto file = ClusterFile::open(*client_, path, O_RDONLY);
+    if (is_missing(file)) return std::nullopt;
+    SEAMFS_RETURN_IF_ERROR(file);
+    return (*file)->read_all();
+  }
+
+  // A rename would fill the trash, and could not replace a file in a protected directory.
+  Status write_document(const Path& path, std::string_view text) override {
+    SEAMFS_RETURN_IF_ERROR(create_directories(path.parent_path()));
+    SEAMFS_RETURN_IF_ERROR(overwrite_file(Path(path).concat(kSpareSuffix), text, 0644));
+    return overwrite_file(path, text, 0644);
+  }
+
+  Status create_file(const Path& path, std::string_view bytes) override {
+    const Path temporary_path = Path(path).concat(kSpareSuffix);
+    SEAMFS_RETURN_IF_ERROR(create_directories(path.parent_path()));
+    SEAMFS_RETURN_IF_ERROR(overwrite_file(temporary_path, bytes, 0600));
+    const auto parent = find_inode(path.parent_path());
+    SEAMFS_RETURN_IF_ERROR(parent);
+    wire::NamespaceRequest::Rename request;
+    request.set_new_parent(parent->id());
+    request.set_new_name(path.filename().native());
+    return client_->call_for(get_own_process(), &Client::rename, parent->id(),
+                             temporary_path.filename().native(), std::move(request));
+  }
+
+  Status create_directories(const Path& path) override {
+    auto resolved = resolve_path(*client_, path.native(), FinalSymlink::kFollow);
+    if (is_missing(resolved)) {
+      SEAMFS_RETURN_IF_ERROR(create_directories(path.parent_path()));
+      resolved = resolve_path(*client_, path.native(), FinalSymlink::kFollow);
+    }
+    SEAMFS_RETURN_IF_ERROR(resolved);
+    if (resolved->inode) return {};
+    return create_entry(*resolved, S_IFDIR | (ACCESSPERMS & ~get_umask()), "");
+  }
+
+  Status create_symlink(const Path& path, const std::string& target) override {
+    const auto resolved = resolve_path(*client_, path.native(), FinalSymlink::kKeep);
+    SEAMFS_RETURN_IF_ERROR(resolved);
+    if (resolved->inode && S_ISLNK(resolved->inode->mode())) {
+      SEAMFS_RETURN_IF_ERROR(check_removal(resolved->parent, *resolved->inode));
+      SEAMFS_RETURN_IF_ERROR(client_->call_for(get_own_process(), &Client::remove,
+                                               resolved->parent.id(), resolved->name, false));
+    }
+    return create_entry(*resolved, S_IFLNK | ACCESSPERMS, target);
+  }
+
+  Status set_attributes(const Path& path, const Attributes& attributes) override {
+    const auto inode = find_inode(path);
+    SEAMFS_RETURN_IF_ERROR(inode);
+    // Only an admin could undo the seal.
+    if (inode->is_sealed()) return {};
+    SEAMFS_RETURN_IF_ERROR(check_ownership(*inode));
+    wire::NamespaceRequest::SetAttributes changes;
+    if (is_root_user()) changes.set_uid(attributes.uid);
+    if (is_root_user() || is_group_member(attributes.gid)) changes.set_gid(attributes.gid);
+    if (!S_ISLNK(attributes.mode)) changes.set_mode(get_permissions(attributes));
+    changes.set_modification_time_ns(attributes.modification_time_ns);
+    SEAMFS_RETURN_IF_ERROR(
+        client_->call_for(get_own_process(), &Client::set_attributes, inode->id(), changes));
+    if (attributes.is_protected && !inode->is_protected()) {
+      SEAMFS_RETURN_IF_ERROR(set_protected(*client_, path.native(), true));
+    }
+    return attributes.is_sealed ? set_sealed(*client_, path.native(), true) : Status{};
+  }
+
+  Result<std::unique_ptr<LockFile>> open_lock_file(const Path& path) override {
+    SEAMFS_RETURN_IF_ERROR(create_directories(path.parent_path()));
+    return ClusterFile::open(*client_, path, O_RDWR | O_CREAT, 0644);
+  }
+
+  Result<std::unique_ptr<SourceFile>> open_file(const Path& path) override {
+    return ClusterFile::open(*client_, path, O_RDONLY);
+  }
+
+  Result<std::unique_ptr<CopyData>> open_copy(const Path& path, Manifest& manifest,
+                                              CopyAccess access,
+                                              uint64_t /*expected_size*/) override {
+    auto file = access == CopyAccess::kRead ? ClusterFile::open(*client_, path, O_RDONLY)
+                                            : open_for_writing(path, manifest.attributes);
+    SEAMFS_RETURN_IF_ERROR(file);
+    return make_in_place_copy(std::move(*file), {.has_exact_holes = true});
+  }
+
+ private:
+  Result<wire::Inode> find_inode(const Path& path) {
+    auto resolved = resolve_existing_path(*client_, path.native(), FinalSymlink::kKeep);
+    SEAMFS_RETURN_IF_ERROR(resolved);
+    return std::move(*resolved->inode);
+  }
+
+  // Succeeds if another shard has created the entry.
+  Status create_entry(const ResolvedPath& entry, uint32_t mode, const std::string& target) {
+    SEAMFS_RETURN_IF_ERROR(check_access(entry.parent, W_OK));
+    auto request = make_create_request(mode, geteuid(), getegid());
+    request.set_symlink_target(target);
+    request.set_is_exclusive(false);
+    SEAMFS_RETURN_IF_ERROR(
+        client_->call(&Client::create, entry.parent.id(), entry.name, std::move(request)));
+    return {};
+  }
+
+  // Pads `text` with spaces to the file's size, because a protected file cannot shrink.
+  Status overwrite_file(const Path& path, std::string_view text, uint32_t mode) {
+    const auto file = ClusterFile::open(*client_, path, O_RDWR | O_CREAT, mode);
+    SEAMFS_RETURN_IF_ERROR(file);
+    const auto size = (*file)->get_size();
+    SEAMFS_RETURN_IF_ERROR(size);
+    std::string padded(text);
+    padded.resize(std::max(text.size(), *size), ' ');
+    SEAMFS_RETURN_IF_ERROR((*file)->write(0, std::as_bytes(std::span(padded))));
+    return (*file)->sync();
+  }
+
+  Result<std::unique_ptr<ClusterFile>> open_for_writing(const Path& path,
+                                                        const Attributes& attributes) {
+    const uint32_t mode = get_initial_permissions(attributes);
+    const auto inode = find_inode(path);
+    if (inode && check_ownership(*inode) && !check_access(*inode, R_OK | W_OK)) {
+      wire::NamespaceRequest::SetAttributes changes;
+      changes.set_mode(mode);
+      SEAMFS_RETURN_IF_ERROR(client_->call(&Client::set_attributes, inode->id(), changes));
+    }
+    return ClusterFile::open(*client_, path, O_RDWR | O_CREAT, mode);
+  }
+
+  std::string cluster_file_;
+  std::unique_ptr<BlockingClient> client_;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<Store>> connect_cluster_store(const std::string& cluster_file) {
+  auto config = load_client_config(cluster_file);
+  SEAMFS_RETURN_IF_ERROR(config);
+  config->client.cache_bytes = std::max(config->client.cache_bytes, kMinCopyCacheBytes);
+  auto client = BlockingClient::connect(*config);
+  SEAMFS_RETURN_IF_ERROR(client);
+  return std::make_shared<ClusterStore>(cluster_file, std::move(*client));
+}
+
+}  // namespace seamfs::copy

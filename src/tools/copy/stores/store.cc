@@ -1,0 +1,22 @@
+#include "tools/copy/stores/store.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "shared/common/escape.h"
+
+namespace seamfs::copy {
+
+std::string Location::quote() const { return quote_bytes(store->get_location(path)); }
+
+uint32_t get_permissions(const Attributes& attributes) {
+  const bool has_owner =
+      geteuid() == 0 || (attributes.uid == geteuid() && attributes.gid == getegid());
+  return attributes.mode & (has_owner ? ALLPERMS : ACCESSPERMS | S_ISVTX);
+}
+
+uint32_t get_initial_permissions(const Attributes& attributes) {
+  return (attributes.mode & (S_IRUSR | S_IRGRP | S_IROTH)) | S_IRUSR | S_IWUSR;
+}
+
+}  // namespace seamfs::copy

@@ -1,0 +1,159 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+
+#include "tools/copy/format/manifest.h"
+
+// What a local file system, a cluster and an S3 bucket have in common. All methods block and are
+// thread-safe.
+namespace seamfs::copy {
+
+class RateLimiter;
+
+using Path = std::filesystem::path;  // Absolute and normal.
+
+// A store that cannot replace a document atomically first writes it to a file with this suffix.
+inline constexpr std::string_view kSpareSuffix = ".spare";
+
+struct EntryStatus {
+  Attributes attributes;
+  std::string identity;  // Differs for another file at the same path.
+  std::string stamp;     // Also differs after a change of the file.
+};
+
+struct ChangeList {
+  RangeSet ranges;  // Aligned to the requested unit. They include all bytes that were written.
+  uint64_t removed_offset = kMaxFileBytes;  // From here on, bytes may have become holes.
+  std::string token;                        // Identifies a state that later reads include.
+};
+
+class SourceFile {
+ public:
+  virtual ~SourceFile() = default;
+
+  [[nodiscard]] virtual std::string get_identity() const = 0;
+  virtual Result<EntryStatus> get_status() = 0;
+  // Lists what has changed in `range` since `token`, which the same file has returned for the same
+  // range. With an empty token it lists all data.
+  virtual Result<ChangeList> list_changes(ByteRange range, const std::string& token,
+                                          uint64_t unit) = 0;
+  // Fills the buffer of `piece` and sets `written`. Bytes beyond the file's end are holes.
+  virtual Status read(Piece& piece) = 0;
+  // Makes the writes that other nodes have cached visible to the calls above.
+  virtual Status save_writes() { return {}; }
+};
+
+// The bytes of a copy.
+class CopyData {
+ public:
+  struct Traits {
+    bool is_in_place = true;       // Otherwise write() replaces a whole piece, atomically.
+    bool has_exact_holes = false;  // Otherwise holes can read as written zeros.
+    bool checks_writes = true;     // Otherwise only reading shows that the bytes have arrived.
+    bool is_readable = true;
+  };
+  using RecordLoader = std::function<Result<SegmentRecord>(uint64_t offset)>;
+
+  virtual ~CopyData() = default;
+
+  [[nodiscard]] virtual Traits get_traits() const = 0;
+  // As EntryStatus::identity, if the copy is written in place.
+  [[nodiscard]] virtual std::string get_identity() const { return {}; }
+  // Returns nothing while the manifest alone defines the size.
+  virtual Result<std::optional<uint64_t>> get_size() = 0;
+  // Lists the units in `range` that may have bytes which no record describes.
+  virtual Result<RangeSet> list_data(ByteRange range, uint64_t unit) = 0;
+  // As SourceFile::read(), from the storage and not from a cache. `record` is the stored one.
+  virtual Status read(Piece& piece, const SegmentRecord& record) = 0;
+  // Stores `ranges` of `piece`, which `contents` describes, and returns the bytes sent.
+  // `may_exist` is true if an interrupted run may have stored them.
+  virtual Result<uint64_t> write(const Piece& piece, const RangeSet& ranges,
+                                 const Contents& contents, bool may_exist,
+                                 RateLimiter& limiter) = 0;
+  virtual Status sync() = 0;
+  virtual Status resize(uint64_t size) = 0;
+  // Turns a saved copy into a plain file or object, and records that in `manifest`.
+  virtual Status assemble(Manifest& /*manifest*/, const RecordLoader& /*load_record*/) {
+    return {};
+  }
+  // Deletes what assemble() has made redundant. Call it once that manifest is stored.
+  virtual Status delete_staged_data() { return {}; }
+};
+
+enum class CopyAccess {
+  kRead,
+  kWrite,             // By one process, until the copy is complete.
+  kWriteAndReadBack,  // By several processes, or what is saved must be readable meanwhile.
+};
+
+// Advisory locks on numbered slots. They end with the object or its process.
+class LockFile {
+ public:
+  virtual ~LockFile() = default;
+  // `type` is F_RDLCK, F_WRLCK or F_UNLCK. Fails with EAGAIN on a conflict, unless `is_blocking`.
+  virtual Status set_lock(uint64_t slot, int type, bool is_blocking) = 0;
+};
+
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  // Returns `path` as a LOCATION.
+  [[nodiscard]] virtual std::string get_location(const Path& path) const = 0;
+  // Returns a name of `path` that is the same on every machine.
+  [[nodiscard]] virtual std::string get_origin(const Path& path) const {
+    return get_location(path);
+  }
+  // Returns the name under which list_directory() shows the entry `name`.
+  [[nodiscard]] virtual std::string get_stored_name(const std::string& name) const { return name; }
+  // True if its files have exact holes and seals, and so need no manifest to be a source.
+  [[nodiscard]] virtual bool is_cluster() const { return false; }
+  // False if directories, symbolic links and attributes exist only in manifests.
+  [[nodiscard]] virtual bool is_file_system() const { return true; }
+  [[nodiscard]] virtual uint64_t get_max_file_bytes() const { return kMaxFileBytes; }
+
+  // Does not follow a final symbolic link. Returns nothing if `path` does not exist.
+  virtual Result<std::optional<EntryStatus>> get_status(const Path& path) = 0;
+  // Returns no names if `path` does not exist.
+  virtual Result<std::vector<std::string>> list_directory(const Path& path) = 0;
+  virtual Result<std::optional<std::string>> read_file(const Path& path) = 0;
+
+  // These are durable when they return, and create the missing parent directories.
+
+  // Atomic, or else the complete new text is in the file with kSpareSuffix.
+  virtual Status write_document(const Path& path, std::string_view text) = 0;
+  // Atomic. Only the owner can read the new file.
+  virtual Status create_file(const Path& path, std::string_view bytes) = 0;
+  virtual Status create_directories(const Path& path) = 0;
+  // Replaces an existing link.
+  virtual Status create_symlink(const Path& path, const std::string& target) = 0;
+  // Sets all that the store supports, except the size. Only root sets the owner.
+  virtual Status set_attributes(const Path& path, const Attributes& attributes) = 0;
+
+  virtual Result<std::unique_ptr<LockFile>> open_lock_file(const Path& path) = 0;
+  virtual Result<std::unique_ptr<SourceFile>> open_file(const Path& path) = 0;
+  // For writing, it creates a missing file, and may set `manifest.upload_id`. Fails with ESTALE if
+  // what was uploaded so far cannot be used. `manifest` must outlive the result.
+  virtual Result<std::unique_ptr<CopyData>> open_copy(const Path& path, Manifest& manifest,
+                                                      CopyAccess access,
+                                                      uint64_t expected_size) = 0;
+};
+
+// A path in a store.
+struct Location {
+  std::shared_ptr<Store> store;
+  Path path;
+
+  [[nodiscard]] Location get_child(const Path& name) const { return {store, path / name}; }
+  // For messages.
+  [[nodiscard]] std::string quote() const;
+};
+
+// Returns the permission bits that a copy gets. It has no set-ID bit without its owner.
+uint32_t get_permissions(const Attributes& attributes);
+// Returns those of a copy that is still being written.
+uint32_t get_initial_permissions(const Attributes& attributes);
+
+}  // namespace seamfs::copy

@@ -1,0 +1,74 @@
+#pragma once
+
+#include "tools/copy/stores/manifest_directory.h"
+#include "tools/copy/transfer/context.h"
+#include "tools/copy/transfer/replaced_bytes.h"
+
+namespace seamfs::copy {
+
+// One copy that this process may change: its ownership, its lock and the states of its manifest.
+class Destination {
+ public:
+  // Waits for other processes that write to `file`. Fails with EEXIST unless `file` is absent or an
+  // unchanged copy of the source that has this `origin` or `source_identity`.
+  static Result<std::unique_ptr<Destination>> open(const Location& file, const std::string& origin,
+                                                   const std::string& source_identity,
+                                                   const Attributes& attributes, Context& context);
+  Destination(const Location& file, Context& context)
+      : file_(file), directory_(file), context_(context) {}
+
+  [[nodiscard]] const Location& get_location() const { return file_; }
+  [[nodiscard]] const ManifestDirectory& get_directory() const { return directory_; }
+  // The attributes and digests are those of the last commit().
+  [[nodiscard]] const Manifest& get_manifest() const { return manifest_; }
+  [[nodiscard]] CopyData& get_data() { return *data_; }
+  // True if the data may have bytes that the segment records do not describe.
+  [[nodiscard]] bool is_uncertain() const { return is_uncertain_; }
+
+  [[nodiscard]] Status check_size_limit(uint64_t size) const;
+  // Another identity than before invalidates all tokens, so that the checksums are compared.
+  void set_source_identity(const std::string& identity);
+
+  // These three are thread-safe.
+
+  // Returns the record of the segment at `offset`.
+  [[nodiscard]] Result<SegmentRecord> load_record(uint64_t offset) const;
+  // Must precede each change of the data or of a record's contents.
+  Status begin_update();
+  // Keeps `ranges` of `piece`, which was read from the copy, before they are replaced.
+  Status keep_bytes(const Piece& piece, const RangeSet& ranges);
+
+  // Removes the bytes from about `offset` on, and keeps them.
+  Status rewind(uint64_t offset);
+  // Makes `manifest` the stored one, once all its segments are saved.
+  Status commit(Manifest manifest);
+  // Makes the saved copy a plain file or object with its attributes and its seal.
+  Status complete();
+
+ private:
+  Status take_lock();
+  Status check_ownership(const std::string& origin, const std::string& source_identity,
+                         const Attributes& attributes);
+  Status check_unchanged(const EntryStatus& status);
+  // Fails if the data has changed since this process has saved or checked it.
+  [[nodiscard]] Status check_stamp() const;
+  Status reset(const Attributes& attributes);
+  Status open_data(uint64_t expected_size);
+  Status crop_record(uint64_t segment_offset, uint64_t offset);
+  // Records the present identity and stamp of the data, and stores the manifest.
+  Status save_manifest(Manifest::State state);
+  Status set_manifest_lock(int type);
+
+  Location file_;
+  ManifestDirectory directory_;
+  Context& context_;
+  std::unique_ptr<LockFile> lock_;
+  Manifest manifest_;
+  std::unique_ptr<CopyData> data_;
+  Attributes stored_attributes_;  // Those that the store enforces.
+  bool is_uncertain_ = false;
+  std::mutex mutex_;
+  std::optional<ReplacedBytesWriter> replaced_bytes_;  // Of the present update.
+};
+
+}  // namespace seamfs::copy

@@ -1,0 +1,117 @@
+#include "tools/copy/transfer/directory_copier.h"
+
+#include <sys/stat.h>
+
+#include "tools/copy/stores/manifest_directory.h"
+
+namespace seamfs::copy {
+namespace {
+
+// `recorded` is what the manifest had for this name.
+Status copy_symlink(const Location& link, const Attributes& attributes,
+                    const Attributes& recorded) {
+  Store& store = *link.store;
+  if (!store.is_file_system()) return {};
+  const auto status = store.get_status(link.path);
+  SEAMFS_RETURN_IF_ERROR(status);
+  const std::string target = *status ? (*status)->attributes.link_target : "";
+  if (target == attributes.link_target) {
+    if (attributes == recorded) return {};
+  } else if (!*status || (!target.empty() && target == recorded.link_target)) {
+    SEAMFS_RETURN_IF_ERROR(store.create_symlink(link.path, attributes.link_target));
+  } else {
+    return make_error(EEXIST, "refusing to replace it by a symbolic link");
+  }
+  return store.set_attributes(link.path, attributes);
+}
+
+// Lets the owner add entries to a directory that an earlier run has made read-only.
+Status make_writable(const Location& directory, Attributes attributes) {
+  if ((attributes.mode & S_IRWXU) == S_IRWXU) return {};
+  attributes.mode |= S_IRWXU;
+  return directory.store->set_attributes(directory.path, attributes);
+}
+
+Result<DirectoryManifest> create_first_manifest(const Location& directory) {
+  auto names = directory.store->list_directory(directory.path);
+  SEAMFS_RETURN_IF_ERROR(names);
+  if (std::erase(*names, kManifestDirectoryName) > 0) {
+    // Another shard may have begun to fill the directory.
+    auto manifest = load_directory_manifest(directory);
+    SEAMFS_RETURN_IF_ERROR(manifest);
+    if (*manifest) return std::move(**manifest);
+  }
+  const DirectoryManifest manifest{.owns_directory = names->empty()};
+  SEAMFS_RETURN_IF_ERROR(save_directory_manifest(directory, manifest));
+  return manifest;
+}
+
+}  // namespace
+
+Result<DirectoryManifest> prepare_directory(const Location& destination) {
+  Store& store = *destination.store;
+  const auto status = store.get_status(destination.path);
+  SEAMFS_RETURN_IF_ERROR(status);
+  if (*status && !S_ISDIR((*status)->attributes.mode)) {
+    return make_error(ENOTDIR, "{} exists and is not a directory", destination.quote());
+  }
+  if (!*status) SEAMFS_RETURN_IF_ERROR(store.create_directories(destination.path));
+  const auto old_manifest = load_directory_manifest(destination);
+  SEAMFS_RETURN_IF_ERROR(old_manifest);
+  auto manifest = *old_manifest ? **old_manifest : create_first_manifest(destination);
+  SEAMFS_RETURN_IF_ERROR(manifest);
+  if (*status && manifest->owns_directory) {
+    SEAMFS_RETURN_IF_ERROR(make_writable(destination, (*status)->attributes));
+  }
+  return manifest;
+}
+
+Result<DirectoryManifest> create_directory_copy(const DirectoryListing& source,
+                                                const Location& destination, Progress& progress) {
+  Store& store = *destination.store;
+  const auto old_manifest = prepare_directory(destination);
+  SEAMFS_RETURN_IF_ERROR(old_manifest);
+  auto manifest = old_manifest;
+  manifest->attributes = source.attributes;
+  // An entry stays until it is deleted on both sides.
+  std::erase_if(manifest->entries, [&](const auto& entry) {
+    if (source.entries.contains(entry.first)) return false;
+    if (S_ISLNK(entry.second.mode) && !store.is_file_system()) return false;
+    const auto attributes = find_entry(destination.get_child(entry.first));
+    return attributes && !*attributes;
+  });
+  for (const auto& [name, attributes] : source.entries) {
+    if (S_ISREG(attributes.mode) || S_ISDIR(attributes.mode)) {
+      manifest->entries[name] = {.mode = attributes.mode & S_IFMT};
+    } else if (S_ISLNK(attributes.mode)) {
+      const Location link = destination.get_child(name);
+      const auto recorded = manifest->entries.find(name);
+      const Status copied = copy_symlink(
+          link, attributes, recorded != manifest->entries.end() ? recorded->second : Attributes{});
+      if (copied) {
+        manifest->entries[name] = attributes;
+      } else {
+        progress.report_failure(link.quote(), copied.error());
+      }
+    }
+  }
+  if (*manifest != *old_manifest) {
+    SEAMFS_RETURN_IF_ERROR(save_directory_manifest(destination, *manifest));
+  }
+  return manifest;
+}
+
+Status complete_directory_copy(const Location& destination, const DirectoryManifest& manifest) {
+  Store& store = *destination.store;
+  if (!manifest.owns_directory || !store.is_file_system()) return {};
+  const auto status = store.get_status(destination.path);
+  SEAMFS_RETURN_IF_ERROR(status);
+  Attributes expected = manifest.attributes;
+  expected.is_protected &= store.is_cluster();
+  if (*status && (*status)->attributes == expected) return {};
+  const Status changed = store.set_attributes(destination.path, expected);
+  // Another user has provided the empty directory.
+  return !changed && changed.error().code == EPERM ? Status{} : changed;
+}
+
+}  // namespace seamfs::copy

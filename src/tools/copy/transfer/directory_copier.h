@@ -1,0 +1,20 @@
+#pragma once
+
+#include "tools/copy/transfer/context.h"
+#include "tools/copy/transfer/source_directory.h"
+
+namespace seamfs::copy {
+
+// Creates the directory `destination` if necessary, and returns its manifest. That of a new one has
+// no attributes yet.
+Result<DirectoryManifest> prepare_directory(const Location& destination);
+
+// Creates the copy of a directory with its symbolic links, and stores its manifest. Reports the
+// links that it cannot create to `progress`.
+Result<DirectoryManifest> create_directory_copy(const DirectoryListing& source,
+                                                const Location& destination, Progress& progress);
+
+// Sets the attributes of the directory. Call it after its entries are copied.
+Status complete_directory_copy(const Location& destination, const DirectoryManifest& manifest);
+
+}  // namespace seamfs::copy

@@ -1,0 +1,217 @@
+#include "tools/copy/transfer/segment_copier.h"
+
+#include "tools/copy/transfer/parallel.h"
+
+namespace seamfs::copy {
+namespace {
+
+bool is_subset(const RangeSet& subset, const RangeSet& superset, ByteRange window) {
+  return std::ranges::all_of(subset.list_ranges(window),
+                             [&](ByteRange range) { return superset.contains(range); });
+}
+
+// A piece with a buffer of its own, for the rare reads that need two pieces at once.
+struct OwnedPiece {
+  explicit OwnedPiece(ByteRange range)
+      : buffer(std::make_unique_for_overwrite<std::byte[]>(range.size())),
+        piece{range, buffer.get()} {}
+
+  std::unique_ptr<std::byte[]> buffer;
+  Piece piece;
+};
+
+}  // namespace
+
+SegmentCopier::SegmentCopier(SourceFile& source, Destination& destination, uint64_t offset,
+                             uint64_t file_size, PendingBytes& pending, Context& context)
+    : source_(source),
+      destination_(destination),
+      data_(destination.get_data()),
+      traits_(data_.get_traits()),
+      segment_(get_unit_range(offset, kSegmentBytes)),
+      range_{segment_.begin, std::min(segment_.end, file_size)},
+      pending_(pending),
+      context_(context) {}
+
+Result<Contents> SegmentCopier::run() {
+  auto record = destination_.load_record(segment_.begin);
+  SEAMFS_RETURN_IF_ERROR(record);
+  record_ = old_record_ = std::move(*record);
+  if (old_record_.end > range_.end) return request_rewind(range_.end);
+  if (range_.empty()) return Contents{};
+  auto tasks = list_tasks();
+  SEAMFS_RETURN_IF_ERROR(tasks);
+  uint64_t skipped_bytes = range_.size();
+  for (const PieceTask& task : *tasks) skipped_bytes -= task.range.size();
+  pending_.subtract(skipped_bytes);
+  if (tasks->empty()) return std::move(record_.contents);
+
+  const size_t job_count = context_.options.job_count;
+  SEAMFS_RETURN_IF_ERROR(run_in_parallel(
+      tasks->size(), job_count, [&](size_t index) { return copy_piece((*tasks)[index]); }));
+  std::erase_if(*tasks, [](const PieceTask& task) {
+    return !task.is_written && !task.may_have_unrecorded_bytes;
+  });
+  if (!tasks->empty()) SEAMFS_RETURN_IF_ERROR(data_.sync());
+  if (!traits_.checks_writes) {
+    SEAMFS_RETURN_IF_ERROR(run_in_parallel(
+        tasks->size(), job_count, [&](size_t index) { return read_back((*tasks)[index].range); }));
+  }
+  if (record_.contents != old_record_.contents) SEAMFS_RETURN_IF_ERROR(destination_.begin_update());
+  SEAMFS_RETURN_IF_ERROR(destination_.get_directory().save_record(segment_.begin, record_));
+  return std::move(record_.contents);
+}
+
+Result<std::vector<SegmentCopier::PieceTask>> SegmentCopier::list_tasks() {
+  const uint64_t unit = traits_.is_in_place ? kChunkBytes : kPieceBytes;
+  const std::string source_key = destination_.get_manifest().get_source_key();
+  const std::string token = old_record_.source_key == source_key ? old_record_.token : "";
+  auto changes = source_.list_changes(segment_, token, unit);
+  SEAMFS_RETURN_IF_ERROR(changes);
+  record_.source_key = source_key;
+  record_.token = changes->token;
+  record_.end = range_.end;
+  RangeSet& candidates = changes->ranges;
+
+  // The old token can include writes beyond the size that its pass had seen.
+  if (!token.empty() && old_record_.end < range_.end) {
+    const auto tail = source_.list_changes({old_record_.end, range_.end}, "", unit);
+    SEAMFS_RETURN_IF_ERROR(tail);
+    insert_ranges(tail->ranges, candidates);
+    // An uploaded piece has a length.
+    changes->removed_offset =
+        std::min(changes->removed_offset, get_unit_range(old_record_.end, unit).begin);
+  }
+  const ByteRange removed = range_.intersect({changes->removed_offset, kMaxFileBytes});
+  RangeSet stored_data;
+  if (destination_.is_uncertain() && traits_.is_in_place) {
+    auto data = data_.list_data(range_, unit);
+    SEAMFS_RETURN_IF_ERROR(data);
+    stored_data = std::move(*data);
+  }
+  for (const RangeSet* ranges : {&old_record_.contents.written, &stored_data}) {
+    for (const ByteRange range : ranges->list_ranges(removed)) {
+      candidates.insert(align_range(range, unit));
+    }
+  }
+
+  std::vector<PieceTask> tasks;
+  for (const ByteRange piece : list_units(candidates, kPieceBytes, range_)) {
+    const std::vector<ByteRange> parts = candidates.list_ranges(piece);
+    const ByteRange range{parts.front().begin, parts.back().end};
+    tasks.push_back({range, stored_data.overlaps(range)});
+  }
+  return tasks;
+}
+
+Status SegmentCopier::copy_piece(PieceTask& task) {
+  const BufferPool::Lease buffer = context_.buffers.acquire();
+  Piece piece{task.range, buffer.get()};
+  SEAMFS_RETURN_IF_ERROR(source_.read(piece));
+  const Contents contents = Contents::from_piece(piece);
+  const auto ranges = traits_.is_in_place ? prepare_in_place(task, piece, contents)
+                                          : prepare_upload(piece, contents);
+  SEAMFS_RETURN_IF_ERROR(ranges);
+  task.is_written = !ranges->empty();
+  if (task.is_written) {
+    SEAMFS_RETURN_IF_ERROR(destination_.begin_update());
+    const auto byte_count =
+        data_.write(piece, *ranges, contents, destination_.is_uncertain(), context_.limiter);
+    SEAMFS_RETURN_IF_ERROR(byte_count);
+    context_.progress.sent_bytes += *byte_count;
+  }
+  context_.progress.read_bytes += piece.range.size();
+  pending_.subtract(piece.range.size());
+  const std::lock_guard lock(mutex_);
+  record_.contents.replace(piece.range, contents);
+  if (task.is_written && !traits_.is_in_place) {
+    record_.upload_generations[piece.range.begin] = destination_.get_manifest().assembly_count;
+  }
+  return {};
+}
+
+RangeSet SegmentCopier::list_replaced_blocks(const Piece& piece, const Contents& contents) const {
+  const Contents& old = old_record_.contents;
+  RangeSet blocks;
+  for (const ByteRange block : list_units(old.written, kBlockBytes, piece.range)) {
+    const bool is_retained =
+        old.written.list_ranges(block) == contents.written.list_ranges(block)
+            ? old.checksums.at(block.begin) == contents.checksums.at(block.begin)
+            : is_subset(old.written, piece.written, block) && old.is_block_contained(piece, block);
+    if (!is_retained) blocks.insert(block);
+  }
+  return blocks;
+}
+
+Result<RangeSet> SegmentCopier::prepare_in_place(const PieceTask& task, const Piece& piece,
+                                                 const Contents& contents) {
+  const RangeSet& recorded = old_record_.contents.written;
+  // A cluster cannot turn bytes into a hole except by a truncate.
+  for (const ByteRange hole : piece.written.list_gaps(piece.range)) {
+    if (const auto removed = recorded.find_first(hole)) return request_rewind(removed->begin);
+  }
+  const RangeSet replaced_blocks = list_replaced_blocks(piece, contents);
+  RangeSet ranges = piece.written;
+  if (!task.may_have_unrecorded_bytes) {
+    for (const ByteRange range : recorded.list_ranges(piece.range)) {
+      for (const ByteRange retained : replaced_blocks.list_gaps(range)) ranges.erase(retained);
+    }
+    if (replaced_blocks.empty()) return ranges;
+  }
+
+  OwnedPiece old(task.may_have_unrecorded_bytes ? piece.range : replaced_blocks.get_bounds());
+  SEAMFS_RETURN_IF_ERROR(data_.read(old.piece, old_record_));
+  for (const ByteRange hole : piece.written.list_gaps(old.piece.range)) {
+    if (!is_hole(old.piece, hole, traits_.has_exact_holes)) return request_rewind(hole.begin);
+  }
+  for (const ByteRange block : list_units(piece.written, kBlockBytes, old.piece.range)) {
+    for (const ByteRange range : piece.written.list_ranges(block)) {
+      for (const ByteRange stored : old.piece.written.list_ranges(range)) {
+        if (old.piece.get_string(stored) == piece.get_string(stored)) ranges.erase(stored);
+      }
+    }
+  }
+  SEAMFS_RETURN_IF_ERROR(keep_blocks(old.piece, replaced_blocks));
+  return ranges;
+}
+
+Result<RangeSet> SegmentCopier::prepare_upload(const Piece& piece, const Contents& contents) {
+  const bool has_same_length = piece.range.end <= old_record_.end;
+  // An interrupted run may have replaced a part of a multipart upload.
+  const bool is_record_reliable = traits_.is_readable || !destination_.is_uncertain();
+  if (has_same_length && is_record_reliable && old_record_.contents.crop(piece.range) == contents) {
+    return RangeSet{};
+  }
+  const RangeSet replaced_blocks = list_replaced_blocks(piece, contents);
+  if (!replaced_blocks.empty() && traits_.is_readable) {
+    OwnedPiece old(replaced_blocks.get_bounds());
+    SEAMFS_RETURN_IF_ERROR(data_.read(old.piece, old_record_));
+    SEAMFS_RETURN_IF_ERROR(keep_blocks(old.piece, replaced_blocks));
+  }
+  return piece.written;
+}
+
+Status SegmentCopier::keep_blocks(const Piece& old_piece, const RangeSet& blocks) {
+  RangeSet ranges = old_record_.contents.find_intact_ranges(old_piece);
+  for (const ByteRange gap : blocks.list_gaps(old_piece.range)) ranges.erase(gap);
+  return destination_.keep_bytes(old_piece, ranges);
+}
+
+Status SegmentCopier::read_back(ByteRange range) {
+  const BufferPool::Lease buffer = context_.buffers.acquire();
+  Piece piece{range, buffer.get()};
+  SEAMFS_RETURN_IF_ERROR(data_.read(piece, record_));
+  const RangeSet differences =
+      find_differences(piece, record_.contents.crop(range), traits_.has_exact_holes);
+  if (differences.empty()) return {};
+  return make_error(EBADMSG, "{} does not return the bytes that were written at offset={}",
+                    destination_.get_location().quote(), differences.get_bounds().begin);
+}
+
+std::unexpected<Error> SegmentCopier::request_rewind(uint64_t offset) {
+  const std::lock_guard lock(mutex_);
+  rewind_offset_ = std::min(rewind_offset_, offset);
+  return make_error(ERESTART, "the source keeps shrinking; last at offset={}", offset);
+}
+
+}  // namespace seamfs::copy

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "tools/copy/transfer/destination.h"
+
+namespace seamfs::copy {
+
+// Brings one segment of a copy up to date, and then stores its record.
+class SegmentCopier {
+ public:
+  // `file_size` is that of the source. `pending` includes the segment up to that size.
+  SegmentCopier(SourceFile& source, Destination& destination, uint64_t offset, uint64_t file_size,
+                PendingBytes& pending, Context& context);
+
+  // Returns the segment's contents. Fails with ERESTART if the destination must rewind first.
+  Result<Contents> run();
+  [[nodiscard]] uint64_t get_rewind_offset() const { return rewind_offset_; }
+
+ private:
+  struct PieceTask {
+    ByteRange range;
+    bool may_have_unrecorded_bytes = false;
+    bool is_written = false;
+  };
+
+  Result<std::vector<PieceTask>> list_tasks();
+  Status copy_piece(PieceTask& task);
+  // These return the ranges to write, after keeping the bytes that this will replace.
+  Result<RangeSet> prepare_in_place(const PieceTask& task, const Piece& piece,
+                                    const Contents& contents);
+  Result<RangeSet> prepare_upload(const Piece& piece, const Contents& contents);
+  // Returns the blocks in which `piece` does not have all recorded bytes.
+  [[nodiscard]] RangeSet list_replaced_blocks(const Piece& piece, const Contents& contents) const;
+  Status keep_blocks(const Piece& old_piece, const RangeSet& blocks);
+  Status read_back(ByteRange range);
+  std::unexpected<Error> request_rewind(uint64_t offset);
+
+  SourceFile& source_;
+  Destination& destination_;
+  CopyData& data_;
+  const CopyData::Traits traits_;
+  const ByteRange segment_;
+  const ByteRange range_;  // The part of `segment_` below the file's size.
+  PendingBytes& pending_;
+  Context& context_;
+  SegmentRecord old_record_;
+  std::mutex mutex_;  // Guards the next two.
+  SegmentRecord record_;
+  uint64_t rewind_offset_ = kMaxFileBytes;
+};
+
+}  // namespace seamfs::copy

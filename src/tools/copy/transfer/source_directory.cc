@@ -1,0 +1,63 @@
+#include "tools/copy/transfer/source_directory.h"
+
+#include <sys/stat.h>
+
+#include "tools/copy/stores/manifest_directory.h"
+
+namespace seamfs::copy {
+
+Result<std::optional<Attributes>> find_entry(const Location& location) {
+  const auto status = location.store->get_status(location.path);
+  SEAMFS_RETURN_IF_ERROR(status);
+  if (*status) return (*status)->attributes;
+  const auto manifest = ManifestDirectory(location).load_manifest();
+  SEAMFS_RETURN_IF_ERROR(manifest);
+  if (*manifest) return (*manifest)->attributes;
+  return std::nullopt;
+}
+
+Result<DirectoryListing> list_entries(const Location& directory, bool uses_manifests) {
+  Store& store = *directory.store;
+  const auto status = store.get_status(directory.path);
+  SEAMFS_RETURN_IF_ERROR(status);
+  if (!*status || !S_ISDIR((*status)->attributes.mode)) {
+    return make_error(ENOENT, "the directory is missing");
+  }
+  DirectoryListing listing{.attributes = (*status)->attributes};
+  const auto stored_names = store.list_directory(directory.path);
+  SEAMFS_RETURN_IF_ERROR(stored_names);
+  std::set<std::string> names(stored_names->begin(), stored_names->end());
+  if (names.erase(std::string(kManifestDirectoryName)) > 0 && uses_manifests) {
+    const auto manifest_names = store.list_directory(get_manifest_root(directory.path));
+    SEAMFS_RETURN_IF_ERROR(manifest_names);
+    names.insert(manifest_names->begin(), manifest_names->end());
+    auto manifest = load_directory_manifest(directory);
+    SEAMFS_RETURN_IF_ERROR(manifest);
+    listing.has_manifest = manifest->has_value();
+    if (*manifest) {
+      if (!S_ISDIR((*manifest)->attributes.mode)) {
+        return make_error(EBUSY, "the copy of this directory is unfinished");
+      }
+      listing.attributes = (*manifest)->attributes;
+      listing.entries = std::move((*manifest)->entries);
+    }
+  }
+  for (const auto& [name, attributes] : listing.entries) {
+    // A manifest may be hostile, and must not lead out of the tree.
+    if (name.empty() || name == "." || name == ".." || name.contains('/') || name.contains('\0')) {
+      return make_error(EBADMSG, "the directory's manifest has an invalid name");
+    }
+    listing.recorded_names.insert(name);
+    names.erase(store.get_stored_name(name));
+    if (S_ISREG(attributes.mode)) names.insert(name);  // For its size.
+  }
+  for (const std::string& name : names) {
+    auto attributes = find_entry(directory.get_child(name));
+    // Opening the entry reports the error, and the other entries are still processed.
+    if (!attributes) attributes = Attributes{.mode = S_IFREG};
+    if (*attributes) listing.entries[name] = std::move(**attributes);
+  }
+  return listing;
+}
+
+}  // namespace seamfs::copy

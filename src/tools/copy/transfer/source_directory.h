@@ -1,0 +1,23 @@
+#pragma once
+
+#include <set>
+
+#include "tools/copy/stores/store.h"
+
+namespace seamfs::copy {
+
+// Returns the attributes of a file, directory or link, also of a copy that exists only in parts.
+Result<std::optional<Attributes>> find_entry(const Location& location);
+
+struct DirectoryListing {
+  Attributes attributes;
+  std::map<std::string, Attributes> entries;  // Excludes the manifests.
+  bool has_manifest = false;
+  std::set<std::string> recorded_names;  // Those that the manifest has.
+};
+
+// With `uses_manifests`, the result includes the entries that manifests name, even if they are
+// missing, and the recorded attributes of the directory.
+Result<DirectoryListing> list_entries(const Location& directory, bool uses_manifests);
+
+}  // namespace seamfs::copy

@@ -1,0 +1,159 @@
+#include "tools/copy/transfer/tree_copier.h"
+
+#include <sys/stat.h>
+
+#include "tools/copy/transfer/directory_copier.h"
+#include "tools/copy/transfer/file_copier.h"
+#include "tools/copy/transfer/parallel.h"
+#include "tools/copy/transfer/source.h"
+
+namespace seamfs::copy {
+namespace {
+
+constexpr int kMaxPassCount = 4;
+// Each assembly of an S3 object copies all of it within the server.
+constexpr std::chrono::minutes kAssemblyDelay{10};
+
+bool is_ready_for_completion(const Attributes& attributes, const Store& destination) {
+  const auto age = std::chrono::system_clock::now() -
+                   std::chrono::sys_time<Duration>(
+                       Duration(std::max<int64_t>(attributes.modification_time_ns, 0)));
+  return destination.is_file_system() || attributes.is_sealed || attributes.size <= kPieceBytes ||
+         age > kAssemblyDelay;
+}
+
+}  // namespace
+
+bool TreeCopier::run_round() {
+  Progress& progress = context_.progress;
+  const uint64_t old_failure_count = progress.failure_count;
+  const auto attributes = find_entry(source_);
+  if (!attributes) {
+    progress.report_failure(source_.quote(), attributes.error());
+  } else if (!*attributes) {
+    progress.report_failure(source_.quote(), {ENOENT, "no such file or directory"});
+  } else if (S_ISLNK((*attributes)->mode)) {
+    progress.report_failure(source_.quote(), {ELOOP, "it is a symbolic link; name its target"});
+  } else {
+    add_entry(source_, destination_, **attributes);
+  }
+  states_.clear();
+
+  uint64_t byte_count = 0;
+  for (const FileTask& task : files_) byte_count += task.size;
+  PendingBytes pending(progress, context_.options.is_following ? 0 : byte_count);
+  std::ignore = run_in_parallel(files_.size(), context_.options.job_count, [&](size_t index) {
+    FileTask& task = files_[index];
+    const bool is_following = context_.options.is_following;
+    if (!is_following) pending.subtract(task.size);
+    if (const Status status = is_following ? follow_file(task) : copy_file(task); !status) {
+      progress.report_failure(task.source.quote(), status.error());
+      task.state = {};
+    }
+    return Status{};
+  });
+  for (FileTask& task : std::exchange(files_, {}))
+    states_[task.source.path] = std::move(task.state);
+  for (const auto& [directory, manifest] : std::exchange(directories_, {})) {
+    if (context_.options.shard_count > 0) break;
+    if (const Status status = complete_directory_copy(directory, manifest); !status) {
+      progress.report_failure(directory.quote(), status.error());
+    }
+  }
+  return progress.failure_count == old_failure_count;
+}
+
+void TreeCopier::add_entry(const Location& source, const Location& destination,
+                           const Attributes& attributes) {
+  Status status;
+  if (S_ISREG(attributes.mode)) {
+    files_.push_back({source, destination, attributes.size, std::move(states_[source.path])});
+  } else if (S_ISDIR(attributes.mode)) {
+    status = add_directory(source, destination);
+  } else if (!S_ISLNK(attributes.mode)) {
+    status = make_error(EINVAL, "it is not a file, a directory or a symbolic link");
+  }
+  if (!status) context_.progress.report_failure(source.quote(), status.error());
+}
+
+Status TreeCopier::add_directory(const Location& source, const Location& destination) {
+  const auto listing = list_entries(source, /*uses_manifests=*/!source.store->is_cluster());
+  SEAMFS_RETURN_IF_ERROR(listing);
+  std::optional<DirectoryManifest> manifest;
+  if (context_.options.shard_count == 0) {
+    auto created = create_directory_copy(*listing, destination, context_.progress);
+    SEAMFS_RETURN_IF_ERROR(created);
+    manifest = std::move(*created);
+  } else {
+    SEAMFS_RETURN_IF_ERROR(prepare_directory(destination));
+  }
+  for (const auto& [name, attributes] : listing->entries) {
+    add_entry(source.get_child(name), destination.get_child(name), attributes);
+    if (S_ISREG(attributes.mode))
+      files_.back().needs_manifest = listing->recorded_names.contains(name);
+  }
+  if (manifest) directories_.emplace_back(destination, std::move(*manifest));
+  return {};
+}
+
+Result<std::unique_ptr<Destination>> TreeCopier::open_destination(const FileTask& task,
+                                                                  SourceFile& source) {
+  const auto status = source.get_status();
+  SEAMFS_RETURN_IF_ERROR(status);
+  return Destination::open(task.destination, task.source.store->get_origin(task.source.path),
+                           source.get_identity(), status->attributes, context_);
+}
+
+Status TreeCopier::copy_file(FileTask& task) {
+  const auto source = open_source(task.source, task.needs_manifest, context_);
+  SEAMFS_RETURN_IF_ERROR(source);
+  SEAMFS_RETURN_IF_ERROR((*source)->save_writes());
+  const auto destination = open_destination(task, **source);
+  SEAMFS_RETURN_IF_ERROR(destination);
+  for (int pass_count = 0; pass_count < kMaxPassCount; ++pass_count) {
+    const auto is_current = run_copy_pass(**source, **destination, context_);
+    SEAMFS_RETURN_IF_ERROR(is_current);
+    if (context_.options.shard_count == 0) {
+      if (!*is_current) continue;
+      SEAMFS_RETURN_IF_ERROR((*destination)->complete());
+    }
+    ++context_.progress.file_count;
+    return {};
+  }
+  return make_error(EAGAIN,
+                    "it is still changing after {} passes. Repeat the command, or use --follow",
+                    kMaxPassCount);
+}
+
+Status TreeCopier::follow_file(FileTask& task) {
+  FileState& state = task.state;
+  const auto source = open_source(task.source, task.needs_manifest, context_);
+  if (!source && source.error().code == ENOENT && task.source.store->is_cluster()) return {};
+  SEAMFS_RETURN_IF_ERROR(source);
+  const auto status = (*source)->get_status();
+  SEAMFS_RETURN_IF_ERROR(status);
+  if (!state.destination && status->stamp == state.source_stamp) {
+    if (status->attributes.is_sealed) return {};
+    // A writer whose clock is behind does not raise the modification time.
+    const auto changes = (*source)->list_changes(kWholeFile, state.token, kSegmentBytes);
+    SEAMFS_RETURN_IF_ERROR(changes);
+    if (changes->ranges.empty() && changes->removed_offset >= status->attributes.size) return {};
+  }
+  if (!state.destination) {
+    auto destination = open_destination(task, **source);
+    SEAMFS_RETURN_IF_ERROR(destination);
+    state.destination = std::move(*destination);
+  }
+  const auto is_current = run_copy_pass(**source, *state.destination, context_);
+  SEAMFS_RETURN_IF_ERROR(is_current);
+  const Manifest& manifest = state.destination->get_manifest();
+  if (!*is_current || !is_ready_for_completion(manifest.attributes, *task.destination.store)) {
+    return {};
+  }
+  if (manifest.state != Manifest::State::kComplete) ++context_.progress.file_count;
+  SEAMFS_RETURN_IF_ERROR(state.destination->complete());
+  state = {nullptr, status->stamp, manifest.token};
+  return {};
+}
+
+}  // namespace seamfs::copy

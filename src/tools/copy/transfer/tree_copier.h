@@ -1,0 +1,47 @@
+#pragma once
+
+#include "tools/copy/transfer/destination.h"
+
+namespace seamfs::copy {
+
+// Copies a file or a tree, once or in repeated rounds.
+class TreeCopier {
+ public:
+  TreeCopier(Location source, Location destination, Context& context)
+      : source_(std::move(source)), destination_(std::move(destination)), context_(context) {}
+
+  // Copies all that has changed before the call. It reports a failed entry to the context's
+  // progress and continues. Returns false if there was one.
+  bool run_round();
+
+ private:
+  // What a follower remembers of a file between rounds.
+  struct FileState {
+    std::unique_ptr<Destination> destination;  // While the file changes.
+    // Of a complete copy.
+    std::string source_stamp;
+    std::string token;
+  };
+  struct FileTask {
+    Location source;
+    Location destination;
+    uint64_t size = 0;
+    FileState state;
+    bool needs_manifest = false;
+  };
+
+  void add_entry(const Location& source, const Location& destination, const Attributes& attributes);
+  Status add_directory(const Location& source, const Location& destination);
+  Status copy_file(FileTask& task);
+  Status follow_file(FileTask& task);
+  Result<std::unique_ptr<Destination>> open_destination(const FileTask& task, SourceFile& source);
+
+  Location source_;
+  Location destination_;
+  Context& context_;
+  std::map<Path, FileState> states_;  // By source path, from the last round.
+  std::vector<FileTask> files_;
+  std::vector<std::pair<Location, DirectoryManifest>> directories_;  // Children first.
+};
+
+}  // namespace seamfs::copy

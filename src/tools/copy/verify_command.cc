@@ -1,0 +1,193 @@
+#include <sys/stat.h>
+
+#include "shared/common/arithmetic.h"
+#include "shared/common/escape.h"
+#include "tools/command/command.h"
+#include "tools/command/json_output.h"
+#include "tools/copy/commands.h"
+#include "tools/copy/stores/location.h"
+#include "tools/copy/stores/manifest_directory.h"
+#include "tools/copy/transfer/source_directory.h"
+#include "tools/copy/transfer/verifier.h"
+
+namespace seamfs {
+namespace {
+
+using namespace copy;
+using Json = nlohmann::ordered_json;
+
+constexpr int kMismatchExitStatus = 2;
+
+struct VerifyArguments {
+  std::string location;
+  CopyOptions options;
+  uint64_t record_bytes = 47'008;
+  uint64_t header_bytes = 0;
+  size_t max_list_length = 20;
+  bool is_json = false;
+};
+
+Status make_missing_manifest_error() {
+  return make_error(ENOENT, "it was not copied, or its manifest is missing");
+}
+
+// Walks a copy, and reports each entry that has a manifest.
+class TreeVerifier {
+ public:
+  explicit TreeVerifier(const VerifyArguments& arguments)
+      : arguments_(arguments), context_(arguments.options) {}
+
+  Result<int> run(const Location& root) {
+    const auto attributes = find_entry(root);
+    SEAMFS_RETURN_IF_ERROR(attributes);
+    if (!*attributes) return make_error(ENOENT, "{} does not exist", root.quote());
+    {
+      const std::jthread output = start_progress_output(context_.progress);
+      verify_entry(root, **attributes, /*is_recorded=*/false);
+    }
+    if (manifest_count_ == 0 && mismatch_count_ == 0) {
+      return make_error(ENOENT, "{} has no manifest of `seamfs copy`", root.quote());
+    }
+    if (arguments_.is_json) {
+      fmt::print("{}\n",
+                 format_json({{"is_verified", mismatch_count_ == 0}, {"files", files_}}, 2));
+    } else {
+      fmt::print("{}\n", mismatch_count_ == 0 ? "verified" : "NOT VERIFIED");
+    }
+    return mismatch_count_ == 0 ? 0 : kMismatchExitStatus;
+  }
+
+ private:
+  // `is_recorded` is true if the manifest of its directory names the entry.
+  void verify_entry(const Location& location, const Attributes& attributes, bool is_recorded) {
+    Status status;
+    if (S_ISDIR(attributes.mode)) status = verify_directory(location, is_recorded);
+    if (S_ISREG(attributes.mode)) status = verify_file(location, is_recorded);
+    if (S_ISLNK(attributes.mode)) status = verify_symlink(location, attributes);
+    if (status) return;
+    report(location, {{"error", status.error().message}}, false,
+           "ERROR: " + escape_message(status.error().message));
+  }
+
+  Status verify_directory(const Location& directory, bool is_recorded) {
+    const auto listing = list_entries(directory, /*uses_manifests=*/true);
+    SEAMFS_RETURN_IF_ERROR(listing);
+    if (is_recorded && !listing->has_manifest) return make_missing_manifest_error();
+    manifest_count_ += listing->has_manifest ? 1 : 0;
+    for (const auto& [name, attributes] : listing->entries) {
+      verify_entry(directory.get_child(name), attributes, listing->recorded_names.contains(name));
+    }
+    return {};
+  }
+
+  static Status verify_symlink(const Location& link, const Attributes& attributes) {
+    if (!link.store->is_file_system()) return {};
+    const auto status = link.store->get_status(link.path);
+    SEAMFS_RETURN_IF_ERROR(status);
+    if (*status && (*status)->attributes.link_target == attributes.link_target) return {};
+    return make_error(EBADMSG, "expected a link to {}", quote_bytes(attributes.link_target));
+  }
+
+  Status verify_file(const Location& file, bool is_recorded) {
+    const auto manifest = ManifestDirectory(file).load_manifest();
+    SEAMFS_RETURN_IF_ERROR(manifest);
+    if (!*manifest) {
+      if (is_recorded) return make_missing_manifest_error();
+      if (!arguments_.is_json) fmt::print("{}: skipped, no manifest\n", file.quote());
+      return {};
+    }
+    ++manifest_count_;
+    const auto result = verify_copy(file, **manifest, context_);
+    SEAMFS_RETURN_IF_ERROR(result);
+    const Attributes& attributes = (*manifest)->attributes;
+    const bool is_complete = (*manifest)->state == Manifest::State::kComplete;
+    if (file.store->is_cluster() && is_complete && attributes.is_sealed) {
+      const auto status = file.store->get_status(file.path);
+      SEAMFS_RETURN_IF_ERROR(status);
+      if (!*status || !(*status)->attributes.is_sealed)
+        return make_error(EBADMSG, "it has lost its seal");
+    }
+    const uint64_t hole_bytes = attributes.size - result->written_bytes;
+    Json details = {{"size", attributes.size},
+                    {"hole_bytes", hole_bytes},
+                    {"is_sealed", attributes.is_sealed},
+                    {"is_complete", is_complete},
+                    {"differences", Json::array()}};
+    std::string text =
+        fmt::format("{}, {} bytes, {} of them in holes{}{}",
+                    result->differences.empty() ? "matches" : "DIFFERS", attributes.size,
+                    hole_bytes, attributes.is_sealed && is_complete ? ", sealed" : "",
+                    is_complete ? "" : ", source was still changing");
+    for (const ByteRange range : result->differences.list_ranges()) {
+      if (!arguments_.is_json && details["differences"].size() == arguments_.max_list_length) {
+        text += "\n  (more are not listed; raise --limit)";
+        break;
+      }
+      details["differences"].push_back(describe_range(range, text));
+    }
+    report(file, std::move(details), result->differences.empty(), text);
+    return {};
+  }
+
+  // Also appends a line to `text`.
+  Json describe_range(ByteRange range, std::string& text) const {
+    const uint64_t header_bytes = arguments_.header_bytes;
+    const uint64_t first = subtract_saturating(range.begin, header_bytes) / arguments_.record_bytes;
+    const uint64_t end =
+        divide_rounding_up(subtract_saturating(range.end, header_bytes), arguments_.record_bytes);
+    text += fmt::format("\n  offset={} length={}:", range.begin, range.size());
+    if (range.begin < header_bytes) text += " header";
+    if (first < end) text += fmt::format(" records {}-{}", first, end - 1);
+    return {{"offset", range.begin},
+            {"length", range.size()},
+            {"first_record", first},
+            {"record_count", end - first}};
+  }
+
+  void report(const Location& location, Json details, bool is_verified, const std::string& text) {
+    mismatch_count_ += is_verified ? 0 : 1;
+    if (!arguments_.is_json) return fmt::print("{}: {}\n", location.quote(), text);
+    Json file = {{"location", location.store->get_location(location.path)},
+                 {"is_verified", is_verified}};
+    file.update(details);
+    files_.push_back(std::move(file));
+  }
+
+  const VerifyArguments& arguments_;
+  Context context_;
+  Json files_ = Json::array();
+  uint64_t manifest_count_ = 0;
+  uint64_t mismatch_count_ = 0;
+};
+
+Result<int> run_verify(const VerifyArguments& arguments) {
+  const auto name = LocationName::parse(arguments.location);
+  SEAMFS_RETURN_IF_ERROR(name);
+  const auto location = name->open();
+  SEAMFS_RETURN_IF_ERROR(location);
+  return TreeVerifier(arguments).run(*location);
+}
+
+}  // namespace
+
+void add_verify_command(CLI::App& app) {
+  auto arguments = std::make_shared<VerifyArguments>();
+  CLI::App& command = *app.add_subcommand(
+      "verify", "Compare a copy with its manifest; exit status 2 if they differ");
+  command
+      .add_option("LOCATION", arguments->location,
+                  "CLUSTER_FILE:PATH, a local path or s3://BUCKET/KEY")
+      ->required();
+  command.option_defaults()->always_capture_default();
+  command.add_option("--record-size", arguments->record_bytes, "Bytes in a record")
+      ->check(CLI::Range(uint64_t{1}, kMaxFileBytes).description(""));
+  command.add_option("--header-size", arguments->header_bytes, "Bytes before the first record")
+      ->check(CLI::Range(uint64_t{0}, kMaxFileBytes).description(""));
+  command.add_option("--limit", arguments->max_list_length, "Differences to list for each file");
+  command.add_option("--jobs", arguments->options.job_count, "Concurrent reads of 16 MiB")
+      ->check(CLI::Range(1, 256).description(""));
+  command.add_flag("--json", arguments->is_json, "Print JSON");
+  set_action(command, [arguments] { return run_verify(*arguments); });
+}
+
+}  // namespace seamfs

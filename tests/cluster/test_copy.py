@@ -1,0 +1,659 @@
+"""`seamfs copy` and `seamfs verify`, with a cluster, a local directory and an S3 server."""
+
+import contextlib
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import stat
+import subprocess
+import time
+import urllib.request
+from datetime import UTC, datetime
+from pathlib import Path
+
+import pytest
+from conftest import manage_cluster
+from local_cluster import RECORD_SIZE, SEAMFS, run_seamfs, wait_until
+from s3_server import ACCESS_KEY, BUCKET, SECRET_KEY, WEED, S3Server, allocate_ports
+
+MIB = 1 << 20
+GIB = 1 << 30
+BLOCK_SIZE = 256 << 10
+PIECE_SIZE = 16 * MIB
+ODD_NAME = os.fsdecode(b'a b+c=&?#%41"\\\xff\n\xc3\xa4')
+
+
+@pytest.fixture(scope="module")
+def s3_server(tmp_path_factory):
+    if not WEED.exists():
+        pytest.skip("scripts/install-s3-server.sh has not installed the S3 server")
+    server = S3Server(tmp_path_factory.mktemp("s3"))
+    try:
+        server.start()
+        yield server
+    finally:
+        server.kill()
+        for volume in server.directory.glob("*.dat"):
+            volume.unlink()
+
+
+@pytest.fixture(autouse=True)
+def isolate_aws_settings(monkeypatch, tmp_path):
+    """Leaves the commands no credentials, and so no server, except those that a test sets."""
+    for name in os.environ:
+        if name.startswith("AWS_") or name.lower().endswith("_proxy"):
+            monkeypatch.delenv(name)
+    monkeypatch.setenv("HOME", str(tmp_path))
+    yield
+    shutil.rmtree(tmp_path)
+
+
+@pytest.fixture
+def s3(s3_server, monkeypatch):
+    for name, value in s3_server.get_environment().items():
+        monkeypatch.setenv(name, value)
+    return s3_server
+
+
+class Directory:
+    """A directory of any kind. `path` is None for S3."""
+
+    def __init__(self, location, path=None, server=None):
+        self.location = str(location)
+        self.path = path
+        self._server = server
+
+    def __truediv__(self, name):
+        return f"{self.location}/{name}"
+
+    def _get_key(self, name):
+        return (self / name).removeprefix(f"s3://{BUCKET}/")
+
+    def read(self, name):
+        if self._server:
+            return self._server.read_object(self._get_key(name))
+        return (self.path / name).read_bytes() if (self.path / name).exists() else None
+
+    def write(self, name, data):
+        if self._server:
+            assert self._server.send("PUT", self._get_key(name), data)[0] == 200
+        else:
+            self.path.mkdir(exist_ok=True)
+            (self.path / name).write_bytes(data)
+
+    def delete(self, name):
+        if self._server:
+            assert self._server.send("DELETE", self._get_key(name))[0] == 204
+        else:
+            (self.path / name).unlink()
+
+    def read_manifest(self, name):
+        with contextlib.suppress(ValueError):
+            text = self.read(f".seamfs-copy/files/{name}/manifest.json")
+            return json.loads(text or "")["body"]
+        return {}
+
+
+@pytest.fixture
+def source(cluster, mounts, unique_name):
+    (mounts[0] / unique_name).mkdir()
+    return Directory(f"{cluster.client_file}:/{unique_name}", mounts[0] / unique_name)
+
+
+@pytest.fixture
+def restored(cluster, mounts, unique_name):
+    name = f"{unique_name}-restored"
+    return Directory(f"{cluster.client_file}:/{name}", mounts[1] / name)
+
+
+@pytest.fixture(params=["local", "cluster", "s3"])
+def destination(request, tmp_path, unique_name):
+    name = f"{unique_name}-copy"
+    if request.param == "local":
+        return Directory(tmp_path / name, tmp_path / name)
+    if request.param == "s3":
+        return Directory(f"s3://{BUCKET}/{name}", server=request.getfixturevalue("s3"))
+    client_file = request.getfixturevalue("cluster").client_file
+    return Directory(f"{client_file}:/{name}", request.getfixturevalue("mounts")[1] / name)
+
+
+def run_copy(*arguments):
+    return json.loads(run_seamfs("copy", *arguments, "--json").stdout)
+
+
+def expect_failure(message, *arguments, exit_status=1):
+    result = run_seamfs(*arguments, check=False)
+    assert result.returncode == exit_status, result.stdout + result.stderr
+    assert message in result.stdout + result.stderr
+    return result
+
+
+@contextlib.contextmanager
+def start_copy(*arguments):
+    with subprocess.Popen([SEAMFS, "copy", *map(str, arguments)]) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def write_at(path, offset, data):
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o644)
+    try:
+        assert os.pwrite(descriptor, data, offset) == len(data)
+    finally:
+        os.close(descriptor)
+
+
+def write_survey(path, record_count, missing_records=()):
+    """Record 1 is written zeros, which a copy must not confuse with a hole."""
+    with path.open("wb", buffering=0) as file:
+        for index in sorted(set(range(record_count)) - set(missing_records)):
+            data = bytes(RECORD_SIZE) if index == 1 else os.urandom(RECORD_SIZE)
+            os.pwrite(file.fileno(), data, index * RECORD_SIZE)
+        file.truncate(record_count * RECORD_SIZE)
+
+
+def split_location(location):
+    return location.split(":", 1)
+
+
+def seal(location):
+    run_seamfs("seal", *split_location(location))
+
+
+def list_written_ranges(location):
+    ranges = []
+    for extent in json.loads(run_seamfs("extents", *split_location(location), "--json").stdout)[
+        "extents"
+    ]:
+        begin, end = extent["offset"], extent["offset"] + extent["length"]
+        ranges.append((ranges.pop()[0] if ranges and ranges[-1][1] == begin else begin, end))
+    return ranges
+
+
+def describe_tree(directory):
+    """Returns everything that a restore has to reproduce."""
+    entries = {}
+    for path in [directory.path, *directory.path.rglob("*")]:
+        name = str(path.relative_to(directory.path))
+        if ".seamfs-copy" in name:
+            continue
+        status = path.lstat()
+        entry = entries[name] = [status.st_mode, status.st_uid, status.st_gid, status.st_mtime_ns]
+        if path.is_symlink():
+            entry.append(os.readlink(path))
+            continue
+        protection = run_seamfs("protection", *split_location(directory / name)).stdout
+        entry.append(re.findall(r"\b(?:sealed|protected)\b", protection))
+        if path.is_file():
+            entry += [hash(path.read_bytes()), list_written_ranges(directory / name)]
+    return entries
+
+
+def assert_same_file(source, destination, restored):
+    assert destination.read("line") == source.read("line")
+    run_seamfs("verify", destination / "line")
+    run_copy(destination / "line", restored / "line")
+    assert restored.read("line") == source.read("line")
+    assert list_written_ranges(restored / "line") == list_written_ranges(source / "line")
+
+
+def fill_tree(directory):
+    write_survey(directory.path / "line", 800, missing_records=[3, *range(300, 760), 799])
+    (directory.path / "notes" / "empty").mkdir(parents=True)
+    for name, size in [("empty-file", 0), (ODD_NAME, 5), ("n" * 255, 70_000)]:
+        (directory.path / "notes" / name).write_bytes(os.urandom(size))
+    (directory.path / "notes" / "link").symlink_to(ODD_NAME)
+    os.chown(directory.path / "line", 1234, 4321)
+    (directory.path / "line").chmod(0o2440)
+    os.utime(directory.path / "line", ns=(1, 1_234_567_890_123_456_789))
+    (directory.path / "notes").chmod(0o550)
+    seal(directory / "line")
+    run_seamfs("protect", *split_location(directory.location))
+
+
+def test_restore_after_the_source_cluster_is_wiped(tmp_path, cluster, unique_name, s3):
+    copies = [
+        tmp_path / "copy",
+        f"{cluster.client_file}:/{unique_name}",
+        f"s3://{BUCKET}/{unique_name}",
+    ]
+    with manage_cluster(tmp_path / "boat") as boat:
+        boat.start("--servers", 4)
+        original = Directory(f"{boat.client_file}:/surveys", boat.mount() / "surveys")
+        original.path.mkdir()
+        fill_tree(original)
+        expected = describe_tree(original)
+        for copy in copies:
+            assert run_copy(original.location, copy)["file_count"] == 4
+    shutil.rmtree(tmp_path / "boat")
+    for copy in copies:
+        report = json.loads(run_seamfs("verify", copy, "--json").stdout)
+        assert [file["hole_bytes"] for file in report["files"]] == [462 * RECORD_SIZE, 0, 0, 0]
+
+    with manage_cluster(tmp_path / "boat") as boat:
+        boat.start("--servers", 4)
+        mount = boat.mount()
+        for index, copy in enumerate(copies):
+            name = f"restored-{index}" if index > 0 else "surveys"
+            run_copy(copy, f"{boat.client_file}:/{name}")
+            assert describe_tree(Directory(f"{boat.client_file}:/{name}", mount / name)) == expected
+        # The versions of another installation mean nothing, so the checksums are compared.
+        for copy in copies:
+            report = run_copy(f"{boat.client_file}:/surveys", copy)
+            assert report["read_bytes"] > 338 * RECORD_SIZE
+            assert report["sent_bytes"] == 0
+
+
+def test_second_run_sends_only_changes(source, destination, restored):
+    path = source.path / "line"
+    write_survey(path, 1100, missing_records=[5])
+    is_s3 = destination.path is None
+
+    def check_run(max_sent_bytes, has_replaced_bytes):
+        report = run_copy(source / "line", destination / "line")
+        assert report["sent_bytes"] <= (PIECE_SIZE if is_s3 else max_sent_bytes)
+        assert report["read_bytes"] <= (PIECE_SIZE if is_s3 else 2 * MIB)
+        assert (report["replaced_bytes"] > 0) == has_replaced_bytes
+        assert_same_file(source, destination, restored)
+
+    run_copy(source / "line", destination / "line")
+    assert run_copy(source / "line", destination / "line")["read_bytes"] == 0
+    write_at(path, 5 * RECORD_SIZE, os.urandom(RECORD_SIZE))
+    check_run(RECORD_SIZE, has_replaced_bytes=False)
+    # A version shows the overwrite, although the size and the time are the same.
+    status = path.stat()
+    write_at(path, 20 * MIB + 7, b"overwritten")
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    check_run(BLOCK_SIZE, has_replaced_bytes=True)
+    os.truncate(path, 40 * MIB + 1000)
+    check_run(BLOCK_SIZE, has_replaced_bytes=True)
+    write_at(path, 41 * MIB, b"appended after a hole")
+    check_run(21, has_replaced_bytes=False)
+    # Bytes become holes, and the size is the same.
+    size = path.stat().st_size
+    os.truncate(path, 39 * MIB + 1)
+    os.truncate(path, size)
+    report = run_copy(source / "line", destination / "line")
+    assert report["sent_bytes"] <= PIECE_SIZE
+    assert_same_file(source, destination, restored)
+
+
+def test_mistakes_at_the_source_can_be_undone(source, destination, restored):
+    write_survey(source.path / "line", 500, missing_records=[7])
+    source.write("log", b"log")
+    expected = source.read("line"), list_written_ranges(source / "line")
+    run_copy(source.location, destination.location)
+    start_time = datetime.now(UTC).isoformat()
+    write_at(source.path / "line", 100, b"first mistake")
+    source.delete("log")
+    run_copy(source.location, destination.location)
+    os.truncate(source.path / "line", 0)
+    write_at(source.path / "line", 0, b"second mistake")
+    run_copy(source.location, destination.location)
+    assert destination.read("line") == b"second mistake"
+
+    run_copy(destination.location, restored.location, "--undo-since", start_time)
+    assert (restored.read("line"), list_written_ranges(restored / "line")) == expected
+    assert restored.read("log") == b"log"
+
+
+def test_other_files_are_not_overwritten(source, destination):
+    source.write("line", b"line")
+    source.write("other", b"other")
+    destination.write("foreign", b"foreign")
+    expect_failure("has not written", "copy", source / "line", destination / "foreign")
+    assert destination.read("foreign") == b"foreign"
+
+    run_copy(source / "line", destination / "line")
+    expect_failure("is a copy of", "copy", source / "other", destination / "line")
+    destination.write("line", b"edit")
+    expect_failure("has changed since", "copy", source / "line", destination / "line")
+    assert destination.read("line") == b"edit"
+    run_copy(source / "line", destination / "line", "--repair")
+    assert destination.read("line") == b"line"
+    destination.delete("line")
+    run_copy(source / "line", destination / "line")
+    assert destination.read("line") == b"line"
+
+
+def test_sealed_copy_stays_intact(cluster, source, restored):
+    source.write("line", b"line")
+    seal(source / "line")
+    run_copy(source / "line", restored / "line")
+    run_seamfs("unseal", cluster.admin_file, split_location(source / "line")[1])
+    source.write("line", b"LINE")
+    expect_failure("is sealed", "copy", source / "line", restored / "line")
+    assert restored.read("line") == b"line"
+    run_seamfs("verify", restored / "line")
+
+
+def test_verify_names_the_damaged_records(source, destination, restored):
+    write_survey(source.path / "line", 100, missing_records=[80])
+    run_copy(source.location, destination.location)
+    data = bytearray(source.read("line"))
+    data[40 * RECORD_SIZE + 9] ^= 1
+    data[80 * RECORD_SIZE + 9] = 1
+    if destination.path:
+        for offset in (40 * RECORD_SIZE + 9, 80 * RECORD_SIZE + 9):
+            write_at(destination.path / "line", offset, data[offset : offset + 1])
+    else:
+        destination.write("line", bytes(data))
+    result = expect_failure("records 39-44", "verify", destination.location, exit_status=2)
+    assert "records 78-83" in result.stdout
+    if destination.location.startswith(split_location(source.location)[0]):
+        return  # A file of a cluster is copied as it is.
+
+    expect_failure("differs from its manifest", "copy", destination / "line", restored / "line")
+    salvage = ("copy", destination / "line", restored / "line", "--salvage")
+    expect_failure("becomes a hole", *salvage, exit_status=2)
+    assert list_written_ranges(restored / "line") == [
+        (0, 7 * BLOCK_SIZE),
+        (8 * BLOCK_SIZE, 80 * RECORD_SIZE),
+        (81 * RECORD_SIZE, 100 * RECORD_SIZE),
+    ]
+
+
+@pytest.mark.parametrize("name", ["line", "manifest.json", "segment-0.json"])
+def test_missing_or_damaged_part_of_a_copy_fails(source, restored, tmp_path, name):
+    write_survey(source.path / "line", 10, missing_records=[4])
+    run_copy(source.location, tmp_path / "copy")
+    path = tmp_path / "copy" / (name if name == "line" else f".seamfs-copy/files/line/{name}")
+    for damage in (lambda: path.write_bytes(path.read_bytes().replace(b"0", b"1")), path.unlink):
+        damage()
+        expect_failure("NOT VERIFIED", "verify", tmp_path / "copy", exit_status=2)
+        expect_failure("failures: 1", "copy", tmp_path / "copy", restored.location)
+
+
+def test_resume_sends_nothing_twice(source, destination, restored):
+    size = 3 * PIECE_SIZE + 5
+    source.write("line", os.urandom(size))
+    arguments = (source / "line", destination / "line")
+    # It cannot end before it is killed, and its second line of progress counts a whole piece.
+    command = [SEAMFS, "copy", *arguments, "--jobs", "1", "--bandwidth", "8MB"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        line = next(line for line in process.stderr if "MB done" in line)
+        process.kill()
+    assert re.search(r"remaining time 0:\d\d:\d\d", line)
+    assert run_seamfs("verify", destination / "line", check=False).returncode == 2
+    expect_failure("interrupted", "copy", destination / "line", restored / "line")
+    # A cluster loses what the killed client had cached.
+    assert run_copy(*arguments)["sent_bytes"] <= size - PIECE_SIZE // 2
+    assert_same_file(source, destination, restored)
+
+
+def change_randomly(path, generator):
+    offset = generator.randrange(40 * MIB)
+    if generator.random() < 0.25:
+        os.truncate(path, offset)
+    else:
+        write_at(path, offset, generator.randbytes(generator.choice([1, RECORD_SIZE, 9 * MIB])))
+
+
+@pytest.mark.parametrize("destination", ["local", "s3"], indirect=True)
+def test_kills_between_random_changes(source, destination, restored):
+    seed = int(os.environ.get("SEAMFS_SEED", "1"))
+    generator = random.Random(seed)
+    write_survey(source.path / "line", 500)
+    for _ in range(3):
+        for _ in range(4):
+            change_randomly(source.path / "line", generator)
+            change_randomly(source.path / "line", generator)
+            # The source is a mount, whose client is not the one that gets killed.
+            with start_copy(source / "line", destination / "line", "--bandwidth", "60MB"):
+                time.sleep(generator.uniform(0.05, 0.5))
+        run_copy(source / "line", destination / "line")
+        assert_same_file(source, destination, restored)
+
+
+def test_shards_divide_the_segments(source, destination):
+    # S3 would store the holes, so it gets the shards' work but not the assembly.
+    for index in range(4):
+        write_at(source.path / "line", index * GIB, os.urandom(100))
+    source.write("small", b"small")
+    command = [SEAMFS, "copy", source.location, destination.location, "--json", "--shard"]
+    shards = [
+        subprocess.Popen([*command, f"{index}/2"], stdout=subprocess.PIPE) for index in (0, 1)
+    ]
+    reports = [json.loads(shard.communicate()[0]) for shard in shards]
+    assert [shard.returncode for shard in shards] == [0, 0]
+    assert all(report["sent_bytes"] >= 200 for report in reports)
+    assert run_seamfs("verify", destination.location, check=False).returncode == 2
+    name = "small" if destination.path is None else ""
+    assert run_copy(source / name, destination / name)["read_bytes"] == 0
+    run_seamfs("verify", destination / name)
+    assert destination.read("small") == b"small"
+
+
+def test_sparse_file_of_180_tb_costs_only_its_data(source, restored, s3):
+    size = 180 * 10**12
+    for offset in (0, size // 2, size - 2 * GIB):
+        write_at(source.path / "line", offset, b"record")
+    os.truncate(source.path / "line", size)
+    report = run_copy(source / "line", restored / "line")
+    assert report["sent_bytes"] == 18
+    assert report["read_bytes"] <= 3 * MIB
+    assert (restored.path / "line").stat().st_size == size
+    assert list_written_ranges(restored / "line") == list_written_ranges(source / "line")
+    run_seamfs("verify", restored / "line")
+    expect_failure("exceeds the limit", "copy", source / "line", f"s3://{BUCKET}/huge")
+    expect_failure("a mount rounds", "copy", source.path / "line", restored / "other")
+
+
+def test_copy_includes_unsynced_writes(source, tmp_path):
+    with (source.path / "line").open("wb", buffering=0) as file:
+        os.pwrite(file.fileno(), b"cached", 5 * MIB)
+        run_copy(source / "line", tmp_path)
+    assert (tmp_path / "line").read_bytes() == bytes(5 * MIB) + b"cached"
+
+
+def test_changing_source_gives_no_success(source, tmp_path):
+    source.write("line", os.urandom(MIB))
+    with start_copy(source / "line", tmp_path / "line", "--bandwidth", "1MB") as process:
+        while process.poll() is None:
+            write_at(source.path / "line", 0, os.urandom(MIB))
+    assert process.returncode == 1
+
+
+def test_full_destination_fails_and_resumes(source, tmp_path):
+    source.write("line", os.urandom(8 * MIB))
+    disk = tmp_path / "disk"
+    disk.mkdir()
+    if subprocess.run(
+        ["mount", "-t", "tmpfs", "-o", "size=4m", "tmpfs", disk], check=False
+    ).returncode:
+        pytest.skip("mounting needs root")
+    try:
+        expect_failure("No space left", "copy", source / "line", disk)
+        expect_failure("interrupted", "verify", disk / "line", exit_status=2)
+        subprocess.run(["mount", "-o", "remount,size=16m", disk], check=True)
+        assert run_copy(source / "line", disk)["sent_bytes"] < 5 * MIB
+        assert (disk / "line").read_bytes() == source.read("line")
+    finally:
+        subprocess.run(["umount", disk], check=True)
+
+
+def test_standard_output(source, restored, tmp_path):
+    write_survey(source.path / "line", 400, missing_records=[380])
+    command = [SEAMFS, "copy", source / "line", "-"]
+    result = subprocess.run(command, capture_output=True, check=False)
+    assert result.returncode == 1
+    assert f"hole at offset={380 * RECORD_SIZE}".encode() in result.stderr
+
+    with (tmp_path / "line").open("wb") as tape:
+        subprocess.run([*command, "--manifest-for", tmp_path / "line"], stdout=tape, check=True)
+    assert_same_file(source, Directory(tmp_path, tmp_path), restored)
+    write_at(source.path / "line", 380 * RECORD_SIZE, bytes(RECORD_SIZE))
+    assert subprocess.run(command, capture_output=True, check=True).stdout == source.read("line")
+    with open("/dev/full", "wb") as device:
+        assert subprocess.run(command, stdout=device, check=False).returncode == 1
+
+
+def test_local_tree_of_an_unprivileged_user(tmp_path_factory):
+    root = Path(os.environ.get("SEAMFS_DISK_DIRECTORY", tmp_path_factory.getbasetemp())) / "user"
+    (root / "tree").mkdir(parents=True)
+    path = root / "tree" / "file"
+    path.write_bytes(b"first")
+    with contextlib.suppress(OSError):
+        os.setxattr(path, "user.line", b"\xff\0")
+    path.chmod(0o444)
+    path.parent.chmod(0o555)
+    # In a user namespace without a mapping for root, the command has no capabilities.
+    command = ["unshare", "--map-user=1000", "--map-group=1000", SEAMFS, "copy", root / "tree"]
+    if subprocess.run([*command[:3], "true"], check=False).returncode:
+        pytest.skip("user namespaces are not available")
+    copy = root / "copy" / "file"
+    for data in (b"first", b"first", b"second"):
+        if data != path.read_bytes():
+            path.write_bytes(data)
+        subprocess.run([*command, copy.parent], check=True)
+        assert copy.read_bytes() == data
+        assert [stat.S_IMODE(entry.stat().st_mode) for entry in (copy, copy.parent)] == [
+            0o444,
+            0o555,
+        ]
+        assert {name: os.getxattr(copy, name) for name in os.listxattr(copy)} == {
+            name: os.getxattr(path, name) for name in os.listxattr(path)
+        }
+
+
+def test_invalid_arguments(tmp_path):
+    tree = tmp_path / "tree"
+    tree.mkdir()
+    os.mkfifo(tree / "pipe")
+    (tree / "file").write_bytes(b"file")
+    copy = tmp_path / "copy"
+    for message, *arguments in [
+        ("lies in it", "copy", tree, tree / "copy"),
+        ("does not exist", "copy", tmp_path / "absent", copy),
+        ("absent.toml", "copy", tree, f"{tmp_path}/absent.toml:/copy"),
+        ("is not CLUSTER_FILE:PATH", "copy", tree, "gs://bucket/key"),
+        ("INDEX/COUNT", "copy", tree, copy, "--shard", "2/2"),
+        ("is not a time", "copy", tree, copy, "--undo-since", "yesterday"),
+        ("has no manifest", "verify", tree),
+        ("not a file, a directory or a symbolic link", "copy", tree, copy),
+    ]:
+        expect_failure(message, *arguments)
+    assert (copy / "file").read_bytes() == b"file"
+
+
+def test_s3_credentials(s3, tmp_path, unique_name, monkeypatch):
+    (tmp_path / "file").write_bytes(b"file")
+    arguments = ("copy", tmp_path / "file", f"s3://{BUCKET}/{unique_name}")
+    expect_failure("NoSuchBucket", "copy", tmp_path / "file", "s3://absent/file")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
+    expect_failure("HTTP 403", *arguments)
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    expect_failure("no S3 credentials", *arguments)
+    (tmp_path / ".aws").mkdir()
+    (tmp_path / ".aws" / "credentials").write_text(
+        f"[default]\naws_access_key_id = wrong\n[boat]\naws_access_key_id = {ACCESS_KEY}\n"
+        f"aws_secret_access_key={SECRET_KEY}\n"
+    )
+    monkeypatch.setenv("AWS_PROFILE", "boat")
+    run_seamfs(*arguments)
+    assert s3.read_object(unique_name) == b"file"
+
+
+@pytest.mark.parametrize("destination", ["s3"], indirect=True)
+def test_s3_object_with_more_pieces_than_parts(source, destination, restored, monkeypatch):
+    monkeypatch.setenv("SEAMFS_MAX_S3_PART_COUNT", "2")
+    for offset in (0, PIECE_SIZE + 5, 3 * PIECE_SIZE):
+        write_at(source.path / "line", offset, os.urandom(1000))
+        run_copy(source / "line", destination / "line")
+    assert_same_file(source, destination, restored)
+
+
+@pytest.mark.parametrize("destination", ["s3"], indirect=True)
+def test_s3_object_without_a_manifest_is_a_source(destination, tmp_path):
+    destination.write("line", data := os.urandom(PIECE_SIZE + 1))
+    run_copy(destination.location, tmp_path / "copy")
+    assert (tmp_path / "copy" / "line").read_bytes() == data
+
+
+def read_metrics(port):
+    with (
+        contextlib.suppress(OSError),
+        urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics") as page,
+    ):
+        return {
+            name: float(value)
+            for name, value in re.findall(r"^seamfs_copy_(\w+) (\S+)$", page.read().decode(), re.M)
+        }
+    return {}
+
+
+def test_follower_mirrors_a_recording(source, destination, restored):
+    (port,) = allocate_ports(1)
+    path = source.path / "line"
+    arguments = (source.location, destination.location, "--follow")
+    with start_copy(*arguments, "--metrics-address", f"127.0.0.1:{port}") as follower:
+        for size in (18 * MIB, 20 * MIB):
+            write_at(path, size - 3 * MIB, os.urandom(3 * MIB))
+            wait_until(
+                lambda size=size: (
+                    destination.read_manifest("line").get("attributes", {}).get("size") == size
+                )
+            )
+        metrics = read_metrics(port)
+        assert metrics["sent_bytes_total"] >= 5 * MIB
+        assert metrics["failures_total"] == 0
+        follower.terminate()
+        assert follower.wait() == 0
+    # The copy is usable before the seal, also in S3, which has no object yet.
+    assert destination.path or destination.read("line") is None
+    run_copy(destination / "line", restored / "early")
+    assert restored.read("early") == source.read("line")
+
+    with start_copy(*arguments):
+        write_at(path, 100, b"late record")
+        seal(source / "line")
+
+        def is_sealed():
+            manifest = destination.read_manifest("line")
+            return manifest.get("state") == "complete" and manifest["attributes"]["is_sealed"]
+
+        wait_until(is_sealed)
+    assert_same_file(source, destination, restored)
+
+
+@pytest.mark.parametrize("destination", ["cluster", "s3"], indirect=True)
+def test_follower_survives_outages(private_cluster, destination, restored, request):
+    """Kills the servers of both sides, and stops the follower as a broken link does."""
+    private_cluster.start("--servers", 4)
+    source = Directory(
+        f"{private_cluster.client_file}:/surveys", private_cluster.mount() / "surveys"
+    )
+    source.write("line", b"header")
+    generator = random.Random(2)
+    (port,) = allocate_ports(1)
+    options = ("--follow", "--bandwidth", "20MB", "--metrics-address", f"127.0.0.1:{port}")
+    with start_copy(source.location, destination.location, *options) as follower:
+
+        def record_data():
+            with (source.path / "line").open("ab") as file:
+                file.write(generator.randbytes(9 * MIB))
+            time.sleep(generator.uniform(0.2, 1.2))
+
+        record_data()
+        servers = [f"server-{index}" for index in range(4)]
+        private_cluster.kill_nodes(*servers)
+        wait_until(lambda: read_metrics(port).get("lag_seconds", 0) >= 4)
+        private_cluster.start()
+        record_data()
+        if destination.path is None:
+            server = request.getfixturevalue("s3")
+            server.kill()
+            server.start()
+        record_data()
+        follower.send_signal(signal.SIGSTOP)
+        record_data()
+        follower.send_signal(signal.SIGCONT)
+        seal(source / "line")
+        wait_until(lambda: destination.read_manifest("line").get("attributes", {}).get("is_sealed"))
+        wait_until(lambda: destination.read_manifest("line").get("state") == "complete")
+    assert_same_file(source, destination, restored)
