@@ -52,6 +52,7 @@ class S3Server:
             **self._ports,
             "dir": self.directory,
             "ip": "127.0.0.1",
+            "master.peers": "none",
             "master.telemetry": "false",
             "master.volumeSizeLimitMB": 4096,
             "volume.max": 100,

@@ -13,8 +13,11 @@ namespace {
 
 constexpr uint64_t kMaxObjectBytes = 5 * 1024 * kGiB;
 
-// A key is printable UTF-8, so each other byte becomes %XX. The manifests have the exact names.
+// A key is printable UTF-8, so each other byte becomes %XX. So does a backslash, which some servers
+// take for a slash. The manifests have the exact names.
 std::string encode_key(std::string_view bytes) {
+  static const std::map<char, std::string> kEscapes{
+      {'n', "%0A"}, {'r', "%0D"}, {'t', "%09"}, {'\\', "%5C"}, {'"', "\""}};
   const std::string escaped = escape_bytes(bytes);
   std::string key;
   for (size_t index = 0; index < escaped.size(); ++index) {
@@ -24,7 +27,7 @@ std::string encode_key(std::string_view bytes) {
       key += "%" + absl::AsciiStrToUpper(escaped.substr(index + 1, 2));
       index += 2;
     } else {
-      key += kind == 'n' ? "%0A" : kind == 'r' ? "%0D" : kind == 't' ? "%09" : std::string(1, kind);
+      key += kEscapes.at(kind);
     }
   }
   return key;
@@ -109,9 +112,10 @@ class S3Store : public Store {
     auto names = bucket_.list_names(get_prefix(path));
     SEAMFS_RETURN_IF_ERROR(names);
     std::erase(*names, "");
-    if (std::ranges::any_of(*names, [](const auto& name) { return name == "." || name == ".."; })) {
-      return make_error(EINVAL, "a key below {} has the component . or ..",
-                        quote_bytes(get_location(path)));
+    for (const std::string& name : *names) {
+      if (name != "." && name != ".." && encode_key(name) == name) continue;
+      return make_error(EINVAL, "the key {} cannot be copied",
+                        quote_bytes(get_prefix(path) + name));
     }
     return names;
   }

@@ -10,6 +10,7 @@
 #include <pugixml.hpp>
 
 #include "shared/common/escape.h"
+#include "tools/copy/s3/s3_signature.h"
 #include "tools/copy/transfer/rate_limiter.h"
 
 namespace seamfs::copy {
@@ -33,7 +34,7 @@ class Exchange {
 
   // A temporary failure is EAGAIN.
   Result<S3Response> run(const std::string& url, const S3Config& config) {
-    curl_slist* headers = make_headers(config);
+    curl_slist* headers = make_headers(url, config);
     const absl::Cleanup free_headers = [headers] { curl_slist_free_all(headers); };
     std::array<char, CURL_ERROR_SIZE> message{};
     curl_easy_reset(handle_);
@@ -63,7 +64,7 @@ class Exchange {
     return status;
   }
 
-  [[nodiscard]] curl_slist* make_headers(const S3Config& config) const {
+  [[nodiscard]] curl_slist* make_headers(const std::string& url, const S3Config& config) const {
     std::vector<std::string> lines = request_.headers;
     // S3 requires this header, which libcurl 7.88 does not add. The signed MD5 covers the body.
     lines.emplace_back("x-amz-content-sha256: UNSIGNED-PAYLOAD");
@@ -73,6 +74,8 @@ class Exchange {
     if (!config.session_token.empty()) {
       lines.push_back("x-amz-security-token: " + config.session_token);
     }
+    // libcurl signs only a request that has no Authorization header.
+    if (is_misordered_by_libcurl(lines)) sign_request(config, request_.method, url, lines);
     curl_slist* headers = nullptr;
     for (const std::string& line : lines) headers = curl_slist_append(headers, line.c_str());
     return headers;

@@ -20,7 +20,7 @@ std::string encode_uri(std::string_view text, bool keeps_slashes);
 struct S3Request {
   std::string method = "GET";
   std::string key;
-  // libcurl before 8.3 signs the query as it is, so it has to be sorted, and each name needs "=".
+  // libcurl 7.88 signs the query as it is, so it has to be sorted, and each name needs "=".
   std::map<std::string, std::string> query;
   std::vector<std::string> headers;
   std::string_view body;
