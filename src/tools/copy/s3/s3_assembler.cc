@@ -53,6 +53,14 @@ class Assembler {
     return {};
   }
 
+  // Not every server evaluates conditional copies and completions correctly.
+  Status check_old_object() {
+    const auto object = bucket_.head_object(plan_.key);
+    SEAMFS_RETURN_IF_ERROR(object);
+    if ((*object ? (*object)->etag : "") == plan_.old_etag) return {};
+    return make_error(ESTALE, "another program has changed the object during the copy");
+  }
+
   // Creates the upload unless it has an ID.
   Status build_object(S3Upload upload, uint64_t part_count,
                       const std::function<Result<S3Part>(const S3Upload&, uint64_t)>& add_part) {
@@ -71,6 +79,7 @@ class Assembler {
       parts[index] = std::move(*part);
       return {};
     });
+    if (status && upload.key == plan_.key) status = check_old_object();
     if (status) status = bucket_.complete_upload(upload, parts);
     if (!status && is_new) std::ignore = bucket_.abort_upload(upload);
     return status;
@@ -96,8 +105,7 @@ class Assembler {
     if (range.end > plan_.old_size) {
       return make_error(EBADMSG, "the object lacks offset={}; pass --repair", range.begin);
     }
-    return bucket_.copy_part(upload, part_index, plan_.key, range, range.size() == plan_.old_size,
-                             plan_.old_etag);
+    return bucket_.copy_part(upload, part_index, plan_.key, range, range.size() == plan_.old_size);
   }
 
   Result<S3Part> add_group(const S3Upload& upload, uint64_t index, uint64_t group_size) {

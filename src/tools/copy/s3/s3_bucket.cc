@@ -104,7 +104,7 @@ Result<S3Part> S3Bucket::upload_part(const S3Upload& upload, uint64_t index, std
 }
 
 Result<S3Part> S3Bucket::copy_part(const S3Upload& upload, uint64_t index, const std::string& key,
-                                   ByteRange range, bool is_whole, const std::string& etag) {
+                                   ByteRange range, bool is_whole) {
   S3Request request = make_part_request(upload, index);
   request.headers.push_back(fmt::format("x-amz-copy-source: /{}/{}", get_name(),
                                         encode_uri(key, /*keeps_slashes=*/true)));
@@ -112,7 +112,6 @@ Result<S3Part> S3Bucket::copy_part(const S3Upload& upload, uint64_t index, const
     request.headers.push_back(
         fmt::format("x-amz-copy-source-range: bytes={}-{}", range.begin, range.end - 1));
   }
-  if (!etag.empty()) request.headers.push_back("x-amz-copy-source-if-match: " + etag);
   pugi::xml_document document;
   const auto result =
       parse_response(transport_.send(std::move(request)), "CopyPartResult", document);

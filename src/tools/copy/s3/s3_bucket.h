@@ -39,9 +39,9 @@ class S3Bucket {
   Result<S3Upload> create_upload(const std::string& key);
   Result<S3Part> upload_part(const S3Upload& upload, uint64_t index, std::string_view bytes,
                              RateLimiter* limiter = nullptr, std::string md5 = "");
-  // Copies `range` of the object `key`, or all of it if `is_whole`. `etag` is as in read_range().
+  // Copies `range` of the object `key`, or all of it if `is_whole`.
   Result<S3Part> copy_part(const S3Upload& upload, uint64_t index, const std::string& key,
-                           ByteRange range, bool is_whole, const std::string& etag = "");
+                           ByteRange range, bool is_whole);
   Result<S3Parts> list_parts(const S3Upload& upload);
   Status complete_upload(const S3Upload& upload, const S3Parts& parts);
   Status abort_upload(const S3Upload& upload);

@@ -105,6 +105,7 @@ class Exchange {
     set_option(CURLOPT_CUSTOMREQUEST, request_.method.c_str());
     if (!has_body()) return;
     set_option(CURLOPT_UPLOAD, 1L);
+    set_option(CURLOPT_EXPECT_100_TIMEOUT_MS, 1L);  // Waiting would cost a round trip.
     set_option(CURLOPT_UPLOAD_BUFFERSIZE, kTransferBufferBytes);
     set_option(CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(request_.body.size()));
     set_option(CURLOPT_READFUNCTION, &send_bytes);
