@@ -6,7 +6,6 @@ import os
 import random
 import re
 import shutil
-import signal
 import stat
 import subprocess
 import time
@@ -23,6 +22,7 @@ MIB = 1 << 20
 GIB = 1 << 30
 BLOCK_SIZE = 256 << 10
 PIECE_SIZE = 16 * MIB
+COPIER_GROUP = 54321
 ODD_NAME = os.fsdecode(b'a b+c=&?#%41"\\\xff\n\xc3\xa4')
 
 
@@ -132,8 +132,8 @@ def expect_failure(message, *arguments, exit_status=1):
 
 
 @contextlib.contextmanager
-def start_copy(*arguments):
-    with subprocess.Popen([SEAMFS, "copy", *map(str, arguments)]) as process:
+def start_copy(*arguments, **options):
+    with subprocess.Popen([SEAMFS, "copy", *map(str, arguments)], **options) as process:
         try:
             yield process
         finally:
@@ -396,14 +396,12 @@ def change_randomly(path, generator):
 
 @pytest.mark.parametrize("destination", ["local", "s3"], indirect=True)
 def test_kills_between_random_changes(source, destination, restored):
-    seed = int(os.environ.get("SEAMFS_SEED", "1"))
-    generator = random.Random(seed)
+    generator = random.Random(int(os.environ.get("SEAMFS_COPY_SEED", "1")))
     write_survey(source.path / "line", 500)
     for _ in range(3):
         for _ in range(4):
             change_randomly(source.path / "line", generator)
             change_randomly(source.path / "line", generator)
-            # The source is a mount, whose client is not the one that gets killed.
             with start_copy(source / "line", destination / "line", "--bandwidth", "60MB"):
                 time.sleep(generator.uniform(0.05, 0.5))
         run_copy(source / "line", destination / "line")
@@ -621,9 +619,21 @@ def test_follower_mirrors_a_recording(source, destination, restored):
     assert_same_file(source, destination, restored)
 
 
+@contextlib.contextmanager
+def cut_links_of_copier(verdict):
+    rule = f"meta skgid {COPIER_GROUP} ip protocol tcp {verdict}"
+    table = f"table ip copier {{ chain output {{ type filter hook output priority 0; {rule}; }}; }}"
+    subprocess.run(["nft", "-f", "-"], input=table + "\n", text=True, check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["nft", "delete", "table", "ip", "copier"], check=True)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="cutting links needs root")
 @pytest.mark.parametrize("destination", ["cluster", "s3"], indirect=True)
 def test_follower_survives_outages(private_cluster, destination, restored, request):
-    """Kills the servers of both sides, and stops the follower as a broken link does."""
+    """Kills the source's servers and the S3 server, and cuts the follower's links."""
     private_cluster.start("--servers", 4)
     source = Directory(
         f"{private_cluster.client_file}:/surveys", private_cluster.mount() / "surveys"
@@ -632,7 +642,7 @@ def test_follower_survives_outages(private_cluster, destination, restored, reque
     generator = random.Random(2)
     (port,) = allocate_ports(1)
     options = ("--follow", "--bandwidth", "20MB", "--metrics-address", f"127.0.0.1:{port}")
-    with start_copy(source.location, destination.location, *options) as follower:
+    with start_copy(source.location, destination.location, *options, group=COPIER_GROUP):
 
         def record_data():
             with (source.path / "line").open("ab") as file:
@@ -650,9 +660,10 @@ def test_follower_survives_outages(private_cluster, destination, restored, reque
             server.kill()
             server.start()
         record_data()
-        follower.send_signal(signal.SIGSTOP)
-        record_data()
-        follower.send_signal(signal.SIGCONT)
+        for verdict in ("drop", "reject with tcp reset"):
+            with cut_links_of_copier(verdict):
+                record_data()
+            time.sleep(generator.uniform(0, 0.5))
         seal(source / "line")
         wait_until(lambda: destination.read_manifest("line").get("attributes", {}).get("is_sealed"))
         wait_until(lambda: destination.read_manifest("line").get("state") == "complete")

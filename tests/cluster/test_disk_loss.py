@@ -108,6 +108,30 @@ def test_status_promises_no_rebuild_of_servers_that_groups_wait_for(survey_clust
     assert "rebuilt elsewhere" not in wait_until(get_waiting_status)
 
 
+def test_accepted_loss_does_not_spread_to_the_second_copy(survey_cluster, tmp_path):
+    copy = ("copy", f"{survey_cluster.client_file}:survey", tmp_path / "survey", "--json")
+    survey_cluster.kill_nodes("server-2")
+    save_range(survey_cluster, 4 * MIB, 8 * MIB)
+    run_seamfs(*copy)
+    survey_cluster.kill_nodes(*SERVERS[:2])
+    restart_with_blank_disks(survey_cluster, SERVERS[:2])
+    run_seamfs("accept-loss", survey_cluster.admin_file)
+    survey_cluster.wait_until_healthy()
+    assert run_seamfs(*copy, check=False).returncode == 1
+
+    # The size is right again and no version has risen, but the second half is lost.
+    run_seamfs("salvage", survey_cluster.admin_file, "survey")
+    with seamfs.Client(survey_cluster.client_file) as client, client.open("survey", "r+") as file:
+        file.truncate(8 * MIB)
+    assert run_seamfs(*copy, check=False).returncode == 1
+    assert (tmp_path / "survey").read_bytes() == CONTENT
+    run_seamfs("verify", tmp_path / "survey")
+
+    save_range(survey_cluster, 4 * MIB, 8 * MIB)
+    report = json.loads(run_seamfs(*copy).stdout)
+    assert (report["read_bytes"], report["sent_bytes"]) == (8 * MIB, 0)
+
+
 def test_accepted_loss_reads_as_eio_until_the_file_is_repaired(survey_cluster):
     survey_cluster.kill_nodes("server-2")
     save_range(survey_cluster, 4 * MIB, 8 * MIB)

@@ -68,7 +68,7 @@ class CopyPass {
     }
     if (destination_.is_uncertain()) {
       for (const auto& ranges : {destination_.get_directory().list_records(),
-                                 destination_.get_data().list_data(kWholeFile, kSegmentBytes)}) {
+                                 destination_.get_data().list_data({0, size + 1}, kSegmentBytes)}) {
         SEAMFS_RETURN_IF_ERROR(ranges);
         insert_ranges(*ranges, candidates);
       }
