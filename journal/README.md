@@ -44,6 +44,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [The narrow index](decisions/narrow-index.md)
 - [No mixed versions](decisions/no-mixed-versions.md)
 - [A file outlives its name on every node](decisions/open-unlinked-files.md)
+- [A packed index](decisions/packed-index.md)
 - [The default parity count](decisions/parity-count.md)
 - [The library at exit and at fork](decisions/process-exit-and-fork.md)
 - [Protections, the trash and sealed pages](decisions/protections-and-trash.md)

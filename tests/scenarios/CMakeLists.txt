@@ -15,6 +15,7 @@ seamfs_add_rule_test(S4.watermark_disk scenario_test
                      StripeMaintenanceTest.ReturnedDiskDoesNotGetTheWatermarkOfItsReplacement)
 seamfs_add_rule_test(D2.abandoned scenario_test
                      LostChunkTest.BackupDropsAnAbandonedReference)
+seamfs_add_rule_test(R5.digest scenario_test LargeFileResyncTest.FindsAnOverwriteBeyondTheFirstPage)
 seamfs_add_rule_test(D2.truncate scenario_test
                      LostChunkTest.BackupDeletesOnlyTheChunksAboveAMissedTruncate)
 seamfs_add_rule_test(D2.eviction scenario_test

@@ -22,6 +22,7 @@ class ReplicaIntegrityTest : public testing::TestWithParam<bool> {
     options.manager.group_count = 1;
     options.manager.stripes.min_stripe_bytes = options.manager.stripes.min_fragment_bytes = kKiB;
     options.disk.index_miss_percent = 1;
+    options.disk.store.packing.cache_bytes = 16 * kMiB;
     options.disk.store.scrub_interval = 10'000h;
     return options;
   }

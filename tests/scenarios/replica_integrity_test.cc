@@ -78,6 +78,74 @@ TEST_F(ReplicaIntegrityTest, WrongByteCountEndsInLookupOfEveryChunk) {
   EXPECT_THAT(run_scrub(), IsEmpty());
 }
 
+TEST_F(ReplicaIntegrityTest, ResyncAndDeletionHandleASparseFileOf180Terabytes) {
+  constexpr uint64_t kLastIndex = get_chunk_index(180'000'000'000'000);
+  save_chunks(8, kStripedBytes);
+  for (uint64_t part = 1; part <= 8; ++part) {
+    ASSERT_OK(save_range(file, get_range(kLastIndex / 8 * part, kStripedBytes)));
+  }
+  cluster.run_for(3s);
+  // The listing lacks chunk 3, so that only the lookups find it.
+  omit_from_listings(3, 100);
+  cluster.add_message_observer([](const MessageView& message) {
+    for (const wire::GroupMessage& item : message.header.peer_message().batch().messages()) {
+      if (!item.has_totals() || !item.totals().files(0).has_stored_bytes()) continue;
+      // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast)
+      const_cast<wire::FileTotalsPage&>(item.totals()).mutable_files(0)->set_stored_bytes(1);
+    }
+  });
+  start_resync(/*is_disk_empty=*/true);
+  ASSERT_TRUE(cluster.wait_for_full_replication());
+  ASSERT_OK(check_replicas(cluster));
+  EXPECT_EQ(cluster.get_store(backup).list_chunks({0, inode, 0}, 100).size(), 16);
+
+  for (TargetId target = 0; target < cluster.get_server_count(); ++target) {
+    cluster.get_target(target).node.get_runtime().run_exclusive(
+        [&] { cluster.get_store(target).delete_files(RangeSet({inode, inode + 1})); });
+  }
+  cluster.run_for(10s);
+  for (const auto& [key, value] : cluster.get_disk(backup).get_image().index_rows) {
+    EXPECT_FALSE(std::string_view("BCL").contains(key.front())) << key.front();
+  }
+}
+
+class LargeFileResyncTest : public ReplicaIntegrityTest {
+ protected:
+  static constexpr uint64_t kChunkCount = 1600;
+
+  // Returns the number of chunks that the primary lists.
+  size_t run_resync() {
+    const auto listed_count = std::make_shared<size_t>();
+    cluster.add_message_observer([listed_count](const MessageView& message) {
+      for (const wire::GroupMessage& item : message.header.peer_message().batch().messages()) {
+        *listed_count += item.page().items_size();
+      }
+    });
+    cluster.start_server(backup);
+    EXPECT_TRUE(cluster.wait_for_full_replication());
+    return *listed_count;
+  }
+};
+
+TEST_F(LargeFileResyncTest, SkipsAnUnchangedFileAfterItsFirstPage) {
+  save_chunks(kChunkCount, kInlineBytes);
+  cluster.stop_server(backup);
+  ScriptedFile other_file(cluster, 0, "other");
+  ASSERT_OK(save_range(other_file, get_range(0, kInlineBytes)));
+  const size_t listed_count = run_resync();
+  EXPECT_GT(listed_count, 0);
+  EXPECT_LT(listed_count, kChunkCount / 2);
+  ASSERT_OK(check_replicas(cluster));
+}
+
+TEST_F(LargeFileResyncTest, FindsAnOverwriteBeyondTheFirstPage) {
+  save_chunks(kChunkCount, kInlineBytes);
+  cluster.stop_server(backup);
+  ASSERT_OK(save_range(file, get_range(kChunkCount - 2, kInlineBytes), 2));
+  run_resync();
+  ASSERT_OK(check_replicas(cluster));
+}
+
 TEST_F(ReplicaIntegrityTest, ResyncCopiesSmallInlineChunksTogether) {
   constexpr uint64_t kChunkCount = 1000;
   constexpr Duration kRoundTrip = 40ms;

@@ -25,6 +25,12 @@ namespace seamfs::store {
 template <typename T>
 concept Scalar = std::integral<T> || std::is_enum_v<T>;
 
+// Maps differences of either sign, modulo 2^64, to small numbers.
+constexpr uint64_t encode_zigzag(uint64_t difference) {
+  return (difference << 1) ^ -(difference >> 63);
+}
+constexpr uint64_t decode_zigzag(uint64_t number) { return (number >> 1) ^ -(number & 1); }
+
 // Collects encoded values. Its buffer spares each byte the string's capacity check.
 class Encoder {
  public:

@@ -5,6 +5,7 @@
 #include "server/store/log/checkpointer.h"
 #include "server/store/log/space_reclaimer.h"
 #include "server/store/operation_queues.h"
+#include "server/store/packing/packed_index.h"
 #include "server/store/read/chunk_read.h"
 #include "server/store/read/scrubber.h"
 #include "server/store/read/segment_auditor.h"
@@ -17,7 +18,8 @@ class LogStore final : public Store {
   LogStore(Runtime& runtime, std::unique_ptr<SegmentDevice> device, std::unique_ptr<Index> index,
            const LogStoreOptions& options)
       : device_(std::move(device)),
-        index_(std::move(index)),
+        index_(create_packed_index(runtime, std::move(index), options.packing,
+                                   [this](const Error& error) { context_.report_failure(error); })),
         context_{runtime, *device_, *index_, options},
         segments_(context_),
         catalog_(context_, segments_),
@@ -194,7 +196,12 @@ class LogStore final : public Store {
 
   std::vector<ChunkInfo> list_chunks(ChunkId first, size_t max_count) override {
     if (!queues_.drain_queue(first.group)) return {};
-    return catalog_.list_chunks(first, max_count);
+    return catalog_.list_chunks(first, max_count, /*may_omit_extents=*/false);
+  }
+
+  std::vector<ChunkInfo> list_chunk_versions(ChunkId first, size_t max_count) override {
+    if (!queues_.drain_queue(first.group)) return {};
+    return catalog_.list_chunks(first, max_count, /*may_omit_extents=*/true);
   }
 
   std::vector<WrittenRange> list_written_ranges(ChunkId chunk, ByteRange range,
@@ -339,7 +346,7 @@ class LogStore final : public Store {
     if (!append.is_cached) return;
     for (const Extent& extent : append.extents) {
       if (!extent.is_reference()) reader_.cache_appended_payload(address, extent.data);
-      address += extent.data.size();
+      address += extent.data.size() + append.records.front().get_trailer_bytes();
     }
   }
 

@@ -6,6 +6,21 @@
 
 namespace seamfs::store {
 
+// See journal/decisions/packed-index.md.
+struct PackingOptions {
+  // Chunk rows are packed once their region has not changed for this long.
+  Duration idle_time = std::chrono::seconds(15);
+  Duration step_interval = std::chrono::milliseconds(250);
+  // A block ends at this many extents. A cold lookup decodes all of it, and the fragments that one
+  // reader needs are spread over the blocks of all writers.
+  size_t block_extent_count = 4096;
+  size_t fragment_block_extent_count = 1024;
+  size_t min_chunk_count = 4;  // Fewer rows stay loose.
+  // A step takes no further rows after it has decoded and encoded this many extents.
+  size_t step_extent_count = 256 * 1024;
+  uint64_t cache_bytes = 64 * kMiB;  // For decoded blocks.
+};
+
 // The defaults are the production values, except that open_store() derives the cache sizes
 // from its memory budget.
 struct LogStoreOptions {
@@ -61,6 +76,8 @@ struct LogStoreOptions {
   Duration audit_interval = std::chrono::seconds(1);
   uint64_t audit_bytes_per_second = 256 * kMiB;
   Duration scrub_interval = std::chrono::hours(7 * 24);
+
+  PackingOptions packing;
 };
 
 }  // namespace seamfs::store

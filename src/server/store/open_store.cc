@@ -16,7 +16,10 @@ void apply_tiny_thresholds(store::IndexOptions& index, store::LogStoreOptions& l
   index = {.block_cache_bytes = 64 * kKiB,
            .block_bytes = 128,
            .table_file_bytes = kKiB,
-           .min_snapshot_interval_bytes = 4 * kKiB};
+           .min_snapshot_interval_bytes = 4 * kKiB,
+           .min_archive_bytes = 256,
+           .min_idle_archive_bytes = 64,
+           .maintenance_interval = 100ms};
   log.segment_bytes = 2 * kMiB;
   log.frame_bytes = 128 * kKiB;
   log.checkpoint_bytes = 4 * kMiB;
@@ -29,6 +32,13 @@ void apply_tiny_thresholds(store::IndexOptions& index, store::LogStoreOptions& l
   log.step_extent_count = 64;
   log.step_bytes = 128 * kKiB;
   log.scrub_interval = 30s;
+  log.packing = {.idle_time = 50ms,
+                 .step_interval = 50ms,
+                 .block_extent_count = 16,
+                 .fragment_block_extent_count = 16,
+                 .min_chunk_count = 1,
+                 .step_extent_count = 4096,
+                 .cache_bytes = 8 * kKiB};
 }
 
 }  // namespace
@@ -40,12 +50,13 @@ Result<std::unique_ptr<Store>> open_store(Runtime& runtime, const StoreOptions& 
   auto lock =
       store::claim_data_directory(path, options.cluster_id, options.server_id, options.disk_index);
   SEAMFS_RETURN_IF_ERROR(lock);
-  // A quarter is left for the allocator's rounding and free lists.
+  // The rest is left for the allocator's rounding and free lists.
   store::IndexOptions index_options{.block_cache_bytes = cache_bytes / 16};
   store::LogStoreOptions log_options{.payload_cache_bytes = cache_bytes / 16 * 9,
                                      .read_cache_bytes = cache_bytes / 16,
                                      .row_cache_bytes = cache_bytes / 16,
-                                     .capacity_limit_bytes = options.capacity_limit_bytes};
+                                     .capacity_limit_bytes = options.capacity_limit_bytes,
+                                     .packing = {.cache_bytes = cache_bytes / 16}};
   if (options.has_tiny_thresholds) apply_tiny_thresholds(index_options, log_options);
   auto index = store::create_rocksdb_index(runtime, path, index_options);
   SEAMFS_RETURN_IF_ERROR(index);

@@ -60,6 +60,9 @@ struct FileState {
   bool has_exact_stored_bytes = true;
   Version write_version;  // Of the last kWrite since the migration to format 4.
   std::string metadata;
+  // Equal only for files with the same chunk indexes and versions. 0 if it is unknown: while
+  // `stored_bytes` is not exact, and once the file has had a chunk of formats 1 to 3 or of epoch 0.
+  uint64_t chunk_digest = 0;
 
   [[nodiscard]] uint64_t get_size() const { return std::max(data_end, size_floor); }
 };
@@ -254,6 +257,9 @@ class Store {
   [[nodiscard]] virtual std::vector<FileState> list_files(GroupId group, InodeId first_inode,
                                                           size_t max_count) = 0;
   [[nodiscard]] virtual std::vector<ChunkInfo> list_chunks(ChunkId first, size_t max_count) = 0;
+  // As list_chunks(), and faster unless queries of these chunks' extents follow.
+  [[nodiscard]] virtual std::vector<ChunkInfo> list_chunk_versions(ChunkId first,
+                                                                   size_t max_count) = 0;
   // The result is cropped to `range`.
   [[nodiscard]] virtual std::vector<WrittenRange> list_written_ranges(ChunkId chunk,
                                                                       ByteRange range,

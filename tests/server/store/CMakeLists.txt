@@ -9,3 +9,9 @@ add_executable(store_benchmark store_benchmark_main.cc)
 target_link_libraries(store_benchmark PRIVATE seamfs_store_testing)
 seamfs_add_rule_test(U3.version store_test
                      DiskFormatTest.ExtentsOfFormat1KeepTheVersionOfTheirChunk)
+seamfs_add_rule_test(D1.packing store_test PackedStoreTest.KeepsChangesThatRaceWithPacking)
+seamfs_add_rule_test(D1.block store_test
+                     PackedStoreTest.MissingBlockFailsTheStoreInsteadOfYieldingAHole)
+
+add_executable(index_size index_size_main.cc)
+target_link_libraries(index_size PRIVATE seamfs_store_testing)

@@ -382,8 +382,22 @@ class PropertyRun {
         EXPECT_TRUE(
             subject_.simulation.run_until([&] { return get_file().has_exact_stored_bytes; }));
         EXPECT_EQ(get_file().stored_bytes, expected_bytes);
+        verify_chunk_digest(get_file(), file);
       }
     }
+  }
+
+  // The digest must equal that of a new file with the same chunk versions.
+  void verify_chunk_digest(const FileState& state, const GroupModel::File& file) {
+    SimulatedStore copy;
+    ASSERT_TRUE(copy.restart());
+    for (const auto& [index, chunk] : file.chunks) {
+      Mutation write = make_write(0, state.inode, index * kChunkBytes, generate_bytes(1, 1));
+      write.version = chunk.version;
+      ASSERT_TRUE(copy.append_durably(write));
+    }
+    EXPECT_EQ(state.chunk_digest, copy.store->get_file_state(0, state.inode).chunk_digest);
+    EXPECT_EQ(state.chunk_digest == 0, file.chunks.empty());
   }
 
   void verify_space_is_reclaimed() {

@@ -30,7 +30,14 @@ store::LogStoreOptions get_simulated_store_options() {
           .step_bytes = 128 * kKiB,
           .compaction_bytes_per_second = 16 * kMiB,
           .scrub_bytes_per_second = 16 * kMiB,
-          .scrub_interval = 20s};
+          .scrub_interval = 20s,
+          .packing = {.idle_time = 300ms,
+                      .step_interval = 200ms,
+                      .block_extent_count = 12,
+                      .fragment_block_extent_count = 12,
+                      .min_chunk_count = 1,
+                      .step_extent_count = 256,
+                      .cache_bytes = 4 * kKiB}};
 }
 
 class SimulatedDisk::Device final : public store::SegmentDevice, private MetadataFiles {
@@ -187,9 +194,12 @@ class SimulatedDisk::MemoryIndex final : public store::Index {
   }
 
   // The rows are those of the start, which is the oldest state that a real read can return.
-  void start_read(store::IndexQuery query, Callback<store::IndexRows> callback) override {
+  void start_job(Job job, Callback<store::IndexRows> callback) override {
     if (device_.take_index_read_hang()) return;
-    auto complete = [rows = find_rows(query),
+    const auto source = [this](const store::IndexQuery& query) -> Result<store::IndexRows> {
+      return find_rows(query);
+    };
+    auto complete = [rows = job(source),
                      callback = std::move(callback)](const Status& status) mutable {
       if (!status) return callback(std::unexpected(status.error()));
       callback(std::move(rows));

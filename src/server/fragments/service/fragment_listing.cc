@@ -88,7 +88,7 @@ class FragmentListing : public std::enable_shared_from_this<FragmentListing> {
       if (context_.map.is_deleted(file.inode)) continue;
       const ChunkId first{group_, file.inode, file.inode == next_key_.first ? next_key_.second : 0};
       for (const ChunkInfo& chunk :
-           context_.store.list_chunks(first, max_count - rows.versions.size())) {
+           context_.store.list_chunk_versions(first, max_count - rows.versions.size())) {
         rows.versions.emplace_back(StripeKey{file.inode, chunk.index}, chunk.version);
       }
       if (rows.versions.size() < max_count) continue;

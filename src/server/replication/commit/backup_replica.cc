@@ -243,7 +243,7 @@ Status BackupReplica::compare_page(const wire::ListingPage& header) {
   for (const auto& [key, value] : local.items) expected->items.try_emplace(key);
 
   wire::ListingDifference difference;
-  encode_key(end, difference.mutable_end());
+  encode_key(find_compared_end(*expected, local), difference.mutable_end());
   for (const auto& [key, value] : expected->items) {
     if (key >= end) break;
     const bool is_equal = value == local.items[key] && value.chunk_version != kIncompleteVersion;

@@ -1,6 +1,7 @@
 #include "server/replication/resync/listing.h"
 
 #include "server/replication/commit/log_entry.h"
+#include "shared/common/test_hooks.h"
 
 namespace seamfs::replication {
 namespace {
@@ -49,10 +50,11 @@ ListingPage read_listing_page(Store& store, const ClusterMap& map, GroupId group
     const uint64_t position = file.inode == begin.inode ? begin.position : 0;
     if (position == 0) page.items[{file.inode, 0}] = describe_file(file);
     const ChunkId first{group, file.inode, position == 0 ? 0 : position - 1};
-    for (const ChunkInfo& chunk : store.list_chunks(first, remaining_count)) {
+    for (const ChunkInfo& chunk : store.list_chunk_versions(first, remaining_count)) {
       page.items[{file.inode, chunk.index + 1}] = {.chunk_version = chunk.version};
       if (--remaining_count == 0) {
         page.end = {file.inode, chunk.index + 2};
+        page.last_file_digest = file.chunk_digest;
         return page;
       }
     }
@@ -61,13 +63,24 @@ ListingPage read_listing_page(Store& store, const ClusterMap& map, GroupId group
   return page;
 }
 
+ListingKey find_compared_end(const ListingPage& left, const ListingPage& right) {
+  if (left.end.inode != right.end.inode || left.last_file_digest == 0 ||
+      (left.last_file_digest != right.last_file_digest && SEAMFS_RULE("R5.digest"))) {
+    return std::min(left.end, right.end);
+  }
+  SEAMFS_COVER("replication.resync_skipped_file");
+  return {left.end.inode + 1, 0};
+}
+
 void encode_key(ListingKey key, wire::ListingKey* output) {
   output->set_inode(key.inode);
   output->set_position(key.position);
 }
 
 Result<ListingPage> decode_page(const wire::ListingPage& page) {
-  ListingPage result{.begin = decode_key(page.begin()), .end = decode_key(page.end())};
+  ListingPage result{.begin = decode_key(page.begin()),
+                     .end = decode_key(page.end()),
+                     .last_file_digest = page.last_file_digest()};
   if (!is_valid_key(result.begin) || result.end <= result.begin) {
     return make_error(EINVAL, "invalid listing range: inode={} position={}", result.begin.inode,
                       result.begin.position);
@@ -87,6 +100,7 @@ Result<ListingPage> decode_page(const wire::ListingPage& page) {
 void encode_page(const ListingPage& page, wire::ListingPage* output) {
   encode_key(page.begin, output->mutable_begin());
   encode_key(page.end, output->mutable_end());
+  output->set_last_file_digest(page.last_file_digest);
   for (const auto& [key, value] : page.items) {
     wire::ListingPage::Item& item = *output->add_items();
     encode_key(key, item.mutable_key());

@@ -37,10 +37,15 @@ struct ListingPage {
   ListingKey begin;
   ListingKey end;
   std::map<ListingKey, ListingValue> items;
+  uint64_t last_file_digest = 0;  // FileState::chunk_digest of the file in which the page ends.
 };
 
 // Returns a page of limited size that begins at `begin`.
 ListingPage read_listing_page(Store& store, const ClusterMap& map, GroupId group, ListingKey begin);
+
+// Returns the key up to which two pages with one `begin` show all differences. If both end in one
+// file and its digests are equal, that is the end of the file.
+ListingKey find_compared_end(const ListingPage& left, const ListingPage& right);
 
 inline ListingKey decode_key(const wire::ListingKey& key) { return {key.inode(), key.position()}; }
 void encode_key(ListingKey key, wire::ListingKey* output);

@@ -17,7 +17,10 @@ constexpr size_t kMaxQueuedBytes = 64 * kMiB;
 constexpr size_t kPageChunkCount = 512;
 constexpr size_t kPageReferenceCount = 8192;
 constexpr size_t kMaxChunkReferenceCount = 1024;
-constexpr uint64_t kMaxLookupChunkCount = uint64_t{1} << 24;  // Of one file.
+// In a longer file, only the buckets of the key directory that have a listed chunk are looked up.
+// Each scan has proved by point lookups that the other buckets are absent (D1).
+constexpr uint64_t kMaxLookupChunkCount = uint64_t{1} << 24;
+constexpr uint64_t kBucketChunkCount = 256;
 constexpr Duration kInconsistencyRetryDelay = std::chrono::seconds(10);
 
 // A step takes further inline chunks within these limits.
@@ -90,6 +93,8 @@ Status Resync::handle_difference(const wire::ListingDifference& difference) {
     if (phase_ == Phase::kTotals) {
       differing_inodes_.insert(chunk->inode);
       if (recopied_inodes_.contains(chunk->inode)) plan_lookups(chunk->inode);
+    } else {
+      plan_bucket_lookups(chunk->inode, chunk->index);
     }
     add_pending_chunk(*chunk);
   }
@@ -124,17 +129,28 @@ void Resync::finish_phase() {
 void Resync::plan_lookups(InodeId inode) {
   for (const wire::FileTotalsPage::File& file : sent_totals_.files()) {
     const uint64_t end_index = get_chunk_index(file.data_end()) + 1;
-    if (file.inode() == inode && end_index <= kMaxLookupChunkCount) {
-      lookup_indexes_.try_emplace(inode, ByteRange{0, end_index});
-    }
+    if (file.inode() != inode || lookups_.contains(inode)) continue;
+    FileLookups& lookups = lookups_[inode];
+    lookups.is_by_bucket = end_index > kMaxLookupChunkCount;
+    if (!lookups.is_by_bucket) lookups.indexes.insert({0, end_index});
   }
+}
+
+void Resync::plan_bucket_lookups(InodeId inode, uint64_t chunk_index) {
+  const auto lookups = lookups_.find(inode);
+  if (lookups == lookups_.end() || !lookups->second.is_by_bucket) return;
+  const uint64_t begin = chunk_index - chunk_index % kBucketChunkCount;
+  lookups->second.indexes.insert({begin, begin + kBucketChunkCount});
 }
 
 // Leaves a chunk pending while any remains, so that the totals wait for all of them.
 void Resync::queue_lookups() {
-  for (auto& [inode, indexes] : lookup_indexes_) {
+  for (auto& [inode, lookups] : lookups_) {
+    RangeSet& indexes = lookups.indexes;
     while (!indexes.empty() && get_pending_chunk_count() < kMaxPendingChunkCount) {
-      add_pending_chunk({route_.group, inode, indexes.begin++});
+      const uint64_t index = indexes.get_bounds().begin;
+      indexes.erase({index, index + 1});
+      add_pending_chunk({route_.group, inode, index});
     }
   }
 }
@@ -205,10 +221,12 @@ void Resync::send_page() {
   run_when_loaded([&context = context_, group = route_.group, cursor = cursor_,
                    page] { *page = read_listing_page(context.store, context.map, group, cursor); },
                   [this, page] {
+                    if (recopied_inodes_.contains(page->end.inode)) page->last_file_digest = 0;
                     encode_page(*page, context_.channels.add_message(route_).mutable_page());
                     for (const auto& [key, value] : page->items) {
                       if (key.position > 0 && recopied_inodes_.contains(key.inode)) {
                         add_pending_chunk({route_.group, key.inode, key.position - 1});
+                        plan_bucket_lookups(key.inode, key.position - 1);
                       }
                     }
                   });
@@ -225,7 +243,7 @@ void Resync::send_totals() {
                     if (!is_comparing_) return context_.resync_scheduler.schedule_steps();
                     sent_totals_ = std::move(*page);
                     for (auto& file : *sent_totals_.mutable_files()) {
-                      if (lookup_indexes_.contains(file.inode())) file.clear_stored_bytes();
+                      if (lookups_.contains(file.inode())) file.clear_stored_bytes();
                     }
                     *context_.channels.add_message(route_).mutable_totals() = sent_totals_;
                   });

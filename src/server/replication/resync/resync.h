@@ -57,6 +57,10 @@ class Resync : public std::enable_shared_from_this<Resync> {
     std::vector<LogEntry> held_writes;
     bool is_truncated = false;
   };
+  struct FileLookups {
+    RangeSet indexes;           // Of the chunks that remain to be looked up.
+    bool is_by_bucket = false;  // The next listing adds the indexes.
+  };
   enum class Phase { kListing, kTotals };
 
   // Runs `task` once `queries` need no disk, unless this resync has ended by then.
@@ -67,6 +71,7 @@ class Resync : public std::enable_shared_from_this<Resync> {
   void send_totals();
   void finish_phase();
   void plan_lookups(InodeId inode);
+  void plan_bucket_lookups(InodeId inode, uint64_t chunk_index);
   void queue_lookups();
   void load_reference_page();
   void send_reference_page();
@@ -92,8 +97,7 @@ class Resync : public std::enable_shared_from_this<Resync> {
   std::set<InodeId> inconsistent_inodes_;
   wire::FileTotalsPage sent_totals_;
   std::pair<InodeId, std::string> sent_file_metadata_;  // With the last copy.
-  // The chunk indexes that remain to be looked up. Complete files stay, with an empty range.
-  std::map<InodeId, ByteRange> lookup_indexes_;
+  std::map<InodeId, FileLookups> lookups_;              // Complete files stay, without indexes.
   std::set<ChunkId> pending_chunks_;
   // No page of references could take these. The values estimate the bytes to send.
   std::map<ChunkId, uint64_t> unread_chunks_;

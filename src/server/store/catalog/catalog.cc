@@ -13,20 +13,22 @@ using ChunkKeys = absl::InlinedVector<RowKey, 64>;
 FileState make_file_state(InodeId inode, const FileRow& file, const RowEraser& eraser) {
   const uint64_t stored_bytes = std::min(file.extension.stored_bytes, file.data_end);
   const bool is_unknown = stored_bytes == 0 && file.data_end > 0;
+  const bool is_exact = !is_unknown && !eraser.may_have_dropped_chunks(file);
   return {inode,
           file.data_end,
           file.size_floor,
           file.modification_time_ns,
           is_unknown ? kMaxFileBytes : stored_bytes,
           file.extension.properties.stored_layout,
-          !is_unknown && !eraser.may_have_dropped_chunks(file),
+          is_exact,
           file.extension.properties.history.write_version,
-          file.extension.properties.history.metadata};
+          file.extension.properties.history.metadata,
+          is_exact ? file.extension.properties.history.chunk_digest : 0};
 }
 
 bool changes_chunks(const LogRecord& record) {
   return record.kind == RecordKind::kWrite || record.kind == RecordKind::kTruncate ||
-         record.kind == RecordKind::kReplaceChunk;
+         record.replaces_chunk();
 }
 
 bool is_empty(const FileRow& file) {
@@ -155,17 +157,18 @@ void Catalog::apply_file_record(RowKey key, const LogRecord& record, LogAddress 
   FileRow& file = files_.modify(key);
   if (is_empty(file)) eraser_.record_creation(record.inode);
   const bool has_stored_bytes = file.id == 0 || file.extension.stored_bytes > 0;
-  const uint64_t byte_balance = chunks_.get_byte_balance();
+  const ChunkBalance balance = chunks_.get_balance();
   FileProperties& properties = file.extension.properties;
   if (record.kind == RecordKind::kSetFileState) {
     file.size_floor = record.size_floor;
     file.modification_time_ns = record.modification_time_ns;
-    properties = {.history = {.write_version = record.version}};
+    properties = {.history = {.write_version = record.version,
+                              .chunk_digest = properties.history.chunk_digest}};
   } else if (record.kind == RecordKind::kSetLayout) {
     properties.stored_layout = record.size_floor;
   } else if (record.kind == RecordKind::kSetFileMetadata) {
     properties.history.metadata = record.group_metadata;
-  } else if (record.kind == RecordKind::kReplaceChunk) {
+  } else if (record.replaces_chunk()) {
     replace_chunk(file, record, payload_address);
   } else {
     if (record.kind == RecordKind::kWrite) {
@@ -178,14 +181,21 @@ void Catalog::apply_file_record(RowKey key, const LogRecord& record, LogAddress 
     }
     file.modification_time_ns = std::max(file.modification_time_ns, record.modification_time_ns);
   }
-  if (has_stored_bytes) file.extension.stored_bytes += chunks_.get_byte_balance() - byte_balance;
+  file.add_chunk_changes(balance, chunks_.get_balance(), has_stored_bytes);
+  // Two chunks with such a version may differ.
+  if (changes_chunks(record) && record.version.epoch == 0 && record.version.sequence != 0) {
+    properties.history.chunk_digest = 0;
+  }
   if (file.data_end == 0) eraser_.drop_chunks(file, 0);
   if (is_empty(file)) files_.erase(key);
 }
 
 void Catalog::write_chunk(FileRow& file, const LogRecord& record, LogAddress payload_address) {
   if (record.extents.empty()) return;
-  if (file.id == 0) file.id = next_file_id_++;
+  if (file.id == 0) {
+    file.id = next_file_id_++;
+    file.extension.properties.history.chunk_digest = 1;
+  }
   file.extension.has_fragments = is_fragment_group(record.group);
   const uint64_t index = record.chunk_index;
   const ChunkRow& chunk = chunks_.write_extents(
@@ -228,13 +238,14 @@ Catalog::ChunkRows Catalog::scan_truncated_chunks(const FileRow& file, uint64_t 
   return scan_chunks(file, get_chunk_index(size) + 1, context_.options.step_chunk_count + 1);
 }
 
-Catalog::ChunkRows Catalog::scan_chunks(const FileRow& file, uint64_t first_index,
-                                        size_t max_count) {
+Catalog::ChunkRows Catalog::scan_chunks(const FileRow& file, uint64_t first_index, size_t max_count,
+                                        bool may_omit_extents) {
   ChunkRows rows;
   while (first_index < file.get_end_index() && rows.size() < max_count) {
     const RowKey run_end = file.find_run(first_index).second;
     const RowKey end{run_end.primary, std::min(run_end.secondary, file.get_end_index())};
-    std::ranges::move(chunks_.scan_chunks({end.primary, first_index}, end, max_count - rows.size()),
+    std::ranges::move(chunks_.scan_chunks({end.primary, first_index}, end, max_count - rows.size(),
+                                          may_omit_extents),
                       std::back_inserter(rows));
     first_index = end.secondary;
   }
@@ -277,7 +288,7 @@ std::vector<FileState> Catalog::list_files(GroupId group, InodeId first_inode, s
   const FileSetId file_set = entry->second.file_set;
   const auto is_visible = [this](RowKey key) { return !eraser_.is_dropped(key.secondary); };
   for (const auto& [key, file] :
-       files_.scan({file_set, first_inode}, {file_set + 1}, max_count, is_visible)) {
+       files_.scan_selected({file_set, first_inode}, {file_set + 1}, max_count, is_visible)) {
     files.push_back(make_file_state(key.secondary, file, eraser_));
   }
   return files;
@@ -295,11 +306,12 @@ const ChunkRow* Catalog::find_chunk(RowKey key) {
   return chunk == nullptr || eraser_.is_dropped(chunk->inode) ? nullptr : chunk;
 }
 
-std::vector<ChunkInfo> Catalog::list_chunks(ChunkId first, size_t max_count) {
+std::vector<ChunkInfo> Catalog::list_chunks(ChunkId first, size_t max_count,
+                                            bool may_omit_extents) {
   std::vector<ChunkInfo> chunks;
   const FileRow* file = find_file(first.group, first.inode);
   if (file == nullptr || eraser_.is_dropped(first.inode)) return chunks;
-  for (const auto& [key, chunk] : scan_chunks(*file, first.index, max_count)) {
+  for (const auto& [key, chunk] : scan_chunks(*file, first.index, max_count, may_omit_extents)) {
     chunks.push_back({key.secondary, chunk.version});
   }
   return chunks;

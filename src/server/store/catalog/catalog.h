@@ -35,7 +35,8 @@ class Catalog final : public CheckpointedTable {
   [[nodiscard]] std::pair<RowKey, const ChunkRow*> find_chunk(ChunkId chunk);
   // Returns null also for a chunk that is deleted and not erased yet.
   [[nodiscard]] const ChunkRow* find_chunk(RowKey key);
-  [[nodiscard]] std::vector<ChunkInfo> list_chunks(ChunkId first, size_t max_count);
+  [[nodiscard]] std::vector<ChunkInfo> list_chunks(ChunkId first, size_t max_count,
+                                                   bool may_omit_extents);
 
   // Returns the number of rows and extents that changed since collect_changes().
   [[nodiscard]] uint64_t get_change_count() const;
@@ -51,7 +52,8 @@ class Catalog final : public CheckpointedTable {
   void truncate_file(FileRow& file, uint64_t size, Version version);
   // Returns the first chunks that lie wholly beyond `size`: one more than a step may erase.
   ChunkRows scan_truncated_chunks(const FileRow& file, uint64_t size);
-  ChunkRows scan_chunks(const FileRow& file, uint64_t first_index, size_t max_count);
+  ChunkRows scan_chunks(const FileRow& file, uint64_t first_index, size_t max_count,
+                        bool may_omit_extents = false);
   // Returns the end of the data in the chunks below `end_index`.
   uint64_t find_data_end(const FileRow& file, uint64_t end_index);
   // Sets the end of the data, given that no chunk follows `last_index`.

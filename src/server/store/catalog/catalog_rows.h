@@ -44,10 +44,12 @@ struct ChunkRun {
 struct FileHistory {
   Version write_version;
   std::string metadata;
+  uint64_t chunk_digest = 0;  // 1 plus the sum of the chunks' hashes, or 0 if unknown.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.write_version.epoch, self.write_version.sequence, self.metadata);
   }
+  static auto& get_extension(auto& self) { return self.chunk_digest; }
   bool operator==(const FileHistory&) const = default;
 };
 
@@ -75,6 +77,12 @@ struct FileExtension {
   bool operator==(const FileExtension&) const = default;
 };
 
+// What was added to chunks minus what was removed, modulo 2^64.
+struct ChunkBalance {
+  uint64_t byte_count = 0;  // Visible bytes.
+  uint64_t hash_sum = 0;    // Of each chunk's index and version.
+};
+
 // The key is (file set, inode).
 struct FileRow {
   FileId id = 0;  // Of the first run. 0 if and only if the file has no chunk.
@@ -99,6 +107,12 @@ struct FileRow {
   }
   [[nodiscard]] RowKey get_chunk_key(uint64_t chunk_index) const {
     return {find_run(chunk_index).first.primary, chunk_index};
+  }
+  // Adds the changes of its chunks between two results of ChunkTable::get_balance().
+  void add_chunk_changes(ChunkBalance before, ChunkBalance after, bool has_stored_bytes) {
+    if (has_stored_bytes) extension.stored_bytes += after.byte_count - before.byte_count;
+    uint64_t& digest = extension.properties.history.chunk_digest;
+    if (digest != 0) digest += after.hash_sum - before.hash_sum;
   }
   // No chunk has this index or a higher one.
   [[nodiscard]] uint64_t get_end_index() const {

@@ -36,12 +36,14 @@ bool append_extents(const ExtentMap& map, ByteRange range, size_t max_count,
   return true;
 }
 
-void set_chunk_version(ChunkRow& chunk, Version version) {
-  if (chunk.is_paged() && chunk.pages.default_version == RowVersion{}) {
-    chunk.pages.default_version = {chunk.version};
+// Part of the disk format and of the protocol between replicas.
+uint64_t hash_chunk(RowKey key, Version version) {
+  uint64_t hash = 1;
+  for (const uint64_t field : {key.secondary, uint64_t{version.epoch}, version.sequence}) {
+    hash += field;
+    for (int round = 0; round < 2; ++round) hash = (hash ^ hash >> 31) * 0x9e3779b97f4a7c15;
   }
-  if (SEAMFS_RULE("U3.version")) chunk.extents.set_missing_versions(chunk.version);
-  chunk.version = version;
+  return hash ^ hash >> 29;
 }
 
 }  // namespace
@@ -68,6 +70,16 @@ std::vector<ExtentLocation> ChunkTable::list_extents(RowKey key, ByteRange range
     extent.version = default_version != RowVersion{} ? default_version : chunk->version;
   }
   return extents;
+}
+
+void ChunkTable::set_chunk_version(RowKey key, ChunkRow& chunk, Version version) {
+  if (chunk.is_paged() && chunk.pages.default_version == RowVersion{}) {
+    chunk.pages.default_version = {chunk.version};
+  }
+  if (SEAMFS_RULE("U3.version")) chunk.extents.set_missing_versions(chunk.version);
+  if (chunk.get_end() > 0) balance_.hash_sum -= hash_chunk(key, chunk.version);
+  balance_.hash_sum += hash_chunk(key, version);
+  chunk.version = version;
 }
 
 void ChunkTable::prefetch_range(RowKey key, ByteRange range) {
@@ -105,12 +117,13 @@ const ChunkRow& ChunkTable::write_extents(RowKey key, bool is_new, const LogReco
   ChunkRow& chunk = is_new ? chunks_.replace(key) : chunks_.modify(key);
   chunk.group = record.group;
   chunk.inode = record.inode;
-  set_chunk_version(chunk, record.version);
+  set_chunk_version(key, chunk, record.version);
   absl::InlinedVector<ExtentLocation, 4> extents;
   const Version version = is_fragment_group(record.group) ? Version{} : record.version;
   for (const RecordExtent& extent : record.extents) {
-    extents.push_back(ExtentLocation::from_record(extent, payload_address, version));
-    payload_address += extent.length;
+    extents.push_back(
+        ExtentLocation::from_record(extent, payload_address, version, record.has_trailers()));
+    payload_address += extent.length + record.get_trailer_bytes();
   }
   insert_extents(key, chunk, extents);
   return chunk;
@@ -141,7 +154,7 @@ void ChunkTable::insert_extents(RowKey key, ChunkRow& chunk,
   const ExtentMap unpaged = std::exchange(chunk.extents, {});
   insert_into_pages(key, chunk.pages, unpaged.get_extents());
   for (const ExtentLocation& extent : unpaged.get_extents()) {
-    byte_balance_ -= extent.length;
+    balance_.byte_count -= extent.length;
     if (extent.is_reference()) continue;
     segments_.remove_extent(get_segment(extent.address), extent.length, /*frame_sequence=*/0);
   }
@@ -169,10 +182,12 @@ void ChunkTable::insert_into_pages(RowKey key, ChunkPages& pages,
 
 void ChunkTable::crop_chunk(RowKey key, uint64_t size, Version version) {
   ChunkRow& chunk = chunks_.modify(key);
-  set_chunk_version(chunk, version);
+  set_chunk_version(key, chunk, version);
   chunk.extents.erase({size, kChunkBytes}, std::bind_front(&ChunkTable::account_extent, this));
   crop_pages(key, chunk.pages, size);
-  if (chunk.get_end() == 0) chunks_.erase(key);
+  if (chunk.get_end() > 0) return;
+  balance_.hash_sum -= hash_chunk(key, version);
+  chunks_.erase(key);
 }
 
 // Visits the pages from the last one down to the first that keeps an extent.
@@ -192,13 +207,14 @@ void ChunkTable::erase_chunk(RowKey key, const ChunkRow& chunk) {
   for (const ExtentLocation& extent : chunk.extents.get_extents()) {
     account_extent(extent, /*is_added=*/false);
   }
+  balance_.hash_sum -= hash_chunk(key, chunk.version);
   ChunkPages pages = chunk.pages;
   crop_pages(key, pages, 0);
   chunks_.erase(key);
 }
 
 void ChunkTable::account_extent(const ExtentLocation& extent, bool is_added) {
-  byte_balance_ += is_added ? extent.length : -uint64_t{extent.length};
+  balance_.byte_count += is_added ? extent.length : -uint64_t{extent.length};
   if (extent.is_reference()) return;
   if (is_added) {
     segments_.add_extent(get_segment(extent.address), extent.length);

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "server/store/catalog/catalog_rows.h"
 #include "server/store/catalog/extent_map.h"
 #include "server/store/index/index_table.h"
 #include "server/store/log/segment_table.h"
@@ -58,8 +59,9 @@ class ChunkTable final : public CheckpointedTable {
   void track_new_files(uint64_t first_id) { chunks_.track_new_keys(first_id); }
 
   [[nodiscard]] const ChunkRow* find_chunk(RowKey key) { return chunks_.find(key); }
-  [[nodiscard]] auto scan_chunks(RowKey begin, RowKey end, size_t max_count) {
-    return chunks_.scan(begin, end, max_count);
+  [[nodiscard]] auto scan_chunks(RowKey begin, RowKey end, size_t max_count,
+                                 bool may_omit_extents = false) {
+    return chunks_.scan(begin, end, max_count, may_omit_extents);
   }
   [[nodiscard]] std::optional<RowKey> find_last_key(RowKey begin, RowKey end) {
     return chunks_.find_last_key(begin, end);
@@ -85,13 +87,14 @@ class ChunkTable final : public CheckpointedTable {
   void crop_chunk(RowKey key, uint64_t size, Version version);
   void erase_chunk(RowKey key, const ChunkRow& chunk);
 
-  // Returns the visible bytes that were added minus those that were removed, modulo 2^64.
-  [[nodiscard]] uint64_t get_byte_balance() const { return byte_balance_; }
+  [[nodiscard]] ChunkBalance get_balance() const { return balance_; }
   [[nodiscard]] uint64_t get_change_count() const;
   void collect_changes(IndexBatch& batch) override;
   void finish_checkpoint() override;
 
  private:
+  // Must precede each change of the chunk's extents.
+  void set_chunk_version(RowKey key, ChunkRow& chunk, Version version);
   void prefetch_pages(RowKey key, uint64_t mask);
   void insert_extents(RowKey key, ChunkRow& chunk, std::span<const ExtentLocation> extents);
   void insert_into_pages(RowKey key, ChunkPages& pages, std::span<const ExtentLocation> extents);
@@ -103,7 +106,7 @@ class ChunkTable final : public CheckpointedTable {
   IndexTable<ChunkRow> chunks_;
   IndexTable<ExtentMap> pages_;
   uint64_t frame_sequence_ = 0;
-  uint64_t byte_balance_ = 0;
+  ChunkBalance balance_;
   uint64_t inserted_extent_count_ = 0;
 };
 

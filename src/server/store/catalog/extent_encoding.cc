@@ -14,12 +14,9 @@ enum ExtentFlag : uint8_t {
   kHasWriter = 4,     // Otherwise it is the session in the stripe's ID.
   kChangesEpoch = 8,  // Otherwise it has the epoch of the previous extent.
   kIsUnverified = 16,
-  kFlagLimit = 32,
+  kHasTrailer = 32,
+  kFlagLimit = 64,
 };
-
-// Maps differences of either sign, modulo 2^64, to small numbers.
-uint64_t encode_zigzag(uint64_t difference) { return (difference << 1) ^ -(difference >> 63); }
-uint64_t decode_zigzag(uint64_t number) { return (number >> 1) ^ -(number & 1); }
 
 // Reads varints, and remembers whether all were valid.
 class FieldReader {
@@ -75,6 +72,7 @@ ExtentLocation read_extent(FieldReader& reader, const ExtentLocation& previous) 
     extent.skipped_bytes = reader.read_field(kMaxExtentBytes);
     extent.stored_bytes = reader.read_field(kMaxExtentBytes);
   }
+  extent.has_trailer = (flags & kHasTrailer) != 0;
   extent.checksum = reader.read_field(UINT32_MAX);
   if ((flags & kChangesEpoch) != 0) extent.version.epoch = reader.read_field();
   extent.version.sequence += decode_zigzag(reader.read_field());
@@ -94,7 +92,8 @@ void append_extent(const ExtentLocation& extent, const ExtentLocation& previous,
   const bool changes_epoch = extent.version.epoch != previous.version.epoch;
   output.append_varint((extent.is_reference() ? kIsReference : 0) | (is_cropped ? kIsCropped : 0) |
                        (has_writer ? kHasWriter : 0) | (changes_epoch ? kChangesEpoch : 0) |
-                       (is_unverified(extent.version) ? kIsUnverified : 0));
+                       (is_unverified(extent.version) ? kIsUnverified : 0) |
+                       (extent.has_trailer ? kHasTrailer : 0));
   output.append_varint(extent.offset - previous.get_range().end);
   output.append_varint(extent.length);
   if (is_cropped) {
@@ -126,6 +125,11 @@ void ExtentMap::encode(Encoder& output) const {
     append_extent(extent, previous, output);
     previous = extent;
   }
+}
+
+bool ExtentMap::begins_with_reference(std::string_view encoded) {
+  FieldReader reader(encoded);
+  return reader.read_field() > kFormat4CountOffset && (reader.read_field() & kIsReference) != 0;
 }
 
 bool ExtentMap::decode(std::string_view& input) {

@@ -5,12 +5,13 @@
 namespace seamfs::store {
 
 ExtentLocation ExtentLocation::from_record(const RecordExtent& extent, LogAddress address,
-                                           Version version) {
+                                           Version version, bool has_trailer) {
   const StripeReference& reference = extent.reference;
   const bool is_reference = extent.is_reference();
   return {.offset = extent.offset,
           .length = is_reference ? reference.length : extent.length,
           .skipped_bytes = reference.skipped_bytes,
+          .has_trailer = has_trailer && !is_reference,
           .stored_bytes = is_reference ? reference.stored_bytes : extent.length,
           .set = reference.set,
           .fragment_index = reference.fragment_index,

@@ -15,7 +15,9 @@ namespace seamfs::store {
 struct ExtentLocation {
   uint64_t offset : 21 = 0;  // Of the visible part, in the chunk.
   uint64_t length : 21 = 0;
-  uint64_t skipped_bytes : 22 = 0;  // Stored bytes before the visible part.
+  uint64_t skipped_bytes : 21 = 0;  // Stored bytes before the visible part.
+  // The log has the checksum after the stored bytes. Then `checksum` is 0 if it is not known.
+  bool has_trailer : 1 = false;
   uint64_t stored_bytes : 17 = 0;
   // These three, `holder` and `stripe` are the other fields of a StripeReference.
   uint64_t set : 22 = 0;
@@ -30,11 +32,19 @@ struct ExtentLocation {
   Version version;
 
   // `version` applies unless `extent` has its own.
-  static ExtentLocation from_record(const RecordExtent& extent, LogAddress address,
-                                    Version version);
+  static ExtentLocation from_record(const RecordExtent& extent, LogAddress address, Version version,
+                                    bool has_trailer);
 
   [[nodiscard]] bool is_reference() const { return address == 0; }
   [[nodiscard]] StripeReference get_reference() const;
+  [[nodiscard]] LogAddress get_end_address() const {
+    return address + stored_bytes + (has_trailer ? kTrailerBytes : 0);
+  }
+  // True if the two are equal, apart from a checksum that is in the trailer.
+  [[nodiscard]] bool is_equivalent(ExtentLocation other) const {
+    if (has_trailer) other.checksum = checksum;
+    return *this == other;
+  }
   // True if `next` is the following part of the same stored extent.
   [[nodiscard]] bool is_continued_by(const ExtentLocation& next) const;
   [[nodiscard]] ByteRange get_range() const { return {offset, uint64_t{offset} + length}; }
@@ -52,9 +62,15 @@ class ExtentMap {
   // covered in part is removed, and its remainders are added.
   using ChangeHandler = absl::FunctionRef<void(const ExtentLocation&, bool is_added)>;
 
+  ExtentMap() = default;
+  // `extents` are ascending, disjoint and not empty.
+  explicit ExtentMap(std::vector<ExtentLocation> extents) : extents_(std::move(extents)) {}
+
   // See extent_encoding.cc. decode() also reads formats 1 to 3.
   void encode(Encoder& output) const;
   [[nodiscard]] bool decode(std::string_view& input);
+  // False for every map of formats 1 to 3.
+  static bool begins_with_reference(std::string_view encoded);
 
   // `extents` are ascending, disjoint and not empty.
   void insert(std::span<const ExtentLocation> extents, ChangeHandler handle_change);

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <functional>
 #include <optional>
 #include <string>
 #include <tuple>
@@ -12,6 +15,8 @@ namespace seamfs::store {
 struct IndexRow {
   std::string key;
   std::string value;
+
+  static auto tie_fields(auto& self) { return std::tie(self.key, self.value); }
 };
 
 using IndexRows = std::vector<IndexRow>;
@@ -27,23 +32,21 @@ struct IndexQuery {
   std::string begin;
   std::string end;
   size_t max_count = 1;
+  bool may_omit_extents = false;  // Of chunk rows, which is faster if they are packed.
 
   auto operator<=>(const IndexQuery&) const = default;
 };
 
-struct IndexChange {
-  std::string key;
-  std::string value;  // Empty: erases the key.
-
-  static auto tie_fields(auto& self) { return std::tie(self.key, self.value); }
-};
-
+using IndexChange = IndexRow;  // An empty value erases the key.
 using IndexBatch = std::vector<IndexChange>;
+using RowSource = absl::FunctionRef<Result<IndexRows>(const IndexQuery&)>;
 
 // A durable, ordered key-value map. Methods require the runtime lock. Callbacks run under it,
 // never from within the call.
 class Index {
  public:
+  using Job = std::move_only_function<Result<IndexRows>(RowSource)>;
+
   virtual ~Index() = default;
 
   // Must succeed before any other call. Takes as long as a rebuild or a migration needs. Unlike the
@@ -52,7 +55,8 @@ class Index {
 
   // Returns nothing if the query needs the disk, or more work than its rows account for.
   virtual std::optional<IndexRows> read_cached(const IndexQuery& query) = 0;
-  virtual void start_read(IndexQuery query, Callback<IndexRows> callback) = 0;
+  // Runs `job` without the runtime lock. Its reads may block, and commits may come between them.
+  virtual void start_job(Job job, Callback<IndexRows> callback) = 0;
   virtual Result<IndexRows> read_blocking(const IndexQuery& query) = 0;
   // Applies `batch` atomically and succeeds once it is durable. Until then reads return the old
   // or the new rows. Waits for space instead of failing with ENOSPC. One commit at a time.

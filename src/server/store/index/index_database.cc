@@ -298,6 +298,15 @@ Status IndexDatabase::export_rows(SnapshotWriter write_snapshot) {
   });
 }
 
+Status IndexDatabase::compact_rows(std::atomic<bool>& is_cancelled) {
+  rocksdb::CompactRangeOptions options;
+  options.exclusive_manual_compaction = false;
+  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+  options.canceled = &is_cancelled;
+  const rocksdb::Status status = database_->CompactRange(options, nullptr, nullptr);
+  return status.IsIncomplete() ? Status() : convert_status(status);
+}
+
 Status IndexDatabase::set_bulk_load(bool is_enabled) {
   const int file_count = is_enabled ? kBulkLevel0FileCount : kLevel0FileCount;
   return convert_status(

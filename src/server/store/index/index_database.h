@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <filesystem>
 #include <memory>
 
@@ -40,6 +41,8 @@ class IndexDatabase {
   // Passes all rows as of one commit to `write_snapshot`.
   Status export_rows(SnapshotWriter write_snapshot);
   uint64_t get_stored_bytes();
+  // Drops all erased and replaced rows. Ends early once `is_cancelled` is true.
+  Status compact_rows(std::atomic<bool>& is_cancelled);
   // Makes compactions rarer and cheaper, and lookups slower.
   Status set_bulk_load(bool is_enabled);
 

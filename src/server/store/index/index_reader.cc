@@ -36,7 +36,8 @@ void IndexReader::start_read(Pin lookup) {
     for (Task& waiter : std::exchange(lookup->second.waiters, {})) waiter();
     release_pins({lookup});
   };
-  index_.start_read(lookup->first, std::move(finish_read));
+  index_.start_job([query = lookup->first](RowSource source) { return source(query); },
+                   std::move(finish_read));
 }
 
 bool IndexReader::probe(absl::FunctionRef<void()> queries) {

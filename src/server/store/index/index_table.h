@@ -16,11 +16,14 @@ namespace seamfs::store {
 
 // The first byte of an index key.
 enum class TableTag : char {
+  kBlockHeaders = 'B',
   kChunks = 'C',
   kDroppedChunks = 'D',
   kDroppedFileSets = 'E',
   kFiles = 'F',
   kGroups = 'G',
+  kBlockBodies = 'K',
+  kLooseRegions = 'L',
   kPages = 'P',
   kSegmentChunks = 'R',
   kCheckpoint = 'S',
@@ -109,17 +112,21 @@ class IndexTable final : public CheckpointedTable {
 
   void erase(RowKey key) { mark_changed(insert_entry(key)).reset(); }
 
-  std::vector<KeyedRow> scan(RowKey begin, RowKey end, size_t max_count) {
-    return scan(begin, end, max_count, [](RowKey /*key*/) { return true; });
+  // See IndexQuery for `may_omit_extents`.
+  std::vector<KeyedRow> scan(RowKey begin, RowKey end, size_t max_count,
+                             bool may_omit_extents = false) {
+    return scan_selected(
+        begin, end, max_count, [](RowKey /*key*/) { return true; }, may_omit_extents);
   }
 
   // Returns the first `max_count` selected rows in [begin, end), without caching them.
-  std::vector<KeyedRow> scan(RowKey begin, RowKey end, size_t max_count,
-                             absl::FunctionRef<bool(RowKey)> is_selected) {
+  std::vector<KeyedRow> scan_selected(RowKey begin, RowKey end, size_t max_count,
+                                      absl::FunctionRef<bool(RowKey)> is_selected,
+                                      bool may_omit_extents = false) {
     std::vector<KeyedRow> rows;
     for (size_t page_size = max_count; begin < end && rows.size() < max_count; page_size *= 2) {
       const IndexRows* page = context_.index_reader.read_rows(
-          {IndexQuery::Kind::kScan, encode(begin), encode(end), page_size});
+          {IndexQuery::Kind::kScan, encode(begin), encode(end), page_size, may_omit_extents});
       if (page == nullptr) break;
       const RowKey page_end =
           page->size() < page_size ? end : decode_row_key(page->back().key).get_successor();

@@ -9,6 +9,7 @@
 #include <shared_mutex>
 
 #include "server/store/index/index_database.h"
+#include "server/store/index/value_archiver.h"
 #include "server/store/worker_pool.h"
 #include "shared/common/interruptible_sleep.h"
 
@@ -30,8 +31,21 @@ constexpr int kVerificationPauseFactor = 1000;
 // compactions and snapshots, which would take half of it.
 constexpr uint64_t kMinBulkLoadBytes = 4 * kMiB;
 constexpr uint64_t kBulkSnapshotIntervalBytes = 256 * kMiB;
+// The index is idle after this many rounds of maintenance in which it committed at most this much.
+constexpr int kMinIdleRoundCount = 10;
+constexpr uint64_t kMaxIdleCommitBytes = kKiB;
+// An idle index drops its dead rows if it has since committed this fraction of its size.
+constexpr uint64_t kCompactionDivisor = 4;
+// The largest archive with its parity, and the commit of its pointers.
+constexpr uint64_t kMinArchivingFreeBytes = 64 * kMiB;
 
 Status ignore_batch(const IndexBatch& /*batch*/) { return {}; }
+
+template <typename T>
+Result<T> convert_damage_to_eio(Result<T> result) {
+  if (!result && result.error().code == EBADMSG) result.error().code = EIO;
+  return result;
+}
 
 class RocksdbIndex final : public Index {
  public:
@@ -57,26 +71,32 @@ class RocksdbIndex final : public Index {
     const std::shared_lock lock(database_mutex_, std::try_to_lock);
     if (!lock || !failure_) return std::nullopt;
     Result<IndexRows> rows = database_->read_rows(query, /*may_block=*/false);
-    return rows ? std::optional(std::move(*rows)) : std::nullopt;
+    if (!rows || std::ranges::any_of(*rows, ValueArchiver::is_pointer)) return std::nullopt;
+    return std::move(*rows);
   }
 
-  void start_read(IndexQuery query, Callback<IndexRows> callback) override {
-    readers_.submit([this, query = std::move(query), callback = std::move(callback)]() mutable {
+  void start_job(Job job, Callback<IndexRows> callback) override {
+    readers_.submit([this, job = std::move(job), callback = std::move(callback)]() mutable {
       runtime_.submit_exclusive(
-          [rows = read_blocking(query), callback = std::move(callback)]() mutable {
-            callback(std::move(rows));
-          });
+          [rows = job(std::bind_front(&RocksdbIndex::read_blocking, this)),
+           callback = std::move(callback)]() mutable { callback(std::move(rows)); });
     });
   }
 
   Result<IndexRows> read_blocking(const IndexQuery& query) override {
-    return run_with_repair([&] { return database_->read_rows(query, /*may_block=*/true); });
+    Result<IndexRows> rows =
+        archiver_->read_rows(query, std::bind_front(&RocksdbIndex::read_database, this));
+    if (!rows) handle_archive_error(rows.error());
+    return rows;
   }
 
   void commit(IndexBatch batch, Callback<void> callback) override {
     committer_.submit([this, batch = std::move(batch), callback = std::move(callback)]() mutable {
-      runtime_.run_exclusive([status = write_commit(std::move(batch)),
-                              callback = std::move(callback)]() mutable { callback(status); });
+      std::unique_lock lock(commit_mutex_);
+      const Status status = write_commit(std::move(batch));
+      lock.unlock();
+      runtime_.run_exclusive(
+          [status, callback = std::move(callback)]() mutable { callback(status); });
     });
   }
 
@@ -84,6 +104,9 @@ class RocksdbIndex final : public Index {
   Status open_files() {
     Result<PosixFile> journal_directory = create_directory_durably(root_.get_path() / "segments");
     SEAMFS_RETURN_IF_ERROR(journal_directory);
+    Result<PosixFile> archive_directory = create_directory_durably(journal_directory->get_path());
+    SEAMFS_RETURN_IF_ERROR(archive_directory);
+    archiver_ = std::make_unique<ValueArchiver>(std::move(*archive_directory));
     journal_ = std::make_unique<IndexJournal>(std::move(*journal_directory));
     SEAMFS_RETURN_IF_ERROR(journal_->load_files());
     last_commit_ = journal_->get_last_commit();
@@ -113,6 +136,27 @@ class RocksdbIndex final : public Index {
     return journal_->read_commit(last_commit_, [this](const IndexBatch& batch) {
       return database_->write_commit(last_commit_, batch);
     });
+  }
+
+  // Returns the pointers of archived values. A damaged database that cannot be rebuilt gives EIO,
+  // so that EBADMSG from the archiver always concerns an archive.
+  Result<IndexRows> read_database(const IndexQuery& query) {
+    return convert_damage_to_eio(
+        run_with_repair([&] { return database_->read_rows(query, /*may_block=*/true); }));
+  }
+
+  // Neither the database nor the journal has the values of a lost archive.
+  void handle_archive_error(const Error& error) {
+    if (error.code != EBADMSG) return;
+    ++waiting_rebuild_count_;
+    const std::lock_guard lock(database_mutex_);
+    --waiting_rebuild_count_;
+    if (!failure_) return;
+    failure_ = std::unexpected(error);
+    database_.reset();
+    if (const Status status = abandon_files(error); !status) {
+      spdlog::error("{}", status.error().message);
+    }
   }
 
   // Runs `operation` on the database. If that is damaged, rebuilds it and runs `operation` again.
@@ -173,22 +217,25 @@ class RocksdbIndex final : public Index {
   Status abandon_files(const Error& cause) {
     const Result<PosixFile> target = create_quarantine_directory(root_.get_path());
     SEAMFS_RETURN_IF_ERROR(target);
-    spdlog::error("{}; moving both to {}", cause.message, target->get_path().string());
+    spdlog::error("{}; moving the index files to {}", cause.message, target->get_path().string());
     const Status moved = rename_file(database_path_, target->get_path() / "index");
     if (!moved && moved.error().code != ENOENT) return std::unexpected(moved.error());
     SEAMFS_RETURN_IF_ERROR(root_.sync());
     SEAMFS_RETURN_IF_ERROR(journal_->move_files(*target));
+    SEAMFS_RETURN_IF_ERROR(archiver_->move_files(*target));
     is_abandoned_ = true;
     return {};
   }
 
+  // Requires `commit_mutex_`. After a failure, the journal and the database may differ.
   Status write_commit(IndexBatch batch) {
+    SEAMFS_RETURN_IF_ERROR(commit_failure_);
     // The memtable inserts ascending keys fastest.
     std::ranges::sort(batch, {}, &IndexChange::key);
     const uint64_t commit = last_commit_ + 1;
-    recent_commit_bytes_ +=
-        std::transform_reduce(batch.begin(), batch.end(), uint64_t{}, std::plus(),
-                              [](const IndexChange& change) { return change.value.size(); });
+    recent_commit_bytes_ += std::transform_reduce(
+        batch.begin(), batch.end(), uint64_t{}, std::plus(),
+        [](const IndexChange& change) { return change.key.size() + change.value.size(); });
     while (true) {
       Status journal_status;
       const Status database_status = run_with_repair([&]() -> Status {
@@ -199,9 +246,64 @@ class RocksdbIndex final : public Index {
         return database_->write_commit(commit, batch);
       });
       const Status& status = journal_status ? database_status : journal_status;
-      if (status || status.error().code != ENOSPC || is_stopping_) return status;
+      if (status) archiver_->record_commit(batch);
+      if (status || status.error().code != ENOSPC || is_stopping_) return commit_failure_ = status;
       std::this_thread::sleep_for(kNoSpaceRetryDelay);
     }
+  }
+
+  Status replace_rows(const IndexRows& old_rows, IndexRows new_rows) {
+    const std::lock_guard lock(commit_mutex_);
+    IndexBatch batch;
+    for (size_t index = 0; index < old_rows.size(); ++index) {
+      const Result<IndexRows> current = read_database({.begin = old_rows[index].key});
+      SEAMFS_RETURN_IF_ERROR(current);
+      if (!current->empty() && current->front().value == old_rows[index].value) {
+        batch.push_back(std::move(new_rows[index]));
+      }
+    }
+    return convert_damage_to_eio(write_commit(std::move(batch)));
+  }
+
+  void archive_values(uint64_t min_bytes) {
+    if (!archiver_->is_pass_due(min_bytes) || !has_free_bytes(kMinArchivingFreeBytes)) return;
+    const auto read_rows = [this](const IndexQuery& query) -> Result<IndexRows> {
+      SEAMFS_RETURN_IF_ERROR(check_cancellation());
+      return read_database(query);
+    };
+    report_archive_status(archiver_->run_pass(last_commit_ + 1, min_bytes, read_rows,
+                                              std::bind_front(&RocksdbIndex::replace_rows, this)));
+  }
+
+  void report_archive_status(const Status& status) {
+    if (status || status.error().code == ECANCELED) return;
+    spdlog::warn("{}", status.error().message);
+    handle_archive_error(status.error());
+  }
+
+  // Packing and archiving leave dead rows, which only further commits would otherwise displace.
+  void compact_idle_index() {
+    bool is_compacted = false;
+    std::ignore = run_with_repair([&]() -> Status {
+      const uint64_t stored_bytes = database_->get_stored_bytes();
+      is_compacted = uncompacted_bytes_ >= std::max(stored_bytes / kCompactionDivisor,
+                                                    options_.min_idle_archive_bytes) &&
+                     has_free_bytes(2 * stored_bytes + kMinArchivingFreeBytes);
+      return is_compacted ? database_->compact_rows(is_stopping_) : Status();
+    });
+    if (!is_compacted) return;
+    uncompacted_bytes_ = 0;
+    write_snapshot();
+  }
+
+  [[nodiscard]] bool has_free_bytes(uint64_t byte_count) const {
+    const Result<DiskSpace> space = root_.get_disk_space();
+    return space && space->free_bytes >= byte_count;
+  }
+
+  [[nodiscard]] bool has_failed() {
+    const std::shared_lock lock(database_mutex_);
+    return !failure_;
   }
 
   void adjust_reserve_file() {
@@ -219,12 +321,22 @@ class RocksdbIndex final : public Index {
     using Clock = std::chrono::steady_clock;
     Clock::time_point verification_time;
     bool was_bulk_load = false;
+    int idle_round_count = 0;
     do {
-      const bool is_bulk_load = recent_commit_bytes_.exchange(0) >= kMinBulkLoadBytes;
+      const uint64_t commit_bytes = recent_commit_bytes_.exchange(0);
+      uncompacted_bytes_ += commit_bytes;
+      idle_round_count = commit_bytes > kMaxIdleCommitBytes
+                             ? 0
+                             : std::min(idle_round_count + 1, kMinIdleRoundCount);
+      const bool is_idle = idle_round_count == kMinIdleRoundCount;
+      archive_values(is_idle ? options_.min_idle_archive_bytes : options_.min_archive_bytes);
+      if (is_idle) compact_idle_index();
+      const bool is_bulk_load = commit_bytes >= kMinBulkLoadBytes;
       if (std::exchange(was_bulk_load, is_bulk_load) != is_bulk_load) set_bulk_load(is_bulk_load);
       const Clock::time_point start_time = Clock::now();
       if (start_time >= verification_time) {
         verify_copies();
+        if (!has_failed()) report_archive_status(archiver_->verify_archives());
         const Duration pause = (Clock::now() - start_time) * kVerificationPauseFactor;
         verification_time = Clock::now() + std::max(pause, kMinVerificationInterval);
       }
@@ -232,7 +344,7 @@ class RocksdbIndex final : public Index {
                                                  : options_.min_snapshot_interval_bytes)) {
         write_snapshot();
       }
-    } while (sleep_unless_stopped(stop, 1s));
+    } while (!has_failed() && sleep_unless_stopped(stop, options_.maintenance_interval));
   }
 
   // RocksDB applies the setting even if a full disk cannot store it.
@@ -259,8 +371,7 @@ class RocksdbIndex final : public Index {
   void write_snapshot() {
     std::ignore = run_with_repair([this] {
       Status database_status;
-      const Result<DiskSpace> space = root_.get_disk_space();
-      if (!space || space->free_bytes < 2 * database_->get_stored_bytes() + kReserveFileBytes) {
+      if (!has_free_bytes(2 * database_->get_stored_bytes() + kReserveFileBytes)) {
         return database_status;
       }
       const auto write_rows = [&](uint64_t commit, IndexJournal::BatchSource list_rows) {
@@ -291,6 +402,10 @@ class RocksdbIndex final : public Index {
   const fs::path database_path_;
   const IndexOptions options_;
   std::unique_ptr<IndexJournal> journal_;
+  std::unique_ptr<ValueArchiver> archiver_;
+  std::mutex commit_mutex_;  // Archiving commits too.
+  Status commit_failure_;
+  uint64_t uncompacted_bytes_ = 0;  // Committed since the last compact_idle_index().
   std::atomic<uint64_t> last_commit_ = 0;
   std::atomic<uint64_t> recent_commit_bytes_ = 0;  // Since the last round of maintenance.
 

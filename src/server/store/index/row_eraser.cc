@@ -36,6 +36,7 @@ void RowEraser::drop_chunks(FileRow& file, uint64_t first_index) {
   if (first_index > 0) return;
   file.id = 0;
   file.data_end = 0;
+  file.extension.properties.history.chunk_digest = 0;
   file.extension = {.properties = std::move(file.extension.properties)};
 }
 
@@ -148,12 +149,13 @@ void RowEraser::erase_chunks() {
       if (!is_probing) {
         SEAMFS_CHECK(!owner || files_.find(*owner)->get_chunk_key(key.secondary) != key,
                      "inode={} chunk_index={} is in use", chunk.inode, key.secondary);
-        const uint64_t byte_balance = chunks_.get_byte_balance();
+        const ChunkBalance balance = chunks_.get_balance();
         chunks_.set_frame_sequence(cursor.frame_sequence);
         size > 0 ? chunks_.crop_chunk(key, size, chunk.version) : chunks_.erase_chunk(key, chunk);
         cursor.next = key.secondary + (size > 0 ? 0 : 1);
         if (owner)
-          files_.modify(*owner).extension.stored_bytes -= byte_balance - chunks_.get_byte_balance();
+          files_.modify(*owner).add_chunk_changes(balance, chunks_.get_balance(),
+                                                  /*has_stored_bytes=*/true);
       }
       if (chunk.is_paged()) return;
     }

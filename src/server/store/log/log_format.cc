@@ -19,7 +19,8 @@ RecordKind get_record_kind(const Mutation& mutation) {
       return mutation.truncate_size == kMaxFileBytes ? RecordKind::kSetSizeFloor
                                                      : RecordKind::kTruncate;
     case Mutation::Kind::kReplaceChunk:
-      return RecordKind::kReplaceChunk;
+      return is_fragment_group(mutation.group) ? RecordKind::kReplaceFragment
+                                               : RecordKind::kReplaceChunk;
     case Mutation::Kind::kSetFileState:
       return RecordKind::kSetFileState;
     case Mutation::Kind::kSetGroupMetadata:
@@ -50,12 +51,17 @@ std::optional<std::vector<LogRecord>> parse_records(const FrameHeader& header,
   return records;
 }
 
-bool verify_payload(const std::vector<LogRecord>& records, std::span<const std::byte> payload) {
+bool verify_payload(const std::vector<LogRecord>& records, std::span<const std::byte> payload,
+                    LogAddress address) {
   for (const LogRecord& record : records) {
     for (const RecordExtent& extent : record.extents) {
       if (extent.is_reference()) continue;
       if (compute_crc32c(payload.first(extent.length)) != extent.checksum) return false;
       payload = payload.subspan(extent.length);
+      if (record.has_trailers() && !is_trailer_valid(payload, extent.checksum, address))
+        return false;
+      payload = payload.subspan(record.get_trailer_bytes());
+      address += extent.length + record.get_trailer_bytes();
     }
   }
   return true;
@@ -95,6 +101,15 @@ LogRecord make_record(const Mutation& mutation, uint64_t chunk_index, size_t beg
 
 }  // namespace
 
+uint32_t compute_trailer(uint32_t checksum, LogAddress address) {
+  return checksum ^ compute_crc32c(std::as_bytes(std::span(&address, 1)));
+}
+
+bool is_trailer_valid(std::span<const std::byte> bytes, uint32_t checksum, LogAddress address) {
+  const uint32_t expected = compute_trailer(checksum, address);
+  return std::memcmp(bytes.data(), &expected, sizeof(expected)) == 0;
+}
+
 MutationRecords make_records(const Mutation& mutation) {
   MutationRecords records;
   const ExtentList& extents = mutation.extents;
@@ -128,17 +143,17 @@ bool LogRecord::is_valid() const {
   uint64_t end = 0;
   for (const RecordExtent& extent : extents) {
     if (extent.offset < end || extent.length > kMaxExtentBytes) return false;
-    if (extent.is_reference() && !extent.reference.is_valid()) return false;
+    if (extent.is_reference() && (has_trailers() || !extent.reference.is_valid())) return false;
     end = extent.get_range().end;
   }
   const uint64_t end_index = is_fragment_group(group) ? UINT64_MAX : get_chunk_index(kMaxFileBytes);
   return end <= kChunkBytes && chunk_index < end_index && kind >= RecordKind::kWrite &&
-         kind <= RecordKind::kSetSizeFloor;
+         kind <= RecordKind::kReplaceFragment;
 }
 
 uint64_t LogRecord::get_payload_bytes() const {
   uint64_t byte_count = 0;
-  for (const RecordExtent& extent : extents) byte_count += extent.length;
+  for (const RecordExtent& extent : extents) byte_count += extent.length + get_trailer_bytes();
   return byte_count;
 }
 
@@ -179,7 +194,8 @@ std::vector<ParsedFrame> parse_frames(std::span<const std::byte> bytes, LogAddre
     }
     ParsedFrame frame{header, parse_records(header, rest)};
     frame.is_payload_intact =
-        frame.records && verify_payload(*frame.records, rest.subspan(sizeof(header)));
+        frame.records && verify_payload(*frame.records, rest.subspan(sizeof(header)),
+                                        header.address + sizeof(header));
     frames.push_back(std::move(frame));
     offset += round_up(header.get_unpadded_size(), block_bytes);
   }

@@ -45,10 +45,18 @@ enum class RecordKind : uint8_t {
   kDeleteGroup = 6,
   // Bytes that compaction copied. Only a checkpoint refers to them, so replay skips them.
   kRelocation = 7,
-  kSetLayout = 8,        // `size_floor` is the stored layout.
-  kSetFileMetadata = 9,  // `group_metadata` is the file's.
-  kSetSizeFloor = 10,    // As kTruncate, but drops no bytes.
+  kSetLayout = 8,         // `size_floor` is the stored layout.
+  kSetFileMetadata = 9,   // `group_metadata` is the file's.
+  kSetSizeFloor = 10,     // As kTruncate, but drops no bytes.
+  kReplaceFragment = 11,  // As kReplaceChunk, with trailers.
 };
+
+// A trailer follows the payload of each extent of a fragment, so that the index need not keep its
+// checksum. It depends on the payload's address, which rules out stale and misdirected writes.
+inline constexpr uint64_t kTrailerBytes = sizeof(uint32_t);
+uint32_t compute_trailer(uint32_t checksum, LogAddress address);
+// `bytes` begin with the trailer of the payload at `address`.
+bool is_trailer_valid(std::span<const std::byte> bytes, uint32_t checksum, LogAddress address);
 
 struct RecordExtent {
   uint32_t offset = 0;  // In the chunk.
@@ -97,7 +105,16 @@ struct LogRecord {
 
   // True if the kind is known, and the extents are ascending, disjoint and in a valid chunk.
   [[nodiscard]] bool is_valid() const;
-  [[nodiscard]] uint64_t get_payload_bytes() const;
+  [[nodiscard]] bool replaces_chunk() const {
+    return kind == RecordKind::kReplaceChunk || kind == RecordKind::kReplaceFragment;
+  }
+  // A relocation has group 0 or, to get trailers, kFirstFragmentGroup.
+  [[nodiscard]] bool has_trailers() const {
+    return kind == RecordKind::kReplaceFragment ||
+           (kind == RecordKind::kRelocation && is_fragment_group(group));
+  }
+  [[nodiscard]] uint64_t get_trailer_bytes() const { return has_trailers() ? kTrailerBytes : 0; }
+  [[nodiscard]] uint64_t get_payload_bytes() const;  // With the trailers.
 };
 
 // The records of one mutation. They share a frame, which makes them atomic. Only the first one

@@ -38,11 +38,17 @@ LogAddress LogWriter::append_records(std::span<const LogRecord> records,
   Frame& frame = extend_frame(encoded.size() + records.front().get_payload_bytes());
   frame.records += encoded;
   const LogAddress payload_address = frame.payload_end;
+  const auto append_payload = [&frame](Buffer payload) {
+    frame.payload_addresses.push_back(frame.payload_end);
+    frame.payload_end += payload.size();
+    frame.payloads.push_back(std::move(payload));
+  };
   for (const Extent& extent : extents) {
     if (extent.is_reference()) continue;
-    frame.payloads.push_back(extent.data);
-    frame.payload_addresses.push_back(frame.payload_end);
-    frame.payload_end += extent.data.size();
+    append_payload(extent.data);
+    if (!records.front().has_trailers()) continue;
+    const uint32_t trailer = compute_trailer(extent.checksum, frame.payload_addresses.back());
+    append_payload(Buffer::copy_from(std::as_bytes(std::span(&trailer, 1))));
   }
   return payload_address;
 }

@@ -12,7 +12,52 @@ constexpr size_t kMaxPartChunkCount = 4096;
 // Without it, segments of tiny extents would look empty and be compacted for ever.
 constexpr uint64_t kCopyOverheadBytes = 64;
 
+// Added to the count of keys, which in formats 1 to 3 is at most kMaxPartChunkCount.
+constexpr uint64_t kFormat4CountOffset = 2 * kMaxPartChunkCount;
+
+std::vector<RowKey> list_distinct_keys(std::vector<RowKey> keys) {
+  std::ranges::sort(keys);
+  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+  return keys;
+}
+
 }  // namespace
+
+// The halves of a chunk index are coded separately, because a stripe's are a session and a counter.
+void SegmentChunks::encode(Encoder& output) const {
+  const std::vector<RowKey> distinct_keys = list_distinct_keys(keys);
+  output.append_varint(distinct_keys.size() + kFormat4CountOffset);
+  RowKey last;
+  for (const RowKey key : distinct_keys) {
+    const bool changes_file = key.primary != last.primary;
+    if (changes_file) last.secondary = 0;
+    output.append_varint(((key.secondary >> 32) - (last.secondary >> 32)) << 1 |
+                         uint64_t{changes_file});
+    if (changes_file) output.append_varint(key.primary - last.primary);
+    output.append_varint(
+        encode_zigzag((key.secondary & UINT32_MAX) - (last.secondary & UINT32_MAX)));
+    last = key;
+  }
+}
+
+bool SegmentChunks::decode(std::string_view& input) {
+  uint64_t count = 0;
+  std::string_view rest = input;
+  if (!decode_value(rest, count) || count < kFormat4CountOffset) return decode_value(input, keys);
+  input = rest;
+  for (RowKey key; keys.size() < count - kFormat4CountOffset; keys.push_back(key)) {
+    uint64_t high_step = 0;
+    uint64_t file_step = 0;
+    uint64_t low_step = 0;
+    if (!decode_value(input, high_step) ||
+        (high_step % 2 != 0 && !decode_value(input, file_step)) || !decode_value(input, low_step)) {
+      return false;
+    }
+    if (file_step != 0) key = {key.primary + file_step};
+    key.secondary += (high_step >> 1 << 32) + decode_zigzag(low_step);
+  }
+  return true;
+}
 
 SegmentTable::SegmentTable(StoreContext& context)
     : context_(context),
@@ -88,14 +133,14 @@ void SegmentTable::remove_extent(SegmentId segment, uint64_t byte_count, uint64_
 }
 
 void SegmentTable::add_chunk(SegmentId segment, RowKey chunk) {
-  if (open_part_key_.primary != segment || open_part_.size() == kMaxPartChunkCount) {
+  if (open_part_key_.primary != segment || open_part_.keys.size() == kMaxPartChunkCount) {
     store_open_part();
     SegmentUsage& usage = modify_usage(segment);
     if (std::exchange(usage.has_chunk_list, true)) ++usage.counts.last_part;
     open_part_key_ = {segment, usage.counts.last_part};
-    open_part_.clear();
+    open_part_.keys.clear();
   }
-  open_part_.push_back(chunk);
+  open_part_.keys.push_back(chunk);
   is_open_part_changed_ = true;
 }
 
@@ -104,11 +149,8 @@ void SegmentTable::store_open_part() {
 }
 
 std::vector<RowKey> SegmentTable::list_chunks(RowKey part) {
-  const std::vector<RowKey>* row = part == open_part_key_ ? &open_part_ : chunks_.find(part);
-  std::vector<RowKey> chunks = row != nullptr ? *row : std::vector<RowKey>();
-  std::ranges::sort(chunks);
-  chunks.erase(std::unique(chunks.begin(), chunks.end()), chunks.end());
-  return chunks;
+  const SegmentChunks* row = part == open_part_key_ ? &open_part_ : chunks_.find(part);
+  return row != nullptr ? list_distinct_keys(row->keys) : std::vector<RowKey>();
 }
 
 std::vector<SegmentId> SegmentTable::take_dead_segments(SegmentId end, uint64_t durable_sequence) {

@@ -35,6 +35,15 @@ struct SegmentUsage {
   static auto& get_extension(auto& self) { return self.counts; }
 };
 
+// The chunks that were written to a segment. The key is (segment, part).
+struct SegmentChunks {
+  std::vector<RowKey> keys;
+
+  // Stores the distinct keys, ascending. decode() also reads formats 1 to 3.
+  void encode(Encoder& output) const;
+  [[nodiscard]] bool decode(std::string_view& input);
+};
+
 // Tracks how many bytes of each segment the extent maps refer to, and removes the segments that
 // are no longer needed.
 class SegmentTable final : public CheckpointedTable {
@@ -125,7 +134,7 @@ class SegmentTable final : public CheckpointedTable {
   absl::flat_hash_map<SegmentId, Pin> pins_;
   absl::btree_map<SegmentId, uint64_t> damage_;  // Counts the calls of mark_damaged().
   IndexTable<SegmentUsage> usage_rows_;
-  IndexTable<std::vector<RowKey>> chunks_;
+  IndexTable<SegmentChunks> chunks_;
   uint64_t live_bytes_ = 0;
 
   // These spare checkpoints and compaction a pass over all segments.
@@ -139,7 +148,7 @@ class SegmentTable final : public CheckpointedTable {
 
   // The last part of the reverse map, which grows.
   RowKey open_part_key_;
-  std::vector<RowKey> open_part_;
+  SegmentChunks open_part_;
   bool is_open_part_changed_ = false;
 };
 

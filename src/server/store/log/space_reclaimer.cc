@@ -193,9 +193,13 @@ void SpaceReclaimer::relocate_extent(const ExtentScan::LiveExtent& live) {
   const RecordExtent copy{static_cast<uint32_t>(location.offset),
                           static_cast<uint32_t>(location.length), extent.checksum, location.writer};
   const LogAddress address =
-      writer_.append_record({.kind = RecordKind::kRelocation, .extents = {copy}}, {extent});
+      writer_.append_record({.kind = RecordKind::kRelocation,
+                             .group = location.has_trailer ? kFirstFragmentGroup : 0,
+                             .extents = {copy}},
+                            {extent});
   catalog_.get_chunks().relocate_extent(
-      live.chunk, ExtentLocation::from_record(copy, address, location.version));
+      live.chunk,
+      ExtentLocation::from_record(copy, address, location.version, location.has_trailer));
   compacted_bytes_ += location.length;
 }
 

@@ -105,14 +105,19 @@ void ExtentReader::start_disk_read(ExtentBatch extents) {
   const LogAddress begin = extents.front().get_location().address / block_bytes * block_bytes;
   const LogAddress end = round_up(extents.back().get_end_address(), block_bytes);
   const auto batch = std::make_shared<const ExtentBatch>(std::move(extents));
-  // Runs without the runtime lock. Each read fills its own elements of `payloads`.
+  // Runs without the runtime lock. Each read fills its own elements of `payloads` and `locations`.
   auto verify_extents = [batch, begin](const Buffer& bytes) {
     for (const RequestedExtent& extent : *batch) {
-      const ExtentLocation& location = extent.get_location();
+      ExtentLocation& location = extent.request->locations[extent.index];
       Buffer payload = bytes.slice(location.address - begin, location.stored_bytes);
-      if (compute_crc32c(payload.get_bytes()) == location.checksum || !SEAMFS_RULE("P8")) {
-        extent.request->payloads[extent.index] = std::move(payload);
-      }
+      const uint32_t checksum = compute_crc32c(payload.get_bytes());
+      const auto rest = bytes.get_bytes().subspan(location.address - begin + payload.size());
+      const bool is_intact = location.has_trailer
+                                 ? is_trailer_valid(rest, checksum, location.address)
+                                 : checksum == location.checksum;
+      if (!is_intact && SEAMFS_RULE("P8")) continue;
+      if (location.has_trailer) location.checksum = checksum;
+      extent.request->payloads[extent.index] = std::move(payload);
     }
   };
   auto finish_read = [this, batch, begin,
@@ -157,7 +162,9 @@ void ExtentReader::Request::run_handler() {
 Extent make_extent(const ExtentLocation& location, const Buffer& payload, uint64_t chunk_offset) {
   const uint64_t offset = chunk_offset + location.offset;
   if (location.is_reference()) return {offset, {}, location.checksum, location.get_reference()};
-  const Extent stored{offset - location.skipped_bytes, payload, location.checksum};
+  const bool is_checksum_known = !location.has_trailer || location.checksum != 0;
+  const Extent stored{offset - location.skipped_bytes, payload,
+                      is_checksum_known ? location.checksum : compute_crc32c(payload.get_bytes())};
   return stored.crop({offset, offset + location.length});
 }
 

@@ -55,9 +55,7 @@ class ExtentReader {
     bool is_mergeable = true;  // False after a merged disk read has failed.
 
     [[nodiscard]] const ExtentLocation& get_location() const { return request->locations[index]; }
-    [[nodiscard]] LogAddress get_end_address() const {
-      return get_location().address + get_location().stored_bytes;
-    }
+    [[nodiscard]] LogAddress get_end_address() const { return get_location().get_end_address(); }
   };
   using ExtentQueue = absl::btree_multimap<LogAddress, RequestedExtent>;
   using ExtentBatch = std::vector<RequestedExtent>;  // Ascending, in one segment.

@@ -93,7 +93,7 @@ void ExtentScan::finish_step(ExtentReader::Payloads payloads) {
       }
       const ChunkRow& chunk = *catalog_.find_chunk(extent.chunk);
       corrupt_chunks.insert({chunk.group, chunk.inode, extent.chunk.secondary});
-    } else if (!current.empty() && current.front() == extent.location) {
+    } else if (!current.empty() && current.front().is_equivalent(extent.location)) {
       step.extents.push_back({extent.chunk, extent.location, std::move(payloads[index])});
     } else if (segment_) {
       SEAMFS_COVER("store.overwrite_during_compaction");

@@ -1,0 +1,86 @@
+# A packed index
+
+## Problem
+
+A survey's index took 240 to 260 bytes for each record of 47,008, counting three members, the fragments' rows and the journals.
+At 2 PB that is over 10 TB. The goal was 30 bytes, with four members.
+
+A stripe of 32 records has 14 fragments, so a record has 0.44 fragment rows. Checksums cannot be compressed, and set the floor
+(calculated):
+
+| Bytes for each record | One copy | With the journal |
+|---|---|---|
+| The references' checksums, in four members | 16.7 | 33 to 50 |
+| The checksums of the fragments' extents | 7.2 | 14 to 22 |
+| The segments' chunk lists, 7 bytes for each fragment | 3.1 | 6 to 9 |
+
+No encoding reaches 30 while the journal is a copy, nor while both kinds of checksum stay.
+
+## Where to pack
+
+| Option | Verdict |
+|---|---|
+| Blocks in the catalog, as `ChunkTable`'s second table | Every query, probe and erasure would have two cases. Not built. |
+| **A layer that implements `Index`** | The catalog is unchanged, and the simulator runs the layer over its in-memory index. |
+| Blocks of a fixed range of indexes | A column has 1 to 3 of each 45 chunks and a span has all, so no range suits both. Not built. |
+| Strided runs of references | They need one stride and one record size. Not built. |
+| **A range coder with predictions** | One function describes the format for both directions, so it is exact for any input. |
+
+## The journal
+
+It exists so that the loss of `index/` on every server at once, by one script or one RocksDB bug, loses nothing
+([index-rebuild.md](index-rebuild.md)). RocksDB in turn replaces a damaged journal. Surviving the loss of either whole takes two copies,
+unless the bytes are in a third place.
+
+| Option | Verdict |
+|---|---|
+| The journal holds parity of RocksDB's files | Does not survive the loss of `index/`. |
+| Blocks only in the journal, or as payload in the log | One bad sector would cost the disk's whole index, or need `EIO` from queries that cannot fail. |
+| **Archives of 16 files and their XOR, with pointers in both** | 6% more. Any damage to RocksDB, or any to the journal, is repaired as before, together with any damage to one file of each archive. |
+
+The new way to lose a disk's index is damage to two files of one archive. Like damage to one file of RocksDB and one of the journal, it gives
+the disk a new identity and never a hole.
+
+## Checksums
+
+A reference keeps the writer's checksum, which is what makes P8 end to end. One checksum for each fragment would save 12 bytes more,
+but changes the stripe format and every reader, and the goal does not need it.
+
+A fragment's checksums were already in its frame's records, but up to 2 MiB from the bytes, and the manifest lacks those of parity.
+A trailer of 4 bytes after each extent comes with the same disk read. It moves 7.2 bytes for each record from the index into the log, where they are
+stored once and take no memory.
+
+## Results
+
+`index_size`, 42.5 million records, on a busy machine. It runs the production store for one group and one target, and scales the sizes.
+
+| Writers, layout | References, four members | Fragments | Bytes for each record |
+|---|---|---|---|
+| 1,000, 32 columns | 21.4 | 4.3 | 25.7 |
+| 400, 16 columns | 21.2 | 4.2 | 25.4 |
+| 400, spans of 8 groups | 20.8 | 4.1 | 25.0 |
+
+By calculation from the first row, the total would be 33 without the trailers, and at least 48 without the archives.
+
+| CPU microseconds for each chunk, cold, three runs | References | Fragments |
+|---|---|---|
+| Listing of versions | 0.8 to 1.1 | 0.8 to 1.0 |
+| Lookups in ascending order | 15 to 21 | 6 to 9 |
+| Lookups in random order | 460 to 720 | 110 to 170 |
+
+A random lookup in a cold index is the price: it decodes a whole block.
+
+## Resync
+
+After a restart, a group that had missed one write listed all its chunks. Comparing versions of writes and truncates would have needed a
+proof for every way in which a copy can be inexact. The store instead keeps the sum of a hash of each chunk's index and version, and a page
+carries it for the file in which it ends. Equal sums mean equal listings, whatever the history. A file of formats 1 to 3 has no sum and is still listed.
+
+The last resort of a resync looked up every chunk index, and gave up beyond 16 TiB. For 180 TB that would be 172 million lookups. It now takes only
+the buckets of 256 indexes that have a listed chunk, since the key directory's point lookups show the others to be absent.
+
+## What went wrong on the way
+
+- The archiver counted a commit's bytes before the commit. A pass in between reset the count, saw no rows, and never ran again.
+- With the simulator's cache of 4 KiB for decoded blocks, a resync sent 168 messages instead of under 30. A page relies on a decoded block
+  staying cached for one round, so that test now has a cache of 16 MiB.
