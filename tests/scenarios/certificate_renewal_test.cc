@@ -39,6 +39,12 @@ class CertificateRenewalTest : public testing::Test, Network, ManagerLink::Liste
   Status listen(const std::string& /*address*/, ConnectionHandler& /*handler*/) override {
     return {};
   }
+  ConnectionId connect_through(const Peer& /*relay*/, const std::string& address,
+                               Role expected_role, TrafficClass traffic_class,
+                               ConnectionHandler& handler) override {
+    return connect(address, expected_role, traffic_class, handler);
+  }
+  void set_forwarding_policy(ForwardingPolicy /*policy*/) override {}
   void send(ConnectionId /*connection*/, wire::Envelope /*header*/,
             BufferList /*payload*/) override {}
   void close(ConnectionId /*connection*/) override {}

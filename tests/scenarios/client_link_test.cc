@@ -1,4 +1,5 @@
-// Open bugs with one client's links. Each test has an expected failure and a passing control.
+// Faults of one client's links. The test of an open bug has an expected failure and a passing
+// control.
 
 #include <gtest/gtest-spi.h>
 
@@ -78,8 +79,7 @@ bool can_read_directory_without_leader(size_t client_count) {
 // See journal/bugs/sessions/leader-unreachable-for-clients.md.
 TEST(ClientLinkTest, ClientThatAloneMissesTheLeaderIsServed) {
   EXPECT_TRUE(can_read_directory_without_leader(/*client_count=*/1));
-  const bool is_served = can_read_directory_without_leader(/*client_count=*/2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
+  EXPECT_TRUE(can_read_directory_without_leader(/*client_count=*/2));
 }
 
 // Returns false if the first client, which misses one manager, gets no session.
@@ -99,8 +99,7 @@ bool can_connect_without_manager(bool is_leader) {
 // See journal/bugs/sessions/leader-unreachable-for-clients.md.
 TEST(ClientLinkTest, FirstClientThatMissesTheLeaderGetsASession) {
   EXPECT_TRUE(can_connect_without_manager(/*is_leader=*/false));
-  const bool is_connected = can_connect_without_manager(/*is_leader=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_connected), "is_connected");
+  EXPECT_TRUE(can_connect_without_manager(/*is_leader=*/true));
 }
 
 }  // namespace

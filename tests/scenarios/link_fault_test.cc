@@ -1,6 +1,4 @@
-// Lasting link faults. The test of an open bug has an expected failure and a passing control.
-
-#include <gtest/gtest-spi.h>
+// Lasting link faults.
 
 #include <deque>
 
@@ -129,8 +127,7 @@ bool can_write_beside_idle_clients(size_t idle_client_count) {
 // See journal/bugs/sessions/idle-clients-block-writers.md.
 TEST(LinkFaultTest, IdleClientsThatEachMissOneServerBlockNoWriter) {
   EXPECT_TRUE(can_write_beside_idle_clients(2));
-  const bool is_saved = can_write_beside_idle_clients(3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_saved), "is_saved");
+  EXPECT_TRUE(can_write_beside_idle_clients(3));
 }
 
 // A suspension of the idle holders would let the peer's request end their sessions.
@@ -218,7 +215,7 @@ bool can_list_directory(const std::function<void(Fabric&, const std::string&)>& 
 
 void isolate_leader(Fabric& fabric, const std::string& leader) { fabric.isolate_node(leader); }
 
-TEST(LinkFaultTest, LeaderThatNoClientReachesIsReplaced) {
+TEST(LinkFaultTest, LeaderThatNoClientReachesStillServes) {
   EXPECT_TRUE(can_list_directory(isolate_leader));
   const bool is_available = can_list_directory([](Fabric& fabric, const std::string& leader) {
     fabric.partition_nodes(leader, get_client_name(0));
@@ -237,7 +234,7 @@ TEST(LinkFaultTest, LeaderWhoseLinkDropsLargePacketsIsReplaced) {
              message.header.ByteSizeLong() + message.payload_bytes > kMtuBytes;
     });
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_available), "is_available");
+  EXPECT_TRUE(is_available);
 }
 
 // 4.7 MB, which need 19 s at 2 Mbit/s.

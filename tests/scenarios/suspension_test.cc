@@ -450,17 +450,33 @@ TEST(SuspensionTest, SuspendedSessionDelaysNoFailover) {
 }
 
 TEST(ReachabilityTest, ReadSeesWriterThatMissesOnlyThePrimary) {
-  expect_rule_is_needed("L14.move", [] {
+  expect_rule_is_needed("L14.forward", [] {
     AbsentWriter test;
     EXPECT_TRUE(write_range(test.writer, kRecord));
-    const TargetId primary = test.peer.get_group(0).primary();
+    const wire::Group group = test.peer.get_group(0);
     test.cluster.get_fabric().partition_nodes(get_client_name(0),
-                                              get_server_name(get_server_id(primary)));
-    if (!verify_range(test.peer, kRecord)) return false;
-    const auto is_primary_again = [&] { return test.peer.get_group(0).primary() == primary; };
-    EXPECT_FALSE(test.cluster.run_until(is_primary_again, 60s));
-    test.cluster.get_fabric().heal_partitions();
-    return test.cluster.run_until(is_primary_again, 60s) && test.writer.sync();
+                                              get_server_name(get_server_id(group.primary())));
+    if (test.peer.start_read(kRecord).wait_for_result(8s) != make_bytes(kRecord)) return false;
+    test.cluster.run_for(60s);
+    EXPECT_TRUE(save_range(test.writer, kRecord, 2));
+    EXPECT_EQ(test.peer.get_group(0).lease_epoch(), group.lease_epoch());
+    return true;
+  });
+}
+
+// The client would probe its idle link only after the read's timeout.
+TEST(ReachabilityTest, ManagerTellsAnIdleClientOfALargeClusterThatAPrimaryWaits) {
+  expect_rule_is_needed("L14.waiting", [] {
+    ClusterOptions options{.server_count = 6, .client_count = 2};
+    options.disk_counts = {24};
+    options.manager.group_count = 144;
+    options.manager.stripes.is_enabled = false;
+    AbsentWriter test{.cluster = SimulatedCluster(options)};
+    EXPECT_TRUE(write_range(test.writer, kRecord));
+    EXPECT_TRUE(test.writer.sync());
+    test.cluster.get_fabric().partition_nodes(
+        get_client_name(0), get_server_name(get_server_id(test.peer.get_group(0).primary())));
+    return test.peer.start_read(kRecord).wait_for_result(20s) == make_bytes(kRecord);
   });
 }
 
@@ -631,8 +647,7 @@ TEST(ReachabilityTest, PartitionBelowTheSessionTimeoutEndsNoLockHolder) {
   }
 }
 
-// An open bug, marked as an expected failure. See
-// journal/bugs/sessions/lock-holder-misses-three-servers.md.
+// See journal/bugs/sessions/lock-holder-misses-three-servers.md.
 TEST(ReachabilityTest, HolderThatMissesHalfOfTheServersBlocksNoLock) {
   constexpr int kFileCount = 24;
   SimulatedCluster cluster({.server_count = 6, .manager = {.group_count = 24}});
@@ -652,7 +667,7 @@ TEST(ReachabilityTest, HolderThatMissesHalfOfTheServersBlocksNoLock) {
     is_granted =
         peer.start_lock(wire::FileLock::EXCLUSIVE, kRecord).wait_for_result(70s).has_value();
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_granted), "is_granted");
+  EXPECT_TRUE(is_granted);
 }
 
 TEST(ReachabilityTest, RequesterThatIsCutOffTooEndsNoSession) {

@@ -34,6 +34,10 @@ class SessionDataClient : public DataClient {
     if (path_) path_->get_context().router.get_links().send_keepalive();
   }
 
+  void handle_waiting_target(TargetId target) override {
+    if (path_) path_->get_context().router.get_links().handle_waiting_target(target);
+  }
+
   [[nodiscard]] wire::DataPathReport make_report() const override {
     return path_ ? path_->make_report() : wire::DataPathReport();
   }

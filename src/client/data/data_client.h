@@ -83,6 +83,8 @@ class DataClient {
   virtual void handle_map_change() = 0;
   // Has a few servers tell the manager that this session is live (L10).
   virtual void send_keepalive() = 0;
+  // The manager says that `target` misses a reply or a report of this session.
+  virtual void handle_waiting_target(TargetId target) = 0;
   // For the session's next renewal.
   [[nodiscard]] virtual wire::DataPathReport make_report() const = 0;
   // True if the session may hold leases or locks on the file.

@@ -129,7 +129,7 @@ ClientStatistics DataPath::get_statistics() const {
 
 wire::DataPathReport DataPath::make_report() const {
   wire::DataPathReport report;
-  router_.get_links().get_reachability().fill_report(report);
+  report.set_is_isolated(router_.get_links().is_isolated());
   const auto is_reclaiming = [](const auto& entry) {
     return entry.second.file->get_reclaimer().is_active() && SEAMFS_RULE("L13.keep");
   };

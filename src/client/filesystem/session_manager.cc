@@ -39,9 +39,9 @@ Error make_expiry_error(SessionId session) {
 
 SessionManager::SessionManager(Runtime& runtime, Network& network, ClientOptions options)
     : runtime_(runtime),
-      network_(network),
       options_(std::move(options)),
-      link_(runtime, network, options_.manager_addresses, *this),
+      paths_(runtime, network, options_.manager_addresses),
+      link_(runtime, paths_, options_.manager_addresses, *this),
       inodes_(runtime, std::bind_front(&SessionManager::send_inode_releases, this)),
       calls_(runtime, link_, inodes_),
       files_(runtime, link_, calls_),
@@ -100,6 +100,7 @@ void SessionManager::finish_stop() {
   deadline_timer_.cancel();
   renewal_timer_.cancel();
   link_.stop();
+  paths_.stop();
   runtime_.defer(std::exchange(on_stopped_, nullptr));
 }
 
@@ -154,8 +155,11 @@ void SessionManager::send_session_request() {
     request.set_session(session_->get_id());
     *request.mutable_renew_session()->mutable_activity() =
         activity_meter_.measure_activity(runtime_.get_time(), get_statistics(), latencies_);
-    *request.mutable_renew_session()->mutable_data_path() =
+    wire::DataPathReport& report = *request.mutable_renew_session()->mutable_data_path() =
         session_->get_data_client().make_report();
+    for (std::string& address : paths_.list_forwarded_addresses()) {
+      report.add_forwarded_addresses(std::move(address));
+    }
   } else {
     wire::OpenSession& open = *request.mutable_open_session();
     open.set_node_name(options_.node_name.substr(0, kMaxNodeNameBytes));
@@ -259,6 +263,7 @@ void SessionManager::handle_map_update(const wire::MapUpdate& update) {
   auto reserved_inodes = std::exchange(map_.reserved_inodes, {});
   map_.apply_update(update);
   map_.reserved_inodes = std::move(reserved_inodes);
+  if (!update.targets().empty()) paths_.handle_map_change(map_);
   if (session_) session_->get_data_client().handle_map_change();
 }
 
@@ -272,7 +277,7 @@ void SessionManager::handle_grant(const wire::SessionGrant& grant, TimePoint sen
         [this, id = grant.session()] { handle_expiry(id); },
         std::bind_front(&SessionManager::handle_map_update, this));
     session_->extend_validity(valid_until);
-    session_->start_data_client(network_, options_);
+    session_->start_data_client(paths_, options_);
     renewal_interval_ =
         std::clamp<Duration>(timeout / kMinRenewalsPerTimeout, 10ms, kMaxRenewalInterval);
     send_time_by_request_id_.clear();
@@ -281,6 +286,9 @@ void SessionManager::handle_grant(const wire::SessionGrant& grant, TimePoint sen
     session_->extend_validity(valid_until);
   }
   if (grant.session() == session_->get_id()) inodes_.handle_grant(send_time);
+  for (const TargetId target : grant.waiting_targets()) {
+    session_->get_data_client().handle_waiting_target(target);
+  }
   if (start_callback_) {
     deadline_timer_.cancel();
     runtime_.defer(

@@ -7,6 +7,7 @@
 #include "client/filesystem/activity_meter.h"
 #include "client/filesystem/declared_files.h"
 #include "client/filesystem/manager_calls.h"
+#include "client/filesystem/path_selector.h"
 #include "client/filesystem/session.h"
 #include "shared/cluster/manager_link.h"
 
@@ -67,8 +68,8 @@ class SessionManager final : private ManagerLink::Listener {
   }
 
   Runtime& runtime_;
-  Network& network_;
   ClientOptions options_;
+  PathSelector paths_;
   ManagerLink link_;
   InodeCache inodes_;
   ManagerCalls calls_;

@@ -71,8 +71,8 @@ class ControlService {
   OpenFileTable open_files_{state_, sessions_};
   SuspensionTable suspensions_{state_, sessions_, open_files_,
                                [this](SessionId id) { return truncations_.has_pending_call(id); }};
-  SessionService session_service_{state_,   sessions_,  open_files_, suspensions_,
-                                  servers_, isolation_, placement_};
+  SessionService session_service_{state_,       sessions_, open_files_,
+                                  suspensions_, servers_,  isolation_};
   LossTable losses_{state_};
   StripeRepairTable stripe_repairs_{state_};
   ResultTable results_{state_};

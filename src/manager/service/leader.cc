@@ -260,6 +260,7 @@ void Leader::respond_with_status(Caller caller) {
     status.add_problems(refusal_->message);
   } else if (state_.head.is_serving()) {
     service_.get_status_reporter().fill_status(status);
+    service_.get_sessions().fill_status(status);
     service_.get_losses().fill_status(status);
     service_.get_reservations().fill_status(status);
     backup_.fill_status(status);

@@ -28,9 +28,6 @@ class Leader {
 
   // True if the servers do not reach this manager, so another one should be tried.
   [[nodiscard]] bool is_isolated() const;
-  [[nodiscard]] bool is_unreachable_for_clients() const {
-    return service_.get_sessions().is_unreachable_for_clients();
-  }
   [[nodiscard]] const metadata::Head& get_committed_head() const {
     return committer_.get_committed_head();
   }

@@ -18,8 +18,6 @@ constexpr size_t kMaxRequestBytes = 128 * kKiB;
 constexpr Duration kIsolationCheckInterval = 250ms;
 // If the servers are silent because they have failed, another leader does not help.
 constexpr Duration kMinResignationInterval = 30s;
-// The clients may reach no manager at all, and each term restarts the replacement of lost servers.
-constexpr Duration kMinClientResignationInterval = 10min;
 
 }  // namespace
 
@@ -40,6 +38,8 @@ class Manager::Implementation : private ConnectionHandler {
                         kMaxGroupCount);
     }
     SEAMFS_RETURN_IF_ERROR(network_.listen(options_.listen_address, *this));
+    network_.set_forwarding_policy(
+        {.addresses = {options_.manager_addresses.begin(), options_.manager_addresses.end()}});
     election_.start(Duration::zero());
     return {};
   }
@@ -105,10 +105,6 @@ class Manager::Implementation : private ConnectionHandler {
 
   void check_isolation() {
     const TimePoint now = context_.runtime.get_time();
-    if (now >= next_client_resignation_time_ && leader_->is_unreachable_for_clients()) {
-      next_client_resignation_time_ = now + kMinClientResignationInterval;
-      return end_term("clients reach it only through servers", kTakeoverTimeout);
-    }
     if (now < next_resignation_time_ || !leader_->is_isolated()) {
       return term_timer_.start(kIsolationCheckInterval, [this] { check_isolation(); });
     }
@@ -134,7 +130,6 @@ class Manager::Implementation : private ConnectionHandler {
   std::unique_ptr<Leader> leader_;
   Timer term_timer_;
   TimePoint next_resignation_time_ = TimePoint::min();
-  TimePoint next_client_resignation_time_ = TimePoint::min();
 };
 
 Manager::Manager(Runtime& runtime, Network& network, MetadataStore& store, ManagerOptions options)

@@ -14,6 +14,7 @@ namespace seamfs {
 struct ManagerOptions {
   uint32_t index = 0;
   std::string listen_address;
+  std::vector<std::string> manager_addresses;  // To which clients' connections are forwarded.
   std::string cluster_id;
   // Groups are first created when this many servers have registered.
   uint32_t initial_server_count = 3;

@@ -116,7 +116,7 @@ void ClientTable::handle_message(ReceivedMessage message) {
 
 void ClientTable::handle_keepalive(const ClientConnection& connection,
                                    const wire::Keepalive& keepalive) {
-  keepalive_sessions_[connection.get_session()] = keepalive.is_isolated();
+  keepalive_sessions_.insert(connection.get_session());
   const bool has_new_primary = std::ranges::any_of(map_.groups, [&](const auto& entry) {
     return entry.second.lease_epoch() > keepalive.map_revision();
   });

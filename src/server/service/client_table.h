@@ -55,8 +55,8 @@ class ClientTable {
   [[nodiscard]] bool was_congested(SessionId session) const;
   [[nodiscard]] size_t get_connection_count() const { return clients_.size(); }
   SessionContacts& get_contacts() { return contacts_; }
-  // Returns the sessions that have sent a keepalive since the last call, each with its is_isolated.
-  std::map<SessionId, bool> take_keepalives() { return std::exchange(keepalive_sessions_, {}); }
+  // Returns the sessions that have sent a keepalive since the last call.
+  std::set<SessionId> take_keepalives() { return std::exchange(keepalive_sessions_, {}); }
 
  private:
   struct Client {
@@ -100,7 +100,7 @@ class ClientTable {
   std::map<ConnectionId, Client> clients_;
   absl::flat_hash_map<SessionId, SessionState> sessions_;
   SessionContacts contacts_;
-  std::map<SessionId, bool> keepalive_sessions_;
+  std::set<SessionId> keepalive_sessions_;
   std::vector<ConnectionId> connections_awaiting_map_;
   std::set<ConnectionId> suspended_connections_;
   std::deque<Request> requests_awaiting_map_;

@@ -9,12 +9,14 @@ namespace seamfs::server {
 namespace {
 
 constexpr size_t kMaxUnansweredHeartbeats = 64;
+constexpr size_t kHeartbeatPaddingBytes = 1500;
 
 }  // namespace
 
 ManagerConnection::ManagerConnection(Runtime& runtime, Network& network,
                                      const ServerOptions& options, Observer& observer)
     : runtime_(runtime),
+      network_(network),
       options_(options),
       observer_(observer),
       link_(runtime, network, options.manager_addresses, *this) {}
@@ -32,6 +34,7 @@ void ManagerConnection::send_heartbeat(wire::ServerHeartbeat heartbeat) {
   heartbeat.set_host(options_.host);
   heartbeat.set_process_nonce(process_nonce_);
   heartbeat.set_applied_revision(map_.get_witnessed_revision());
+  heartbeat.mutable_padding()->resize(kHeartbeatPaddingBytes);
   wire::ManagerRequest request;
   request.set_request_id(++last_request_id_);
   *request.mutable_heartbeat() = std::move(heartbeat);
@@ -58,6 +61,13 @@ void ManagerConnection::handle_manager_response(wire::ManagerResponse response) 
   if (response.has_map_update() && !accept_map_update(response.map_update())) return;
   if (response.has_server() && !accept_grant(response.request_id())) return;
   observer_.handle_manager_response(std::move(response));
+}
+
+void ManagerConnection::update_forwarding_policy() {
+  ForwardingPolicy policy{{options_.manager_addresses.begin(), options_.manager_addresses.end()},
+                          map_.revoked_certificates};
+  for (const auto& [id, target] : map_.targets) policy.addresses.insert(target.address());
+  network_.set_forwarding_policy(std::move(policy));
 }
 
 void ManagerConnection::handle_heartbeat_error(const Error& error) {
@@ -103,6 +113,9 @@ bool ManagerConnection::accept_map_update(const wire::MapUpdate& update) {
     return false;
   }
   map_.apply_update(update);
+  if (!update.targets().empty() || !update.revoked_certificates().empty()) {
+    update_forwarding_policy();
+  }
 
   // All targets of a server have the incarnation of its newest process.
   for (const wire::Target& target : update.targets()) {

@@ -47,6 +47,7 @@ class ManagerConnection : private ManagerLink::Listener {
 
   void handle_manager_connect() override;
   void handle_manager_response(wire::ManagerResponse response) override;
+  void update_forwarding_policy();
   void handle_heartbeat_error(const Error& error);
   [[nodiscard]] Revision find_seen_revision(const wire::MapUpdate& update) const;
   // These return false if the response must be dropped.
@@ -54,6 +55,7 @@ class ManagerConnection : private ManagerLink::Listener {
   bool accept_map_update(const wire::MapUpdate& update);
 
   Runtime& runtime_;
+  Network& network_;
   const ServerOptions& options_;
   Observer& observer_;
   ManagerLink link_;

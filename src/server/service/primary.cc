@@ -95,10 +95,7 @@ void Primary::send_session_report(const BlockingSessions& blocking_sessions) {
 
   wire::ManagerRequest request;
   wire::SessionReport& report = *request.mutable_session_report();
-  for (const auto& [session, is_isolated] : server_.clients.take_keepalives()) {
-    report.add_live_sessions(session);
-    if (is_isolated) report.add_isolated_sessions(session);
-  }
+  for (const SessionId id : server_.clients.take_keepalives()) report.add_live_sessions(id);
   report.mutable_blocking_sessions()->Add(lock_holders.begin(), lock_holders.end());
   for (const SessionId id : lease_holders) {
     // Only a session that cannot be suspended must end for its leases.

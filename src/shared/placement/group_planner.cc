@@ -23,12 +23,11 @@ void set_primary(const ClusterMap& map, TargetId target, Revision revision, wire
   group.set_lease_epoch(revision);
 }
 
-constexpr std::pair kNoPenalty{false, DemotionLevel::kNone};
+constexpr DemotionLevel kNoPenalty = DemotionLevel::kNone;
 
 // A target with a penalty leads a group only for lack of a member with a lower one.
-std::pair<bool, DemotionLevel> get_primary_penalty(const ClusterMap& map, TargetId id) {
-  const wire::Target& target = map.targets.at(id);
-  return {target.is_unreachable(), get_demotion_level(target)};
+DemotionLevel get_primary_penalty(const ClusterMap& map, TargetId id) {
+  return get_demotion_level(map.targets.at(id));
 }
 
 // Prefers a member that has not restarted, because it can recover alone (R4).

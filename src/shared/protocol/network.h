@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 
 #include "shared/common/buffer.h"
@@ -26,6 +27,24 @@ enum class TrafficClass { kControl, kData, kSharedRequests, kSharedFragments };
 constexpr bool is_shared(TrafficClass traffic_class) {
   return traffic_class >= TrafficClass::kSharedRequests;
 }
+
+struct Peer {
+  std::string address;  // HOST:PORT.
+  Role role = Role::kServer;
+
+  auto operator<=>(const Peer&) const = default;
+};
+
+// Whose connections a process forwards, and where to. Only clients may ask for that.
+struct ForwardingPolicy {
+  std::set<std::string> addresses;          // HOST:PORT of the cluster's nodes.
+  std::set<uint64_t> revoked_certificates;  // Serial numbers.
+
+  [[nodiscard]] bool permits(Role role, uint64_t serial, const std::string& address) const {
+    return role == Role::kClient && !revoked_certificates.contains(serial) &&
+           addresses.contains(address);
+  }
+};
 
 // Bytes of a payload that are known to have the CRC32C `checksum`.
 struct VerifiedSlice {
@@ -70,6 +89,13 @@ class Network {
   // Returns at once. Messages may be sent before the connection is established.
   virtual ConnectionId connect(const std::string& address, Role expected_role,
                                TrafficClass traffic_class, ConnectionHandler& handler) = 0;
+  // As connect(), but `relay` forwards the bytes. Authentication and encryption stay end to end. If
+  // the relay refuses, or cannot connect, the error is ECONNRESET.
+  virtual ConnectionId connect_through(const Peer& relay, const std::string& address,
+                                       Role expected_role, TrafficClass traffic_class,
+                                       ConnectionHandler& handler) = 0;
+  // Applies to all listening sockets of the process. They forward nothing by default.
+  virtual void set_forwarding_policy(ForwardingPolicy policy) = 0;
   virtual void send(ConnectionId connection, wire::Envelope header, BufferList payload = {}) = 0;
   // No handler is called for the connection afterwards. Queued messages may be lost.
   virtual void close(ConnectionId connection) = 0;

@@ -25,7 +25,7 @@ Listener::Listener(EventLoop& loop, SSL_CTX& context, Greeting greeting, FileDes
                    AcceptCallback handle_accept)
     : loop_(loop),
       context_(context),
-      greeting_(greeting),
+      greeting_(std::move(greeting)),
       handle_accept_(std::move(handle_accept)),
       socket_(loop.get_context(), socket.release()),
       retry_timer_(loop.get_context()) {

@@ -5,8 +5,22 @@
 #include "shared/common/address.h"
 #include "shared/common/block_pool.h"
 #include "shared/common/process.h"
+#include "shared/rpc/forwarder.h"
 
 namespace seamfs::rpc {
+namespace {
+
+// Returns null if the process is out of threads or descriptors.
+std::unique_ptr<EventLoop> start_loop(const std::string& thread_name) {
+  try {
+    return std::make_unique<EventLoop>(thread_name);
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot start thread {}: {}", thread_name, error.what());
+    return nullptr;
+  }
+}
+
+}  // namespace
 
 void ListenerTable::add_child(unsigned data_thread_count) {
   const std::lock_guard lock(mutex_);
@@ -38,7 +52,13 @@ void ListenerTable::remove_endpoint(const std::string& address) {
   endpoints_.erase(address);
 }
 
+void ListenerTable::set_forwarding_policy(ForwardingPolicy policy) {
+  const std::lock_guard lock(mutex_);
+  forwarding_policy_ = std::move(policy);
+}
+
 void ListenerTable::close_sockets() {
+  forwarding_loop_.reset();
   for (const auto& loop : shared_loops_) loop->stop();
   const std::lock_guard lock(mutex_);
   listeners_.clear();
@@ -46,7 +66,9 @@ void ListenerTable::close_sockets() {
 
 void ListenerTable::dispatch_socket(const std::string& socket_address, AuthenticatedSocket socket) {
   const std::lock_guard lock(mutex_);
-  if (!is_shared(socket.parameters.traffic_class)) {
+  if (!socket.parameters.forward_address.empty()) {
+    start_forwarding(std::move(socket));
+  } else if (!is_shared(socket.parameters.traffic_class)) {
     const auto endpoint =
         endpoints_.find(make_endpoint_address(socket_address, socket.parameters.endpoint_index));
     if (endpoint != endpoints_.end()) endpoint->second.accept_socket(std::move(socket));
@@ -60,6 +82,19 @@ void ListenerTable::dispatch_socket(const std::string& socket_address, Authentic
   }
 }
 
+void ListenerTable::start_forwarding(AuthenticatedSocket socket) {
+  const SessionParameters& parameters = socket.parameters;
+  if (!forwarding_policy_.permits(parameters.peer_role, parameters.peer_certificate.serial,
+                                  parameters.forward_address)) {
+    return;
+  }
+  if (!forwarding_loop_) forwarding_loop_ = start_loop("seamfs-forward");
+  if (!forwarding_loop_) return;
+  forwarding_loop_->post_task([&loop = *forwarding_loop_, socket = std::move(socket)]() mutable {
+    forward_socket(loop, std::move(socket.socket), socket.parameters.forward_address);
+  });
+}
+
 EventLoop* ListenerTable::select_shared_loop(const SessionParameters& parameters) {
   if (endpoints_.empty()) return nullptr;
   if (child_count_ <= 1 && endpoints_.size() == 1) {
@@ -69,13 +104,12 @@ EventLoop* ListenerTable::select_shared_loop(const SessionParameters& parameters
   const size_t index =
       shared_socket_counts_[parameters.traffic_class]++ % std::max<size_t>(child_thread_count_, 1);
   if (index == shared_loops_.size()) {
-    try {
-      shared_loops_.push_back(std::make_unique<EventLoop>(fmt::format("seamfs-io-{}", index)));
-    } catch (const std::system_error& error) {
-      spdlog::warn("cannot start a network thread: {}", error.what());
+    auto loop = start_loop(fmt::format("seamfs-io-{}", index));
+    if (!loop) {
       shared_socket_counts_.clear();
       return nullptr;
     }
+    shared_loops_.push_back(std::move(loop));
     shared_loops_.back()->disable_wakeup_preemption();
     shared_loops_.back()->post_task([index] { select_block_pool(index); });
   }

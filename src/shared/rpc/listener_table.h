@@ -25,7 +25,7 @@ class ListenerTable {
 
   // `loop` runs the handshakes.
   ListenerTable(EventLoop& loop, SSL_CTX& context, Greeting greeting)
-      : loop_(loop), context_(context), greeting_(greeting) {}
+      : loop_(loop), context_(context), greeting_(std::move(greeting)) {}
 
   // Announces a transport that will listen. With several, shared sockets get as many threads of
   // their own as those have together, because any transport may block on its disk.
@@ -34,12 +34,14 @@ class ListenerTable {
   Status add_endpoint(const std::string& address, Receiver receiver);
   // Its callbacks do not run afterwards, and connections to it are closed after the handshake.
   void remove_endpoint(const std::string& address);
-  // Requires a stopped loop. Joins the threads of the shared sockets.
+  void set_forwarding_policy(ForwardingPolicy policy);
+  // Requires a stopped loop. Joins the threads of the shared and forwarded sockets.
   void close_sockets();
 
  private:
   void dispatch_socket(const std::string& socket_address, AuthenticatedSocket socket);
-  // Requires `mutex_`. Returns null if nothing listens.
+  // These require `mutex_`. The second returns null if nothing listens.
+  void start_forwarding(AuthenticatedSocket socket);
   EventLoop* select_shared_loop(const SessionParameters& parameters);
   std::shared_ptr<Channel> dispatch_channel(const std::string& socket_address,
                                             const std::shared_ptr<Connection>& connection,
@@ -51,6 +53,8 @@ class ListenerTable {
   std::mutex mutex_;
   std::map<std::string, std::unique_ptr<Listener>> listeners_;  // By HOST:PORT.
   std::map<std::string, Receiver> endpoints_;                   // By endpoint address.
+  ForwardingPolicy forwarding_policy_;
+  std::unique_ptr<EventLoop> forwarding_loop_;
   size_t child_count_ = 0;
   size_t child_thread_count_ = 0;
   std::vector<std::unique_ptr<EventLoop>> shared_loops_;

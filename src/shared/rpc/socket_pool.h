@@ -23,8 +23,8 @@ struct Socket {
 class SocketPool {
  public:
   struct Key {
-    std::string address;  // HOST:PORT.
-    Role expected_role = Role::kServer;
+    Peer destination;
+    std::optional<Peer> relay;
     TrafficClass traffic_class = TrafficClass::kSharedRequests;
 
     auto operator<=>(const Key&) const = default;

@@ -3,6 +3,7 @@
 #include <openssl/err.h>
 
 #include <cstring>
+#include <utility>
 
 #include "shared/rpc/frame.h"
 
@@ -21,6 +22,8 @@ struct EncodedGreeting {
   FeatureOffer features;
 };
 static_assert(sizeof(EncodedGreeting) == 32);
+// The rest of the greeting's record is the forward address.
+constexpr size_t kMaxForwardAddressBytes = 512;
 
 Status check_features(const FeatureOffer& own, const FeatureOffer& peer) {
   if (const FeatureSet missing = own.required & ~peer.supported; missing != 0) {
@@ -178,7 +181,7 @@ Result<OpensslPointer<SSL_CTX>> create_tls_context(const TlsFiles& files) {
 
 TlsSession::TlsSession(SSL_CTX& context, int socket, Greeting greeting,
                        std::optional<Role> expected_role)
-    : session_(SSL_new(&context)), greeting_(greeting), expected_role_(expected_role) {
+    : session_(SSL_new(&context)), greeting_(std::move(greeting)), expected_role_(expected_role) {
   const ForkGuard fork_guard;
   SEAMFS_CHECK(session_ && SSL_set_fd(session_.get(), socket) == 1);
   SSL_set_app_data(session_.get(), &secrets_);
@@ -230,6 +233,7 @@ SessionParameters TlsSession::get_parameters() const {
   parameters.features = greeting_.features.supported & peer_greeting_.features.supported;
   parameters.endpoint_index = peer_greeting_.endpoint_index;
   parameters.peer_certificate = get_certificate_info(*SSL_get0_peer_certificate(session_.get()));
+  parameters.forward_address = peer_greeting_.forward_address;
   parameters.is_resumed = SSL_session_reused(session_.get()) == 1;
   return parameters;
 }
@@ -256,14 +260,18 @@ Result<TlsSession::Progress> TlsSession::send_greeting() {
                                 .endpoint_index = greeting_.endpoint_index,
                                 .features = greeting_.features};
   SSL_set_mode(session_.get(), SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
-  const int size = SSL_write(session_.get(), &encoded, sizeof(encoded));
+  const std::string record = std::string(reinterpret_cast<const char*>(&encoded), sizeof(encoded)) +
+                             greeting_.forward_address;
+  const int size = SSL_write(session_.get(), record.data(), static_cast<int>(record.size()));
   return size > 0 ? Progress::kDone : classify_failure(size);
 }
 
 Result<TlsSession::Progress> TlsSession::receive_greeting() {
-  EncodedGreeting encoded;
-  const int size = SSL_read(session_.get(), &encoded, sizeof(encoded));
+  std::array<char, sizeof(EncodedGreeting) + kMaxForwardAddressBytes> record{};
+  const int size = SSL_read(session_.get(), record.data(), record.size());
   if (size <= 0) return classify_failure(size);
+  EncodedGreeting encoded;
+  std::memcpy(&encoded, record.data(), sizeof(encoded));
   // The greetings of other versions have other sizes.
   const bool has_magic =
       size > std::ssize(encoded.magic) && encoded.magic == EncodedGreeting().magic;
@@ -272,12 +280,13 @@ Result<TlsSession::Progress> TlsSession::receive_greeting() {
                       encoded.version, kProtocolVersion,
                       encoded.version < kProtocolVersion ? "the peer" : "this node");
   }
-  if (!has_magic || size != sizeof(encoded) || SSL_pending(session_.get()) != 0 ||
+  if (!has_magic || std::cmp_less(size, sizeof(encoded)) || SSL_pending(session_.get()) != 0 ||
       encoded.traffic_class > static_cast<uint8_t>(TrafficClass::kSharedFragments)) {
     return make_error(EPROTO, "the peer is not a SeamFS node: malformed greeting");
   }
   peer_greeting_ = {static_cast<TrafficClass>(encoded.traffic_class), encoded.encrypt_payload != 0,
-                    encoded.endpoint_index, encoded.features};
+                    encoded.endpoint_index, encoded.features,
+                    std::string(record.begin() + sizeof(encoded), record.begin() + size)};
   return Progress::kDone;
 }
 

@@ -18,6 +18,8 @@ struct Greeting {
   bool encrypt_payload = true;
   uint8_t endpoint_index = 0;  // Only from the connecting side.
   FeatureOffer features;
+  // Only from the connecting side: the HOST:PORT to which the peer should forward the socket.
+  std::string forward_address;
 };
 
 struct SessionSecrets {
@@ -34,6 +36,7 @@ struct SessionParameters {
   FeatureSet features = 0;
   CertificateInfo peer_certificate;
   bool is_resumed = false;
+  std::string forward_address;  // Only on the accepting side.
 };
 
 // Runs the TLS handshake and the exchange of greetings on a non-blocking socket, and reads no

@@ -139,24 +139,16 @@ class TcpTransport final : public Transport,
 
   ConnectionId connect(const std::string& address, Role expected_role, TrafficClass traffic_class,
                        ConnectionHandler& handler) override {
-    const EndpointAddress endpoint = split_endpoint_address(address);
-    Entry entry{.handler = &handler};
-    uint32_t number = 0;
-    if (is_shared(traffic_class)) {
-      entry.pool_entry = pool_.acquire_socket(
-          {endpoint.socket_address, expected_role, traffic_class}, certificate_->get_info().serial);
-      entry.socket = entry.pool_entry->socket;
-      number = ++entry.pool_entry->last_channel_number;
-      wake_after_unlock(entry.socket.connection);
-    } else {
-      entry.socket = start_socket(endpoint, expected_role, traffic_class);
-    }
-    const ConnectionId id = allocate_connection_id();
-    entry.channel = std::make_shared<Channel>(id, number, entry.socket.connection,
-                                              entry.socket.inbox, /*grants_credit=*/false);
-    entry.socket.connection->request_open(entry.channel, endpoint.endpoint_index);
-    connections_.emplace(id, std::move(entry));
-    return id;
+    return open_channel(std::nullopt, address, expected_role, traffic_class, handler);
+  }
+
+  ConnectionId connect_through(const Peer& relay, const std::string& address, Role expected_role,
+                               TrafficClass traffic_class, ConnectionHandler& handler) override {
+    return open_channel(relay, address, expected_role, traffic_class, handler);
+  }
+
+  void set_forwarding_policy(ForwardingPolicy policy) override {
+    listeners_.set_forwarding_policy(std::move(policy));
   }
 
   void send(ConnectionId id, wire::Envelope header, BufferList payload) override {
@@ -214,21 +206,43 @@ class TcpTransport final : public Transport,
     uint64_t receive_progress = 0;
   };
 
-  Socket start_socket(const EndpointAddress& endpoint, Role expected_role,
-                      TrafficClass traffic_class) {
-    EventLoop& loop = loops_.select_loop(traffic_class, std::nullopt);
-    auto connection = std::make_shared<Connection>(loop, is_shared(traffic_class));
+  ConnectionId open_channel(std::optional<Peer> relay, const std::string& address,
+                            Role expected_role, TrafficClass traffic_class,
+                            ConnectionHandler& handler) {
+    const EndpointAddress endpoint = split_endpoint_address(address);
+    const SocketPool::Key key{
+        {endpoint.socket_address, expected_role}, std::move(relay), traffic_class};
+    Entry entry{.handler = &handler};
+    uint32_t number = 0;
+    if (is_shared(traffic_class)) {
+      entry.pool_entry = pool_.acquire_socket(key, certificate_->get_info().serial);
+      entry.socket = entry.pool_entry->socket;
+      number = ++entry.pool_entry->last_channel_number;
+      wake_after_unlock(entry.socket.connection);
+    } else {
+      entry.socket = start_socket(key, endpoint.endpoint_index);
+    }
+    const ConnectionId id = allocate_connection_id();
+    entry.channel = std::make_shared<Channel>(id, number, entry.socket.connection,
+                                              entry.socket.inbox, /*grants_credit=*/false);
+    entry.socket.connection->request_open(entry.channel, endpoint.endpoint_index);
+    connections_.emplace(id, std::move(entry));
+    return id;
+  }
+
+  Socket start_socket(const SocketPool::Key& key, uint8_t endpoint_index) {
+    EventLoop& loop = loops_.select_loop(key.traffic_class, std::nullopt);
+    auto connection = std::make_shared<Connection>(loop, is_shared(key.traffic_class));
     auto handshake = std::make_shared<Handshake>(
         loops_.get_handshake_loop(), certificate_->get_context(),
-        Greeting{traffic_class, encrypt_payload_, endpoint.endpoint_index, features_},
+        Greeting{key.traffic_class, encrypt_payload_, endpoint_index, features_},
         [&loop, connection](Result<AuthenticatedSocket> socket) {
           loop.post_task([connection, socket = std::move(socket)]() mutable {
             connection->start(std::move(socket));
           });
         });
-    post_to_handshake_loop([this, handshake, endpoint, expected_role] {
-      handshake->start_as_client(endpoint.socket_address, expected_role,
-                                 certificate_->get_tickets());
+    post_to_handshake_loop([this, handshake, key] {
+      handshake->start_as_client(key.destination, key.relay, certificate_->get_tickets());
     });
     return {std::move(connection), inboxes_.at(&loop), handshake};
   }
@@ -346,10 +360,7 @@ class TcpTransport final : public Transport,
   // Guarded by the runtime lock.
   std::vector<std::string> endpoint_addresses_;
   absl::flat_hash_map<ConnectionId, Entry> connections_;
-  SocketPool pool_{runtime_,
-                   [this](const SocketPool::Key& key) {
-                     return start_socket({key.address}, key.expected_role, key.traffic_class);
-                   },
+  SocketPool pool_{runtime_, [this](const SocketPool::Key& key) { return start_socket(key, 0); },
                    std::bind_front(&TcpTransport::close_socket, this)};
 };
 

@@ -76,6 +76,7 @@ void read_manager_config(SettingsReader& settings, ManagerConfig& config) {
   ManagerOptions& manager = config.manager;
   manager.index = settings.get_integer("index", {0, 2});
   manager.listen_address = settings.get_address("listen_address");
+  manager.manager_addresses = settings.get_strings("managers", std::vector<std::string>());
   manager.cluster_id = settings.get_string("cluster_id");
   manager.initial_server_count = settings.get_integer("initial_server_count", {3, 65536});
   manager.group_count = settings.get_integer("group_count", setting_bounds::kGroupCount);

@@ -189,6 +189,7 @@ class ClusterFileWriter {
                       {"trash_retention_s", spec_.trash_retention_s},
                       {"replacement_timeout_s", spec_.replacement_timeout_s},
                       {"stripes", spec_.has_stripes},
+                      {"managers", list_managers(&ManagerSpec::port)},
                       {"etcd_directory", manager.etcd_directory},
                       {"etcd_client_addresses", list_managers(&ManagerSpec::etcd_client_port)},
                       {"etcd_peer_addresses", list_managers(&ManagerSpec::etcd_peer_port)}};

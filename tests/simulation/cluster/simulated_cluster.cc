@@ -86,6 +86,7 @@ void SimulatedCluster::start_manager(size_t index) {
   ManagerOptions options = options_.manager;
   options.index = index;
   options.listen_address = get_manager_name(index);
+  options.manager_addresses = options_.server.manager_addresses;
   process.node = &add_process_node(options.listen_address, Role::kManager);
   Runtime& runtime = process.node->get_runtime();
   process.store = metadata_.create_store(runtime, index);

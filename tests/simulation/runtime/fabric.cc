@@ -34,13 +34,17 @@ void Fabric::reset_connections(const std::string& first, const std::string& seco
   for (const EndpointHandle& local : list_endpoints(first)) {
     const EndpointHandle remote = local.get_peer();
     if (!second.empty() && get_node_name(remote) != second) continue;
-    for (const EndpointHandle& endpoint : {local, remote}) {
-      endpoint->inbound.clear();
-      endpoint->inbound_bytes = 0;
-      transmit_close(endpoint, ECONNRESET);
-    }
+    reset_connection(local);
   }
   retry_stalled_deliveries();
+}
+
+void Fabric::reset_connection(const EndpointHandle& local) {
+  for (const EndpointHandle& endpoint : {local, local.get_peer()}) {
+    endpoint->inbound.clear();
+    endpoint->inbound_bytes = 0;
+    transmit_close(endpoint, ECONNRESET);
+  }
 }
 
 void Fabric::stall_connections(const std::string& source, const std::string& destination,
@@ -168,9 +172,18 @@ bool Fabric::is_direction_blocked(const std::string& source, const std::string& 
 
 bool Fabric::is_path_broken(const EndpointHandle& receiver) const {
   const SimulatedNetwork* network = find_network(receiver);
-  return receiver->hold != 0 || loop_.get_time() < receiver->stall_end ||
-         (network != nullptr && network->is_powered_off_) ||
-         is_direction_blocked(get_node_name(receiver.get_peer()), get_node_name(receiver));
+  if (receiver->hold != 0 || loop_.get_time() < receiver->stall_end ||
+      (network != nullptr && network->is_powered_off_)) {
+    return true;
+  }
+  const std::string& source = get_node_name(receiver.get_peer());
+  const Connection& connection = *receiver.connection;
+  if (connection.relay_name.empty()) return is_direction_blocked(source, get_node_name(receiver));
+  return is_direction_blocked(source, connection.relay_name) ||
+         is_direction_blocked(connection.relay_name, get_node_name(receiver)) ||
+         (connection.relay != nullptr &&
+          (connection.relay->is_powered_off_ ||
+           (connection.relay->runtime_.is_paused() && !connection.relay->runtime_.is_stopped())));
 }
 
 bool Fabric::is_delivery_stalled(const EndpointHandle& receiver) {
@@ -202,7 +215,15 @@ void Fabric::deliver_packet(const EndpointHandle& receiver) {
     Packet packet = std::move(receiver->inbound.front());
     receiver->inbound.pop_front();
     receiver->inbound_bytes -= packet.byte_count;
-    dispatch_packet(receiver, std::move(packet));
+    const Connection& connection = *receiver.connection;
+    const bool has_lost_relay =
+        !connection.relay_name.empty() &&
+        (connection.relay == nullptr || connection.relay->runtime_.is_stopped());
+    if (has_lost_relay && packet.kind != Packet::Kind::kClose) {
+      reset_connection(receiver);
+    } else {
+      dispatch_packet(receiver, std::move(packet));
+    }
   }
   receiver->is_delivery_pending = false;
   schedule_delivery(receiver);

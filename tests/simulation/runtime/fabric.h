@@ -50,7 +50,8 @@ class Fabric {
 
   NetworkOptions& get_options() { return options_; }
 
-  // Stalls what `source` sends to `destination`. An empty name stands for every node.
+  // Stalls what `source` sends to `destination`, but not what it sends through a relay. An empty
+  // name stands for every node.
   void block_direction(const std::string& source, const std::string& destination);
   void unblock_direction(const std::string& source, const std::string& destination);
   void partition_nodes(const std::string& first, const std::string& second) {
@@ -115,7 +116,9 @@ class Fabric {
   struct Connection {
     std::string address;
     Role expected_role = Role::kServer;
-    std::array<Endpoint, 2> endpoints;  // The initiator is first.
+    std::string relay_name;                   // Empty unless the connection is forwarded.
+    const SimulatedNetwork* relay = nullptr;  // Null if that node refuses.
+    std::array<Endpoint, 2> endpoints;        // The initiator is first.
   };
   struct EndpointHandle {
     std::shared_ptr<Connection> connection;
@@ -145,6 +148,7 @@ class Fabric {
   void transmit_close(const EndpointHandle& receiver, int code);
   void lose_tail(const EndpointHandle& receiver);
   void schedule_delivery(const EndpointHandle& receiver);
+  void reset_connection(const EndpointHandle& local);
   void deliver_packet(const EndpointHandle& receiver);
   void accept_connection(const EndpointHandle& receiver);
   void dispatch_packet(const EndpointHandle& receiver, Packet packet);

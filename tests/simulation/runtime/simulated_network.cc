@@ -1,5 +1,7 @@
 #include "simulation/runtime/simulated_network.h"
 
+#include "shared/common/address.h"
+
 namespace seamfs::simulation {
 namespace {
 
@@ -50,10 +52,29 @@ void SimulatedNetwork::open_endpoint(const Fabric::EndpointHandle& endpoint,
 
 ConnectionId SimulatedNetwork::connect(const std::string& address, Role expected_role,
                                        TrafficClass /*traffic_class*/, ConnectionHandler& handler) {
+  return start_connection(
+      std::make_shared<Fabric::Connection>(Fabric::Connection{address, expected_role}), handler);
+}
+
+// The relay's address is its node name.
+ConnectionId SimulatedNetwork::connect_through(const Peer& relay, const std::string& address,
+                                               Role expected_role, TrafficClass /*traffic_class*/,
+                                               ConnectionHandler& handler) {
+  Fabric::Connection connection{address, expected_role, relay.address};
+  for (const SimulatedNetwork* network : fabric_.newest_networks_[relay.address]) {
+    if (network->forwarding_policy_ &&
+        network->forwarding_policy_->permits(role_, identity_ ? identity_->certificate.serial : 0,
+                                             split_endpoint_address(address).socket_address)) {
+      connection.relay = network;
+    }
+  }
+  return start_connection(std::make_shared<Fabric::Connection>(std::move(connection)), handler);
+}
+
+ConnectionId SimulatedNetwork::start_connection(std::shared_ptr<Fabric::Connection> connection,
+                                                ConnectionHandler& handler) {
   if (runtime_.is_stopped()) return next_connection_++;
-  const Fabric::EndpointHandle local{std::make_shared<Fabric::Connection>()};
-  local.connection->address = address;
-  local.connection->expected_role = expected_role;
+  const Fabric::EndpointHandle local{std::move(connection)};
   open_endpoint(local, handler);
   fabric_.transmit_packet(local.get_peer(), {.kind = Fabric::Packet::Kind::kConnect});
   return local->id;

@@ -15,6 +15,11 @@ class SimulatedNetwork : public Network, public ReceiveProgressSource {
   Status listen(const std::string& address, ConnectionHandler& handler) override;
   ConnectionId connect(const std::string& address, Role expected_role, TrafficClass traffic_class,
                        ConnectionHandler& handler) override;
+  ConnectionId connect_through(const Peer& relay, const std::string& address, Role expected_role,
+                               TrafficClass traffic_class, ConnectionHandler& handler) override;
+  void set_forwarding_policy(ForwardingPolicy policy) override {
+    forwarding_policy_ = std::move(policy);
+  }
   void send(ConnectionId connection, wire::Envelope header, BufferList payload = {}) override;
   void close(ConnectionId connection) override;
   [[nodiscard]] size_t get_queued_bytes(ConnectionId connection) const override;
@@ -33,6 +38,8 @@ class SimulatedNetwork : public Network, public ReceiveProgressSource {
   friend class Fabric;
   friend class SimulatedNode;
 
+  ConnectionId start_connection(std::shared_ptr<Fabric::Connection> connection,
+                                ConnectionHandler& handler);
   void open_endpoint(const Fabric::EndpointHandle& endpoint, ConnectionHandler& handler);
   void close_all_endpoints(bool is_power_loss);
   void resume_deliveries() { fabric_.retry_stalled_deliveries(); }
@@ -42,6 +49,7 @@ class SimulatedNetwork : public Network, public ReceiveProgressSource {
   std::string name_;
   Role role_;
   std::optional<PeerIdentity> identity_;
+  std::optional<ForwardingPolicy> forwarding_policy_;
   bool is_powered_off_ = false;
   ConnectionId next_connection_ = 1;
   absl::btree_map<ConnectionId, Fabric::EndpointHandle> endpoints_;  // The open ones.

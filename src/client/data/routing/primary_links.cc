@@ -16,6 +16,8 @@ constexpr Duration kMaxLazyDelay = std::chrono::milliseconds(1500);
 constexpr int kBusyProbeDelay = 2;
 constexpr int kMinIdleProbeDelay = 4;
 constexpr int kMaxIdleProbesPerInterval = 5;
+constexpr int kFailingIntervalCount = 2;
+constexpr int kIsolatedIntervalCount = 5;
 constexpr size_t kFurtherRelayCount = 2;
 constexpr Duration kReleaseInterval = std::chrono::seconds(5);
 // The first delivers the releases, and the second the replies to callbacks that crossed them.
@@ -147,12 +149,8 @@ void PrimaryLinks::update_links(const std::vector<GroupId>& changed_groups) {
     }
   }
   primary_count_ = primaries.size();
-  // Such a target leads groups again once no client reports it (L14).
-  for (const auto& [id, target] : session_.get_map().targets) {
-    if (target.is_unreachable() && target.is_up()) primaries.insert(id);
-  }
   // These are the evidence of an isolation.
-  for (const TargetId target : reachability_.get_failing_targets()) primaries.insert(target);
+  primaries.insert(failing_targets_.begin(), failing_targets_.end());
   ServerLink::Listener& link_listener = *this;
   for (const TargetId server : primaries) {
     links_.try_emplace(server, runtime_, network_, session_, link_listener, server);
@@ -196,11 +194,19 @@ void PrimaryLinks::set_idle_probing(bool is_enabled) {
 void PrimaryLinks::send_keepalive() {
   has_sent_keepalive_ = true;
   use_new_primaries(runtime_.get_time() - kListDelay);
-  wire::DataPathReport report;
-  reachability_.fill_report(report);
   for (const TargetId target : keepalive_targets_.select_targets(runtime_, session_.get_map())) {
-    if (ServerLink* link = connect_link(target)) link->send_keepalive(report.is_isolated());
+    if (ServerLink* link = connect_link(target)) link->send_keepalive();
   }
+}
+
+// An idle link of a large cluster would be probed much later.
+void PrimaryLinks::handle_waiting_target(TargetId target) {
+  if (is_stopped_) return;
+  for (GroupId group = 0; group < routes_.size(); ++group) {
+    if (routes_[group].lease_epoch != 0 && routes_[group].primary == target) use_group(group);
+  }
+  if (ServerLink* link = connect_link(target)) link->send_probe();
+  start_liveness_timer();
 }
 
 ServerLink* PrimaryLinks::connect_link(TargetId target) {
@@ -214,7 +220,7 @@ ServerLink* PrimaryLinks::connect_link(TargetId target) {
 // A primary without a manager would otherwise let reads skip this client's unsaved writes (L9).
 void PrimaryLinks::request_relays() {
   if (is_stopped_ || !is_idle_probing_) return;
-  auto relays = select_relay_targets(session_.get_map(), reachability_.get_failing_targets());
+  auto relays = select_relay_targets(session_.get_map(), failing_targets_);
   for (auto& [primary, peers] : relays) {
     peers.merge(select_responsive_targets(links_));  // The client may miss all of those peers too.
     for (const TargetId peer : peers) {
@@ -265,8 +271,8 @@ void PrimaryLinks::start_lazy_timer() {
 }
 
 void PrimaryLinks::start_liveness_timer() {
-  if (liveness_timer_.is_pending() || (!listener_.has_pending_requests() && !is_idle_probing_ &&
-                                       !reachability_.has_failing_link())) {
+  if (liveness_timer_.is_pending() ||
+      (!listener_.has_pending_requests() && !is_idle_probing_ && failing_targets_.empty())) {
     return;
   }
   liveness_timer_.start(ServerLink::kLivenessInterval, [this] { check_liveness(); });
@@ -283,15 +289,44 @@ void PrimaryLinks::check_liveness() {
           ? kMinIdleProbeDelay
           : std::max<int>(kMinIdleProbeDelay, primary_count_ / kMaxIdleProbesPerInterval);
   for (auto& [server, link] : links_) {
-    const bool is_busy = busy_servers.contains(server) || reachability_.has_failing_link();
+    const bool is_busy = busy_servers.contains(server) || !failing_targets_.empty();
     if (is_busy || is_idle_probing_) link.check_liveness(is_busy ? kBusyProbeDelay : idle_delay);
   }
-  reachability_.check_links(links_, session_.get_map());
-  for (const TargetId target : reachability_.get_unprobed_targets()) {
-    if (ServerLink* link = connect_link(target)) link->send_probe();
-  }
+  check_isolation();
   request_relays();
   start_liveness_timer();
+}
+
+// If no link works, it probes the other servers, any of which could forward the connections.
+void PrimaryLinks::check_isolation() {
+  const ClusterMap& map = session_.get_map();
+  std::set<ServerId> servers;
+  bool has_working_link = false;
+  int max_interval_count = 0;
+  failing_targets_.clear();
+  for (const auto& [target, link] : links_) {
+    const auto entry = map.targets.find(target);
+    if (!link.is_in_use() || entry == map.targets.end() || !entry->second.is_up()) continue;
+    servers.insert(get_server_id(target));
+    max_interval_count = std::max(max_interval_count, link.get_unanswered_interval_count());
+    if (link.get_unanswered_interval_count() >= kFailingIntervalCount) {
+      failing_targets_.insert(target);
+    } else {
+      has_working_link = true;
+    }
+  }
+  if (has_working_link || failing_targets_.empty()) {
+    // The back-off has grown during the isolation.
+    if (!std::exchange(is_isolated_, false)) return;
+    for (const TargetId target : failing_targets_) links_.at(target).connect();
+    return;
+  }
+  is_isolated_ = max_interval_count >= kIsolatedIntervalCount;
+  for (const auto& [id, target] : map.targets) {
+    if (!target.is_up() || !servers.insert(get_server_id(id)).second) continue;
+    is_isolated_ = false;
+    if (ServerLink* link = connect_link(id)) link->send_probe();
+  }
 }
 
 }  // namespace seamfs::client

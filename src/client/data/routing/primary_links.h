@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "client/data/routing/keepalive_targets.h"
-#include "client/data/routing/reachability_monitor.h"
 #include "client/data/routing/server_link.h"
 
 namespace seamfs::client {
@@ -56,7 +55,8 @@ class PrimaryLinks : private ServerLink::Listener {
     return group < routes_.size() ? routes_[group] : Route{};
   }
   [[nodiscard]] size_t get_primary_count() const { return primary_count_; }
-  [[nodiscard]] const ReachabilityMonitor& get_reachability() const { return reachability_; }
+  // True if no running server has answered for several seconds (L14).
+  [[nodiscard]] bool is_isolated() const { return is_isolated_; }
   // True if the primary of `group` has sent file data since `start_time`.
   [[nodiscard]] bool has_received_payload(GroupId group, TimePoint start_time) const;
 
@@ -73,6 +73,8 @@ class PrimaryLinks : private ServerLink::Listener {
   void start_liveness_timer();
   // As DataClient::send_keepalive().
   void send_keepalive();
+  // As DataClient::handle_waiting_target().
+  void handle_waiting_target(TargetId target);
 
  private:
   struct GroupUse {
@@ -97,6 +99,7 @@ class PrimaryLinks : private ServerLink::Listener {
   void request_relays();
   void start_lazy_timer();
   void check_liveness();
+  void check_isolation();
 
   Runtime& runtime_;
   Network& network_;
@@ -115,7 +118,8 @@ class PrimaryLinks : private ServerLink::Listener {
   bool is_idle_probing_ = false;
   bool has_sent_keepalive_ = false;  // In the current liveness interval.
   KeepaliveTargets keepalive_targets_;
-  ReachabilityMonitor reachability_;
+  std::set<TargetId> failing_targets_;  // They are up, and have no working path.
+  bool is_isolated_ = false;
   Timer lazy_timer_;
   Timer liveness_timer_;
   Timer release_timer_{runtime_};

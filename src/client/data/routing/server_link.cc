@@ -105,8 +105,7 @@ bool ServerLink::send_overdue_batch(TimePoint deadline) {
   return lazy_since_.has_value();
 }
 
-void ServerLink::send_keepalive(bool is_isolated) {
-  batch_.mutable_client_batch()->mutable_keepalive()->set_is_isolated(is_isolated);
+void ServerLink::send_keepalive() {
   batch_.mutable_client_batch()->set_is_probe(true);
   batch_.mutable_client_batch()->mutable_keepalive()->set_map_revision(session_.get_map().revision);
   send_batch();

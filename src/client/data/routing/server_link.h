@@ -49,7 +49,7 @@ class ServerLink : private ConnectionHandler {
 
   // These require is_connected().
   void send_probe();
-  void send_keepalive(bool is_isolated);
+  void send_keepalive();
   // Asks the target to tell `primary` that the session is live (L9).
   void request_relay(TargetId primary);
   // Called once per kLivenessInterval. Probes after `probe_delay` intervals without a message.

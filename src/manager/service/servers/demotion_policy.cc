@@ -54,7 +54,7 @@ DemotionLevel get_level(const wire::Slowness& slowness) {
 
 void DemotionPolicy::update_targets(TimePoint now) {
   for (const auto& [id, target] : map_.targets) {
-    if (!target.is_up() || target.is_unreachable()) delays_.discard_delays(id, now);
+    if (!target.is_up()) delays_.discard_delays(id, now);
   }
   for (const auto& [id, slowness] :
        detector_.find_slow_targets(delays_.summarize_targets(now), now)) {

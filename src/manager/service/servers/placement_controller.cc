@@ -1,9 +1,6 @@
 #include "manager/service/servers/placement_controller.h"
 
-#include <spdlog/spdlog.h>
-
 #include "manager/service/storage/keys.h"
-#include "shared/common/test_hooks.h"
 #include "shared/placement/group_planner.h"
 
 namespace seamfs {
@@ -41,25 +38,6 @@ Status PlacementController::set_draining(const wire::SetDraining& request) {
     registry_.save_target(target);
   }
   return {};
-}
-
-void PlacementController::set_unreachable_servers(std::map<ServerId, std::string> client_names) {
-  unreachable_servers_ = std::move(client_names);
-  // The clients have yet to report to a new leader.
-  const bool may_clear = state_.get_active_time().time_since_epoch() > kReconnectTimeout;
-  for (auto& [id, server] : registry_.get_servers()) {
-    const bool is_unreachable = unreachable_servers_.contains(id) && SEAMFS_RULE("L14.move");
-    for (auto& [target_id, target] : server.targets) {
-      wire::Target& entry = *target.record.mutable_target();
-      if (entry.is_unreachable() == is_unreachable || (!is_unreachable && !may_clear)) continue;
-      SEAMFS_COVER("manager.reachability_changed");
-      spdlog::warn("{} is {}", describe_target(entry),
-                   is_unreachable ? "unreachable for " + unreachable_servers_.at(id)
-                                  : "reachable for all clients");
-      entry.set_is_unreachable(is_unreachable);
-      registry_.save_target(target);
-    }
-  }
 }
 
 void PlacementController::check_timeouts() {

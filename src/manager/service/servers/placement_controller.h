@@ -11,7 +11,7 @@
 namespace seamfs {
 
 // Applies the decisions of shared/placement to the groups and stripe sets, and keeps their inputs:
-// which targets are draining, demoted, unreachable or pinned.
+// which targets are draining, demoted or pinned.
 class PlacementController {
  public:
   PlacementController(ControlState& state, ServerRegistry& registry,
@@ -30,9 +30,6 @@ class PlacementController {
     demotions_.handle_report(sender, report, state_.get_active_time());
   }
   Status set_draining(const wire::SetDraining& request);
-  // Moves the primaries off these servers, and back to the others (L14). The values name the
-  // clients that cannot reach them.
-  void set_unreachable_servers(std::map<ServerId, std::string> client_names);
   void request_plan() { needs_update_ = true; }
 
   // Called periodically.
@@ -42,9 +39,6 @@ class PlacementController {
   void update_groups();
 
   [[nodiscard]] const DemotionPolicy& get_demotions() const { return demotions_; }
-  [[nodiscard]] const std::map<ServerId, std::string>& get_unreachable_servers() const {
-    return unreachable_servers_;
-  }
 
  private:
   [[nodiscard]] bool plans_inline() const;
@@ -57,7 +51,6 @@ class PlacementController {
   ServerRegistry& registry_;
   DemotionPolicy demotions_;
   StripeSetTable stripe_sets_{state_};
-  std::map<ServerId, std::string> unreachable_servers_;
   std::map<TargetId, TimePoint> pin_end_times_;  // Active times.
   std::set<TargetId> pinned_targets_;
   BackgroundPlanner planner_{state_.context.runtime, state_.context.options.run_in_background};

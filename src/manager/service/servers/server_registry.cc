@@ -9,8 +9,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The time that clients get to reconnect to a target that has returned.
-constexpr Duration kClientReconnectTimeout = 5s;
 // A process that has run for this long ends a crash loop.
 constexpr Duration kStableUptime = 30s;
 constexpr int kMinCrashLoopStartCount = 4;
@@ -81,10 +79,6 @@ std::optional<TargetId> ServerRegistry::find_sender(const Request& request) cons
   return id;
 }
 
-size_t ServerRegistry::count_up_servers() const {
-  return std::ranges::count_if(servers_, [](const auto& entry) { return entry.second.is_up(); });
-}
-
 SpaceTable ServerRegistry::make_space_table() const {
   SpaceTable table;
   for (const auto& [id, server] : servers_) {
@@ -122,13 +116,6 @@ bool ServerRegistry::is_down_but_running(TargetId id) const {
   const RegisteredTarget& target = server.targets.at(id);
   return !target.record.target().is_up() && target.is_running && !is_unresponsive(server) &&
          !target.health.has_report_by(id);
-}
-
-bool ServerRegistry::has_recent_outage(TargetId id) const {
-  const RegisteredTarget& target = servers_.at(get_server_id(id)).targets.at(id);
-  return (!target.record.target().is_up() ||
-          state_.get_active_time() < target.health.get_up_time() + kClientReconnectTimeout) &&
-         SEAMFS_RULE("L14.outage");
 }
 
 }  // namespace seamfs

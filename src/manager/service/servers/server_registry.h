@@ -81,8 +81,6 @@ class ServerRegistry {
   // Returns the target that sent `request`, unless its process has been replaced.
   [[nodiscard]] std::optional<TargetId> find_sender(const Request& request) const;
 
-  [[nodiscard]] size_t count_up_servers() const;
-  [[nodiscard]] bool is_server_up(ServerId id) const { return servers_.at(id).is_up(); }
   [[nodiscard]] SpaceTable make_space_table() const;
   [[nodiscard]] Duration get_silence(const RegisteredServer& server) const;
   [[nodiscard]] bool is_disconnected(const RegisteredServer& server) const;
@@ -90,8 +88,6 @@ class ServerRegistry {
   [[nodiscard]] bool is_crash_looping(const RegisteredServer& server) const;
   // True if the target is down only on its peers' reports, while its server runs it.
   [[nodiscard]] bool is_down_but_running(TargetId id) const;
-  // True if a current or recent outage of the target explains why a client cannot reach it.
-  [[nodiscard]] bool has_recent_outage(TargetId id) const;
 
  private:
   ControlState& state_;

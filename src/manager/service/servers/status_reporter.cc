@@ -33,13 +33,6 @@ void StatusReporter::fill_status(wire::ClusterStatus& status) const {
         "the manager hears too few servers to mark any as down: check its network, or run `seamfs "
         "remove-server` for those that are lost");
   }
-  for (const auto& [id, client_names] : placement_.get_unreachable_servers()) {
-    if (registry_.is_unresponsive(registry_.get_servers().at(id))) continue;
-    status.add_problems(
-        fmt::format("{} cannot reach server {}, so other servers lead its groups: check the "
-                    "network between them",
-                    client_names, id));
-  }
   for (const auto& [id, server] : registry_.get_servers()) {
     if (server.is_up() && (server.connection == 0 || registry_.is_unresponsive(server))) {
       status.add_silent_servers(id);

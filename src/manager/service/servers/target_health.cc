@@ -25,7 +25,6 @@ void TargetHealth::record_restart(bool was_up, TimePoint now) {
 
 void TargetHealth::record_up(bool is_recovery, TimePoint now) {
   if (is_recovery) recovery_time_ = now;
-  up_time_ = now;
   report_times_.clear();
 }
 

@@ -37,14 +37,12 @@ class TargetHealth {
   [[nodiscard]] TimePoint get_outage_start() const { return outage_start_; }
   [[nodiscard]] TimePoint get_hold_down_end() const { return hold_down_end_; }
   // Returns when any incarnation was last marked up.
-  [[nodiscard]] TimePoint get_up_time() const { return up_time_; }
 
   static constexpr Duration kFlapWindow = std::chrono::seconds(30);
 
  private:
   std::optional<TimePoint> recovery_time_;
   TimePoint outage_start_;
-  TimePoint up_time_ = TimePoint::min();
   TimePoint hold_down_end_;
   int flap_count_ = 0;
   std::map<TargetId, TimePoint> report_times_;  // By reporter, while the target is down.

@@ -13,8 +13,8 @@ using namespace std::chrono_literals;
 // Longer than the interval of a live client's renewals, which therefore cause no write.
 constexpr Duration kMinSavedSilence = 2s;
 constexpr Duration kMaxCheckInterval = 1s;
-constexpr Duration kMaxRelayInterval = 3s;
-constexpr Duration kMaxRelayDuration = 15s;
+constexpr size_t kMaxForwardedAddressCount = 16;
+constexpr size_t kMaxAddressBytes = 300;
 
 }  // namespace
 
@@ -56,19 +56,15 @@ void SessionService::close_session(SessionId id) {
     return;  // check_timeouts() ends it later.
   table_.end_session(session->second);
   open_files_.erase_session(id);
-  reachability_.erase_session(id);
 }
 
 void SessionService::handle_keepalives(const wire::SessionReport& report) {
   for (const SessionId id : report.live_sessions()) {
     if (!table_.is_active(id) || !SEAMFS_RULE("L10.relay")) continue;
     SEAMFS_COVER("manager.keepalive_relayed");
-    const TimePoint now = state_.get_active_time();
-    const bool is_isolated = std::ranges::count(report.isolated_sessions(), id) > 0;
-    reachability_.add_client_report(id, is_isolated, {}, now);
-    record_contact(table_.get_sessions().at(id));
-    const Duration interval = now - std::exchange(last_relay_time_, now);
-    relay_duration_ = interval <= kMaxRelayInterval ? relay_duration_ + interval : Duration::zero();
+    SessionState& session = table_.get_sessions().at(id);
+    session.isolation.record_client_report(/*is_isolated=*/false, state_.get_active_time());
+    record_contact(session);
   }
 }
 
@@ -77,13 +73,12 @@ void SessionService::handle_report(const Request& request) {
   for (const SessionId id : report.blocking_sessions()) {
     if (!table_.is_active(id) || state_.is_batch_full()) continue;
     SessionState& session = table_.get_sessions().at(id);
-    const Duration isolation = reachability_.get_isolation_duration(id, state_.get_active_time());
+    const Duration isolation = session.isolation.get_duration(state_.get_active_time());
     if (std::max(table_.get_silence(session), isolation) <= session.get_timeout()) continue;
     if (!isolation_.is_in_contact_with_most_servers()) break;
     SEAMFS_COVER("manager.silent_session_needed");
     table_.start_expiry(
-        session,
-        "it is silent or misses most servers, and another client needs its bytes or locks");
+        session, "it is silent or reaches no server, and another client needs its bytes or locks");
   }
   for (const SessionId id : report.overdue_sessions()) {
     if (!table_.is_active(id) || state_.is_batch_full() ||
@@ -92,7 +87,7 @@ void SessionService::handle_report(const Request& request) {
     // If the manager does not hear the client either, the session timeout decides.
     if (SessionState& session = table_.get_sessions().at(id);
         table_.get_silence(session) < kMinSavedSilence) {
-      handle_overdue_session(session, get_server_id(servers_.find_sender(request).value()));
+      handle_overdue_session(session, servers_.find_sender(request).value());
     }
   }
   for (const auto& file : report.possibly_locked_files())
@@ -136,12 +131,23 @@ void SessionService::check_timeouts() {
       }
     }
   }
-  update_unreachable_servers();
 }
 
-bool SessionService::is_unreachable_for_clients() const {
-  return relay_duration_ > kMaxRelayDuration &&
-         state_.get_active_time() - last_relay_time_ <= kMaxRelayInterval;
+void SessionService::fill_status(wire::ClusterStatus& status) const {
+  std::map<std::string, std::vector<std::string>> node_names_by_address;
+  for (const auto& [id, session] : table_.get_sessions()) {
+    if (table_.get_silence(session) >= kMinSavedSilence) continue;
+    for (const std::string& address : session.forwarded_addresses) {
+      node_names_by_address[address].push_back(session.record.node_name());
+    }
+  }
+  for (const auto& [address, names] : node_names_by_address) {
+    status.add_problems(fmt::format(
+        "client {}{} can reach {} only through another node: check the network between them",
+        quote_bytes(names.front()),
+        names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : "",
+        quote_bytes(address)));
+  }
 }
 
 bool SessionService::is_fenced(const SessionState& session) const {
@@ -170,7 +176,7 @@ void SessionService::record_contact(SessionState& session) {
   session.contact_time = state_.get_active_time();
   if (state_.is_batch_full()) return;  // The next contact saves it.
   save_silence(session);
-  if (!reachability_.is_unresponsive(session.get_id(), state_.get_active_time())) {
+  if (!session.isolation.is_unresponsive(state_.get_active_time())) {
     suspensions_.end_suspension(session);
   }
   if (session.record.session().silent_revision() == 0) return;
@@ -183,13 +189,15 @@ void SessionService::record_contact(SessionState& session) {
 void SessionService::grant_session(SessionState& session, const Request& request, bool is_urgent) {
   record_contact(session);  // Commits before the grant is sent.
   save_silence(session);    // Even in a full batch, for list_renewed_sessions().
-  relay_duration_ = {};
   session.connection_sequence = std::max(session.connection_sequence, request.connection_sequence);
   wire::ManagerResponse response;
   wire::SessionGrant& grant = *response.mutable_session();
   grant.set_session(session.get_id());
   grant.set_creation_revision(session.record.session().creation_revision());
   grant.set_timeout_ms(session.record.timeout_ms());
+  for (const TargetId target : session.isolation.take_waiting_targets()) {
+    if (SEAMFS_RULE("L14.waiting")) grant.add_waiting_targets(target);
+  }
   const auto [smaller_set, larger_set] =
       std::ranges::minmax(open_files_.get_declared_files(session.get_id()),
                           state_.map.reserved_inodes, {}, std::ranges::size);
@@ -212,44 +220,21 @@ void SessionService::save_silence(SessionState& session) {
 
 void SessionService::handle_data_path_report(SessionState& session,
                                              const wire::DataPathReport& report) {
-  std::set<ServerId> unreachable_servers;
-  for (const TargetId target : report.unreachable_targets()) {
-    if (state_.map.targets.contains(target) && !servers_.has_recent_outage(target)) {
-      unreachable_servers.insert(get_server_id(target));
-    }
+  session.isolation.record_client_report(report.is_isolated(), state_.get_active_time());
+  session.forwarded_addresses.clear();
+  for (const std::string& address : report.forwarded_addresses()) {
+    if (session.forwarded_addresses.size() == kMaxForwardedAddressCount) break;
+    session.forwarded_addresses.push_back(address.substr(0, kMaxAddressBytes));
   }
-  reachability_.add_client_report(session.get_id(), report.is_isolated(), unreachable_servers,
-                                  state_.get_active_time());
   suspensions_.record_reclaim(session, report);
 }
 
-void SessionService::handle_overdue_session(SessionState& session, ServerId server) {
-  const SessionId id = session.get_id();
-  // A suspension hides the client's unsaved writes (P6).
-  const size_t max_overdue_count = servers_.count_up_servers() / 2;
-  reachability_.add_overdue_report(id, server, max_overdue_count, state_.get_active_time());
-  if (!reachability_.is_unresponsive(id, state_.get_active_time())) return;
+void SessionService::handle_overdue_session(SessionState& session, TargetId target) {
+  session.isolation.record_overdue_report(target, state_.get_active_time());
+  if (!session.isolation.is_unresponsive(state_.get_active_time())) return;
   SEAMFS_COVER("manager.session_unresponsive");
   if (suspensions_.can_suspend()) return suspensions_.start_suspension(session);
-  table_.start_expiry(session,
-                      "it does not answer several servers, and another client waits for it");
-}
-
-void SessionService::update_unreachable_servers() {
-  const TimePoint now = state_.get_active_time();
-  reachability_.erase_old_reports(
-      now, [this](ServerId id) { return !servers_.is_server_up(id) && SEAMFS_RULE("L14.outage"); });
-  std::map<ServerId, std::string> client_names;
-  // Half of the servers must remain to lead the groups, or at least one member of each.
-  const size_t up_count = servers_.count_up_servers();
-  const size_t max_count =
-      std::max<size_t>(up_count / 2, up_count < kReplicaCount ? 0 : kReplicaCount - 1);
-  for (const auto& [server, sessions] : reachability_.list_unreachable_servers(max_count, now)) {
-    std::string& names = client_names[server] = fmt::format(
-        "client {}", quote_bytes(table_.get_sessions().at(*sessions.begin()).record.node_name()));
-    if (sessions.size() > 1) names += fmt::format(" and {} more", sessions.size() - 1);
-  }
-  placement_.set_unreachable_servers(std::move(client_names));
+  table_.start_expiry(session, "it reaches no server, and another client waits for it");
 }
 
 }  // namespace seamfs

@@ -1,8 +1,7 @@
 #pragma once
 
 #include "manager/service/servers/isolation_detector.h"
-#include "manager/service/servers/placement_controller.h"
-#include "manager/service/sessions/reachability_table.h"
+#include "manager/service/servers/server_registry.h"
 #include "manager/service/sessions/suspension_table.h"
 
 namespace seamfs {
@@ -13,14 +12,13 @@ class SessionService {
  public:
   SessionService(ControlState& state, SessionTable& table, OpenFileTable& open_files,
                  SuspensionTable& suspensions, const ServerRegistry& servers,
-                 const IsolationDetector& isolation, PlacementController& placement)
+                 const IsolationDetector& isolation)
       : state_(state),
         table_(table),
         open_files_(open_files),
         suspensions_(suspensions),
         servers_(servers),
-        isolation_(isolation),
-        placement_(placement) {}
+        isolation_(isolation) {}
 
   void load_session(const metadata::SessionRecord& record) {
     table_.load_session(record);
@@ -35,8 +33,8 @@ class SessionService {
   // Performs both steps of expiry and of suspension. Called periodically.
   void check_timeouts();
 
-  // True if clients have long been heard only through servers, and none directly.
-  [[nodiscard]] bool is_unreachable_for_clients() const;
+  // Names the nodes that clients reach only through others.
+  void fill_status(wire::ClusterStatus& status) const;
 
  private:
   [[nodiscard]] bool is_fenced(const SessionState& session) const;
@@ -45,8 +43,7 @@ class SessionService {
   void grant_session(SessionState& session, const Request& request, bool is_urgent);
   void save_silence(SessionState& session);
   void handle_data_path_report(SessionState& session, const wire::DataPathReport& report);
-  void handle_overdue_session(SessionState& session, ServerId server);
-  void update_unreachable_servers();
+  void handle_overdue_session(SessionState& session, TargetId target);
 
   ControlState& state_;
   SessionTable& table_;
@@ -54,11 +51,7 @@ class SessionService {
   SuspensionTable& suspensions_;
   const ServerRegistry& servers_;
   const IsolationDetector& isolation_;
-  PlacementController& placement_;
-  ReachabilityTable reachability_;
   TimePoint last_check_time_;
-  TimePoint last_relay_time_;
-  Duration relay_duration_{};  // Covered by relayed keepalives since the last direct renewal.
 };
 
 }  // namespace seamfs

@@ -5,6 +5,7 @@
 
 #include "manager/service/control_state.h"
 #include "manager/service/sessions/session_fence.h"
+#include "manager/service/sessions/session_isolation.h"
 
 namespace seamfs {
 
@@ -15,6 +16,8 @@ struct SessionState {
   TimePoint contact_time;   // Active time. Negative if earlier terms count.
   uint64_t connection_sequence = 0;
   SessionFence fence;
+  SessionIsolation isolation;
+  std::vector<std::string> forwarded_addresses;  // Of its last DataPathReport.
 
   [[nodiscard]] SessionId get_id() const { return record.session().id(); }
   [[nodiscard]] Duration get_timeout() const {
