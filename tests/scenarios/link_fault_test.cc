@@ -84,7 +84,7 @@ TEST(LinkFaultTest, ReadSeesWriterThatMissesOneOfTwoRunningServers) {
 }
 
 // With one group, the writer has links only to servers that it misses.
-TEST(LinkFaultTest, ReadWaitsForWriterThatMissesAWholeGroup) {
+TEST(LinkFaultTest, ReadSeesWriterThatMissesAWholeGroup) {
   for (const uint32_t group_count : {1, 24}) {
     SimulatedCluster cluster(
         {.server_count = 6, .client_count = 2, .manager = {.group_count = group_count}});
@@ -99,9 +99,9 @@ TEST(LinkFaultTest, ReadWaitsForWriterThatMissesAWholeGroup) {
                                            get_server_name(get_server_id(member)));
     }
     const auto read = reader.start_read(kRecord);
+    EXPECT_TRUE(read.wait_for_result(10s) == make_bytes(kRecord, 2))
+        << "group_count=" << group_count;
     cluster.run_for(150s);
-    cluster.get_fabric().heal_partitions();
-    EXPECT_TRUE(read.wait_for_result() == make_bytes(kRecord, 2)) << "group_count=" << group_count;
     ASSERT_OK(writer.sync());
   }
 }
@@ -173,8 +173,7 @@ TEST(LinkFaultTest, WriterThatReachesOneServerAndNoManagerBlocksNoRead) {
   EXPECT_EQ(count_blocked_reads(/*are_managers_reachable=*/false), 0);
 }
 
-// With one group, too few primaries wait for the holder to attribute the fault to it.
-TEST(LinkFaultTest, HolderThatReachesOneServerAndNoManagerLosesANeededLeaseAndLock) {
+TEST(LinkFaultTest, HolderThatReachesOneServerAndNoManagerIsServedThroughIt) {
   SimulatedCluster cluster({.server_count = 6, .client_count = 2, .manager = {.group_count = 1}});
   ASSERT_OK(cluster.connect_clients());
   ScriptedFile holder(cluster, kWriter, "survey");
@@ -191,8 +190,13 @@ TEST(LinkFaultTest, HolderThatReachesOneServerAndNoManagerLosesANeededLeaseAndLo
   for (size_t index = 0; index < kManagerCount; ++index) {
     fabric.partition_nodes(get_client_name(kWriter), get_manager_name(index));
   }
-  EXPECT_EQ(peer.start_read(kRecord).wait_for_result(20s), "");
-  ASSERT_OK(peer.start_lock(wire::FileLock::EXCLUSIVE, kRecord).wait_for_result(20s));
+  EXPECT_TRUE(peer.start_read(kRecord).wait_for_result(20s) == make_bytes(kRecord));
+  const auto lock = peer.start_lock(wire::FileLock::EXCLUSIVE, kRecord);
+  EXPECT_EQ(get_error_code(lock.wait_for_result(150s)), ETIME);
+  ASSERT_OK(holder.lock(wire::FileLock::UNLOCKED, kRecord));
+  ASSERT_OK(lock.wait_for_result(1s));
+  ScriptedFile other(cluster, kWriter, "other");
+  ASSERT_OK(save_range(other, kRecord));
 }
 
 // Calls `inject_fault` with the leading manager's name, then lists a directory whose reply exceeds

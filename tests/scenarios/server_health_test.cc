@@ -79,8 +79,9 @@ class ServerHealthTest : public testing::TestWithParam<bool> {
   }
 
   bool is_client_network_blamed() {
-    return std::ranges::any_of(administrator.get_status().problems(),
-                               [](const auto& text) { return text.contains("cannot reach"); });
+    return std::ranges::any_of(administrator.get_status().problems(), [](const auto& text) {
+      return text.contains("only through another node");
+    });
   }
 
   SimulatedCluster cluster{make_options()};
@@ -137,11 +138,11 @@ TEST_P(ServerHealthTest, LossOfRunningServersIsNeitherOfferedNorAccepted) {
   EXPECT_TRUE(administrator.accept_loss());
 }
 
-TEST_P(ServerHealthTest, DeadServerIsNotBlamedOnTheNetworkOfClients) {
-  const DisabledRule rule(GetParam() ? "" : "L14.outage");
+TEST_F(ServerHealthTest, DeadServerIsNotBlamedOnTheNetworkOfClients) {
   const ServerId server = get_server_id(file.get_group(0).primary());
   cluster.get_fabric().partition_nodes(get_client_name(0), get_server_name(server));
   ASSERT_OK(save_range(file, get_record_range(0)));
+  cluster.run_for(2s);
   ASSERT_TRUE(is_client_network_blamed());
   cluster.stop_server(server);
   cluster.get_fabric().heal_partitions();
@@ -149,7 +150,25 @@ TEST_P(ServerHealthTest, DeadServerIsNotBlamedOnTheNetworkOfClients) {
   EXPECT_FALSE(is_client_network_blamed());
   cluster.start_server(server);
   cluster.run_for(2s);
-  EXPECT_EQ(is_client_network_blamed(), !GetParam());
+  EXPECT_FALSE(is_client_network_blamed());
+}
+
+TEST_F(ServerHealthTest, ForwardedPathSurvivesEachRelayAndEndsWithThePartition) {
+  const ServerId primary = get_server_id(file.get_group(0).primary());
+  cluster.get_fabric().partition_nodes(get_client_name(0), get_server_name(primary));
+  for (ServerId server = 0; server < kServerCount; ++server) {
+    if (server == primary) continue;
+    cluster.get_fabric().partition_nodes(get_client_name(0), get_server_name(server));
+    ASSERT_OK(file.start_read(get_record_range(0)).wait_for_result(30s));
+    cluster.get_fabric().reconnect_nodes(get_client_name(0), get_server_name(server));
+    cluster.run_for(20s);
+  }
+  EXPECT_TRUE(is_client_network_blamed());
+  cluster.get_fabric().heal_partitions();
+  cluster.run_for(8s);
+  EXPECT_FALSE(is_client_network_blamed());
+  cluster.get_fabric().block_forwarding();
+  ASSERT_OK(file.start_read(kSurveyRange).wait_for_result(1s));
 }
 
 TEST_F(ServerHealthTest, DrainedServersThatStopTogetherAreMarkedDown) {

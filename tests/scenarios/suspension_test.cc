@@ -499,12 +499,13 @@ TEST(ReachabilityTest, TwoBrokenLinksOfDifferentClientsHideNoWrite) {
   ASSERT_OK(test.peer.sync());
 }
 
-// The writer misses the primary, and the `server_count` - 1 servers after it.
+// The writer misses the primary, and the `server_count` - 1 servers after it, on every path.
 bool is_write_read_without_managers(size_t server_count, bool is_one_way) {
   AbsentWriter test;
   EXPECT_TRUE(save_range(test.peer, kRecord, 1));
   EXPECT_TRUE(write_range(test.writer, kRecord, 2));
   Fabric& fabric = test.cluster.get_fabric();
+  fabric.block_forwarding();
   const ServerId primary = get_server_id(test.peer.get_group(0).primary());
   for (size_t index = primary; index < primary + server_count; ++index) {
     const std::string server = get_server_name(index % test.cluster.get_server_count());
@@ -536,6 +537,7 @@ TEST(ReachabilityTest, WriterThatMissesAWholeGroupWithoutManagersIsNotSkipped) {
     cluster.get_fabric().partition_nodes(get_client_name(0),
                                          get_server_name(get_server_id(member)));
   }
+  cluster.get_fabric().block_forwarding();
   for (size_t index = 0; index < kManagerCount; ++index) cluster.stop_manager(index);
   const auto read = reader.start_read(kRecord);
   cluster.run_for(60s);
@@ -550,6 +552,7 @@ TEST(ReachabilityTest, ReadWithoutManagersSkipsAWriterThatNoPeerHearsAnyMore) {
   ASSERT_OK(write_range(test.writer, kRecord));
   const ServerId primary = get_server_id(test.peer.get_group(0).primary());
   test.cluster.get_fabric().partition_nodes(get_client_name(0), get_server_name(primary));
+  test.cluster.get_fabric().block_forwarding();
   for (size_t index = 0; index < kManagerCount; ++index) test.cluster.stop_manager(index);
   const auto read = test.peer.start_read(kRecord);
   ASSERT_EQ(get_error_code(read.wait_for_result(30s)), ETIME);
@@ -560,7 +563,7 @@ TEST(ReachabilityTest, ReadWithoutManagersSkipsAWriterThatNoPeerHearsAnyMore) {
 bool is_single_report_ignored() {
   AbsentWriter test{.cluster = SimulatedCluster({.server_count = 6, .client_count = 2})};
   EXPECT_TRUE(write_range(test.writer, kRecord));
-  // The writer misses every member, so no handover helps.
+  test.cluster.get_fabric().block_forwarding();
   const wire::Group group = test.peer.get_group(0);
   for (const TargetId member : group.targets()) {
     test.cluster.get_fabric().partition_nodes(get_client_name(0),
@@ -585,6 +588,7 @@ TEST(ReachabilityTest, SuspensionWaitsForTheRenewalsOfOtherPrimaries) {
     EXPECT_TRUE(save_range(test.peer, cached, 1));
     EXPECT_TRUE(write_range(test.writer, kRecord));
     // The writer reaches only the primary that renews its cached bytes.
+    test.cluster.get_fabric().block_forwarding();
     for (ServerId server = 0; server < kReplicaCount; ++server) {
       if (server == get_server_id(test.peer.get_group(cached.begin).primary())) continue;
       test.cluster.get_fabric().partition_nodes(get_client_name(0), get_server_name(server));
@@ -593,7 +597,7 @@ TEST(ReachabilityTest, SuspensionWaitsForTheRenewalsOfOtherPrimaries) {
     for (int count = 0; count < 100 && !blocked_read.wait_for_result(500ms); ++count) {
       test.writer.start_read(cached);
     }
-    test.cluster.get_fabric().isolate_node(get_client_name(0));
+    test.cut_writer_from_servers();
     EXPECT_TRUE(save_range(test.peer, cached, 2));
     return test.writer.start_read(cached).wait_for_result(1s) != make_bytes(cached, 1);
   });

@@ -18,6 +18,7 @@ void Fabric::unblock_direction(const std::string& source, const std::string& des
 void Fabric::heal_partitions() {
   loop_.print_trace("FAULT heal partitions");
   blocked_directions_.clear();
+  is_forwarding_blocked_ = false;
   retry_stalled_deliveries();
 }
 
@@ -179,7 +180,7 @@ bool Fabric::is_path_broken(const EndpointHandle& receiver) const {
   const std::string& source = get_node_name(receiver.get_peer());
   const Connection& connection = *receiver.connection;
   if (connection.relay_name.empty()) return is_direction_blocked(source, get_node_name(receiver));
-  return is_direction_blocked(source, connection.relay_name) ||
+  return is_forwarding_blocked_ || is_direction_blocked(source, connection.relay_name) ||
          is_direction_blocked(connection.relay_name, get_node_name(receiver)) ||
          (connection.relay != nullptr &&
           (connection.relay->is_powered_off_ ||

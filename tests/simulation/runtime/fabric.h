@@ -63,6 +63,8 @@ class Fabric {
     unblock_direction(second, first);
   }
   void isolate_node(const std::string& name) { partition_nodes(name, ""); }
+  // Stalls all forwarded connections, until heal_partitions().
+  void block_forwarding() { is_forwarding_blocked_ = true; }
   void heal_partitions();
   // Both ends get ECONNRESET, and messages in flight are lost. `second` may be empty, as above.
   void reset_connections(const std::string& first, const std::string& second = "");
@@ -166,6 +168,7 @@ class Fabric {
   // By node name: those of its newest process.
   absl::flat_hash_map<std::string, std::vector<SimulatedNetwork*>> newest_networks_;
   absl::btree_set<std::pair<std::string, std::string>> blocked_directions_;
+  bool is_forwarding_blocked_ = false;
   absl::btree_map<HoldId, MessageFilter> holds_;
   std::map<std::string, Link> links_;  // By node name.
   HoldId next_hold_ = 1;
