@@ -25,6 +25,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Transactions through gRPC instead of the JSON gateway](decisions/etcd-grpc.md)
 - [Supervising etcd](decisions/etcd-supervision.md)
 - [Failover timeouts and rebuild throttling](decisions/failover-timeouts.md)
+- [Clients go through another node instead of moving primaries](decisions/forwarding.md)
 - [Who changes the in-sync set, and how copies catch up](decisions/group-recovery.md)
 - [Idle connections blocked clients and stopped servers](decisions/idle-connections.md)
 - [Rebuilding a damaged index](decisions/index-rebuild.md)

@@ -6,6 +6,6 @@
 - **Probable cause,** not traced. That host's etcd member stays the Raft leader on its small heartbeats while its appends are dropped,
   and no supervisor transfers the leadership.
 - **Second cause,** seen in the simulator. Even with a working etcd, the manager is not replaced while its large replies are dropped.
-- **State.** Open, with no attempt.
-- **Test.** `LeaderWhoseLinkDropsLargePacketsIsReplaced` is expected to fail. It shows only the second cause, because the simulated etcd
+- **State.** The first cause is open. For the second, heartbeats are now padded beyond 1,500 bytes, so that leader hears no server and resigns.
+- **Test.** `LeaderWhoseLinkDropsLargePacketsIsReplaced` shows only the second cause, because the simulated etcd
   has no Raft.

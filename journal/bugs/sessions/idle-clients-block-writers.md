@@ -9,6 +9,5 @@
   continued. But the new primary does not know a suspended session's locks, so an unrelated lock request ended the session of an idle
   lock holder, which `IdleLockHoldersThatEachMissOneServerKeepTheirSessions` shows. The client can also accept a write after that
   renewal, and the suspension would hide it (P6).
-- **State.** Open. An exact fix needs a protocol change: a report, made after the fence, that the client has no unsaved bytes and no locks.
-  A renewal names no revision, so the manager cannot tell whether it was sent after the fence.
-- **Test.** `IdleClientsThatEachMissOneServerBlockNoWriter` is expected to fail.
+- **State.** Fixed by [forwarding](../../decisions/forwarding.md).
+- **Test.** `IdleClientsThatEachMissOneServerBlockNoWriter`.

@@ -7,7 +7,8 @@
   keepalives.
 - **Fix.** A leader resigns after 15 s of relayed keepalives without a direct renewal. Each manager does so at most once in 10 minutes,
   because the clients may reach no manager at all, and each term restarts the replacement timeout of lost servers.
-- **Test.** `LeaderThatNoClientReachesIsReplaced`.
+- **Test.** `LeaderThatNoClientReachesStillServes`.
 - **Cost.** Up to three needless failovers in 10 minutes while all clients miss all managers.
 - **Limit.** The leader stays if one client reaches it, or if no client has a session yet. `ClientThatAloneMissesTheLeaderIsServed`
-  and `FirstClientThatMissesTheLeaderGetsASession` are expected to fail.
+  and `FirstClientThatMissesTheLeaderGetsASession` showed that.
+- **Later.** [Forwarding](../../decisions/forwarding.md) replaced the resignation, and all three pass.

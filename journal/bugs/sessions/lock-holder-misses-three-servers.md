@@ -5,6 +5,5 @@
   still waited after 70 s. With two or four servers they were granted within 14 s.
 - **Cause.** The manager moves the primaries of at most two servers, or of fewer than half. It ends a holder's session only if that
   misses more than half. A group whose three members are all unreachable has no other primary either.
-- **State.** Open, with no attempt. Counting half as most would end sessions in a cluster of four, where moving primaries is enough.
-  Moving more primaries would not help a group without a reachable member.
-- **Test.** `HolderThatMissesHalfOfTheServersBlocksNoLock` is expected to fail.
+- **State.** Fixed by [forwarding](../../decisions/forwarding.md).
+- **Test.** `HolderThatMissesHalfOfTheServersBlocksNoLock`.
