@@ -57,8 +57,7 @@ double measure_read_amplification(bool has_stripes) {
 // See journal/bugs/sessions/slow-uplink-livelock.md.
 TEST(ClientLinkTest, StripeReadOverASlowDownlinkTransfersItsBytesOnce) {
   EXPECT_LT(measure_read_amplification(/*has_stripes=*/false), 1.5);
-  const double amplification = measure_read_amplification(/*has_stripes=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(amplification, 1.5), "amplification");
+  EXPECT_LT(measure_read_amplification(/*has_stripes=*/true), 1.5);
 }
 
 // Partitions client 0 from the leading manager. Returns false if its next call takes over 60 s.

@@ -18,4 +18,6 @@
 - **Cost.** Readers wait for a slow writer as long as its transfer takes. A client that stops within a frame is overdue up to 3 s later.
 - **Limits.** A server of 0.2.0 does not acknowledge parts. A flow that packet loss stalls for 5 s still counts as a broken link.
   On a slow downlink every holder of a stripe seems late, so the reader also decodes. A read of 4.7 MB at 3 Mbit/s took 63 s and
-  caused ten times that traffic. `StripeReadOverASlowDownlinkTransfersItsBytesOnce`, in which it causes five times, is expected to fail.
+  caused ten times that traffic. `StripeReadOverASlowDownlinkTransfersItsBytesOnce` showed five times. That is fixed: while more servers are silent than
+  decoding could bypass, their silence counts as the usual latency. Merely not decoding meanwhile left 1.54 times, and so did a threshold of 50 ms,
+  which the first holders reach just before the others.

@@ -1,5 +1,7 @@
 #include "shared/stripe/stripe_reader.h"
 
+#include <ranges>
+
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
 #include "shared/stripe/degraded_read.h"
@@ -234,8 +236,28 @@ bool StripeReader::is_silent(TargetId target) const {
          runtime_.get_time() >= holder->second.last_progress_time + 2 * get_late_time();
 }
 
+Duration StripeReader::get_common_silence() const {
+  std::map<ServerId, Duration> silence_by_server;
+  for (const auto& [target, holder] : holders_) {
+    Duration& silence = silence_by_server[get_server_id(target)];
+    silence = std::max(silence, runtime_.get_time() - holder.last_progress_time);
+  }
+  const auto set = map_.stripe_sets.find(reads_.begin()->second.extent.reference.set);
+  if (set == map_.stripe_sets.end() || silence_by_server.size() <= set->second.parity_count()) {
+    return {};
+  }
+  std::vector<Duration> silences;
+  std::ranges::copy(std::views::values(silence_by_server), std::back_inserter(silences));
+  std::ranges::sort(silences, std::greater());
+  return silences[set->second.parity_count()];
+}
+
 void StripeReader::bypass_late_holders() {
   if (reads_.empty()) return;
+  // Its cause is probably this node's link, which decoding would load further.
+  if (const Duration silence = get_common_silence(); silence >= kMinLateTime / 2) {
+    mean_latency_ = std::max(mean_latency_, silence);
+  }
   late_timer_.start(get_late_time() / 2, [this] { bypass_late_holders(); });
   const TimePoint latest_start = runtime_.get_time() - get_late_time();
   for (auto next = reads_.begin(); next != reads_.end();) {

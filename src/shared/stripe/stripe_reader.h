@@ -63,6 +63,8 @@ class StripeReader {
   void finish_read(uint64_t id, Result<Extent> bytes);
   [[nodiscard]] Duration get_late_time() const;
   [[nodiscard]] bool is_silent(TargetId target) const;
+  // Returns for how long more servers have been silent than decoding could bypass.
+  [[nodiscard]] Duration get_common_silence() const;
   void bypass_late_holders();
 
   Runtime& runtime_;
