@@ -57,10 +57,11 @@ def main() -> None:
     parser.add_argument("directory", type=Path, help="parent of the temporary cluster directory")
     parser.add_argument("--no-payload-encryption", action="store_true")
     parser.add_argument("--servers", type=int, default=6)
+    parser.add_argument("--disks", type=int, default=1, help="of each server")
     parser.add_argument("--runs", type=int, default=1, help="surveys, each removed before the next")
     parser.add_argument("survey_options", nargs="*", help="options of `seamfs bench survey`")
     arguments = parser.parse_intermixed_args()
-    cluster_options = [f"--servers={arguments.servers}"]
+    cluster_options = [f"--servers={arguments.servers}", f"--disks={arguments.disks}"]
     if arguments.no_payload_encryption:
         cluster_options.append("--no-payload-encryption")
 
