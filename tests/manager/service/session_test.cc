@@ -51,10 +51,12 @@ TEST_F(SessionTest, OverdueSessionAwaitsItsFencesAcrossFailover) {
     }
   };
   for (const size_t reporter : {0, 1, 2, 3}) {
-    EXPECT_EQ(get_session().suspension_revision(), 0) << "half of the servers suspend no session";
     reporters.push_back(reporter);
     send_reports(30);
+    EXPECT_EQ(get_session().suspension_revision(), 0) << "servers alone suspend no session";
   }
+  client->is_isolated = true;
+  send_reports(6);
   ASSERT_NE(get_session().suspension_revision(), 0);
   restart_leader();
   send_reports(40);

@@ -81,7 +81,8 @@ void TestPeer::send_periodic_requests() {
     *request.mutable_heartbeat() = *heartbeat;
   } else if (session != 0) {
     request.set_session(session);
-    request.mutable_renew_session();
+    wire::RenewSession& renewal = *request.mutable_renew_session();
+    if (is_isolated) renewal.mutable_data_path()->set_is_isolated(true);
   } else {
     return;
   }

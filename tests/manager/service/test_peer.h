@@ -36,6 +36,7 @@ class TestPeer : private ManagerLink::Listener {
   int last_error_code = 0;
   wire::ServerGrant server_grant;
   TimePoint lease_end;
+  bool is_isolated = false;  // A client reports that it reaches no server.
   bool has_lease_lapsed = false;
 
  private:
