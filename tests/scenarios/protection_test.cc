@@ -130,11 +130,11 @@ TEST_F(ProtectionTest, SealFailsIfAcceptedWritesExceedTheCheckedSize) {
   for (const uint64_t index : {1, 3}) {
     ASSERT_OK(write_range(file, get_record_range(index)));
     const auto seal = start_seal(index * kRecordBytes);
-    ASSERT_TRUE(cluster.run_until([&] { return !cluster.get_map().seals.empty(); }));
+    ASSERT_TRUE(cluster.run_until([&] { return !cluster.get_map().files.list_seals().empty(); }));
     if (index == 3) restart_managers();
     EXPECT_EQ(get_error_code(seal.wait_for_result()), EBUSY);
     cluster.run_for(1s);
-    EXPECT_TRUE(cluster.get_map().seals.empty());
+    EXPECT_TRUE(cluster.get_map().files.list_seals().empty());
   }
   ASSERT_OK(start_seal(4 * kRecordBytes).wait_for_result());
   // Only an admin may lift an earlier seal.

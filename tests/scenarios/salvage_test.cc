@@ -35,8 +35,8 @@ class SalvageAllTest : public MetadataRecoveryTest {
   }
 
   int64_t count_uncertain_files() {
-    return std::ranges::count_if(cluster.get_map().loss_limits, [](const auto& entry) {
-      return entry.second.uncertain_layout_revision() > entry.second.salvage_revision();
+    return std::ranges::count_if(cluster.get_map().files.list_loss_limits(), [](const auto& limit) {
+      return limit.uncertain_layout_revision() > limit.salvage_revision();
     });
   }
 };

@@ -33,6 +33,9 @@ class ConnectionTable {
   // greeting and one at a time, so the higher sequence is that of the peer's newer connection.
   [[nodiscard]] uint64_t get_greeting_sequence(ConnectionId connection) const;
 
+  [[nodiscard]] size_t get_queued_bytes(ConnectionId connection) const {
+    return network_.get_queued_bytes(connection);
+  }
   // Closes a connection that does not read its responses.
   void send(ConnectionId connection, wire::ManagerResponse response);
   // The connection's snapshot omits the targets, groups and stripe sets if they have this hash.

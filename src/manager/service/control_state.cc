@@ -165,7 +165,7 @@ Revision ControlState::get_awaited_backup_revision() const {
 void ControlState::respond_with_grant(Caller caller, wire::ManagerResponse response,
                                       bool is_urgent) {
   response.set_request_id(caller.request_id);
-  batch_.snapshot_byte_count += publisher_.estimate_snapshot_bytes(caller.connection, map);
+  batch_.snapshot_byte_count += publisher_.estimate_snapshot_bytes(caller.connection);
   batch_.has_urgent_response |= is_urgent || batch_.snapshot_byte_count >= kMaxBatchSnapshotBytes;
   batch_.responses.push_back({caller.connection, std::move(response), /*is_grant=*/true});
 }
@@ -180,7 +180,7 @@ bool ControlState::is_batch_full() const {
 }
 
 void ControlState::submit_batch(bool is_commit_due, Task handle_completion) {
-  publisher_.send_client_updates();
+  publisher_.send_pending_updates();
   const bool needs_commit = is_commit_due || batch_.is_changed || batch_.has_urgent_response;
   Transaction transaction{.reads = prepare_reads()};
   if (!needs_commit && transaction.reads.empty()) return;
@@ -226,10 +226,10 @@ void ControlState::complete_commit() {
   batch_.is_changed = false;
   batch_.has_urgent_response = false;
   if (const auto update = std::exchange(batch_.map_update, std::nullopt)) {
-    publisher_.publish_update(*update, map);
+    publisher_.publish_update(*update);
   }
   for (Response& response : std::exchange(batch_.responses, {})) {
-    if (response.is_grant) publisher_.subscribe(response.connection, map);
+    if (response.is_grant) publisher_.subscribe(response.connection);
     if (response.awaits_backup && head.revision() > backup_revision_) {
       responses_after_backup_.emplace_back(head.revision(), std::move(response));
     } else {

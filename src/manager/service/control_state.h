@@ -62,6 +62,8 @@ class ControlState {
   const ManagerContext context;
   metadata::Head head;
   ClusterMap map;
+  // Records that the leader has just loaded. `map.files` takes them much faster together.
+  wire::MapUpdate loaded_files;
 
   // Returns the time that this leader has spent able to process requests. It runs no faster than
   // the runtime's clock, and skips pauses of this process and waits for the store, so that they
@@ -120,6 +122,11 @@ class ControlState {
   void confirm_backup(Revision revision);
   // Returns the newest revision for which a response waits, or 0.
   [[nodiscard]] Revision get_awaited_backup_revision() const;
+  // Precedes a server's respond_with_grant(). See MapPublisher::prepare_server().
+  Status prepare_subscription(const Request& request) {
+    return publisher_.prepare_server(request.connection,
+                                     request.message.heartbeat().file_digests());
+  }
   // Responds after a transaction that starts later than this call (L5), and subscribes the
   // connection to the map. Starts that transaction only if `is_urgent`.
   void respond_with_grant(Caller caller, wire::ManagerResponse response, bool is_urgent);
@@ -167,7 +174,8 @@ class ControlState {
   void complete_reads(ReadResults results);
 
   Committer& committer_;
-  MapPublisher publisher_{context.runtime, context.connections};
+  MapPublisher publisher_{context.runtime, context.connections, map,
+                          context.options.max_snapshot_file_bytes};
   RecordCache cache_;
   Batch batch_;
   SplitKeys split_keys_;

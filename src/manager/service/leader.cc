@@ -97,6 +97,7 @@ void Leader::handle_page(std::vector<KeyValue>& records) {
   for (KeyValue& record : records) {
     if (state_.load_record(record)) refuse_service(service_.load_record(record));
   }
+  state_.map.files.apply_update(std::exchange(state_.loaded_files, {}));
   if (records.size() == kKeysPerPage) return load_page(keys::make_successor(records.back().key));
   state_.finish_load();
   handle_tick();

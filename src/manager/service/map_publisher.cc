@@ -15,6 +15,10 @@ constexpr int kBudgetDivisor = 3;  // The clients' updates take this fraction of
 // The budget that accumulates in this time suffices to tell 4,000 clients of a failover at once.
 constexpr Duration kMaxBudgetAge = 450ms;
 constexpr size_t kTypicalEntryBytes = 128;
+// Sections are encoded for each server, which takes this many times as long as a copy.
+constexpr size_t kFileByteCost = 8;
+constexpr size_t kTransferStepBytes = 4 * kMiB;
+constexpr Duration kTransferInterval = 40ms;
 
 // The bytes of a large message are much cheaper to copy than its fields.
 wire::ManagerResponse make_update_response(wire::MapUpdate update) {
@@ -40,46 +44,54 @@ bool changes_placement(const wire::MapUpdate& update) {
 
 }  // namespace
 
-void MapPublisher::subscribe(ConnectionId connection, const ClusterMap& map) {
+Status MapPublisher::prepare_server(ConnectionId connection, const SectionDigests& digests) {
+  if (servers_.contains(connection)) return {};
+  file_sender_.start_transfer(connection, digests);
+  if (file_sender_.estimate_unsent_bytes(connection) <= max_snapshot_file_bytes_) return {};
+  return make_error(EAGAIN, "the manager is still sending the state of the files");
+}
+
+void MapPublisher::subscribe(ConnectionId connection) {
   const auto subscriber = connections_.find_subscriber(connection);
   if (!subscriber) return;
   if (clients_.size() > max_client_count_) erase_closed_clients();
   const bool is_server = subscriber->role == Role::kServer;
-  const auto [entry, is_new] = (is_server ? servers_ : clients_).emplace(connection, map.revision);
-  if (is_new) return send_snapshot(*subscriber, map);
-  if (!is_server || entry->second >= map.revision) return;
-  entry->second = map.revision;
+  const auto [entry, is_new] = (is_server ? servers_ : clients_).emplace(connection, map_.revision);
+  if (is_new) return send_snapshot(*subscriber);
+  if (!is_server || entry->second >= map_.revision) return;
+  entry->second = map_.revision;
   wire::ManagerResponse response;
-  response.mutable_map_update()->set_revision(map.revision);
+  response.mutable_map_update()->set_revision(map_.revision);
   connections_.send(connection, std::move(response));
 }
 
-size_t MapPublisher::estimate_snapshot_bytes(ConnectionId connection, const ClusterMap& map) const {
+size_t MapPublisher::estimate_snapshot_bytes(ConnectionId connection) const {
   if (clients_.contains(connection) || servers_.contains(connection)) return 0;
   const auto subscriber = connections_.find_subscriber(connection);
   if (!subscriber) return 0;
   const bool has_placement = placement_ && placement_->hash == subscriber->placement_hash;
-  return kTypicalEntryBytes * ((has_placement ? 0 : map.targets.size() + map.groups.size()) +
-                               (subscriber->role == Role::kServer ? map.sessions.size() : 0));
+  return kFileByteCost * file_sender_.estimate_unsent_bytes(connection) +
+         kTypicalEntryBytes * ((has_placement ? 0 : map_.targets.size() + map_.groups.size()) +
+                               (subscriber->role == Role::kServer ? map_.sessions.size() : 0));
 }
 
 // Concatenated messages parse as their merger, in which the last revision wins.
-void MapPublisher::send_snapshot(const ConnectionTable::Subscriber& subscriber,
-                                 const ClusterMap& map) {
+void MapPublisher::send_snapshot(const ConnectionTable::Subscriber& subscriber) {
   if (!placement_) {
-    placement_ = {map.make_client_snapshot().SerializeAsString(), map.hash_placement()};
+    placement_ = {map_.make_client_snapshot().SerializeAsString(), map_.hash_placement()};
   }
-  if (group_count_ == 0) group_count_ = map.groups.size();
+  if (group_count_ == 0) group_count_ = map_.groups.size();
   wire::MapUpdate header;
-  header.set_revision(map.revision);
+  header.set_revision(map_.revision);
   header.set_is_snapshot(true);
-  header.set_scrub_generation(map.scrub_generation);
+  header.set_scrub_generation(map_.scrub_generation);
   header.set_keeps_placement(subscriber.placement_hash == placement_->hash);
   std::string encoded;
   if (!header.keeps_placement()) encoded = placement_->encoded_snapshot;
   if (subscriber.role == Role::kServer) {
-    if (std::exchange(server_state_revision_, map.revision) != map.revision) {
-      encoded_server_state_ = omit_placement(map.make_snapshot()).SerializeAsString();
+    file_sender_.finish_transfer(subscriber.connection);
+    if (std::exchange(server_state_revision_, map_.revision) != map_.revision) {
+      encoded_server_state_ = omit_placement(map_.make_snapshot()).SerializeAsString();
     }
     encoded += encoded_server_state_;
   }
@@ -93,13 +105,14 @@ void MapPublisher::send_snapshot(const ConnectionTable::Subscriber& subscriber,
   connections_.send(subscriber.connection, std::move(response));
 }
 
-void MapPublisher::publish_update(const wire::MapUpdate& update, const ClusterMap& map) {
+void MapPublisher::publish_update(const wire::MapUpdate& update) {
   const wire::ManagerResponse response = make_update_response(update);
   std::erase_if(servers_, [this](const auto& entry) { return !connections_.is_open(entry.first); });
   for (auto& [connection, sent_revision] : servers_) {
     sent_revision = update.revision();
     connections_.send(connection, response);
   }
+  file_sender_.forward_changes(update);
   if (!changes_placement(update)) return;
   placement_.reset();
   wire::MapUpdate client_update;
@@ -109,10 +122,17 @@ void MapPublisher::publish_update(const wire::MapUpdate& update, const ClusterMa
   *client_update.mutable_stripe_sets() = update.stripe_sets();
   unsent_changes_.apply_update(client_update);
   // A client must know the groups of every layout that it gets.
-  if (std::exchange(group_count_, map.groups.size()) != map.groups.size()) {
+  if (std::exchange(group_count_, map_.groups.size()) != map_.groups.size()) {
     while (has_client_updates()) send_next_client_update();
   }
   send_client_updates();
+}
+
+void MapPublisher::send_pending_updates() {
+  send_client_updates();
+  if (runtime_.get_time() < next_transfer_time_) return;
+  next_transfer_time_ = runtime_.get_time() + kTransferInterval;
+  file_sender_.advance_transfers(max_snapshot_file_bytes_, kTransferStepBytes);
 }
 
 void MapPublisher::send_client_updates() {

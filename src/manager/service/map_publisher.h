@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "manager/service/connection_table.h"
+#include "manager/service/file_state_sender.h"
 #include "shared/cluster/cluster_map.h"
 #include "shared/common/runtime.h"
 
@@ -14,19 +15,25 @@ namespace seamfs {
 // Clients get theirs within a budget of CPU time, and those that accumulate meanwhile as one.
 class MapPublisher {
  public:
-  MapPublisher(Runtime& runtime, ConnectionTable& connections)
-      : runtime_(runtime), connections_(connections) {}
+  MapPublisher(Runtime& runtime, ConnectionTable& connections, const ClusterMap& map,
+               size_t max_snapshot_file_bytes)
+      : runtime_(runtime),
+        connections_(connections),
+        map_(map),
+        max_snapshot_file_bytes_(max_snapshot_file_bytes),
+        file_sender_(connections, map.files) {}
 
-  // Sends a snapshot of the committed `map` unless the connection is subscribed. A subscribed
-  // server is told the revision, which it persists (M3).
-  void subscribe(ConnectionId connection, const ClusterMap& map);
+  // Precedes subscribe() for a server. Fails with EAGAIN while it lacks much of the files' state.
+  Status prepare_server(ConnectionId connection, const SectionDigests& digests);
+  // Sends a snapshot of the map, which is committed, unless the connection is subscribed. A
+  // subscribed server is told the revision, which it persists (M3).
+  void subscribe(ConnectionId connection);
   // Returns about as many bytes as subscribe() would send.
-  [[nodiscard]] size_t estimate_snapshot_bytes(ConnectionId connection,
-                                               const ClusterMap& map) const;
-  // `map` includes `update`.
-  void publish_update(const wire::MapUpdate& update, const ClusterMap& map);
+  [[nodiscard]] size_t estimate_snapshot_bytes(ConnectionId connection) const;
+  // The map includes `update`.
+  void publish_update(const wire::MapUpdate& update);
   // Called periodically. Sends what the budget permits.
-  void send_client_updates();
+  void send_pending_updates();
 
  private:
   struct Placement {
@@ -35,8 +42,9 @@ class MapPublisher {
   };
   using Subscribers = std::map<ConnectionId, Revision>;
 
-  void send_snapshot(const ConnectionTable::Subscriber& subscriber, const ClusterMap& map);
+  void send_snapshot(const ConnectionTable::Subscriber& subscriber);
   void erase_closed_clients();
+  void send_client_updates();
   void start_client_round();
   void send_next_client_update();
   [[nodiscard]] bool has_client_updates() const {
@@ -45,6 +53,10 @@ class MapPublisher {
 
   Runtime& runtime_;
   ConnectionTable& connections_;
+  const ClusterMap& map_;
+  const size_t max_snapshot_file_bytes_;
+  FileStateSender file_sender_;
+  TimePoint next_transfer_time_ = TimePoint::min();
   Subscribers servers_;                 // With the last revision that each was sent.
   Subscribers clients_;                 // With the revisions of their snapshots.
   size_t max_client_count_ = 0;         // Above it, the closed ones are erased.

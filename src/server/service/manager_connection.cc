@@ -35,6 +35,7 @@ void ManagerConnection::send_heartbeat(wire::ServerHeartbeat heartbeat) {
   heartbeat.set_process_nonce(process_nonce_);
   heartbeat.set_applied_revision(map_.get_witnessed_revision());
   heartbeat.mutable_padding()->resize(kHeartbeatPaddingBytes);
+  *heartbeat.mutable_file_digests() = offered_digests_;
   wire::ManagerRequest request;
   request.set_request_id(++last_request_id_);
   *request.mutable_heartbeat() = std::move(heartbeat);
@@ -49,6 +50,8 @@ void ManagerConnection::handle_manager_connect() {
   is_manager_outdated_ = false;
   unanswered_heartbeats_.clear();
   link_.offer_placement(map_);
+  if (!staged_files_) staged_files_ = map_.files;
+  offered_digests_ = staged_files_->list_section_digests();
   observer_.handle_manager_connect();
 }
 
@@ -56,6 +59,10 @@ void ManagerConnection::handle_manager_response(wire::ManagerResponse response) 
   if (response.has_error()) return handle_heartbeat_error(decode_error(response.error()));
   if (is_manager_outdated_ && !response.has_disk_command()) {
     SEAMFS_COVER("server.outdated_manager_ignored");
+    return;
+  }
+  if (response.has_staged_files()) {
+    if (staged_files_) staged_files_->apply_update(response.staged_files());
     return;
   }
   if (response.has_map_update() && !accept_map_update(response.map_update())) return;
@@ -103,6 +110,22 @@ Revision ManagerConnection::find_seen_revision(const wire::MapUpdate& update) co
   return revision;
 }
 
+bool ManagerConnection::accept_staged_files(const wire::MapUpdate& snapshot) {
+  if (staged_files_ && staged_files_->get_digest() == snapshot.file_digest()) {
+    map_.files = *std::exchange(staged_files_, std::nullopt);
+    offered_digests_.Clear();
+    return true;
+  }
+  SEAMFS_COVER("server.wrong_file_state");
+  spdlog::error(
+      "reconnecting to the manager, whose snapshot does not match the state of the files: "
+      "revision={}",
+      snapshot.revision());
+  link_.stop();
+  link_.start();
+  return false;
+}
+
 bool ManagerConnection::accept_map_update(const wire::MapUpdate& update) {
   // The manager is deposed, or its etcd has lost changes (M3).
   const Revision seen_revision = find_seen_revision(update);
@@ -112,6 +135,7 @@ bool ManagerConnection::accept_map_update(const wire::MapUpdate& update) {
     is_manager_outdated_ = true;
     return false;
   }
+  if (update.is_snapshot() && !accept_staged_files(update)) return false;
   map_.apply_update(update);
   if (!update.targets().empty() || !update.revoked_certificates().empty()) {
     update_forwarding_policy();

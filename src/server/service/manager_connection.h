@@ -52,6 +52,7 @@ class ManagerConnection : private ManagerLink::Listener {
   [[nodiscard]] Revision find_seen_revision(const wire::MapUpdate& update) const;
   // These return false if the response must be dropped.
   bool accept_grant(uint64_t request_id);
+  bool accept_staged_files(const wire::MapUpdate& snapshot);
   bool accept_map_update(const wire::MapUpdate& update);
 
   Runtime& runtime_;
@@ -66,7 +67,11 @@ class ManagerConnection : private ManagerLink::Listener {
   std::deque<SentHeartbeat> unanswered_heartbeats_;
   TimePoint heartbeat_time_ = TimePoint::min();
   std::string last_logged_error_;
+  // From a connect until a snapshot: `map_.files` with the changes that precede that snapshot. A
+  // transfer that a reconnect interrupts continues with it.
+  std::optional<FileStateTable> staged_files_;
   // Of the current connection.
+  SectionDigests offered_digests_;  // Until its snapshot.
   std::optional<wire::ServerHeartbeat> first_heartbeat_;
   bool is_manager_outdated_ = false;
 };

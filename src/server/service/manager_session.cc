@@ -71,10 +71,10 @@ Status ManagerSession::record_creation_revision(Revision revision) {
   return {};
 }
 
-void ManagerSession::handle_response(const wire::ManagerResponse& response,
+void ManagerSession::handle_response(const wire::ManagerResponse& response, FileStateTable files,
                                      TimePoint heartbeat_time) {
   if (response.has_map_update()) {
-    apply_map_update(response.map_update());
+    apply_map_update(response.map_update(), std::move(files));
   } else if (response.has_open_files()) {
     observer_.handle_open_files(response.open_files());
   } else if (response.has_server()) {
@@ -115,12 +115,23 @@ void ManagerSession::handle_grant(const wire::ServerGrant& grant, TimePoint hear
   if (!std::exchange(is_registered_, true)) observer_.handle_registration();
 }
 
-void ManagerSession::apply_map_update(const wire::MapUpdate& update) {
+void ManagerSession::apply_map_update(const wire::MapUpdate& update, FileStateTable files) {
   MapChange change = describe_update(map_, update);
   std::map<SessionId, wire::Session> previous_sessions;
   if (update.is_snapshot()) previous_sessions = std::move(map_.sessions);
   if (update.is_snapshot() && map_.groups.empty()) metadata_replica_.discard_grant();
+  const bool is_first_snapshot = map_.revision == 0;
+  if (update.is_snapshot()) {
+    if (!is_first_snapshot) change.deleted_inodes = files.list_deletions_absent_from(map_.files);
+    map_.files = std::move(files);
+  }
   map_.apply_update(update);
+  metadata_replica_.record_update(update);
+  if (is_first_snapshot && !map_.files.empty()) {
+    metadata_replica_.save_state([this, saved_files = map_.files]() mutable {
+      observer_.handle_first_tombstones(std::move(saved_files));
+    });
+  }
   for (const auto& [id, session] : previous_sessions) {
     if (!map_.sessions.contains(id)) change.ended_sessions.push_back(id);
   }
@@ -135,7 +146,7 @@ void ManagerSession::save_map(const wire::MapUpdate& update, const RangeSet& del
     metadata_replica_.save_state(
         [this, deleted_inodes] { observer_.handle_saved_tombstones(deleted_inodes); });
   } else if (!update.targets().empty() || !update.groups().empty() ||
-             !update.truncations().empty() || !update.inode_marks().empty()) {
+             !update.truncations().empty() || has_file_changes(update)) {
     metadata_replica_.save_state(nullptr);
   }
 }

@@ -21,7 +21,7 @@ struct MapChange {
   std::vector<SessionId> suspending_sessions;  // Servers must refuse them (L12).
   std::vector<SessionId> suspended_sessions;   // They have lost their leases, and may have resumed.
   std::vector<InodeId> thawed_inodes;          // Unknown for a snapshot.
-  RangeSet deleted_inodes;
+  RangeSet deleted_inodes;                     // Empty for the first snapshot of a process.
 };
 
 // A target's view of the manager: the cluster map, and the newest revision seen (M3). Its messages
@@ -34,6 +34,8 @@ class ManagerSession {
     virtual void handle_map_change(const MapChange& change) = 0;
     // The tombstones of `inodes` are durable on this disk, so their data may be deleted (M5).
     virtual void handle_saved_tombstones(const RangeSet& inodes) = 0;
+    // The same for all tombstones of the first snapshot.
+    virtual void handle_first_tombstones(FileStateTable files) = 0;
     // is_registered() has become true.
     virtual void handle_registration() = 0;
     virtual void start_scrub() = 0;
@@ -54,7 +56,9 @@ class ManagerSession {
   void send(wire::ManagerRequest request) { observer_.send_to_manager(std::move(request)); }
   // The first response is a snapshot that has this target's incarnation. `heartbeat_time` is when
   // the last answered heartbeat was sent.
-  void handle_response(const wire::ManagerResponse& response, TimePoint heartbeat_time);
+  // `files` belongs to a snapshot, and is otherwise ignored.
+  void handle_response(const wire::ManagerResponse& response, FileStateTable files,
+                       TimePoint heartbeat_time);
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   MetadataReplica& get_metadata_replica() { return metadata_replica_; }
@@ -74,7 +78,7 @@ class ManagerSession {
  private:
   void update_scrub(uint64_t generation);
   void handle_grant(const wire::ServerGrant& grant, TimePoint heartbeat_time);
-  void apply_map_update(const wire::MapUpdate& update);
+  void apply_map_update(const wire::MapUpdate& update, FileStateTable files);
   void save_map(const wire::MapUpdate& update, const RangeSet& deleted_inodes);
 
   Runtime& runtime_;

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <array>
-
 #include "shared/cluster/checksummed_frame.h"
 #include "shared/placement/evidence.h"
 #include "shared/protocol/conversions.h"
@@ -11,8 +9,6 @@
 namespace seamfs::server {
 namespace {
 
-constexpr const char* kStateName = "state";
-constexpr const char* kNewStateName = "state.new";
 constexpr const char* kBackupName = "backup";
 constexpr const char* kNewBackupName = "backup.new";
 
@@ -43,19 +39,19 @@ MetadataReplica::MetadataReplica(Runtime& runtime, Store& store, const ClusterMa
       save_timer_(runtime) {}
 
 void MetadataReplica::load_revision_key(Task on_loaded) {
-  store_.get_metadata_files().read_file(
-      kStateName, 0, kMaxHeaderBytes,
-      [this, on_loaded = std::move(on_loaded)](const Result<std::string>& file) mutable {
-        std::string_view bytes = file ? *file : std::string_view();
-        wire::SavedState state;
-        if (decode_checksummed_frame(bytes, state) && !state.map().groups().empty()) {
-          stored_revision_key_ = state.revision_key();
-          wire::ServerGrant grant;
-          stored_scrub_generation_ =
-              decode_checksummed_frame(bytes, grant) ? grant.scrub_generation() : 0;
-        }
-        on_loaded();
-      });
+  log_.emplace(store_.get_metadata_files(), map_);
+  log_->read_state([this, on_loaded = std::move(on_loaded)](const StoredState& state) mutable {
+    if (!state.map.groups.empty()) {
+      stored_revision_key_ = state.counters.revision_key();
+      stored_scrub_generation_ = state.counters.scrub_generation();
+    }
+    on_loaded();
+  });
+}
+
+void MetadataReplica::record_update(const wire::MapUpdate& update) {
+  if (update.is_snapshot()) described_files_.reset();
+  log_->record_update(update);
 }
 
 uint64_t MetadataReplica::get_revision_key() const {
@@ -87,9 +83,9 @@ void MetadataReplica::handle_grant(const wire::ServerGrant& grant) {
   save_state(nullptr);
 }
 
-wire::SavedState MetadataReplica::make_state() const {
+wire::SavedState MetadataReplica::make_counters() const {
   wire::SavedState state;
-  *state.mutable_map() = map_.make_snapshot();
+  state.set_scrub_generation(grant_.scrub_generation());
   state.set_revision_key(grant_.revision_key());
   *state.mutable_skipped_revisions() = grant_.skipped_revisions();
   state.set_last_inode(grant_.last_inode());
@@ -103,16 +99,9 @@ void MetadataReplica::write_state() {
   if (is_pausing_ && revision_waiters_.empty()) return;
   is_saving_ = true;
   is_save_due_ = false;
-  std::string frames = encode_checksummed_frame(make_state());
-  if (grant_.scrub_generation() != 0) {
-    wire::ServerGrant grant;
-    grant.set_scrub_generation(grant_.scrub_generation());
-    frames += encode_checksummed_frame(grant);
-  }
-  store_.get_metadata_files().write_file(
-      {kNewStateName, 0, std::move(frames), kStateName},
-      [this, revision = map_.revision,
-       waiters = std::exchange(save_waiters_, {})](const Status& status) mutable {
+  log_->save_state(
+      make_counters(), [this, revision = map_.revision,
+                        waiters = std::exchange(save_waiters_, {})](const Status& status) mutable {
         if (!status) spdlog::warn("cannot save the map: {}", status.error().message);
         saved_revision_ = revision;
         is_saving_ = false;
@@ -139,7 +128,9 @@ void MetadataReplica::handle_command(const wire::DiskCommand& command) {
     case wire::DiskCommand::kReadBackupOffset:
       return read_backup(command.id(), command.read_backup_offset());
     case wire::DiskCommand::kDescribe:
-      return describe_disk(command.id(), {});
+      return describe_disk(command.id());
+    case wire::DiskCommand::kReadFileSection:
+      return read_file_section(command.id(), command.read_file_section());
     case wire::DiskCommand::kStopServing:  // ManagerSession has executed it.
       return send_reply(command.id(), {});
     case wire::DiskCommand::kListFiles:
@@ -202,38 +193,47 @@ void MetadataReplica::read_backup(uint64_t id, uint64_t offset) {
 }
 
 // An unreadable file counts as absent, because other disks have copies.
-void MetadataReplica::describe_disk(uint64_t id, std::vector<std::string> contents) {
-  constexpr std::array<std::pair<const char*, uint64_t>, 2> kReads{
-      {{kStateName, kMaxHeaderBytes}, {kBackupName, kMaxFirstFrameBytes}}};
-  if (contents.size() < kReads.size()) {
-    const auto [name, max_size] = kReads.at(contents.size());
-    return store_.get_metadata_files().read_file(
-        name, 0, max_size,
-        [this, id, contents = std::move(contents)](Result<std::string> bytes) mutable {
-          contents.push_back(std::move(bytes).value_or(""));
-          describe_disk(id, std::move(contents));
+void MetadataReplica::describe_disk(uint64_t id) {
+  log_->read_state([this, id](StoredState stored) {
+    store_.get_metadata_files().read_file(
+        kBackupName, 0, kMaxFirstFrameBytes,
+        [this, id, stored = std::move(stored)](const Result<std::string>& backup_start) {
+          query_and_reply(id, [this, stored, head = get_first_head(backup_start.value_or(""))] {
+            wire::DiskReply reply;
+            wire::DiskDescription& description = *reply.mutable_description() =
+                describe_state(stored);
+            description.set_backup_head(head);
+            describe_copies(description);
+            return reply;
+          });
         });
-  }
-  query_and_reply(id, [this, contents = std::move(contents)] {
-    wire::DiskReply reply;
-    wire::DiskDescription& description = *reply.mutable_description() =
-        make_description(contents[0]);
-    description.set_backup_head(get_first_head(contents[1]));
-    return reply;
   });
 }
 
-wire::DiskDescription MetadataReplica::make_description(std::string_view state_file) const {
+wire::DiskDescription MetadataReplica::describe_state(const StoredState& stored) {
   wire::DiskDescription description;
-  if (map_.revision != 0) {
-    *description.mutable_state() = make_state();
-    description.set_is_state_live(true);
-  } else if (!decode_checksummed_frame(state_file, *description.mutable_state())) {
-    description.clear_state();
+  description.set_is_state_live(map_.revision != 0);
+  const ClusterMap& map = description.is_state_live() ? map_ : stored.map;
+  if (map.revision != 0) {
+    *description.mutable_state() = description.is_state_live() ? make_counters() : stored.counters;
+    *description.mutable_state()->mutable_map() = map.make_snapshot();
   }
-  const wire::MapUpdate& map = description.state().map();
-  description.set_seen_revision(
-      std::max(store_.get_seen_revision(), map.groups().empty() ? 0 : map.revision()));
+  described_files_ = map.files;
+  *description.mutable_file_digests() = map.files.list_section_digests();
+  description.set_seen_revision(std::max(store_.get_seen_revision(), map.get_witnessed_revision()));
+  return description;
+}
+
+void MetadataReplica::read_file_section(uint64_t id, uint32_t section_index) {
+  if (!described_files_) {
+    return send_reply(id, make_error(EBUSY, "a manager has sent it a map since its description"));
+  }
+  wire::DiskReply reply;
+  *reply.mutable_file_section() = described_files_->encode_section(section_index);
+  send_reply(id, std::move(reply));
+}
+
+void MetadataReplica::describe_copies(wire::DiskDescription& description) const {
   for (const GroupId group : store_.list_groups()) {
     const Version version = store_.get_group_version(group);
     wire::DiskDescription::Copy& copy = *description.add_copies();
@@ -246,7 +246,6 @@ wire::DiskDescription MetadataReplica::make_description(std::string_view state_f
     }
   }
   for (const StripeSetId set : store_.list_stripe_sets()) description.add_stripe_sets(set);
-  return description;
 }
 
 wire::DiskReply MetadataReplica::list_files(const wire::DiskCommand::ListFiles& request) const {

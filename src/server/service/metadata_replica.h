@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "server/service/state_log.h"
 #include "server/store/store.h"
 #include "shared/cluster/cluster_map.h"
 #include "shared/common/runtime.h"
@@ -16,7 +17,6 @@ namespace seamfs::server {
 // Keeps the map and the manager's backup on one disk, and describes the disk to a recovery (M5).
 class MetadataReplica {
  public:
-  // `store` is open.
   MetadataReplica(Runtime& runtime, Store& store, const ClusterMap& map,
                   std::function<void(wire::ManagerRequest)> send_to_manager);
 
@@ -28,6 +28,8 @@ class MetadataReplica {
   [[nodiscard]] std::optional<uint64_t> get_stored_scrub_generation() const {
     return stored_scrub_generation_;
   }
+  // Must be told of every update that the map has applied.
+  void record_update(const wire::MapUpdate& update);
   // Saves the map soon. `on_saved` may be empty. It also runs if the write fails.
   void save_state(Task on_saved);
   // True if a save of a map of at least `revision` has ended, even with a failure.
@@ -46,14 +48,16 @@ class MetadataReplica {
     bool operator==(const BackupFile&) const = default;
   };
 
-  [[nodiscard]] wire::SavedState make_state() const;
+  [[nodiscard]] wire::SavedState make_counters() const;
   void write_state();
   void start_backup_write();
   void finish_backup_write(const Status& status);
   void read_backup(uint64_t id, uint64_t offset);
-  // `contents` has what was read of the files that a description needs.
-  void describe_disk(uint64_t id, std::vector<std::string> contents);
-  [[nodiscard]] wire::DiskDescription make_description(std::string_view state_file) const;
+  void describe_disk(uint64_t id);
+  // Also sets `described_files_`.
+  wire::DiskDescription describe_state(const StoredState& stored);
+  void describe_copies(wire::DiskDescription& description) const;
+  void read_file_section(uint64_t id, uint32_t section_index);
   [[nodiscard]] wire::DiskReply list_files(const wire::DiskCommand::ListFiles& request) const;
   [[nodiscard]] wire::DiskReply list_chunks(const wire::DiskCommand::ListChunks& request) const;
   [[nodiscard]] wire::DiskReply measure_files(const wire::DiskCommand::MeasureFiles& request) const;
@@ -64,6 +68,8 @@ class MetadataReplica {
   Store& store_;
   const ClusterMap& map_;
   std::function<void(wire::ManagerRequest)> send_to_manager_;
+  std::optional<StateLog> log_;  // From load_revision_key() on, when the store is open.
+  std::optional<FileStateTable> described_files_;  // Until the next snapshot.
 
   uint64_t stored_revision_key_ = 0;
   std::optional<uint64_t> stored_scrub_generation_;

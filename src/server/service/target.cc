@@ -136,6 +136,14 @@ void Target::handle_saved_tombstones(const RangeSet& inodes) {
   if (!deletion_timer_.is_pending()) schedule_repeated_deletion();
 }
 
+void Target::handle_first_tombstones(FileStateTable files) {
+  const auto is_deleted = [files = std::make_shared<const FileStateTable>(std::move(files))](
+                              InodeId inode) { return files->is_deleted(inode); };
+  store_.delete_matching_files(is_deleted);
+  first_deletion_timer_.start(kDeletionRepeatInterval,
+                              [this, is_deleted] { store_.delete_matching_files(is_deleted); });
+}
+
 void Target::schedule_repeated_deletion() {
   if (recent_deletions_.empty()) return;
   deletion_timer_.start(kDeletionRepeatInterval,

@@ -47,6 +47,7 @@ class Target final : private ConnectionHandler,
     return primary_->start_reference_request(request, std::move(extents), std::move(callback));
   }
   void handle_saved_tombstones(const RangeSet& inodes) override;
+  void handle_first_tombstones(FileStateTable files) override;
   void schedule_repeated_deletion();
 
   void handle_accept(ConnectionId connection, Role peer_role) override;
@@ -94,6 +95,7 @@ class Target final : private ConnectionHandler,
   std::set<ConnectionId> peer_connections_;
   RangeSet recent_deletions_;
   Timer deletion_timer_;
+  Timer first_deletion_timer_{runtime_};
 };
 
 }  // namespace seamfs::server

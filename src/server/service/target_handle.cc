@@ -80,8 +80,10 @@ void TargetHandle::forward_response(std::shared_ptr<const wire::ManagerResponse>
     forward_response(std::move(snapshot), map, heartbeat_time);
     if (response->has_map_update()) return;
   }
-  post_to_target([response = std::move(response), heartbeat_time](Target& target) {
-    target.get_manager_session().handle_response(*response, heartbeat_time);
+  FileStateTable files = response->map_update().is_snapshot() ? map.files : FileStateTable();
+  post_to_target([response = std::move(response), files = std::move(files),
+                  heartbeat_time](Target& target) mutable {
+    target.get_manager_session().handle_response(*response, std::move(files), heartbeat_time);
   });
 }
 

@@ -74,6 +74,11 @@ class LogStore final : public Store {
     });
   }
 
+  void delete_matching_files(std::function<bool(InodeId)> is_deleted) override {
+    catalog_.get_eraser().queue_filter(std::move(is_deleted));
+    delete_files({});
+  }
+
   void delete_group(GroupId group, Task on_durable) override {
     submit_append({.records = {LogRecord{.kind = RecordKind::kDeleteGroup, .group = group}},
                    .on_durable = std::move(on_durable)});

@@ -209,6 +209,9 @@ class Store {
   // which is cheap. Until then, reading them may fail with EBADMSG. Later mutations of them may
   // be deleted too.
   virtual void delete_files(const RangeSet& inodes) = 0;
+  // The same for all files that satisfy `is_deleted`, at the cost of one pass over the stored
+  // files. A later call must match all files that an earlier one matches.
+  virtual void delete_matching_files(std::function<bool(InodeId)> is_deleted) = 0;
   // Deletes the group's files, version and metadata.
   virtual void delete_group(GroupId group, Task on_durable) = 0;
 

@@ -4,12 +4,11 @@
 
 #include "shared/cluster/failure_domains.h"
 #include "shared/common/test_hooks.h"
-#include "shared/protocol/conversions.h"
 
 namespace seamfs {
 
 void ClusterMap::apply_update(const wire::MapUpdate& update) {
-  if (update.is_snapshot()) *this = {};
+  if (update.is_snapshot()) *this = {.files = std::move(files)};
   revision = update.revision();
   thaw_revision = std::max(thaw_revision, update.thaw_revision());
   scrub_generation = std::max(scrub_generation, update.scrub_generation());
@@ -32,14 +31,7 @@ void ClusterMap::apply_update(const wire::MapUpdate& update) {
       truncations[truncation.inode()] = truncation;
     }
   }
-  for (const auto& limit : update.loss_limits()) loss_limits[limit.inode()] = limit;
-  for (const auto& seal : update.seals()) {
-    if (seal.revision() == 0) {
-      seals.erase(seal.inode());
-    } else {
-      seals[seal.inode()] = seal;
-    }
-  }
+  files.apply_update(update);
   for (const auto& file : update.reserved_files()) {
     if (file.is_released()) {
       reserved_inodes.erase(file.inode());
@@ -56,35 +48,6 @@ void ClusterMap::apply_update(const wire::MapUpdate& update) {
       reserved_bytes[space.target()] = space.byte_count();
     }
   }
-  for (const auto& mark : update.inode_marks()) apply_mark(mark);
-  for (const auto& inodes : update.deleted_inodes()) {
-    deleted_inodes.insert(decode_range(inodes));
-    trashed_inodes.erase(decode_range(inodes));
-    protected_inodes.erase(decode_range(inodes));
-    recovered_inodes.erase(decode_range(inodes));
-  }
-}
-
-void ClusterMap::apply_mark(const wire::InodeMark& mark) {
-  RangeSet& inodes = mark.kind() == wire::InodeMark::TRASHED     ? trashed_inodes
-                     : mark.kind() == wire::InodeMark::RECOVERED ? recovered_inodes
-                                                                 : protected_inodes;
-  if (mark.is_cleared()) return inodes.erase(decode_range(mark.inodes()));
-  inodes.insert(decode_range(mark.inodes()));
-}
-
-google::protobuf::RepeatedPtrField<wire::InodeMark> ClusterMap::list_marks(ByteRange inodes) const {
-  google::protobuf::RepeatedPtrField<wire::InodeMark> marks;
-  for (const auto& [kind, set] : {std::pair(wire::InodeMark::TRASHED, &trashed_inodes),
-                                  std::pair(wire::InodeMark::RECOVERED, &recovered_inodes),
-                                  std::pair(wire::InodeMark::PROTECTED, &protected_inodes)}) {
-    for (const ByteRange range : set->list_ranges(inodes)) {
-      wire::InodeMark& mark = *marks.Add();
-      mark.set_kind(kind);
-      encode_range(range, mark.mutable_inodes());
-    }
-  }
-  return marks;
 }
 
 wire::MapUpdate ClusterMap::make_client_snapshot() const {
@@ -105,8 +68,6 @@ wire::MapUpdate ClusterMap::make_snapshot() const {
                                                   revoked_certificates.end());
   for (const auto& [id, session] : sessions) *snapshot.add_sessions() = session;
   for (const auto& [inode, truncation] : truncations) *snapshot.add_truncations() = truncation;
-  for (const auto& [inode, limit] : loss_limits) *snapshot.add_loss_limits() = limit;
-  for (const auto& [inode, seal] : seals) *snapshot.add_seals() = seal;
   for (const auto& [inode, byte_count] : unwritten_bytes) {
     wire::ReservedFile& file = *snapshot.add_reserved_files();
     file.set_inode(inode);
@@ -117,10 +78,7 @@ wire::MapUpdate ClusterMap::make_snapshot() const {
     space.set_target(target);
     space.set_byte_count(byte_count);
   }
-  for (const ByteRange inodes : deleted_inodes.list_ranges()) {
-    encode_range(inodes, snapshot.add_deleted_inodes());
-  }
-  *snapshot.mutable_inode_marks() = list_marks({0, UINT64_MAX});
+  snapshot.set_file_digest(files.get_digest());
   return snapshot;
 }
 
@@ -135,8 +93,8 @@ uint64_t ClusterMap::hash_placement() const {
 }
 
 bool ClusterMap::is_layout_uncertain(InodeId inode) const {
-  const auto limit = loss_limits.find(inode);
-  return limit != loss_limits.end() && limit->second.uncertain_layout_revision() != 0;
+  const wire::LossLimit* limit = files.find_loss_limit(inode);
+  return limit != nullptr && limit->uncertain_layout_revision() != 0;
 }
 
 Status ClusterMap::check_layout_certain(InodeId inode) const {
@@ -146,26 +104,24 @@ Status ClusterMap::check_layout_certain(InodeId inode) const {
 }
 
 bool ClusterMap::is_size_hidden(GroupId group, InodeId inode) const {
-  const auto limit = loss_limits.find(inode);
+  const wire::LossLimit* limit = files.find_loss_limit(inode);
   return get_unsalvaged_loss(group, inode).hides_sizes() ||
-         (limit != loss_limits.end() &&
-          limit->second.uncertain_layout_revision() > limit->second.salvage_revision());
+         (limit != nullptr && limit->uncertain_layout_revision() > limit->salvage_revision());
 }
 
 uint64_t ClusterMap::get_lost_end(GroupId group, InodeId inode) const {
   if (is_layout_uncertain(inode)) return kMaxFileBytes;
   const wire::AcceptedLoss& loss = groups.at(group).loss();
   if (inode > loss.last_inode() || loss.revision() == 0 || !SEAMFS_RULE("R8")) return 0;
-  const auto limit = loss_limits.find(inode);
-  const bool is_limited = limit != loss_limits.end() && limit->second.revision() > loss.revision();
-  return is_limited ? limit->second.end() : kMaxFileBytes;
+  const wire::LossLimit* limit = files.find_loss_limit(inode);
+  const bool is_limited = limit != nullptr && limit->revision() > loss.revision();
+  return is_limited ? limit->end() : kMaxFileBytes;
 }
 
 const wire::AcceptedLoss& ClusterMap::get_unsalvaged_loss(GroupId group, InodeId inode) const {
   const wire::AcceptedLoss& loss = groups.at(group).loss();
-  const auto limit = loss_limits.find(inode);
-  const bool is_salvaged =
-      limit != loss_limits.end() && limit->second.salvage_revision() > loss.revision();
+  const wire::LossLimit* limit = files.find_loss_limit(inode);
+  const bool is_salvaged = limit != nullptr && limit->salvage_revision() > loss.revision();
   const bool applies = inode <= loss.last_inode() && !is_salvaged && SEAMFS_RULE("R8.salvage");
   return applies ? loss : wire::AcceptedLoss::default_instance();
 }

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "shared/cluster/file_state_table.h"
 #include "shared/common/range_set.h"
 #include "shared/common/result.h"
 #include "shared/common/stripe_reference.h"
@@ -22,19 +23,15 @@ struct ClusterMap {
   std::map<StripeSetId, wire::StripeSet> stripe_sets;
   std::map<SessionId, wire::Session> sessions;
   std::map<InodeId, wire::Truncation> truncations;
-  RangeSet deleted_inodes;
-  RangeSet trashed_inodes;  // See wire::InodeMark.
-  RangeSet recovered_inodes;
-  RangeSet protected_inodes;
-  std::map<InodeId, wire::LossLimit> loss_limits;
+  FileStateTable files;                     // Changes with the rest, but is not part of a snapshot.
   std::set<uint64_t> revoked_certificates;  // Serial numbers.
-  std::map<InodeId, wire::Seal> seals;
   std::set<InodeId> reserved_inodes;
   std::map<InodeId, uint64_t> unwritten_bytes;  // Of `reserved_inodes`. Clients lack it.
   std::map<TargetId, uint64_t> reserved_bytes;  // Lacks the targets that have none.
 
   // Returns 0 for a map without groups, whose store has no file and may stand in for another (M3).
   [[nodiscard]] Revision get_witnessed_revision() const { return groups.empty() ? 0 : revision; }
+  // A snapshot keeps `files`.
   void apply_update(const wire::MapUpdate& update);
   // Returns the targets, groups and stripe sets.
   [[nodiscard]] wire::MapUpdate make_client_snapshot() const;
@@ -46,12 +43,7 @@ struct ClusterMap {
     const auto session = sessions.find(id);
     return session != sessions.end() && !session->second.is_read_only();
   }
-  [[nodiscard]] bool is_deleted(InodeId inode) const {
-    return deleted_inodes.contains_value(inode);
-  }
-  void apply_mark(const wire::InodeMark& mark);
-  [[nodiscard]] google::protobuf::RepeatedPtrField<wire::InodeMark> list_marks(
-      ByteRange inodes) const;
+  [[nodiscard]] bool is_deleted(InodeId inode) const { return files.is_deleted(inode); }
   // Returns the offset below which the file's holes in `group` may be lost bytes (R8).
   [[nodiscard]] uint64_t get_lost_end(GroupId group, InodeId inode) const;
   // See wire::LossLimit.

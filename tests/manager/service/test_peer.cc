@@ -37,11 +37,13 @@ wire::ManagerResponse TestPeer::take_response(uint64_t request_id) {
 
 void TestPeer::handle_manager_connect() {
   lease_send_times_.clear();
+  map.files = {};  // Its heartbeats offer no section.
   send_periodic_requests();
   for (const auto& [id, request] : pending_requests_) link_.send(request);
 }
 
 void TestPeer::handle_manager_response(wire::ManagerResponse response) {
+  if (response.has_staged_files()) return map.files.apply_update(response.staged_files());
   if (response.has_map_update()) {
     if (keeps_map) map.apply_update(response.map_update());
     return report_truncations();

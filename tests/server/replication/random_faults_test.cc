@@ -182,7 +182,7 @@ class RandomFaultRun {
         });
       case 10:
         cluster_.change_map(
-            [&](ClusterMap& map) { map.deleted_inodes.insert({other_inode_, other_inode_ + 1}); });
+            [&](ClusterMap& map) { map.files.delete_inodes({other_inode_, other_inode_ + 1}); });
         ++other_inode_;
         return;
       case 11:

@@ -199,7 +199,7 @@ void ReplicatedCluster::push_map(ServerId server) {
   process->node.get_runtime().schedule(delay, [process, map = map_] {
     if (map.revision <= process->map.revision) return;
     process->map = map;
-    process->store->delete_files(map.deleted_inodes);
+    process->store->delete_files(map.files.list_deletions_absent_from({}));
     process->replicator->handle_map_change();
   });
 }

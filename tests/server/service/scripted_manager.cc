@@ -81,6 +81,10 @@ void ScriptedManager::handle_heartbeat(ConnectionId connection,
   }
   wire::ManagerResponse response;
   if (subscribers_.emplace(connection, heartbeat.server()).second) {
+    for (const uint32_t index : map_.files.list_differing_sections(heartbeat.file_digests())) {
+      *response.mutable_staged_files()->add_file_sections() = map_.files.encode_section(index);
+    }
+    if (response.has_staged_files()) send(connection, response);
     *response.mutable_map_update() = map_.make_snapshot();
     send(connection, response);
   }

@@ -238,8 +238,16 @@ void SimulatedCluster::observe_message(const MessageView& message) {
       placement.clear_revision();
       update.MergeFrom(placement);
     }
+    const FileStateObserver::Link link{message.source, message.destination};
+    if (response.has_staged_files())
+      file_observer_.record_staged_files(link, response.staged_files());
+    if (update.is_snapshot()) {
+      auto files = file_observer_.take_snapshot_files(link, update.file_digest());
+      if (files && update.revision() > map_.revision) map_.files = *std::move(files);
+    }
     if (update.revision() > map_.revision) {
       map_.apply_update(update);
+      if (has_file_changes(update)) file_observer_.record_table(map_.files);
       if (!update.targets().empty() || !update.groups().empty() || !update.stripe_sets().empty()) {
         placements_[map_.hash_placement()] = map_.make_client_snapshot();
       }

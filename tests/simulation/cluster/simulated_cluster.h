@@ -9,6 +9,7 @@
 #include "manager/service/manager.h"
 #include "server/service/storage_server.h"
 #include "shared/cluster/cluster_map.h"
+#include "simulation/cluster/file_state_observer.h"
 #include "simulation/cluster/simulated_target.h"
 #include "simulation/metadata/simulated_metadata.h"
 #include "simulation/runtime/simulation.h"
@@ -154,6 +155,7 @@ class SimulatedCluster : public Simulation {
 
   ClusterOptions options_;
   ClusterMap map_;
+  FileStateObserver file_observer_;
   std::map<uint64_t, wire::MapUpdate> placements_;  // All that `map_` has had, by their hash.
   std::map<std::string, uint64_t> offered_hashes_;  // Of the placement that each node has.
   std::vector<std::function<void(const MessageView&)>> observers_;

@@ -309,7 +309,7 @@ Result<wire::NamespaceReply> DirectoryTree::rename(const wire::NamespaceRequest&
   inode.set_change_time_ns(state_.context.runtime.get_wall_time_ns());
   link_entry(new_parent, rename.new_name(), *source->target);
   // A recovery has moved the file from the trash to lost+found.
-  if (state_.map.trashed_inodes.contains_value(inode.id())) {
+  if (state_.map.files.has_mark(inode.id(), wire::InodeMark::TRASHED)) {
     inodes_.set_mark(inode.id(), wire::InodeMark::TRASHED, false);
   }
   append_audit_event(state_, {"rename", &request.actor(), inode.id(), *old_path, *new_path});

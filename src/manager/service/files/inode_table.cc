@@ -37,14 +37,27 @@ metadata::InodeRecord make_inode(InodeId id, uint32_t mode, int64_t now_ns) {
   return record;
 }
 
-metadata::TombstoneRecord make_tombstone_record(const ClusterMap& map, InodeId first) {
-  const ByteRange block{first, first + kInodesPerTombstoneRecord};
+metadata::TombstoneRecord make_tombstone_record(const FileStateTable& files, uint64_t page_index) {
   metadata::TombstoneRecord record;
-  for (const ByteRange range : map.deleted_inodes.list_ranges(block)) {
-    encode_range(range, record.add_inodes());
+  if (files.is_page_deleted(page_index)) {
+    encode_range({page_index * kInodesPerPage, (page_index + 1) * kInodesPerPage},
+                 record.add_inodes());
+    return record;
   }
-  *record.mutable_marks() = map.list_marks(block);
+  wire::FilePage bitmaps = files.copy_bitmaps(page_index);
+  bitmaps.clear_index();
+  if (bitmaps.ByteSizeLong() == 0) return record;
+  bitmaps.set_index(page_index);
+  *record.mutable_bitmaps() = std::move(bitmaps);
   return record;
+}
+
+void apply_tombstone_record(const metadata::TombstoneRecord& record, FileStateTable& files) {
+  if (record.has_bitmaps()) files.set_bitmaps(record.bitmaps());
+  wire::MapUpdate update;
+  *update.mutable_deleted_inodes() = record.inodes();
+  *update.mutable_inode_marks() = record.marks();
+  files.apply_update(update);
 }
 
 Status check_unsealed(const metadata::InodeRecord& record) {
@@ -70,8 +83,7 @@ void InodeTable::load_orphan(const metadata::OrphanRecord& record) {
 }
 
 void InodeTable::load_tombstones(const metadata::TombstoneRecord& record) {
-  for (const auto& range : record.inodes()) state_.map.deleted_inodes.insert(decode_range(range));
-  for (const wire::InodeMark& mark : record.marks()) state_.map.apply_mark(mark);
+  apply_tombstone_record(record, state_.map.files);
 }
 
 void InodeTable::create_root_if_absent() {
@@ -91,10 +103,10 @@ Result<metadata::InodeRecord> InodeTable::find_inode(InodeId id) {
       if ((*record)->link_time_ns() == 0 && id != kRootInode) {
         (*record)->set_link_time_ns(inode.change_time_ns());
       }
-      const auto seal = state_.map.seals.find(id);
-      inode.set_is_sealed(seal != state_.map.seals.end());
-      const bool is_immutable = inode.is_sealed() && !state_.map.truncations.contains(id);
-      inode.set_seal_revision(is_immutable ? seal->second.revision() : 0);
+      const wire::Seal* seal = state_.map.files.find_seal(id);
+      inode.set_is_sealed(seal != nullptr);
+      const bool is_immutable = seal != nullptr && !state_.map.truncations.contains(id);
+      inode.set_seal_revision(is_immutable ? seal->revision() : 0);
       return std::move(**record);
     }
   }
@@ -136,9 +148,12 @@ void InodeTable::save_inode(const metadata::InodeRecord& record) {
   state_.put_record(keys::make_key(keys::kInode, record.inode().id()), record);
 }
 
-// Directories and symbolic links get tombstones too, which lets the ranges merge.
+// Directories and symbolic links get tombstones too, so that pages become wholly deleted.
 void InodeTable::delete_inode(InodeId id) {
   state_.delete_record(keys::make_key(keys::kInode, id));
+  if (state_.map.files.find_loss_limit(id) != nullptr) {
+    state_.delete_record(keys::make_key(keys::kLossLimit, id));
+  }
   wire::MapUpdate change;
   encode_range({id, id + 1}, change.add_deleted_inodes());
   state_.change_map(std::move(change));
@@ -156,9 +171,10 @@ void InodeTable::set_mark(InodeId id, wire::InodeMark::Kind kind, bool is_set) {
 }
 
 void InodeTable::save_tombstone_record(InodeId id) {
-  const InodeId first = id - id % kInodesPerTombstoneRecord;
-  state_.write_value(keys::make_key(keys::kTombstone, first),
-                     make_tombstone_record(state_.map, first).SerializeAsString());
+  const InodeId first = id - id % kInodesPerPage;
+  state_.write_value(
+      keys::make_key(keys::kTombstone, first),
+      make_tombstone_record(state_.map.files, id / kInodesPerPage).SerializeAsString());
 }
 
 void InodeTable::add_orphan(InodeId id) {

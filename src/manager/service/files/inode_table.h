@@ -10,12 +10,11 @@ namespace seamfs {
 
 // Returns the layout in a regular file's record of any format. Its signature may be outdated.
 FileLayout get_stored_layout(const wire::Inode& inode);
-inline constexpr uint64_t kInodesPerTombstoneRecord = 1024;  // Part of the format.
-
 // Returns a new inode without a layout.
 metadata::InodeRecord make_inode(InodeId id, uint32_t mode, int64_t now_ns);
-// Returns the record of the block that starts at inode `first`.
-metadata::TombstoneRecord make_tombstone_record(const ClusterMap& map, InodeId first);
+// Returns an empty record for a page without tombstones and marks.
+metadata::TombstoneRecord make_tombstone_record(const FileStateTable& files, uint64_t page_index);
+void apply_tombstone_record(const metadata::TombstoneRecord& record, FileStateTable& files);
 
 bool can_act_as_owner(const wire::NamespaceRequest& request, const wire::Inode& inode);
 

@@ -10,18 +10,18 @@ namespace seamfs {
 namespace {
 
 constexpr Duration kSaveInterval = std::chrono::seconds(5);
-constexpr size_t kMaxDeletionsPerSave = 500;
 constexpr int kMaxSalvagedFilesPerRequest = 2000;
 constexpr size_t kMaxUncertainFilesPerBatch = 1000;
 
 wire::LossLimit get_limit(const ControlState& state, InodeId inode) {
-  const auto entry = state.map.loss_limits.find(inode);
-  wire::LossLimit limit = entry == state.map.loss_limits.end() ? wire::LossLimit() : entry->second;
+  const wire::LossLimit* entry = state.map.files.find_loss_limit(inode);
+  wire::LossLimit limit = entry != nullptr ? *entry : wire::LossLimit();
   limit.set_inode(inode);
   return limit;
 }
 
 void save_limit(ControlState& state, const wire::LossLimit& limit) {
+  if (state.map.is_deleted(limit.inode())) return;
   state.put_record(keys::make_key(keys::kLossLimit, limit.inode()), limit);
   wire::MapUpdate change;
   *change.add_loss_limits() = limit;
@@ -143,9 +143,10 @@ Status LossTable::salvage_files(const wire::SalvageFiles& request) {
                       request.inodes_size(), kMaxSalvagedFilesPerRequest);
   }
   std::vector<InodeId> inodes;
-  for (const auto& [inode, limit] : state_.map.loss_limits) {
+  for (const wire::LossLimit& limit : state_.map.files.list_loss_limits()) {
     if (!request.includes_all_files() || inodes.size() == kMaxUncertainFilesPerBatch) break;
-    if (limit.uncertain_layout_revision() > limit.salvage_revision()) inodes.push_back(inode);
+    if (limit.uncertain_layout_revision() > limit.salvage_revision())
+      inodes.push_back(limit.inode());
   }
   const bool is_last_batch = inodes.size() < kMaxUncertainFilesPerBatch;
   if (is_last_batch) inodes.insert(inodes.end(), request.inodes().begin(), request.inodes().end());
@@ -172,13 +173,6 @@ void LossTable::save_changes() {
   for (const GroupId id : std::exchange(unsaved_groups_, {})) {
     state_.put_record(keys::make_key(keys::kGroup, id), state_.map.groups.at(id));
   }
-  size_t deletion_count = 0;
-  std::erase_if(state_.map.loss_limits, [&](const auto& entry) {
-    if (!state_.map.is_deleted(entry.first) || ++deletion_count > kMaxDeletionsPerSave)
-      return false;
-    state_.delete_record(keys::make_key(keys::kLossLimit, entry.first));
-    return true;
-  });
 }
 
 void LossTable::fill_status(wire::ClusterStatus& status) const {
@@ -186,7 +180,7 @@ void LossTable::fill_status(wire::ClusterStatus& status) const {
     const auto waiting = assess_group(state_.map, state_.map.groups.at(id), copies);
     if (waiting) *status.add_waiting_groups() = *waiting;
   }
-  for (const auto& [inode, limit] : state_.map.loss_limits) {
+  for (const wire::LossLimit& limit : state_.map.files.list_loss_limits()) {
     *status.mutable_map()->add_loss_limits() = limit;
   }
 }

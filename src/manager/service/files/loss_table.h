@@ -14,14 +14,14 @@ class LossTable {
  public:
   explicit LossTable(ControlState& state) : state_(state) {}
 
-  void load_limit(const wire::LossLimit& limit) { state_.map.loss_limits[limit.inode()] = limit; }
+  void load_limit(const wire::LossLimit& limit) { *state_.loaded_files.add_loss_limits() = limit; }
 
   void handle_report(TargetId sender, const wire::GroupReport& report);
   // EAGAIN: a target has not described its copies yet, and nothing was changed.
   // `is_repair_blocked`: a stripe set waits for a rewrite that S6 forbids.
   Result<wire::AcceptLossReply> accept_loss(bool is_repair_blocked);
   Status salvage_files(const wire::SalvageFiles& request);
-  // Stores the commit points, and deletes the limits of deleted files. Called periodically.
+  // Stores the commit points. Called periodically.
   void save_changes();
   void fill_status(wire::ClusterStatus& status) const;
 

@@ -36,7 +36,7 @@ void TrashTable::add_file(const wire::AuditEvent& deletion, bool skips_trash) {
   if (deletion.id() == 0) return inodes_.add_orphan(deletion.inode());
   // An orphan gets its tombstone only after its last close, so it needs the mark too (M5).
   inodes_.set_mark(deletion.inode(), wire::InodeMark::TRASHED, true);
-  if (state_.map.recovered_inodes.contains_value(deletion.inode())) {
+  if (state_.map.files.has_mark(deletion.inode(), wire::InodeMark::RECOVERED)) {
     inodes_.set_mark(deletion.inode(), wire::InodeMark::RECOVERED, false);
   }
   if (skips_trash || state_.context.options.trash_retention == Duration::zero()) {

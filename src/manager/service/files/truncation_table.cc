@@ -248,7 +248,7 @@ std::optional<uint64_t> TruncationTable::measure_size(InodeId inode, File& file)
 }
 
 void TruncationTable::set_seal(InodeId inode, bool is_sealed) {
-  if (state_.map.seals.contains(inode) == is_sealed) return;
+  if (state_.map.files.is_sealed(inode) == is_sealed) return;
   wire::MapUpdate change;
   wire::Seal& seal = *change.add_seals();
   seal.set_inode(inode);

@@ -29,7 +29,7 @@ class TruncationTable {
         reservations_(reservations) {}
 
   void load_truncation(const metadata::TruncationRecord& record);
-  void load_seal(const wire::Seal& seal) { state_.map.seals[seal.inode()] = seal; }
+  void load_seal(const wire::Seal& seal) { *state_.loaded_files.add_seals() = seal; }
 
   // Responds when the truncation is done, unless it fails.
   Status enqueue_truncation(const Request& request);

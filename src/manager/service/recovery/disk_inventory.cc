@@ -7,6 +7,15 @@
 
 namespace seamfs {
 
+std::vector<DiskInventory::SectionKey> DiskInventory::Entry::list_section_keys() const {
+  std::vector<SectionKey> keys;
+  for (int index = 0; index < description.file_digests_size(); ++index) {
+    const uint64_t digest = description.file_digests(index);
+    if (digest != 0) keys.emplace_back(index, digest);
+  }
+  return keys;
+}
+
 std::vector<TargetId> DiskInventory::compare_histories(const metadata::Head& store_head) {
   std::set<ByteRange> skipped_ranges;
   if (store_head.revision_key() == find_revision_key() || find_revision_key() == 0) {
@@ -64,13 +73,21 @@ Revision DiskInventory::get_seen_revision() const {
 }
 
 ClusterMap DiskInventory::find_newest_map(const MetadataImage& image) const {
-  ClusterMap map = read_map_records(image);
+  const Entry* newest = nullptr;
+  Revision revision = image.head.revision();
   for (const auto& [id, entry] : disks) {
     const wire::SavedState& state = entry.description.state();
-    if (state.revision_key() == image.head.revision_key() &&
-        state.map().revision() > map.revision && state.map().revision() < revision_limit) {
-      map.apply_update(state.map());
+    if (state.revision_key() == image.head.revision_key() && state.map().revision() > revision &&
+        state.map().revision() < revision_limit) {
+      newest = &entry;
+      revision = state.map().revision();
     }
+  }
+  if (newest == nullptr) return read_map_records(image);
+  ClusterMap map;
+  map.apply_update(newest->description.state().map());
+  for (const SectionKey& key : newest->list_section_keys()) {
+    map.files.replace_section(file_sections.at(key));
   }
   return map;
 }

@@ -11,12 +11,18 @@ inline constexpr uint64_t kRecoverySkippedRevisions = uint64_t{1} << 40;
 
 // What the disks that are present have told a recovery.
 struct DiskInventory {
+  using SectionKey = std::pair<uint32_t, uint64_t>;  // The index and the digest.
+
   struct Entry {
     DiskClient::Disk disk;
     wire::DiskDescription description;
+
+    // Returns the sections of the disk's FileStateTable that are not empty.
+    [[nodiscard]] std::vector<SectionKey> list_section_keys() const;
   };
 
   std::map<TargetId, Entry> disks;
+  std::map<SectionKey, wire::FileSection> file_sections;  // Of all disks.
   std::map<InodeId, std::vector<wire::StoredFile>> files;
   // Revisions from this one on belong to a history that started from an old store and saved no
   // data. Its maps and backups are not used.

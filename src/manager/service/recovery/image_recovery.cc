@@ -179,9 +179,10 @@ ClusterMap recover_image(const DiskInventory& inventory, const wire::RecoverRequ
     recover_map(inventory, image, image.head.revision(), diverged_revision, map);
     recover_stripe_sets(inventory, image.head, map);
     // NamespaceRecovery links every trashed file, and needs the marks of the previous recoveries.
-    RangeSet recovered_inodes = std::exchange(map.recovered_inodes, map.trashed_inodes);
+    FileStateTable previous_files = map.files;
+    map.files.mark_trashed_as_recovered();
     write_map_records(map, image);
-    map.recovered_inodes = std::move(recovered_inodes);
+    map.files = std::move(previous_files);
     keep_running_processes(inventory, image);
     image.erase_records(keys::kSession);
     image.erase_records(keys::kResult);

@@ -126,19 +126,28 @@ void recover_groups(const DiskInventory& inventory, Revision revision, ClusterMa
 }
 
 // A disk saves a tombstone before it deletes the file, so every file that lacks data has one.
-void merge_tombstones(const wire::MapUpdate& saved_map, const MetadataImage& image,
-                      ClusterMap& map) {
-  RangeSet inodes;
-  for (const wire::Range& range : saved_map.deleted_inodes()) {
-    for (const ByteRange gap : map.deleted_inodes.list_gaps(decode_range(range)))
-      inodes.insert(gap);
+void merge_tombstones(const DiskInventory& inventory, const MetadataImage& image,
+                      FileStateTable& files) {
+  // Most disks have equal sections. The values are the newest revisions of their maps.
+  std::map<DiskInventory::SectionKey, Revision> revisions;
+  for (const auto& [id, entry] : inventory.disks) {
+    const wire::SavedState& state = entry.description.state();
+    if (state.revision_key() != image.head.revision_key()) continue;
+    for (const auto& key : entry.list_section_keys()) {
+      revisions[key] = std::max(revisions[key], state.map().revision());
+    }
   }
-  // The disk's history may have given the number to another file.
-  for (const ByteRange range : inodes.list_ranges()) {
-    for (InodeId id = range.begin; id < range.end; ++id) {
-      const auto record = image.get_record<metadata::InodeRecord>(keys::make_key(keys::kInode, id));
-      if (get_stored_layout(record.inode()).creation_revision <= saved_map.revision()) {
-        map.deleted_inodes.insert({id, id + 1});
+  for (const auto& [key, revision] : revisions) {
+    FileStateTable saved_files;
+    saved_files.replace_section(inventory.file_sections.at(key));
+    // The disk's history may have given the number to another file.
+    for (const ByteRange range : saved_files.list_deletions_absent_from(files).list_ranges()) {
+      for (InodeId id = range.begin; id < range.end; ++id) {
+        const auto record =
+            image.get_record<metadata::InodeRecord>(keys::make_key(keys::kInode, id));
+        if (get_stored_layout(record.inode()).creation_revision <= revision) {
+          files.delete_inodes({id, id + 1});
+        }
       }
     }
   }
@@ -167,17 +176,16 @@ void recover_map(const DiskInventory& inventory, const MetadataImage& image, Rev
             (truncation.resized_groups_size() < 2 || !are_records_conclusive));
   });
   // The lost history may have lifted a seal and changed the file, whose pages a mount has kept.
-  for (auto& [inode, seal] : map.seals) seal.set_revision(revision);
+  map.files.set_seal_revisions(revision);
   recover_groups(inventory, revision, map);
   recover_targets(inventory, map);
   // The newest map may be of a history that branched off before the image.
-  for (const ByteRange inodes : read_map_records(image).deleted_inodes.list_ranges()) {
-    map.deleted_inodes.insert(inodes);
-  }
+  const RangeSet deletions = read_map_records(image).files.list_deletions_absent_from(map.files);
+  for (const ByteRange inodes : deletions.list_ranges()) map.files.delete_inodes(inodes);
+  merge_tombstones(inventory, image, map.files);
   for (const auto& [id, entry] : inventory.disks) {
     const wire::SavedState& state = entry.description.state();
     if (state.revision_key() == image.head.revision_key()) {
-      merge_tombstones(state.map(), image, map);
       map.scrub_generation = std::max(map.scrub_generation, state.map().scrub_generation());
       map.revoked_certificates.insert(state.map().revoked_certificates().begin(),
                                       state.map().revoked_certificates().end());

@@ -79,7 +79,7 @@ class NamespaceEditor final : public NamespaceRecovery {
     if (map_.is_deleted(id)) {
       image_.records.erase(key);
       report_.set_deleted_file_count(report_.deleted_file_count() + 1);
-    } else if (map_.protected_inodes.contains_value(id)) {
+    } else if (map_.files.has_mark(id, wire::InodeMark::PROTECTED)) {
       InodeRecord record = get_inode(id);
       record.mutable_inode()->set_is_protected(true);
       image_.put_record(key, record);
@@ -102,8 +102,9 @@ class NamespaceEditor final : public NamespaceRecovery {
     const InodeId directory = keys::parse_id(keys::kEntry, key);
     if (directory == lost_and_found_) return;
     const bool is_recovered =
-        entry.is_recovered() && map_.recovered_inodes.contains_value(entry.inode());
-    const bool is_trashed = map_.trashed_inodes.contains_value(entry.inode()) && !is_recovered;
+        entry.is_recovered() && map_.files.has_mark(entry.inode(), wire::InodeMark::RECOVERED);
+    const bool is_trashed =
+        map_.files.has_mark(entry.inode(), wire::InodeMark::TRASHED) && !is_recovered;
     if (!is_trashed && !map_.is_deleted(entry.inode()) && !map_.is_deleted(directory)) return;
     image_.records.erase(key);
     count_entry(directory, entry.type(), -1);
@@ -175,7 +176,7 @@ class NamespaceEditor final : public NamespaceRecovery {
         find_layout(plan_file_layout(map_, options_, id, image_.head.revision()), parts);
     SEAMFS_RETURN_IF_ERROR(layout);
     InodeRecord record = make_owned_inode(id, S_IFREG | 0600);
-    record.mutable_inode()->set_is_protected(map_.protected_inodes.contains_value(id));
+    record.mutable_inode()->set_is_protected(map_.files.has_mark(id, wire::InodeMark::PROTECTED));
     encode_layout(*layout, record.mutable_inode()->mutable_layout());
     record.mutable_inode()->set_modification_time_ns(
         std::ranges::max(parts, {}, &wire::StoredFile::modification_time_ns)
@@ -219,7 +220,7 @@ class NamespaceEditor final : public NamespaceRecovery {
     entry.set_inode(inode.id());
     entry.set_type(inode.mode() & S_IFMT);
     // Without the flag, the next recovery takes the mark for that of a later deletion.
-    entry.set_is_recovered(map_.trashed_inodes.contains_value(inode.id()));
+    entry.set_is_recovered(map_.files.has_mark(inode.id(), wire::InodeMark::TRASHED));
     image_.put_record(keys::make_entry_key(directory, name), entry);
     count_entry(directory, entry.type(), 1);
   }

@@ -261,8 +261,22 @@ void Recovery::request_descriptions() {
   wire::DiskCommand command;
   command.set_describe(true);
   for (auto& [id, entry] : inventory_.disks) {
-    send_command(id, command, [&entry](wire::DiskReply reply) {
+    send_command(id, command, [this, id, &entry](wire::DiskReply reply) {
       entry.description = std::move(*reply.mutable_description());
+      read_file_section(id);
+    });
+  }
+}
+
+// Reads the first of the disk's sections that no other disk supplies, and then the others.
+void Recovery::read_file_section(TargetId target) {
+  for (const auto& key : inventory_.disks.at(target).list_section_keys()) {
+    if (!inventory_.file_sections.try_emplace(key).second) continue;
+    wire::DiskCommand command;
+    command.set_read_file_section(key.first);
+    return send_command(target, std::move(command), [this, target, key](wire::DiskReply reply) {
+      inventory_.file_sections[key] = std::move(*reply.mutable_file_section());
+      read_file_section(target);
     });
   }
 }

@@ -39,6 +39,7 @@ class Recovery {
   void request_descriptions();
   // Removes the lowest key of the image and the store, and writes it if they differ.
   void write_next_difference();
+  void read_file_section(TargetId target);
   void read_store();
   void read_backup(TargetId target);
   void read_files(TargetId target, GroupId group, InodeId first_inode);

@@ -91,6 +91,7 @@ Status ServerRegistration::handle_heartbeat(const Request& request) {
   } else if (std::ranges::none_of(heartbeat.targets(), is_running)) {
     return make_error(EAGAIN, "server={} has no running disk", id);
   }
+  SEAMFS_RETURN_IF_ERROR(state_.prepare_subscription(request));
   RegisteredServer& server = registry_.get_servers()[id];
   const bool is_new_process =
       !is_known || server.get_process_record().process_nonce() != heartbeat.process_nonce();

@@ -1,7 +1,6 @@
 #include "manager/service/storage/map_records.h"
 
 #include "manager/service/files/inode_table.h"
-#include "shared/protocol/conversions.h"
 
 namespace seamfs {
 
@@ -20,10 +19,6 @@ ClusterMap read_map_records(const MetadataImage& image) {
   for (const auto& record : image.parse_records<metadata::TruncationRecord>(keys::kTruncation)) {
     *update.add_truncations() = record.truncation();
   }
-  for (const auto& record : image.parse_records<metadata::TombstoneRecord>(keys::kTombstone)) {
-    update.mutable_deleted_inodes()->MergeFrom(record.inodes());
-    update.mutable_inode_marks()->MergeFrom(record.marks());
-  }
   for (const auto& limit : image.parse_records<wire::LossLimit>(keys::kLossLimit)) {
     *update.add_loss_limits() = limit;
   }
@@ -33,6 +28,9 @@ ClusterMap read_map_records(const MetadataImage& image) {
   *update.mutable_revoked_certificates() = image.head.revoked_certificates();
   ClusterMap map;
   map.apply_update(update);
+  for (const auto& record : image.parse_records<metadata::TombstoneRecord>(keys::kTombstone)) {
+    apply_tombstone_record(record, map.files);
+  }
   return map;
 }
 
@@ -50,12 +48,13 @@ void write_map_records(const ClusterMap& map, MetadataImage& image) {
   for (const auto& [id, set] : map.stripe_sets) {
     image.put_record(keys::make_key(keys::kStripeSet, id), set);
   }
-  for (const auto& [inode, limit] : map.loss_limits) {
-    image.put_record(keys::make_key(keys::kLossLimit, inode), limit);
+  for (const wire::LossLimit& limit : map.files.list_loss_limits()) {
+    image.put_record(keys::make_key(keys::kLossLimit, limit.inode()), limit);
   }
   image.erase_records(keys::kSeal);
-  for (const auto& [inode, seal] : map.seals)
-    image.put_record(keys::make_key(keys::kSeal, inode), seal);
+  for (const wire::Seal& seal : map.files.list_seals()) {
+    image.put_record(keys::make_key(keys::kSeal, seal.inode()), seal);
+  }
   image.head.set_thaw_revision(map.thaw_revision);
   image.head.set_scrub_generation(std::max(image.head.scrub_generation(), map.scrub_generation));
   for (const uint64_t serial : map.revoked_certificates) {
@@ -70,13 +69,10 @@ void write_map_records(const ClusterMap& map, MetadataImage& image) {
     image.put_record(keys::make_key(keys::kTruncation, inode), record);
   }
   image.erase_records(keys::kTombstone);
-  for (const RangeSet* set : {&map.deleted_inodes, &map.trashed_inodes, &map.protected_inodes}) {
-    InodeId next_block = 0;
-    while (const auto inodes = set->find_first({next_block, UINT64_MAX})) {
-      const InodeId first = inodes->begin - inodes->begin % kInodesPerTombstoneRecord;
-      image.put_record(keys::make_key(keys::kTombstone, first), make_tombstone_record(map, first));
-      next_block = first + kInodesPerTombstoneRecord;
-    }
+  for (const uint64_t page_index : map.files.list_page_indexes()) {
+    const metadata::TombstoneRecord record = make_tombstone_record(map.files, page_index);
+    if (record.ByteSizeLong() == 0) continue;
+    image.put_record(keys::make_key(keys::kTombstone, page_index * kInodesPerPage), record);
   }
 }
 

@@ -23,7 +23,7 @@ struct PendingReply {
 bool is_being_sealed(const ClusterMap& map, InodeId inode) {
   const auto truncation = map.truncations.find(inode);
   return truncation != map.truncations.end() && truncation->second.is_grow_only() &&
-         map.seals.contains(inode);
+         map.files.is_sealed(inode);
 }
 
 }  // namespace

@@ -126,7 +126,7 @@ Result<std::vector<Lease>> LeaseService::decode_report(SessionId session,
     auto region = decode_region(reported);
     SEAMFS_RETURN_IF_ERROR(region);
     if (group_.server.map.is_deleted(reported.inode())) continue;
-    if (reported.is_write() && group_.server.map.seals.contains(reported.inode()) &&
+    if (reported.is_write() && group_.server.map.files.is_sealed(reported.inode()) &&
         !group_.is_frozen(reported.inode())) {
       continue;  // The seal has revoked it (M8).
     }
@@ -250,7 +250,7 @@ void LeaseService::grant(Request request) {
   const Access access = get_access(request);
   const ByteRange needed = get_needed(request);
   const LeaseKey key{access.session, request.message.request_id()};
-  if (access.is_write && group_.server.map.seals.contains(access.inode) && SEAMFS_RULE("M8")) {
+  if (access.is_write && group_.server.map.files.is_sealed(access.inode) && SEAMFS_RULE("M8")) {
     return request.fail(make_error(EPERM, "inode={} is sealed", access.inode).error());
   }
   if (access.is_write) {

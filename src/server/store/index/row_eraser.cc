@@ -58,11 +58,12 @@ void RowEraser::hide_inodes(const RangeSet& inodes) {
 void RowEraser::drop_inodes(const RangeSet& inodes) {
   --hidden_count_;
   queue_inodes(inodes);
-  if (swept_inodes_.empty()) start_next_pass();
+  if (!is_sweeping()) start_next_pass();
 }
 
 void RowEraser::start_next_pass() {
   swept_inodes_ = hidden_count_ == 0 ? std::exchange(queued_inodes_, {}) : RangeSet();
+  swept_filter_ = hidden_count_ == 0 ? std::exchange(queued_filter_, nullptr) : nullptr;
 }
 
 void RowEraser::queue_inodes(const RangeSet& inodes) {
@@ -77,15 +78,13 @@ bool RowEraser::is_dropped(RowKey chunk) const {
   return run != runs_.end() && chunk.secondary >= run->second.next;
 }
 
-bool RowEraser::has_work() const {
-  return !runs_.empty() || !file_sets_.empty() || !swept_inodes_.empty();
-}
+bool RowEraser::has_work() const { return !runs_.empty() || !file_sets_.empty() || is_sweeping(); }
 
 // Chunks come first, because only they free space.
 void RowEraser::run_step() {
   if (!runs_.empty()) return erase_chunks();
   if (!file_sets_.empty()) return erase_file_set();
-  if (!swept_inodes_.empty()) sweep_inodes();
+  if (is_sweeping()) sweep_inodes();
 }
 
 // Alternates between the next range and the next files, so that the cost follows the shorter list.
@@ -93,18 +92,18 @@ void RowEraser::sweep_inodes() {
   std::vector<IndexTable<FileRow>::KeyedRow> dropped_files;
   auto group = groups_.lower_bound(next_group_);
   InodeId inode = group != groups_.end() && group->first == next_group_ ? next_inode_ : 0;
-  const InodeId end = swept_inodes_.get_bounds().end;
+  const InodeId end = swept_filter_ ? UINT64_MAX : swept_inodes_.get_bounds().end;
   const size_t max_count = context_.options.step_chunk_count;
   for (size_t cost = 0; group != groups_.end() && cost < max_count; ++cost) {
     const FileSetId file_set = group->second.file_set;
-    const std::optional<ByteRange> range = swept_inodes_.find_first({inode, end});
+    const std::optional<ByteRange> range =
+        swept_filter_ ? ByteRange{inode, end} : swept_inodes_.find_first({inode, end});
     auto rows = files_.scan({file_set, range ? range->begin : end}, {file_set, end}, max_count);
     cost += rows.size();
     inode = rows.size() < max_count ? 0 : rows.back().first.secondary + 1;
     if (inode == 0) ++group;
     for (auto& row : rows) {
-      if (swept_inodes_.contains_value(row.first.secondary))
-        dropped_files.push_back(std::move(row));
+      if (is_swept(row.first.secondary)) dropped_files.push_back(std::move(row));
     }
   }
   if (context_.index_reader.is_probing()) return;

@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <functional>
+
 #include "server/store/catalog/catalog_rows.h"
 #include "server/store/catalog/chunk_table.h"
 
@@ -26,12 +28,15 @@ class RowEraser final : public CheckpointedTable {
   // follow. Not persistent: the caller repeats both after a crash.
   void hide_inodes(const RangeSet& inodes);
   void drop_inodes(const RangeSet& inodes);
+  // Adds the inodes that satisfy `filter` to the next hide_inodes(), which follows at once.
+  void queue_filter(std::function<bool(InodeId)> filter) { queued_filter_ = std::move(filter); }
   // A file with this inode has been created, so that drop_inodes() must look for it again.
   void record_creation(InodeId inode) { absent_inodes_.erase({inode, inode + 1}); }
 
   [[nodiscard]] bool is_dropped(RowKey chunk) const;
   [[nodiscard]] bool is_dropped(InodeId inode) const {
-    return swept_inodes_.contains_value(inode) || queued_inodes_.contains_value(inode);
+    return is_swept(inode) || queued_inodes_.contains_value(inode) ||
+           (queued_filter_ && queued_filter_(inode));
   }
 
   // True if the file's `stored_bytes` may still include truncated chunks.
@@ -55,6 +60,10 @@ class RowEraser final : public CheckpointedTable {
 
   void drop_run(FileId id, uint64_t first_index);
   void queue_inodes(const RangeSet& inodes);
+  [[nodiscard]] bool is_sweeping() const { return !swept_inodes_.empty() || swept_filter_; }
+  [[nodiscard]] bool is_swept(InodeId inode) const {
+    return swept_inodes_.contains_value(inode) || (swept_filter_ && swept_filter_(inode));
+  }
   void start_next_pass();
   void sweep_inodes();
   void erase_file_set();
@@ -72,8 +81,10 @@ class RowEraser final : public CheckpointedTable {
   absl::btree_map<FileId, Cursor> runs_;
   absl::btree_map<FileSetId, Cursor> file_sets_;
 
-  RangeSet swept_inodes_;    // Those of the pass over all groups that is in progress.
-  RangeSet queued_inodes_;   // Those of the next pass.
+  RangeSet swept_inodes_;   // Those of the pass over all groups that is in progress.
+  RangeSet queued_inodes_;  // Those of the next pass.
+  std::function<bool(InodeId)> swept_filter_;  // These may add to the two sets.
+  std::function<bool(InodeId)> queued_filter_;
   size_t hidden_count_ = 0;  // Calls of hide_inodes() that await drop_inodes().
   GroupId next_group_ = 0;
   InodeId next_inode_ = 0;  // In `next_group_`.
