@@ -15,4 +15,7 @@ add_executable(delay_relay delay_relay.cc)
 if(SEAMFS_BUILD_SERVER)
   add_executable(mock_fleet mock_fleet.cc)
   target_link_libraries(mock_fleet PRIVATE seamfs_daemon)
+
+  add_executable(add_tombstones add_tombstones.cc)
+  target_link_libraries(add_tombstones PRIVATE seamfs_manager)
 endif()

@@ -1,0 +1,1 @@
+seamfs_add_test(cluster_test seamfs_cluster)
