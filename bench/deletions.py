@@ -30,6 +30,7 @@ class Cluster:
         self.program = program
         self.directory = directory
         self.admin_file = directory / "admin.toml"
+        self.client_file = directory / "client.toml"
 
     def run_seamfs(self, *arguments: object, check: bool = True) -> str:
         command = [str(part) for part in (self.program, *arguments)]
@@ -45,7 +46,7 @@ class Cluster:
                 executor.submit(self.run_seamfs, "local", "start", self.directory, path.parent.name)
 
     def verify_saved_file(self) -> None:
-        with seamfs.Client(self.admin_file) as client, client.open("/saved") as file:
+        with seamfs.Client(self.client_file) as client, client.open("/saved") as file:
             assert file.read() == SAVED_BYTES
 
     def sum_cpu_seconds(self, pattern: str) -> float:
@@ -53,7 +54,10 @@ class Cluster:
         return sum(get_cpu_seconds(int(path.read_text())) for path in paths)
 
     def measure_deletions(self, name: str, count: int) -> None:
-        with seamfs.Client(self.admin_file) as client, ThreadPoolExecutor(THREAD_COUNT) as executor:
+        with (
+            seamfs.Client(self.client_file) as client,
+            ThreadPoolExecutor(THREAD_COUNT) as executor,
+        ):
             paths = [f"/{name}-{index}" for index in range(2 * count)]
             list(executor.map(lambda path: client.open(path, "w").close(), paths))
             time.sleep(SETTLE_TIME_S)
@@ -97,7 +101,7 @@ class Cluster:
 
 def run_benchmark(cluster: Cluster, options: argparse.Namespace) -> None:
     cluster.run_seamfs("local", "up", cluster.directory, "--servers", SERVER_COUNT)
-    with seamfs.Client(cluster.admin_file) as client, client.open("/saved", "w") as file:
+    with seamfs.Client(cluster.client_file) as client, client.open("/saved", "w") as file:
         file.write(SAVED_BYTES)
     cluster.measure_deletions("before", options.measured_count)
     cluster.measure_restart("before")

@@ -26,6 +26,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Supervising etcd](decisions/etcd-supervision.md)
 - [Failover timeouts and rebuild throttling](decisions/failover-timeouts.md)
 - [Clients go through another node instead of moving primaries](decisions/forwarding.md)
+- [The state of files outside the snapshot](decisions/file-state-table.md)
 - [Who changes the in-sync set, and how copies catch up](decisions/group-recovery.md)
 - [Idle connections blocked clients and stopped servers](decisions/idle-connections.md)
 - [Rebuilding a damaged index](decisions/index-rebuild.md)

@@ -29,5 +29,6 @@ four cores of a busy machine, etcd on tmpfs, one run each.
 |---|---|---|---|
 | Background plans, clients' updates within half a core | 1.12 | 0.85 | Deposed once |
 | No scan of all groups per group report (37% of the profile), nor of all servers per step (12%) | 0.90 | 0.47 | 0.94 |
+| Clients' updates within a third of a core | 0.90 | 0.40 | 0.86 |
 
 The wrong guess was that the planner and the subscribers were all that mattered. The two scans cost more than both.

@@ -12,8 +12,8 @@ TEST_F(MetadataRecoveryTest, CorruptTombstoneDeletesNothing) {
   ASSERT_OK(remove_entry("scratch", true));
   save_file("survey");
   edit_store([](RecordMap& contents) {
-    char& range_end = contents.at(keys::make_key(keys::kTombstone, 0)).at(5);
-    ASSERT_EQ(std::exchange(range_end, 7), 3);
+    char& deleted_bitmap = contents.at(keys::make_key(keys::kTombstone, 0)).at(4);
+    ASSERT_EQ(std::exchange(deleted_bitmap, 0b1111100), 0b100);
   });
   ASSERT_OK(recover_and_reconnect());
   ASSERT_OK(verify_file("survey"));
