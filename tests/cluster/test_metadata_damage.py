@@ -11,7 +11,7 @@ pytestmark = pytest.mark.loads_library
 
 CONTENT = os.urandom(8 << 20)
 # The last byte of each match is damaged. Inode 2 is deleted, and inode 3 is the survey.
-TOMBSTONE_END = rb"state/tombstone/0{16}.{0,24}?\x0a\x04\x08\x02\x10\x03"
+TOMBSTONE_BITMAP = rb"state/tombstone/0{16}.{0,24}?\x12\x03\x12\x01\x04"
 INODE_NUMBER = rb"inode/0{15}3.{0,24}?\x08\x03"
 ENTRY_KEY = rb"entry/0{15}1/survey"
 HEAD_VALUE = rb"\x0a\x04head.{30}"
@@ -44,7 +44,7 @@ def flip_bits(cluster, member_index, *patterns):
         positions = [match.end() - 1 for match in re.finditer(pattern, bytes(database), re.DOTALL)]
         assert positions, pattern
         for position in positions:
-            database[position] ^= 0x04
+            database[position] ^= 0x08
     path.write_bytes(database)
 
 
@@ -61,7 +61,7 @@ def read_manager_logs(cluster):
 
 def test_damaged_records_are_repaired_from_other_members(stopped_cluster):
     # One member discards its database in a cold start, so each gets another damaged record.
-    for member_index, pattern in enumerate([TOMBSTONE_END, ENTRY_KEY, INODE_NUMBER]):
+    for member_index, pattern in enumerate([TOMBSTONE_BITMAP, ENTRY_KEY, INODE_NUMBER]):
         flip_bits(stopped_cluster, member_index, pattern)
     stopped_cluster.start()
     verify_survey(stopped_cluster)
@@ -79,7 +79,7 @@ def test_member_with_damaged_head_copies_another_member(stopped_cluster):
 
 def test_record_without_intact_copy_is_recovered_from_backup(stopped_cluster):
     for index in range(3):
-        flip_bits(stopped_cluster, index, TOMBSTONE_END)
+        flip_bits(stopped_cluster, index, TOMBSTONE_BITMAP)
     # The third member could rebuild the record from Raft's log.
     for node in ("manager-0", "manager-1", "server-0", "server-1", "server-2"):
         stopped_cluster.start_node(node)
