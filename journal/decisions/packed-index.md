@@ -68,7 +68,25 @@ By calculation from the first row, the total would be 33 without the trailers, a
 | Lookups in ascending order | 15 to 21 | 6 to 9 |
 | Lookups in random order | 460 to 720 | 110 to 170 |
 
-A random lookup in a cold index is the price: it decodes a whole block.
+## Costs
+
+The same benchmark with 21 million records, with and without packing, three times each (`-O1`, a busy machine):
+
+| | Without | With |
+|---|---|---|
+| Bytes for each record | 295 | 25.7 |
+| CPU seconds of the index's background threads | 3.0, 2.6, 2.7 | 4.3, 4.5, 4.9 |
+| Listing of references, µs for each chunk | 5.7, 4.8, 3.0 | 1.1, 0.9, 1.0 |
+| Ascending lookups of references, µs | 13, 11, 8 | 22, 18, 19 |
+| Random lookups of references, µs | 14, 12, 9 | 587, 397, 531 |
+
+Scaled to the whole cluster, packing adds about 9 µs for each record, or 0.2 core-seconds for each GB, none of it under the runtime lock.
+The profile is flat: a quarter each for encoding and for the decoding that verifies it. The benchmark writes in seconds what a survey writes in
+minutes, so it understates the compactions and snapshots of loose rows that packing saves. A survey's own CPU was not compared.
+
+On 16 real servers with groups of three (tmpfs), 170,000 records took 267 bytes each right after the survey, and 27 two minutes later. In another run the
+index of two servers was still not idle after 70 s, and the total was 72. An index that is never idle keeps up to 4 MiB each of unarchived
+blocks and of journal, and RocksDB's dead rows.
 
 ## Resync
 
