@@ -10,6 +10,9 @@ target_link_libraries(byte_roofline PRIVATE seamfs_rpc seamfs_stripe seamfs_asio
 add_executable(fragment_load fragment_load.cc)
 target_link_libraries(fragment_load PRIVATE seamfs_api)
 
+add_executable(index_load index_load.cc)
+target_link_libraries(index_load PRIVATE seamfs_api)
+
 add_executable(delay_relay delay_relay.cc)
 
 if(SEAMFS_BUILD_SERVER)

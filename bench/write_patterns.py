@@ -25,7 +25,14 @@ TRACE_COUNT = 1000
 RECORD_BYTES = 47_008
 SAMPLES = np.random.default_rng(0).standard_normal(11_692, np.float32)
 WRITER_COUNT = 3
-PATTERNS = ["--channels 6", "--channels 16", "--channels 64", "--random-slots --batch-writes"]
+PATTERNS = [
+    "--channels 6",
+    "--channels 16",
+    "--channels 64",
+    "--random-slots --batch-writes",
+    "--change-stride 4",
+    "--change-stride 100",
+]
 
 
 def time_call(function: Callable[[], None]) -> float:

@@ -10,7 +10,7 @@ Result<ExtentListing> list_next_extents(BlockingClient& client, HandleId handle,
   constexpr uint64_t kGrowthFactor = 16;
   const uint64_t distance =
       std::clamp(position - origin, kMaxExtentBytes, kMaxFileBytes / kGrowthFactor);
-  auto listing = client.call(&Client::list_extents, handle,
+  auto listing = client.call(&Client::list_written_ranges, handle,
                              ByteRange{position, position + distance * kGrowthFactor},
                              /*is_coherent=*/true);
   // Programs copy holes as zeros.

@@ -25,6 +25,7 @@ struct Context {
   ReadStreamCounter& read_streams;
   // The slots that the node last wrote periodically. Its next file starts with them.
   std::vector<SlotPattern>& learned_patterns;
+  bool proposes_random_strides = false;  // See ClientOptions.
 };
 
 }  // namespace seamfs::client

@@ -7,6 +7,8 @@
 #include "client/data/change_listing.h"
 #include "client/data/data_path.h"
 #include "client/data/extent_listing.h"
+#include "client/data/routing/band_agreement.h"
+#include "shared/common/callbacks.h"
 
 namespace seamfs {
 namespace client {
@@ -164,7 +166,12 @@ class SessionDataClient : public DataClient {
                                 Callback<void> callback) override {
     const Handle* handle = start_operation(id, callback);
     if (handle == nullptr) return;
-    handle->get_file().get_external_leases().lease_piece(piece, cache, std::move(callback));
+    OpenFile& file = handle->get_file();
+    file.get_bands().resolve_range(
+        piece, std::nullopt,
+        on_success<void>(std::move(callback), [&file, piece, cache](Callback<void> next) {
+          file.get_external_leases().lease_piece(piece, cache, std::move(next));
+        }));
   }
 
   void read_when_saved(HandleId id, ByteRange range, Duration timeout,
@@ -190,7 +197,7 @@ class SessionDataClient : public DataClient {
     }
   }
 
-  void list_extents(HandleId id, ByteRange range, bool is_coherent,
+  void list_extents(HandleId id, ByteRange range, ListingOptions options,
                     Callback<ExtentListing> callback) override {
     const Handle* handle = start_operation(id, callback);
     if (handle == nullptr) return;
@@ -198,9 +205,9 @@ class SessionDataClient : public DataClient {
     range = range.intersect(kWholeFile);
     path_->get_context().flusher.flush_range(
         layout.inode, range, std::nullopt,
-        [this, layout, range, is_coherent, callback = std::move(callback)]() mutable {
-          list_file_extents(path_->get_context().router, path_->get_scope(), layout, range,
-                            is_coherent, std::move(callback));
+        [this, layout, range, options, callback = std::move(callback)]() mutable {
+          list_file_extents(path_->get_context().router, path_->get_scope(), layout, range, options,
+                            std::move(callback));
         });
   }
 
@@ -210,6 +217,16 @@ class SessionDataClient : public DataClient {
     if (handle == nullptr) return;
     list_group_changes(path_->get_context().router, path_->get_scope(), handle->get_layout(), group,
                        range, version, std::move(callback));
+  }
+
+  void find_stride(HandleId id, uint64_t offset,
+                   Callback<std::optional<uint64_t>> callback) override {
+    const Handle* handle = start_operation(id, callback);
+    if (handle == nullptr) return;
+    const FileLayout& layout = handle->get_layout();
+    if (const auto stride = layout.find_stride(offset)) return callback(stride);
+    agree_on_stride(path_->get_context().router, path_->get_scope(), layout,
+                    layout.get_band(offset).index, std::nullopt, std::move(callback));
   }
 
   OperationId lock(HandleId id, wire::LockRequest request,

@@ -42,6 +42,13 @@ inline std::unexpected<Error> make_hidden_size_error(InodeId inode, uint64_t siz
                     inode, size);
 }
 
+// As in wire::ExtentListRequest.
+struct ListingOptions {
+  bool is_coherent = false;  // Includes other nodes' unsaved writes, which are flushed for it.
+  bool ignores_writers = false;
+  Revision base_revision = 0;
+};
+
 struct ExtentListing {
   std::vector<wire::ExtentListReply::Entry> entries;
   uint64_t listed_end = 0;                      // The list is complete below this offset.
@@ -138,13 +145,15 @@ class DataClient {
                                Callback<ReadResult> callback) = 0;
   // Includes this client's unsaved writes. Needs no handle.
   virtual void get_size(const FileLayout& layout, Callback<FileSize> callback) = 0;
-  // Lists the written bytes from range.begin on, ascending, with progress in every call. With
-  // `is_coherent` that includes other nodes' unsaved writes, which are flushed for it.
-  virtual void list_extents(HandleId handle, ByteRange range, bool is_coherent,
+  // Lists the written bytes from range.begin on, ascending, with progress in every call.
+  virtual void list_extents(HandleId handle, ByteRange range, ListingOptions options,
                             Callback<ExtentListing> callback) = 0;
   // Returns one page of a group's saved changes in `range` after `version`. See wire::ChangeList.
   virtual void list_changes(HandleId handle, GroupId group, ByteRange range, Version version,
                             Callback<wire::ExtentListReply> callback) = 0;
+  // Returns the stride of the band at `offset`, or nothing if the band is undecided.
+  virtual void find_stride(HandleId handle, uint64_t offset,
+                           Callback<std::optional<uint64_t>> callback) = 0;
 
   // Returns the conflicting lock for a test. Fails with EAGAIN on a conflict if not blocking.
   virtual OperationId lock(HandleId handle, wire::LockRequest request,

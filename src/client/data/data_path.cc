@@ -15,8 +15,9 @@ DataPath::DataPath(Runtime& runtime, Network& network, SessionView& session,
       flusher_(runtime, router_, session),
       budget_(runtime, options.cache_bytes, [this] { flusher_.flush_all(); }),
       gate_(runtime, router_, [this] { handle_renewal(); }),
-      context_{runtime, session,    router_,       flusher_,         budget_,
-               gate_,   statistics, read_streams_, learned_patterns_},
+      context_{
+          runtime, session,    router_,       flusher_,          budget_,
+          gate_,   statistics, read_streams_, learned_patterns_, options.proposes_random_strides},
       sizes_(runtime, router_),
       saved_reads_(context_),
       locks_(router_, flusher_),
@@ -40,6 +41,7 @@ void DataPath::revoke_group_leases(GroupId group) {
   for (FileEntry& entry : std::views::values(files_)) {
     if (std::ranges::count(entry.file->get_layout().list_all_groups(), group) == 0) continue;
     ++entry.reference_count;
+    entry.file->get_bands().handle_loss();
     entry.file->revoke(group, kWholeFile, [this, &entry] { release_file(entry); });
   }
 }

@@ -41,22 +41,25 @@ ByteRange get_written_range(const std::vector<CachedExtent>& extents) {
 
 }  // namespace
 
-FileWriter::FileWriter(const Context& context, const FileLayout& layout, FileCache& cache,
-                       LeaseCache& leases, ReadCache& read_cache, FlushSource& flush_source)
+FileWriter::FileWriter(const Context& context, const FileLayout& layout, BandResolver& bands,
+                       FileCache& cache, LeaseCache& leases, ReadCache& read_cache,
+                       FlushSource& flush_source)
     : context_(context),
       layout_(layout),
+      bands_(bands),
       cache_(cache),
       leases_(leases),
       read_cache_(read_cache),
       flush_source_(flush_source),
-      lease_prefetcher_(context, layout, leases, *this),
+      lease_prefetcher_(context, layout, bands, leases, *this),
       advance_task_(context.runtime, [this] { retry_writes(); }),
       round_trip_task_(context.runtime, [this] { ++context_.statistics.lease_round_trips; }) {}
 
 bool FileWriter::try_write(ExtentList& extents) {
   const ByteRange range{extents.front().offset, extents.back().get_range().end};
-  if (!are_leases_byte_exact() || find_usable_end(range) != range.end ||
-      cache_.overlaps_append(range) || !context_.gate.try_pass(layout_, range) ||
+  if (!are_leases_byte_exact() || !bands_.is_resolved(range) ||
+      find_usable_end(range) != range.end || cache_.overlaps_append(range) ||
+      !context_.gate.try_pass(layout_, range) ||
       !context_.budget.make_space(get_memory_bytes(extents))) {
     return false;
   }
@@ -86,6 +89,15 @@ void FileWriter::write_exclusive(ExtentList extents, Callback<void> callback) {
 }
 
 void FileWriter::admit_write(ExtentList extents, Write write) {
+  const ByteRange range{extents.front().offset, extents.back().get_range().end};
+  if (!bands_.is_resolved(range)) {
+    return bands_.resolve_range(range, lease_prefetcher_.get_stride_evidence(range),
+                                [this, extents = std::move(extents),
+                                 write = std::move(write)](const Status& status) mutable {
+                                  if (!status) return write.callback(status);
+                                  admit_write(std::move(extents), std::move(write));
+                                });
+  }
   const uint64_t byte_count = get_memory_bytes(extents);
   auto start = [this, extents = std::move(extents),
                 write = std::move(write)](const Status& status) mutable {
@@ -171,7 +183,7 @@ void FileWriter::check_hole(Write& write) {
   hole_ = {has_unsaved_bytes(range) ? ByteRange{} : range, write.id};
   leases_.set_watched_range(range);
   list_file_extents(
-      context_.router, scope_, layout_, range, false,
+      context_.router, scope_, layout_, range, {},
       [this, key = write.get_key(), range, unpin_count = write.unpin_count](const auto& listing) {
         handle_listing(key, unpin_count, listing);
         advance_writes(list_writes(range));
@@ -492,6 +504,7 @@ void FileWriter::release_stream(StreamId stream) {
 
 void FileWriter::release_unused_range(ByteRange range) {
   for_each_piece(range, [this](ByteRange piece) {
+    if (!layout_.is_band_known(piece.begin)) return;  // Part of a predicted record.
     leases_.release_ranges(
         layout_.get_group(piece.begin), piece, true,
         [&](GroupId group, const LeaseCache::Lease& lease) -> std::vector<ByteRange> {

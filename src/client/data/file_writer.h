@@ -20,8 +20,9 @@ namespace seamfs::client {
 // the ascending prefix that it holds against revokes (C6), for a limited time.
 class FileWriter : private LeasePrefetcher::Listener {
  public:
-  FileWriter(const Context& context, const FileLayout& layout, FileCache& cache, LeaseCache& leases,
-             ReadCache& read_cache, FlushSource& flush_source);
+  FileWriter(const Context& context, const FileLayout& layout, BandResolver& bands,
+             FileCache& cache, LeaseCache& leases, ReadCache& read_cache,
+             FlushSource& flush_source);
 
   // `extents` are contiguous and not empty. An append passes the revision of the size that gave its
   // offset, and fails with EAGAIN if a truncation may have come between that and its leases.
@@ -119,6 +120,7 @@ class FileWriter : private LeasePrefetcher::Listener {
 
   const Context& context_;
   const FileLayout& layout_;
+  BandResolver& bands_;
   FileCache& cache_;
   LeaseCache& leases_;
   ReadCache& read_cache_;

@@ -29,15 +29,22 @@ OpenFile::OpenFile(const Context& context, const FileLayout& layout, SizeQueries
     : context_(context),
       locks_(locks),
       layout_(layout),
+      bands_(context.runtime, context.router, layout_, context.proposes_random_strides),
       cache_(context.budget),
       leases_(context.router, layout_),
       external_leases_(context, layout_, leases_),
       read_cache_(context, layout_, cache_, leases_),
-      writer_(context, layout_, cache_, leases_, read_cache_, *this),
+      writer_(context, layout_, bands_, cache_, leases_, read_cache_, *this),
       reader_(context, layout_, cache_, read_cache_, sizes),
       holes_(context, layout_, cache_, leases_, sizes) {}
 
 void OpenFile::read(ByteRange range, Callback<ReadResult> callback) {
+  if (!bands_.is_resolved(range)) {
+    return bands_.resolve_range(
+        range, std::nullopt,
+        on_success<void>(std::move(callback), std::bind_front(&OpenFile::read, this, range)));
+  }
+  bands_.observe_read(range);
   if (auto result = holes_.try_read(range)) return callback(*std::move(result));
   if (!holes_.is_writing()) return reader_.read(range, std::move(callback));
   reader_.read(range,
@@ -93,7 +100,7 @@ void OpenFile::write_at_end(Buffer data, PreviousPiece previous, Callback<uint64
 void OpenFile::check_previous_piece(uint64_t end, Callback<void> callback) {
   if (end == 0) return callback({});
   list_file_extents(
-      context_.router, scope_, layout_, {end - 1, end}, /*is_coherent=*/false,
+      context_.router, scope_, layout_, {end - 1, end}, {.base_revision = append_revision_},
       [this, end, callback = std::move(callback)](const Result<ExtentListing>& listing) mutable {
         if (!listing) return callback(std::unexpected(listing.error()));
         if (listing->entries.empty() || listing->min_truncation_size.value_or(end) < end) {
@@ -106,8 +113,7 @@ void OpenFile::check_previous_piece(uint64_t end, Callback<void> callback) {
         }
         // To a new primary, a truncate and a rewrite look the same as an overwrite.
         callback(make_error(EEXIST, "another session has written before offset={}", end));
-      },
-      append_revision_);
+      });
 }
 
 void OpenFile::save_at_size(Buffer data, PreviousPiece previous, const SizeSample& size,
@@ -147,6 +153,12 @@ void OpenFile::save_at_size(Buffer data, PreviousPiece previous, const SizeSampl
 void OpenFile::obtain_append_space(ByteRange range, ExtentList extents, Callback<void> callback) {
   // One flush is atomic.
   if (get_first_piece(range) == range || !SEAMFS_RULE("C9")) return callback({});
+  if (!bands_.is_resolved(range)) {
+    return bands_.resolve_range(
+        range, StrideEvidence(),
+        on_success<void>(std::move(callback), std::bind_front(&OpenFile::obtain_append_space, this,
+                                                              range, std::move(extents))));
+  }
   // Earlier bytes of the first chunk would share the append's flush, or keep it back.
   const ByteRange first_chunk = get_chunk_range(get_chunk_index(range.begin));
   context_.flusher.sync_range(
@@ -210,8 +222,7 @@ void OpenFile::list_refused_append(ByteRange range, Duration pause, Callback<uin
     if (is_current) return resolve_refused_append(range, *listing, std::move(callback));
     save_or_withdraw(range, std::min(2 * pause, kMaxRetryPause), std::move(callback));
   };
-  list_file_extents(context_.router, scope_, layout_, range, /*is_coherent=*/false,
-                    std::move(handle_listing));
+  list_file_extents(context_.router, scope_, layout_, range, {}, std::move(handle_listing));
 }
 
 void OpenFile::resolve_refused_append(ByteRange range, const ExtentListing& listing,

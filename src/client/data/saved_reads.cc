@@ -32,6 +32,16 @@ void SavedReads::read(OpenFile& file, ByteRange range, Duration timeout,
       reads_.end(), id, Read{&file.get_layout(), range, std::move(callback), deadline});
   pending_bytes_ += range.size();
   schedule_check(id, entry->second, deadline);
+  file.get_bands().resolve_range(range, std::nullopt, [this, id, &file](const Status& status) {
+    if (!reads_.contains(id)) return;
+    if (!status) return finish_read(id, status);
+    start_read(id, file);
+  });
+}
+
+void SavedReads::start_read(ReadId id, OpenFile& file) {
+  const ByteRange range = reads_.at(id).range;
+  file.get_bands().observe_read(range);
   // The result must not be older than this client's own writes.
   context_.flusher.flush_range(
       file.get_layout().inode, range, std::nullopt, [this, id, range, &file] {

@@ -41,6 +41,7 @@ class SavedReads {
     ExtentList extents;
   };
 
+  void start_read(ReadId id, OpenFile& file);
   void send_requests(ReadId id, ExtentList prefetched);
   void send_piece(ReadId id, Read& read, size_t index, bool may_wait = true);
   void send_queued_pieces();

@@ -433,7 +433,19 @@ void Client::read_when_saved(HandleId handle, ByteRange range, Duration timeout,
 
 void Client::list_extents(HandleId handle, ByteRange range, bool is_coherent,
                           Callback<ExtentListing> callback) {
-  run_on_handle(handle, std::move(callback), &DataClient::list_extents, range, is_coherent);
+  run_on_handle(handle, std::move(callback), &DataClient::list_extents, range,
+                ListingOptions{.is_coherent = is_coherent});
+}
+
+void Client::list_written_ranges(HandleId handle, ByteRange range, bool is_coherent,
+                                 Callback<ExtentListing> callback) {
+  run_on_handle(handle, std::move(callback), &DataClient::list_extents, range,
+                ListingOptions{.is_coherent = is_coherent, .ignores_writers = true});
+}
+
+void Client::find_stride(HandleId handle, uint64_t offset,
+                         Callback<std::optional<uint64_t>> callback) {
+  run_on_handle(handle, std::move(callback), &DataClient::find_stride, offset);
 }
 
 void Client::list_changes(HandleId handle, GroupId group, ByteRange range, Version version,

@@ -185,6 +185,10 @@ class Client {
                     Callback<ExtentListing> callback);
   void list_changes(HandleId handle, GroupId group, ByteRange range, Version version,
                     Callback<wire::ExtentListReply> callback);
+  // As list_extents(), but merges the extents of different writers, which is much faster.
+  void list_written_ranges(HandleId handle, ByteRange range, bool is_coherent,
+                           Callback<ExtentListing> callback);
+  void find_stride(HandleId handle, uint64_t offset, Callback<std::optional<uint64_t>> callback);
   // A grant waits until the client knows whether the open files were deleted or changed before it.
   OperationId lock(HandleId handle, wire::LockRequest request,
                    Callback<std::optional<wire::FileLock>> callback);

@@ -252,6 +252,7 @@ wire::DiskReply MetadataReplica::list_files(const wire::DiskCommand::ListFiles& 
   wire::DiskReply reply;
   for (const FileState& state :
        store_.list_files(request.group(), request.first_inode(), kFilesPerReply)) {
+    if (is_band_table(state.inode)) break;
     wire::StoredFile& file = *reply.add_files();
     file.set_inode(state.inode);
     file.set_group(request.group());

@@ -17,6 +17,7 @@ bool is_read_only(const DataRequest& request) {
     case DataRequest::kLookup:
     case DataRequest::kSize:
     case DataRequest::kListExtents:
+    case DataRequest::kBand:
     case DataRequest::kRelease:
     case DataRequest::kLookupRelease:
     case DataRequest::kCallbackReply:

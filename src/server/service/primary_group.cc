@@ -179,6 +179,8 @@ void PrimaryGroup::process_request(Request request) {
     leases_.handle_request(std::move(request));
   } else if (message.has_space_grant()) {
     space_.handle_grant_request(std::move(request));
+  } else if (message.has_band()) {
+    bands_.handle_request(std::move(request));
   } else if (message.has_lock()) {
     locks_.handle_request(std::move(request));
   } else if (message.has_callback_reply()) {

@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 
+#include "server/service/files/band_service.h"
 #include "server/service/files/read_service.h"
 #include "server/service/files/reference_service.h"
 #include "server/service/files/space_service.h"
@@ -71,6 +72,7 @@ class PrimaryGroup final : public GroupContext {
   GracePeriod grace_period_;
   ReferenceService references_{*this};
   SpaceService space_{*this};
+  BandService bands_{*this, std::bind_front(&PrimaryGroup::handle_request, this)};
   FlushRounds size_flush_rounds_{*this, callbacks_, /*skips_refused_bytes=*/true};
   std::optional<TimePoint> service_start_time_;  // No earlier primary has served since (R3).
   std::deque<Request> queue_;  // Requests that arrived while can_serve() was false.

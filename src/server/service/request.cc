@@ -1,5 +1,6 @@
 #include "server/service/request.h"
 
+#include "shared/cluster/file_layout.h"
 #include "shared/protocol/conversions.h"
 #include "shared/protocol/lookup.h"
 
@@ -95,6 +96,15 @@ Status validate_grant_request(const wire::SpaceGrantRequest& request) {
   if (range.empty() || range.end > kMaxFileBytes || request.byte_count() > range.size()) {
     return make_error(EINVAL, "invalid space grant request: begin={} end={} byte_count={}",
                       range.begin, range.end, request.byte_count());
+  }
+  return {};
+}
+
+Status validate_band_request(const wire::BandRequest& request) {
+  if (request.index() == 0 || request.index() > kMaxFileBytes / kChunkBytes ||
+      !is_valid_stride(request.record().stride())) {
+    return make_error(EINVAL, "invalid band request: index={} stride={}", request.index(),
+                      request.record().stride());
   }
   return {};
 }
@@ -195,6 +205,8 @@ Status validate_request(const wire::DataRequest& message) {
       return validate_extent_list_request(message.list_extents());
     case wire::DataRequest::kSpaceGrant:
       return validate_grant_request(message.space_grant());
+    case wire::DataRequest::kBand:
+      return validate_band_request(message.band());
     case wire::DataRequest::kRelease:
     case wire::DataRequest::kLookupRelease:
     case wire::DataRequest::kCallbackReply:

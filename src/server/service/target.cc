@@ -130,7 +130,11 @@ wire::TargetReport Target::make_report() const {
   return report;
 }
 
-void Target::handle_saved_tombstones(const RangeSet& inodes) {
+void Target::handle_saved_tombstones(const RangeSet& files) {
+  RangeSet inodes = files;
+  for (const ByteRange range : files.list_ranges()) {
+    inodes.insert({get_band_table_inode(range.begin), get_band_table_inode(range.end)});
+  }
   store_.delete_files(inodes);
   for (const ByteRange range : inodes.list_ranges()) recent_deletions_.insert(range);
   if (!deletion_timer_.is_pending()) schedule_repeated_deletion();
@@ -138,7 +142,7 @@ void Target::handle_saved_tombstones(const RangeSet& inodes) {
 
 void Target::handle_first_tombstones(FileStateTable files) {
   const auto is_deleted = [files = std::make_shared<const FileStateTable>(std::move(files))](
-                              InodeId inode) { return files->is_deleted(inode); };
+                              InodeId inode) { return files->is_deleted(get_file_inode(inode)); };
   store_.delete_matching_files(is_deleted);
   first_deletion_timer_.start(kDeletionRepeatInterval,
                               [this, is_deleted] { store_.delete_matching_files(is_deleted); });

@@ -46,7 +46,7 @@ class Target final : private ConnectionHandler,
                                  Callback<wire::FragmentResponse> callback) {
     return primary_->start_reference_request(request, std::move(extents), std::move(callback));
   }
-  void handle_saved_tombstones(const RangeSet& inodes) override;
+  void handle_saved_tombstones(const RangeSet& files) override;
   void handle_first_tombstones(FileStateTable files) override;
   void schedule_repeated_deletion();
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "shared/cluster/band_table.h"
 #include "shared/cluster/file_state_table.h"
 #include "shared/common/range_set.h"
 #include "shared/common/result.h"
@@ -43,7 +44,9 @@ struct ClusterMap {
     const auto session = sessions.find(id);
     return session != sessions.end() && !session->second.is_read_only();
   }
-  [[nodiscard]] bool is_deleted(InodeId inode) const { return files.is_deleted(inode); }
+  [[nodiscard]] bool is_deleted(InodeId inode) const {
+    return files.is_deleted(get_file_inode(inode));
+  }
   // Returns the offset below which the file's holes in `group` may be lost bytes (R8).
   [[nodiscard]] uint64_t get_lost_end(GroupId group, InodeId inode) const;
   // See wire::LossLimit.

@@ -18,7 +18,8 @@ FileLayout plan_file_layout(const ClusterMap& map, const StripeOptions& options,
   // Eight groups commit the references of about as many bytes as this many targets store.
   const uint32_t targets_per_unit = has_spans ? 64 : 26;
   const auto target_count = static_cast<uint32_t>(map.targets.size());
-  const uint32_t unit_count = std::max(target_count / targets_per_unit, 1U);
+  const uint32_t unit_count =
+      std::max((target_count + (has_spans ? targets_per_unit / 2 : 0)) / targets_per_unit, 1U);
   layout.group_count =
       std::min({total_count, unit_count * options.max_file_group_count, target_count});
   if (options.index_group_count != 0) {
@@ -32,6 +33,7 @@ FileLayout plan_file_layout(const ClusterMap& map, const StripeOptions& options,
   if (has_spans) {
     layout.span_shift = std::bit_width(options.span_bytes / kChunkBytes) - 1;
     layout.spans_per_size = options.spans_per_size;
+    layout.has_bands = layout.group_count > 1 && layout.span_shift > 0;
   }
   return layout;
 }

@@ -106,6 +106,9 @@ void StripeWriter::start_attempt(Write& write, std::optional<Placement> placemen
   ++write.attempt_count;
   wire::StripeManifest manifest;
   encode_layout(write.layout, manifest.mutable_layout());
+  for (const Extent& extent : write.extents) {
+    encode_band(write.layout, extent.offset, manifest.mutable_layout());
+  }
   manifest.set_revision(map_.revision);
   const uint64_t min_fragment_bytes =
       write.goal == StripeGoal::kSpace && SEAMFS_RULE("M10.width")

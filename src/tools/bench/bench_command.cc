@@ -78,6 +78,11 @@ void add_layout_options(CLI::App& command, SurveyArguments& arguments) {
       ->excludes("--files", "--file-per-writer");
   command.add_flag("--random-slots", options.has_random_slots,
                    "A writer has other slots in every row, without a pattern");
+  command
+      .add_option("--change-stride", options.rows_per_stride,
+                  "The record size, and so the stride, changes by up to 40% after this many rows")
+      ->check(CLI::Range(uint64_t{0}, uint64_t{1} << 32).description(""))
+      ->excludes("--random-sizes", "--shots");
   command.add_option("--batch", options.batch_records, "Records in a read; 0: 2 MiB, at most 32")
       ->check(CLI::Range(0, 4096));
 }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <numeric>
 
@@ -41,6 +42,18 @@ uint32_t SurveyLayout::get_writer_count(uint32_t file_index) const {
 }
 
 uint64_t SurveyLayout::get_slot_offset(uint32_t file_index, uint64_t slot) const {
+  if (options_.rows_per_stride != 0) {
+    // The periods have 8, 6, 10, 7 and 9 eighths of the record size, in turn.
+    constexpr std::array<uint64_t, 6> kEighthSums{0, 8, 14, 24, 31, 40};
+    const uint64_t period_slot_count =
+        options_.rows_per_stride * get_writer_count(file_index) * options_.channel_count;
+    const uint64_t period = slot / period_slot_count;
+    const uint64_t phase = period % 5;
+    const uint64_t eighth_count =
+        (period / 5 * kEighthSums[5] + kEighthSums.at(phase)) * period_slot_count +
+        slot % period_slot_count * (kEighthSums.at(phase + 1) - kEighthSums.at(phase));
+    return options_.file_header_bytes + eighth_count * options_.record_bytes / 8;
+  }
   const uint64_t offset = options_.file_header_bytes + slot * options_.record_bytes;
   if (!options_.has_random_sizes || slot == 0) return offset;
   // Moving each boundary at random keeps the offset computable without a table.
@@ -66,7 +79,8 @@ ByteRange SurveyLayout::get_record_range(uint32_t writer, uint64_t record_index)
 }
 
 uint64_t SurveyLayout::get_max_record_bytes() const {
-  return options_.record_bytes * (options_.has_random_sizes ? 2 : 1);
+  return options_.record_bytes *
+         (options_.has_random_sizes || options_.rows_per_stride != 0 ? 2 : 1);
 }
 
 double SurveyLayout::get_relative_speed(uint32_t writer) const {

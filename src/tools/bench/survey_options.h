@@ -36,6 +36,7 @@ struct SurveyOptions {
   uint64_t file_header_bytes = 3600;
   uint32_t batch_records = 0;
   bool has_random_sizes = false;
+  uint64_t rows_per_stride = 0;  // 0: the stride never changes.
   double speed_ratio = 1;
   uint32_t channel_count = 1;
   bool has_random_slots = false;

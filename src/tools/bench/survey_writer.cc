@@ -81,8 +81,9 @@ class SurveyWriter final : public SurveyNode {
     const int64_t size = file_->get_size();
     SEAMFS_RETURN_IF_ERROR(check_result(size, "fstat"));
     uint64_t present_index = 0;
-    uint64_t absent_index =
-        size / (options_.record_bytes * layout_.get_writer_count(file_index_)) + 2;
+    // The first rows may have shorter records if the stride changes.
+    uint64_t absent_index = size / (options_.record_bytes * layout_.get_writer_count(file_index_)) +
+                            2 + options_.rows_per_stride;
     while (present_index + 1 < absent_index) {
       const uint64_t index = (present_index + absent_index) / 2;
       const ByteRange range = layout_.get_record_range(writer_, index);

@@ -118,7 +118,7 @@ Result<int> run_holes(const HolesArguments& arguments) {
     }
     return {};
   };
-  SEAMFS_RETURN_IF_ERROR(file->visit_extents(range, add_page));
+  SEAMFS_RETURN_IF_ERROR(file->visit_extents(range, add_page, /*ignores_writers=*/true));
   SurveyReport report = audit.finish();
   // After a loss, the size does not tell how many records the file had.
   if (file->has_accepted_loss && arguments.layout.record_count == 0) report.is_complete = false;

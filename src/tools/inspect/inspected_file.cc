@@ -26,9 +26,11 @@ Result<InspectedFile> InspectedFile::open(const InspectionArguments& arguments) 
 }
 
 Status InspectedFile::visit_extents(ByteRange range,
-                                    const std::function<Status(const ExtentPage&)>& visit) const {
+                                    const std::function<Status(const ExtentPage&)>& visit,
+                                    bool ignores_writers) const {
+  const auto list = ignores_writers ? &Client::list_written_ranges : &Client::list_extents;
   while (!range.empty()) {
-    const auto listing = client->call(&Client::list_extents, handle, range, false);
+    const auto listing = client->call(list, handle, range, false);
     SEAMFS_RETURN_IF_ERROR(listing);
     SEAMFS_RETURN_IF_ERROR(visit(listing->entries));
     range.begin = listing->listed_end;

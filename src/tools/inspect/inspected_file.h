@@ -24,9 +24,9 @@ struct InspectedFile {
   static Result<InspectedFile> open(const InspectionArguments& arguments);
 
   // Passes the saved extents in `range` to `visit`, ascending, a page at a time. Disturbs no
-  // writer.
-  Status visit_extents(ByteRange range,
-                       const std::function<Status(const ExtentPage&)>& visit) const;
+  // writer. With `ignores_writers`, the extents of different writers are merged.
+  Status visit_extents(ByteRange range, const std::function<Status(const ExtentPage&)>& visit,
+                       bool ignores_writers = false) const;
 
   std::unique_ptr<BlockingClient> client;
   HandleId handle = 0;

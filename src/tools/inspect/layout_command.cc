@@ -37,16 +37,33 @@ Result<int> run_layout(const LayoutArguments& arguments) {
     if (file->layout.contains_group(id)) groups.push_back(describe_group(group));
   }
   const uint64_t offset = arguments.offset.value_or(file->size);
-  const ByteRange span = file->layout.get_span(offset);
-  const GroupId span_group = file->layout.get_group(offset);
+  const auto stride = file->client->call(&Client::find_stride, file->handle, offset);
+  SEAMFS_RETURN_IF_ERROR(stride);
+  FileLayout layout = file->layout;
+  const Band band = layout.get_band(offset);
+  Json report{{"band",
+               {{"begin", band.range.begin},
+                {"end", band.range.end},
+                {"stride", *stride ? Json(**stride) : Json()}}},
+              {"span", Json()},
+              {"groups", groups}};
+  std::string summary = fmt::format("Offset {} is in the unused band from {} to {}.", offset,
+                                    band.range.begin, band.range.end);
+  if (*stride) {
+    layout.band_strides = std::make_shared<BandStrides>(BandStrides{{band.index, **stride}});
+    const ByteRange span = layout.get_span(offset);
+    const GroupId group = layout.get_group(offset);
+    report["span"] = {{"begin", span.begin}, {"end", span.end}, {"group", group}};
+    summary =
+        fmt::format("Offset {} is in group {}, in {} from {} to {}.", offset, group,
+                    **stride == 0 ? "the span" : fmt::format("a column of stride {},", **stride),
+                    span.begin, span.end);
+  }
   if (arguments.file.is_json) {
-    const Json report{{"span", {{"begin", span.begin}, {"end", span.end}, {"group", span_group}}},
-                      {"groups", groups}};
     fmt::print("{}\n", format_json(report));
     return 0;
   }
-  fmt::print("Offset {} is in group {}, in the span from {} to {}.\n\n", offset, span_group,
-             span.begin, span.end);
+  fmt::print("{}\n\n", summary);
   fmt::print(kGroupFormat, "GROUP", "PRIMARY", "IN SYNC");
   for (const Json& group : groups) {
     const Json& primary = group["primary_server"];

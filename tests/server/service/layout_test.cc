@@ -6,7 +6,7 @@ namespace {
 
 class LayoutTest : public ServerFixture {
  protected:
-  static constexpr FileLayout kLayout{kInode, 2};
+  static inline const FileLayout kLayout{kInode, 2};
 
   LayoutTest() : ServerFixture(kLayout.group_count) {}
 

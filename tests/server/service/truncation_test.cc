@@ -10,7 +10,7 @@ using Truncation = wire::Truncation;
 class TruncationTest : public ServerFixture {
  protected:
   static constexpr uint32_t kGroupCount = 2;
-  static constexpr FileLayout kLayout{kInode, kGroupCount};
+  static inline const FileLayout kLayout{kInode, kGroupCount};
 
   TruncationTest() : ServerFixture(kGroupCount) {}
 

@@ -7,7 +7,7 @@
 namespace seamfs::stripe {
 namespace {
 
-constexpr FileLayout kLayout{.group_count = 8, .span_shift = 11};
+const FileLayout kLayout{.group_count = 8, .span_shift = 11};
 constexpr ByteRange kBatchInFirstSpan{600 * kMiB, 1200 * kMiB};
 
 // Group g is on the targets g, g + 1 and g + 4, so the file has 12 index members.

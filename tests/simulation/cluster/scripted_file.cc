@@ -137,7 +137,7 @@ Status ScriptedFile::save(uint64_t offset, std::string bytes) {
 }
 
 const wire::Group& ScriptedFile::get_group(uint64_t offset) const {
-  return cluster_->get_map().groups.at(get_file_layout(inode_).get_group(offset));
+  return cluster_->get_map().groups.at(cluster_->get_layout(inode_).get_group(offset));
 }
 
 }  // namespace seamfs::simulation

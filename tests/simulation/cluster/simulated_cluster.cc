@@ -265,7 +265,24 @@ void SimulatedCluster::observe_message(const MessageView& message) {
       process.incarnation = entry->second.incarnation();
     }
   }
+  for (const wire::DataRequest& request : message.header.client_batch().requests()) {
+    record_bands(request.layout());
+  }
   for (const auto& observer : observers_) observer(message);
+}
+
+void SimulatedCluster::record_bands(const wire::FileLayout& layout) {
+  for (int index = 0; index < layout.band_indexes_size(); ++index) {
+    auto& strides = band_strides_[layout.inode()];
+    if (!strides) strides = std::make_shared<BandStrides>();
+    (*strides)[layout.band_indexes(index)] = layout.band_strides(index);
+  }
+}
+
+FileLayout SimulatedCluster::get_layout(const wire::Inode& file) {
+  FileLayout layout = get_file_layout(file);
+  layout.band_strides = band_strides_[layout.inode];
+  return layout;
 }
 
 bool SimulatedCluster::is_fully_replicated() const {

@@ -123,6 +123,8 @@ class SimulatedCluster : public Simulation {
   void forget_map() { map_ = {}; }
   [[nodiscard]] std::optional<size_t> find_leader() const;
 
+  // Returns the layout of `file`, with the bands by which clients have routed requests so far.
+  [[nodiscard]] FileLayout get_layout(const wire::Inode& file);
   // Use this in place of Fabric::set_observer(). get_map() includes the observed message.
   // The observer is called until the simulation stops running.
   void add_message_observer(std::function<void(const MessageView&)> observer) {
@@ -152,6 +154,7 @@ class SimulatedCluster : public Simulation {
   SimulatedNode& add_process_node(std::string name, Role role);
   void exit_server(size_t index, const Error& error);
   void observe_message(const MessageView& message);
+  void record_bands(const wire::FileLayout& layout);
 
   ClusterOptions options_;
   ClusterMap map_;
@@ -159,6 +162,7 @@ class SimulatedCluster : public Simulation {
   std::map<uint64_t, wire::MapUpdate> placements_;  // All that `map_` has had, by their hash.
   std::map<std::string, uint64_t> offered_hashes_;  // Of the placement that each node has.
   std::vector<std::function<void(const MessageView&)>> observers_;
+  std::map<InodeId, std::shared_ptr<BandStrides>> band_strides_;
   SimulatedMetadata metadata_;
   std::deque<ManagerProcess> managers_;
   std::deque<ServerProcess> servers_;

@@ -30,7 +30,7 @@ class DiskDestruction {
     for (int round = 0; round < 3; ++round) SEAMFS_RETURN_IF_ERROR(save_records(file));
     cluster_.run_for(kDiskRecordDelay);
     choose_destroyed_disks(file);
-    const FileLayout layout = decode_layout(file.get_inode().layout());
+    const FileLayout layout = cluster_.get_layout(file.get_inode());
     SEAMFS_RETURN_IF_ERROR(file.close());
     find_lost_stripes(layout);
     restart_with_destroyed_disks();

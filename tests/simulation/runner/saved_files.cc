@@ -102,7 +102,7 @@ Status SavedFiles::check_file(File& file, const std::set<GroupId>& lost_groups) 
   }
   file.is_unlinked = false;
   ScriptedFile handle(cluster_, 0, file.name);
-  const FileLayout layout = decode_layout(handle.get_inode().layout());
+  const FileLayout layout = cluster_.get_layout(handle.get_inode());
   const bool is_size_lost = std::ranges::any_of(
       layout.list_all_groups(), [&](GroupId group) { return lost_groups.contains(group); });
   if (const auto size = handle.get_size();

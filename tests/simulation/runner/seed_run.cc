@@ -307,6 +307,7 @@ RunResult run_seed(uint64_t seed, const RunOptions& options) {
   cluster_options.manager.stripes.mixes_layouts = span_random.draw_boolean(0.3);
   if (span_random.draw_boolean(0.5)) cluster_options.manager.max_inline_plan_group_count = 0;
   if (span_random.draw_boolean(0.5)) cluster_options.manager.max_snapshot_file_bytes = 0;
+  cluster_options.client.proposes_random_strides = true;
   SimulatedCluster cluster(cluster_options);
   cluster.set_tracing(options.is_tracing);
   const LogRedirection log_redirection(cluster);

@@ -55,6 +55,14 @@ TEST_F(SurveyTest, ChannelsAtRandomSlotsFillTheFile) {
             options.file_header_bytes + kTotalBytes);
 }
 
+TEST_F(SurveyTest, ChangingStrideLeavesNoHole) {
+  options.rows_per_stride = 2;
+  run_without_faults(options);
+  SurveyOptions settings = get_verify_options();
+  settings.reads_sequentially = true;
+  run_without_faults(settings);
+}
+
 TEST_F(SurveyTest, WritesAFilePerShotAndRemovesIt) {
   options.is_file_per_shot = true;
   options.file_count = 4;

@@ -139,7 +139,7 @@ void HoleCache::query_size() {
 
 void HoleCache::list_holes(uint64_t size) {
   const ByteRange range{snapshot_->offset, std::min(snapshot_->offset + kListedBytes, size)};
-  list_file_extents(context_.router, snapshot_->scope, layout_, range, /*is_coherent=*/false,
+  list_file_extents(context_.router, snapshot_->scope, layout_, range, {.ignores_writers = true},
                     [this, size](const Result<ExtentListing>& listing) {
                       if (!listing || listing->has_accepted_loss) return drop_snapshot();
                       for (const auto& entry : listing->entries) {

@@ -159,9 +159,11 @@ void BatchSender::send_stripe(const FileLayout& layout, Flushes flushes) {
   }
   const uint64_t unit_count = divide_rounding_up(extents.size(), kMaxExtentsPerMinStripe);
   const bool is_small = byte_count < min_bytes.value_or(0) * unit_count;
-  const bool may_bypass_group = byte_count >= kMinHotStripeBytes * unit_count &&
-                                layout.get_span(extents.front().offset).size() > kChunkBytes &&
-                                SEAMFS_RULE("S10");
+  const uint64_t offset = extents.front().offset;
+  const bool may_bypass_group =
+      byte_count >= kMinHotStripeBytes * unit_count &&
+      (layout.find_stride(offset) != 0 || layout.get_span(offset).size() > kChunkBytes) &&
+      SEAMFS_RULE("S10");
   if (is_small && has_inline_space &&
       !(may_bypass_group && hot_groups_.choose_stripe(runtime_.get_time()))) {
     return send_inline(layout, std::move(flushes));
@@ -197,6 +199,8 @@ void BatchSender::commit_references(const FileLayout& layout, Flushes flushes,
                                     const stripe::WrittenStripe& written) {
   const ExtentList references = select_references(written.references, flushes);
   wire::DataRequest request = make_request(layout.get_group(references.front().offset), layout);
+  for (const Extent& extent : references)
+    encode_band(layout, extent.offset, request.mutable_layout());
   request.mutable_flush()->set_stripe_revision(written.revision);
   request.mutable_flush()->set_write_time_ns(
       std::ranges::max_element(flushes, {}, &ChunkFlush::write_time_ns)->write_time_ns);
@@ -233,6 +237,7 @@ void BatchSender::send_inline(const FileLayout& layout, Flushes flushes) {
   for (ChunkFlush& flush : flushes) {
     wire::DataRequest request =
         make_request(layout.get_group(flush.extents.front().offset), layout);
+    encode_band(layout, flush.extents.front().offset, request.mutable_layout());
     request.mutable_flush()->set_write_time_ns(flush.write_time_ns);
     request.mutable_flush()->set_may_become_stripe(
         !flush.is_group_full && !session_.get_map().stripe_sets.empty() &&

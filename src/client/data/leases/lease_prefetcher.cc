@@ -80,6 +80,7 @@ bool LeasePrefetcher::observe_write(ByteRange range, bool is_leased) {
     start_guessed_stream(range);
     stream = find_stream(range);
   }
+  bands_.observe_write(range, describe_stream(stream));
   if (stream == nullptr) return false;
   if (!is_leased) repair_leases(*stream);
   advance_stream(*stream, range);
@@ -89,7 +90,10 @@ bool LeasePrefetcher::observe_write(ByteRange range, bool is_leased) {
 ByteRange LeasePrefetcher::lease_record(ByteRange range, bool may_overestimate) {
   const ByteRange record = detector_.predict_record(range, may_overestimate);
   for_each_piece(record, [&](ByteRange piece) {
-    if (piece.overlaps(range) || leases_.is_writable(piece)) return;
+    if (piece.overlaps(range) || !layout_.is_band_known(piece.begin) ||
+        leases_.is_writable(piece)) {
+      return;
+    }
     send_requests(0, StridedRange::from_range(piece), {layout_.get_group(piece.begin)});
   });
   return record;
@@ -132,6 +136,11 @@ uint64_t LeasePrefetcher::get_release_limit(StreamId stream) const {
   const bool is_active = found != streams_.end() && found->evidence == Evidence::kConfirmed &&
                          write_count_ - found->last_write_index < AccessHistory::kMaxAccessCount;
   return is_active ? found->progress : kMaxFileBytes;
+}
+
+StrideEvidence LeasePrefetcher::describe_stream(const Stream* stream) {
+  if (stream == nullptr || stream->pattern.is_sequential()) return {};
+  return {stream->pattern.stride, {stream->pattern.offset, stream->progress}, stream->start_time};
 }
 
 // Prefers a strided stream, because the parts of a large record also look sequential, then a
@@ -257,6 +266,7 @@ LeasePrefetcher::Stream& LeasePrefetcher::start_stream(SlotPattern pattern, Evid
   return streams_.emplace_back(Stream{.id = next_stream_id_++,
                                       .pattern = pattern,
                                       .evidence = evidence,
+                                      .start_time = context_.runtime.get_time(),
                                       .last_write_index = write_count_,
                                       .progress = pattern.offset,
                                       .requested_end = pattern.offset,

@@ -7,6 +7,7 @@
 #include "client/data/leases/lease_cache.h"
 #include "client/data/prefetch/access_history.h"
 #include "client/data/prefetch/pattern_detector.h"
+#include "client/data/routing/band_resolver.h"
 
 namespace seamfs::client {
 
@@ -23,15 +24,19 @@ class LeasePrefetcher {
     virtual void release_stream(StreamId stream) = 0;
   };
 
-  LeasePrefetcher(const Context& context, const FileLayout& layout, LeaseCache& leases,
-                  Listener& listener)
-      : context_(context), layout_(layout), leases_(leases), listener_(listener) {}
+  LeasePrefetcher(const Context& context, const FileLayout& layout, BandResolver& bands,
+                  LeaseCache& leases, Listener& listener)
+      : context_(context), layout_(layout), bands_(bands), leases_(leases), listener_(listener) {}
 
   // Returns true if the write belongs to a stream. `is_leased`: it needs no further lease.
   bool observe_write(ByteRange range, bool is_leased);
   // Returns the probable extent of the record that `range`, the last observed write, begins, and
   // requests its part in other chunks. The caller requests the part in the chunks of `range`.
   ByteRange lease_record(ByteRange range, bool may_overestimate);
+  // Describes the stream that expects a write of `range`.
+  StrideEvidence get_stride_evidence(ByteRange range) {
+    return describe_stream(find_stream(range));
+  }
   void add_hint(const StridedRange& pattern);
   // Ends the streams that expected to write in `range`, and backs off.
   void handle_revoke(ByteRange range);
@@ -57,6 +62,7 @@ class LeasePrefetcher {
     StreamId id = 0;
     SlotPattern pattern;
     Evidence evidence = Evidence::kGuessed;
+    TimePoint start_time;
     uint64_t last_write_index = 0;
     uint64_t limit = kMaxFileBytes;
     uint64_t progress = 0;       // The end of the highest write.
@@ -73,6 +79,7 @@ class LeasePrefetcher {
     [[nodiscard]] std::optional<StridedRange> get_slots(ByteRange window) const;
   };
 
+  static StrideEvidence describe_stream(const Stream* stream);
   Stream* find_stream(ByteRange range);
   void start_learned_streams(ByteRange range);
   void start_confirmed_streams(ByteRange range);
@@ -97,6 +104,7 @@ class LeasePrefetcher {
 
   const Context& context_;
   const FileLayout& layout_;
+  BandResolver& bands_;
   LeaseCache& leases_;
   Listener& listener_;
   CallbackScope scope_;

@@ -176,6 +176,7 @@ bool PrefetchCache::is_leased(const Entry& entry, TimePoint time) const {
 }
 
 void PrefetchCache::add_entry(ByteRange piece) {
+  if (!layout_.is_band_known(piece.begin)) return;
   bool has_unsaved_bytes = false;
   cache_.for_each_unsaved_range(piece, [&](ByteRange /*range*/) { has_unsaved_bytes = true; });
   if ((has_unsaved_bytes && SEAMFS_RULE("L15.unsaved")) || cache_.is_clean(piece)) return;

@@ -14,7 +14,9 @@ GroupId get_first_chunk_group(const FileLayout& layout, const wire::StoredFile& 
 
 bool is_consistent(const FileLayout& layout, std::span<const wire::StoredFile> parts) {
   return std::ranges::all_of(parts, [&layout](const wire::StoredFile& part) {
-    if (!part.has_first_chunk()) return layout.contains_group(part.group());
+    if (!part.has_first_chunk() || !layout.is_band_known(part.first_chunk() * kChunkBytes)) {
+      return layout.contains_group(part.group());
+    }
     return get_first_chunk_group(layout, part) == part.group() &&
            (layout.span_shift != 0 || part.chunk_stride() % layout.group_count == 0);
   });

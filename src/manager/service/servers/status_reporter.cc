@@ -114,10 +114,10 @@ void StatusReporter::fill_disk_status(const RegisteredServer& server,
   for (const auto& [id, target] : server.targets) {
     (*status.mutable_target_statistics())[id] = target.statistics;
     for (const InodeId inode : target.inconsistent_inodes) {
-      if (!state_.map.is_deleted(inode)) status.add_inconsistent_inodes(inode);
+      if (!state_.map.is_deleted(inode)) status.add_inconsistent_inodes(get_file_inode(inode));
     }
     for (const InodeId inode : target.corrupt_inodes) {
-      if (!state_.map.is_deleted(inode)) status.add_corrupt_inodes(inode);
+      if (!state_.map.is_deleted(inode)) status.add_corrupt_inodes(get_file_inode(inode));
     }
     if (target.record.target().is_up() || registry_.is_unresponsive(server)) continue;
     if (!target.failure.empty()) {

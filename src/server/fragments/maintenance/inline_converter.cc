@@ -73,7 +73,8 @@ InlineConverter::ScanStep InlineConverter::query_step(uint64_t min_bytes,
   size_t range_count = 0;
   const auto files = store.list_files(group, cursor_.inode, kMaxStepFileCount);
   for (const FileState& file : files) {
-    if (std::min(file.stored_bytes, file.data_end) < min_bytes) continue;
+    if (is_band_table(file.inode) || std::min(file.stored_bytes, file.data_end) < min_bytes)
+      continue;
     if (file.modification_time_ns > max_time_ns) {
       step.has_busy_file = true;
       continue;

@@ -119,7 +119,9 @@ void ReferenceClient::close_stripe(const ListedStripe& stripe, Callback<LiveExte
     if (!fetched) return callback(std::unexpected(fetched.error()));
     const FileLayout layout = decode_layout(fetched->manifest.layout());
     if (layout.inode != address.inode || layout.group_count == 0 ||
-        uint64_t{layout.first_group} + layout.group_count > map_.groups.size()) {
+        uint64_t{layout.first_group} + layout.group_count > map_.groups.size() ||
+        !std::ranges::all_of(fetched->manifest.offsets(),
+                             [&](uint64_t offset) { return layout.is_band_known(offset); })) {
       return callback(make_error(EBADMSG, "stripe {} has an invalid layout", address.stripe));
     }
     wire::FragmentRequest request = stripe::make_fragment_request(address, 0);

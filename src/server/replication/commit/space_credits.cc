@@ -54,6 +54,8 @@ SpaceVerdict SpaceCredits::check_space(const SpaceDemand& demand) const {
 }
 
 bool SpaceCredits::is_member_full(const Mutation& mutation) const {
+  // A band record has 16 bytes, and a read of a hole may need it.
+  if (is_band_table(mutation.inode)) return false;
   return check_space(make_space_demand(mutation.space_account, mutation.inode, mutation.extents)) ==
              SpaceVerdict::kRefused &&
          (context_.ledger.is_full() ||

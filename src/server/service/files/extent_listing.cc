@@ -14,8 +14,9 @@ constexpr size_t kMaxExtentsPerReply = 65'536;
 constexpr uint32_t kMaxEntriesPerReply = 16'384;
 
 // Returns false if `written` needs an entry and the reply is full.
-bool add_entry(const WrittenRange& written, uint32_t max_count, wire::ExtentListReply& reply) {
-  const SessionId writer = get_writer_session(written.writer);
+bool add_entry(const WrittenRange& written, const wire::ExtentListRequest& request,
+               wire::ExtentListReply& reply) {
+  const SessionId writer = request.ignores_writers() ? 0 : get_writer_session(written.writer);
   if (!reply.entries().empty()) {
     wire::ExtentListReply::Entry& last = *reply.mutable_entries()->rbegin();
     if (last.range().end() == written.range.begin && last.writer_session() == writer) {
@@ -23,7 +24,9 @@ bool add_entry(const WrittenRange& written, uint32_t max_count, wire::ExtentList
       return true;
     }
   }
-  if (static_cast<uint32_t>(reply.entries_size()) == max_count) return false;
+  if (static_cast<uint32_t>(reply.entries_size()) ==
+      std::min(request.max_count(), kMaxEntriesPerReply))
+    return false;
   wire::ExtentListReply::Entry& entry = *reply.add_entries();
   encode_range(written.range, entry.mutable_range());
   entry.set_writer_session(writer);
@@ -36,12 +39,13 @@ wire::ExtentListReply list_extents(Store& store, GroupId group, InodeId inode,
                                    const wire::ExtentListRequest& request) {
   if (request.has_changed_since()) return list_changes(store, group, inode, request);
   const ByteRange range = decode_range(request.range());
-  const uint32_t max_count = std::min(request.max_count(), kMaxEntriesPerReply);
   wire::ExtentListReply reply;
   reply.set_listed_end(range.end);
 
-  auto chunks =
-      store.list_chunks({group, inode, get_chunk_index(range.begin)}, kMaxChunksPerReply + 1);
+  const uint64_t first_index = get_chunk_index(range.begin);
+  const uint64_t range_chunk_count = get_chunk_index(range.end - 1) - first_index + 1;
+  auto chunks = store.list_chunks({group, inode, first_index},
+                                  std::min(range_chunk_count, kMaxChunksPerReply + 1));
   if (chunks.size() > kMaxChunksPerReply) {
     reply.set_listed_end(std::min(range.end, get_chunk_range(chunks.back().index).begin));
     chunks.pop_back();
@@ -52,7 +56,7 @@ wire::ExtentListReply list_extents(Store& store, GroupId group, InodeId inode,
     const ChunkId id{group, inode, chunk.index};
     store.prefetch_chunk(id, {});
     for (const WrittenRange& written : store.list_written_ranges(id, range, remaining_count + 1)) {
-      if (remaining_count-- == 0 || !add_entry(written, max_count, reply)) {
+      if (remaining_count-- == 0 || !add_entry(written, request, reply)) {
         reply.set_listed_end(written.range.begin);
         return reply;
       }

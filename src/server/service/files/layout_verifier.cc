@@ -22,6 +22,10 @@ Status check_contains_group(const FileLayout& layout, GroupId group) {
 }
 
 Status check_route(const FileLayout& layout, uint64_t offset, GroupId group) {
+  if (!layout.is_band_known(offset)) {
+    return make_error(EINVAL, "the request lacks the band of offset {} of inode {}", offset,
+                      layout.inode);
+  }
   if (layout.get_group(offset) == group) return {};
   return make_error(EINVAL, "offset {} of inode {} belongs to group {}, not to group {}", offset,
                     layout.inode, layout.get_group(offset), group);
