@@ -271,6 +271,31 @@ def test_recovers_after_two_etcd_directories_are_deleted(private_cluster):
     assert read_file(private_cluster, "/survey") == data
 
 
+@pytest.mark.loads_library
+def test_columns_of_a_file_without_an_inode_record_are_recovered(private_cluster, tmp_path):
+    cluster = private_cluster
+    cluster.start("--servers", 4)
+    nodes = cluster.list_nodes()
+    run_seamfs("backup", cluster.admin_file, tmp_path / "backup")
+    stride = 400 * 47008
+    records = {row * stride: os.urandom(20_000) for row in range(150)}
+    with seamfs.Client(cluster.client_file) as client, client.open("/survey", "w") as file:
+        for offset, data in records.items():
+            file.pwrite(data, offset)
+    cluster.kill_nodes(*nodes)
+    delete_etcd_directories(cluster, range(3))
+    delete_server_backups(cluster)
+    start_and_recover(cluster, nodes, "--from", tmp_path / "backup")
+
+    with seamfs.Client(cluster.client_file) as client:
+        (name,) = client.listdir("/lost+found")
+        with client.open(f"/lost+found/{name}") as file:
+            for offset, data in records.items():
+                assert file.pread(len(data), offset) == data
+    report = run_seamfs("layout", cluster.client_file, f"/lost+found/{name}", "--json").stdout
+    assert json.loads(report)["band"]["stride"] == stride
+
+
 def has_status_text(cluster, text):
     return text in run_seamfs("status", cluster.client_file, check=False).stdout
 

@@ -263,7 +263,9 @@ TEST(BandTest, StrideOutlivesTheLossOfEachGroup) {
     scenario.lose_group(layout.get_group(offset));
     ASSERT_OK(save_range(writer, get_short_record(offset)));
     scenario.lose_group(first_group);
-    EXPECT_EQ(scenario.verify_records({offset}).has_value(), name.empty()) << name;
+    scenario.administrator.salvage_files();
+    const Status status = scenario.verify_records({offset});
+    EXPECT_EQ(status.has_value(), name.empty()) << name << (status ? "" : status.error().message);
   }
 }
 

@@ -13,6 +13,7 @@ constexpr uint64_t kMinEvidenceRowCount = 12;
 constexpr uint64_t kMinEvidenceDivisor = 4;
 // A decision needs every group, so it is made early enough to outlast a failover.
 constexpr std::chrono::duration<double> kLookaheadTime(3);
+constexpr uint64_t kMaxLookaheadBandCount = 8;
 // After a lookahead that found no stride.
 constexpr Duration kLookaheadPause = std::chrono::milliseconds(100);
 
@@ -62,8 +63,9 @@ void BandResolver::observe_write(ByteRange range, const StrideEvidence& evidence
   const double evidence_fraction =
       kLookaheadTime /
       std::max<std::chrono::duration<double>>(now - evidence.start_time, 2 * kLookaheadTime);
-  const double distance = std::max(static_cast<double>(band_bytes) / 2,
-                                   static_cast<double>(evidence.range.size()) * evidence_fraction);
+  const double distance = std::clamp(static_cast<double>(evidence.range.size()) * evidence_fraction,
+                                     static_cast<double>(band_bytes) / 2,
+                                     static_cast<double>(band_bytes * kMaxLookaheadBandCount));
   const uint64_t end = range.end + static_cast<uint64_t>(distance * *lookahead_factor_);
   // One band at a time. Writes with very long strides touch only the bands of their slots.
   const auto band = find_unresolved_band({range.end, end});
