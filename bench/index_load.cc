@@ -113,6 +113,8 @@ class Node : private client::RequestRouter::Listener {
 
   void disconnect(Task on_stopped) {
     router_->stop();
+    bands_.reset();
+    router_.reset();
     sessions_.stop(/*is_clean=*/true, std::move(on_stopped));
   }
 
