@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <functional>
+#include <numeric>
 #include <optional>
 #include <set>
 #include <tuple>
@@ -34,6 +35,8 @@ constexpr size_t kMaxReplacementCount = 1024;
 constexpr size_t kMaxHandoverCount = 256;
 // Of equally loaded sources, a move considers this many, and those near its destination.
 constexpr size_t kMaxDistantSourceCount = 32;
+// From this size on, a file has room for groups without common members.
+constexpr size_t kMinSpreadRingSize = 64;
 // A nearly full target gives up this fraction of its replicas at a time.
 constexpr size_t kEvacuationDivisor = 4;
 // A move must leave the destination below the source by half a replica, so that slightly different
@@ -41,6 +44,15 @@ constexpr size_t kEvacuationDivisor = 4;
 constexpr double kMoveThreshold = 0.75;
 
 using Limit = TargetSpace::Limit;
+
+// A file has consecutive groups, so on a large ring each group is far from the previous one. The
+// step is coprime to `ring_size`, so that a round has one primary on each position.
+size_t get_ring_position(GroupId group, size_t ring_size) {
+  if (ring_size < kMinSpreadRingSize) return group % ring_size;
+  size_t step = ring_size * 382 / 1000;  // The golden section.
+  while (std::gcd(step, ring_size) != 1) ++step;
+  return group * step % ring_size;
+}
 
 bool is_demoted(const wire::Target& target) {
   return get_demotion_level(target) != DemotionLevel::kNone;
@@ -292,7 +304,8 @@ class TargetPlanner {
     }
     for (GroupId group = groups_.size(); group < group_count; ++group) {
       groups_.emplace_back();
-      add_replica(group, ring[group % ring.size()]);
+      const size_t position = get_ring_position(group, ring.size());
+      add_replica(group, ring[position]);
       const size_t round = group / ring.size();
       const size_t step = 1 + (2 + round / offsets.size()) % (offsets.size() - 1);
       const auto& nearby_indexes = kNearbyOffsetIndexes[round % kNearbyOffsetIndexes.size()];
@@ -303,7 +316,7 @@ class TargetPlanner {
         std::optional<size_t> holder;
         for (size_t attempt = 0; attempt < offsets.size() && !holder; ++attempt) {
           const size_t offset = offsets[(first_index + attempt) % offsets.size()];
-          const size_t node = ring[(group + offset) % ring.size()];
+          const size_t node = ring[(position + offset) % ring.size()];
           if (can_hold(group, node)) holder = node;
         }
         if (!holder) holder = choose_holder(group, kNoNode);

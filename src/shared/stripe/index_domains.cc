@@ -44,9 +44,14 @@ DomainFactors weigh_index_domains(const ClusterMap& map, const FileLayout& layou
   DomainFactors factors;
   for (const std::string_view domain : domains) factors[domain] = factor;
 
+  // In columns, no group is busier than the others.
+  if (layout.find_stride(bounds.begin) != 0) return factors;
+
   // Paced writers are up to about one batch behind or ahead.
-  const ByteRange active{bounds.begin - std::min(bounds.begin, bounds.size()),
-                         std::min(bounds.end + bounds.size(), kMaxFileBytes)};
+  const ByteRange active =
+      layout.get_band(bounds.begin)
+          .range.intersect(
+              {bounds.begin - std::min(bounds.begin, bounds.size()), bounds.end + bounds.size()});
   const DomainSet active_domains =
       list_domains(map, list_groups(layout, StridedRange::from_range(active)));
   if (get_target_share(map, active_domains) > kMaxActiveShare) return factors;

@@ -96,6 +96,23 @@ TEST(StripeSetPlannerTest, IndexWidensWithTheCluster) {
   }
 }
 
+TEST(StripeSetPlannerTest, GroupsOfAFileHaveDistinctPrimariesAndFewCommonMembers) {
+  const PlannedSets cluster(128);
+  for (InodeId inode = 2; inode < 20; ++inode) {
+    const FileLayout layout = plan_file_layout(cluster.map, {}, inode, 1, /*allows_spans=*/true);
+    ASSERT_EQ(layout.group_count, 16);
+    std::set<TargetId> primaries;
+    std::set<TargetId> members;
+    for (const GroupId id : layout.list_all_groups()) {
+      const auto& targets = cluster.map.groups.at(id).targets();
+      primaries.insert(targets[0]);
+      members.insert(targets.begin(), targets.end());
+    }
+    EXPECT_EQ(primaries.size(), 16);
+    EXPECT_GE(members.size(), 40);
+  }
+}
+
 TEST(StripeSetPlannerTest, NarrowLayoutsSpreadEvenlyOverGroups) {
   const PlannedSets cluster(24);
   for (const InodeId step : {1, 2, 3}) {
