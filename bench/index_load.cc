@@ -105,6 +105,7 @@ class Node : private client::RequestRouter::Listener {
                         static_cast<client::RequestRouter::Listener&>(*this));
         router_->apply_map();
         map_revision_ = get_map().revision;
+        router_->get_links().acquire_file_groups(layout_.list_all_groups());
         bands_.emplace(transport_, *router_, layout_);
         prepare_load();
       });
@@ -286,10 +287,7 @@ class Reader : public Node {
  private:
   static constexpr uint64_t kWindowBatchCount = 2;
 
-  void prepare_load() override {
-    router_->get_links().use_groups(layout_.list_all_groups());
-    ++workload_.ready_node_count;
-  }
+  void prepare_load() override { ++workload_.ready_node_count; }
 
   void continue_load() override {
     if (std::exchange(is_started_, true)) return;
