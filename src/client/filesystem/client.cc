@@ -535,11 +535,11 @@ void Client::get_size(const FileLayout& layout, Callback<FileSize> callback) {
 void Client::save_writes(InodeId inode, ByteRange range, Callback<void> callback) {
   // A coherent listing has the holders of all write leases in its range flush.
   auto list_and_close = [this, range](HandleId handle, Callback<void> done) {
-    list_extents(handle, range, /*is_coherent=*/true,
-                 [this, handle, done = std::move(done)](const auto& listing) mutable {
-                   close(handle, [](const Status&) {});
-                   done(listing ? Status{} : std::unexpected(listing.error()));
-                 });
+    list_written_ranges(handle, range, /*is_coherent=*/true,
+                        [this, handle, done = std::move(done)](const auto& listing) mutable {
+                          close(handle, [](const Status&) {});
+                          done(listing ? Status{} : std::unexpected(listing.error()));
+                        });
   };
   open(inode, on_success<HandleId>(std::move(callback), std::move(list_and_close)));
 }

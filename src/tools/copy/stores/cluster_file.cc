@@ -100,7 +100,8 @@ Result<RangeSet> ClusterFile::list_saved_ranges(ByteRange range) {
   RangeSet ranges;
   bool has_accepted_loss = false;
   for (ByteRange rest = range; !rest.empty();) {
-    const auto listing = client_.call(&Client::list_extents, handle_, rest, /*is_coherent=*/false);
+    const auto listing =
+        client_.call(&Client::list_written_ranges, handle_, rest, /*is_coherent=*/false);
     SEAMFS_RETURN_IF_ERROR(listing);
     for (const auto& entry : listing->entries) ranges.insert(decode_range(entry.range()));
     has_accepted_loss |= listing->has_accepted_loss;
@@ -132,7 +133,7 @@ Status ClusterFile::read_saved_ranges(const Piece& piece, Duration timeout) {
 
 Status ClusterFile::save_writes() {
   SEAMFS_RETURN_IF_ERROR(
-      client_.call(&Client::list_extents, handle_, kWholeFile, /*is_coherent=*/true));
+      client_.call(&Client::list_written_ranges, handle_, kWholeFile, /*is_coherent=*/true));
   return {};
 }
 
