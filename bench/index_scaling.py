@@ -15,6 +15,7 @@ import time
 from pathlib import Path
 
 TARGET_RECORDS_PER_SECOND = 1.06e6
+CONNECT_SECONDS = 25  # Until several slices start together.
 
 
 def read_cpu_seconds(directory: Path) -> list[float]:
@@ -25,13 +26,28 @@ def read_cpu_seconds(directory: Path) -> list[float]:
     return seconds
 
 
-def measure_load(programs: Path, directory: Path, options: list[str]) -> dict[str, float]:
+def sum_slices(lines: tuple[str, ...]) -> dict[str, float]:
+    reports = [json.loads(line) for line in lines]
+    total = {key: sum(report[key] for report in reports) for key in reports[0]}
+    return total | {"seconds": max(report["seconds"] for report in reports)}
+
+
+def measure_load(
+    programs: Path, directory: Path, slice_count: int, options: list[str]
+) -> dict[str, float]:
     command = [str(programs / "index_load"), str(directory / "client.toml"), *options]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
-        assert process.stdout is not None
-        samples = [(json.loads(line), read_cpu_seconds(directory)) for line in process.stdout]
-    if process.returncode != 0:
-        raise RuntimeError(f"index_load exited with {process.returncode}")
+    if slice_count > 1:
+        command += [f"--slices={slice_count}", f"--start-time={time.time() + CONNECT_SECONDS}"]
+    processes = [
+        subprocess.Popen([*command, f"--slice={index}"], stdout=subprocess.PIPE, text=True)
+        for index in range(slice_count)
+    ]
+    outputs = zip(*(process.stdout or [] for process in processes), strict=False)
+    samples = [(sum_slices(lines), read_cpu_seconds(directory)) for lines in outputs]
+    for process in processes:
+        process.communicate()
+        if process.returncode != 0:
+            raise RuntimeError(f"index_load exited with {process.returncode}")
     busiest_cores = []
     for (old, old_cpu), (new, new_cpu) in zip(samples[1:], samples[2:-1], strict=False):
         if record_count := new["saved_records"] - old["saved_records"]:
@@ -68,6 +84,7 @@ def main() -> None:
     parser.add_argument("directory", type=Path, help="is created, and removed afterwards")
     parser.add_argument("--groups", type=int, default=8)
     parser.add_argument("--servers", type=int, help="default: one for each group")
+    parser.add_argument("--slices", type=int, default=1, help="processes of index_load")
     parser.add_argument("--holes", action="store_true")
     parser.add_argument("options", nargs="*", help="for index_load, after --")
     arguments = parser.parse_intermixed_args()
@@ -78,7 +95,10 @@ def main() -> None:
     try:
         servers = f"--servers={arguments.servers or arguments.groups}"
         subprocess.run([*local, "up", directory, servers, *settings], check=True, stdout=2)
-        print(json.dumps(measure_load(programs, directory, arguments.options)), flush=True)
+        print(
+            json.dumps(measure_load(programs, directory, arguments.slices, arguments.options)),
+            flush=True,
+        )
         if arguments.holes:
             print(json.dumps(measure_holes(programs, directory)))
     finally:
