@@ -169,6 +169,19 @@ TEST(BandTest, StrideThatChangesEveryFewRowsGetsSpans) {
             (BandStrides{{1, 0}, {2, 0}, {3, 0}}));
 }
 
+TEST(BandTest, WriterWithSeveralSlotsInARowGetsSpans) {
+  BandCluster scenario;
+  ScriptedFile writer(scenario.cluster, 0, "survey");
+  for (uint64_t row = 0; row < 256; ++row) {
+    for (const uint64_t slot : {0, 70, 190, 330}) {
+      ASSERT_OK(write_range(writer, get_short_record(row * kSurveyStride + slot * kRecordBytes)));
+    }
+    ASSERT_OK(writer.sync());
+  }
+  EXPECT_EQ(*scenario.cluster.get_layout(writer.get_inode()).band_strides,
+            (BandStrides{{1, 0}, {2, 0}, {3, 0}}));
+}
+
 TEST(BandTest, LaterBandsFollowANewStride) {
   constexpr uint64_t kNewStride = 300 * kRecordBytes;
   BandCluster scenario;

@@ -80,11 +80,12 @@ bool LeasePrefetcher::observe_write(ByteRange range, bool is_leased) {
     start_guessed_stream(range);
     stream = find_stream(range);
   }
+  if (stream != nullptr) {
+    if (!is_leased) repair_leases(*stream);
+    advance_stream(*stream, range);
+  }
   bands_.observe_write(range, describe_stream(stream));
-  if (stream == nullptr) return false;
-  if (!is_leased) repair_leases(*stream);
-  advance_stream(*stream, range);
-  return true;
+  return stream != nullptr;
 }
 
 ByteRange LeasePrefetcher::lease_record(ByteRange range, bool may_overestimate) {
@@ -138,8 +139,10 @@ uint64_t LeasePrefetcher::get_release_limit(StreamId stream) const {
   return is_active ? found->progress : kMaxFileBytes;
 }
 
-StrideEvidence LeasePrefetcher::describe_stream(const Stream* stream) {
+StrideEvidence LeasePrefetcher::describe_stream(const Stream* stream) const {
   if (stream == nullptr || stream->pattern.is_sequential()) return {};
+  // A writer with several slots in each row would commit to a column for each.
+  if (4 * stream->written_bytes < 3 * (written_bytes_ - stream->earlier_file_bytes)) return {};
   return {stream->pattern.stride, {stream->pattern.offset, stream->progress}, stream->start_time};
 }
 
@@ -270,7 +273,8 @@ LeasePrefetcher::Stream& LeasePrefetcher::start_stream(SlotPattern pattern, Evid
                                       .last_write_index = write_count_,
                                       .progress = pattern.offset,
                                       .requested_end = pattern.offset,
-                                      .horizon_bytes = scale_horizon(pattern.stride, slot_count)});
+                                      .horizon_bytes = scale_horizon(pattern.stride, slot_count),
+                                      .earlier_file_bytes = written_bytes_});
 }
 
 void LeasePrefetcher::end_stream(size_t index, bool is_failure) {
@@ -288,6 +292,7 @@ void LeasePrefetcher::end_stream(size_t index, bool is_failure) {
 
 void LeasePrefetcher::advance_stream(Stream& stream, ByteRange range) {
   ++stream.write_count;
+  stream.written_bytes += range.size();
   stream.last_write_index = write_count_;
   const uint64_t second_slot_begin = stream.pattern.offset + stream.pattern.stride;
   if (stream.progress <= second_slot_begin && range.end > second_slot_begin) {

@@ -69,6 +69,8 @@ class LeasePrefetcher {
     uint64_t requested_end = 0;  // Leases have been requested below this offset.
     uint64_t horizon_bytes = 0;
     uint64_t write_count = 0;
+    uint64_t written_bytes = 0;
+    uint64_t earlier_file_bytes = 0;  // The client's writes to the file before the stream began.
     uint64_t miss_count = 0;
     RangeSet skipped;
     absl::btree_set<GroupId> cropped_groups;
@@ -79,7 +81,7 @@ class LeasePrefetcher {
     [[nodiscard]] std::optional<StridedRange> get_slots(ByteRange window) const;
   };
 
-  static StrideEvidence describe_stream(const Stream* stream);
+  [[nodiscard]] StrideEvidence describe_stream(const Stream* stream) const;
   Stream* find_stream(ByteRange range);
   void start_learned_streams(ByteRange range);
   void start_confirmed_streams(ByteRange range);
