@@ -16,6 +16,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Client cache: extents instead of pages](decisions/client-cache.md)
 - [Leases for writes with and without a pattern](decisions/client-leases.md)
 - [Size, modification time and growth](decisions/coherent-size.md)
+- [Columns, decided for each band](decisions/columns.md)
 - [Running CI concurrently](decisions/concurrent-ci.md)
 - [Tests that do not race the failure detector](decisions/deterministic-ci.md)
 - [Which disks count as evidence](decisions/disk-evidence.md)
@@ -25,8 +26,8 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Transactions through gRPC instead of the JSON gateway](decisions/etcd-grpc.md)
 - [Supervising etcd](decisions/etcd-supervision.md)
 - [Failover timeouts and rebuild throttling](decisions/failover-timeouts.md)
-- [Clients go through another node instead of moving primaries](decisions/forwarding.md)
 - [The state of files outside the snapshot](decisions/file-state-table.md)
+- [Clients go through another node instead of moving primaries](decisions/forwarding.md)
 - [Who changes the in-sync set, and how copies catch up](decisions/group-recovery.md)
 - [Idle connections blocked clients and stopped servers](decisions/idle-connections.md)
 - [Rebuilding a damaged index](decisions/index-rebuild.md)
