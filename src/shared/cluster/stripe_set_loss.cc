@@ -34,6 +34,11 @@ bool is_drain_interrupted(const wire::Target& target) {
   return target.is_draining() && !target.is_up() && !target.is_removed();
 }
 
+bool may_have_lost_stripes(const ClusterMap& map, const wire::StripeSet& set) {
+  return count_missing_domains(map, set, /*includes_down=*/false) >
+         std::min(set.min_parity_count(), kAcknowledgedParityCount);
+}
+
 bool has_more_losses_than_parity(const ClusterMap& map, const wire::StripeSet& set) {
   return count_missing_domains(map, set, /*includes_down=*/false) > set.min_parity_count();
 }

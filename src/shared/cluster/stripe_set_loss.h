@@ -1,8 +1,23 @@
 #pragma once
 
+#include <algorithm>
+
 #include "shared/cluster/cluster_map.h"
 
 namespace seamfs {
+
+// A stripe survives the loss of this many failure domains from its acknowledgement on (S2).
+inline constexpr uint32_t kAcknowledgedParityCount = 2;
+
+// Returns the number of durable fragments at which a stripe may be acknowledged. It exceeds
+// `parity_count`, so that a listing still shows the stripe after that many losses (S4).
+constexpr uint32_t count_required_fragments(uint32_t data_count, uint32_t parity_count) {
+  return std::max(data_count + std::min(parity_count, kAcknowledgedParityCount), parity_count + 1);
+}
+
+// True if the disks that were replaced or rolled back since the last repair of `set`, or are down
+// and out, suffice to lose a stripe that was acknowledged and not yet complete.
+bool may_have_lost_stripes(const ClusterMap& map, const wire::StripeSet& set);
 
 // True if `target` has another disk than at the last repair of `member`'s set.
 bool is_disk_replaced(const wire::StripeSet::Member& member, const wire::Target& target);

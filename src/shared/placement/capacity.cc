@@ -12,17 +12,33 @@ namespace {
 using Limit = TargetSpace::Limit;
 using HostBytes = std::vector<std::pair<uint64_t, std::string_view>>;  // Descending.
 
+// Writers avoid a member that has short stalls until it is this much emptier than the median disk.
+constexpr double kFillSlack = 0.04;
+// The limits of wire::StripeSet::Member::fill_deficit, beyond which writers would act no otherwise.
+constexpr int32_t kMinFillDeficit = -200;
+constexpr int32_t kMaxFillDeficit = 300;
+constexpr int32_t kFillDeficitTolerance = 25;
+
+double compute_ratio(uint64_t dividend, uint64_t divisor) {
+  return static_cast<double>(dividend) / static_cast<double>(std::max<uint64_t>(divisor, 1));
+}
+
+uint64_t get_usable_bytes(const TargetSpace& space) {
+  return space.stored_bytes + space.get_bytes_above(Limit::kWeight);
+}
+
+double compute_fill(const TargetSpace& space) {
+  return 1 - compute_ratio(space.get_bytes_above(Limit::kWeight), get_usable_bytes(space));
+}
+
 // True if the values differ by more than 1/`divisor` of the larger one.
 bool differs_by_fraction(uint64_t first, uint64_t second, uint64_t divisor) {
   const auto [low, high] = std::minmax(first, second);
   return high - low > high / divisor;
 }
 
-uint32_t compute_weight(const SpaceTable& table, const wire::StripeSet& set,
+uint32_t compute_weight(const TargetSpace& space, const wire::StripeSet& set,
                         const wire::StripeSet::Member& member) {
-  const auto entry = table.find(member.target());
-  if (entry == table.end()) return member.weight();
-  const TargetSpace& space = entry->second;
   // Writers that wait for collection need all the space that statfs has promised.
   const bool has_hysteresis = member.weight() == 0 && !set.is_reclaiming();
   if (!space.is_above(has_hysteresis ? Limit::kWeightReturn : Limit::kWeight)) return 0;
@@ -76,8 +92,10 @@ uint64_t compute_file_bytes(const ClusterMap& map, const HostBytes& hosts) {
   return file_bytes;
 }
 
-double compute_ratio(uint64_t dividend, uint64_t divisor) {
-  return static_cast<double>(dividend) / static_cast<double>(std::max<uint64_t>(divisor, 1));
+bool is_outdated(const wire::StripeSet::Member& published, const wire::StripeSet::Member& current) {
+  return differs_by_fraction(published.weight(), current.weight(), 4) ||
+         differs_by_fraction(published.size_mib(), current.size_mib(), 4) ||
+         std::abs(published.fill_deficit() - current.fill_deficit()) > kFillDeficitTolerance;
 }
 
 }  // namespace
@@ -87,16 +105,39 @@ bool needs_new_plan(const SpaceTable& planned, const SpaceTable& current) {
     const auto& [old_id, old_space] = first;
     const auto& [id, space] = second;
     return id == old_id &&
-           !differs_by_fraction(old_space.available_bytes, space.available_bytes, 16);
+           !differs_by_fraction(old_space.available_bytes, space.available_bytes, 16) &&
+           std::abs(compute_fill(old_space) - compute_fill(space)) < kFillSlack / 2;
   });
 }
 
-void update_member_weights(const SpaceTable& space, wire::StripeSet& set) {
-  const bool is_outdated = std::ranges::any_of(set.members(), [&](const auto& member) {
-    return differs_by_fraction(member.weight(), compute_weight(space, set, member), 4);
-  });
-  if (!is_outdated) return;
-  for (auto& member : *set.mutable_members()) member.set_weight(compute_weight(space, set, member));
+double compute_median_fill(const ClusterMap& map, const SpaceTable& space) {
+  std::vector<double> fills;
+  for (const auto& [id, target_space] : space) {
+    const wire::Target& target = map.targets.at(id);
+    if (!target.is_out() && !target.is_draining()) fills.push_back(compute_fill(target_space));
+  }
+  if (fills.empty()) return 0;
+  const auto median = fills.begin() + std::ssize(fills) / 2;
+  std::ranges::nth_element(fills, median);
+  return *median;
+}
+
+void update_member_weights(const SpaceTable& space, double median_fill, wire::StripeSet& set) {
+  auto members = set.members();
+  for (wire::StripeSet::Member& member : members) {
+    const auto entry = space.find(member.target());
+    if (entry == space.end()) continue;
+    const TargetSpace& target = entry->second;
+    member.set_weight(compute_weight(target, set, member));
+    if (set.is_retired()) continue;
+    member.set_size_mib(std::min<uint64_t>(get_usable_bytes(target) / kMiB, UINT32_MAX));
+    member.set_fill_deficit(
+        std::clamp(static_cast<int32_t>(100 * (median_fill - compute_fill(target)) / kFillSlack),
+                   kMinFillDeficit, kMaxFillDeficit));
+  }
+  if (!std::ranges::equal(set.members(), members, std::not_fn(is_outdated))) {
+    *set.mutable_members() = std::move(members);
+  }
 }
 
 FileCapacity compute_file_capacity(const ClusterMap& map, const SpaceTable& space) {

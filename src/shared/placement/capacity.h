@@ -16,8 +16,12 @@ using SpaceTable = std::map<TargetId, TargetSpace>;
 // True if the planners may decide otherwise with `current` than with `planned`.
 bool needs_new_plan(const SpaceTable& planned, const SpaceTable& current);
 
-// Sets the members' weights from their space, if one of them is off by more than a quarter.
-void update_member_weights(const SpaceTable& space, wire::StripeSet& set);
+// Returns the median share of their usable space that the targets have filled, without those that
+// are out or draining.
+double compute_median_fill(const ClusterMap& map, const SpaceTable& space);
+
+// Sets the members' weights, sizes and fill deficits from their space, if one of them is outdated.
+void update_member_weights(const SpaceTable& space, double median_fill, wire::StripeSet& set);
 
 // In file bytes, for large writes.
 struct FileCapacity {

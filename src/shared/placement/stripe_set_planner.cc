@@ -73,12 +73,13 @@ class SetPlanner {
   std::vector<wire::StripeSet> plan_changes(Revision revision) {
     assign_new_targets();
     if (!options_.is_enabled || needs_partition()) partition_targets(revision);
+    const double median_fill = compute_median_fill(map_, space_);
     std::vector<wire::StripeSet> changes;
     for (auto& [id, set] : sets_) {
       if (set.is_retired()) replace_leaving_members(set);
       if (update_members(set)) set.set_epoch(revision);
       if (!set.is_retired()) set_parameters(set);
-      update_member_weights(space_, set);
+      update_member_weights(space_, median_fill, set);
       const auto old_set = map_.stripe_sets.find(id);
       if (old_set == map_.stripe_sets.end()) {
         set.set_repaired_epoch(revision);

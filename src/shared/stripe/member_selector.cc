@@ -12,6 +12,14 @@ namespace {
 // From this lateness on a target is used only if the stripe cannot be written without it.
 constexpr double kExcludedLateness = 4;
 constexpr double kMaxLateness = 12;
+constexpr double kPromptLateness = 1.5;
+// wire::StripeSet::Member::fill_deficit at which a member has used up the slack. Each such step
+// multiplies its weight by kSlackFactor, which outweighs kExcludedLateness.
+constexpr int32_t kSlackDeficit = 100;
+constexpr double kSlackFactor = kExcludedLateness * kExcludedLateness;
+// No weight exceeds this multiple of the member's size, so a new disk is not overloaded.
+constexpr double kMaxWeightFactor = 2;
+constexpr double kFullMemberWeight = 1;
 constexpr double kSampleWeight = 0.25;
 // Added to both latencies, so that scheduling noise does not count as lateness.
 constexpr Duration kLatencyTolerance = std::chrono::milliseconds(4);
@@ -81,18 +89,17 @@ std::optional<Placement> MemberSelector::select_members(const wire::StripeSet& s
   for (const auto& member : set.members()) {
     const double weight = get_weight(member, criteria);
     if (weight == 0) continue;
-    const bool is_slow = map_.targets.at(member.target()).is_slow();
-    const bool is_excluded = is_slow || (get_lateness(member.target()) >= kExcludedLateness &&
-                                         !criteria.uses_late_members);
-    candidates.emplace_back(is_excluded, is_slow, draw_sort_key(weight), member.target());
+    const bool is_avoided = is_excluded(set, member, criteria);
+    const bool is_slow = is_avoided && map_.targets.at(member.target()).is_slow();
+    candidates.emplace_back(is_avoided, is_slow, draw_sort_key(weight), member.target());
   }
   std::ranges::sort(candidates);
 
   const size_t min_width = kMinDataCount + set.parity_count();
   Placement placement{.set = set.id(), .epoch = set.epoch(), .parity_count = set.parity_count()};
   std::vector<std::string_view> hosts;
-  for (const auto& [is_excluded, is_slow, key, target] : candidates) {
-    if (is_excluded && hosts.size() >= min_width) break;
+  for (const auto& [is_avoided, is_slow, key, target] : candidates) {
+    if (is_avoided && hosts.size() >= min_width) break;
     if (is_slow && criteria.may_replicate && can_replicate_without(set, target, placement.targets))
       break;
     const std::string& host = map_.targets.at(target).host();
@@ -106,6 +113,26 @@ std::optional<Placement> MemberSelector::select_members(const wire::StripeSet& s
   placement.max_data_count =
       std::min<uint32_t>(set.max_data_count(), hosts.size() - set.parity_count());
   return placement;
+}
+
+// An excluded member is used only if the stripe cannot be written without it.
+bool MemberSelector::is_excluded(const wire::StripeSet& set, const wire::StripeSet::Member& member,
+                                 const Criteria& criteria) const {
+  // A late member takes its share only where stripes need not wait for it (P10).
+  const bool needs_share = member.fill_deficit() >= kSlackDeficit &&
+                           set.parity_count() > kAcknowledgedParityCount && SEAMFS_RULE("S7.fill");
+  const wire::Target& target = map_.targets.at(member.target());
+  if (target.is_slow() && (!needs_share || target.slowness().is_severe())) return true;
+  const auto lateness = lateness_.find(member.target());
+  if (lateness == lateness_.end() || criteria.uses_late_members) return false;
+  return runtime_.get_time() < lateness->second.suspension_end_time ||
+         (!needs_share && get_lateness(member.target()) >= kExcludedLateness);
+}
+
+void MemberSelector::order_by_lateness(std::span<TargetId> targets) const {
+  const auto is_prompt = [this](TargetId target) { return get_lateness(target) < kPromptLateness; };
+  std::ranges::stable_sort(std::ranges::stable_partition(targets, is_prompt), {},
+                           [this](TargetId target) { return get_lateness(target); });
 }
 
 // The groups have left a demoted target, so inline bytes avoid it (P10). They fill the others twice
@@ -129,22 +156,41 @@ void MemberSelector::record_latency(TargetId target, Duration latency, Duration 
   set_lateness(target, std::lerp(get_lateness(target), sample, kSampleWeight), median_latency);
 }
 
-void MemberSelector::record_failure(TargetId target, Duration median_latency) {
+void MemberSelector::record_delay(TargetId target, Duration median_latency) {
   set_lateness(target, std::min(get_lateness(target) + kExcludedLateness, kMaxLateness),
                median_latency);
 }
 
+void MemberSelector::record_failure(TargetId target, Duration median_latency) {
+  record_delay(target, median_latency);
+  // For as long as the lateness alone would exclude it.
+  const Lateness& lateness = lateness_.at(target);
+  suspend_target(target,
+                 std::chrono::duration_cast<Duration>(
+                     lateness.decay_time *
+                     std::log(std::max((lateness.ratio - 1) / (kExcludedLateness - 1), 1.0))));
+}
+
+void MemberSelector::suspend_target(TargetId target, Duration duration) {
+  TimePoint& end_time = lateness_[target].suspension_end_time;
+  end_time = std::max(end_time, runtime_.get_time() + duration);
+}
+
 void MemberSelector::set_lateness(TargetId target, double ratio, Duration median_latency) {
-  lateness_[target] = {
-      ratio, runtime_.get_time(),
-      std::clamp(kDecayMedianCount * median_latency, kMinDecayTime, kMaxDecayTime)};
+  Lateness& lateness = lateness_[target];
+  lateness.ratio = ratio;
+  lateness.time = runtime_.get_time();
+  lateness.decay_time =
+      std::clamp(kDecayMedianCount * median_latency, kMinDecayTime, kMaxDecayTime);
 }
 
 double MemberSelector::get_lateness(TargetId target) const {
   const auto entry = lateness_.find(target);
   if (entry == lateness_.end()) return 1;
-  const auto& [ratio, time, decay_time] = entry->second;
-  return std::lerp(1.0, ratio, std::exp(-divide_durations(runtime_.get_time() - time, decay_time)));
+  const Lateness& lateness = entry->second;
+  return std::lerp(
+      1.0, lateness.ratio,
+      std::exp(-divide_durations(runtime_.get_time() - lateness.time, lateness.decay_time)));
 }
 
 double MemberSelector::get_weight(const wire::StripeSet::Member& member,
@@ -155,11 +201,15 @@ double MemberSelector::get_weight(const wire::StripeSet::Member& member,
     return 0;
   }
   const double lateness = get_lateness(member.target());
-  const double min_weight = criteria.uses_full_members ? 1 : 0;
-  const DomainFactors& factors = criteria.factors;
-  const auto factor = factors.find(target->second.host());
-  return std::max<double>(member.weight(), min_weight) / (lateness * lateness) *
-         (factor != factors.end() ? factor->second : 1);
+  const auto domain_factor = criteria.factors.find(target->second.host());
+  double factor =
+      (domain_factor != criteria.factors.end() ? domain_factor->second : 1) / (lateness * lateness);
+  if (member.weight() == 0) return criteria.uses_full_members ? kFullMemberWeight * factor : 0;
+  if (!SEAMFS_RULE("S7.fill")) return member.weight() * factor;
+  if (member.fill_deficit() != 0) {
+    factor *= std::pow(kSlackFactor, static_cast<double>(member.fill_deficit()) / kSlackDeficit);
+  }
+  return std::max(member.size_mib(), member.weight()) * std::min(factor, kMaxWeightFactor);
 }
 
 double MemberSelector::draw_sort_key(double weight) {

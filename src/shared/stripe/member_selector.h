@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "shared/cluster/cluster_map.h"
@@ -33,8 +34,8 @@ enum class SpacePolicy {
 // are valid until it changes.
 using DomainFactors = absl::flat_hash_map<std::string_view, double>;
 
-// Draws the members for one writer's stripes, in proportion to their weights in the map and against
-// the lateness of their recent fragments (S7).
+// Draws the members for one writer's stripes, in proportion to their sizes and against the lateness
+// of their recent fragments. A member's fill deficit overrides its lateness (S7).
 class MemberSelector {
  public:
   MemberSelector(Runtime& runtime, const ClusterMap& map,
@@ -47,10 +48,17 @@ class MemberSelector {
   // would prefer replicas, and, for a reserved file, finally those of weight 0.
   std::optional<Placement> select_last_resort(bool is_reserved, bool uses_late_members);
 
+  // Moves the members that are usually late to the end of `targets`.
+  void order_by_lateness(std::span<TargetId> targets) const;
+
   // A fragment took `latency`, in a stripe whose median fragment took `median_latency`.
   void record_latency(TargetId target, Duration latency, Duration median_latency);
-  // A fragment failed or was abandoned. Keeps the target out of the next stripes.
+  // A fragment is late and delays its stripe.
+  void record_delay(TargetId target, Duration median_latency);
+  // A fragment failed or has stalled. Keeps the target out of the stripes of the next seconds.
   void record_failure(TargetId target, Duration median_latency);
+  // Keeps the target out of new stripes for `duration`, whatever its fill deficit is.
+  void suspend_target(TargetId target, Duration duration);
 
  private:
   struct Criteria {
@@ -64,11 +72,14 @@ class MemberSelector {
     double ratio = 1;
     TimePoint time;
     Duration decay_time = std::chrono::seconds(1);
+    TimePoint suspension_end_time = TimePoint::min();
   };
 
   [[nodiscard]] double get_lateness(TargetId target) const;
   [[nodiscard]] double get_weight(const wire::StripeSet::Member& member,
                                   const Criteria& criteria) const;
+  [[nodiscard]] bool is_excluded(const wire::StripeSet& set, const wire::StripeSet::Member& member,
+                                 const Criteria& criteria) const;
   std::optional<Placement> select_set(const Criteria& criteria);
   std::optional<Placement> select_members(const wire::StripeSet& set, const Criteria& criteria);
   [[nodiscard]] bool can_replicate_without(const wire::StripeSet& set, TargetId slow_target,

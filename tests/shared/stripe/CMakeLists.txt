@@ -1,1 +1,1 @@
-seamfs_add_test(stripe_test seamfs_stripe)
+seamfs_add_test(stripe_test seamfs_stripe seamfs_placement seamfs_simulation_runtime)
