@@ -22,9 +22,11 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Which disks count as evidence](decisions/disk-evidence.md)
 - [Disk format 4: recorded truncates and a version for every extent](decisions/disk-format-4.md)
 - [Two members of a group fail together](decisions/double-failures.md)
+- [Acknowledging a stripe without its slowest fragment](decisions/early-acknowledgement.md)
 - [Payload encryption](decisions/encryption.md)
 - [Transactions through gRPC instead of the JSON gateway](decisions/etcd-grpc.md)
 - [Supervising etcd](decisions/etcd-supervision.md)
+- [Keeping every disk near the median fill](decisions/even-fill.md)
 - [Failover timeouts and rebuild throttling](decisions/failover-timeouts.md)
 - [The state of files outside the snapshot](decisions/file-state-table.md)
 - [Clients go through another node instead of moving primaries](decisions/forwarding.md)

@@ -169,6 +169,21 @@ TEST(StripeWriteTest, QueuesOfTenSecondsCauseFewDuplicateWrites) {
   }
 }
 
+TEST(StripeWriteTest, EarlyAcknowledgementsAddFewWritesToLongQueues) {
+  const auto count_written_bytes = [] {
+    WriteScenario scenario(12, 64, 1'000'000);
+    const Duration duration = scenario.save_concurrently(32 * kRecordBytes);
+    scenario.cluster.run_for(15s);
+    uint64_t byte_count = 0;
+    for (TargetId target = 0; target < 12; ++target) {
+      byte_count += scenario.cluster.get_store(target).get_statistics().disk_writes.byte_count;
+    }
+    fmt::print("duration_ms={} byte_count={}\n", duration / 1ms, byte_count);
+    return byte_count;
+  };
+  EXPECT_LT(count_written_bytes(), 64 * 44 * kRecordBytes * 6 / 5);  // Of 8 + 3 fragments.
+}
+
 TEST(StripeWriteTest, SlowHolderDropsThePutsThatSparesHaveStored) {
   const auto count_written_bytes = [] {
     WriteScenario scenario(20, 32);
@@ -195,9 +210,12 @@ TEST(StripeWriteTest, LastFragmentIsHedgedBeforeItIsLate) {
   const auto measure_slowest_save = [] {
     WriteScenario scenario(20, 1, 2'000'000);
     for (int round = 0; round < 20; ++round) scenario.save_concurrently(12 * kRecordBytes);
-    TargetId holder = 0;
-    while (scenario.is_index_member(holder)) ++holder;
-    scenario.cluster.get_disk(holder).set_write_rate(50'000);
+    // The acknowledgement waits for one of two late fragments.
+    for (TargetId holder = 0, slow_count = 0; slow_count < 2; ++holder) {
+      if (scenario.is_index_member(holder)) continue;
+      scenario.cluster.get_disk(holder).set_write_rate(50'000);
+      ++slow_count;
+    }
     Duration duration{};
     for (int round = 0; round < 8; ++round) {
       duration = std::max(duration, scenario.save_concurrently(12 * kRecordBytes));

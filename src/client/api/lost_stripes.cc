@@ -26,7 +26,7 @@ Result<bool> check_lost_stripes(BlockingClient& client, InodeId inode) {
   SEAMFS_RETURN_IF_ERROR(map);
   bool has_accepted_loss = false;
   for (const auto& [id, set] : map->stripe_sets) {
-    if (has_more_losses_than_parity(*map, set) || may_include_file(set.pending_loss(), inode)) {
+    if (may_have_lost_stripes(*map, set) || may_include_file(set.pending_loss(), inode)) {
       return make_error(EIO, "stripe set {} may have lost bytes of this file; see `seamfs status`",
                         id);
     }

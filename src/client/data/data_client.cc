@@ -138,6 +138,12 @@ class SessionDataClient : public DataClient {
         });
   }
 
+  void complete_stripes(Callback<void> callback) override {
+    if (!path_) return callback(std::unexpected(make_session_error()));
+    path_->get_context().flusher.get_sender().wait_for_completions(
+        [callback = track_callback(nullptr, std::move(callback))]() mutable { callback({}); });
+  }
+
   void begin_truncation(InodeId inode) override {
     if (path_) path_->get_context().flusher.get_space_waiter().begin_truncation(inode);
   }

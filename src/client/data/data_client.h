@@ -127,6 +127,8 @@ class DataClient {
   // Completes once every earlier write of this client to any file is saved, lost or out of space.
   // Fails with ENOSPC if a file is out of space.
   virtual void flush_all_files(Callback<void> callback) = 0;
+  // Completes once this client stores no more fragments of stripes that are saved already (S11).
+  virtual void complete_stripes(Callback<void> callback) = 0;
   // These enclose a truncate by this client. The refused bytes that it drops are no loss (C7).
   virtual void begin_truncation(InodeId inode) = 0;
   virtual void end_truncation(InodeId inode) = 0;

@@ -66,7 +66,17 @@ void Client::close_all_handles() {
       if (!status && disconnect_status_) disconnect_status_ = std::move(status);
     });
   }
-  if (open_files_.empty()) finish_disconnect();
+  if (open_files_.empty()) complete_stripes();
+}
+
+// The bytes are saved, and after the timeout repair completes their stripes (S11).
+void Client::complete_stripes() {
+  constexpr Duration kCompletionTimeout = std::chrono::seconds(2);
+  if (!disconnect_callback_) return;
+  if (get_session_id() == 0 || !SEAMFS_RULE("S11.disconnect")) return finish_disconnect();
+  disconnect_timer_.start(kCompletionTimeout, [this] { finish_disconnect(); });
+  get_data_client().complete_stripes(
+      make_deferred<void>(runtime_, [this](const Status&) { finish_disconnect(); }));
 }
 
 void Client::finish_disconnect() {
@@ -189,7 +199,7 @@ void Client::release_file(InodeId inode) {
   open_files_.erase(file);
   inodes_.unpin(inode);
   sessions_->release_file(inode);
-  if (is_disconnecting_ && open_files_.empty()) runtime_.defer([this] { finish_disconnect(); });
+  if (is_disconnecting_ && open_files_.empty()) runtime_.defer([this] { complete_stripes(); });
 }
 
 Result<Client::Handle> Client::find_handle(HandleId handle) const {

@@ -258,6 +258,7 @@ class Client {
   [[nodiscard]] Callback<void> add_inherited_loss(HandleId handle, Callback<void> callback);
   void finish_truncation();
   void close_all_handles();
+  void complete_stripes();
   void finish_disconnect();
   // As DataClient::flush_all_files(). The handles of the affected files report a loss (P7).
   void flush_all_files(Callback<void> callback);

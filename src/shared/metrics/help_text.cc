@@ -47,6 +47,7 @@ constexpr std::pair<std::string_view, std::string_view> kHelpTexts[] = {
     {"rebuilt_fragment_bytes_total", "Bytes that repair or balancing wrote."},
     {"wrong_fragments_total", "Intact fragments that disagreed with their stripe."},
     {"corrupt_fragments", "Corrupt fragments that await repair."},
+    {"ready_for_maintenance", "1 in maintenance, once no incomplete stripe relies on this disk."},
     {"incomplete_stripes", "Stripes that await repair, in the sets that this disk coordinates."},
     {"lost_stripes", "Stripes with too few fragments, in the sets that this disk coordinates."},
     {"checked_stripes_total", "Stripes that were checked for dead bytes."},

@@ -1,5 +1,6 @@
 #include "shared/stripe/stripe_writer.h"
 
+#include "shared/cluster/stripe_set_loss.h"
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
 #include "shared/protocol/error_codes.h"
@@ -27,13 +28,16 @@ constexpr Duration kMaxQueueAllowance = std::chrono::milliseconds(500);
 constexpr int kStalledFactor = 16;
 constexpr Duration kMinStalledTime = std::chrono::milliseconds(750);
 constexpr int kMeanSampleCount = 4;
-// Every retry is paid from one budget, which grows by this share of the written bytes. Hedging
-// needs a positive budget, late fragments may overdraw it, and failed or stalled ones ignore it.
+// Every retry is paid from one budget, which grows by this share of the written bytes. Late
+// fragments and some hedges may overdraw it, and failed or stalled fragments ignore it.
 constexpr int64_t kRetryShareDivisor = 32;
 constexpr int64_t kMaxRetryBudgetBytes = kMiB;
 constexpr int64_t kMinRetryBudgetBytes = -kMaxRetryBudgetBytes;
 // The last fragments of a stripe are hedged: sent to a spare too, before they are late.
 constexpr size_t kMaxHedgedFragmentCount = 2;
+// While acknowledged stripes hold this much, the next ones wait for all their fragments.
+constexpr uint64_t kMaxRetainedBytes = 16 * kMiB;
+constexpr size_t kMaxCompletingCount = 128;
 // The window grows while stripes take less than this, and shrinks otherwise.
 constexpr Duration kTargetLatency = std::chrono::milliseconds(250);
 constexpr double kMaxWindow = 32;
@@ -46,6 +50,11 @@ constexpr uint64_t kMinCompactFragmentBytes = 512;
 // True if the members may still accept the stripes of other files.
 bool concerns_only_file(const Error& error) {
   return error.code == ESTALE || error.code == kSpaceReserved;
+}
+
+bool has_current_epoch(const ClusterMap& map, const Placement& placement) {
+  const auto set = map.stripe_sets.find(placement.set);
+  return set != map.stripe_sets.end() && set->second.epoch() == placement.epoch;
 }
 
 }  // namespace
@@ -74,7 +83,8 @@ void StripeWriter::write_stripe(SessionId session, const FileLayout& layout, Ext
 
 void StripeWriter::start_waiting_writes() {
   const auto limit = static_cast<size_t>(window_);
-  while (!waiting_writes_.empty() && writes_.size() - waiting_writes_.size() < limit) {
+  while (!waiting_writes_.empty() &&
+         writes_.size() - waiting_writes_.size() - completing_count_ < limit) {
     Write& write = writes_.at(waiting_writes_.front());
     waiting_writes_.pop_front();
     start_attempt(write, select_placement(write));
@@ -99,7 +109,7 @@ void StripeWriter::start_attempt(Write& write, std::optional<Placement> placemen
   write.timer.cancel();
   if (!placement || write.session > UINT32_MAX || last_sequence_ + 1 >= UINT32_MAX) {
     write.timer.start({}, [this, &write] {
-      finish_write(write, make_error(ENODEV, "no stripe set has enough usable failure domains"));
+      fail_write(write, {ENODEV, "no stripe set has enough usable failure domains"});
     });
     return;
   }
@@ -123,6 +133,10 @@ void StripeWriter::start_attempt(Write& write, std::optional<Placement> placemen
   attempt.placement = *std::move(placement);
   attempt.fragments.resize(attempt.encoded.fragments.size());
   attempt.start_time = runtime_.get_time();
+  // The late members get the parity, which readers do not wait for, and are the last spares.
+  const std::span targets(attempt.placement.targets);
+  selector_.order_by_lateness(targets.first(attempt.fragments.size()));
+  selector_.order_by_lateness(targets.subspan(attempt.fragments.size()));
   for (uint32_t index = 0; index < attempt.fragments.size(); ++index) send_fragment(write, index);
 }
 
@@ -147,7 +161,7 @@ void StripeWriter::restart_write(Write& write, const Error& cause) {
   if (outage_time < kOutageTimeout) {
     delay = std::max(delay, std::min(outage_time, kOutageTimeout / 4));
   } else if (write.attempt_count >= kMaxAttemptCount) {
-    return finish_write(write, std::unexpected(cause));
+    return fail_write(write, cause);
   }
   end_attempt(write);
   write.timer.start(delay, [this, &write] { start_attempt(write, select_placement(write)); });
@@ -168,12 +182,14 @@ void StripeWriter::send_fragment(Write& write, uint32_t index) {
                        send_time = runtime_.get_time()](const Result<FragmentReply>& reply) {
     const auto entry = writes_.find(id);
     if (entry == writes_.end() || entry->second.attempt.stripe != stripe) return;
-    Fragment& fragment = entry->second.attempt.fragments[index];
+    Write& current = entry->second;
+    Fragment& fragment = current.attempt.fragments[index];
     std::erase_if(fragment.pending_puts,
                   [target](const PendingPut& put) { return put.target == target; });
     if (fragment.holder) return;
-    if (!reply) return handle_failure(entry->second, index, target, reply.error());
-    handle_durable_fragment(entry->second, index, target, runtime_.get_time() - send_time);
+    if (!reply) return handle_failure(current, index, target, reply.error());
+    fragment.allows_early_acknowledgement = reply->response->allows_early_acknowledgement();
+    handle_durable_fragment(current, index, target, runtime_.get_time() - send_time);
   };
   client_.submit(target, std::move(request), std::move(handle_reply), std::move(payload));
   attempt.fragments[index].pending_puts.push_back(
@@ -183,30 +199,24 @@ void StripeWriter::send_fragment(Write& write, uint32_t index) {
 
 void StripeWriter::handle_failure(Write& write, uint32_t index, TargetId target,
                                   const Error& error) {
+  if (!write.callback) return handle_completion_failure(write, index, target, error);
   Attempt& attempt = write.attempt;
   if (error.code == kSpaceReserved) {  // The balances of the members differ.
     if (!attempt.fragments[index].pending_puts.empty()) return;
-    if (attempt.used_target_count < attempt.placement.targets.size()) {
-      return resend_fragment(write, index);
-    }
+    if (attempt.has_spare()) return resend_fragment(write, index);
   }
   // Further attempts would fill the other members with abandoned fragments.
-  const bool is_last_attempt = error.code == ENOSPC && attempt.placement.has_full_members &&
-                               attempt.used_target_count == attempt.placement.targets.size();
-  if (concerns_only_file(error) || is_last_attempt) {
-    return finish_write(write, std::unexpected(error));
-  }
-  const auto set = map_.stripe_sets.find(attempt.placement.set);
-  if (set == map_.stripe_sets.end() || set->second.epoch() != attempt.placement.epoch) {
-    return restart_write(write, error);
-  }
+  const bool is_last_attempt =
+      error.code == ENOSPC && attempt.placement.has_full_members && !attempt.has_spare();
+  if (concerns_only_file(error) || is_last_attempt) return fail_write(write, error);
+  if (!has_current_epoch(map_, attempt.placement)) return restart_write(write, error);
   // The first EAGAIN usually means that a new map is on its way to one of the two nodes.
   if ((error.code != EAGAIN || write.attempt_count > 1) &&
       !(error.code == ENOSPC && attempt.placement.has_full_members)) {
     selector_.record_failure(target, attempt.median_latency);
   }
   if (!attempt.fragments[index].pending_puts.empty()) return;
-  if (attempt.used_target_count == attempt.placement.targets.size()) {
+  if (!attempt.has_spare()) {
     const TimePoint now = runtime_.get_time();
     if (error.code == EHOSTUNREACH && map_.targets.at(target).is_up() &&
         now - std::max(attempt.start_time, last_completion_time_) >= kSilentAttemptTime) {
@@ -231,13 +241,128 @@ void StripeWriter::handle_durable_fragment(Write& write, uint32_t index, TargetI
   attempt.fragments[index].holder = target;
   attempt.latencies.emplace_back(target, latency);
   const size_t width = attempt.fragments.size();
+  if (!write.callback) return finish_completion_if_idle(write);
   if (attempt.latencies.size() == (width + 1) / 2) {
     attempt.median_latency = runtime_.get_time() - attempt.start_time;
     write.timer.start(get_hedge_time(attempt) - attempt.median_latency,
                       [this, &write] { resend_late_fragments(write); });
   }
-  if (attempt.latencies.size() < (SEAMFS_RULE("S2") ? width : width - 1)) return;
+  if (attempt.latencies.size() + kMaxParityCount < width) return;
+  if (count_needed_fragments(write) <= (SEAMFS_RULE("S2") ? 0 : 1)) acknowledge_stripe(write);
+}
 
+// Returns how many further fragments must become durable, at least, before the acknowledgement.
+size_t StripeWriter::count_needed_fragments(const Write& write) const {
+  const Attempt& attempt = write.attempt;
+  const size_t outstanding_count = attempt.fragments.size() - attempt.latencies.size();
+  // Where space is short, a refusal must reach the caller.
+  if (write.goal == StripeGoal::kSpace || attempt.placement.has_full_members ||
+      completing_count_ >= kMaxCompletingCount || retained_bytes_ >= kMaxRetainedBytes ||
+      !SEAMFS_RULE("S2.early")) {
+    return outstanding_count;
+  }
+  const FragmentShape shape = attempt.encoded.get_shape(0);
+  const size_t required_count = count_required_fragments(shape.data_count, shape.parity_count);
+  const size_t counted_count =
+      std::ranges::count_if(attempt.fragments, [this](const Fragment& fragment) {
+        // The holder's maintenance may have begun since its response.
+        return fragment.holder && fragment.allows_early_acknowledgement &&
+               (map_.targets.at(*fragment.holder).maintenance_end_s() == 0 ||
+                !SEAMFS_RULE("S11.maintenance"));
+      });
+  return std::min(outstanding_count, required_count - std::min(counted_count, required_count));
+}
+
+void StripeWriter::acknowledge_stripe(Write& write) {
+  Attempt& attempt = write.attempt;
+  const wire::StripeManifest& manifest = attempt.encoded.manifest;
+  WrittenStripe written{manifest.revision(),
+                        list_references(manifest, attempt.placement.set, attempt.stripe)};
+  for (Extent& extent : written.references) {
+    const Fragment& fragment = attempt.fragments[extent.reference.fragment_index];
+    SEAMFS_CHECK(fragment.holder || !fragment.pending_puts.empty(), "stripe={}", attempt.stripe);
+    extent.reference.holder =
+        fragment.holder ? *fragment.holder : fragment.pending_puts.back().target;
+  }
+  record_stripe_latency(runtime_.get_time() - attempt.start_time);
+  ++statistics_.stripe_count;
+
+  write.extents = {};
+  for (uint32_t index = 0; index < attempt.fragments.size(); ++index) {
+    ExtentList& extents = attempt.encoded.fragments[index];
+    if (attempt.fragments[index].holder) extents = {};
+    write.retained_bytes += count_bytes(extents);
+  }
+  if (write.retained_bytes > 0) {
+    SEAMFS_COVER("stripe.acknowledged_early");
+    write.timer.start(kMinLateTime, [this, &write] { resend_stalled_fragments(write); });
+  }
+  retained_bytes_ += write.retained_bytes;
+  ++completing_count_;
+  Callback<WrittenStripe> callback = std::exchange(write.callback, nullptr);
+  finish_completion_if_idle(write);
+  start_waiting_writes();
+  callback(std::move(written));
+}
+
+// Repair supplies a fragment that this gives up (S11).
+void StripeWriter::handle_completion_failure(Write& write, uint32_t index, TargetId target,
+                                             const Error& error) {
+  Attempt& attempt = write.attempt;
+  // With EEXIST, repair has begun.
+  if (error.code != ESTALE && error.code != EEXIST && has_current_epoch(map_, attempt.placement)) {
+    if (error.code != EAGAIN && error.code != kSpaceReserved) {
+      selector_.record_failure(target, attempt.median_latency);
+    }
+    if (attempt.fragments[index].pending_puts.empty() && attempt.has_spare()) {
+      SEAMFS_COVER("stripe.acknowledged_fragment_resent");
+      return resend_fragment(write, index);
+    }
+  }
+  finish_completion_if_idle(write);
+}
+
+// Nothing waits for these fragments, and references name their first members, so those keep them
+// unless they stall.
+void StripeWriter::resend_stalled_fragments(Write& write) {
+  Attempt& attempt = write.attempt;
+  const Duration late_time = get_late_time(attempt);
+  write.timer.start(late_time / 2, [this, &write] { resend_stalled_fragments(write); });
+  for (uint32_t index = 0; index < attempt.fragments.size(); ++index) {
+    const Fragment& fragment = attempt.fragments[index];
+    if (fragment.holder || fragment.pending_puts.empty()) continue;
+    const PendingPut put = fragment.pending_puts.back();
+    const Duration age = runtime_.get_time() - put.send_time;
+    if (age >= late_time) selector_.suspend_target(put.target, late_time);
+    if (age < get_stalled_time(attempt)) continue;
+    selector_.record_failure(put.target, attempt.median_latency);
+    if (attempt.has_spare() && has_current_epoch(map_, attempt.placement)) {
+      SEAMFS_COVER("stripe.acknowledged_fragment_resent");
+      resend_fragment(write, index);
+    }
+  }
+}
+
+void StripeWriter::finish_completion_if_idle(Write& write) {
+  if (std::ranges::any_of(write.attempt.fragments, [](const Fragment& fragment) {
+        return !fragment.holder && !fragment.pending_puts.empty();
+      })) {
+    return;
+  }
+  record_member_latencies(write.attempt);
+  retained_bytes_ -= write.retained_bytes;
+  end_attempt(write);
+  writes_.erase(uint64_t{write.id});
+  if (--completing_count_ > 0) return;
+  for (Task& task : std::exchange(completion_waiters_, {})) task();
+}
+
+void StripeWriter::wait_for_completions(Task task) {
+  if (completing_count_ == 0) return task();
+  completion_waiters_.push_back(std::move(task));
+}
+
+void StripeWriter::record_member_latencies(const Attempt& attempt) {
   for (const auto& [holder, holder_latency] : attempt.latencies) {
     selector_.record_latency(holder, holder_latency, attempt.median_latency);
   }
@@ -246,14 +371,10 @@ void StripeWriter::handle_durable_fragment(Write& write, uint32_t index, TargetI
     selector_.record_latency(fragment.pending_puts.front().target,
                              runtime_.get_time() - attempt.start_time, attempt.median_latency);
   }
-  const wire::StripeManifest& manifest = attempt.encoded.manifest;
-  ExtentList references = list_references(manifest, attempt.placement.set, attempt.stripe);
-  for (Extent& extent : references) {
-    extent.reference.holder = attempt.fragments[extent.reference.fragment_index].holder.value_or(0);
-  }
-  record_stripe_latency(runtime_.get_time() - attempt.start_time);
-  ++statistics_.stripe_count;
-  finish_write(write, WrittenStripe{manifest.revision(), std::move(references)});
+}
+
+Duration StripeWriter::get_stalled_time(const Attempt& attempt) {
+  return std::max(kStalledFactor * attempt.median_latency, kMinStalledTime);
 }
 
 Duration StripeWriter::get_late_time(const Attempt& attempt) const {
@@ -280,30 +401,46 @@ void StripeWriter::record_stripe_latency(Duration latency) {
 void StripeWriter::resend_late_fragments(Write& write) {
   Attempt& attempt = write.attempt;
   const Duration late_time = get_late_time(attempt);
-  const Duration stalled_time = std::max(kStalledFactor * attempt.median_latency, kMinStalledTime);
+  const Duration stalled_time = get_stalled_time(attempt);
   const Duration elapsed_time = runtime_.get_time() - attempt.start_time;
   write.timer.start(std::min(elapsed_time, late_time) / 2,
                     [this, &write] { resend_late_fragments(write); });
-  const bool may_hedge =
-      attempt.fragments.size() - attempt.latencies.size() <= kMaxHedgedFragmentCount &&
-      mean_latency_ <= kSaturationLatency && SEAMFS_RULE("S7.hedge");
+  // Only this many fragments are resent, data before parity. It is 0 if earlier stripes have been
+  // completed since the last fragment became durable.
+  const size_t needed_count = count_needed_fragments(write);
+  if (needed_count == 0) return acknowledge_stripe(write);
+  const bool may_hedge = needed_count <= kMaxHedgedFragmentCount &&
+                         mean_latency_ <= kSaturationLatency && SEAMFS_RULE("S7.hedge");
   std::vector<TargetId> blocking_targets;
+  size_t outstanding_count = 0;
+  // Other stripes avoid their late members, which a hedge would conceal.
+  const bool uses_late_members = attempt.placement.parity_count > kAcknowledgedParityCount;
   for (uint32_t index = 0; index < attempt.fragments.size(); ++index) {
     const Fragment& fragment = attempt.fragments[index];
     if (fragment.holder) continue;
     const PendingPut put = fragment.pending_puts.back();
     const Duration age = runtime_.get_time() - put.send_time;
-    const bool has_spare = attempt.used_target_count < attempt.placement.targets.size();
+    if (++outstanding_count > needed_count && age < late_time) continue;
+    const bool has_spare = attempt.has_spare();
     const int64_t remaining_budget =
         retry_budget_bytes_ - static_cast<int64_t>(count_bytes(
                                   has_spare ? attempt.encoded.fragments[index] : write.extents));
     if (age < late_time) {
-      if (may_hedge && has_spare && !put.is_resent && remaining_budget >= 0)
+      // The further the budget is overdrawn, the longer the stalls that it is spent on.
+      const double overdraft = static_cast<double>(remaining_budget) / kMinRetryBudgetBytes;
+      if (may_hedge && has_spare && !put.is_resent &&
+          (overdraft <= 0 || (uses_late_members && age >= overdraft * late_time))) {
         resend_fragment(write, index);
+      }
       continue;
     }
-    selector_.record_failure(put.target, attempt.median_latency);
-    if (remaining_budget < kMinRetryBudgetBytes && age < stalled_time) continue;
+    if (age < stalled_time) {
+      selector_.record_delay(put.target, attempt.median_latency);
+      selector_.suspend_target(put.target, late_time);
+      if (remaining_budget < kMinRetryBudgetBytes || outstanding_count > needed_count) continue;
+    } else {
+      selector_.record_failure(put.target, attempt.median_latency);
+    }
     if (has_spare) {
       SEAMFS_COVER("stripe.late_fragment_resent");
       resend_fragment(write, index);
@@ -327,18 +464,17 @@ void StripeWriter::resend_late_fragments(Write& write) {
   start_attempt(write, std::move(placement));
 }
 
-void StripeWriter::finish_write(Write& write, Result<WrittenStripe> result) {
+void StripeWriter::fail_write(Write& write, const Error& error) {
   // Inline batches would fill the space that collection is about to return.
   const auto is_reclaiming = [](const auto& entry) { return entry.second.is_reclaiming(); };
-  if (!result && !concerns_only_file(result.error()) &&
-      std::ranges::none_of(map_.stripe_sets, is_reclaiming)) {
+  if (!concerns_only_file(error) && std::ranges::none_of(map_.stripe_sets, is_reclaiming)) {
     unavailable_until_ = runtime_.get_time() + kUnavailableTime;
   }
   Callback<WrittenStripe> callback = std::move(write.callback);
   end_attempt(write);
   writes_.erase(uint64_t{write.id});
   start_waiting_writes();
-  callback(std::move(result));
+  callback(std::unexpected(error));
 }
 
 }  // namespace seamfs::stripe

@@ -9,7 +9,7 @@
 
 namespace seamfs::stripe {
 
-// A stripe whose fragments are all durable.
+// A stripe with enough durable fragments to be referenced (S2).
 struct WrittenStripe {
   Revision revision = 0;  // StripeManifest.revision, which a primary needs with the references.
   ExtentList references;  // Cover the same bytes as the written extents, ascending.
@@ -27,6 +27,7 @@ struct WriterStatistics {
 };
 
 // Erasure-codes extents and stores the fragments on the members of a stripe set (S1, S2, S7).
+// It acknowledges a stripe without its slowest fragments, and then completes it (S11).
 // It has fewer stripes in flight the longer they take, so that overload queues here (S9).
 // Destroying it drops the callbacks, and requires that the FragmentClient runs no more of its own.
 class StripeWriter {
@@ -42,6 +43,9 @@ class StripeWriter {
   void write_stripe(SessionId session, const FileLayout& layout, ExtentList extents,
                     Callback<WrittenStripe> callback, StripeGoal goal = StripeGoal::kSpeed);
 
+  // Runs `task` once no acknowledged stripe has a put in progress, possibly within this call.
+  void wait_for_completions(Task task);
+
   [[nodiscard]] const WriterStatistics& get_statistics() const { return statistics_; }
 
  private:
@@ -52,11 +56,14 @@ class StripeWriter {
     bool is_resent = false;
   };
   struct Fragment {
-    std::optional<TargetId> holder;  // The first target that acknowledged it.
+    std::optional<TargetId> holder;             // The first target that acknowledged it.
+    bool allows_early_acknowledgement = false;  // From the holder's response.
     std::vector<PendingPut> pending_puts;
   };
   // One stripe ID, at one epoch of one set.
   struct Attempt {
+    [[nodiscard]] bool has_spare() const { return used_target_count < placement.targets.size(); }
+
     StripeId stripe = 0;
     Placement placement;
     EncodedStripe encoded;
@@ -73,7 +80,8 @@ class StripeWriter {
     SessionId session = 0;
     FileLayout layout;
     ExtentList extents;
-    Callback<WrittenStripe> callback;
+    Callback<WrittenStripe> callback;  // Null once the stripe is acknowledged.
+    uint64_t retained_bytes = 0;       // Of the fragments that were not durable then.
     StripeGoal goal = StripeGoal::kSpeed;
     int attempt_count = 0;
     Attempt attempt;
@@ -88,12 +96,19 @@ class StripeWriter {
   void send_fragment(Write& write, uint32_t index);
   void handle_failure(Write& write, uint32_t index, TargetId target, const Error& error);
   void handle_durable_fragment(Write& write, uint32_t index, TargetId target, Duration latency);
+  [[nodiscard]] size_t count_needed_fragments(const Write& write) const;
+  void acknowledge_stripe(Write& write);
+  void record_member_latencies(const Attempt& attempt);
+  void handle_completion_failure(Write& write, uint32_t index, TargetId target, const Error& error);
+  void resend_stalled_fragments(Write& write);
+  void finish_completion_if_idle(Write& write);
+  [[nodiscard]] static Duration get_stalled_time(const Attempt& attempt);
   [[nodiscard]] Duration get_late_time(const Attempt& attempt) const;
   [[nodiscard]] Duration get_hedge_time(const Attempt& attempt) const;
   void resend_fragment(Write& write, uint32_t index);
   void record_stripe_latency(Duration latency);
   void resend_late_fragments(Write& write);
-  void finish_write(Write& write, Result<WrittenStripe> result);
+  void fail_write(Write& write, const Error& error);
 
   Runtime& runtime_;
   FragmentClient& client_;
@@ -104,6 +119,9 @@ class StripeWriter {
   uint64_t last_sequence_ = 0;
   std::deque<uint64_t> waiting_writes_;  // Those of `writes_` that have not started.
   double window_ = 4;                    // The number of writes that may be in flight.
+  size_t completing_count_ = 0;          // Those of `writes_` that are acknowledged.
+  uint64_t retained_bytes_ = 0;          // Their sum.
+  std::vector<Task> completion_waiters_;
   int64_t retry_budget_bytes_ = 0;
   std::optional<TimePoint> first_failure_time_;             // Since the last complete stripe.
   Duration mean_latency_ = std::chrono::milliseconds(100);  // Of whole stripes.

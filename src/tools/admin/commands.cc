@@ -156,6 +156,26 @@ Result<int> drain_server(AdminConnection& admin, const Arguments& arguments) {
   return 0;
 }
 
+// A stripe that was acknowledged before the maintenance began may still lack a fragment (S11).
+Status wait_for_complete_stripes(AdminConnection& admin, const wire::SetMaintenance& maintenance) {
+  constexpr std::chrono::seconds kTimeout{30};
+  const auto deadline = std::chrono::steady_clock::now() + kTimeout;
+  while (std::chrono::steady_clock::now() < deadline) {
+    const auto health = get_health(admin);
+    SEAMFS_RETURN_IF_ERROR(health);
+    const auto is_ready = [&health](ServerId id) {
+      const auto server = health->servers.find(id);
+      return server == health->servers.end() || is_ready_for_maintenance(server->second);
+    };
+    if (health->incomplete_stripe_count == 0 &&
+        std::ranges::all_of(maintenance.servers(), is_ready))
+      return {};
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+  return make_error(EBUSY, "not safe to stop: recent stripes are incomplete after {} s",
+                    kTimeout.count());
+}
+
 Result<int> set_maintenance(AdminConnection& admin, const Arguments& arguments) {
   const auto health = get_health(admin);
   SEAMFS_RETURN_IF_ERROR(health);
@@ -172,8 +192,15 @@ Result<int> set_maintenance(AdminConnection& admin, const Arguments& arguments) 
     }
   }
   if (!arguments.is_dry_run) SEAMFS_RETURN_IF_ERROR(admin.call(request));
-  if (!arguments.cancels)
-    fmt::print("It is safe to stop server-{}.\n", fmt::join(maintenance.servers(), ", server-"));
+  if (arguments.cancels) return 0;
+  if (!arguments.is_dry_run && maintenance.duration_s() > 0) {
+    if (const Status status = wait_for_complete_stripes(admin, maintenance); !status) {
+      maintenance.set_duration_s(0);
+      SEAMFS_RETURN_IF_ERROR(admin.call(request));
+      return std::unexpected(status.error());
+    }
+  }
+  fmt::print("It is safe to stop server-{}.\n", fmt::join(maintenance.servers(), ", server-"));
   return 0;
 }
 

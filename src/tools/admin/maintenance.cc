@@ -97,6 +97,13 @@ Status check_safe_to_stop(const Health& health, const std::string& failure_domai
       "not safe to stop: some data may lack its full redundancy; `seamfs status` has the cause");
 }
 
+bool is_ready_for_maintenance(const ServerHealth& server) {
+  return std::ranges::all_of(server.disks, [](const DiskHealth& disk) {
+    return !disk.target.is_up() || disk.stripe_set_count == 0 ||
+           disk.statistics.ready_for_maintenance() != 0;
+  });
+}
+
 void assess_maintenance(Health& health) {
   for (const auto& [id, server] : health.servers) {
     const wire::Target& entry = server.get_entry();

@@ -17,6 +17,9 @@ Result<bool> is_drain_complete(const Health& health, const std::set<TargetId>& t
 // Succeeds only if all data keeps a spare copy while the failure domain is stopped.
 Status check_safe_to_stop(const Health& health, const std::string& failure_domain);
 
+// True once a server in maintenance has no fragment that an incomplete stripe relies on (S11).
+bool is_ready_for_maintenance(const ServerHealth& server);
+
 // Reports servers that are dead or in maintenance, and drains that cannot complete.
 void assess_maintenance(Health& health);
 

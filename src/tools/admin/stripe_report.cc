@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
+#include "shared/cluster/stripe_set_loss.h"
 #include "shared/common/escape.h"
 #include "tools/admin/loss_report.h"
 
@@ -42,6 +44,18 @@ struct RepairEstimate {
   double remaining_seconds = 0;  // Of the slowest set.
 };
 
+// Counts those of the set's disks that are down, replaced or outdated.
+size_t count_failure_domains(const wire::ClusterStatus& status,
+                             const wire::DegradedStripeSet& set) {
+  std::set<std::string_view> domains;
+  for (const wire::Target& target : status.map().targets()) {
+    if (std::ranges::count(set.disks(), target.id(), &wire::WaitingGroup::Disk::target) > 0) {
+      domains.insert(target.host());
+    }
+  }
+  return domains.size();
+}
+
 void report_loss(const wire::ClusterStatus& status, const wire::DegradedStripeSet& set,
                  Health& health) {
   for (const auto& disk : set.disks()) {
@@ -75,6 +89,12 @@ void assess_stripes(const wire::ClusterStatus& status, Health& health) {
     ++unfinished_set_count;
     repaired_count += progress.repaired_count();
     estimate.add_set(progress);
+    if (!set.has_loss() && count_failure_domains(status, set) > kAcknowledgedParityCount) {
+      health.problems.push_back(fmt::format(
+          "Stripe set {} lacks disks in more than {} failure domains. Stripes that were written in "
+          "the seconds before may be unreadable without them, so keep these disks.",
+          progress.set(), kAcknowledgedParityCount));
+    }
     if (progress.awaits_absent_disk()) {
       health.problems.push_back(fmt::format(
           "Stripe set {} has too few failure domains, and its stripes cannot be rewritten while a "

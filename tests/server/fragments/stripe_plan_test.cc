@@ -99,7 +99,8 @@ void apply_rebuilds(const StripeAction& action, const MemberTable& members, Stri
       state.has_failed_decoding = true;
     }
   }
-  state.has_written |= state.goal != MaintenanceTask::REPAIR;
+  state.has_written |=
+      state.goal != MaintenanceTask::REPAIR && state.goal != MaintenanceTask::COMPLETE;
 }
 
 // Executes a task's actions and checks the precondition of each. Returns the last one in `kind`.
@@ -170,8 +171,9 @@ TEST(StripePlanTest, OtherTasksNeverReduceTheRedundancyOfAStripeThatStays) {
   const MemberTable members = list_member_tables()[1];
   for (ListedStripe stripe : list_placements()) {
     stripe.write_epoch = kEpoch;
-    for (const Goal goal : {MaintenanceTask::REPAIR, MaintenanceTask::SCRUB,
-                            MaintenanceTask::COLLECT, MaintenanceTask::BALANCE}) {
+    for (const Goal goal :
+         {MaintenanceTask::REPAIR, MaintenanceTask::SCRUB, MaintenanceTask::COLLECT,
+          MaintenanceTask::BALANCE, MaintenanceTask::COMPLETE}) {
       for (const Liveness& liveness : kAnswers) {
         StripeState state{stripe, goal, 0.5};
         StripeAction::Kind kind = kKeep;
@@ -183,6 +185,18 @@ TEST(StripePlanTest, OtherTasksNeverReduceTheRedundancyOfAStripeThatStays) {
       }
     }
   }
+}
+
+TEST(StripePlanTest, CompletesOnlyAStripeThatMayHaveBeenAcknowledged) {
+  MemberTable members = make_members();
+  StripeState state{{{}, kEpoch, 2, 3, {{0, 0}, {1, 1}, {2, 2}}}, MaintenanceTask::COMPLETE};
+  EXPECT_TRUE(plan_stripe_action(state, members, 0).is_unfinished);
+  members.absent_domain_count = 1;
+  EXPECT_EQ(plan_stripe_action(state, members, 0).rebuilds.size(), 2);
+  state.stripe.fragments.push_back({3, 3});
+  EXPECT_EQ(plan_stripe_action(state, members, 0).rebuilds.size(), 1);
+  state.goal = MaintenanceTask::REPAIR;
+  EXPECT_EQ(plan_stripe_action(state, members, 0).kind, kKeep);
 }
 
 TEST(StripePlanTest, MovesAFragmentFromTheFullestHolder) {

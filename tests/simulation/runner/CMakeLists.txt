@@ -7,6 +7,10 @@ add_test(NAME simulator.metadata_loss
          COMMAND seamfs_simulator --faults metadata_loss --seeds 1..1000 --jobs 6)
 add_test(NAME simulator.inode_leases
          COMMAND seamfs_simulator --faults inode_leases --seeds 1..100 --jobs 2)
+add_test(NAME simulator.writer_loss
+         COMMAND seamfs_simulator --faults writer_loss --seeds 1..150 --jobs 2)
+add_test(NAME simulator.writer_loss_with_racks
+         COMMAND seamfs_simulator --faults writer_loss --racks --seeds 1..50 --jobs 2)
 add_test(NAME simulator.beyond_fault_model
          COMMAND seamfs_simulator --mode beyond --seeds 1..300 --jobs 6)
 add_test(NAME simulator.racks COMMAND seamfs_simulator --racks --seeds 1..150 --jobs 6)
@@ -52,7 +56,7 @@ if(NOT SEAMFS_SANITIZERS)
     L15.drop_written:none L15.unsaved:none L15.expiry: C4.thaw:none
     C8:none C8.crop:none C8.flush:none C8.growth:none
     M11.wait:inode_leases M11.reconnect:inode_leases M11.order:inode_leases
-    S2: S4.keep:crash)
+    S2:writer_loss S11:writer_loss S4.keep:crash)
   add_rule_searches(R1.domains:rack_outage OPTIONS --racks)
   add_rule_searches(R6.identity:none R6.version:none R8:none OPTIONS --mode beyond)
   # These need hundreds of seeds, and run only with `ctest -C long`. Scenarios script each of them.

@@ -13,6 +13,7 @@
 #include "simulation/runner/leadership_checker.h"
 #include "simulation/runner/metadata_loss.h"
 #include "simulation/runner/replica_checker.h"
+#include "simulation/runner/writer_loss.h"
 
 namespace seamfs::simulation {
 namespace {
@@ -301,6 +302,9 @@ RunResult run_seed(uint64_t seed, const RunOptions& options) {
   cluster_options.manager.stripes.is_enabled = false;
   if (seed % 3 != 0) draw_stripe_options(random, cluster_options);
   if (options.has_racks) draw_rack_options(random, cluster_options);
+  if (options.fault_filter == "writer_loss") {
+    draw_writer_loss_options(random, options.has_racks, cluster_options);
+  }
   Random span_random(~seed);
   cluster_options.manager.stripes.span_bytes = span_random.choose_value({1, 2, 4, 256}) * kMiB;
   cluster_options.manager.stripes.spans_per_size = span_random.choose_value({0, 0, 1, 4});
@@ -319,6 +323,8 @@ RunResult run_seed(uint64_t seed, const RunOptions& options) {
   if (options.fault_filter == "metadata_loss" ||
       (options.is_beyond_fault_model && options.fault_filter.empty() && seed % 4 == 0)) {
     result.status = check_metadata_loss(cluster);
+  } else if (options.fault_filter == "writer_loss") {
+    result.status = check_writer_loss(cluster);
   } else if (options.fault_filter == "inode_leases") {
     result.status = check_inode_leases(cluster);
   } else {

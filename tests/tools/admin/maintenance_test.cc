@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "shared/cluster/stripe_set_loss.h"
+
 namespace seamfs {
 namespace {
 
@@ -29,6 +31,42 @@ TEST(MaintenanceTest, DrainOfAReplacedDiskIsRefusedWhileStripesAreLost) {
   EXPECT_FALSE(check_drain(health, {0}));
   target.set_is_removed(true);
   EXPECT_TRUE(check_drain(health, {0}));
+}
+
+TEST(MaintenanceTest, ServerIsReadyWhenEachRunningMemberOfASetIs) {
+  ServerHealth server;
+  server.disks.resize(2);
+  for (DiskHealth& disk : server.disks) {
+    disk.target.set_is_up(true);
+    disk.stripe_set_count = 1;
+  }
+  server.disks[0].statistics.set_ready_for_maintenance(1);
+  EXPECT_FALSE(is_ready_for_maintenance(server));
+  server.disks[1].target.set_is_up(false);
+  EXPECT_TRUE(is_ready_for_maintenance(server));
+}
+
+TEST(MaintenanceTest, ThirdMissingDomainEndangersRecentStripesAtAnyParity) {
+  wire::ClusterStatus status;
+  wire::StripeSet& set = *status.mutable_map()->add_stripe_sets();
+  set.set_min_parity_count(3);
+  wire::DegradedStripeSet& degraded = *status.add_degraded_stripe_sets();
+  const auto has_problem = testing::Contains(testing::HasSubstr("may be unreadable"));
+  for (TargetId id = 0; id < 3; ++id) {
+    wire::Target& target = *status.mutable_map()->add_targets();
+    target.set_id(id);
+    target.set_server(id);
+    target.set_host(std::to_string(id));
+    target.set_is_out(true);
+    (*status.mutable_target_directories())[id] = "data";
+    set.add_members()->set_target(id);
+    degraded.add_disks()->set_target(id);
+    EXPECT_EQ(testing::Value(assess_health(status).problems, has_problem), id == 2);
+    ClusterMap map;
+    map.apply_update(status.map());
+    EXPECT_EQ(may_have_lost_stripes(map, set), id == 2);
+    EXPECT_FALSE(has_more_losses_than_parity(map, set));
+  }
 }
 
 TEST(MaintenanceTest, ReplacedServerIsAWarning) {

@@ -31,6 +31,8 @@ class BatchSender {
   // Until the next call, the file's flushes within one of `stripes` commit its references. The
   // caller guarantees that they have the same bytes.
   void set_written_stripes(InodeId inode, std::vector<stripe::WrittenStripe> stripes);
+  // See StripeWriter::wait_for_completions().
+  void wait_for_completions(Task task) { writer_.wait_for_completions(std::move(task)); }
   // Returns the size from which a batch becomes a stripe, or nothing while none can be written.
   [[nodiscard]] std::optional<uint64_t> get_min_stripe_bytes() const;
   [[nodiscard]] const stripe::WriterStatistics& get_stripe_statistics() const {

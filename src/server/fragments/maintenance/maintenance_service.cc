@@ -18,9 +18,11 @@ constexpr uint64_t kMaxPutMicroseconds = 1'000'000;  // A longer time means a pa
 
 Status MaintenanceService::start_request(const wire::FragmentRequest& request,
                                          Callback<wire::FragmentResponse> callback) {
-  if (!request.has_report_crop()) {
-    SEAMFS_RETURN_IF_ERROR(context_.check_membership(request.set(), request.epoch()));
+  if (request.has_report_crop() || request.has_report_recent()) {
+    callback(handle_report(request));
+    return {};
   }
+  SEAMFS_RETURN_IF_ERROR(context_.check_membership(request.set(), request.epoch()));
   if (request.has_maintain()) return run_task(request, std::move(callback));
   if (request.has_list()) {
     listed_epochs_[request.set()] = request.epoch();
@@ -28,18 +30,31 @@ Status MaintenanceService::start_request(const wire::FragmentRequest& request,
     list_fragments(context_, fragments_, corruption_, request, std::move(callback));
     return {};
   }
-  if (!request.has_report_corruption() && !request.has_report_crop()) {
-    return editor_.start_request(request, std::move(callback));
-  }
+  if (!request.has_report_corruption()) return editor_.start_request(request, std::move(callback));
   if (const auto maintainer = maintainers_.find(request.set()); maintainer != maintainers_.end()) {
-    if (request.has_report_crop()) maintainer->second.handle_crop_report(request);
-    if (request.has_report_corruption()) maintainer->second.handle_corruption_report();
-  } else if (request.has_report_crop()) {
-    return make_error(EAGAIN, "target {} does not coordinate set {}", context_.target,
-                      request.set());
+    maintainer->second.handle_corruption_report();
   }
   callback(wire::FragmentResponse());
   return {};
+}
+
+// These reports are valid at any epoch.
+Result<wire::FragmentResponse> MaintenanceService::handle_report(
+    const wire::FragmentRequest& request) {
+  const auto maintainer = maintainers_.find(request.set());
+  if (maintainer == maintainers_.end()) {
+    return make_error(EAGAIN, "target {} does not coordinate set {}", context_.target,
+                      request.set());
+  }
+  wire::FragmentResponse response;
+  if (request.has_report_crop()) {
+    maintainer->second.handle_crop_report(request);
+    return response;
+  }
+  auto receipt = maintainer->second.handle_recent_report(request);
+  SEAMFS_RETURN_IF_ERROR(receipt);
+  *response.mutable_receipt() = *std::move(receipt);
+  return response;
 }
 
 Status MaintenanceService::run_task(const wire::FragmentRequest& request,
@@ -102,6 +117,7 @@ void MaintenanceService::run_periodic_work() {
   report_corruption();
   report_foreign_sets();
   crop_reporter_.send_reports();
+  recent_reporter_.send_reports();
   converter_.run_periodic_work();
   put_latency_.record_counters(put_count_, put_microseconds_, context_.runtime.get_time());
   flush_latency_.record_counters(context_.counters.flushes_total(),
@@ -147,6 +163,7 @@ void MaintenanceService::report_foreign_sets() {
 
 void MaintenanceService::collect_statistics(wire::TargetStatistics& statistics) const {
   statistics.set_corrupt_fragments(corruption_.size());
+  statistics.set_ready_for_maintenance(recent_reporter_.is_ready_for_maintenance() ? 1 : 0);
   statistics.set_corrupt_chunks_total(statistics.corrupt_chunks_total() + corruption_count_);
   statistics.set_repaired_chunks_total(statistics.repaired_chunks_total() +
                                        editor_.get_repaired_count());

@@ -2,6 +2,7 @@
 
 #include "server/fragments/maintenance/crop_reporter.h"
 #include "server/fragments/maintenance/inline_converter.h"
+#include "server/fragments/maintenance/recent_fragment_reporter.h"
 #include "server/fragments/maintenance/reference_client.h"
 #include "server/fragments/maintenance/stripe_maintainer.h"
 #include "server/fragments/service/fragment_editor.h"
@@ -24,12 +25,14 @@ class MaintenanceService {
   // `microseconds` is what a client has measured.
   void record_put_latency(uint64_t microseconds);
   CropReporter& get_crop_reporter() { return crop_reporter_; }
+  RecentFragmentReporter& get_recent_reporter() { return recent_reporter_; }
   // To be called once per heartbeat interval.
   void run_periodic_work();
   void collect_statistics(wire::TargetStatistics& statistics) const;
 
  private:
   Status run_task(const wire::FragmentRequest& request, Callback<wire::FragmentResponse> callback);
+  Result<wire::FragmentResponse> handle_report(const wire::FragmentRequest& request);
   void report_corruption();
   void report_foreign_sets();
 
@@ -40,6 +43,7 @@ class MaintenanceService {
   CorruptionTable corruption_{context_, fragments_};
   FragmentEditor editor_{context_, fragments_, corruption_, client_};
   CropReporter crop_reporter_{context_, client_};
+  RecentFragmentReporter recent_reporter_{context_, client_};
   InlineConverter converter_{context_, references_};
   WriterLatencyMonitor flush_latency_;
   WriterLatencyMonitor put_latency_;

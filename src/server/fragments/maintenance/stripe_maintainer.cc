@@ -20,6 +20,7 @@ constexpr size_t kDestinationDrawCount = 6;
 constexpr size_t kMaxUnpolledTasksPerMember = 4;
 // After a pass that could move nothing, as between failure domains of unequal size.
 constexpr Duration kFutileBalancingDelay = 10min;
+constexpr Duration kRepairBalancingDelay = 5s;
 // While a scan runs tasks, each of lower priority keeps this fraction of the limit.
 constexpr size_t kBackgroundShareDivisor = 4;
 // While collection rewrites nothing, its tasks move no bytes, and must keep up with overwrites.
@@ -31,7 +32,8 @@ StripeMaintainer::StripeMaintainer(const FragmentContext& context, stripe::Fragm
                                    StripeSetId set)
     : context_(context),
       client_(client),
-      collection_(context.collection, static_cast<uint32_t>(context.runtime.generate_random()),
+      completion_(set, random_id_),
+      collection_(context.collection, static_cast<uint32_t>(random_id_),
                   context.runtime.get_time()),
       timer_(context.runtime) {
   members_.set = set;
@@ -77,17 +79,29 @@ void StripeMaintainer::handle_crop_report(const wire::FragmentRequest& request) 
   }
 }
 
+Result<wire::RecentReceipt> StripeMaintainer::handle_recent_report(
+    const wire::FragmentRequest& request) {
+  return completion_.add_report(request.report_recent(), context_.runtime.get_time());
+}
+
+// Both scans may count the same stripes.
+uint64_t StripeMaintainer::count_incomplete_stripes() const {
+  return std::max(repair_.get_progress().incomplete_count(),
+                  completion_.count_overdue_stripes(context_.runtime.get_time()));
+}
+
 void StripeMaintainer::collect_statistics(wire::TargetStatistics& statistics) const {
   const wire::RepairProgress& progress = repair_.get_progress();
-  statistics.set_incomplete_stripes(statistics.incomplete_stripes() + progress.incomplete_count());
+  statistics.set_incomplete_stripes(statistics.incomplete_stripes() + count_incomplete_stripes());
   statistics.set_lost_stripes(statistics.lost_stripes() + progress.lost().stripe_count());
   if (!scrub_.is_finished()) statistics.set_scrubs_running(1);
 }
 
 void StripeMaintainer::handle_tick() {
   timer_.start(context_.collection.check_interval, [this] { handle_tick(); });
-  for (const auto& [inode, stripe] : repair_.take_unfinished_stripes()) {
-    collection_.add_suspects(inode, {stripe, stripe + 1});
+  for (const auto& keys :
+       {repair_.take_unfinished_stripes(), completion_.take_unfinished_stripes()}) {
+    for (const auto& [inode, stripe] : keys) collection_.add_suspects(inode, {stripe, stripe + 1});
   }
   poll_members();
   update_balancing();
@@ -140,8 +154,8 @@ void StripeMaintainer::update_balancing() {
   const bool has_waiting_writers =
       set.is_reclaiming() &&
       std::ranges::count(set.members(), 0U, &wire::StripeSet::Member::weight) > 0;
-  const bool is_needed = repair_.get_progress().is_complete() &&
-                         members_.absent_domain_count == 0 && has_polled_all_members() &&
+  // A move needs a complete stripe, so it can run beside the repair of the others.
+  const bool is_needed = !members_.has_lost_disks && has_polled_all_members() &&
                          is_unbalanced(members_) && !has_waiting_writers;
   balancing_.set_is_paused(!is_needed);
   if (is_needed && balancing_.is_finished() &&
@@ -149,13 +163,17 @@ void StripeMaintainer::update_balancing() {
     balancing_.start_pass();
   }
   is_balancing_ = is_needed && !balancing_.is_finished();
-  if (is_balancing_) next_balancing_time_ = now + kFutileBalancingDelay;
+  if (!is_balancing_) return;
+  // The stripes that a pass skips during a repair can be moved after it.
+  next_balancing_time_ =
+      now + (repair_.get_progress().is_complete() ? kFutileBalancingDelay : kRepairBalancingDelay);
 }
 
 void StripeMaintainer::advance_scans() {
   update_scrub();
   const TimePoint now = context_.runtime.get_time();
   const size_t max_count = pacer_.get_max_task_count(members_.running_members.size());
+  completion_.set_is_overloaded(now < context_.overload_end_time);
   size_t prior_count = 0;
   for (ScanState& state : scans_) {
     size_t limit = std::max(max_count - std::min(max_count, prior_count),
@@ -254,6 +272,7 @@ void StripeMaintainer::report_progress() {
   const TimePoint now = context_.runtime.get_time();
   wire::RepairProgress repair = repair_.get_progress();
   if (!has_polled_all_members()) repair.set_is_complete(false);
+  repair.set_incomplete_count(count_incomplete_stripes());
   if (now < last_report_time_ + kReportInterval && repair.epoch() == last_report_.epoch() &&
       repair.is_complete() == last_report_.is_complete() &&
       collection_.is_reclaiming(now) == last_report_.is_reclaiming()) {

@@ -5,6 +5,7 @@
 
 #include "server/fragments/fragment_context.h"
 #include "server/fragments/maintenance/collection_scan.h"
+#include "server/fragments/maintenance/completion_scan.h"
 #include "server/fragments/maintenance/full_scan.h"
 #include "server/fragments/maintenance/maintenance_pacer.h"
 #include "server/fragments/maintenance/repair_scan.h"
@@ -12,7 +13,7 @@
 
 namespace seamfs::fragments {
 
-// Repairs, collects, scrubs and balances one set, for as long as this target is its coordinator.
+// Completes, repairs, collects, scrubs and balances one set, while this target is its coordinator.
 // It lists what its scans ask for, and hands each selected stripe to a member as a task.
 class StripeMaintainer {
  public:
@@ -22,6 +23,7 @@ class StripeMaintainer {
   void handle_map_change();
   void handle_corruption_report();
   void handle_crop_report(const wire::FragmentRequest& request);
+  Result<wire::RecentReceipt> handle_recent_report(const wire::FragmentRequest& request);
   void collect_statistics(wire::TargetStatistics& statistics) const;
 
  private:
@@ -41,17 +43,20 @@ class StripeMaintainer {
   void start_listing(ScanState& state);
   void start_task(ScanState& state, StripeState task);
   [[nodiscard]] TargetId select_worker(const StripeState& task) const;
+  [[nodiscard]] uint64_t count_incomplete_stripes() const;
   void report_progress();
 
   const FragmentContext& context_;
   stripe::FragmentClient& client_;
+  const uint64_t random_id_ = context_.runtime.generate_random();
   MemberTable members_;
+  CompletionScan completion_;
   RepairScan repair_;
   CollectionScan collection_;
   FullScan scrub_{wire::MaintenanceTask::SCRUB};
   FullScan balancing_{wire::MaintenanceTask::BALANCE};
-  std::array<ScanState, 4> scans_{
-      {{&repair_}, {&collection_}, {&scrub_}, {&balancing_}}};  // By priority.
+  std::array<ScanState, 5> scans_{
+      {{&completion_}, {&repair_}, {&collection_}, {&scrub_}, {&balancing_}}};  // By priority.
   MaintenancePacer pacer_;
   std::set<StripeKey> running_stripes_;
   std::multiset<TargetId> busy_workers_;          // One entry for each running task.

@@ -4,6 +4,7 @@
 #include <array>
 #include <bitset>
 
+#include "shared/cluster/stripe_set_loss.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::fragments {
@@ -15,8 +16,10 @@ using IndexSet = std::bitset<kMaxDataCount + kMaxParityCount>;
 // A stripe is widened if it is this much larger than a new one with the same bytes.
 // It exceeds the ratio of a stripe that its writer narrows to avoid the index members.
 constexpr double kMaxSizeRatio = 1.08;
-// Below this, the weights of new stripes even out the disks at no cost.
-constexpr float kMinSourceUtilization = 0.5F;
+// Writers keep the disks closer than this at no cost, unless one is new or too slow.
+constexpr float kMaxUtilizationDifference = 0.1F;
+// Fuller disks have less time left for that, and are also balanced by their ratio.
+constexpr float kMinRatioUtilization = 0.5F;
 constexpr float kMaxUtilizationRatio = 1.08F;
 
 IndexSet find_indexes(const ListedStripe& stripe, bool includes_corrupt) {
@@ -43,8 +46,9 @@ bool is_worth_moving(const MemberTable::Member& source, const MemberTable::Membe
                      float mean_utilization) {
   return destination.utilization < mean_utilization && !source.is_leaving &&
          !destination.is_leaving && destination.weight > 0 &&
-         source.utilization > kMinSourceUtilization &&
-         source.utilization > kMaxUtilizationRatio * destination.utilization;
+         (source.utilization > destination.utilization + kMaxUtilizationDifference ||
+          (source.utilization > kMinRatioUtilization &&
+           source.utilization > kMaxUtilizationRatio * destination.utilization));
 }
 
 // Selects as many of a stripe's fragments as possible, with at most one for each index and for each
@@ -128,12 +132,26 @@ class StripePlanner {
         return plan_collection();
       case wire::MaintenanceTask::BALANCE:
         return plan_move();
+      case wire::MaintenanceTask::COMPLETE:
+        return plan_completion();
       default:
         return needs_repair(stripe_, members_) ? plan_repair() : plan_duplicate_deletion();
     }
   }
 
  private:
+  StripeAction plan_completion() {
+    if (is_complete()) return plan_duplicate_deletion();
+    // Within an epoch, only an absent member can have a fragment that the listing lacks.
+    const size_t max_durable_count =
+        find_indexes(stripe_, /*includes_corrupt=*/true).count() + members_.absent_domain_count;
+    if (stripe_.write_epoch == members_.epoch &&
+        max_durable_count < count_required_fragments(stripe_.data_count, stripe_.parity_count)) {
+      return {.kind = kKeep, .is_unfinished = true};
+    }
+    return plan_repair();
+  }
+
   StripeAction plan_repair() {
     if (auto rebuilds = plan_rebuilds(); !rebuilds.empty()) return {kRebuild, std::move(rebuilds)};
     if (members_.absent_domain_count > 0) {
@@ -155,13 +173,17 @@ class StripePlanner {
         is_decodable() ||
         (!state_.has_failed_decoding && SEAMFS_RULE("S4.partial_sources") &&
          find_indexes(stripe_, /*includes_corrupt=*/true).count() >= stripe_.data_count);
+    // A completion waits neither for the writer nor for an absent member, which may never have had
+    // the fragment.
+    const bool may_wait = state_.goal != wire::MaintenanceTask::COMPLETE;
+    const bool awaits_writer = may_wait && stripe_.write_epoch == members_.epoch;
     std::vector<StripeAction::Rebuild> rebuilds;
     for (uint32_t index = 0; index < stripe_.get_width(); ++index) {
       const ListedFragment* kept = kept_.find_fragment(index);
-      if (kept != nullptr ? !kept->is_corrupt : stripe_.write_epoch == members_.epoch) continue;
+      if (kept != nullptr ? !kept->is_corrupt : awaits_writer) continue;
       const bool is_parity = index >= stripe_.data_count;
-      const bool may_be_absent =
-          kept == nullptr && count_missing_fragments(stripe_) <= members_.absent_domain_count;
+      const bool may_be_absent = may_wait && kept == nullptr &&
+                                 count_missing_fragments(stripe_) <= members_.absent_domain_count;
       if (!intact_indexes_[index] &&
           (may_be_absent || !(is_parity ? is_decodable() : may_be_decodable))) {
         continue;

@@ -64,6 +64,7 @@ struct StripeAction {
   TargetId kept_holder = 0;
   // With kReportLoss or kKeep: a leaving member may have a necessary fragment that cannot be moved.
   bool needs_leaving_member = false;
+  bool is_unfinished = false;  // With kKeep. See wire::MaintenanceResult.
 };
 
 // `seed` selects the destinations.

@@ -23,6 +23,25 @@ class StripeTask : public std::enable_shared_from_this<StripeTask> {
         members_(std::move(members)),
         callback_(std::move(callback)) {}
 
+  void start() {
+    if (state_.goal != wire::MaintenanceTask::COMPLETE) return run_step();
+    const auto [inode, stripe] = stripe_.get_key();
+    const ListingRange range{.first = {inode, stripe}, .end = {inode, stripe + 1}};
+    list_stripes(client_, members_, range,
+                 [this, self = shared_from_this(), range](Result<StripePage> page) {
+                   if (!page) return callback_(std::unexpected(page.error()));
+                   if (page->next_key != range.end) {
+                     return callback_(make_error(EAGAIN, "the listing of stripe {} is partial",
+                                                 range.first.second));
+                   }
+                   if (!page->stripes.empty()) stripe_ = std::move(page->stripes.front());
+                   run_step();
+                 });
+  }
+
+ private:
+  using Reply = Result<stripe::FragmentReply>;
+
   void run_step() {
     if (context_.map.is_deleted(stripe_.address.inode)) return callback_(wire::MaintenanceResult());
     if (status_) status_ = context_.check_membership(members_.set, members_.epoch);
@@ -39,6 +58,7 @@ class StripeTask : public std::enable_shared_from_this<StripeTask> {
         [[fallthrough]];
       case kReportLoss:
       case kWaitForDisk:
+        result_.set_is_unfinished(action.is_unfinished);
         result_.set_is_lost(action.kind == kReportLoss);
         result_.set_awaits_absent_disk(action.kind == kWaitForDisk || action.needs_leaving_member);
         return finish_task();
@@ -59,10 +79,10 @@ class StripeTask : public std::enable_shared_from_this<StripeTask> {
     }
   }
 
- private:
-  using Reply = Result<stripe::FragmentReply>;
-
-  [[nodiscard]] bool is_repair() const { return state_.goal == wire::MaintenanceTask::REPAIR; }
+  [[nodiscard]] bool is_repair() const {
+    return state_.goal == wire::MaintenanceTask::REPAIR ||
+           state_.goal == wire::MaintenanceTask::COMPLETE;
+  }
   [[nodiscard]] wire::FragmentRequest make_request() const {
     return stripe::make_fragment_request(stripe_.address, members_.epoch);
   }
@@ -109,6 +129,7 @@ class StripeTask : public std::enable_shared_from_this<StripeTask> {
 
   void rebuild_fragments(const std::vector<StripeAction::Rebuild>& rebuilds) {
     state_.has_written |= !is_repair();
+    if (state_.goal == wire::MaintenanceTask::COMPLETE) SEAMFS_COVER("repair.stripe_completed");
     const bool has_corrupt_sources = count_missing_fragments(stripe_) > stripe_.parity_count;
     for (const StripeAction::Rebuild& rebuild : rebuilds) {
       wire::FragmentRequest request = make_request();
@@ -235,7 +256,8 @@ class StripeTask : public std::enable_shared_from_this<StripeTask> {
     if (is_repair()) SEAMFS_COVER("repair.garbage_deleted");
     result_.set_is_deleted(true);
     // The writer may have added fragments since the listing.
-    const bool may_have_more = !is_repair() && stripe_.fragments.size() < stripe_.get_width();
+    const bool may_have_more = state_.goal != wire::MaintenanceTask::REPAIR &&
+                               stripe_.fragments.size() < stripe_.get_width();
     const std::vector<ListedFragment> fragments = std::exchange(stripe_.fragments, {});
     wire::FragmentRequest request = make_request();
     request.mutable_delete_fragment();
@@ -332,7 +354,7 @@ Status start_task(const FragmentContext& context, stripe::FragmentClient& client
   }
   context.runtime.defer([operation = std::make_shared<StripeTask>(
                              context, client, references, std::move(state), std::move(members),
-                             std::move(callback))] { operation->run_step(); });
+                             std::move(callback))] { operation->start(); });
   return {};
 }
 

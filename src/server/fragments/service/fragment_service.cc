@@ -141,7 +141,7 @@ Status FragmentService::check_space(const Put& put) const {
   return make_error(ENOSPC, "target {} has no space for new stripes", context_.target);
 }
 
-void FragmentService::store_fragment(Put put, Callback<void> callback) {
+void FragmentService::store_fragment(Put put, Callback<wire::FragmentResponse> callback) {
   Store& store = context_.store;
   const auto query_version = [&store, chunk = get_fragment_chunk(put.address)] {
     std::ignore = store.get_chunk_version(chunk);
@@ -152,10 +152,11 @@ void FragmentService::store_fragment(Put put, Callback<void> callback) {
                               store_fragment(std::move(put), std::move(callback));
                             });
   }
-  if (const Status status = check_admission(put); !status) return callback(status);
-  if (!is_rewrite(context_, put)) {
-    ledger_.debit_account(put.address.inode, compute_physical_bytes(put.extents));
+  if (const Status status = check_admission(put); !status) {
+    return callback(std::unexpected(status.error()));
   }
+  const bool is_from_client = !is_rewrite(context_, put);
+  if (is_from_client) ledger_.debit_account(put.address.inode, compute_physical_bytes(put.extents));
   wire::TargetStatistics& counters = context_.counters;
   counters.set_fragment_writes_total(counters.fragment_writes_total() + 1);
   counters.set_fragment_written_bytes_total(counters.fragment_written_bytes_total() +
@@ -163,8 +164,15 @@ void FragmentService::store_fragment(Put put, Callback<void> callback) {
   Mutation mutation =
       make_fragment_mutation(put.address, put.epoch, put.shape, std::move(put.extents));
   mutation.is_cached = put.shape.index < put.shape.data_count;
-  fragments_.append(std::move(mutation),
-                    [callback = std::move(callback)]() mutable { callback({}); });
+  // A rewrite replaces a stripe that may be complete, and no application waits for it.
+  auto respond = [this, is_from_client, address = put.address, shape = put.shape,
+                  callback = std::move(callback)]() mutable {
+    wire::FragmentResponse response;
+    response.set_allows_early_acknowledgement(
+        is_from_client && maintenance_.get_recent_reporter().record_fragment(address, shape));
+    callback(std::move(response));
+  };
+  fragments_.append(std::move(mutation), std::move(respond));
 }
 
 void FragmentService::read_fragment(const Requester& requester, const StripeAddress& address,

@@ -35,7 +35,7 @@ class FragmentService {
                             ExtentList extents);
   [[nodiscard]] Status check_admission(const Put& put) const;
   [[nodiscard]] Status check_space(const Put& put) const;
-  void store_fragment(Put put, Callback<void> callback);
+  void store_fragment(Put put, Callback<wire::FragmentResponse> callback);
   void read_fragment(const Requester& requester, const stripe::StripeAddress& address,
                      uint64_t epoch, ByteRange range);
 

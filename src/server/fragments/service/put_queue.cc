@@ -49,17 +49,17 @@ void PutQueue::start_puts() {
     }
     const Requester requester = put.requester;
     started_bytes_ += requester.pending_bytes;
-    start_put_(std::move(put),
-               [this, requester, start_time = context_.runtime.get_time()](const Status& status) {
-                 started_bytes_ -= requester.pending_bytes;
-                 if (status) {
-                   adjust_window(requester.pending_bytes, context_.runtime.get_time() - start_time);
-                   connections_.respond(requester);
-                 } else {
-                   connections_.fail_request(requester, status.error());
-                 }
-                 start_puts();
-               });
+    start_put_(std::move(put), [this, requester, start_time = context_.runtime.get_time()](
+                                   Result<wire::FragmentResponse> response) {
+      started_bytes_ -= requester.pending_bytes;
+      if (response) {
+        adjust_window(requester.pending_bytes, context_.runtime.get_time() - start_time);
+        connections_.respond(requester, *std::move(response));
+      } else {
+        connections_.fail_request(requester, response.error());
+      }
+      start_puts();
+    });
   }
   is_starting_ = false;
 }

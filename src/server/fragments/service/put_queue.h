@@ -24,7 +24,7 @@ struct Put {
 class PutQueue {
  public:
   // Stores a put, and runs the task when it is durable or refused, possibly within the call.
-  using StartFunction = std::function<void(Put, Callback<void>)>;
+  using StartFunction = std::function<void(Put, Callback<wire::FragmentResponse>)>;
 
   // The queue answers every put through `connections`, and sets the context's overload_end_time.
   PutQueue(FragmentContext& context, FragmentConnections& connections, StartFunction start_put)
