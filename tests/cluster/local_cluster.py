@@ -171,7 +171,7 @@ class LocalCluster:
 
 
 def kill_while_replicated(cluster, select_servers):
-    """Kills and returns `select_servers(status)` while each group has three in-sync members.
+    """Kills and returns `select_servers(status)` while each group has all its members in sync.
 
     The balancer can start a move at any time, except while all servers are paused.
     """

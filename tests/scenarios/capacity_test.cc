@@ -30,7 +30,7 @@ TEST_P(CapacityTest, FullClusterRefusesWritesAndRecoversAfterDelete) {
   const uint64_t batch_count = capacity->free_bytes / kBatchBytes * 9 / 10;
   // Each disk keeps 4 MiB of reserve, 3 MiB of open segments and 8 MiB of margins, and has logged
   // the creation of its groups.
-  EXPECT_GE(capacity->free_bytes, (GetParam() ? 4 : 2) * (25 * kMiB - 8 * kKiB));
+  EXPECT_GE(capacity->free_bytes, (GetParam() ? 8 : 3) * (25 * kMiB - 11 * kKiB) / 2);
   ScriptedFile file(cluster, 0, "first");
   ASSERT_OK(save_batches(file, 0, batch_count));
   EXPECT_EQ(get_error_code(save_batches(file, batch_count, 2 * batch_count)), ENOSPC);

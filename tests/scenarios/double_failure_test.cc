@@ -40,6 +40,12 @@ class DoubleFailureTest : public testing::TestWithParam<StopMode> {
     return {};
   }
 
+  // Leaves the group with three members.
+  void stop_fourth_member() {
+    cluster.stop_server(members[3], GetParam());
+    cluster.run_for(2s);
+  }
+
   Status verify_survey() {
     SEAMFS_RETURN_IF_ERROR(cluster.connect_client(kWriterCount));
     ScriptedFile reader(cluster, kWriterCount, "survey");
@@ -60,7 +66,21 @@ TEST_P(DoubleFailureTest, LossOfPrimaryStallsForLessThanTwoSeconds) {
   ASSERT_OK(verify_survey());
 }
 
+TEST_P(DoubleFailureTest, LossOfTwoMembersStallsForLessThanTwoSecondsAndAwaitsNoCopy) {
+  cluster.get_fabric().hold_messages([](const MessageView& message) {
+    return std::ranges::any_of(message.header.peer_message().batch().messages(),
+                               &wire::GroupMessage::has_start_resync);
+  });
+  const Duration fault_time = cluster.get_time();
+  cluster.stop_server(members[0], GetParam());
+  cluster.stop_server(members[1], GetParam());
+  ASSERT_OK(save_round());
+  EXPECT_LT((cluster.get_time() - fault_time) / 1ms, 2000);
+  ASSERT_OK(verify_survey());
+}
+
 TEST_P(DoubleFailureTest, GroupWithOneMemberLeftIsRebuiltAtOnce) {
+  stop_fourth_member();
   const Duration fault_time = cluster.get_time();
   cluster.stop_server(members[0], GetParam());
   cluster.stop_server(members[1], GetParam());
@@ -72,6 +92,7 @@ TEST_P(DoubleFailureTest, GroupWithOneMemberLeftIsRebuiltAtOnce) {
 }
 
 TEST_P(DoubleFailureTest, ReplacementThatFailsIsReplacedAtOnce) {
+  stop_fourth_member();
   const HoldId hold = cluster.get_fabric().hold_messages(
       [](const MessageView& message) { return message.header.manager_request().has_in_sync(); });
   const GroupId group = writers[0].get_group(get_record_range(record_count).begin).id();

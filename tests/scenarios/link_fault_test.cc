@@ -87,7 +87,7 @@ TEST(LinkFaultTest, ReadSeesWriterThatMissesOneOfTwoRunningServers) {
 TEST(LinkFaultTest, ReadSeesWriterThatMissesAWholeGroup) {
   for (const uint32_t group_count : {1, 24}) {
     SimulatedCluster cluster(
-        {.server_count = 6, .client_count = 2, .manager = {.group_count = group_count}});
+        {.server_count = 8, .client_count = 2, .manager = {.group_count = group_count}});
     ASSERT_OK(cluster.connect_clients());
     ScriptedFile writer(cluster, kWriter, "survey");
     ScriptedFile reader(cluster, kReader, "survey");

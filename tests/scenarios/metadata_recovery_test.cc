@@ -378,7 +378,7 @@ TEST_F(InterruptedTruncationTest, TruncationIsAtomicIfTheLateGroupWasWritten) {
 
 class DivergedHistoryTest : public MetadataRecoveryTest {
  protected:
-  static constexpr size_t kServerCount = 6;
+  static constexpr size_t kServerCount = 8;
 
   DivergedHistoryTest()
       : MetadataRecoveryTest(

@@ -21,6 +21,7 @@ class ReplicaIntegrityTest : public testing::TestWithParam<bool> {
     ClusterOptions options{.server_count = 4, .client_count = 1};
     options.manager.group_count = 1;
     options.manager.stripes.min_stripe_bytes = options.manager.stripes.min_fragment_bytes = kKiB;
+    options.server.tail_limits.max_bytes_for_absent_members = 0;  // Each absence causes a resync.
     options.disk.index_miss_percent = 1;
     options.disk.store.packing.cache_bytes = 16 * kMiB;
     options.disk.store.scrub_interval = 10'000h;

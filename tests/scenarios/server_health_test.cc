@@ -127,7 +127,8 @@ TEST_P(ServerHealthTest, LossOfRunningServersIsNeitherOfferedNorAccepted) {
   const auto& targets = file.get_group(0).targets();
   const std::vector<ServerId> servers(targets.begin(), targets.end());
   cut_from_peers(servers);
-  ASSERT_TRUE(cluster.run_until([this] { return count_targets(&wire::Target::is_out) == 3; }));
+  ASSERT_TRUE(cluster.run_until(
+      [&] { return count_targets(&wire::Target::is_out) == std::ssize(servers); }));
   cluster.run_for(5s);
   EXPECT_EQ(is_loss_offered(), !GetParam());
   if (!GetParam()) return;

@@ -62,7 +62,8 @@ class SlowTargetTest : public testing::Test {
   // `utilization` is the share of one disk per server that the survey needs.
   void start_survey(uint64_t batch_size, double utilization) {
     batch_bytes = batch_size;
-    const double amplification = batch_bytes == kInlineBatchBytes ? 3 : 1.5;
+    const double amplification =
+        batch_bytes == kInlineBatchBytes ? cluster->get_map().groups.at(0).targets_size() : 1.5;
     survey_rate = utilization * kDiskRate * cluster->get_server_count() / amplification;
     for (size_t index = 0; index < kWriterCount; ++index) {
       writers[index].due_time = cluster->get_time() + get_batch_interval() * index / kWriterCount;

@@ -79,7 +79,7 @@ TEST(SpanTest, SyncCostsOneFlushOneEntryAndOneRelease) {
 
   EXPECT_EQ(flush_count, kBatchCount);
   EXPECT_EQ(release_count, kBatchCount);
-  EXPECT_EQ(entry_count, 2 * kBatchCount);  // One for each backup.
+  EXPECT_EQ(entry_count, 3 * kBatchCount);  // One for each backup.
   ScriptedFile reader(scenario.cluster, 1, "survey");
   ASSERT_OK(SpanCluster::verify_batches(reader, kBatchCount + 1));
 }

@@ -87,12 +87,13 @@ struct CollectionScenario {
   }
 
   // Saves a stripe of which the manager does not hear. Then all members of its group stop, and the
-  // first two restart with disks that lack the reference.
-  void roll_back_two_members() {
+  // first three restart with disks that lack the reference.
+  void roll_back_three_members() {
     ASSERT_OK(save_range(file, kSmallRange, 2));
     cluster.run_for(7s);
     const std::array images{cluster.get_disk(group.targets(0)).get_image(),
-                            cluster.get_disk(group.targets(1)).get_image()};
+                            cluster.get_disk(group.targets(1)).get_image(),
+                            cluster.get_disk(group.targets(2)).get_image()};
     const HoldId hold = fabric.hold_messages([](const MessageView& message) {
       return message.header.manager_request().has_group_report();
     });
@@ -101,14 +102,14 @@ struct CollectionScenario {
     for (const TargetId target : group.targets()) cluster.stop_server(target);
     for (size_t index = 0; index < kManagerCount; ++index) cluster.start_manager(index);
     fabric.release_messages(hold);
-    for (const int index : {0, 1}) {
+    for (const int index : {0, 1, 2}) {
       cluster.get_disk(group.targets(index)).restore_image(images.at(index));
       cluster.start_server(group.targets(index));
     }
     cluster.run_for(20s);
   }
 
-  // Truncates a stripe away. Before it is collected, its group restarts without the third member.
+  // Truncates a stripe away. Before it is collected, its group restarts without the fourth member.
   void retain_dead_stripe() {
     const HoldId hold = fabric.hold_messages([](const MessageView& message) {
       return std::ranges::any_of(message.header.fragment_requests().requests(),
@@ -116,8 +117,8 @@ struct CollectionScenario {
     });
     ASSERT_OK(save_range(file, kBatch));
     ASSERT_OK(file.truncate(0));
-    cluster.stop_server(group.targets(2));
-    for (const int index : {0, 1}) cluster.start_server(group.targets(index));
+    cluster.stop_server(group.targets(3));
+    for (const int index : {0, 1, 2}) cluster.start_server(group.targets(index));
     cluster.run_for(10s);
     fabric.release_messages(hold);
     cluster.run_for(90s);
@@ -186,7 +187,7 @@ bool run_overwrite_in_one_group(CollectionScenario& scenario) {
 }
 
 bool run_recovery_without_newest_disk(CollectionScenario& scenario) {
-  scenario.roll_back_two_members();
+  scenario.roll_back_three_members();
   EXPECT_TRUE(scenario.verify_uncached(kSmallRange, 2));
   return scenario.count_stripes() == 1;
 }
@@ -232,7 +233,7 @@ bool run_overwrite_during_replacement(CollectionScenario& scenario) {
 }
 
 bool run_recovery_with_corrupt_manifests(CollectionScenario& scenario) {
-  scenario.roll_back_two_members();
+  scenario.roll_back_three_members();
   SimulatedCluster& cluster = scenario.cluster;
   cluster.run_for(70s);
   const auto [address, stored] = *read_stored_stripes(cluster).begin();
@@ -343,7 +344,7 @@ TEST(StripeCollectionTest, CollectsOverwrittenStripesAfterAFullStopWithAnEmptyDi
 
 TEST(StripeCollectionTest, KeepsStripeOfAnAbsentDiskUntilItsLastByteIsOverwritten) {
   CollectionScenario scenario;
-  scenario.roll_back_two_members();
+  scenario.roll_back_three_members();
   const stripe::StripeAddress address = read_stored_stripes(scenario.cluster).begin()->first;
   const auto is_kept_after_write = [&](ByteRange range) {
     EXPECT_TRUE(save_range(scenario.file, range, 3));

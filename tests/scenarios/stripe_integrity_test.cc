@@ -134,7 +134,6 @@ class StripeIntegrityTest : public StripeRepairTest, public testing::WithParamIn
       if (std::ranges::count(targets, server) == 0) other_servers.push_back(server);
     }
     for (const TargetId target : targets) cluster->stop_server(target);
-    cluster->stop_server(other_servers.front());
     cluster->run_for(60s);
     for (int index = 0; index < 2; ++index) {  // For the groups, and then for the stripe set.
       ASSERT_TRUE(administrator->accept_loss());

@@ -561,7 +561,7 @@ TEST(ReachabilityTest, ReadWithoutManagersSkipsAWriterThatNoPeerHearsAnyMore) {
 }
 
 bool is_single_report_ignored() {
-  AbsentWriter test{.cluster = SimulatedCluster({.server_count = 6, .client_count = 2})};
+  AbsentWriter test{.cluster = SimulatedCluster({.server_count = 8, .client_count = 2})};
   EXPECT_TRUE(write_range(test.writer, kRecord));
   test.cluster.get_fabric().block_forwarding();
   const wire::Group group = test.peer.get_group(0);
@@ -654,15 +654,15 @@ TEST(ReachabilityTest, PartitionBelowTheSessionTimeoutEndsNoLockHolder) {
 // See journal/bugs/sessions/lock-holder-misses-three-servers.md.
 TEST(ReachabilityTest, HolderThatMissesHalfOfTheServersBlocksNoLock) {
   constexpr int kFileCount = 24;
-  SimulatedCluster cluster({.server_count = 6, .manager = {.group_count = 24}});
+  SimulatedCluster cluster({.server_count = 8, .manager = {.group_count = 24}});
   ASSERT_OK(cluster.connect_clients());
   std::deque<ScriptedFile> files;
   for (int index = 0; index < kFileCount; ++index) {
     files.emplace_back(cluster, 0, std::to_string(index));
     ASSERT_OK(files.back().lock(wire::FileLock::EXCLUSIVE, kRecord));
   }
-  for (size_t index = 0; index < 3; ++index) {
-    cluster.get_fabric().partition_nodes(get_client_name(0), get_server_name(index));
+  for (const TargetId target : files[0].get_group(0).targets()) {
+    cluster.get_fabric().partition_nodes(get_client_name(0), get_server_name(target));
   }
   for (ScriptedFile& file : files) file.start_lock(wire::FileLock::UNLOCKED, kRecord);
   bool is_granted = true;

@@ -19,6 +19,7 @@ struct ReplicationContext : Replicator::Dependencies {
   ChunkRepairer& repairer;
   ResyncScheduler& resync_scheduler;
   uint64_t uncommitted_bytes = 0;
+  uint64_t retained_bytes = 0;  // GroupLog::get_retained_bytes() of the groups that it leads.
   uint64_t resync_bytes_total = 0;
 };
 

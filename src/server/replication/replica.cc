@@ -60,7 +60,7 @@ void Replica::handle_attach(const Route& route, const wire::Attach& attach) {
   }
   lease_holder_ = get_primary(view_);
   backup_ = std::make_unique<BackupReplica>(context_, log_, view_, route);
-  backup_->reply_to_attach(attach);
+  backup_->reply_to_attach(attach, old_leases_);
 }
 
 }  // namespace seamfs::replication

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "server/replication/finding_list.h"
+#include "server/replication/tail_limits.h"
 #include "server/space/space_ledger.h"
 #include "server/store/store.h"
 #include "shared/cluster/cluster_map.h"
@@ -51,6 +52,7 @@ class Replicator {
     const ClusterMap& map;
     TargetId target = 0;
     FailureTimeouts failure_timeouts;
+    TailLimits tail_limits;
     // Sends a FailureReport or InSyncRequest. May lose it.
     std::function<void(wire::ManagerRequest)> send_to_manager;
     // is_serving() has become true for the group.

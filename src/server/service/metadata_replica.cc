@@ -23,6 +23,16 @@ uint64_t get_last_skipped_revision(const wire::ServerGrant& grant) {
   return grant.skipped_revisions().empty() ? 0 : grant.skipped_revisions().rbegin()->end();
 }
 
+// True if this target leads each group to measure and has appended its marker. Until then it may
+// lag (R4).
+bool has_recovered_groups(Store& store, const ClusterMap& map, const wire::DiskCommand& command) {
+  return std::ranges::all_of(command.measure_files().groups(), [&](GroupId id) {
+    const auto group = map.groups.find(id);
+    return group != map.groups.end() && group->second.primary() == command.target() &&
+           store.get_group_version(id).epoch >= group->second.lease_epoch();
+  });
+}
+
 std::string get_first_head(std::string_view backup_start) {
   wire::BackupPage page;
   return decode_checksummed_frame(backup_start, page) ? page.head() : std::string();
@@ -140,6 +150,9 @@ void MetadataReplica::handle_command(const wire::DiskCommand& command) {
       return query_and_reply(
           command.id(), [this, request = command.list_chunks()] { return list_chunks(request); });
     case wire::DiskCommand::kMeasureFiles:
+      if (!has_recovered_groups(store_, map_, command)) {
+        return send_reply(command.id(), make_error(EAGAIN, "a group is being recovered"));
+      }
       return query_and_reply(command.id(), [this, request = command.measure_files()] {
         return measure_files(request);
       });

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "server/fragments/maintenance/collection_options.h"
+#include "server/replication/tail_limits.h"
 #include "shared/common/failure_timeouts.h"
 #include "shared/common/types.h"
 
@@ -23,6 +24,7 @@ struct ServerOptions {
   // A session that owes a callback receipt or a lease report for this long is reported (L5).
   Duration callback_timeout = std::chrono::seconds(10);
   FailureTimeouts failure_timeouts;
+  TailLimits tail_limits;
   CollectionOptions collection;
 };
 

@@ -57,6 +57,7 @@ Status Target::start_serving() {
       .map = manager_.get_map(),
       .target = id_,
       .failure_timeouts = options_.failure_timeouts,
+      .tail_limits = options_.tail_limits,
       .send_to_manager =
           [this](wire::ManagerRequest request) { manager_.send(std::move(request)); },
       .handle_group_serving = [this](GroupId group) { primary_->handle_group_serving(group); },

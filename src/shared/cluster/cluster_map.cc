@@ -137,7 +137,8 @@ bool ClusterMap::is_fully_replicated(const wire::Group& group) const {
   for (const wire::Member& member : group.in_sync()) {
     if (is_running(member)) running_targets.push_back(member.target());
   }
-  return group.lease_epoch() != 0 && count_failure_domains(*this, running_targets) >= kReplicaCount;
+  return group.lease_epoch() != 0 &&
+         count_failure_domains(*this, running_targets) >= kReplicaCount + group.max_lagging_count();
 }
 
 }  // namespace seamfs

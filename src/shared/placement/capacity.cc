@@ -76,13 +76,16 @@ uint64_t compute_fragment_bytes(const HostBytes& hosts, size_t width) {
 }
 
 // Groups go on writing two replicas while only two hosts remain.
-uint64_t compute_replicated_bytes(const HostBytes& hosts) {
-  return compute_fragment_bytes(hosts, std::clamp<size_t>(hosts.size(), 2, kReplicaCount));
+uint64_t compute_replicated_bytes(const ClusterMap& map, const HostBytes& hosts) {
+  int group_size = kReplicaCount;
+  for (const auto& [id, group] : map.groups)
+    group_size = std::max(group_size, group.targets_size());
+  return compute_fragment_bytes(hosts, std::clamp<size_t>(hosts.size(), 2, group_size));
 }
 
 // Returns the file bytes that fit into `hosts` with the best coding that the map allows.
 uint64_t compute_file_bytes(const ClusterMap& map, const HostBytes& hosts) {
-  uint64_t file_bytes = compute_replicated_bytes(hosts);
+  uint64_t file_bytes = compute_replicated_bytes(map, hosts);
   for (const auto& [id, set] : map.stripe_sets) {
     for (uint32_t count = 2; count <= set.max_data_count() && !set.is_retired(); ++count) {
       file_bytes =
@@ -183,9 +186,9 @@ std::optional<RebuildShortfall> find_rebuild_shortfall(const ClusterMap& map,
   const uint64_t stored_bytes = compute_file_bytes(map, stored_bytes_by_host);
   if (stored_bytes <= remaining_bytes) return std::nullopt;
   const uint64_t file_bytes = stored_bytes - remaining_bytes;
-  const uint64_t replicated_bytes = compute_replicated_bytes(stored_bytes_by_host);
+  const uint64_t replicated_bytes = compute_replicated_bytes(map, stored_bytes_by_host);
   const uint64_t excess_replicated_bytes =
-      replicated_bytes - std::min(replicated_bytes, compute_replicated_bytes(hosts));
+      replicated_bytes - std::min(replicated_bytes, compute_replicated_bytes(map, hosts));
   return RebuildShortfall{std::string(largest_host), file_bytes,
                           std::min(file_bytes, excess_replicated_bytes)};
 }

@@ -21,6 +21,7 @@ void set_primary(const ClusterMap& map, TargetId target, Revision revision, wire
   group.set_primary(target);
   group.set_primary_incarnation(map.targets.at(target).incarnation());
   group.set_lease_epoch(revision);
+  group.clear_is_primary_pinned();
 }
 
 constexpr DemotionLevel kNoPenalty = DemotionLevel::kNone;
@@ -30,7 +31,7 @@ DemotionLevel get_primary_penalty(const ClusterMap& map, TargetId id) {
   return get_demotion_level(map.targets.at(id));
 }
 
-// Prefers a member that has not restarted, because it can recover alone (R4).
+// Prefers a member that has not restarted, because it needs fewer witnesses (R4).
 std::optional<TargetId> elect_primary(const ClusterMap& map, const wire::Group& group,
                                       PrimaryCounts& primary_counts) {
   if (group.has_conflict()) return std::nullopt;
@@ -57,6 +58,7 @@ bool are_targets_in_sync(const ClusterMap& map, const wire::Group& group) {
 }
 
 bool needs_handover(const ClusterMap& map, const wire::Group& group) {
+  if (group.is_primary_pinned()) return false;
   if (const auto penalty = get_primary_penalty(map, group.primary()); penalty != kNoPenalty) {
     return std::ranges::any_of(group.in_sync(), [&](const wire::Member& member) {
       return map.is_running(member) && get_primary_penalty(map, member.target()) < penalty;
@@ -105,6 +107,7 @@ wire::Group make_empty_group(const ClusterMap& map, GroupId id, const Targets& t
     encode_member({target, map.targets.at(target).incarnation()}, &member);
     member.set_disk_id(map.targets.at(target).disk_id());
   }
+  group.set_max_lagging_count(targets.size() - std::min<size_t>(targets.size(), kReplicaCount));
   return group;
 }
 
@@ -125,8 +128,10 @@ bool are_valid_members(const ClusterMap& map, const wire::Group& group,
     if (!is_holder(group, member.target())) return false;
     if (!targets.insert(member.target()).second) return false;
   }
-  if (!request.has_successor())
-    return targets.contains(group.primary()) && can_commit_on(map, targets);
+  if (!request.has_successor()) {
+    return targets.contains(group.primary()) && can_commit_on(map, targets) &&
+           request.max_lagging_count() + kMinInSyncCount <= targets.size();
+  }
   // Members whose labels have changed may share one domain. They must still find the newest copy,
   // whose primary commits nothing until it has added a member in another domain.
   return targets.contains(request.successor().target()) &&
@@ -173,7 +178,11 @@ std::optional<wire::Group> apply_in_sync_request(const ClusterMap& map, TargetId
   if (request.has_successor()) {
     if (!map.is_running(request.successor())) return std::nullopt;
     set_primary(map, request.successor().target(), revision, group);
+  } else {
+    group.set_max_lagging_count(request.max_lagging_count());
   }
+  // The sender may lag. If the planner elected it again at once, no recovery would ever finish.
+  group.set_is_primary_pinned(request.has_successor() && group.max_lagging_count() > 0);
   *group.mutable_in_sync() = request.members();
   for (wire::Member& member : *group.mutable_in_sync()) {
     const auto disk_id = find_disk_id(map, found->second, decode_member(member));

@@ -13,9 +13,19 @@ namespace seamfs {
 
 inline constexpr size_t kMinInSyncCount = 2;  // See can_commit_on() and R4.
 
-// The number of targets that each group is assigned, in a cluster with `domain_count` failure
-// domains that can hold replicas.
-inline size_t get_group_size(size_t /*domain_count*/) { return kReplicaCount; }
+// A group of this size still has two members, one of them with every commit, when two fail.
+inline constexpr size_t kLargeGroupSize = kReplicaCount + 1;
+// Below this, too few servers remain after two failures for the managers to act (L11) and for
+// stripes, so a fourth copy of the inline bytes would buy little.
+inline constexpr size_t kMinServerCountForLargeGroups = 6;
+
+// Returns the number of targets that each group is assigned. The arguments count what can hold
+// replicas.
+inline size_t get_group_size(size_t domain_count, size_t server_count) {
+  return domain_count >= kLargeGroupSize && server_count >= kMinServerCountForLargeGroups
+             ? kLargeGroupSize
+             : kReplicaCount;
+}
 
 // A target during one process of its server.
 struct MemberId {
@@ -56,6 +66,21 @@ inline bool can_commit_on(const ClusterMap& map, const MemberSet& members) {
   std::set<TargetId> targets;
   for (const MemberId member : members) targets.insert(member.target);
   return can_commit_on(map, targets);
+}
+
+// Returns how many of `members` a commit need not wait for. The others still span kReplicaCount
+// failure domains (R1).
+inline size_t compute_max_lagging_count(const ClusterMap& map, const wire::Group& group,
+                                        const MemberSet& members) {
+  const size_t copy_count =
+      std::min<size_t>(count_failure_domains(map, members), group.targets_size());
+  return copy_count - std::min<size_t>(copy_count, kReplicaCount);
+}
+
+inline MemberSet list_in_sync_members(const wire::Group& group) {
+  MemberSet members;
+  for (const wire::Member& member : group.in_sync()) members.insert(decode_member(member));
+  return members;
 }
 
 inline MemberId get_primary(const wire::Group& group) {

@@ -75,6 +75,7 @@ class TargetPlanner {
                 const std::set<TargetId>& pinned_targets)
       : map_(map) {
     std::set<size_t> eligible_hosts;
+    std::set<ServerId> eligible_servers;
     std::map<std::string_view, size_t> host_indexes;
     std::map<TargetId, size_t> node_indexes;
     const bool avoids_slow_targets = can_avoid_slow_targets(map);
@@ -87,11 +88,14 @@ class TargetPlanner {
            .host = host_indexes.try_emplace(target.host(), host_indexes.size()).first->second,
            .is_eligible = is_eligible,
            .is_available = is_eligible && target.is_up()});
-      if (is_eligible) eligible_hosts.insert(nodes_.back().host);
+      if (is_eligible) {
+        eligible_hosts.insert(nodes_.back().host);
+        eligible_servers.insert(get_server_id(id));
+      }
       const auto entry = space.find(id);
       spaces_.push_back(entry != space.end() ? &entry->second : nullptr);
     }
-    group_size_ = get_group_size(eligible_hosts.size());
+    group_size_ = get_group_size(eligible_hosts.size(), eligible_servers.size());
     for (const auto& [id, target] : map.targets)
       weights_.push_back(static_cast<double>(target.weight()));
     if (!weights_.empty())

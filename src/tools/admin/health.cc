@@ -34,7 +34,8 @@ bool has_all_replicas(const ClusterMap& map, const wire::Group& group) {
   for (const wire::Member& member : group.in_sync()) {
     if (map.is_running(member)) targets.insert(member.target());
   }
-  return group.lease_epoch() != 0 && count_servers(targets) >= kReplicaCount;
+  return group.lease_epoch() != 0 &&
+         count_servers(targets) >= kReplicaCount + group.max_lagging_count();
 }
 
 const char* describe_inactive_groups(const ClusterMap& map) {
@@ -164,6 +165,7 @@ Health assess_health(const wire::ClusterStatus& status) {
     damage_count += entry.statistics.damaged_segments() + entry.statistics.corrupt_fragments();
   }
   size_t shared_domain_group_count = 0;
+  size_t incomplete_group_count = 0;
   for (const auto& [id, group] : map.groups) {
     for (const auto& member : group.in_sync()) ++disks[member.target()].group_count;
     if (group.lease_epoch() != 0) ++disks[group.primary()].primary_count;
@@ -175,6 +177,7 @@ Health assess_health(const wire::ClusterStatus& status) {
       if (has_all_replicas(map, group)) ++shared_domain_group_count;
     } else if (!std::ranges::all_of(group.targets(), is_in_sync)) {
       ++health.moving_group_count;
+      if (group.in_sync_size() < group.targets_size()) ++incomplete_group_count;
     }
   }
   for (const wire::WaitingGroup& group : status.waiting_groups()) {
@@ -219,6 +222,12 @@ Health assess_health(const wire::ClusterStatus& status) {
         "stop another server. A rebuild needs {} running hosts.",
         health.degraded_group_count - shared_domain_group_count, health.group_count, kReplicaCount,
         pending_chunk_count, kReplicaCount));
+  }
+  if (incomplete_group_count > 0) {
+    health.warnings.push_back(fmt::format(
+        "{} of {} groups have {} of their {} members, so two more failures could stall them. A "
+        "missing member returns or is copied by itself.",
+        incomplete_group_count, health.group_count, kReplicaCount, kLargeGroupSize));
   }
   // A manager that does not serve omits the servers' reports, so only its own advice is valid.
   if (status.target_directories().empty()) health.problems.resize(status.problems_size());

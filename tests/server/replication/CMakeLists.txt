@@ -3,3 +3,18 @@ seamfs_add_library(seamfs_replication_fixture seamfs_replication seamfs_placemen
 seamfs_add_test(replication_test seamfs_replication_fixture)
 seamfs_add_rule_test(R9.version replication_test
                      ScatteredDamageTest.RepairUsesAnOlderChunkForAnExtentThatARepairCopied)
+seamfs_add_rule_test(R1.memory replication_test
+                     QuorumTest.BacklogOfALaggingMemberIsBounded)
+seamfs_add_rule_test(R3.grantors replication_test
+                     QuorumTest.NewPrimaryWaitsForLeasesThatOtherMembersGranted)
+seamfs_add_rule_test(R3.shrink replication_test
+                     QuorumTest.SetKeepsItsQuorumWhileAnEarlierPrimaryServes)
+seamfs_add_rule_test(R3.tail replication_test
+                     Members/DoubleLossTest.SurvivorsServeWithinTwoSecondsWithoutAResync/0)
+seamfs_add_rule_test(R4.quorum replication_test
+                     QuorumTest.LaggingMemberDoesNotRecoverAlone)
+seamfs_add_rule_test(R4.witnesses replication_test
+                     QuorumTest.LaggingMemberAndOldDiskAreTooFewWitnesses)
+seamfs_add_rule_test(R5.lagging replication_test
+                     QuorumTest.SetShrinksOnlyOnceTheLaggingMemberHasCaughtUp)
+seamfs_add_rule_test(R5.tail replication_test QuorumTest.ReturningMemberGetsOnlyWhatItMissed)

@@ -50,14 +50,17 @@ class RandomFaultRun {
   static ReplicatedCluster::Options draw_options(uint64_t seed) {
     simulation::Random random(seed);
     return {.seed = seed,
-            .server_count = static_cast<uint32_t>(random.draw_integer(3, 5)),
+            .server_count = static_cast<uint32_t>(random.draw_integer(3, 7)),
             .group_count = static_cast<uint32_t>(random.draw_integer(1, 4)),
             .replacement_timeout = random.choose_value({1s, 60s}),
             .max_map_delay = random.choose_value({2ms, 50ms, 700ms}),
             .network = {.max_latency = random.choose_value({300us, 20'000us}),
                         .stall_probability = random.choose_value({0.0, 0.01}),
                         .max_stall = 600ms,
-                        .tail_loss_probability = 0.5}};
+                        .tail_loss_probability = 0.5},
+            .tail_limits = {
+                .max_bytes = random.choose_value({16 * kKiB, kMiB, kMiB}),
+                .max_bytes_for_absent_members = random.choose_value({0UL, 0UL, 8 * kKiB, kMiB})}};
   }
 
   bool run_until_converged() {

@@ -77,6 +77,7 @@ void ReplicatedCluster::create_replicator(ServerId server, Process& process) {
        .ledger = process.ledger,
        .map = process.map,
        .target = server,
+       .tail_limits = options_.tail_limits,
        .send_to_manager = send_to_manager,
        .handle_group_serving = [](GroupId) {},
        .locate_stripe =
@@ -223,7 +224,8 @@ std::vector<ServerId> ReplicatedCluster::list_serving(GroupId group) {
 
 bool ReplicatedCluster::is_converged() {
   for (const auto& [id, group] : map_.groups) {
-    if (!map_.is_fully_replicated(group) || list_holders(group).size() != kReplicaCount ||
+    if (!map_.is_fully_replicated(group) || group.in_sync_size() != group.targets_size() ||
+        std::ssize(list_holders(group)) != group.targets_size() ||
         list_serving(id) != std::vector{group.targets(0)}) {
       return false;
     }

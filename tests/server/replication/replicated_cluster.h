@@ -21,6 +21,7 @@ class ReplicatedCluster {
     Duration replacement_timeout = std::chrono::seconds(60);
     Duration max_map_delay = std::chrono::milliseconds(5);
     simulation::NetworkOptions network;
+    TailLimits tail_limits;
   };
 
   // One run of a server.

@@ -1,1 +1,2 @@
 seamfs_add_test(placement_test seamfs_placement)
+seamfs_add_rule_test(R8.lagging placement_test EvidenceTest.SingleSurvivorOfFourMayHaveLagged)

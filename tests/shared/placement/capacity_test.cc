@@ -11,9 +11,9 @@ TEST(CapacityTest, ReplicasFollowCapacity) {
   cluster.add_server(kDiskBytes / 2);
   cluster.add_server(kDiskBytes / 2);
   cluster.apply_plans();
-  EXPECT_NEAR(cluster.count_replicas(0), 18, 1);
-  EXPECT_NEAR(cluster.count_replicas(12), 54, 2);
-  EXPECT_NEAR(cluster.count_replicas(13), 9, 1);
+  EXPECT_NEAR(cluster.count_replicas(0), 24, 1);
+  EXPECT_NEAR(cluster.count_replicas(12), 72, 2);
+  EXPECT_NEAR(cluster.count_replicas(13), 12, 1);
   EXPECT_EQ(cluster.apply_plans(), 0);
 }
 
@@ -33,14 +33,14 @@ TEST(CapacityTest, SlightlyDifferentCapacitiesMoveNothing) {
 
 TEST(CapacityTest, BalancingFitsTheReportedSpace) {
   PlannedSets cluster(6);
-  cluster.fill_disks(72);  // 3% for each replica.
+  cluster.fill_disks(72);  // 2.25% for each replica.
   cluster.add_server();
   cluster.space.erase(6);
   cluster.apply_plans();
   EXPECT_EQ(cluster.count_replicas(6), 0);
   cluster.space[6] = {kDiskBytes, 0, kDiskBytes / 5};
   cluster.apply_plans();
-  EXPECT_EQ(cluster.count_replicas(6), 5);
+  EXPECT_EQ(cluster.count_replicas(6), 7);
   EXPECT_EQ(cluster.apply_plans(), 0);
 }
 
@@ -49,11 +49,11 @@ TEST(CapacityTest, NearlyFullDiskIsRelievedOnlyByDisksWithSpace) {
   cluster.fill_disks(88);
   cluster.fill_disk(0, 96);
   cluster.apply_plans();
-  EXPECT_EQ(cluster.count_replicas(0), 24);
+  EXPECT_EQ(cluster.count_replicas(0), 32);
   cluster.fill_disks(50);
   cluster.fill_disk(0, 96);
   cluster.apply_plans();
-  EXPECT_EQ(cluster.count_replicas(0), 18);
+  EXPECT_EQ(cluster.count_replicas(0), 24);
   EXPECT_EQ(cluster.apply_plans(), 0);
 }
 

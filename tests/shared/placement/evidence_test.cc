@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "shared/common/disk_id.h"
+#include "shared/placement/loss_planner.h"
 
 namespace seamfs {
 namespace {
@@ -33,6 +34,28 @@ TEST(EvidenceTest, CommitPointOfAnyCopyExposesOldMember) {
                          {1, {.version = {5, 2}, .data_version = {5, 2}}},
                          {2, {.committed_version = {5, 2}}}};
   EXPECT_THAT(list_witnesses(map, group, copies), ElementsAre(1));
+}
+
+TEST(EvidenceTest, SingleSurvivorOfFourMayHaveLagged) {
+  ClusterMap map;
+  wire::Group group;
+  group.set_max_lagging_count(1);
+  for (TargetId target = 0; target < 4; ++target) {
+    wire::Member& member = *group.add_in_sync();
+    member.set_target(target);
+    member.set_disk_id(make_disk_id(target, /*is_migrated=*/false));
+    map.targets[target].set_disk_id(member.disk_id());
+  }
+  const auto is_best_complete = [&](const CopyTable& copies) {
+    const auto waiting = assess_group(map, group, copies);
+    return waiting && waiting->best_target() == 0 && waiting->is_best_complete();
+  };
+  const CopyState current{.version = {5, 2}, .data_version = {5, 2}, .committed_version = {5, 2}};
+  const CopyState lagging{.version = {5, 1}, .data_version = {5, 1}};
+  EXPECT_FALSE(is_best_complete({{0, current}}));
+  EXPECT_TRUE(is_best_complete({{0, current}, {1, lagging}}));
+  EXPECT_TRUE(assess_group(map, group, {{0, current}, {1, lagging}, {2, lagging}}));
+  EXPECT_FALSE(assess_group(map, group, {{0, current}, {1, lagging}, {2, current}}));
 }
 
 TEST(EvidenceTest, OnlyCommitInsideGapIsLostHistory) {

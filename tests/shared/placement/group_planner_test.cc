@@ -88,10 +88,19 @@ int get_spread(const std::map<ServerId, int>& counts) {
 }
 
 void expect_valid_placement(const ClusterMap& map) {
+  std::set<std::string> usable_hosts;
+  size_t server_count = 0;
+  for (const auto& [id, server] : map.targets) {
+    if (server.is_out() || server.is_draining()) continue;
+    usable_hosts.insert(server.host());
+    ++server_count;
+  }
   for (const auto& [id, group] : map.groups) {
     std::set<std::string> hosts;
     for (const ServerId server : group.targets()) hosts.insert(map.targets.at(server).host());
-    EXPECT_EQ(hosts.size(), 3) << "group=" << id;
+    EXPECT_EQ(hosts.size(), group.targets_size()) << "group=" << id;
+    EXPECT_EQ(hosts.size(), usable_hosts.size() >= 4 && server_count >= 6 ? 4 : 3)
+        << "group=" << id;
     EXPECT_TRUE(map.is_fully_replicated(group)) << "group=" << id;
     EXPECT_EQ(group.primary(), group.targets(0)) << "group=" << id;
     if (id > 0) {
@@ -117,14 +126,17 @@ void expect_balanced_placement(const ClusterMap& map) {
   }
   EXPECT_LE(get_spread(replica_counts), 1);
   EXPECT_LE(get_spread(primary_counts), 1);
-  for (const auto& [server, members] : peers) EXPECT_LE(members.size() - 1, 24) << server;
+  const size_t max_peer_count = 12 * (map.groups.at(0).targets().size() - 1);
+  for (const auto& [server, members] : peers)
+    EXPECT_LE(members.size() - 1, max_peer_count) << server;
 }
 
 class PlacementTest : public ::testing::TestWithParam<std::tuple<uint32_t, uint32_t>> {};
 
 TEST_P(PlacementTest, StaysBalancedWithFewMovesThroughAddDrainReplaceAndReturn) {
   const auto [server_count, group_count] = GetParam();
-  const int max_move_count = 3 * group_count / server_count + 2;
+  const int max_move_count =
+      static_cast<int>(get_group_size(server_count, server_count)) * group_count / server_count + 2;
   PlannedCluster cluster(server_count, server_count, group_count);
   EXPECT_EQ(cluster.converge(), 0);
   expect_balanced_placement(cluster.map);
@@ -202,6 +214,7 @@ TEST(GroupPlannerTest, ExtendsShortGroupsInBoundedSteps) {
   for (auto& [id, group] : cluster.map.groups) {
     group.mutable_targets()->RemoveLast();
     group.mutable_in_sync()->RemoveLast();
+    group.clear_max_lagging_count();
   }
   cluster.apply_plan();
   EXPECT_EQ(count_copies(cluster.map), 8 * kMaxCopiesPerTarget);
@@ -238,6 +251,15 @@ TEST(GroupPlannerTest, RemovesTheStaleChangesOfAPlan) {
   EXPECT_FALSE(validate_plan({0}, {}).contains(99));
   cluster.map.groups.at(id).set_epoch(cluster.map.revision + 1);
   EXPECT_EQ(validate_plan({}, {}).size(), plan.size() - 1);
+}
+
+TEST(GroupPlannerTest, ExtendsGroupsOfThreeOnceThereAreSixServers) {
+  PlannedCluster cluster(5, 5, 40);
+  cluster.converge();
+  expect_balanced_placement(cluster.map);
+  cluster.add_server(5, 5);
+  EXPECT_LE(cluster.converge(), 42);
+  expect_balanced_placement(cluster.map);
 }
 
 TEST(GroupPlannerTest, CreatesNoGroupBelowThreeHosts) {
@@ -297,7 +319,7 @@ TEST(GroupPlannerTest, FailoverChangesOnlyThePrimariesOfTheFailedServer) {
   for (const wire::Group& group : changes) {
     EXPECT_EQ(old_groups.at(group.id()).primary(), 0);
     EXPECT_EQ(group.lease_epoch(), cluster.map.revision);
-    EXPECT_EQ(group.in_sync_size(), 3);
+    EXPECT_EQ(group.in_sync_size(), 4);
     successors.insert(group.primary());
   }
   EXPECT_THAT(successors, ::testing::ElementsAre(1, 2, 3, 4, 5));
@@ -372,7 +394,7 @@ TEST(InSyncRequestTest, RefusesRequestsThatBreakARule) {
 }
 
 TEST(GroupPlannerTest, ReplacesOneMemberOfStalledGroupAndCancelsCopyWhenItReturns) {
-  PlannedCluster cluster(8, 8, 24);
+  PlannedCluster cluster(5, 5, 24);
   cluster.converge();
   const auto old_groups = cluster.map.groups;
   const std::set<ServerId> failed{old_groups.at(0).targets(0), old_groups.at(0).targets(1)};

@@ -38,18 +38,22 @@ struct Risk {
   }
 };
 
+// Counts only three members of each group, which is what a commit waits for.
 Risk assess_groups(PlannedSets cluster, double stored_share,
                    double bytes_per_second = kRebuildBytesPerSecond) {
   std::set<std::set<TargetId>> triples;
   for (const auto& [id, group] : cluster.map.groups) {
-    triples.emplace(group.targets().begin(), group.targets().end());
+    triples.emplace(group.targets().begin(), group.targets().begin() + kReplicaCount);
   }
   const auto old_groups = cluster.map.groups;
   cluster.mark_out(0);
   cluster.apply_plans();
   std::map<TargetId, int> sent_counts;
   std::map<TargetId, int> received_counts;
-  int max_count = 0;
+  // The lost server's share of the copies, spread perfectly over the others.
+  const size_t server_count = cluster.map.targets.size();
+  auto max_count = static_cast<int>(
+      std::ceil(1.0 * kReplicaCount * cluster.group_count / server_count / (server_count - 1)));
   for (const auto& [id, group] : cluster.map.groups) {
     for (const TargetId target : group.targets()) {
       if (std::ranges::count(old_groups.at(id).targets(), target) > 0) continue;

@@ -39,8 +39,12 @@ class DiskDestruction {
       record_reported_losses();
       operator_.accept_loss();
     }
-    // With a remaining copy of every record, all of them must be readable without this command.
-    if (!std::ranges::all_of(records_, &Record::has_remaining_copy)) operator_.salvage_files();
+    // With a remaining member of every quorum, all records must be readable without this command.
+    if (!std::ranges::all_of(records_, [](const Record& record) {
+          return record.has_remaining_copy && record.has_remaining_quorum_member;
+        })) {
+      operator_.salvage_files();
+    }
     SEAMFS_RETURN_IF_ERROR(check_records());
     SEAMFS_RETURN_IF_ERROR(check_new_file());
     return check_replicas(cluster_, lost_stripes_, /*is_beyond_fault_model=*/true);
@@ -51,6 +55,7 @@ class DiskDestruction {
     uint64_t offset = 0;
     std::string bytes;
     bool has_remaining_copy = false;
+    bool has_remaining_quorum_member = false;  // More copies remain than may have lagged.
     // All holders of its stripe have old or blank disks, no more than parity replaces are blank,
     // and the others have received their fragments too recently for the watermarks.
     bool has_undetectable_loss = false;
@@ -167,9 +172,12 @@ class DiskDestruction {
   // Returns true if every record has one.
   bool find_remaining_copies(const ScriptedFile& file) {
     for (Record& record : records_) {
-      record.has_remaining_copy = std::ranges::any_of(
-          file.get_group(record.offset).in_sync(),
-          [this](const auto& member) { return !replacements_.contains(member.target()); });
+      const wire::Group& group = file.get_group(record.offset);
+      const size_t copy_count = std::ranges::count_if(group.in_sync(), [this](const auto& member) {
+        return !replacements_.contains(member.target());
+      });
+      record.has_remaining_copy = copy_count > 0;
+      record.has_remaining_quorum_member = copy_count > group.max_lagging_count();
     }
     return std::ranges::all_of(records_, &Record::has_remaining_copy);
   }

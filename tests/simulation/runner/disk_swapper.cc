@@ -189,7 +189,11 @@ bool DiskSwapper::return_disk(GroupId group, const wire::WaitingGroup::Disk& mis
       std::ranges::max_element(disks.rbegin(), disks.rend(), {}, [&](const auto& disk) {
         return std::pair(disk.image.disk_id == missing.disk_id(), disk.versions[group]);
       });
-  if (get_age(target, *newest) > max_age) return false;
+  // A member that has lagged has no newer disk than the mounted one.
+  if (get_age(target, *newest) > max_age ||
+      (newest == disks.rbegin() && missing.condition() == wire::WaitingGroup::Disk::OUTDATED)) {
+    return false;
+  }
   SEAMFS_COVER("fault.beyond_disk_returned");
   cluster_.print_trace("OPERATOR returns a disk: target={} group={}", target, group);
   replace_disk(target, newest->image);

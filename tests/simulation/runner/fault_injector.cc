@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 const std::vector<FaultInjector::FaultKind>& FaultInjector::list_fault_kinds() {
   static const std::vector<FaultKind> kinds = {
       {"fault.server_crash", &FaultInjector::inject_server_crash},
+      {"fault.two_server_crashes", &FaultInjector::inject_two_server_crashes},
       {"fault.server_pause", &FaultInjector::inject_server_pause},
       {"fault.server_isolation", &FaultInjector::inject_server_isolation},
       {"fault.all_servers_crash", &FaultInjector::inject_all_servers_crash},
@@ -245,6 +246,7 @@ void FaultInjector::inject_lasting_faults() {
                  &FaultInjector::inject_manager_isolation, &FaultInjector::inject_metadata_cut}))();
   }
   if (random_.draw_boolean(0.2)) return;
+  if (can_lose_two_servers() && random_.draw_boolean(0.8)) return lose_two_servers();
   (this->*random_.choose_value(
               {&FaultInjector::inject_server_crash, &FaultInjector::inject_server_pause,
                &FaultInjector::inject_server_isolation, &FaultInjector::inject_hung_disk,

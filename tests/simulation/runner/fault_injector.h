@@ -21,7 +21,8 @@ class FaultInjector {
   [[nodiscard]] bool has_active_faults() const { return !recoveries_.empty(); }
   // Ends every fault and restarts every process.
   void end_faults();
-  // Disables one server, one manager or both until end_faults(). Requires full replication.
+  // Disables one manager, one server or both until end_faults(), and two servers if every group has
+  // four members. Requires full replication.
   void inject_lasting_faults();
   // Acts as the operator in the one case that needs one (docs/internals/replication.md, Limits):
   // the in-sync set has two servers, both have restarted, and one is the damaged one. No loss is
@@ -30,7 +31,8 @@ class FaultInjector {
   // Cancels every drain, also those that end_faults() leaves in effect.
   void cancel_drains();
   // After a power loss, up to `count` servers stay down or have blank disks, and each group keeps
-  // a replica. The operator restarts the groups that have only one. Fails if that would lose data.
+  // a member of every quorum. The operator restarts the groups that wait. Fails if that would lose
+  // data.
   Status destroy_servers(size_t count);
   // A DiskSwapper stops servers and damages their data, so this object damages none.
   void allow_disk_swaps() {
@@ -88,6 +90,12 @@ class FaultInjector {
   void block_links(const NodeNames& first_side, const NodeNames& second_side, Duration duration);
   void disrupt_node(const std::string& name, const std::string& peer_name);
   void crash_server(size_t index);
+  // Returns two servers, which mostly share a group and often include its primary. Slows down a
+  // third member, so that it lags.
+  std::set<size_t> prepare_double_failure();
+  [[nodiscard]] bool can_lose_two_servers() const;
+  // They return with their disks, with old copies of them or with blank ones.
+  void lose_two_servers();
   void crash_manager(size_t index);
   void crash_client(size_t index);
   void stall_traffic(const std::string& source, const std::string& destination);
@@ -101,6 +109,7 @@ class FaultInjector {
   void restart_failed_targets(size_t index);
 
   void inject_server_crash();
+  void inject_two_server_crashes();
   void inject_server_pause();
   void inject_server_isolation();
   void inject_all_servers_crash();

@@ -50,7 +50,7 @@ class LogRedirection {
 
 ClusterOptions draw_cluster_options(Random& random) {
   ClusterOptions options{.seed = random.generate()};
-  options.server_count = random.choose_value({3, 3, 4, 4, 5});
+  options.server_count = random.choose_value({3, 3, 4, 5, 6, 7});
   if (random.draw_boolean(0.4)) {
     options.disk_counts.resize(options.server_count);
     for (uint32_t& count : options.disk_counts) count = random.choose_value({1, 2, 2, 4});
@@ -78,6 +78,11 @@ ClusterOptions draw_cluster_options(Random& random) {
   store.frame_bytes = store.segment_bytes / 2;
   store.payload_cache_bytes = random.choose_value({kKiB, 256 * kKiB});
   store.read_cache_bytes = random.choose_value({kKiB, 64 * kKiB});
+  if (random.draw_boolean(0.6)) {
+    options.server.tail_limits = {
+        .max_bytes = random.choose_value({4 * kKiB, kMiB}),
+        .max_bytes_for_absent_members = random.choose_value({0UL, 2 * kKiB})};
+  }
   return options;
 }
 
@@ -161,7 +166,7 @@ class Scenario {
     SEAMFS_RETURN_IF_ERROR(wait_for_full_replication());
 
     const bool has_final_faults = options_.fault_filter.empty();
-    if (has_final_faults && random_.draw_boolean(0.15)) {
+    if (has_final_faults && random_.draw_boolean(cluster_.get_server_count() < 6 ? 0.15 : 0.35)) {
       cluster_.run_for(workload_.get_time_to_next_burst() + random_.draw_duration(0s, 15ms));
       faults_.inject_lasting_faults();
       cluster_.run_for(2s);

@@ -14,14 +14,14 @@ Status FaultInjector::destroy_servers(size_t count) {
   count = std::min(count, cluster_.get_server_count() - 2);  // A group serves from two servers.
   std::set<size_t> destroyed;
   if (has_bit_rot_) destroyed.insert(choose_damaged_server());
-  const auto has_no_replica = [&](const auto& entry) {
-    return std::ranges::all_of(entry.second.in_sync(), [&](const wire::Member& member) {
-      return destroyed.contains(get_server_id(member.target()));
-    });
+  const auto may_lose_commit = [&](const auto& entry) {
+    return std::ranges::count_if(entry.second.in_sync(), [&](const wire::Member& member) {
+             return !destroyed.contains(get_server_id(member.target()));
+           }) <= entry.second.max_lagging_count();
   };
   for (int attempt = 0; attempt < 100 && destroyed.size() < count; ++attempt) {
     const auto entry = destroyed.insert(random_.draw_index(cluster_.get_server_count())).first;
-    if (std::ranges::any_of(cluster_.get_map().groups, has_no_replica)) destroyed.erase(entry);
+    if (std::ranges::any_of(cluster_.get_map().groups, may_lose_commit)) destroyed.erase(entry);
   }
   for (const size_t server : destroyed) {
     cluster_.print_trace("FAULT destroyed server={}", server);

@@ -53,7 +53,7 @@ void recover_targets(const DiskInventory& inventory, ClusterMap& map) {
   for (auto& [id, target] : map.targets) target.set_incarnation(incarnations.at(get_server_id(id)));
 }
 
-// Any two in-sync members must include one with every committed mutation (R4). The set is kept
+// Any witness quorum must include one with every committed mutation (R4). The set is kept
 // unless another disk may have joined it later and has a newer copy. `copies` is newest first.
 void recover_in_sync_set(const DiskInventory& inventory, const ClusterMap& map,
                          const std::vector<Copy>& copies, wire::Group& group) {
@@ -101,7 +101,8 @@ void recover_in_sync_set(const DiskInventory& inventory, const ClusterMap& map,
     member.set_target(copy.target);
     member.set_disk_id(inventory.disks.at(copy.target).disk.target.disk_id());
   }
-  if (!has_two_copies) group.mutable_in_sync()->Add(absent_members.begin(), absent_members.end());
+  if (has_two_copies) return group.clear_max_lagging_count();
+  group.mutable_in_sync()->Add(absent_members.begin(), absent_members.end());
 }
 
 void recover_groups(const DiskInventory& inventory, Revision revision, ClusterMap& map) {

@@ -13,7 +13,8 @@ BackupReplica::BackupReplica(ReplicationContext& context, GroupLog& log, const w
                              Route route)
     : context_(context), log_(log), view_(view), route_(route) {}
 
-void BackupReplica::reply_to_attach(const wire::Attach& attach) {
+void BackupReplica::reply_to_attach(const wire::Attach& attach,
+                                    const std::vector<OutstandingLease>& old_leases) {
   const Version primary_version = decode_version(attach.version());
   if (attach.has_version() && log_.has_tail_from(primary_version)) {
     log_.send_tail(primary_version, route_);
@@ -23,6 +24,14 @@ void BackupReplica::reply_to_attach(const wire::Attach& attach) {
   wire::AttachReply& reply = *message.mutable_attach_reply();
   encode_copy_state(log_.get_state(), reply.mutable_copy());
   reply.set_is_exact(log_.is_exact());
+  reply.set_refuses_moves(refuses_moves());
+  for (const OutstandingLease& lease : old_leases) {
+    if (context_.monitor.has_ended(lease)) continue;
+    wire::AttachReply::OldLease& output = *reply.add_old_leases();
+    encode_member(lease.holder, output.mutable_holder());
+    output.set_revocation(lease.revocation);
+    output.set_remaining_ns((lease.expiry - context_.runtime.get_time()).count());
+  }
   schedule_acknowledgement();
 }
 
@@ -112,7 +121,8 @@ Status BackupReplica::apply_request(const wire::GroupMessage& request, MessagePa
     case wire::GroupMessage::kEntry:
       return handle_entry(request.entry(), std::move(payload));
     case wire::GroupMessage::kCommitted:
-      log_.record_commit(decode_version(request.committed()));
+      log_.record_commit(decode_version(request.committed().committed_version()),
+                         decode_version(request.committed().trim_version()));
       return {};
     case wire::GroupMessage::kSpaceRequest:
       return space_.handle_request(request.space_request());
@@ -207,7 +217,9 @@ Status BackupReplica::handle_entry(const wire::LogEntry& header, MessagePayload 
   space_.debit_write(entry->mutation);
   Task acknowledger = make_acknowledger(version, count_inline_bytes(entry->mutation.extents));
   log_.append_entry(std::move(*entry), std::move(acknowledger));
-  log_.record_commit(decode_version(header.committed_version()));
+  const Version committed = decode_version(header.committed_version());
+  log_.record_commit(committed,
+                     header.has_trim_version() ? decode_version(header.trim_version()) : committed);
   return {};
 }
 

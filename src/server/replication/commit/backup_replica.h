@@ -20,7 +20,7 @@ class BackupReplica {
   BackupReplica(ReplicationContext& context, GroupLog& log, const wire::Group& view, Route route);
 
   [[nodiscard]] const Route& get_route() const { return route_; }
-  void reply_to_attach(const wire::Attach& attach);
+  void reply_to_attach(const wire::Attach& attach, const std::vector<OutstandingLease>& old_leases);
   Status handle_request(const wire::GroupMessage& request, MessagePayload payload);
   // Tells the primary if the store has become full or has space again.
   void check_space();

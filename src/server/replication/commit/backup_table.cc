@@ -11,6 +11,9 @@ namespace {
 // With this many uncommitted entries, those without bytes wait for each other. A packet for each
 // would cost the primary more than the commit itself does.
 constexpr uint64_t kMinBacklogForLazyEntries = 8;
+// Commits begin to wait for a returning member after a round that took less than this, times the
+// round's number. The next round would take about as long.
+constexpr Duration kMaxCatchUpDelayPerRound = std::chrono::milliseconds(25);
 
 void record_truncate(BackupState& backup, const Mutation& truncate) {
   if (!SEAMFS_RULE("D5.truncate")) return;
@@ -23,9 +26,11 @@ void record_truncate(BackupState& backup, const Mutation& truncate) {
 
 void BackupTable::update_backups() {
   for (auto next = backups_.begin(); next != backups_.end();) {
-    const MemberId member = (next++)->second.member;
-    if (!is_holder(state_.group, member.target) || !state_.is_reachable(member.target) ||
-        state_.get_current_member(member.target) != member) {
+    const BackupState& backup = (next++)->second;
+    const MemberId member = backup.member;
+    // A member that cannot catch up from the tail gets a resync, which delays no commit.
+    if ((backup.catch_up && !retention_.allows_lag()) || !is_holder(state_.group, member.target) ||
+        !state_.is_reachable(member.target) || state_.get_current_member(member.target) != member) {
       detach_backup(member.target);
     }
   }
@@ -69,8 +74,16 @@ void BackupTable::synchronize_backups() {
 }
 
 void BackupTable::synchronize_backup(BackupState& backup) {
-  if (backup.is_exact && state_.log.has_tail_from(backup.copy.version)) {
+  const bool is_returning = !state_.tracker.get_required().contains(backup.member) &&
+                            backup.copy.version < state_.tracker.get_replicated_version();
+  // Unlike a resync, a stream cannot leave a full disk's last space to the clients' writes.
+  const bool may_stream = !is_returning || (!backup.refuses_moves && retention_.allows_lag());
+  if (backup.is_exact && may_stream && state_.log.has_tail_from(backup.copy.version)) {
     start_stream(backup, backup.copy.version);
+    if (!is_returning) return;
+    SEAMFS_COVER("replication.catch_up");
+    state_.tracker.set_awaited(backup.member, false);
+    backup.catch_up = {state_.log.get_version(), context_.runtime.get_time()};
     return;
   }
   if (has_lost_history(state_.group, backup.copy) ||
@@ -130,6 +143,7 @@ void BackupTable::send_view() {
 
 void BackupTable::send_entry_to_all(const LogEntry& entry) {
   announced_version_ = state_.tracker.get_committed_version();
+  announced_trim_version_ = retention_.get_trim_version();
   const bool is_lazy =
       entry.mutation.version.sequence > announced_version_.sequence + kMinBacklogForLazyEntries &&
       count_inline_bytes(entry.mutation.extents) == 0 && SEAMFS_RULE("R1.batch");
@@ -141,21 +155,55 @@ void BackupTable::send_entry_to_all(const LogEntry& entry) {
     if (backup.state != BackupState::State::kStreaming) continue;
     wire::LogEntry& header = send_entry(context_.channels, backup.route, entry);
     encode_version(announced_version_, header.mutable_committed_version());
+    if (announced_trim_version_ != announced_version_) {
+      encode_version(announced_trim_version_, header.mutable_trim_version());
+    }
     if (is_lazy) context_.channels.mark_as_lazy(backup.route);
   }
 }
 
+void BackupTable::advance_catch_up(BackupState& backup) {
+  if (!backup.catch_up) return;
+  BackupState::CatchUpRound& round = *backup.catch_up;
+  const TimePoint now = context_.runtime.get_time();
+  if (!state_.tracker.is_complete(backup.member)) {
+    if (state_.tracker.get_durable_version(backup.member) < round.last_version) return;
+    if (now - round.start_time > round.number * kMaxCatchUpDelayPerRound) {
+      round = {state_.log.get_version(), now, round.number + 1};
+      return;
+    }
+  }
+  backup.catch_up.reset();
+  state_.tracker.set_awaited(backup.member, true);
+}
+
+Version BackupTable::advance_commit() {
+  for (auto& [target, backup] : backups_) advance_catch_up(backup);
+  const Version version = state_.tracker.advance_commit(retention_.allows_lag());
+  retention_.trim_tail([this](TargetId target) {
+    const BackupState* backup = find_backup(target);
+    return target != context_.self.target &&
+           (backup == nullptr || backup->state == BackupState::State::kAttaching);
+  });
+  return version;
+}
+
 void BackupTable::announce_commit() {
-  if (announced_version_ == state_.tracker.get_committed_version()) return;
+  if (announced_version_ == state_.tracker.get_committed_version() &&
+      announced_trim_version_ == retention_.get_trim_version()) {
+    return;
+  }
   announced_version_ = state_.tracker.get_committed_version();
+  announced_trim_version_ = retention_.get_trim_version();
   for (const auto& [target, backup] : backups_) {
     if (backup.state == BackupState::State::kStreaming) send_commit(backup);
   }
 }
 
 void BackupTable::send_commit(const BackupState& backup) {
-  encode_version(announced_version_,
-                 context_.channels.add_message(backup.route).mutable_committed());
+  wire::CommitPoint& point = *context_.channels.add_message(backup.route).mutable_committed();
+  encode_version(announced_version_, point.mutable_committed_version());
+  encode_version(announced_trim_version_, point.mutable_trim_version());
 }
 
 BackupState* BackupTable::find_backup(TargetId target) {

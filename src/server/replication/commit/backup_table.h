@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "server/replication/commit/primary_state.h"
+#include "server/replication/commit/tail_retention.h"
 #include "server/replication/resync/resync.h"
 
 namespace seamfs::replication {
@@ -14,7 +15,13 @@ struct BackupState {
     kAttaching,
     kAttached,   // Sealed. Waits for the end of the recovery, or for the operator (R7).
     kResyncing,  // Gets the mutations that it can apply. Commits do not wait for it.
-    kStreaming,  // Gets every entry. Commits wait for it.
+    kStreaming,  // Gets every entry, and counts for commits.
+  };
+  // A returning member gets the tail in rounds, during which commits do not wait for it.
+  struct CatchUpRound {
+    Version last_version;
+    TimePoint start_time;
+    int number = 1;
   };
   MemberId member;
   Route route;
@@ -24,6 +31,7 @@ struct BackupState {
   uint64_t view_epoch = 0;
   bool refuses_moves = false;
   std::shared_ptr<Resync> resync;
+  std::optional<CatchUpRound> catch_up;
   // The findings that it had stored when it was attached, or else those of its resync.
   FindingList findings;
   // The smallest size of each file's truncates during the resync. They end its findings above it.
@@ -44,6 +52,8 @@ class BackupTable {
   void add_findings(BackupState& backup, const WireFindings& findings);
   void send_view();
   void send_entry_to_all(const LogEntry& entry);
+  // Raises the commit point as far as the backups allow, trims the tail, and returns the former.
+  Version advance_commit();
   // Lets the backups trim their tails when no entry has followed the last commit.
   void announce_commit();
 
@@ -54,13 +64,16 @@ class BackupTable {
  private:
   void attach_backup(TargetId target);
   void synchronize_backup(BackupState& backup);
+  void advance_catch_up(BackupState& backup);
   void send_commit(const BackupState& backup);
   void start_stream(BackupState& backup, Version version);
 
   PrimaryState& state_;
   ReplicationContext& context_ = state_.context;
   std::map<TargetId, BackupState> backups_;
+  TailRetention retention_{state_};
   Version announced_version_;
+  Version announced_trim_version_;
 };
 
 }  // namespace seamfs::replication

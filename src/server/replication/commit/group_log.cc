@@ -7,6 +7,12 @@ namespace {
 
 bool is_marker(Version version) { return version.sequence == 0; }
 
+uint64_t estimate_memory_bytes(const LogEntry& entry) {
+  const ExtentList& extents = entry.mutation.extents;
+  return sizeof(LogEntry) + extents.size() * (sizeof(Extent) + sizeof(Version)) +
+         count_inline_bytes(extents);
+}
+
 }  // namespace
 
 GroupLog::GroupLog(ReplicationContext& context, GroupId group) : context_(context), group_(group) {
@@ -63,7 +69,7 @@ void GroupLog::apply_unordered(Mutation mutation, Task on_durable) {
 
 void GroupLog::mark_inexact() {
   is_exact_ = false;
-  tail_.clear();
+  clear_tail();
   commit_before_resync_ =
       state_.is_partial ? Version{} : std::max(commit_before_resync_, state_.committed_version);
   // After an accepted loss, the resync may remove what this copy knew to be committed.
@@ -83,8 +89,21 @@ void GroupLog::mark_exact(Version version, Version data_version, wire::GroupHist
   context_.store.append(make_metadata_mutation(version, true), std::move(on_durable));
 }
 
-void GroupLog::record_commit(Version committed) {
-  while (!tail_.empty() && tail_.front().mutation.version <= committed) tail_.pop_front();
+void GroupLog::clear_tail() {
+  retained_count_ = 0;
+  retained_bytes_ = 0;
+  tail_.clear();
+}
+
+void GroupLog::record_commit(Version committed, Version trim_version) {
+  for (; retained_count_ < tail_.size() && tail_[retained_count_].mutation.version <= committed;
+       ++retained_count_) {
+    retained_bytes_ += estimate_memory_bytes(tail_[retained_count_]);
+  }
+  for (; retained_count_ > 0 && tail_.front().mutation.version <= trim_version; --retained_count_) {
+    retained_bytes_ -= estimate_memory_bytes(tail_.front());
+    tail_.pop_front();
+  }
   const Version data_version = std::min(committed, state_.data_version);
   if (!is_marker(data_version)) {
     state_.committed_version = std::max(state_.committed_version, data_version);
@@ -121,8 +140,9 @@ bool GroupLog::has_tail_from(Version version) const {
 }
 
 void GroupLog::send_tail(Version version, const Route& route) {
-  for (const LogEntry& entry : tail_) {
-    if (entry.previous_version >= version) send_entry(context_.channels, route, entry);
+  for (auto entry = std::ranges::lower_bound(tail_, version, {}, &LogEntry::previous_version);
+       entry != tail_.end(); ++entry) {
+    send_entry(context_.channels, route, *entry);
   }
 }
 

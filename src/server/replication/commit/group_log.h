@@ -11,7 +11,7 @@
 
 namespace seamfs::replication {
 
-// This target's copy of a group, and the entries beyond the known commit point.
+// This target's copy of a group, and the entries that another member may lack.
 //
 // The copy contains every committed mutation up to its version. It is exact if it also equals the
 // copy of the primary that issued that version. A resync makes it inexact, durably, and leaves
@@ -37,8 +37,8 @@ class GroupLog {
   void mark_exact(Version version, Version data_version, wire::GroupHistory history,
                   Task on_durable);
 
-  // Forgets the entries up to `committed`.
-  void record_commit(Version committed);
+  // Forgets the committed entries up to `trim_version`.
+  void record_commit(Version committed, Version trim_version);
   // Stores the commit point if it has changed, so that the copy can prove it after a restart (R7).
   void save_commit_point();
   // The next save_commit_point() stores the changes of the scrub's cursor and of the findings.
@@ -47,7 +47,9 @@ class GroupLog {
   [[nodiscard]] const std::optional<ListingKey>& get_scrub_cursor() const { return scrub_cursor_; }
   void set_scrub_cursor(std::optional<ListingKey> cursor) { scrub_cursor_ = cursor; }
   [[nodiscard]] FindingList& get_findings() { return findings_; }
-  void clear_tail() { tail_.clear(); }
+  void clear_tail();
+  // Returns the memory of the committed entries in the tail.
+  [[nodiscard]] uint64_t get_retained_bytes() const { return retained_bytes_; }
   // True if the entries in memory lead from `version` to get_version().
   [[nodiscard]] bool has_tail_from(Version version) const;
   void send_tail(Version version, const Route& route);
@@ -69,6 +71,8 @@ class GroupLog {
   DiskId exact_disk_id_ = 0;  // The disk's ID when the copy was last exact.
   bool is_exact_ = false;
   std::deque<LogEntry> tail_;
+  size_t retained_count_ = 0;  // The first entries of `tail_` that are committed.
+  uint64_t retained_bytes_ = 0;
   wire::GroupScrubState scrub_progress_;  // Without the next two.
   std::optional<ListingKey> scrub_cursor_;
   FindingList findings_;

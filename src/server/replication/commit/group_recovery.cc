@@ -32,15 +32,17 @@ void GroupRecovery::recover_group(Task on_marker_durable) {
   if (!are_members_sealed()) return;
   GroupLog& log = state_.log;
   const Version marker = state_.tracker.get_marker_version();
-  if (!state_.is_self_in_sync() && SEAMFS_RULE("R4")) {
-    const std::optional<MemberId> authority = choose_authority();
+  if (SEAMFS_RULE("R4")) {
+    const std::optional<Authority> authority = choose_authority();
     if (!authority) return;
-    if (*authority != state_.context.self) {
+    if (authority->member != state_.context.self) {
       SEAMFS_COVER("replication.handover_to_newest");
-      return in_sync_updater_.request_handover(state_.tracker.get_in_sync(), *authority);
+      return in_sync_updater_.request_handover(state_.tracker.get_in_sync(), authority->member);
     }
-    SEAMFS_COVER("replication.recovery_after_restart");
-    state_.gap = make_history_gap(log.get_state(), marker.epoch);
+    if (authority->relies_on_restarted_members) {
+      SEAMFS_COVER("replication.recovery_after_restart");
+      state_.gap = make_history_gap(log.get_state(), marker.epoch);
+    }
   }
   state_.tracker.record_append(marker);
   if (log.is_exact()) {
@@ -65,25 +67,48 @@ bool GroupRecovery::are_members_sealed() const {
   });
 }
 
-// Returns the process that is known to have every committed mutation, if there is one.
-std::optional<MemberId> GroupRecovery::choose_authority() const {
-  CopyTable copies{{state_.context.self.target, state_.log.get_state()}};
+std::optional<GroupRecovery::Authority> GroupRecovery::choose_authority() const {
+  const MemberId self = state_.context.self;
+  CopyTable copies{{self.target, state_.log.get_state()}};
+  std::set<TargetId> running_targets;
+  if (state_.is_self_in_sync()) running_targets.insert(self.target);
+  if (intersects_every_quorum(state_.group, running_targets)) return Authority{self};
   for (const auto& [target, backup] : backups_.get_backups()) {
     if (backup.state == BackupState::State::kAttaching) continue;
-    if (state_.tracker.get_in_sync().contains(backup.member)) return backup.member;
+    if (state_.tracker.get_in_sync().contains(backup.member)) running_targets.insert(target);
     copies[target] = backup.copy;
+  }
+  const auto find_newest = [&](const std::set<TargetId>& targets) {
+    return state_.get_current_member(std::ranges::max(targets, {}, [&](TargetId target) {
+      return std::pair(copies.at(target).version, target == self.target);
+    }));
+  };
+  if (intersects_every_quorum(state_.group, running_targets)) {
+    return Authority{find_newest(running_targets)};
   }
   const std::set<TargetId> witnesses = list_witnesses(state_.context.map, state_.group, copies);
   if (!has_enough_evidence(state_.context.map, state_.group, copies, witnesses)) {
     SEAMFS_COVER("replication.too_few_witnesses");
     return std::nullopt;
   }
-  return state_.get_current_member(std::ranges::max(witnesses, {}, [&](TargetId target) {
-    return std::pair(copies.at(target).version, target == state_.context.self.target);
-  }));
+  return Authority{find_newest(witnesses), /*relies_on_restarted_members=*/true};
 }
 
-// An earlier primary served only under this target's lease, because this target is in sync (R3).
+void GroupRecovery::add_old_leases(const wire::AttachReply& reply) {
+  if (state_.is_recovered() || state_.group.max_lagging_count() == 0 ||
+      !SEAMFS_RULE("R3.grantors")) {
+    return;
+  }
+  for (const wire::AttachReply::OldLease& lease : reply.old_leases()) {
+    const MemberId holder = decode_member(lease.holder());
+    if (holder == state_.context.self) continue;
+    const Duration remaining = std::min(Duration(lease.remaining_ns()), kBackupLeaseDuration);
+    old_leases_.push_back(
+        {state_.context.runtime.get_time() + remaining, holder, lease.revocation()});
+  }
+}
+
+// An earlier primary served only under the lease of one of the sealed members (R3).
 void GroupRecovery::check_old_leases() {
   std::erase_if(old_leases_, [this](const OutstandingLease& lease) {
     return state_.context.monitor.has_ended(lease) || !SEAMFS_RULE("R3");

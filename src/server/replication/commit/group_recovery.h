@@ -18,6 +18,8 @@ class GroupRecovery {
   // Appends the marker if the local copy is known to have every committed mutation. Otherwise
   // waits for more members, or hands the group over.
   void recover_group(Task on_marker_durable);
+  // Also waits for the leases that a backup has granted, if this target need not have granted any.
+  void add_old_leases(const wire::AttachReply& reply);
   void check_old_leases();
 
   // True while an earlier primary may still serve.
@@ -28,8 +30,14 @@ class GroupRecovery {
   [[nodiscard]] bool can_adopt_version(Version version) const;
 
  private:
+  // A process that is known to have every committed mutation.
+  struct Authority {
+    MemberId member;
+    bool relies_on_restarted_members = false;
+  };
+
   [[nodiscard]] bool are_members_sealed() const;
-  [[nodiscard]] std::optional<MemberId> choose_authority() const;
+  [[nodiscard]] std::optional<Authority> choose_authority() const;
 
   PrimaryState& state_;
   BackupTable& backups_;

@@ -29,11 +29,12 @@ PrimaryReplica::PrimaryReplica(ReplicationContext& context, GroupLog& log, const
 void PrimaryReplica::set_group(const wire::Group& group) {
   update_shared_version();
   state_.group = group;
-  MemberSet in_sync;
-  for (const wire::Member& member : group.in_sync()) in_sync.insert(decode_member(member));
+  MemberSet in_sync = list_in_sync_members(group);
   // A label changes only with an incarnation, so it is fixed for the members that can acknowledge.
   const bool can_commit = can_commit_on(context_.map, in_sync);
-  state_.tracker.set_in_sync(std::move(in_sync), can_commit);
+  const size_t max_lagging_count = std::min<size_t>(
+      group.max_lagging_count(), compute_max_lagging_count(context_.map, group, in_sync));
+  state_.tracker.set_in_sync(std::move(in_sync), can_commit, max_lagging_count);
   in_sync_updater_.handle_new_epoch();
   backups_.send_view();
 }
@@ -49,8 +50,7 @@ void PrimaryReplica::reconcile() {
   space_credits_.update_streams();
   damage_handler_.resolve_damage();
   file_probe_.update_streams();
-  // A new member granted no lease to earlier primaries, so as a primary it would not wait for them.
-  in_sync_updater_.request_in_sync_set(/*may_add_members=*/!recovery_.has_old_leases());
+  in_sync_updater_.request_in_sync_set(recovery_.has_old_leases());
   advance_commit();
 }
 
@@ -62,7 +62,7 @@ void PrimaryReplica::step_down() {
 
 bool PrimaryReplica::is_serving() {
   const TimePoint now = context_.runtime.get_time();
-  const bool has_leases = std::ranges::all_of(state_.tracker.get_required(), [&](MemberId member) {
+  const bool has_leases = state_.tracker.has_quorums([&](MemberId member) {
     return member == context_.self ||
            (state_.tracker.is_streaming(member) &&
             (context_.monitor.holds_lease_from(member, now) || !SEAMFS_RULE("R2")));
@@ -142,7 +142,8 @@ void PrimaryReplica::submit(Mutation mutation, Callback<void> callback) {
 
 void PrimaryReplica::update_shared_version() {
   if (std::ssize(list_holders(state_.group)) == state_.group.in_sync_size()) {
-    shared_version_ = state_.log.get_state().committed_version;
+    shared_version_ =
+        std::min(state_.log.get_state().committed_version, state_.tracker.get_replicated_version());
   }
 }
 
@@ -171,7 +172,7 @@ void PrimaryReplica::submit_repair(Mutation mutation, Callback<void> callback) {
 Task PrimaryReplica::make_durability_recorder(Version version) {
   return scope_.bind([this, version] {
     state_.tracker.record_durable(context_.self, version);
-    advance_commit();
+    in_sync_updater_.awaits_lagging_member() ? reconcile() : advance_commit();
   });
 }
 
@@ -203,6 +204,8 @@ Status PrimaryReplica::handle_reply(TargetId target, const Route& route,
     backup.state = BackupState::State::kAttached;
     backup.copy = decode_copy_state(reply.attach_reply().copy());
     backup.is_exact = reply.attach_reply().is_exact();
+    backup.refuses_moves = reply.attach_reply().refuses_moves();
+    recovery_.add_old_leases(reply.attach_reply());
     reconcile();
   } else if (reply.has_difference() && resync) {
     return resync->handle_difference(reply.difference());
@@ -231,7 +234,7 @@ Status PrimaryReplica::handle_acknowledgement(BackupState& backup,
   backup.view_epoch = acknowledgement.view_epoch();
   space_credits_.handle_acknowledgement(backup, acknowledgement);
   backup.refuses_moves = acknowledgement.refuses_moves();
-  if (tracker.get_in_sync().contains(backup.member)) {
+  if (tracker.get_in_sync().contains(backup.member) && !in_sync_updater_.awaits_lagging_member()) {
     advance_commit();
   } else {
     reconcile();
@@ -240,10 +243,9 @@ Status PrimaryReplica::handle_acknowledgement(BackupState& backup,
 }
 
 void PrimaryReplica::advance_commit() {
-  const Version version = state_.tracker.advance_commit();
+  const Version version = backups_.advance_commit();
   commit_timer_.update_sample(context_.runtime.get_time());
   commit_queue_.advance_commit(version);
-  state_.log.record_commit(version);
   notify_if_serving();
 }
 

@@ -24,28 +24,34 @@ void DamageHandler::resolve_damage() {
   if (state_.group.loss().revision() == state_.group.lease_epoch() &&
       state_.tracker.get_required().size() < kMinInSyncCount) {
     drop_corrupt_chunks();
-  } else if (state_.is_self_in_sync()) {
+  } else if (state_.is_self_in_sync() && state_.group.max_lagging_count() == 0) {
     hand_over();
   } else {
     resign();
   }
 }
 
-// The newest copy after a restart may have the only instance of a corrupt chunk's version. Nothing
-// is committed in this lease epoch yet, so two other witnesses can recover without it.
+// The newest copy may have the only instance of a corrupt chunk's version. It leaves the in-sync
+// set if the members whose resyncs it blocks can recover without it.
 void DamageHandler::resign() {
+  const ClusterMap& map = state_.context.map;
   MemberSet others;
+  std::set<TargetId> running_targets;
+  // Only the commit point of this copy counts.
   CopyTable copies{{state_.context.self.target, state_.log.get_state()}};
+  copies.begin()->second.has_corrupt_chunk = true;
   for (const MemberId member : state_.tracker.get_in_sync()) {
     if (member.target == state_.context.self.target) continue;
-    const BackupState* backup = backups_.find_backup(member.target);
-    if (backup == nullptr || !has_failed_repair(*backup)) return;
     others.insert(member);
+    const BackupState* backup = backups_.find_backup(member.target);
+    if (backup == nullptr || !has_failed_repair(*backup)) continue;
     copies[member.target] = backup->copy;
+    if (backup->member == member) running_targets.insert(member.target);
   }
-  std::set<TargetId> witnesses = list_witnesses(state_.context.map, state_.group, copies);
-  witnesses.erase(state_.context.self.target);
-  if (count_servers(witnesses) < kMinInSyncCount) return;
+  const std::set<TargetId> witnesses = list_witnesses(map, state_.group, copies);
+  const bool can_recover = intersects_every_quorum(state_.group, running_targets) ||
+                           has_enough_evidence(map, state_.group, copies, witnesses);
+  if (!can_recover || count_servers(witnesses) < kMinInSyncCount) return;
   SEAMFS_COVER("replication.damaged_primary_resigns");
   in_sync_updater_.request_handover(others, state_.get_current_member(*witnesses.rbegin()));
 }
