@@ -133,7 +133,7 @@ def test_status_names_lost_stripes_until_their_loss_is_accepted(private_cluster)
 
 def test_holes_and_seal_count_the_records_of_lost_stripes_as_missing(private_cluster):
     cluster = private_cluster
-    cluster.start("--servers", 6)
+    cluster.start("--servers", 5)
     contents = ("--file", "survey", "--writers", 1, "--record-size", 141024, "--bytes", 28 * 141024)
     options = ("--readers", 0, "--fsync-interval", 1, "--keep", "--writer-slice", "0:1")
     run_seamfs("bench", "survey", cluster.client_file, *contents, *options)
@@ -148,7 +148,7 @@ def test_holes_and_seal_count_the_records_of_lost_stripes_as_missing(private_clu
     indexes = next(
         indexes
         for indexes in itertools.combinations(
-            sorted(range(6), key=lambda index: -stored_bytes[index]), 3
+            sorted(range(5), key=lambda index: -stored_bytes[index]), 3
         )
         if all(set(indexes) != set(group["in_sync_servers"]) for group in groups)
     )

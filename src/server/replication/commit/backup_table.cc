@@ -29,8 +29,9 @@ void BackupTable::update_backups() {
     const BackupState& backup = (next++)->second;
     const MemberId member = backup.member;
     // A member that cannot catch up from the tail gets a resync, which delays no commit.
-    if ((backup.catch_up && !retention_.allows_lag()) || !is_holder(state_.group, member.target) ||
-        !state_.is_reachable(member.target) || state_.get_current_member(member.target) != member) {
+    if ((backup.catch_up && (backup.refuses_moves || !retention_.allows_lag())) ||
+        !is_holder(state_.group, member.target) || !state_.is_reachable(member.target) ||
+        state_.get_current_member(member.target) != member) {
       detach_backup(member.target);
     }
   }
