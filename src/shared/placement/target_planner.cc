@@ -96,7 +96,6 @@ class TargetPlanner {
       spaces_.push_back(entry != space.end() ? &entry->second : nullptr);
     }
     group_size_ = get_group_size(eligible_hosts.size(), eligible_servers.size());
-    if (const char* size = std::getenv("SEAMFS_GROUP_SIZE")) group_size_ = std::stoul(size);
     for (const auto& [id, target] : map.targets)
       weights_.push_back(static_cast<double>(target.weight()));
     if (!weights_.empty())
