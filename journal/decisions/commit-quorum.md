@@ -63,8 +63,8 @@ as they always did before. The limit is for the target and not for the group, be
 
 The tails also stay for a member that has left the set, up to half of that limit. It then gets only what it missed, and no listing.
 
-In the first version, commits waited for it as soon as it had the mutations of its absence. On a disk at half load, as many had arrived
-meanwhile, and a server that had paused for 3 s was demoted for delaying them. It now catches up in rounds, and commits begin to wait after a
-short one. If it falls behind to the limit, it gets a paced resync.
+The first version sent the whole tail at once. That filled the returning disk's queue, and a server that had paused for 3 s was demoted.
+Not waiting for it until it had nearly caught up was not enough, because its other groups share that queue. It now gets 64 KiB at a time, and
+counts for commits from the last step on. If it falls behind to the limit, it gets a resync.
 
 Tails are in memory, so a member with a write that no survivor has, or a primary's restart, still needs the resync.

@@ -20,6 +20,8 @@ ClusterOptions make_options() {
 
 class DoubleFailureTest : public testing::TestWithParam<StopMode> {
  protected:
+  explicit DoubleFailureTest(const ClusterOptions& options = make_options()) : cluster(options) {}
+
   void SetUp() override {
     ASSERT_OK(cluster.connect_clients());
     for (size_t index = 0; index < kWriterCount; ++index) {
@@ -52,7 +54,7 @@ class DoubleFailureTest : public testing::TestWithParam<StopMode> {
     return verify_range(reader, {0, record_count * kRecordBytes});
   }
 
-  SimulatedCluster cluster{make_options()};
+  SimulatedCluster cluster;
   std::vector<ScriptedFile> writers;
   uint64_t record_count = 0;
   std::vector<TargetId> members;  // Of the group of the next record. The first is its primary.
@@ -91,8 +93,17 @@ TEST_P(DoubleFailureTest, GroupWithOneMemberLeftIsRebuiltAtOnce) {
   EXPECT_TRUE(cluster.wait_for_full_replication());
 }
 
-TEST_P(DoubleFailureTest, ReplacementThatFailsIsReplacedAtOnce) {
-  stop_fourth_member();
+// With three racks, groups have three members.
+class ThreeRackFailureTest : public DoubleFailureTest {
+ protected:
+  ThreeRackFailureTest()
+      : DoubleFailureTest({.server_count = 9,
+                           .client_count = kWriterCount,
+                           .failure_domains = {"rack-0", "rack-1", "rack-2"},
+                           .manager = {.group_count = 8}}) {}
+};
+
+TEST_P(ThreeRackFailureTest, ReplacementThatFailsIsReplacedAtOnce) {
   const HoldId hold = cluster.get_fabric().hold_messages(
       [](const MessageView& message) { return message.header.manager_request().has_in_sync(); });
   const GroupId group = writers[0].get_group(get_record_range(record_count).begin).id();
@@ -140,6 +151,8 @@ TEST_P(DoubleFailureTest, OutageOfEverythingLosesNothingIfTwoServersNeverReturn)
 }
 
 INSTANTIATE_TEST_SUITE_P(StopModes, DoubleFailureTest,
+                         testing::Values(StopMode::kCrash, StopMode::kPowerLoss));
+INSTANTIATE_TEST_SUITE_P(StopModes, ThreeRackFailureTest,
                          testing::Values(StopMode::kCrash, StopMode::kPowerLoss));
 
 }  // namespace

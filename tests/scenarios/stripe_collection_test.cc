@@ -392,7 +392,7 @@ TEST(StripeCollectionTest, ContinuesWhenAbsentDiskReturnsOrItsLossIsAccepted) {
     ASSERT_EQ(scenario.count_stripes(), 1);
     EXPECT_GT(scenario.sum_statistic(&wire::TargetStatistics::retained_stripes_total), 0);
     if (disk_returns) {
-      scenario.cluster.start_server(scenario.group.targets(2));
+      scenario.cluster.start_server(scenario.group.targets(3));
     } else {
       ASSERT_TRUE(scenario.administrator.accept_loss());
     }

@@ -11,9 +11,8 @@ namespace {
 // With this many uncommitted entries, those without bytes wait for each other. A packet for each
 // would cost the primary more than the commit itself does.
 constexpr uint64_t kMinBacklogForLazyEntries = 8;
-// Commits begin to wait for a returning member after a round that took less than this, times the
-// round's number. The next round would take about as long.
-constexpr Duration kMaxCatchUpDelayPerRound = std::chrono::milliseconds(25);
+// A larger step would delay the commits of the other groups on the receiver's disk.
+constexpr uint64_t kCatchUpStepBytes = 64 * kKiB;
 
 void record_truncate(BackupState& backup, const Mutation& truncate) {
   if (!SEAMFS_RULE("D5.truncate")) return;
@@ -28,10 +27,12 @@ void BackupTable::update_backups() {
   for (auto next = backups_.begin(); next != backups_.end();) {
     const BackupState& backup = (next++)->second;
     const MemberId member = backup.member;
-    // A member that cannot catch up from the tail gets a resync, which delays no commit.
-    if ((backup.catch_up && (backup.refuses_moves || !retention_.allows_lag())) ||
-        !is_holder(state_.group, member.target) || !state_.is_reachable(member.target) ||
-        state_.get_current_member(member.target) != member) {
+    // Unlike a resync, a stream cannot leave a full disk's last space to the clients' writes.
+    const bool needs_resync =
+        backup.state == BackupState::State::kCatchingUp &&
+        (backup.refuses_moves || !state_.log.has_tail_from(backup.sent_version));
+    if (needs_resync || !is_holder(state_.group, member.target) ||
+        !state_.is_reachable(member.target) || state_.get_current_member(member.target) != member) {
       detach_backup(member.target);
     }
   }
@@ -77,15 +78,15 @@ void BackupTable::synchronize_backups() {
 void BackupTable::synchronize_backup(BackupState& backup) {
   const bool is_returning = !state_.tracker.get_required().contains(backup.member) &&
                             backup.copy.version < state_.tracker.get_replicated_version();
-  // Unlike a resync, a stream cannot leave a full disk's last space to the clients' writes.
-  const bool may_stream = !is_returning || (!backup.refuses_moves && retention_.allows_lag());
-  if (backup.is_exact && may_stream && state_.log.has_tail_from(backup.copy.version)) {
-    start_stream(backup, backup.copy.version);
-    if (!is_returning) return;
-    SEAMFS_COVER("replication.catch_up");
-    state_.tracker.set_awaited(backup.member, false);
-    backup.catch_up = {state_.log.get_version(), context_.runtime.get_time()};
-    return;
+  if (backup.is_exact && state_.log.has_tail_from(backup.copy.version)) {
+    if (!is_returning) return start_stream(backup, backup.copy.version);
+    // Its findings may precede a truncate that it has missed.
+    if (!backup.refuses_moves && backup.findings == FindingList()) {
+      SEAMFS_COVER("replication.catch_up");
+      backup.state = BackupState::State::kCatchingUp;
+      backup.sent_version = backup.copy.version;
+      return send_stream_start(backup, backup.copy.version);
+    }
   }
   if (has_lost_history(state_.group, backup.copy) ||
       (state_.gap && has_lost_history(*state_.gap, backup.copy))) {
@@ -110,12 +111,8 @@ void BackupTable::synchronize_backup(BackupState& backup) {
 void BackupTable::start_stream(BackupState& backup, Version version) {
   const bool ends_resync = backup.state == BackupState::State::kResyncing;
   backup.state = BackupState::State::kStreaming;
-  backup.truncated_sizes.clear();
   state_.tracker.add_stream(backup.member);
-  state_.log.get_findings().add_findings(backup.findings.encode());
-  wire::StartStream& start = *context_.channels.add_message(backup.route).mutable_start_stream();
-  encode_version(version, start.mutable_version());
-  encode_version(state_.log.get_state().data_version, start.mutable_data_version());
+  send_stream_start(backup, version);
   // The backup's next resync needs a commit point, even if the group stays idle until then (D2).
   if (ends_resync) send_commit(backup);
   state_.log.send_tail(version, backup.route);
@@ -133,6 +130,14 @@ void BackupTable::add_findings(BackupState& backup, const WireFindings& findings
   }
   backup.findings.add_findings(current.encode());
   if (backup.resync) state_.log.get_findings().add_findings(current.encode());
+}
+
+void BackupTable::send_stream_start(BackupState& backup, Version version) {
+  backup.truncated_sizes.clear();
+  state_.log.get_findings().add_findings(backup.findings.encode());
+  wire::StartStream& start = *context_.channels.add_message(backup.route).mutable_start_stream();
+  encode_version(version, start.mutable_version());
+  encode_version(state_.log.get_state().data_version, start.mutable_data_version());
 }
 
 void BackupTable::send_view() {
@@ -163,28 +168,27 @@ void BackupTable::send_entry_to_all(const LogEntry& entry) {
   }
 }
 
-void BackupTable::advance_catch_up(BackupState& backup) {
-  if (!backup.catch_up) return;
-  BackupState::CatchUpRound& round = *backup.catch_up;
-  const TimePoint now = context_.runtime.get_time();
-  if (!state_.tracker.is_complete(backup.member)) {
-    if (state_.tracker.get_durable_version(backup.member) < round.last_version) return;
-    if (now - round.start_time > round.number * kMaxCatchUpDelayPerRound) {
-      round = {state_.log.get_version(), now, round.number + 1};
-      return;
-    }
+void BackupTable::advance_catch_up(BackupState& backup, Version durable_version) {
+  if (backup.state != BackupState::State::kCatchingUp || durable_version != backup.sent_version ||
+      !state_.log.has_tail_from(durable_version)) {
+    return;
   }
-  backup.catch_up.reset();
-  state_.tracker.set_awaited(backup.member, true);
+  // Without another stream, nothing commits until this backup has caught up.
+  backup.sent_version = state_.log.send_tail(
+      durable_version, backup.route, state_.tracker.has_streams() ? kCatchUpStepBytes : UINT64_MAX);
+  if (backup.sent_version != state_.log.get_version()) return;
+  backup.state = BackupState::State::kStreaming;
+  state_.tracker.add_stream(backup.member);
+  send_commit(backup);
 }
 
 Version BackupTable::advance_commit() {
-  for (auto& [target, backup] : backups_) advance_catch_up(backup);
   const Version version = state_.tracker.advance_commit(retention_.allows_lag());
   retention_.trim_tail([this](TargetId target) {
     const BackupState* backup = find_backup(target);
     return target != context_.self.target &&
-           (backup == nullptr || backup->state == BackupState::State::kAttaching);
+           (backup == nullptr || backup->state == BackupState::State::kAttaching ||
+            backup->state == BackupState::State::kCatchingUp);
   });
   return version;
 }

@@ -13,15 +13,10 @@ namespace seamfs::replication {
 struct BackupState {
   enum class State {
     kAttaching,
-    kAttached,   // Sealed. Waits for the end of the recovery, or for the operator (R7).
-    kResyncing,  // Gets the mutations that it can apply. Commits do not wait for it.
-    kStreaming,  // Gets every entry, and counts for commits.
-  };
-  // A returning member gets the tail in rounds, during which commits do not wait for it.
-  struct CatchUpRound {
-    Version last_version;
-    TimePoint start_time;
-    int number = 1;
+    kAttached,    // Sealed. Waits for the end of the recovery, or for the operator (R7).
+    kResyncing,   // Gets the mutations that it can apply. Commits do not wait for it.
+    kCatchingUp,  // Has returned, and gets the tail in steps. Commits do not wait for it.
+    kStreaming,   // Gets every entry, and counts for commits.
   };
   MemberId member;
   Route route;
@@ -31,7 +26,7 @@ struct BackupState {
   uint64_t view_epoch = 0;
   bool refuses_moves = false;
   std::shared_ptr<Resync> resync;
-  std::optional<CatchUpRound> catch_up;
+  Version sent_version;  // While it catches up.
   // The findings that it had stored when it was attached, or else those of its resync.
   FindingList findings;
   // The smallest size of each file's truncates during the resync. They end its findings above it.
@@ -50,6 +45,9 @@ class BackupTable {
   void synchronize_backups();
 
   void add_findings(BackupState& backup, const WireFindings& findings);
+  // Sends a returning backup the next part of the tail, if it has stored the previous one.
+  void advance_catch_up(BackupState& backup, Version durable_version);
+
   void send_view();
   void send_entry_to_all(const LogEntry& entry);
   // Raises the commit point as far as the backups allow, trims the tail, and returns the former.
@@ -64,7 +62,7 @@ class BackupTable {
  private:
   void attach_backup(TargetId target);
   void synchronize_backup(BackupState& backup);
-  void advance_catch_up(BackupState& backup);
+  void send_stream_start(BackupState& backup, Version version);
   void send_commit(const BackupState& backup);
   void start_stream(BackupState& backup, Version version);
 

@@ -37,22 +37,22 @@ void CommitTracker::record_append(Version version) {
 
 void CommitTracker::add_stream(MemberId member) {
   SEAMFS_CHECK(member.target != self_.target && !is_streaming(member), "target={}", member.target);
-  streams_[member] = {};
+  durable_versions_[member] = {};
   has_had_stream_ = true;
 }
 
 void CommitTracker::record_durable(MemberId member, Version version) {
   SEAMFS_CHECK(version <= appended_version_ && (member == self_ || is_streaming(member)),
                "target={} epoch={} sequence={}", member.target, version.epoch, version.sequence);
-  Version& durable = member == self_ ? local_durable_version_ : streams_[member].durable_version;
+  Version& durable = member == self_ ? local_durable_version_ : durable_versions_[member];
   durable = std::max(durable, version);
 }
 
 Version CommitTracker::get_known_durable_version(MemberId member) const {
   if (member == self_) return local_durable_version_;
-  const auto found = streams_.find(member);
-  if (found == streams_.end()) return {};
-  return SEAMFS_RULE("R1") ? found->second.durable_version : local_durable_version_;
+  const auto found = durable_versions_.find(member);
+  if (found == durable_versions_.end()) return {};
+  return SEAMFS_RULE("R1") ? found->second : local_durable_version_;
 }
 
 Version CommitTracker::find_quorum_version(const Quorum& quorum) const {
@@ -68,13 +68,11 @@ Version CommitTracker::advance_commit(bool allows_lag) {
   if (!can_commit_) return committed_version_;
   Version version = local_durable_version_;
   for (const Quorum& quorum : quorums_) version = std::min(version, find_quorum_version(quorum));
-  Version slowest_version = version;
-  for (const auto& [member, stream] : streams_) {
-    if (required_.contains(member)) continue;
-    const Version durable_version = get_known_durable_version(member);
-    slowest_version = std::min(slowest_version, durable_version);
-    if (stream.is_awaited) version = std::min(version, durable_version);
+  // A stream that could lag would never be complete.
+  for (const auto& [member, durable] : durable_versions_) {
+    if (!required_.contains(member)) version = std::min(version, get_known_durable_version(member));
   }
+  Version slowest_version = version;
   for (const MemberId member : required_) {
     slowest_version = std::min(slowest_version, get_known_durable_version(member));
   }

@@ -25,11 +25,7 @@ class CommitTracker {
   void record_append(Version version);
   // Commits wait for `member` from now on, until it is in a set that lets it lag.
   void add_stream(MemberId member);
-  // A stream that is not awaited and in no set only holds back get_replicated_version().
-  void set_awaited(MemberId member, bool is_awaited) {
-    streams_.at(member).is_awaited = is_awaited;
-  }
-  void remove_stream(MemberId member) { streams_.erase(member); }
+  void remove_stream(MemberId member) { durable_versions_.erase(member); }
   // Requires an appended `version`, and the primary or a streaming `member`.
   void record_durable(MemberId member, Version version);
   // Raises the commit point as far as R1 allows, and returns it. Unless `allows_lag`, it waits for
@@ -50,12 +46,14 @@ class CommitTracker {
   [[nodiscard]] Version get_appended_version() const { return appended_version_; }
   [[nodiscard]] Version get_marker_version() const { return marker_version_; }
   [[nodiscard]] bool has_committed() const { return committed_version_ >= marker_version_; }
-  [[nodiscard]] bool is_streaming(MemberId member) const { return streams_.contains(member); }
+  [[nodiscard]] bool is_streaming(MemberId member) const {
+    return durable_versions_.contains(member);
+  }
   // Requires the primary or a streaming `member`.
   [[nodiscard]] Version get_durable_version(MemberId member) const {
-    return member == self_ ? local_durable_version_ : streams_.at(member).durable_version;
+    return member == self_ ? local_durable_version_ : durable_versions_.at(member);
   }
-  [[nodiscard]] bool has_streams() const { return !streams_.empty(); }
+  [[nodiscard]] bool has_streams() const { return !durable_versions_.empty(); }
   [[nodiscard]] bool has_had_stream() const { return has_had_stream_; }
   // True if `member` has the marker and every committed mutation durably (R5).
   [[nodiscard]] bool is_complete(MemberId member) const;
@@ -71,11 +69,6 @@ class CommitTracker {
     bool operator==(const Quorum&) const = default;
   };
 
-  struct Stream {
-    Version durable_version;
-    bool is_awaited = true;
-  };
-
   // Returns the zero version for a backup that does not stream.
   [[nodiscard]] Version get_known_durable_version(MemberId member) const;
   // Returns the newest version that enough members of `quorum` have durably.
@@ -85,7 +78,7 @@ class CommitTracker {
   const Version marker_version_;
   std::vector<Quorum> quorums_{1};  // The in-sync set, and then the requested sets.
   MemberSet required_;
-  std::map<MemberId, Stream> streams_;
+  std::map<MemberId, Version> durable_versions_;  // Of the streaming backups.
   Version local_durable_version_;
   Version appended_version_;
   Version committed_version_;

@@ -5,6 +5,8 @@
 namespace seamfs::replication {
 namespace {
 
+constexpr uint64_t kStoredBytesPerExtent = 16;  // An estimate, without its inline bytes.
+
 bool is_marker(Version version) { return version.sequence == 0; }
 
 uint64_t estimate_memory_bytes(const LogEntry& entry) {
@@ -139,11 +141,16 @@ bool GroupLog::has_tail_from(Version version) const {
                        std::ranges::binary_search(tail_, version, {}, &LogEntry::previous_version));
 }
 
-void GroupLog::send_tail(Version version, const Route& route) {
+Version GroupLog::send_tail(Version version, const Route& route, uint64_t max_bytes) {
+  uint64_t byte_count = 0;
   for (auto entry = std::ranges::lower_bound(tail_, version, {}, &LogEntry::previous_version);
-       entry != tail_.end(); ++entry) {
+       entry != tail_.end() && byte_count < max_bytes; ++entry) {
     send_entry(context_.channels, route, *entry);
+    byte_count += count_inline_bytes(entry->mutation.extents) +
+                  entry->mutation.extents.size() * kStoredBytesPerExtent;
+    version = entry->mutation.version;
   }
+  return version;
 }
 
 std::vector<LogEntry> GroupLog::list_tail_entries(ChunkId chunk) const {

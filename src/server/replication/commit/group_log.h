@@ -52,7 +52,9 @@ class GroupLog {
   [[nodiscard]] uint64_t get_retained_bytes() const { return retained_bytes_; }
   // True if the entries in memory lead from `version` to get_version().
   [[nodiscard]] bool has_tail_from(Version version) const;
-  void send_tail(Version version, const Route& route);
+  // Sends the entries after `version`, and stops once they have `max_bytes` to store. Returns the
+  // version that they lead to.
+  Version send_tail(Version version, const Route& route, uint64_t max_bytes = UINT64_MAX);
   [[nodiscard]] std::vector<LogEntry> list_tail_entries(ChunkId chunk) const;
 
  private:

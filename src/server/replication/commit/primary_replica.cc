@@ -230,6 +230,7 @@ Status PrimaryReplica::handle_acknowledgement(BackupState& backup,
     return make_error(EPROTO, "acknowledgement of an unsent entry: epoch={} sequence={}",
                       version.epoch, version.sequence);
   }
+  backups_.advance_catch_up(backup, version);
   if (tracker.is_streaming(backup.member)) tracker.record_durable(backup.member, version);
   backup.view_epoch = acknowledgement.view_epoch();
   space_credits_.handle_acknowledgement(backup, acknowledgement);

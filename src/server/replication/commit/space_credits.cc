@@ -16,12 +16,6 @@ namespace {
 // plentiful.
 constexpr Duration kIdleCreditTimeout = std::chrono::seconds(1);
 
-// A member that catches up would answer only after its backlog. It changes to a resync if its disk
-// fills.
-bool needs_credit(const BackupState& backup) {
-  return backup.state == BackupState::State::kStreaming && !backup.catch_up;
-}
-
 Status make_space_error(TargetId target) {
   return make_error(ENOSPC, "target {} is full, or its free space is reserved", target);
 }
@@ -45,7 +39,7 @@ SpaceVerdict SpaceCredits::check_space(const SpaceDemand& demand) const {
   }
   SpaceVerdict verdict = SpaceVerdict::kAdmitted;
   for (const BackupState& backup : std::views::values(backups_.get_backups())) {
-    if (!needs_credit(backup)) continue;
+    if (backup.state != BackupState::State::kStreaming) continue;
     const Stream* stream = find_stream(backup);
     if (stream != nullptr) {
       const auto credit = stream->credits.find(demand.account);
@@ -160,7 +154,7 @@ void SpaceCredits::add_and_drop_streams() {
   for (auto entry = streams_.begin(); entry != streams_.end();) {
     const auto backup = backups.find(entry->first);
     if (backup != backups.end() && backup->second.route == entry->second.route &&
-        needs_credit(backup->second)) {
+        backup->second.state == BackupState::State::kStreaming) {
       ++entry;
       continue;
     }
@@ -171,7 +165,7 @@ void SpaceCredits::add_and_drop_streams() {
     entry = streams_.erase(entry);
   }
   for (const auto& [target, backup] : backups) {
-    if (!needs_credit(backup) || streams_.contains(target)) continue;
+    if (backup.state != BackupState::State::kStreaming || streams_.contains(target)) continue;
     request_credit(streams_[target] = {.route = backup.route}, {}, nullptr);
   }
 }

@@ -18,7 +18,7 @@ class TailRetention {
   // False if commits must wait for the slowest member, because the budget is used up.
   [[nodiscard]] bool allows_lag() const;
   // Applies the tracker's commit point to the log. `needs_tail` is true for an assigned target that
-  // has neither a stream nor a resync.
+  // is absent or catches up.
   void trim_tail(absl::FunctionRef<bool(TargetId)> needs_tail);
   // Returns the version up to which no member gets entries from a tail.
   [[nodiscard]] Version get_trim_version() const { return trim_version_; }
