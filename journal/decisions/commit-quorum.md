@@ -18,7 +18,7 @@ the range of three seeds. The commit "Compare groups of three, four and five mem
 | Uneven: p90, ms | 145 to 153 | 17 to 18 | 13 to 14 |
 | Uneven: p99, ms | 200 to 223 | 179 to 182 | 166 to 180 |
 | Uneven: fsyncs in 60 s | 4,975 to 5,292 | 7,496 to 7,632 | 7,626 to 7,814 |
-TWOLOST
+| Primary and a backup lose power: longest fsync, ms | 977 to 995, plus the copy of the index, which is tiny here | 991 to 992 | 990 to 996 |
 | Peer messages for each fsync | 5.4 | 7.8 | 9.8 |
 | Copies of inline bytes, and the primary's sends | 3, 2 | 4, 3 | 5, 4 |
 | Disks of a commit after two failures | 2, after the copy | 2 | 3 |
@@ -26,6 +26,11 @@ TWOLOST
 
 Four members get nearly all of the gain. What remains of the tail is the primary's own pauses, which no quorum hides: it orders the
 mutations and holds the leases. Five keep three copies through two failures, for another quarter of messages and inline bytes at all times.
+
+**What got worse.** In `SlowResourceTest` with inline bytes at 60% of the disks' rate, four members carry a quarter fewer file bytes. The healthy
+p99 falls from 87 to 63 ms, but while a demoted server's replicas move it is 108 to 195 ms, against 74 to 126: the group then commits on three
+disks and not on two. The longest fsync falls for a disk that is 100 times too slow (1.8 to 1.2 s), and rises for such a sending link (2.0 to 2.3 s).
+Blaming the primary as soon as two backups are late did not change that.
 
 **A temporary member**, which takes new mutations while the old ones are copied, was not built. It hides no slow member, so four members
 would be needed anyway, and [it was rejected before](double-failures.md) because a recovery would have to merge its suffix.

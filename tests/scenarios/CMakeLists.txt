@@ -58,3 +58,5 @@ seamfs_add_rule_test(D5.truncate scenario_test
 seamfs_add_rule_test(L7.release scenario_test ReportScopeTest.LinkStaysUntilItsReleasesHaveArrived)
 seamfs_add_rule_test(L7.unlisted scenario_test
                      ReportFallbackTest.ClientReportsToAPrimaryThatGetsNoListOfOpenFiles)
+seamfs_add_rule_test(R1.fourth_member scenario_test
+                     StopModes/DoubleFailureTest.LossOfTwoMembersStallsForLessThanTwoSecondsAndAwaitsNoCopy/0)

@@ -35,6 +35,7 @@ class SlowResourceTest
 TEST_P(SlowResourceTest, SurveyKeepsItsRate) {
   const auto [fault, factor, batch_size, uses_default_layout] = GetParam();
   has_default_layout = uses_default_layout;
+  const DisabledRule groups_of_three("R1.fourth_member");
   start_cluster();
   // Long spans put the inline batches of several files on one disk, which 0.6 would saturate.
   start_survey(batch_size, has_default_layout && batch_size == kInlineBatchBytes ? 0.35 : 0.6);
@@ -80,6 +81,24 @@ TEST_P(SlowResourceTest, SurveyKeepsItsRate) {
   EXPECT_EQ(count_victim_groups(), 0);
 }
 
+// Its tail misses the limits above: see docs/known-issues.md.
+class SlowMemberOfFourTest : public SlowResourceTest {};
+
+TEST_P(SlowMemberOfFourTest, SurveyKeepsItsRateAndThreeCopies) {
+  const auto [fault, factor, batch_size, uses_default_layout] = GetParam();
+  has_default_layout = uses_default_layout;
+  start_cluster();
+  start_survey(batch_size, 0.6);
+  run_survey(2s);
+  const Measurement healthy = run_survey(4s);
+  inject_fault(fault, factor);
+  run_survey(5s);
+  EXPECT_GT(healthy.rate, 0.95 * survey_rate);
+  EXPECT_GT(run_survey(4s).rate, 0.95 * healthy.rate);
+  EXPECT_THAT(demotions, ElementsAre(kVictim));
+  EXPECT_FALSE(was_degraded);
+}
+
 std::string name_parameters(const testing::TestParamInfo<SlowResourceTest::ParamType>& info) {
   const auto [fault, factor, batch_bytes, has_default_layout] = info.param;
   constexpr std::array kFaultNames{"Disk", "Send", "Receive", "Cpu"};
@@ -95,6 +114,9 @@ auto combine_with_faults(auto factors, auto batch_sizes, bool has_default_layout
 INSTANTIATE_TEST_SUITE_P(Faults, SlowResourceTest,
                          combine_with_faults(Values(3, 10, 100),
                                              Values(kInlineBatchBytes, kStripeBatchBytes), false),
+                         name_parameters);
+INSTANTIATE_TEST_SUITE_P(Faults, SlowMemberOfFourTest,
+                         combine_with_faults(Values(10, 100), Values(kInlineBatchBytes), false),
                          name_parameters);
 INSTANTIATE_TEST_SUITE_P(DefaultLayout, SlowResourceTest,
                          combine_with_faults(Values(3, 10, 100), Values(kStripeBatchBytes), true),

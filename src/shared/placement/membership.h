@@ -22,7 +22,8 @@ inline constexpr size_t kMinServerCountForLargeGroups = 6;
 // Returns the number of targets that each group is assigned. The arguments count what can hold
 // replicas.
 inline size_t get_group_size(size_t domain_count, size_t server_count) {
-  return domain_count >= kLargeGroupSize && server_count >= kMinServerCountForLargeGroups
+  return domain_count >= kLargeGroupSize && server_count >= kMinServerCountForLargeGroups &&
+                 SEAMFS_RULE("R1.fourth_member")
              ? kLargeGroupSize
              : kReplicaCount;
 }
