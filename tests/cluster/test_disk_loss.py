@@ -6,7 +6,6 @@ import json
 import os
 import shutil
 import tomllib
-from functools import partial
 
 import pytest
 import seamfs
@@ -334,7 +333,10 @@ def test_status_lists_only_the_files_that_a_loss_affects(private_cluster):
     wait_until(lambda: private_cluster.get_status()["moving_groups"] == 0)
     private_cluster.wait_until_healthy()
     group = find_last_span_group(private_cluster, paths[0])
-    for server in kill_while_replicated(private_cluster, partial(list_members, group=group)):
+    # The primary and two backups. A fourth blank disk could hide stripes of any file.
+    for server in kill_while_replicated(
+        private_cluster, lambda status: list_members(status, group)[:3]
+    ):
         shutil.rmtree(private_cluster.directory / server / "data")
         private_cluster.start_node(server)
 
