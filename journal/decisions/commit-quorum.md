@@ -27,6 +27,9 @@ the range of three seeds. The commit "Compare groups of three, four and five mem
 Four members get nearly all of the gain. What remains of the tail is the primary's own pauses, which no quorum hides: it orders the
 mutations and holds the leases. Five keep three copies through two failures, for another quarter of messages and inline bytes at all times.
 
+On real processes, `bench/index_failover.py` kills the primary and a backup of a group with 5.3 million references. The longest fsync took 0.44 s,
+against 9.87 s before: one run each, on tmpfs and a busy machine.
+
 **What got worse.** In `SlowResourceTest` with inline bytes at 60% of the disks' rate, four members carry a quarter fewer file bytes. The healthy
 p99 falls from 87 to 63 ms, but while a demoted server's replicas move it is 108 to 195 ms, against 74 to 126: the group then commits on three
 disks and not on two. The longest fsync falls for a disk that is 100 times too slow (1.8 to 1.2 s), and rises for such a sending link (2.0 to 2.3 s).
