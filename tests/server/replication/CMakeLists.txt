@@ -10,7 +10,7 @@ seamfs_add_rule_test(R3.grantors replication_test
 seamfs_add_rule_test(R3.shrink replication_test
                      QuorumTest.SetKeepsItsQuorumWhileAnEarlierPrimaryServes)
 seamfs_add_rule_test(R3.tail replication_test
-                     Members/DoubleLossTest.SurvivorsServeWithinTwoSecondsWithoutAResync/0)
+                     Members/DoubleLossTest.SurvivorsServeWithinTwoSecondsWithoutAResync/5)
 seamfs_add_rule_test(R4.quorum replication_test
                      QuorumTest.LaggingMemberDoesNotRecoverAlone)
 seamfs_add_rule_test(R4.witnesses replication_test

@@ -205,10 +205,10 @@ TEST_P(DoubleLossTest, SurvivorsServeWithinTwoSecondsWithoutAResync) {
   const auto [laggard, first, second] = GetParam();
   const simulation::HoldId hold = commit_without(members[laggard]);
   const Duration fault_time = cluster.simulation.get_time();
-  cluster.stop_server(members[first], /*is_power_loss=*/true);
-  cluster.stop_server(members[second], /*is_power_loss=*/true);
   fabric.reset_connections(ReplicatedCluster::get_name(members[0]),
                            ReplicatedCluster::get_name(members[laggard]));
+  cluster.stop_server(members[first], /*is_power_loss=*/true);
+  cluster.stop_server(members[second], /*is_power_loss=*/true);
   fabric.release_messages(hold);
   commit_write(3, 3);
   EXPECT_LT(cluster.simulation.get_time() - fault_time, 2s);
