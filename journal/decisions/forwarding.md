@@ -19,6 +19,9 @@ The manager now passes on a primary's report that it waits, and the client probe
 
 The relay of contacts between servers stays. Without managers a primary skips a silent writer after 10 s, and a client may need longer than that to find a working relay.
 
+With real processes, a firewall dropped three clients' packets to two of six servers and to the leader for 16 s. The survey kept its mean rate with no wrong byte,
+the longest fsync took 9.1 s, no server was marked down, and status named the three links until the repair (tmpfs, busy machine).
+
 ## Not bypassed: slow paths
 
 A client cannot tell a slow path from its own slow downlink, or from a server whose link is saturated. In the last case, forwarding adds

@@ -30,6 +30,29 @@ The manager lists a session's open files without their layouts, so a new primary
 from the first request for the file, and awaits the session only from then. It asks the manager again meanwhile, because the client may have
 closed the file and will then never report.
 
+## Measurements
+
+All are from tmpfs, a build with `-O1`, and a machine with a load average above 100. Each storm ran once.
+
+| Case | Result |
+|---|---|
+| 600 clients, 12 servers of 2 disks on two cores: one server restarts | Full rate in the first 10 s after its return. The longest fsync took 4.9 s |
+| The leading manager restarts | Full rate. The longest fsync took 1.6 s |
+| All servers restart | Steady after two minutes. The longest fsync took 58 s, and 81 sessions were silent. The servers stayed at their two cores, and peers' reports marked disks down 20 more times. Not traced. With 300 writers on four cores it took 12.5 s |
+| 4,000 writers start at once on 6 servers of 2 disks | All first records after 51 s, with 73,857 sockets and 482 core-seconds. Then they kept their rate, and the longest save took 0.11 s |
+| 16 servers of 4 disks, a limit of 48 descriptors | Reads and writes succeed |
+| 500 closed files on 72 disks | No socket to a server remains after 70 s |
+
+A full handshake costs about 3 ms for both ends together, nearly all of it in OpenSSL 3.0. That bounds a common start. The gain of resumption was not measured by itself.
+
+The hand-off between threads was below the noise. These are the servers' core-seconds for each GB of a survey on six servers, with the allocation of
+segments, alternating with the same build on a socket for each disk:
+
+| Disks of each server | A socket for each disk | Shared sockets |
+|---|---|---|
+| 1 | 4.82, 4.18, 5.80 | 3.96, 5.13, 3.73 |
+| 4 | 4.50, 6.61, 6.30 | 4.44, 6.20, 3.95 |
+
 ## Wrong guess
 
 A test with eight channels stalled, and looked like a lost credit. It had queued over 1 GiB, and that limit now holds for the socket as a whole.
