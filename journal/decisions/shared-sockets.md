@@ -45,13 +45,21 @@ All are from tmpfs, a build with `-O1`, and a machine with a load average above 
 
 A full handshake costs about 3 ms for both ends together, nearly all of it in OpenSSL 3.0. That bounds a common start. The gain of resumption was not measured by itself.
 
-The hand-off between threads was below the noise. These are the servers' core-seconds for each GB of a survey on six servers, with the allocation of
+In a survey, the hand-off between threads was below the noise. These are the servers' core-seconds for each GB of a survey on six servers, with the allocation of
 segments, alternating with the same build on a socket for each disk:
 
 | Disks of each server | A socket for each disk | Shared sockets |
 |---|---|---|
 | 1 | 4.82, 4.18, 5.80 | 3.96, 5.13, 3.73 |
 | 4 | 4.50, 6.61, 6.30 | 4.44, 6.20, 3.95 |
+
+With fragments alone it shows. `core_scaling.py` loads one server with eight disks, and the hand-off costs it about a sixth more CPU. The rate
+on 8 cores was lower in two of three pairs, which an idle machine must confirm or refute.
+
+| Cores | A socket for each disk: core-s/GB; GB/s | Shared sockets: core-s/GB; GB/s |
+|---|---|---|
+| 2 | 1.88, 1.64, 1.73; 0.66, 0.98, 1.15 | 2.09, 2.41, 1.82; 0.97, 0.51, 1.16 |
+| 8 | 1.36, 1.42, 1.57; 2.89, 4.13, 2.35 | 1.61, 1.63, 1.82; 1.90, 1.90, 2.40 |
 
 ## Wrong guess
 
