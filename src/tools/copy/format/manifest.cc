@@ -158,7 +158,8 @@ std::string serialize_document(const Document& document) {
 template <typename Document>
 Result<Document> parse_document(std::string_view text) {
   try {
-    const Json json = Json::parse(text);
+    // A document is one line. The rest of a longer one that it has overwritten may follow.
+    const Json json = Json::parse(text.substr(0, text.find('\n')));
     if (const int format = json.at("format"); format != kFormat) {
       return make_error(ENOTSUP, "format={} is unknown; expected {}", format, kFormat);
     }

@@ -8,7 +8,7 @@ namespace seamfs::copy {
 // Fails with EIO if an accepted loss hides the size (R8).
 Result<EntryStatus> make_entry_status(const FileAttributes& attributes);
 
-// A file of a cluster. It reads saved bytes only, and so disturbs no writer.
+// A file of a cluster. It reads saved bytes only, so it disturbs no writer.
 class ClusterFile : public RegularFile, public LockFile {
  public:
   // `client` must outlive the file.
@@ -19,6 +19,7 @@ class ClusterFile : public RegularFile, public LockFile {
   ClusterFile& operator=(const ClusterFile&) = delete;
   ~ClusterFile() override;
 
+  [[nodiscard]] InodeId get_inode() const { return layout_.inode; }
   [[nodiscard]] std::string get_identity() const override;
   Result<EntryStatus> get_status() override;
   Result<ChangeList> list_changes(ByteRange range, const std::string& token,

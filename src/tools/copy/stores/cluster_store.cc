@@ -4,6 +4,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <list>
+#include <thread>
+
 #include "client/api/directory_reader.h"
 #include "client/api/path_resolver.h"
 #include "client/api/permissions.h"
@@ -17,6 +20,17 @@ namespace {
 
 // Dirty bytes must cover the round trips of a distant destination.
 constexpr uint64_t kMinCopyCacheBytes = 256 * kMiB;
+// A copy moves more bytes than one core can encrypt.
+constexpr unsigned kMaxNetworkThreadCount = 4;
+
+constexpr size_t kMaxOpenDocumentCount = 32;
+
+// A follower rewrites the same documents in each round. Open, they cost it far fewer round trips.
+struct OpenDocument {
+  Path path;
+  std::unique_ptr<ClusterFile> file;
+  uint64_t size = 0;  // Another shard may have raised it.
+};
 
 template <typename T>
 bool is_missing(const Result<T>& result) {
@@ -70,14 +84,17 @@ class ClusterStore : public Store {
   // A rename would fill the trash, and could not replace a file in a protected directory.
   Status write_document(const Path& path, std::string_view text) override {
     SEAMFS_RETURN_IF_ERROR(create_directories(path.parent_path()));
-    SEAMFS_RETURN_IF_ERROR(overwrite_file(Path(path).concat(kSpareSuffix), text, 0644));
-    return overwrite_file(path, text, 0644);
+    SEAMFS_RETURN_IF_ERROR(overwrite_document(Path(path).concat(kSpareSuffix), text));
+    return overwrite_document(path, text);
   }
 
   Status create_file(const Path& path, std::string_view bytes) override {
     const Path temporary_path = Path(path).concat(kSpareSuffix);
     SEAMFS_RETURN_IF_ERROR(create_directories(path.parent_path()));
-    SEAMFS_RETURN_IF_ERROR(overwrite_file(temporary_path, bytes, 0600));
+    const auto file = ClusterFile::open(*client_, temporary_path, O_RDWR | O_CREAT, 0600);
+    SEAMFS_RETURN_IF_ERROR(file);
+    SEAMFS_RETURN_IF_ERROR((*file)->write(0, std::as_bytes(std::span(bytes))));
+    SEAMFS_RETURN_IF_ERROR((*file)->sync());
     const auto parent = find_inode(path.parent_path());
     SEAMFS_RETURN_IF_ERROR(parent);
     wire::NamespaceRequest::Rename request;
@@ -165,15 +182,43 @@ class ClusterStore : public Store {
   }
 
   // Pads `text` with spaces to the file's size, because a protected file cannot shrink.
-  Status overwrite_file(const Path& path, std::string_view text, uint32_t mode) {
-    const auto file = ClusterFile::open(*client_, path, O_RDWR | O_CREAT, mode);
+  Status overwrite_document(const Path& path, std::string_view text) {
+    auto document = take_open_document(path);
+    SEAMFS_RETURN_IF_ERROR(document);
+    document->size = std::max(document->size, text.size());
+    std::string padded(text);
+    padded.resize(document->size, ' ');
+    SEAMFS_RETURN_IF_ERROR(document->file->write(0, std::as_bytes(std::span(padded))));
+    SEAMFS_RETURN_IF_ERROR(document->file->sync());
+    OpenDocument evicted;  // Closed after the mutex is released.
+    const std::lock_guard lock(mutex_);
+    open_documents_.push_back(std::move(*document));
+    if (open_documents_.size() > kMaxOpenDocumentCount) {
+      evicted = std::move(open_documents_.front());
+      open_documents_.pop_front();
+    }
+    return {};
+  }
+
+  Result<OpenDocument> take_open_document(const Path& path) {
+    OpenDocument document;
+    {
+      const std::lock_guard lock(mutex_);
+      const auto entry = std::ranges::find(open_documents_, path, &OpenDocument::path);
+      if (entry != open_documents_.end()) {
+        document = std::move(*entry);
+        open_documents_.erase(entry);
+      }
+    }
+    if (document.file) {
+      const auto inode = find_inode(path);
+      if (inode && inode->id() == document.file->get_inode()) return document;
+    }
+    auto file = ClusterFile::open(*client_, path, O_RDWR | O_CREAT, 0644);
     SEAMFS_RETURN_IF_ERROR(file);
     const auto size = (*file)->get_size();
     SEAMFS_RETURN_IF_ERROR(size);
-    std::string padded(text);
-    padded.resize(std::max(text.size(), *size), ' ');
-    SEAMFS_RETURN_IF_ERROR((*file)->write(0, std::as_bytes(std::span(padded))));
-    return (*file)->sync();
+    return OpenDocument{path, std::move(*file), *size};
   }
 
   Result<std::unique_ptr<ClusterFile>> open_for_writing(const Path& path,
@@ -190,6 +235,8 @@ class ClusterStore : public Store {
 
   std::string cluster_file_;
   std::unique_ptr<BlockingClient> client_;
+  std::mutex mutex_;
+  std::list<OpenDocument> open_documents_;  // The least recently written is first.
 };
 
 }  // namespace
@@ -198,6 +245,10 @@ Result<std::shared_ptr<Store>> connect_cluster_store(const std::string& cluster_
   auto config = load_client_config(cluster_file);
   SEAMFS_RETURN_IF_ERROR(config);
   config->client.cache_bytes = std::max(config->client.cache_bytes, kMinCopyCacheBytes);
+  if (config->transport.data_thread_count == 0) {
+    config->transport.data_thread_count =
+        std::min(std::thread::hardware_concurrency() / 2, kMaxNetworkThreadCount);
+  }
   auto client = BlockingClient::connect(*config);
   SEAMFS_RETURN_IF_ERROR(client);
   return std::make_shared<ClusterStore>(cluster_file, std::move(*client));

@@ -16,6 +16,7 @@ using State = Manifest::State;
 // Shards share the first lock, and hold the second while they use the manifest.
 constexpr uint64_t kCopyLockSlot = 0;
 constexpr uint64_t kManifestLockSlot = 1;
+constexpr size_t kMaxCachedRecordCount = 8;
 
 Status make_foreign_file_error(const Location& file) {
   return make_error(EEXIST, "refusing to overwrite {}, which `seamfs copy` has not written",
@@ -177,6 +178,10 @@ Status Destination::save_manifest(State state) {
     manifest_.copy_stamp = *status ? (*status)->stamp : "";
     stored_attributes_ = *status ? (*status)->attributes : Attributes{};
   }
+  return save_state(state);
+}
+
+Status Destination::save_state(State state) {
   const State old_state = std::exchange(manifest_.state, state);
   Status status = directory_.save_manifest(manifest_);
   if (!status) manifest_.state = old_state;
@@ -196,7 +201,18 @@ void Destination::set_source_identity(const std::string& identity) {
   ++manifest_.epoch;
 }
 
-Result<SegmentRecord> Destination::load_record(uint64_t offset) const {
+Status Destination::save_record(uint64_t offset, const SegmentRecord& record) {
+  SEAMFS_RETURN_IF_ERROR(directory_.save_record(offset, record));
+  const std::lock_guard lock(record_mutex_);
+  saved_records_[offset] = record;
+  if (saved_records_.size() > kMaxCachedRecordCount) saved_records_.erase(saved_records_.begin());
+  return {};
+}
+
+Result<SegmentRecord> Destination::load_record(uint64_t offset) {
+  if (const std::lock_guard lock(record_mutex_); saved_records_.contains(offset)) {
+    return saved_records_.at(offset);
+  }
   auto record = directory_.load_record(offset);
   if (!record && record.error().code == EBADMSG && context_.options.repairs_destination) {
     return SegmentRecord{};
@@ -219,11 +235,13 @@ Status Destination::begin_update() {
                       file_.quote());
   }
   if (replaced_bytes_) return {};
-  if (!is_uncertain_) SEAMFS_RETURN_IF_ERROR(check_stamp());
-  if (manifest_.state != State::kUpdating || is_uncertain_) {
+  if (is_uncertain_ || context_.options.shard_count > 0) {
     SEAMFS_RETURN_IF_ERROR(set_manifest_lock(F_WRLCK));
     SEAMFS_RETURN_IF_ERROR(save_manifest(State::kUpdating));
     SEAMFS_RETURN_IF_ERROR(set_manifest_lock(F_UNLCK));
+  } else if (manifest_.state != State::kUpdating) {
+    SEAMFS_RETURN_IF_ERROR(check_stamp());
+    SEAMFS_RETURN_IF_ERROR(save_state(State::kUpdating));
   }
   replaced_bytes_.emplace(file_, manifest_.attributes.size);
   return {};
@@ -283,7 +301,7 @@ Status Destination::crop_record(uint64_t segment_offset, uint64_t offset) {
   }
   record->contents.replace(removed, {});
   record->end = offset;
-  return directory_.save_record(offset, offset == segment_offset ? SegmentRecord{} : *record);
+  return save_record(segment_offset, offset == segment_offset ? SegmentRecord{} : *record);
 }
 
 Status Destination::commit(Manifest manifest) {

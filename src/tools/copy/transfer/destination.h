@@ -29,10 +29,11 @@ class Destination {
   // Another identity than before invalidates all tokens, so that the checksums are compared.
   void set_source_identity(const std::string& identity);
 
-  // These three are thread-safe.
+  // These four are thread-safe.
 
   // Returns the record of the segment at `offset`.
-  [[nodiscard]] Result<SegmentRecord> load_record(uint64_t offset) const;
+  [[nodiscard]] Result<SegmentRecord> load_record(uint64_t offset);
+  Status save_record(uint64_t offset, const SegmentRecord& record);
   // Must precede each change of the data or of a record's contents.
   Status begin_update();
   // Keeps `ranges` of `piece`, which was read from the copy, before they are replaced.
@@ -57,6 +58,7 @@ class Destination {
   Status crop_record(uint64_t segment_offset, uint64_t offset);
   // Records the present identity and stamp of the data, and stores the manifest.
   Status save_manifest(Manifest::State state);
+  Status save_state(Manifest::State state);
   Status set_manifest_lock(int type);
 
   Location file_;
@@ -67,8 +69,10 @@ class Destination {
   std::unique_ptr<CopyData> data_;
   Attributes stored_attributes_;  // Those that the store enforces.
   bool is_uncertain_ = false;
+  std::mutex record_mutex_;
+  std::map<uint64_t, SegmentRecord> saved_records_;  // The highest, which a follower needs again.
   std::mutex mutex_;
-  std::optional<ReplacedBytesWriter> replaced_bytes_;  // Of the present update.
+  std::optional<ReplacedBytesWriter> replaced_bytes_;  // Of the current update.
 };
 
 }  // namespace seamfs::copy

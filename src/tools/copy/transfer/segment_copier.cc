@@ -58,7 +58,7 @@ Result<Contents> SegmentCopier::run() {
         tasks->size(), job_count, [&](size_t index) { return read_back((*tasks)[index].range); }));
   }
   if (record_.contents != old_record_.contents) SEAMFS_RETURN_IF_ERROR(destination_.begin_update());
-  SEAMFS_RETURN_IF_ERROR(destination_.get_directory().save_record(segment_.begin, record_));
+  SEAMFS_RETURN_IF_ERROR(destination_.save_record(segment_.begin, record_));
   return std::move(record_.contents);
 }
 

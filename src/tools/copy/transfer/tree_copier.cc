@@ -55,12 +55,13 @@ bool TreeCopier::run_round() {
   for (FileTask& task : std::exchange(files_, {}))
     states_[task.source.path] = std::move(task.state);
   for (const auto& [directory, manifest] : std::exchange(directories_, {})) {
-    if (context_.options.shard_count > 0) break;
     if (const Status status = complete_directory_copy(directory, manifest); !status) {
       progress.report_failure(directory.quote(), status.error());
     }
   }
-  return progress.failure_count == old_failure_count;
+  if (progress.failure_count == old_failure_count) return true;
+  copied_directories_.clear();
+  return false;
 }
 
 void TreeCopier::add_entry(const Location& source, const Location& destination,
@@ -80,12 +81,17 @@ Status TreeCopier::add_directory(const Location& source, const Location& destina
   const auto listing = list_entries(source, /*uses_manifests=*/!source.store->is_cluster());
   SEAMFS_RETURN_IF_ERROR(listing);
   std::optional<DirectoryManifest> manifest;
-  if (context_.options.shard_count == 0) {
+  DirectoryManifest outline{.attributes = listing->attributes};
+  for (const auto& [name, attributes] : listing->entries) {
+    outline.entries[name] =
+        S_ISLNK(attributes.mode) ? attributes : Attributes{attributes.mode & S_IFMT};
+  }
+  if (context_.options.shard_count > 0) {
+    SEAMFS_RETURN_IF_ERROR(prepare_directory(destination));
+  } else if (std::exchange(copied_directories_[source.path], outline) != outline) {
     auto created = create_directory_copy(*listing, destination, context_.progress);
     SEAMFS_RETURN_IF_ERROR(created);
     manifest = std::move(*created);
-  } else {
-    SEAMFS_RETURN_IF_ERROR(prepare_directory(destination));
   }
   for (const auto& [name, attributes] : listing->entries) {
     add_entry(source.get_child(name), destination.get_child(name), attributes);

@@ -40,8 +40,11 @@ class TreeCopier {
   Location destination_;
   Context& context_;
   std::map<Path, FileState> states_;  // By source path, from the last round.
+  // By source path: the directories that earlier rounds have copied, without their files'
+  // attributes.
+  std::map<Path, DirectoryManifest> copied_directories_;
   std::vector<FileTask> files_;
-  std::vector<std::pair<Location, DirectoryManifest>> directories_;  // Children first.
+  std::vector<std::pair<Location, DirectoryManifest>> directories_;  // Children come first.
 };
 
 }  // namespace seamfs::copy
