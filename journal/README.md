@@ -65,6 +65,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Revocable inode leases](decisions/revocable-inode-leases.md)
 - [The rolling upgrade to format 3](decisions/rolling-upgrade.md)
 - [One lock per node instead of shards](decisions/runtime-lock.md)
+- [The second copy](decisions/second-copy.md)
 - [Sessions without managers, and two time limits](decisions/session-limits.md)
 - [Keeping an absent client's records](decisions/session-suspension.md)
 - [Two sockets for each server, and reports only to used groups](decisions/shared-sockets.md)

@@ -30,9 +30,9 @@ wire::ExtentListReply list_changes(Store& store, GroupId group, InodeId inode,
 
   const uint64_t max_count = std::min<uint64_t>(request.max_count(), kMaxChunksPerReply);
   const ChunkId first{group, inode, get_chunk_index(range.begin)};
-  auto chunks = store.list_chunks(first, kProbeChunkCount);
+  auto chunks = store.list_chunk_versions(first, kProbeChunkCount);
   if (chunks.size() == kProbeChunkCount && get_chunk_range(chunks.back().index).begin < range.end) {
-    chunks = store.list_chunks(first, max_count + 1);
+    chunks = store.list_chunk_versions(first, max_count + 1);
   }
   if (chunks.size() > max_count) {
     reply.set_listed_end(std::min(range.end, get_chunk_range(chunks[max_count].index).begin));
