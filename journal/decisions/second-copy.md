@@ -42,3 +42,6 @@ went into the kernel's clearing of those pages.
 A follower of 16 writers at 100 MB/s lagged by at most 2 s, and the survey kept its paced rate. Through a relay that added a round trip of 100 ms, at
 50 MB/s, it lagged by up to 17 s at the start and 14 s later. The first guess, a limit on stripes in flight, was wrong: the client has none. A round took
 6.5 s, and opened, measured and closed each manifest twice.
+
+With the manifests kept open, and the last records and unchanged directories remembered, the lag was 5 to 9 s, and 13 s in the first round, which
+creates the file and its manifests. That is one run each, and the three changes were not measured separately.
