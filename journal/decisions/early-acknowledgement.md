@@ -46,3 +46,4 @@ Late fragments had overdrawn the retry budget for good, so no hedge ran. A hedge
 - With two parity fragments those hedges concealed a disk that was 10 times too slow. It was never excluded, and the median fsync rose from 13 to 22 ms.
   They are limited to sets with three or more.
 - A set without a spare domain cannot complete a stripe while a member is down. It keeps k + 2 fragments, and status counts it.
+  The same happens when a hedge has left a duplicate on the spare, which the simulator's first check had overlooked.
