@@ -62,7 +62,8 @@ went to every column. Several channels for each writer would have done the same.
 
 A listing asked every group for one page, and kept only what lay below the lowest end, so with spans all but one page were wasted. Each group is now paged from its own position,
 for up to two spans in one call, and merges the extents of different writers for `holes`, `SEEK_HOLE` and copies. On the last file above, `holes` checked 42.5 million
-records in 12.6 s and 47 server CPU-seconds, before the index had packed rows.
+records in 12.6 s and 47 server CPU-seconds, before the index had packed rows. With 248 groups on 8 servers, half as many took 13.4 s and 33 CPU-seconds.
+Both miss the target of 10 s. A primary runs each page's queries at least twice, once to find out whether they would block.
 
 ## A file's groups
 
