@@ -1,6 +1,7 @@
 // Bands and columns (B1, B2), and listings.
 
 #include "scenarios/scenario.h"
+#include "shared/placement/membership.h"
 #include "simulation/cluster/cluster_operator.h"
 #include "simulation/runner/stripe_checker.h"
 
@@ -226,7 +227,7 @@ TEST(BandTest, StrideOutlivesATruncateAndEndsWithTheFile) {
   ASSERT_OK(save_range(other, get_short_record(kGiB + 9 * kChunkBytes)));
   ASSERT_OK(verify_range(writer, get_short_record(kGiB + 9 * kChunkBytes)));
   EXPECT_EQ(scenario.cluster.get_layout(other.get_inode()).find_stride(kGiB), kSurveyStride);
-  EXPECT_EQ(scenario.count_band_tables(), 6 * kReplicaCount);
+  EXPECT_EQ(scenario.count_band_tables(), 6 * kLargeGroupSize);
 
   ASSERT_OK(writer.close());
   ASSERT_OK(other.close());
@@ -261,7 +262,7 @@ TEST(BandTest, CollectorFindsTheReferencesInColumns) {
 TEST(BandTest, StrideOutlivesTheLossOfEachGroup) {
   for (const std::string name : {"", "B1.copies", "B1.loss"}) {
     const DisabledRule rule(name);
-    BandCluster scenario(12, 2);
+    BandCluster scenario(16, 2);
     ScriptedFile writer(scenario.cluster, 0, "survey");
     for (uint64_t row = 0; row < 64; ++row) ASSERT_OK(scenario.save_rows(writer, {row, row + 1}));
     const FileLayout layout = scenario.cluster.get_layout(writer.get_inode());
