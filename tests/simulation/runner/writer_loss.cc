@@ -112,7 +112,7 @@ class WriterLossRun {
     const ClusterMap& map = cluster_.get_map();
     return random_.choose_value<size_t>(
         {get_server_id(map.stripe_sets.rbegin()->second.coordinator()),
-         get_server_id(writers_.front().file.get_group(writers_.front().range.begin).primary()),
+         get_server_id(writers_.front().file.get_group(0).primary()),
          random_.draw_index(cluster_.get_server_count()),
          random_.draw_index(cluster_.get_server_count())});
   }
