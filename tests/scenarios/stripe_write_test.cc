@@ -11,9 +11,11 @@ constexpr uint64_t kBatchBytes = 8 * kRecordBytes;
 class WriteScenario {
  public:
   WriteScenario(size_t server_count, size_t client_count, uint64_t disk_rate = 0)
-      : cluster(make_options(server_count, client_count, disk_rate)) {
+      : WriteScenario(make_options(server_count, client_count, disk_rate)) {}
+
+  explicit WriteScenario(const ClusterOptions& options) : cluster(options) {
     SEAMFS_CHECK(cluster.connect_clients().has_value());
-    for (size_t index = 0; index < client_count; ++index)
+    for (size_t index = 0; index < options.client_count; ++index)
       files.emplace_back(cluster, index, "survey");
     cluster.add_message_observer([this](const MessageView& message) {
       if (!message.source.starts_with("client")) return;
@@ -55,7 +57,6 @@ class WriteScenario {
   std::set<StripeId> stripes;
   std::multiset<std::string> holders;  // One entry for each put.
 
- private:
   static ClusterOptions make_options(size_t server_count, size_t client_count, uint64_t disk_rate) {
     ClusterOptions options{.server_count = server_count, .client_count = client_count};
     options.manager.group_count = 1;
@@ -151,6 +152,45 @@ TEST(StripeWriteTest, CommitOvertakesQueuedFragments) {
   const Duration duration = measure_commit();
   const DisabledRule rule("S8.overtake");
   EXPECT_LT(2 * duration / 1ms, measure_commit() / 1ms);
+}
+
+struct BacklogResult {
+  double mean_write_count = 0;  // In progress while a disk is busy.
+  Duration commit_duration{};
+};
+
+// Gives each disk a backlog of about 0.25 s, and saves a few bytes in the middle of it.
+BacklogResult measure_backlog(uint64_t disk_rate) {
+  ClusterOptions options = WriteScenario::make_options(6, 32, disk_rate);
+  options.disk.store.segment_bytes = 8 * kMiB;
+  options.disk.store.frame_bytes = store::LogStoreOptions().frame_bytes;
+  options.disk.store.max_write_count = store::LogStoreOptions().max_write_count;
+  WriteScenario scenario(options);
+  ScriptedFile header(scenario.cluster, 0, "header");
+  const auto saves = scenario.start_saves(disk_rate / 36);
+  scenario.cluster.run_for(130ms);
+  const Duration start_time = scenario.cluster.get_time();
+  EXPECT_TRUE(header.save(0, "header"));
+  const Duration commit_duration = scenario.cluster.get_time() - start_time;
+  for (const auto& save : saves) EXPECT_TRUE(save.wait_for_result());
+  const auto writes = scenario.cluster.get_store(5).get_statistics().disk_writes;
+  const double mean_write_count = 1.0 * writes.latency_sum / writes.busy_time;
+  fmt::print("disk_rate={} mean_write_count={:.1f} commit_ms={}\n", disk_rate, mean_write_count,
+             commit_duration / 1ms);
+  return {mean_write_count, commit_duration};
+}
+
+TEST(StripeWriteTest, BacklogDeepensTheQueueOfAFastDisk) {
+  const BacklogResult result = measure_backlog(150'000'000);
+  EXPECT_LT(result.commit_duration / 1ms, 75);
+  const DisabledRule rule("S8.depth");
+  EXPECT_GT(result.mean_write_count, 1.5 * measure_backlog(150'000'000).mean_write_count);
+}
+
+TEST(StripeWriteTest, BacklogDelaysNoCommitOnASlowDisk) {
+  const Duration duration = measure_backlog(50'000'000).commit_duration;
+  const DisabledRule rule("S8.depth");
+  EXPECT_LE(duration / 1ms, measure_backlog(50'000'000).commit_duration / 1ms);
 }
 
 TEST(StripeWriteTest, QueuesOfTenSecondsCauseFewDuplicateWrites) {

@@ -9,6 +9,8 @@ namespace seamfs::store {
 namespace {
 
 constexpr Duration kAllocationRetryDelay = std::chrono::milliseconds(100);
+// An open frame with this fraction of `frame_bytes` is written like a full one.
+constexpr uint64_t kLargeFrameDivisor = 4;
 
 }  // namespace
 
@@ -111,8 +113,10 @@ void LogWriter::schedule_writes() {
 void LogWriter::start_writes() {
   while (!is_paused_ && submitted_count_ < frames_.size()) {
     const bool is_open = is_frame_open_ && submitted_count_ + 1 == frames_.size();
-    const size_t limit =
-        is_open ? context_.options.eager_write_count : context_.options.max_write_count;
+    const LogStoreOptions& options = context_.options;
+    const bool is_small =
+        is_open && frames_.back().unpadded_size < options.frame_bytes / kLargeFrameDivisor;
+    const size_t limit = is_small ? options.eager_write_count : options.max_write_count;
     if (write_count_ >= limit) return;
     if (get_segment(frames_[submitted_count_].address) >= allocated_end_) return;
     if (is_open) is_frame_open_ = false;
