@@ -22,6 +22,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Tests that do not race the failure detector](decisions/deterministic-ci.md)
 - [Which disks count as evidence](decisions/disk-evidence.md)
 - [Disk format 4: recorded truncates and a version for every extent](decisions/disk-format-4.md)
+- [Depth of a disk's queue](decisions/disk-queue-depth.md)
 - [Two members of a group fail together](decisions/double-failures.md)
 - [Acknowledging a stripe without its slowest fragment](decisions/early-acknowledgement.md)
 - [Payload encryption](decisions/encryption.md)

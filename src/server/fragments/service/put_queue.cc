@@ -12,11 +12,10 @@ constexpr uint64_t kMaxWindowBytes = 16 * kMiB;  // The log writes no more at a 
 // The window grows while puts take less than this many base latencies, or the minimum.
 constexpr int kTargetLatencyFactor = 4;
 constexpr Duration kMinTargetLatency = std::chrono::milliseconds(10);
-// A disk above this rate needs several frames in progress for its full rate. Its target latency
-// rises with the wait in the queue, so that a commit is never delayed for longer than a put. See
-// journal/decisions/disk-queue-depth.md.
+// A disk above this rate reaches its limit only with several frames in progress. On a slower one,
+// they would only delay commits. See journal/decisions/disk-queue-depth.md.
 constexpr double kFastDiskBytesPerSecond = 100e6;
-constexpr Duration kMaxBacklogLatency = std::chrono::milliseconds(50);
+constexpr Duration kFastDiskTargetLatency = std::chrono::milliseconds(40);
 constexpr Duration kOverloadDelay = std::chrono::milliseconds(500);
 
 }  // namespace
@@ -74,12 +73,9 @@ void PutQueue::adjust_window(uint64_t byte_count, Duration latency) {
   base_latency_ = window_bytes_ == kMinWindowBytes ? latency / 2 : std::min(base_latency_, latency);
   const bool is_fast = static_cast<double>(window_bytes_) >=
                        kFastDiskBytesPerSecond * std::chrono::duration<double>(latency).count();
-  const Duration backlog_latency =
-      is_fast && !puts_.empty() && SEAMFS_RULE("S8.depth")
-          ? std::min(context_.runtime.get_time() - puts_.front().arrival_time, kMaxBacklogLatency)
-          : Duration();
-  if (latency >
-      std::max({kTargetLatencyFactor * base_latency_, kMinTargetLatency, backlog_latency})) {
+  const Duration min_target =
+      is_fast && SEAMFS_RULE("S8.depth") ? kFastDiskTargetLatency : kMinTargetLatency;
+  if (latency > std::max(kTargetLatencyFactor * base_latency_, min_target)) {
     window_bytes_ -= std::min(byte_count / 2, window_bytes_ - kMinWindowBytes);
   } else if (!puts_.empty()) {
     window_bytes_ = std::min(window_bytes_ + byte_count / 2, kMaxWindowBytes);
