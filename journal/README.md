@@ -19,6 +19,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Columns, decided for each band](decisions/columns.md)
 - [A commit waits for three of four members](decisions/commit-quorum.md)
 - [Running CI concurrently](decisions/concurrent-ci.md)
+- [Demotion once commits wait only for a quorum](decisions/demotion-after-quorums.md)
 - [Tests that do not race the failure detector](decisions/deterministic-ci.md)
 - [Which disks count as evidence](decisions/disk-evidence.md)
 - [Disk format 4: recorded truncates and a version for every extent](decisions/disk-format-4.md)

@@ -397,7 +397,7 @@ class FaultDriver:
         with concurrent.futures.ThreadPoolExecutor(3) as executor:
             while len(self.records) < fault_count:
                 sequences = next(rounds)
-                if sequences[0][0].kind == "slow_link":  # Each level takes only one of six hosts.
+                if sequences[0][0].kind == "slow_link":  # Few servers may be demoted at once.
                     self._cluster.wait_until_no_server_is_demoted()
                 self._cluster.check_disk_space(SERVERS + MANAGERS)
                 self._cluster.wait_for_client_progress()

@@ -19,8 +19,10 @@ constexpr uint64_t kStripeBatchBytes = 3 * kRecordBytes;
 class SlowTargetTest : public testing::Test {
  protected:
   void start_cluster(size_t server_count = kServerCount, uint32_t disk_count = 1) {
-    ClusterOptions options{.server_count = server_count,
+    ClusterOptions options{.seed = seed,
+                           .server_count = server_count,
                            .client_count = kWriterCount,
+                           .failure_domains = failure_domains,
                            .disk_counts = {disk_count},
                            .manager = {.group_count = 24},
                            .disk = {.write_bytes_per_second = kDiskRate}};
@@ -39,12 +41,15 @@ class SlowTargetTest : public testing::Test {
       const std::string name = fmt::format("survey-{}", index);
       writers.push_back({{*cluster, index, name}, {*cluster, (index + 1) % kWriterCount, name}});
     }
-    cluster->add_message_observer([this](const MessageView& /*message*/) {
+    cluster->add_message_observer([this](const MessageView& message) {
+      for (const wire::GroupMessage& request : message.header.peer_message().batch().messages()) {
+        if (request.has_start_resync()) ++resync_count;
+      }
       const ClusterMap& map = cluster->get_map();
       if (std::exchange(observed_revision, map.revision) == map.revision) return;
       for (const auto& [id, group] : map.groups) was_degraded |= !map.is_fully_replicated(group);
       for (const auto& [id, target] : map.targets) {
-        was_severe |= get_demotion_level(target) == DemotionLevel::kSevere;
+        has_counted_as_failed |= counts_as_failed(target);
         if (!target.has_slowness()) {
           slow_targets.erase(id);
         } else if (slow_targets.insert(id).second) {
@@ -168,6 +173,7 @@ class SlowTargetTest : public testing::Test {
     Duration start_time{};
     std::optional<PendingCall<void>> call;
     bool is_syncing = false;
+    bool is_led_by_victim = false;  // Or was, until a handover. Of the current batch.
   };
 
   void advance_writer(Writer& writer, std::vector<Duration>& latencies) {
@@ -181,10 +187,14 @@ class SlowTargetTest : public testing::Test {
       } else {
         std::ignore = writer.reader.start_read(get_batch_range(writer.saved_count++));
         latencies.push_back(now - writer.start_time);
+        Duration& maximum = writer.is_led_by_victim ? max_victim_latency : max_other_latency;
+        maximum = std::max(maximum, latencies.back());
       }
     }
     if (writer.call || now < writer.due_time) return;
     writer.start_time = now;
+    const wire::Group& group = writer.file.get_group(get_batch_range(writer.saved_count).begin);
+    writer.is_led_by_victim = group.primary() == kVictim || group.targets(0) == kVictim;
     writer.due_time = now + get_batch_interval() - (now - writer.due_time) % get_batch_interval();
     writer.call = writer.file.start_write(get_batch_range(writer.saved_count).begin,
                                           make_batch(writer.saved_count));
@@ -192,13 +202,20 @@ class SlowTargetTest : public testing::Test {
 
   // Otherwise spans have one chunk, so that inline batches load all disks evenly.
   bool has_default_layout = false;
+  // --gtest_shuffle with --gtest_repeat gives each repetition another seed.
+  uint64_t seed = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 1;
+  std::vector<std::string> failure_domains;
   std::unique_ptr<SimulatedCluster> cluster;
   std::vector<Writer> writers;
   uint64_t batch_bytes = 0;
   double survey_rate = 0;
+  // Of the batches in the victim's own groups, and of the others.
+  Duration max_victim_latency{};
+  Duration max_other_latency{};
   Revision observed_revision = 0;
-  bool was_degraded = false;  // Some group has had fewer than three replicas.
-  bool was_severe = false;    // Some target has been demoted to DemotionLevel::kSevere.
+  bool was_degraded = false;           // Some group has had fewer than three replicas.
+  bool has_counted_as_failed = false;  // Some target.
+  int resync_count = 0;
   std::set<TargetId> slow_targets;
   std::vector<TargetId> demotions;
   Duration demotion_time{};  // Of the last one.

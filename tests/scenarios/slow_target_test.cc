@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include "scenarios/slow_target_fixture.h"
 #include "shared/stripe/member_selector.h"
+#include "tools/admin/health.h"
 
 namespace seamfs::simulation {
 namespace {
@@ -13,9 +14,12 @@ using wire::Slowness;
 
 enum class Fault { kDisk, kSend, kReceive, kCpu };
 
+// Groups have four members, except in the last two.
+enum class Setup { kShortSpans, kDefaultLayout, kGroupsOfThree, kThreeRacks };
+
 class SlowResourceTest
     : public SlowTargetTest,
-      public testing::WithParamInterface<std::tuple<Fault, int, uint64_t, bool>> {
+      public testing::WithParamInterface<std::tuple<Fault, int, uint64_t, Setup>> {
  protected:
   Slowness::Resource inject_fault(Fault fault, int factor) {
     if (fault == Fault::kDisk) {
@@ -33,153 +37,182 @@ class SlowResourceTest
 };
 
 TEST_P(SlowResourceTest, SurveyKeepsItsRate) {
-  const auto [fault, factor, batch_size, uses_default_layout] = GetParam();
-  has_default_layout = uses_default_layout;
-  const DisabledRule groups_of_three("R1.fourth_member");
-  start_cluster();
+  const auto [fault, factor, batch_size, setup] = GetParam();
+  has_default_layout = setup == Setup::kDefaultLayout;
+  if (setup == Setup::kThreeRacks) failure_domains = {"a", "b", "c"};
+  const bool has_groups_of_three = setup >= Setup::kGroupsOfThree;
+  std::optional<DisabledRule> rule;
+  if (setup == Setup::kGroupsOfThree) rule.emplace("R1.fourth_member");
+  start_cluster(setup == Setup::kThreeRacks ? 12 : kServerCount);
   // Long spans put the inline batches of several files on one disk, which 0.6 would saturate.
-  start_survey(batch_size, has_default_layout && batch_size == kInlineBatchBytes ? 0.35 : 0.6);
+  const bool is_uneven = has_default_layout && batch_size == kInlineBatchBytes;
+  // The rest of the victim's rack must be able to take its load.
+  start_survey(batch_size, is_uneven ? 0.35 : setup == Setup::kThreeRacks ? 0.4 : 0.6);
   run_survey(2s);
   const Measurement healthy = run_survey(4s);
   const Slowness::Resource resource = inject_fault(fault, factor);
   const Duration fault_time = cluster->get_time();
-  const Measurement transition = run_survey(5s);
-  const bool is_mild = factor == 3 && get_demotion_level(get_victim()) != DemotionLevel::kSevere;
-  if (is_mild && batch_size == kStripeBatchBytes) {
-    // Writers keep the victim's queue short, which delays its demotion.
-    for (int second = 0; second < 15 && count_victim_groups() > 0; ++second) {
-      const Measurement waiting = run_survey(1s);
-      EXPECT_LT(waiting.max_latency / 1ms, 2000);
-      EXPECT_GT(waiting.rate, 0.9 * healthy.rate);
+  run_survey(5s);
+  int note_count = 0;
+  if (factor == 3) {
+    // Writers can divert fragments, but inline bytes and the pauses of one of three members remain.
+    const bool needs_full_period =
+        batch_size == kInlineBatchBytes || (has_groups_of_three && fault == Fault::kCpu);
+    double rate_sum = 0;
+    int second = 0;
+    for (; second < 15 && (needs_full_period || !get_victim().is_slow()); ++second) {
+      rate_sum += run_survey(1s).rate;
+      note_count += is_victim_in_status_notes();
     }
-  } else if (is_mild) {
-    // The victim stays in its groups while they are copied.
-    const Measurement copying = run_survey(15s);
-    EXPECT_LT(copying.max_latency / 1ms, 2000);
-    EXPECT_GT(copying.rate, 0.9 * healthy.rate);
-    EXPECT_TRUE(was_severe || !was_degraded);
+    EXPECT_GE(rate_sum, 0.9 * healthy.rate * second);
   }
   const Measurement after = run_survey(4s);
   fmt::print(
-      "demotion_ms={} max_fsync_ms={} rate_ratio={:.2f} healthy_p99_ms={} later_p99_ms={} "
-      "healthy_share={:.2f}\n",
-      demotions.empty() ? -1 : (demotion_time - fault_time) / 1ms, transition.max_latency / 1ms,
-      after.rate / healthy.rate, healthy.p99_latency / 1ms, after.p99_latency / 1ms,
-      healthy.rate / survey_rate);
+      "demotion_ms={} max_victim_ms={} max_other_ms={} rate_ratio={:.2f} healthy_p99_ms={} "
+      "later_p99_ms={} resync_count={} failed={}\n",
+      demotions.empty() ? -1 : (demotion_time - fault_time) / 1ms, max_victim_latency / 1ms,
+      max_other_latency / 1ms, after.rate / healthy.rate, healthy.p99_latency / 1ms,
+      after.p99_latency / 1ms, resync_count, has_counted_as_failed);
   EXPECT_GT(healthy.rate, 0.95 * survey_rate);
-  EXPECT_LT(std::max(transition.max_latency, after.max_latency) / 1ms, 2000);
+  EXPECT_LT(max_victim_latency / 1ms, 1500);
+  // Commits wait for every member of a group of three.
+  EXPECT_LT(max_other_latency / 1ms, has_groups_of_three ? 1500 : 500);
   EXPECT_GT(after.rate, 0.95 * healthy.rate);
-  EXPECT_LE(after.p99_latency / 1ms, 2 * healthy.p99_latency / 1ms);
-  if (resource == Slowness::LINK && factor == 3 && batch_size == kStripeBatchBytes &&
-      demotions.empty()) {
-    // Writers give this link less load, so it needs no demotion.
-    EXPECT_TRUE(is_victim_in_status_notes());
+  // Inline bytes load the links of the remaining primaries, as they would after a failure.
+  const bool loads_links = batch_size == kInlineBatchBytes &&
+                           (setup == Setup::kShortSpans || setup == Setup::kThreeRacks);
+  EXPECT_LE(after.p99_latency / 1ms, loads_links ? 300 : 2 * healthy.p99_latency / 1ms);
+  if (!has_groups_of_three) {
+    EXPECT_FALSE(was_degraded);
+  }
+  if (factor == 3 && demotions.empty()) {
+    // The victim carries its load with little delay.
+    EXPECT_TRUE(note_count >= 10 || is_victim_in_status_notes());
     return;
   }
   EXPECT_THAT(demotions, ElementsAre(kVictim));
   EXPECT_EQ(get_victim().slowness().resource(), resource);
-  EXPECT_EQ(count_victim_groups(), 0);
-}
-
-// Its tail misses the limits above: see docs/known-issues.md.
-class SlowMemberOfFourTest : public SlowResourceTest {};
-
-TEST_P(SlowMemberOfFourTest, SurveyKeepsItsRateAndThreeCopies) {
-  const auto [fault, factor, batch_size, uses_default_layout] = GetParam();
-  has_default_layout = uses_default_layout;
-  start_cluster();
-  start_survey(batch_size, 0.6);
-  run_survey(2s);
-  const Measurement healthy = run_survey(4s);
-  inject_fault(fault, factor);
-  run_survey(5s);
-  EXPECT_GT(healthy.rate, 0.95 * survey_rate);
-  EXPECT_GT(run_survey(4s).rate, 0.95 * healthy.rate);
-  EXPECT_THAT(demotions, ElementsAre(kVictim));
-  EXPECT_FALSE(was_degraded);
+  EXPECT_EQ(count_victim_primaries(), 0);
 }
 
 std::string name_parameters(const testing::TestParamInfo<SlowResourceTest::ParamType>& info) {
-  const auto [fault, factor, batch_bytes, has_default_layout] = info.param;
+  const auto [fault, factor, batch_bytes, setup] = info.param;
   constexpr std::array kFaultNames{"Disk", "Send", "Receive", "Cpu"};
   return fmt::format("{}{}{}", kFaultNames.at(static_cast<size_t>(fault)), factor,
                      batch_bytes == kInlineBatchBytes ? "Inline" : "Stripes");
 }
 
-auto combine_with_faults(auto factors, auto batch_sizes, bool has_default_layout) {
+auto combine_with_faults(auto factors, auto batch_sizes, Setup setup) {
   return testing::Combine(testing::Values(Fault::kDisk, Fault::kSend, Fault::kReceive, Fault::kCpu),
-                          factors, batch_sizes, testing::Values(has_default_layout));
+                          factors, batch_sizes, testing::Values(setup));
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, SlowResourceTest,
                          combine_with_faults(Values(3, 10, 100),
-                                             Values(kInlineBatchBytes, kStripeBatchBytes), false),
+                                             Values(kInlineBatchBytes, kStripeBatchBytes),
+                                             Setup::kShortSpans),
                          name_parameters);
-INSTANTIATE_TEST_SUITE_P(Faults, SlowMemberOfFourTest,
-                         combine_with_faults(Values(10, 100), Values(kInlineBatchBytes), false),
+// Stripes need four failure domains.
+INSTANTIATE_TEST_SUITE_P(ThreeRacks, SlowResourceTest,
+                         combine_with_faults(Values(10, 100), Values(kInlineBatchBytes),
+                                             Setup::kThreeRacks),
+                         name_parameters);
+INSTANTIATE_TEST_SUITE_P(GroupsOfThree, SlowResourceTest,
+                         combine_with_faults(Values(3, 10, 100),
+                                             Values(kInlineBatchBytes, kStripeBatchBytes),
+                                             Setup::kGroupsOfThree),
                          name_parameters);
 INSTANTIATE_TEST_SUITE_P(DefaultLayout, SlowResourceTest,
-                         combine_with_faults(Values(3, 10, 100), Values(kStripeBatchBytes), true),
+                         combine_with_faults(Values(3, 10, 100), Values(kStripeBatchBytes),
+                                             Setup::kDefaultLayout),
                          name_parameters);
 // The victim has so little of this load that a milder fault still carries it.
 INSTANTIATE_TEST_SUITE_P(DefaultLayoutInline, SlowResourceTest,
-                         combine_with_faults(Values(30, 100), Values(kInlineBatchBytes), true),
+                         combine_with_faults(Values(30, 100), Values(kInlineBatchBytes),
+                                             Setup::kDefaultLayout),
                          name_parameters);
 
-TEST_F(SlowTargetTest, MildlySlowDiskCostsNoReplicaAndGetsGroupsOnlyWhenItIsHealthy) {
-  start_cluster();
-  start_survey(kStripeBatchBytes, 0.6);
+class GroupSizeTest : public SlowTargetTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(GroupSizeTest, MildlySlowDiskMovesNoReplicaAndLeadsAgainWhenItIsHealthy) {
+  start_cluster(GetParam());
+  start_survey(kStripeBatchBytes, 0.5);
   run_survey(3s);
   cluster->get_disk(kVictim).set_write_rate(kDiskRate / 3);
-  EXPECT_LT(run_survey(30s).max_latency / 1ms, 2000);
+  EXPECT_LT(run_survey(20s).max_latency / 1ms, 1500);
   EXPECT_TRUE(get_victim().is_slow());
-  EXPECT_EQ(count_victim_groups(), 0);
+  EXPECT_EQ(count_victim_primaries(), 0);
 
   cluster->get_disk(kVictim).set_write_rate(kDiskRate);
   ASSERT_TRUE(cluster->run_until([this] { return slow_targets.empty(); }, 60s));
-  ASSERT_TRUE(cluster->wait_for_full_replication());
   cluster->run_for(1s);
   EXPECT_GT(count_victim_primaries(), 0);
   verify_survey();
   EXPECT_THAT(demotions, ElementsAre(kVictim));
+  EXPECT_EQ(resync_count, 0);
   EXPECT_FALSE(was_degraded);
 }
 
-TEST_F(SlowTargetTest, UnloadedDiskReturnsOnlyWhenItIsHealthy) {
-  start_cluster();
-  start_survey(kInlineBatchBytes, 0.6);
-  run_survey(5s);
-  cluster->get_disk(kVictim).set_write_rate(kDiskRate / 4);
-  run_survey(5s);
-  cluster->run_for(120s);
-  EXPECT_TRUE(get_victim().is_slow());
-  EXPECT_TRUE(cluster->is_fully_replicated());
+TEST_P(GroupSizeTest, DiskThatCountsAsFailedIsReplacedAndReturns) {
+  start_cluster(GetParam());
+  start_survey(kInlineBatchBytes, 0.5);
+  run_survey(3s);
+  cluster->get_disk(kVictim).set_write_rate(kDiskRate / 20);
+  run_survey(8s);
+  // Groups of four go on without it, and replace it only if it stays far behind.
+  const bool has_groups_of_four = GetParam() == kServerCount;
+  EXPECT_EQ(resync_count == 0, has_groups_of_four);
+  EXPECT_LT(run_survey(has_groups_of_four ? 17s : 1s).max_latency / 1ms, 1500);
+  EXPECT_TRUE(counts_as_failed(get_victim()));
+  EXPECT_EQ(count_victim_groups(), 0);
+  EXPECT_TRUE(!has_groups_of_four || !was_degraded);
 
   cluster->get_disk(kVictim).set_write_rate(kDiskRate);
-  cluster->run_for(15s);
-  EXPECT_FALSE(get_victim().is_slow());
-  cluster->run_for(10s);  // The probation.
+  ASSERT_TRUE(cluster->run_until([this] { return count_victim_primaries() > 0; }, 90s));
   ASSERT_TRUE(cluster->wait_for_full_replication());
-  cluster->run_for(1s);
-  EXPECT_GT(count_victim_primaries(), 0);
   verify_survey();
-  EXPECT_THAT(demotions, ElementsAre(kVictim));
+  EXPECT_THAT(demotions, testing::Each(kVictim));
 }
 
-TEST_F(SlowTargetTest, UnloadedLinkReturnsOnlyWhenItIsHealthy) {
-  start_cluster(4, 2);
-  start_survey(kInlineBatchBytes, 0.6);
-  run_survey(5s);
-  set_link_rates(kVictim, kLinkRate, kLinkRate / 10);
-  run_survey(5s);
-  cluster->run_for(60s);
-  EXPECT_THAT(slow_targets, ElementsAre(kVictim, make_target_id(kVictim, 1)));
-  set_link_rates(kVictim, kLinkRate, kLinkRate);
-  cluster->run_for(15s);
-  EXPECT_FALSE(get_victim().is_slow());
-  cluster->run_for(10s);  // The probation.
-  EXPECT_THAT(slow_targets, IsEmpty());
-  EXPECT_EQ(demotions.size(), 2);
+TEST_P(GroupSizeTest, ShortPausesAndStallsNameNobodyAndMoveNoReplica) {
+  start_cluster(GetParam());
+  start_survey(kInlineBatchBytes, 0.5);
+  for (int round = 0; round < 2; ++round) {
+    run_survey(4s);
+    cluster->get_server_node(kVictim).pause();
+    run_survey(round == 0 ? 700ms : 3s);
+    cluster->get_server_node(kVictim).resume();
+    run_survey(4s);
+    cluster->get_disk(kVictim).set_hung(true);
+    run_survey(800ms);
+    cluster->get_disk(kVictim).set_hung(false);
+  }
+  run_survey(2s);
+  EXPECT_THAT(demotions, IsEmpty());
+  EXPECT_FALSE(has_counted_as_failed);
+}
+
+// With groups of three and of four.
+INSTANTIATE_TEST_SUITE_P(ServerCounts, GroupSizeTest, Values(5, kServerCount));
+
+TEST_F(SlowTargetTest, NoisyFleetNeedsNoResyncAndStaysAvailable) {
+  constexpr size_t kFleetSize = 24;
+  start_cluster(kFleetSize);
+  for (size_t index = 0; index < kFleetSize; ++index) {
+    add_noise(index, index % 5 == 1 ? 400ms : 10ms + 2ms * static_cast<int>(index));
+  }
+  start_survey(kStripeBatchBytes, 0.05);
+  run_survey(2s);  // Until every server has reported.
+  for (int sample = 0; sample < 100; ++sample) {
+    run_survey(300ms);
+    const Health health = assess_health(ClusterOperator(*cluster).get_status());
+    EXPECT_TRUE(health.is_serving) << "sample=" << sample;
+    EXPECT_LE(health.notes.size(), 3);
+  }
+  fmt::print("demotion_count={} resync_count={}\n", demotions.size(), resync_count);
+  EXPECT_EQ(resync_count, 0);
+  EXPECT_FALSE(has_counted_as_failed);
+  EXPECT_FALSE(was_degraded);
 }
 
 TEST_F(SlowTargetTest, SlowLinkDemotesAllDisksOfItsServerUntilItIsHealthy) {
@@ -187,7 +220,7 @@ TEST_F(SlowTargetTest, SlowLinkDemotesAllDisksOfItsServerUntilItIsHealthy) {
   start_survey(kStripeBatchBytes, 0.6);
   run_survey(5s);
   set_link_rates(kVictim, kLinkRate, kLinkRate / 10);
-  run_survey(40s);
+  run_survey(20s);
   EXPECT_THAT(slow_targets, ElementsAre(kVictim, make_target_id(kVictim, 1)));
   set_link_rates(kVictim, kLinkRate, kLinkRate);
   EXPECT_TRUE(cluster->run_until([this] { return slow_targets.empty(); }, 60s));
@@ -276,12 +309,11 @@ TEST_F(SlowTargetTest, RepeatedDemotionLastsLonger) {
     ASSERT_TRUE(get_victim().is_slow());
     ASSERT_TRUE(cluster->run_until([this] { return !get_victim().is_slow(); }, 600s));
     durations.push_back(cluster->get_time() - demotion_time);
-    ASSERT_TRUE(cluster->run_until([this] { return slow_targets.empty(); }, 20s));
     ASSERT_TRUE(cluster->wait_for_full_replication());
   }
-  EXPECT_LT(durations[0], 30s);  // Includes the writes that were queued at the low rate.
-  EXPECT_GT(durations[1], 39s);
-  EXPECT_GT(durations[2], 159s);
+  EXPECT_LT(durations[0], 40s);  // Includes the writes that were queued at the low rate.
+  EXPECT_GT(durations[1], 59s);
+  EXPECT_GT(durations[2], 179s);
 }
 
 TEST_F(SlowTargetTest, ClusterOfThreeKeepsThreeReplicas) {
@@ -363,6 +395,7 @@ TEST_F(SlowTargetTest, SlowServerHoldsReplicasAgainWhenAnotherIsLost) {
 }
 
 TEST_F(SlowTargetTest, SecondHostLeavesItsGroupsOnlyAfterFullReplication) {
+  const DisabledRule rule("R1.fourth_member");
   start_cluster();
   start_survey(kInlineBatchBytes, 0.4);
   run_survey(3s);
@@ -370,9 +403,8 @@ TEST_F(SlowTargetTest, SecondHostLeavesItsGroupsOnlyAfterFullReplication) {
   int64_t max_severe_count = 0;
   cluster->add_message_observer([&](const MessageView& /*message*/) {
     const ClusterMap& map = cluster->get_map();
-    const int64_t count = std::ranges::count_if(map.targets, [](const auto& entry) {
-      return get_demotion_level(entry.second) == DemotionLevel::kSevere;
-    });
+    const int64_t count = std::ranges::count_if(
+        map.targets, [](const auto& entry) { return counts_as_failed(entry.second); });
     max_severe_count = std::max(max_severe_count, count);
     const int64_t previous_count = std::exchange(severe_count, count);
     if (count <= previous_count) return;
@@ -392,23 +424,6 @@ TEST_F(SlowTargetTest, DiskThatIsSlowFromTheStartIsDemoted) {
   start_survey(kInlineBatchBytes, 0.6);
   run_survey(5s);
   EXPECT_THAT(demotions, ElementsAre(kVictim));
-}
-
-TEST_F(SlowTargetTest, ShortPausesAndStallsDemoteNobody) {
-  start_cluster(5);
-  start_survey(kInlineBatchBytes, 0.5);
-  for (int round = 0; round < 2; ++round) {
-    run_survey(4s);
-    cluster->get_server_node(kVictim).pause();
-    run_survey(round == 0 ? 700ms : 3s);
-    cluster->get_server_node(kVictim).resume();
-    run_survey(4s);
-    cluster->get_disk(kVictim).set_hung(true);
-    run_survey(800ms);
-    cluster->get_disk(kVictim).set_hung(false);
-  }
-  run_survey(2s);
-  EXPECT_THAT(demotions, IsEmpty());
 }
 
 class OverloadTest : public SlowTargetTest, public testing::WithParamInterface<uint64_t> {};

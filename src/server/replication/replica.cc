@@ -17,7 +17,10 @@ bool Replica::update_view(const wire::Group& group) {
   }
 
   const bool was_primary = primary_replica_ != nullptr;
-  if (was_primary) std::exchange(primary_replica_, nullptr)->step_down();
+  if (was_primary) {
+    handover_deadline_ = primary_replica_->get_service_deadline();
+    std::exchange(primary_replica_, nullptr)->step_down();
+  }
   backup_.reset();
   std::erase_if(old_leases_,
                 [this](const auto& lease) { return context_.monitor.has_ended(lease); });
@@ -29,6 +32,12 @@ bool Replica::update_view(const wire::Group& group) {
     primary_replica_ = std::make_unique<PrimaryReplica>(context_, log_, group, old_leases_);
   }
   return was_primary;
+}
+
+bool Replica::has_served_recently() const {
+  const TimePoint now = context_.runtime.get_time();
+  return (primary_replica_ && now < primary_replica_->get_service_deadline()) ||
+         now < handover_deadline_;
 }
 
 Status Replica::handle_request(TargetId sender, const Route& route,

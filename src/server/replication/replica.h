@@ -23,6 +23,9 @@ class Replica {
   Status handle_request(TargetId sender, const Route& route, const wire::GroupMessage& request,
                         MessagePayload payload);
 
+  // True if this target serves the group, or did so just before an interruption or a handover.
+  [[nodiscard]] bool has_served_recently() const;
+
   // These return null if this target does not have the role.
   [[nodiscard]] PrimaryReplica* get_primary_role() const { return primary_replica_.get(); }
   [[nodiscard]] BackupReplica* get_backup_role() const { return backup_.get(); }
@@ -35,6 +38,7 @@ class Replica {
   wire::Group view_;
   std::optional<MemberId> lease_holder_;  // The primary of this lease epoch, once it has attached.
   std::vector<OutstandingLease> old_leases_;
+  TimePoint handover_deadline_ = TimePoint::min();  // See has_served_recently().
   std::unique_ptr<PrimaryReplica> primary_replica_;
   std::unique_ptr<BackupReplica> backup_;
 };

@@ -101,8 +101,10 @@ class ReplicaTable {
     uint64_t serving_count = 0;
     uint64_t inactive_count = 0;
     for (auto& [group, replica] : replicas_) {
+      const bool is_serving = replica.has_served_recently();
+      if (is_serving) ++serving_count;
       if (PrimaryReplica* primary = replica.get_primary_role()) {
-        ++(primary->has_served_recently() ? serving_count : inactive_count);
+        if (!is_serving && !primary->is_starting()) ++inactive_count;
         primary->add_scrub_report(report);
       }
     }

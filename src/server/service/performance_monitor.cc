@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 // Not a divisor of the 100 ms period with which Linux enforces CPU quotas.
 constexpr Duration kTickInterval = 53ms;
 constexpr Duration kSampleInterval = 150ms;
+constexpr double kMinLoadedRate = 1e6;  // In bytes per second.
 constexpr size_t kMaxFragmentSampleCount = 256;
 
 void add_sample(std::vector<uint64_t>& samples, uint64_t sample) {
@@ -40,9 +41,8 @@ bool has_long_delay(const wire::PerformanceReport& report) {
 
 }  // namespace
 
-PerformanceMonitor::PerformanceMonitor(Runtime& runtime, Network& network, Store& store,
-                                       Replicator& replicator, const ClusterMap& map,
-                                       TargetId target,
+PerformanceMonitor::PerformanceMonitor(Runtime& runtime, Store& store, Replicator& replicator,
+                                       const ClusterMap& map, TargetId target,
                                        std::function<void(wire::ManagerRequest)> send_to_manager)
     : runtime_(runtime),
       store_(store),
@@ -50,7 +50,6 @@ PerformanceMonitor::PerformanceMonitor(Runtime& runtime, Network& network, Store
       map_(map),
       target_(target),
       send_to_manager_(std::move(send_to_manager)),
-      prober_(runtime, network, store.get_metadata_files(), map, target),
       tick_timer_(runtime) {
   schedule_tick();
 }
@@ -122,17 +121,18 @@ void PerformanceMonitor::add_fragment_delays(wire::PerformanceReport& report) {
 void PerformanceMonitor::finish_sample() {
   const TimePoint now = runtime_.get_time();
   const StoreStatistics store = store_.get_statistics();
-  if (!get_latencies_us_.empty()) prober_.record_load();
-  prober_.advance_time(store.disk_writes.byte_count - sample_start_writes_.byte_count,
-                       now - std::exchange(sample_start_time_, now));
+  const double rate =
+      static_cast<double>(store.disk_writes.byte_count - sample_start_writes_.byte_count) /
+      ((now - std::exchange(sample_start_time_, now)) / 1.0s);
+  // Behind a slow inbound link, a target sees no delay.
+  const bool has_lost_load = last_report_rate_ > kMinLoadedRate && 3 * rate < last_report_rate_;
   wire::ManagerRequest request;
   wire::PerformanceReport& report = *request.mutable_performance_report();
   report.set_pause_us(longest_pause_ / 1us);
   add_disk_delay(store, report);
   add_fragment_delays(report);
-  prober_.add_delay(report);
   replicator_.take_member_delays(report);
-  const bool is_delayed = has_long_delay(report);
+  const bool is_delayed = has_long_delay(report) || has_lost_load;
   if (!std::exchange(was_delayed_, is_delayed) && !is_delayed &&
       now - last_report_time_ < kPerformanceReportInterval) {
     return;
@@ -141,6 +141,8 @@ void PerformanceMonitor::finish_sample() {
   report.set_interval_us((now - std::exchange(last_report_time_, now)) / 1us);
   report.set_disk_bytes(store.disk_writes.byte_count - start.byte_count);
   report.set_disk_busy_us((store.disk_writes.busy_time - start.busy_time) / 1us);
+  last_report_rate_ =
+      static_cast<double>(report.disk_bytes()) / (decode_delay(report.interval_us()) / 1.0s);
   send_to_manager_(std::move(request));
 }
 

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "server/replication/replicator.h"
-#include "server/service/idle_prober.h"
 #include "server/store/store.h"
 
 namespace seamfs::server {
@@ -15,12 +14,10 @@ namespace seamfs::server {
 class PerformanceMonitor {
  public:
   // `map` must have the target.
-  PerformanceMonitor(Runtime& runtime, Network& network, Store& store, Replicator& replicator,
-                     const ClusterMap& map, TargetId target,
-                     std::function<void(wire::ManagerRequest)> send_to_manager);
+  PerformanceMonitor(Runtime& runtime, Store& store, Replicator& replicator, const ClusterMap& map,
+                     TargetId target, std::function<void(wire::ManagerRequest)> send_to_manager);
 
   void record_fragment_latency(const wire::FragmentRequestBatch& batch);
-  [[nodiscard]] bool is_idle() const { return prober_.is_idle(); }
   // Sets the fields that tell what is slow.
   void collect_statistics(wire::TargetStatistics& statistics) const;
 
@@ -47,10 +44,10 @@ class PerformanceMonitor {
   std::map<TargetId, std::vector<uint64_t>> late_put_latencies_us_;  // Of other targets.
   TimePoint last_report_time_ = sample_start_time_;
   DiskWriteStatistics last_report_writes_ = sample_start_writes_;
+  double last_report_rate_ = 0;  // In bytes per second.
   bool was_delayed_ = false;
   Duration longest_pause_{};
   TimePoint longest_pause_time_ = sample_start_time_;
-  IdleProber prober_;
   Timer tick_timer_;
 };
 

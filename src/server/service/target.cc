@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "server/service/idle_prober.h"
 #include "server/service/peer_permissions.h"
 #include "shared/common/address.h"
 #include "shared/common/arithmetic.h"
@@ -184,14 +183,6 @@ void Target::handle_message(ReceivedMessage message) {
       return handle_close(message.connection, status.error());
     }
   }
-  if (message.peer_role == Role::kServer && message.header.peer_message().has_link_probe()) {
-    // An empty probe asks whether a full one would disturb clients.
-    if (message.payload.empty() && performance_monitor_ && !performance_monitor_->is_idle()) {
-      network_.close(message.connection);
-      return handle_close(message.connection, {EBUSY, "the target has client load"});
-    }
-    return network_.send(message.connection, make_link_probe(id_), {std::move(message.payload)});
-  }
   if (performance_monitor_) {
     performance_monitor_->record_fragment_latency(message.header.fragment_requests());
   }
@@ -246,7 +237,7 @@ void Target::handle_map_change(const MapChange& change) {
   clients_.resume_after_map_change();
   if (!performance_monitor_) {
     performance_monitor_.emplace(
-        runtime_, network_, store_, *replicator_, manager_.get_map(), id_,
+        runtime_, store_, *replicator_, manager_.get_map(), id_,
         [this](wire::ManagerRequest request) { manager_.send(std::move(request)); });
   }
 }

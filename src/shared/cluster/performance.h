@@ -10,6 +10,8 @@ namespace seamfs {
 
 // A shorter delay never demotes a target.
 inline constexpr Duration kToleratedDelay = std::chrono::milliseconds(40);
+// A target stalls while groups wait this long for it, again and again.
+inline constexpr Duration kStallDelay = std::chrono::milliseconds(250);
 inline constexpr Duration kPerformanceReportInterval = std::chrono::seconds(1);
 
 // The values come from peers, so they may be out of range.
@@ -17,19 +19,9 @@ inline Duration decode_delay(uint64_t microseconds) {
   return std::chrono::microseconds(std::min<uint64_t>(microseconds, UINT32_MAX));
 }
 
-// In ascending order of harm.
-enum class DemotionLevel : uint8_t {
-  kNone,
-  kProbation,  // Gets fragments again, but no groups yet.
-  kMild,       // Stays in its in-sync sets until its replacements are complete.
-  kSevere,
-};
-
-inline DemotionLevel get_demotion_level(const wire::Target& target) {
-  if (!target.is_slow()) {
-    return target.has_slowness() ? DemotionLevel::kProbation : DemotionLevel::kNone;
-  }
-  return target.slowness().is_severe() ? DemotionLevel::kSevere : DemotionLevel::kMild;
+// A demoted target leads no groups. Only one that counts as failed also loses its replicas.
+inline bool counts_as_failed(const wire::Target& target) {
+  return target.is_slow() && target.slowness().is_severe();
 }
 
 }  // namespace seamfs

@@ -1,6 +1,7 @@
 #include "shared/placement/group_planner.h"
 
 #include <algorithm>
+#include <array>
 #include <set>
 
 #include "shared/cluster/performance.h"
@@ -24,11 +25,12 @@ void set_primary(const ClusterMap& map, TargetId target, Revision revision, wire
   group.clear_is_primary_pinned();
 }
 
-constexpr DemotionLevel kNoPenalty = DemotionLevel::kNone;
+constexpr std::pair kNoPenalty{false, false};
 
 // A target with a penalty leads a group only for lack of a member with a lower one.
-DemotionLevel get_primary_penalty(const ClusterMap& map, TargetId id) {
-  return get_demotion_level(map.targets.at(id));
+std::pair<bool, bool> get_primary_penalty(const ClusterMap& map, TargetId id) {
+  const wire::Target& target = map.targets.at(id);
+  return {counts_as_failed(target), target.is_slow()};
 }
 
 // Prefers a member that has not restarted, because it needs fewer witnesses (R4).
@@ -45,9 +47,15 @@ std::optional<TargetId> elect_primary(const ClusterMap& map, const wire::Group& 
     candidates = restarted;
   }
   if (candidates.empty()) return std::nullopt;
+  // Consecutive groups hold consecutive chunks.
+  const auto leads_neighbor = [&](TargetId target) {
+    return std::ranges::any_of(std::array{group.id() - 1, group.id() + 1}, [&](GroupId id) {
+      return map.groups.contains(id) && map.groups.at(id).primary() == target;
+    });
+  };
   return std::ranges::min(candidates, {}, [&](TargetId target) {
     return std::tuple(get_primary_penalty(map, target), target != group.targets(0),
-                      !is_assigned(group, target), primary_counts[target]);
+                      !is_assigned(group, target), primary_counts[target], leads_neighbor(target));
   });
 }
 

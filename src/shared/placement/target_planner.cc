@@ -54,15 +54,11 @@ size_t get_ring_position(GroupId group, size_t ring_size) {
   return group * step % ring_size;
 }
 
-bool is_demoted(const wire::Target& target) {
-  return get_demotion_level(target) != DemotionLevel::kNone;
-}
-
 // Otherwise slow targets keep their replicas, because redundancy matters more than speed.
 bool can_avoid_slow_targets(const ClusterMap& map) {
   std::set<std::string_view> hosts;
   for (const auto& [id, target] : map.targets) {
-    if (!target.is_out() && !target.is_draining() && !is_demoted(target))
+    if (!target.is_out() && !target.is_draining() && !counts_as_failed(target))
       hosts.insert(target.host());
   }
   return hosts.size() >= kReplicaCount;
@@ -80,8 +76,8 @@ class TargetPlanner {
     std::map<TargetId, size_t> node_indexes;
     const bool avoids_slow_targets = can_avoid_slow_targets(map);
     for (const auto& [id, target] : map.targets) {
-      const bool is_eligible =
-          !target.is_out() && !target.is_draining() && !(is_demoted(target) && avoids_slow_targets);
+      const bool is_eligible = !target.is_out() && !target.is_draining() &&
+                               !(counts_as_failed(target) && avoids_slow_targets);
       node_indexes[id] = nodes_.size();
       nodes_.push_back(
           {.id = id,

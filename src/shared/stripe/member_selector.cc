@@ -135,8 +135,8 @@ void MemberSelector::order_by_lateness(std::span<TargetId> targets) const {
                            [this](TargetId target) { return get_lateness(target); });
 }
 
-// The groups have left a demoted target, so inline bytes avoid it (P10). They fill the others twice
-// as fast, and leave its space unusable. No writer waits for a rewrite.
+// Groups leave a target that delays them, so inline bytes avoid it (P10). They fill the others
+// twice as fast, and leave its space unusable. No writer waits for a rewrite.
 bool MemberSelector::can_replicate_without(const wire::StripeSet& set, TargetId slow_target,
                                            const std::vector<TargetId>& others) const {
   if (others.size() < kReplicaCount) return false;

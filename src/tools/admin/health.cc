@@ -149,6 +149,7 @@ Health assess_health(const wire::ClusterStatus& status) {
   health.notes.assign(status.notes().begin(), status.notes().end());
 
   uint64_t serving_count = 0;
+  uint64_t inactive_count = 0;
   uint64_t pending_chunk_count = 0;
   uint64_t damage_count = 0;
   std::map<TargetId, DiskHealth> disks;
@@ -161,6 +162,7 @@ Health assess_health(const wire::ClusterStatus& status) {
     if (!target.is_up() || statistics == status.target_statistics().end()) continue;
     entry.statistics = statistics->second;
     serving_count += entry.statistics.serving_groups();
+    inactive_count += entry.statistics.inactive_groups();
     pending_chunk_count += entry.statistics.resync_pending_chunks();
     damage_count += entry.statistics.damaged_segments() + entry.statistics.corrupt_fragments();
   }
@@ -168,7 +170,7 @@ Health assess_health(const wire::ClusterStatus& status) {
   size_t incomplete_group_count = 0;
   for (const auto& [id, group] : map.groups) {
     for (const auto& member : group.in_sync()) ++disks[member.target()].group_count;
-    if (group.lease_epoch() != 0) ++disks[group.primary()].primary_count;
+    ++(group.lease_epoch() != 0 ? disks[group.primary()].primary_count : inactive_count);
     const auto is_in_sync = [&group](TargetId target) {
       return std::ranges::count(group.in_sync(), target, &wire::Member::target) > 0;
     };
@@ -196,8 +198,9 @@ Health assess_health(const wire::ClusterStatus& status) {
   }
   for (auto& [id, server] : health.servers) assess_server(server, health);
 
-  // A group whose primary has just moved may be counted twice.
-  const uint64_t inactive_count = map.groups.size() - std::min(serving_count, map.groups.size());
+  // After a handover both primaries may count a group as serving, so that sum can be too high.
+  inactive_count = std::clamp(map.groups.size() - std::min(serving_count, map.groups.size()),
+                              std::min(inactive_count, map.groups.size()), map.groups.size());
   health.is_serving = !map.groups.empty() && inactive_count == 0;
   health.is_fully_replicated =
       !map.groups.empty() && health.degraded_group_count == 0 && damage_count == 0;

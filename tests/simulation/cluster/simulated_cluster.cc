@@ -220,8 +220,7 @@ void SimulatedCluster::observe_message(const MessageView& message) {
   // The simulated network has no certificates, with which a real server compares the sender.
   const wire::PeerMessage& peer_message = message.header.peer_message();
   const TargetId sender = peer_message.sender().target();
-  const bool must_name_sender =
-      peer_message.has_sender() || peer_message.has_heartbeat() || peer_message.has_link_probe();
+  const bool must_name_sender = peer_message.has_sender() || peer_message.has_heartbeat();
   SEAMFS_CHECK(!must_name_sender || message.source == get_server_name(get_server_id(sender)),
                "source={} sender={} body_case={}", message.source, sender,
                static_cast<int>(peer_message.body_case()));

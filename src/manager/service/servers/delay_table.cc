@@ -147,6 +147,7 @@ TargetPerformance DelayTable::summarize_target(TargetId id, const Target& target
                              get_current_delay(target.get, now), disk_delay}),
           .disk_delay = disk_delay,
           .peak_disk_delay = get_current_delay(target.peak_disk, now),
+          .fragment_read_delay = get_current_delay(target.get, now),
           .heartbeat_delay = heartbeat.delay,
           .pause = get_current_delay(target.pause, now),
           .group_delay = longest.delay,

@@ -15,6 +15,7 @@ struct TargetPerformance {
   Duration delay{};
   Duration disk_delay{};
   Duration peak_disk_delay{};  // In about the last second.
+  Duration fragment_read_delay{};
   Duration heartbeat_delay{};
   Duration pause{};
   // The longest time for which a group has waited for it, and when that was reported.

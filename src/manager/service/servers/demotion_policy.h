@@ -25,21 +25,26 @@ class DemotionPolicy {
   void handle_report(TargetId sender, const wire::PerformanceReport& report, TimePoint now) {
     delays_.add_report(sender, report, now);
   }
-  // Called periodically.
-  void update_targets(TimePoint now);
-  // Names the targets that are slower than the others and not demoted.
+  // These two are called periodically.
+  void demote_slow_targets(TimePoint now);
+  void restore_due_targets(TimePoint now);
+  // Names the slowest few of the targets that lag and are not demoted.
   void fill_status(wire::ClusterStatus& status) const;
 
  private:
   struct History {
     TimePoint last_slow_time;  // The default is the start of the manager's term.
-    std::optional<TimePoint> probation_start;
-    wire::Slowness::Resource resource = wire::Slowness::DISK;  // Of the last demotion.
+    TimePoint return_time = TimePoint::min();
+    std::optional<wire::Slowness::Resource> resource;  // Of the last demotion with a cause.
+    // Of the last period in which it was far behind again and again.
+    TimePoint lag_start_time = TimePoint::min();
+    TimePoint lag_end_time = TimePoint::min();
     int repetition_count = 0;
   };
 
-  void demote_target(TargetId id, const wire::Slowness& slowness, TimePoint now);
-  void restore_if_due(const wire::Target& target, TimePoint now);
+  [[nodiscard]] bool needs_replacement(TargetId id, const SlownessDetector::Verdict& verdict,
+                                       TimePoint now);
+  void demote_target(TargetId id, const SlownessDetector::Verdict& verdict, TimePoint now);
 
   const ClusterMap& map_;
   const FailureDetector& failure_detector_;

@@ -44,7 +44,10 @@ void PlacementController::check_timeouts() {
   update_pinned_targets();
   needs_update_ |= needs_new_plan(planned_space_, registry_.make_space_table());
   const TimePoint now = state_.get_active_time();
-  if (state_.context.options.failure_timeouts.demotes_slow_servers) demotions_.update_targets(now);
+  if (state_.context.options.failure_timeouts.demotes_slow_servers) {
+    demotions_.demote_slow_targets(now);
+  }
+  demotions_.restore_due_targets(now);
 }
 
 void PlacementController::update_groups() {

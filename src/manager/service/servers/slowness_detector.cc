@@ -18,8 +18,8 @@ constexpr int kOutlierDelayRatio = 2;
 // Replaces that while most servers lack CPU time, which spreads their delays widely.
 constexpr int kStarvedDelayRatio = 4;
 constexpr double kHealthyDiskSpeedRatio = 2.5;
-// A target whose rate is below this share of its peak has lost throughput. Only then is it demoted
-// severely, or for less than kNoiseDelay.
+// A target whose rate is below this share of its peak has lost throughput. Only then does it count
+// as stalled, or as late with less than kNoiseDelay.
 constexpr double kThrottledRateShare = 0.67;
 constexpr Duration kNoiseDelay = 100ms;  // Busy virtual machines reach this.
 // Their links and CPUs reach this multiple of the median delay.
@@ -29,13 +29,19 @@ constexpr Duration kPeakRateDecayTime = 20s;
 // third of its weight, so a target that is late for more than a quarter of the time becomes slow.
 constexpr Duration kDetectionTime = 2500ms;
 constexpr int kRecoveryDivisor = 3;
-// A target is severely slow if groups have waited this long for it, again and again for
-// kSevereDetectionTime. The failure detector finds a dead server sooner.
-constexpr Duration kSevereDelay = 250ms;
-constexpr Duration kSevereDetectionTime = 1100ms;
+// A stall of this length makes it slow at once, so that its groups serve again within 1.5 s.
+constexpr Duration kSlowStallTime = 500ms;
+// It is unfit for commits after a longer stall, or after delaying them for kUnfitDelayTime. The
+// failure detector finds a dead server sooner.
+constexpr Duration kUnfitStallTime = 1100ms;
+constexpr Duration kUnfitDelayTime = 4s;
+constexpr Duration kFarBehindDelay = 1s;
 constexpr Duration kDelayAveragingTime = 3s;
 constexpr Duration kLongDelayAveragingTime = 15s;
 constexpr Duration kMinLaggingDelay = 10ms;
+// With this average delay and less than this share of its peak rate, an outlier is demoted.
+constexpr Duration kMinDemotedLag = 30ms;
+constexpr double kLaggingRateShare = 0.9;
 constexpr size_t kMinServerCount = 3;
 
 // Returns the upper one for an even count, so that half of the servers are never outliers.
@@ -60,6 +66,11 @@ Value get_server_median(const std::map<TargetId, Entry>& targets, Value Entry::*
   return medians.size() < kMinServerCount ? Value() : get_median(medians);
 }
 
+Duration advance_score(Duration score, bool is_late, Duration elapsed, Duration max_score) {
+  return std::clamp<Duration>(score + (is_late ? elapsed : -elapsed / kRecoveryDivisor), 0s,
+                              max_score);
+}
+
 Slowness make_slowness(Duration delay, Duration peer_delay) {
   Slowness slowness;
   slowness.set_delay_us(delay / 1us);
@@ -69,35 +80,38 @@ Slowness make_slowness(Duration delay, Duration peer_delay) {
 
 }  // namespace
 
-std::map<TargetId, Slowness> SlownessDetector::find_slow_targets(
+std::map<TargetId, SlownessDetector::Verdict> SlownessDetector::find_slow_targets(
     const std::map<TargetId, TargetPerformance>& targets, TimePoint now) {
   const Duration elapsed =
-      std::min(now - std::exchange(last_time_, now).value_or(now), kSevereDelay);
+      std::min(now - std::exchange(last_time_, now).value_or(now), kStallDelay);
   median_ = {.delay = get_server_median(targets, &TargetPerformance::delay),
              .disk_delay = get_server_median(targets, &TargetPerformance::disk_delay),
              .peak_disk_delay = get_server_median(targets, &TargetPerformance::peak_disk_delay),
              .pause = get_server_median(targets, &TargetPerformance::pause),
              .disk_speed = get_server_median(targets, &TargetPerformance::disk_speed)};
-  std::map<TargetId, Slowness> slow_targets;
+  std::map<TargetId, Verdict> slow_targets;
   for (const auto& [id, performance] : targets) {
-    if (auto slowness = assess_target(targets_[id], performance, elapsed)) {
-      slow_targets[id] = *std::move(slowness);
+    if (auto verdict = assess_target(targets_[id], performance, elapsed)) {
+      slow_targets[id] = *std::move(verdict);
     }
   }
   median_average_delay_ = get_server_median(targets_, &Target::average_delay);
   median_long_average_delay_ = get_server_median(targets_, &Target::long_average_delay);
+  median_average_read_delay_ = get_server_median(targets_, &Target::average_read_delay);
   return slow_targets;
 }
 
-std::optional<Slowness> SlownessDetector::assess_target(Target& target,
-                                                        const TargetPerformance& own,
-                                                        Duration elapsed) {
+std::optional<SlownessDetector::Verdict> SlownessDetector::assess_target(
+    Target& target, const TargetPerformance& own, Duration elapsed) {
   // A request waits for half of a pause on average.
-  const Duration delay = std::min(std::max(own.delay, own.pause / 2), kSevereDelay);
+  const Duration delay = std::min(std::max(own.delay, own.pause / 2), kStallDelay);
   target.average_delay +=
       (delay - target.average_delay) * elapsed.count() / kDelayAveragingTime.count();
   target.long_average_delay +=
       (delay - target.long_average_delay) * elapsed.count() / kLongDelayAveragingTime.count();
+  target.average_read_delay +=
+      (std::min(own.fragment_read_delay, kStallDelay) - target.average_read_delay) *
+      elapsed.count() / kDelayAveragingTime.count();
   const bool is_outlier = own.delay > std::max(kToleratedDelay, kOutlierDelayRatio * median_.delay);
   if (!is_outlier)
     target.peak_write_rate = std::max(target.peak_write_rate, own.average_write_rate);
@@ -109,32 +123,48 @@ std::optional<Slowness> SlownessDetector::assess_target(Target& target,
                         (median_.pause > kToleratedDelay &&
                          own.delay < kStarvedDelayRatio * std::max(median_.delay, median_.pause));
   const bool is_late = is_outlier && !is_noise && !is_saturated(target, own, 1);
-  if (!is_late || own.group_delay < kToleratedDelay) target.stall_start.reset();
-  if (!is_late) {
-    target.score = std::max<Duration>(target.score - elapsed / kRecoveryDivisor, 0s);
-    if (target.score > 0s) return std::nullopt;
+  const bool delays_groups = is_late && own.group_delay >= kToleratedDelay;
+  if (!delays_groups) target.stall_start.reset();
+  target.commit_score = advance_score(target.commit_score, delays_groups, elapsed, kUnfitDelayTime);
+  target.score = advance_score(target.score, is_late, elapsed, kDetectionTime);
+  Duration stall_time{};
+  if (is_late) {
+    target.delay_sums.at(find_cause(own)) += std::min(own.delay, kStallDelay);
+    stall_time = measure_stall(target, own);
+  } else if (target.score == 0s) {
     target.delay_sums = {};
     // In proportion to the load, so that an idle or demoted target keeps its peak.
     target.peak_write_rate -= own.average_write_rate * elapsed / kPeakRateDecayTime;
-    return std::nullopt;
   }
-  target.score = std::min(target.score + elapsed, kDetectionTime);
-  target.delay_sums.at(find_cause(own)) += std::min(own.delay, kSevereDelay);
-  bool is_severe = false;
-  if (own.group_delay >= kSevereDelay + kOutlierDelayRatio * median_.delay) {
-    const TimePoint stall_start =
-        target.stall_start.value_or(own.group_delay_time - own.group_delay);
-    target.stall_start = stall_start;
-    is_severe = own.group_delay_time - stall_start >= kSevereDetectionTime &&
-                !is_saturated(target, own, kThrottledRateShare);
-  }
-  if (is_severe) target.score = kDetectionTime;
-  if (target.score < kDetectionTime) return std::nullopt;
+  const bool is_far_behind = std::max(own.disk_delay, own.group_delay) >= kFarBehindDelay;
+  if (stall_time >= kUnfitStallTime && is_far_behind) target.score = kDetectionTime;
+  const bool is_sustained = is_late && target.score == kDetectionTime;
+  const bool is_stalled = stall_time >= kSlowStallTime;
+  // Writers keep the queue of a slow link short, so that it is never late for long.
+  const bool is_lagging =
+      own.delay < kNoiseDelay && target.score < kSlowStallTime &&
+      2 * own.disk_speed >= median_.disk_speed && median_average_delay_ > 0s &&
+      median_.pause <= kToleratedDelay &&
+      std::min(own.delay, target.average_delay) >
+          std::max(kMinDemotedLag, kOutlierDelayRatio * median_average_delay_) &&
+      own.average_write_rate < kLaggingRateShare * target.peak_write_rate;
+  if (!is_sustained && !is_stalled && !is_lagging) return std::nullopt;
   Slowness slowness = make_slowness(own.delay, median_.delay);
   slowness.set_resource(static_cast<Resource>(std::ranges::max_element(target.delay_sums) -
                                               target.delay_sums.begin()));
-  slowness.set_is_severe(is_severe);
-  return slowness;
+  return Verdict{.slowness = std::move(slowness),
+                 .is_sustained = is_sustained,
+                 .is_stalled = is_stalled,
+                 .is_unfit_for_commits =
+                     stall_time >= kUnfitStallTime || target.commit_score == kUnfitDelayTime,
+                 .is_far_behind = is_far_behind && is_sustained};
+}
+
+Duration SlownessDetector::measure_stall(Target& target, const TargetPerformance& own) const {
+  if (own.group_delay < kStallDelay + kOutlierDelayRatio * median_.delay) return 0s;
+  const TimePoint start_time = target.stall_start.value_or(own.group_delay_time - own.group_delay);
+  target.stall_start = start_time;
+  return is_saturated(target, own, kThrottledRateShare) ? 0s : own.group_delay_time - start_time;
 }
 
 // A pause also delays the completions of the disk. What neither explains is left to the link.
@@ -144,7 +174,7 @@ SlownessDetector::Resource SlownessDetector::find_cause(const TargetPerformance&
     return Slowness::CPU;
   // A slow disk that writers avoid is idle between their late puts.
   const bool is_disk_slow = 2 * own.disk_speed < median_.disk_speed ||
-                            own.peak_disk_delay - median_.peak_disk_delay > kSevereDelay;
+                            own.peak_disk_delay - median_.peak_disk_delay > kStallDelay;
   const Duration disk_delay = is_disk_slow ? own.peak_disk_delay : own.disk_delay;
   return disk_delay - median_.disk_delay >= significant_delay ? Slowness::DISK : Slowness::LINK;
 }
@@ -157,7 +187,7 @@ bool SlownessDetector::is_saturated(const Target& target, const TargetPerformanc
   }
   // The capacity of a link or CPU is known only from what it has carried.
   return own.write_rate >= rate_share * target.peak_write_rate &&
-         std::max(own.pause, own.heartbeat_delay) < kSevereDelay;
+         own.heartbeat_delay < kStallDelay && own.pause - median_.pause < kNoiseDelay;
 }
 
 bool SlownessDetector::is_suspected(TargetId id) const {
@@ -165,8 +195,8 @@ bool SlownessDetector::is_suspected(TargetId id) const {
   return entry != targets_.end() && entry->second.score > kDetectionTime / 2;
 }
 
-std::map<TargetId, Slowness> SlownessDetector::list_lagging_targets() const {
-  std::map<TargetId, Slowness> lagging_targets;
+std::vector<std::pair<TargetId, Slowness>> SlownessDetector::list_lagging_targets() const {
+  std::vector<std::pair<TargetId, Slowness>> lagging_targets;
   for (const auto& [id, target] : targets_) {
     // Healthy targets also exceed 1.25 times the median, but only for seconds.
     const bool is_persistent = target.long_average_delay >
@@ -174,9 +204,17 @@ std::map<TargetId, Slowness> SlownessDetector::list_lagging_targets() const {
                                !SEAMFS_RULE("P10.note");
     const Duration limit = median_average_delay_ * (is_persistent ? 5 : 6) / 4;
     if (target.average_delay > std::max(kMinLaggingDelay, limit)) {
-      lagging_targets[id] = make_slowness(target.average_delay, median_average_delay_);
+      lagging_targets.emplace_back(id, make_slowness(target.average_delay, median_average_delay_));
+    } else if (median_average_read_delay_ > 0s &&
+               target.average_read_delay >
+                   std::max(kMinLaggingDelay, median_average_read_delay_ * 3 / 2)) {
+      // A slow outbound link delays only reads, which are faster than writes elsewhere.
+      lagging_targets.emplace_back(
+          id, make_slowness(target.average_read_delay, median_average_read_delay_));
     }
   }
+  std::ranges::stable_sort(lagging_targets, std::greater(),
+                           [](const auto& entry) { return entry.second.delay_us(); });
   return lagging_targets;
 }
 

@@ -44,6 +44,12 @@ void CommitTimer::add_pending_delay(TimePoint now) const {
   }
 }
 
+std::optional<TargetId> CommitTimer::find_stalling_member(TimePoint now, Duration min_delay) const {
+  const auto blocker = find_blocker(now);
+  if (!blocker || blocker->delay < min_delay) return std::nullopt;
+  return blocker->target;
+}
+
 std::optional<CommitTimer::Blocker> CommitTimer::find_blocker(TimePoint now) const {
   const Duration delay = now - last_acknowledgement_time_;
   if (awaited_members_.size() == 1) {

@@ -20,6 +20,9 @@ class CommitTimer {
   void update_sample(TimePoint now);
   // Adds the delay so far of the commit that is being timed.
   void add_pending_delay(TimePoint now) const;
+  // Returns the member for which that commit has waited for `min_delay`, if any.
+  [[nodiscard]] std::optional<TargetId> find_stalling_member(TimePoint now,
+                                                             Duration min_delay) const;
 
  private:
   struct Blocker {

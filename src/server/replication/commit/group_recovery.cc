@@ -63,6 +63,7 @@ bool GroupRecovery::are_members_sealed() const {
   return std::ranges::all_of(state_.tracker.get_in_sync(), [this](MemberId member) {
     const BackupState* backup = backups_.find_backup(member.target);
     return member.target == state_.context.self.target || !state_.is_reachable(member.target) ||
+           state_.is_late_for_recovery(member.target) ||
            (backup != nullptr && backup->state != BackupState::State::kAttaching);
   });
 }

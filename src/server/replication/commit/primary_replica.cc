@@ -9,6 +9,10 @@ namespace seamfs::replication {
 namespace {
 
 constexpr int kMaxRepairsPerRead = 3;
+// A demoted member may lag this far. The manager finds it far behind before that.
+constexpr Duration kMaxMemberLag = std::chrono::milliseconds(1500);
+constexpr Duration kMaxCreditDelay = std::chrono::milliseconds(100);
+constexpr Duration kStallMemoryTime = std::chrono::seconds(2);
 constexpr Duration kIgnoredInterruption = std::chrono::seconds(2);
 
 Error make_step_down_error(GroupId group) {
@@ -40,6 +44,16 @@ void PrimaryReplica::set_group(const wire::Group& group) {
 }
 
 void PrimaryReplica::reconcile() {
+  const TimePoint now = context_.runtime.get_time();
+  const Duration max_delay = state_.group.max_lagging_count() > 0 ? kMaxMemberLag : kStallDelay;
+  std::optional<TargetId> target = commit_timer_.find_stalling_member(now, max_delay);
+  if (!target && state_.group.max_lagging_count() > 0) {
+    target = space_credits_.find_awaited_target(now - kMaxCreditDelay);
+  }
+  if (target) {
+    state_.stalling_target = *target;
+    state_.stall_end_time = now + kStallMemoryTime;
+  }
   backups_.update_backups();
   recovery_.check_old_leases();
   if (!state_.is_recovered()) {
@@ -75,8 +89,13 @@ bool PrimaryReplica::is_serving() {
   return false;
 }
 
-bool PrimaryReplica::has_served_recently() {
-  return is_serving() || context_.runtime.get_time() < last_serving_time_ + kIgnoredInterruption;
+TimePoint PrimaryReplica::get_service_deadline() {
+  std::ignore = is_serving();
+  return last_serving_time_ + kIgnoredInterruption;
+}
+
+bool PrimaryReplica::is_starting() const {
+  return context_.runtime.get_time() < state_.start_time + kIgnoredInterruption;
 }
 
 void PrimaryReplica::notify_if_serving() {

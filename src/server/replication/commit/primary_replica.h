@@ -38,8 +38,10 @@ class PrimaryReplica {
   Status handle_reply(TargetId target, const Route& route, const wire::GroupMessage& reply,
                       MessagePayload payload);
 
-  // As is_serving(), but ignores an interruption of less than two seconds. For statistics.
-  [[nodiscard]] bool has_served_recently();
+  // Returns until when `seamfs status` counts the group as serving if it stops serving now.
+  [[nodiscard]] TimePoint get_service_deadline();
+  // True while it is too early for `seamfs status` to count a new primary as inactive.
+  [[nodiscard]] bool is_starting() const;
   [[nodiscard]] bool is_blocked_by_damage() const { return damage_handler_.is_blocked(); }
   [[nodiscard]] bool can_adopt_version(Version version) const {
     return recovery_.can_adopt_version(version);

@@ -14,6 +14,10 @@ struct PrimaryState {
   CommitTracker tracker;
   // Set by a recovery from restarted members. In-sync requests put it into the map (R7).
   std::optional<wire::HistoryGap> gap;
+  const TimePoint start_time = context.runtime.get_time();
+  // The member for which a commit has last waited long, and until when that counts.
+  TargetId stalling_target = 0;
+  TimePoint stall_end_time = TimePoint::min();
 
   // True once the marker has been appended.
   [[nodiscard]] bool is_recovered() const { return tracker.get_appended_version() != Version{}; }
@@ -21,29 +25,16 @@ struct PrimaryState {
   [[nodiscard]] bool is_self_in_sync() const {
     return tracker.get_in_sync().contains(context.self);
   }
+  [[nodiscard]] bool is_responsive(TargetId target) const {
+    return context.map.targets.at(target).is_up() && !context.monitor.is_suspected(target);
+  }
   [[nodiscard]] bool is_reachable(TargetId target) const {
-    return context.map.targets.at(target).is_up() && !context.monitor.is_suspected(target) &&
-           !is_bypassed(target);
+    return is_responsive(target) && !is_bypassed(target);
   }
-  [[nodiscard]] bool is_severely_slow(TargetId target) const {
-    return get_demotion_level(context.map.targets.at(target)) == DemotionLevel::kSevere;
-  }
-  // A severely slow member is treated as a failed one, and so leaves the in-sync set, once it has a
-  // replacement and the group can commit without it.
-  [[nodiscard]] bool is_bypassed(TargetId target) const {
-    if (target == context.self.target || !is_severely_slow(target) || is_assigned(group, target) ||
-        !is_self_in_sync()) {
-      return false;
-    }
-    MemberSet members{context.self};
-    for (const MemberId member : tracker.get_in_sync()) {
-      if (!is_severely_slow(member.target) && is_reachable(member.target) &&
-          get_current_member(member.target) == member) {
-        members.insert(member);
-      }
-    }
-    return can_commit_on(context.map, members);
-  }
+  // True if the recovery has waited long enough for a demoted member, and can do without it.
+  [[nodiscard]] bool is_late_for_recovery(TargetId target) const;
+  // True if a slow member is treated as unreachable, and so leaves the in-sync set.
+  [[nodiscard]] bool is_bypassed(TargetId target) const;
   [[nodiscard]] MemberId get_current_member(TargetId target) const {
     return {target, context.map.targets.at(target).incarnation()};
   }

@@ -102,7 +102,8 @@ void SpaceCredits::update_grant(InodeId inode, const SpaceLedger::GrantRequest& 
         encode_range(request.range, message.mutable_range());
         message.set_byte_count(request.file_bytes);
         message.set_session(request.session);
-        stream.requests.push_back({.callback = std::move(finish)});
+        stream.requests.push_back(
+            {.callback = std::move(finish), .time = context_.runtime.get_time()});
       },
       std::move(callback));
 }
@@ -118,7 +119,8 @@ void SpaceCredits::request_credit(Stream& stream, const SpaceDemand& demand,
   message.set_byte_count(demand.byte_count);
   Credit& credit = stream.credits[demand.account];
   ++credit.request_count;
-  stream.requests.push_back({demand.account, credit.spent_bytes, std::move(callback)});
+  stream.requests.push_back(
+      {demand.account, credit.spent_bytes, std::move(callback), context_.runtime.get_time()});
 }
 
 void SpaceCredits::return_credit(const Stream& stream, SpaceAccount account, Credit& credit) {
@@ -217,6 +219,16 @@ Status SpaceCredits::handle_reply(TargetId target, const wire::SpaceReply& reply
   }
   if (request.callback) request.callback(reply.is_refused() ? make_space_error(target) : Status());
   return {};
+}
+
+std::optional<TargetId> SpaceCredits::find_awaited_target(TimePoint time) const {
+  for (const auto& [target, stream] : streams_) {
+    const auto is_awaited = [time](const PendingRequest& request) {
+      return request.callback && request.time <= time;
+    };
+    if (std::ranges::any_of(stream.requests, is_awaited)) return target;
+  }
+  return std::nullopt;
 }
 
 void SpaceCredits::cancel_requests(const Error& error) {

@@ -32,6 +32,8 @@ class SpaceCredits {
                               const wire::Acknowledgement& acknowledgement);
   Status handle_reply(TargetId target, const wire::SpaceReply& reply);
   void cancel_requests(const Error& error);
+  // Returns a backup whose reply a write has awaited since `time` or earlier.
+  [[nodiscard]] std::optional<TargetId> find_awaited_target(TimePoint time) const;
 
  private:
   struct Credit {
@@ -45,6 +47,7 @@ class SpaceCredits {
     std::optional<SpaceAccount> account;  // Absent for a grant.
     uint64_t spent_bytes = 0;             // The credit's, when the request was sent.
     Callback<void> callback;              // May be null.
+    TimePoint time;
   };
   struct Stream {
     Route route;
