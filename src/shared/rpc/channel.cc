@@ -47,10 +47,7 @@ void Channel::run_on_inbox_loop(const EventLoop& current_loop, Task task) {
 }
 
 void Channel::deliver_frames() {
-  if (grants_credit_ && is_paused_) {
-    window_bytes_ = kMinChannelWindowBytes;
-    return;
-  }
+  if (grants_credit_ && is_paused_) return;
   uint64_t byte_count = 0;
   for (const FrameInbox::ReceivedFrame& held : held_frames_) byte_count += held.frame.get_size();
   if (grants_credit_) grant_credit(byte_count);
@@ -60,10 +57,13 @@ void Channel::deliver_frames() {
   }
 }
 
-// The window grows by what is delivered, so only a receiver that keeps up buffers much.
+// The window grows by what is delivered, so only a receiver that keeps up buffers much. Frames
+// that were held during a pause do not count.
 void Channel::grant_credit(uint64_t delivered_bytes) {
   delivered_bytes_ += delivered_bytes;
-  window_bytes_ = std::min(window_bytes_ + delivered_bytes, kMaxWindowBytes);
+  window_bytes_ = was_paused_.exchange(false)
+                      ? kMinChannelWindowBytes
+                      : std::min(window_bytes_ + delivered_bytes, kMaxWindowBytes);
   if (granted_bytes_ > delivered_bytes_ + window_bytes_ / 2) return;
   const uint64_t limit = delivered_bytes_ + window_bytes_;
   const auto credit_bytes = static_cast<uint32_t>(limit - granted_bytes_.exchange(limit));

@@ -52,6 +52,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   // Thread-safe. If it returns true, the caller must call resume_delivery().
   [[nodiscard]] bool set_paused(bool is_paused) {
+    if (is_paused) was_paused_ = true;
     return is_paused_.exchange(is_paused) && !is_paused;
   }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
@@ -70,6 +71,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   SendState send_state_;
   std::atomic<size_t> queued_bytes_ = 0;
   std::atomic<bool> is_paused_;
+  std::atomic<bool> was_paused_ = false;  // Since the last delivery.
   std::atomic<uint64_t> granted_bytes_ = kMinChannelWindowBytes;
 
   uint64_t received_bytes_ = 0;  // Only for the socket's loop.

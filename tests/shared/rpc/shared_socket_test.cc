@@ -115,6 +115,53 @@ TEST_P(SharedSocketTest, PausedChannelQueuesAtTheSenderAndDelaysNoOther) {
   }
 }
 
+// Pauses a channel at each message, as an overloaded disk does.
+struct OverloadedNode : TestNode {
+  using TestNode::TestNode;
+  ~OverloadedNode() override { transport->stop(); }
+  void handle_message(ReceivedMessage message) override {
+    transport->set_receive_paused(message.connection, is_overloaded);
+    TestNode::handle_message(std::move(message));
+  }
+
+  std::atomic<bool> is_overloaded = false;
+};
+
+TEST_P(SharedSocketTest, WindowStaysMinimalWhileTheReceiverIsOverloaded) {
+  constexpr size_t kMessageCount = 64;
+  OverloadedNode disk(server.transport->create_child(1).value());
+  ASSERT_TRUE(disk.listen_on(get_address(disks.size())));
+  const ConnectionId id = connect_to_disk(disks.size());
+  const ConnectionId accepted = disk.accepted.pop_value();
+  const ConnectionId other = connect_to_disk(0);
+  for (size_t index = 0; index < kMessageCount; ++index) {  // Opens the window fully.
+    client.send_message(id, make_header(index), {bytes});
+    disk.messages.pop_value();
+  }
+
+  disk.is_overloaded = true;
+  for (size_t index = 0; index < kMessageCount; ++index) {
+    client.send_message(id, make_header(index), {bytes});
+  }
+  // Returns the bytes that remain at the sender once it has used up its credit.
+  const auto exhaust_credit = [&] {
+    size_t queued_bytes = 0;
+    do {
+      queued_bytes = get_queued_bytes(id);
+      expect_round_trip(other, 0);
+    } while (get_queued_bytes(id) != queued_bytes);
+    return queued_bytes;
+  };
+  const size_t initial_bytes = exhaust_credit();
+  constexpr size_t kResumptionCount = 8;
+  for (size_t count = 0; count < kResumptionCount; ++count) {
+    disk.transport->run_exclusive([&] { disk.transport->set_receive_paused(accepted, false); });
+    exhaust_credit();
+  }
+  // The sender may have had up to 16 MiB of unused credit.
+  EXPECT_LT(initial_bytes - exhaust_credit(), (16 + 2 * kResumptionCount) * kMiB);
+}
+
 TEST_P(SharedSocketTest, KeepsTheOrderOfEachChannelUnderConcurrentSends) {
   constexpr uint64_t kMessageCount = 100;
   const auto get_payload = [&](uint64_t index) { return bytes.slice(0, index * 7919 % kMiB); };
