@@ -128,6 +128,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A mount with admin.toml hung](bugs/certificates/mount-with-admin-certificate.md)
 - [After a renewal, `revoke` acted on the wrong certificate](bugs/certificates/revocation-after-a-renewal.md)
 - [`revoke` reports success for a manager's serial number](bugs/certificates/revocation-of-a-manager-serial.md)
+- [A running node kept the ticket keys of its replaced private key](bugs/certificates/ticket-keys-outlive-renewal.md)
 - [A wrong certificate file stopped a running server](bugs/certificates/wrong-certificate-stops-a-server.md)
 
 ## Bugs: libraries
@@ -324,6 +325,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Drained servers that stop together](bugs/servers/stopped-drained-servers.md)
 - [One unreadable sector prevented every start](bugs/servers/unreadable-sector-at-start.md)
 - [The upgrade's health check could not pass after a server had been removed](bugs/servers/upgrade-gate-with-a-removed-server.md)
+- [A channel's window never shrank under overload](bugs/servers/window-grows-under-overload.md)
 
 ## Bugs: sessions
 

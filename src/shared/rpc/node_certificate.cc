@@ -30,6 +30,7 @@ void NodeCertificate::reload_files() {
   if (context) {
     file_version_ = version;
     adopt_certificate(**context);
+    copy_ticket_keys(**context, *context_);
     tickets_.clear();  // A resumed session keeps the certificates of its first handshake.
     spdlog::info("using the renewed certificate {}", files_.certificate.string());
   } else if (std::exchange(invalid_file_version_, version) != version) {

@@ -19,7 +19,7 @@ class NodeCertificate {
   CertificateInfo get_info();
   TicketCache& get_tickets() { return tickets_; }
   // Reads the files if they have changed. Ignores invalid ones, such as a half-copied pair.
-  // Only one thread may call this.
+  // Only the thread that runs the accepting side's handshakes may call this.
   void reload_files();
 
  private:

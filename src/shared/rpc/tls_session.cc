@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::chrono::seconds kTicketLifetime = std::chrono::days(7);
 
+using TicketKeys = std::array<unsigned char, 80>;  // A name, and keys for HMAC and AES.
+
 struct EncodedGreeting {
   std::array<char, 5> magic{'S', 'E', 'A', 'M', 'F'};
   uint8_t version = kProtocolVersion;
@@ -83,7 +85,7 @@ SSL_TICKET_RETURN check_ticket(SSL* /*session*/, SSL_SESSION* ticket,
 // The keys depend only on the node's private key and its authority, so that tickets outlive a
 // restart, after which all clients connect at once. Each resumption has its own key exchange.
 Status derive_ticket_keys(SSL_CTX& context, EVP_PKEY& key, const X509& authority) {
-  std::array<unsigned char, 80> keys{};  // A name, and keys for HMAC and AES.
+  TicketKeys keys{};
   std::array<unsigned char, SHA256_DIGEST_LENGTH> salt{};
   unsigned char* secret = nullptr;
   const int secret_size = i2d_PrivateKey(&key, &secret);
@@ -177,6 +179,13 @@ Result<OpensslPointer<SSL_CTX>> create_tls_context(const TlsFiles& files) {
   }
   SEAMFS_RETURN_IF_ERROR(derive_ticket_keys(**context, **key, **authority));
   return context;
+}
+
+void copy_ticket_keys(SSL_CTX& source, SSL_CTX& destination) {
+  TicketKeys keys{};
+  SEAMFS_CHECK(SSL_CTX_get_tlsext_ticket_keys(&source, keys.data(), keys.size()) == 1 &&
+               SSL_CTX_set_tlsext_ticket_keys(&destination, keys.data(), keys.size()) == 1);
+  OPENSSL_cleanse(keys.data(), keys.size());
 }
 
 TlsSession::TlsSession(SSL_CTX& context, int socket, Greeting greeting,

@@ -11,6 +11,9 @@ namespace seamfs::rpc {
 // Returns a context for mutual TLS 1.3 that trusts only files.authority. Fails if a file is
 // missing, or if the certificate is expired, foreign or does not match the key.
 Result<OpensslPointer<SSL_CTX>> create_tls_context(const TlsFiles& files);
+// Afterwards `destination` issues and accepts only the tickets of `source`. No handshake that it
+// accepts may run on another thread meanwhile.
+void copy_ticket_keys(SSL_CTX& source, SSL_CTX& destination);
 
 // The first application data in each direction. The accepting side sends its greeting first.
 struct Greeting {

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "shared/rpc/frame_stream.h"
+#include "shared/rpc/node_certificate.h"
 #include "shared/rpc/socket.h"
 #include "shared/rpc/tls_session.h"
 #include "shared/rpc/transport_fixture.h"
@@ -140,14 +141,17 @@ TEST_F(TlsTest, RefusesAClientWithAForeignAnExpiredOrNoCertificate) {
 // Runs both ends of handshakes on the calling thread. Each has a new context, as after a restart.
 class ResumptionTest : public TlsTest {
  protected:
-  // Offers the ticket of the previous handshake. Returns what the accepting side has learned.
   Result<SessionParameters> run_handshake() {
+    return run_handshake(*create_tls_context(server_files).value());
+  }
+
+  // Offers the ticket of the previous handshake. Returns what the accepting side has learned.
+  Result<SessionParameters> run_handshake(SSL_CTX& server_context) {
     std::signal(SIGPIPE, SIG_IGN);
     std::array<int, 2> descriptors{};
     EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()), 0);
     const std::array sockets{FileDescriptor(descriptors[0]), FileDescriptor(descriptors[1])};
-    const auto server_context = create_tls_context(server_files).value();
-    TlsSession acceptor(*server_context, sockets[0].get(), {}, std::nullopt);
+    TlsSession acceptor(server_context, sockets[0].get(), {}, std::nullopt);
     TlsSession connector(*client_context, sockets[1].get(), {}, Role::kServer);
     connector.offer_ticket(ticket);
     while (true) {
@@ -181,6 +185,22 @@ TEST_F(ResumptionTest, IgnoresTheTicketOfAnotherServer) {
   ASSERT_TRUE(run_handshake());
   server_files = make_options(Role::kServer).tls;
   EXPECT_FALSE(run_handshake().value().is_resumed);
+}
+
+// Whoever has the previous private key can compute its ticket keys.
+TEST_F(ResumptionTest, RenewalOfARunningServerReplacesItsTicketKeys) {
+  const auto node = NodeCertificate::load_files(server_files).value();
+  ASSERT_TRUE(run_handshake(node->get_context()));
+  ASSERT_TRUE(run_handshake(node->get_context()).value().is_resumed);
+
+  const TlsFiles renewed_files = make_options(Role::kServer).tls;
+  std::filesystem::last_write_time(renewed_files.key,
+                                   last_write_time(server_files.key) + std::chrono::seconds(1));
+  std::filesystem::rename(renewed_files.certificate, server_files.certificate);
+  std::filesystem::rename(renewed_files.key, server_files.key);
+  node->reload_files();
+  EXPECT_FALSE(run_handshake(node->get_context()).value().is_resumed);
+  EXPECT_TRUE(run_handshake().value().is_resumed);  // After a restart.
 }
 
 TEST_F(ResumptionTest, RefusesAClientWhoseCertificateHasExpiredSince) {
