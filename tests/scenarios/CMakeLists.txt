@@ -55,7 +55,7 @@ seamfs_add_rule_test(D4.absent scenario_test
                      Format2LostReferenceTest.ScrubOfThreeOtherHoldersDoesNotVerifyAnAbsentBackup)
 seamfs_add_rule_test(D5.truncate scenario_test
                      IsAfterCopies/LostChunkResyncTest.TruncateEndsAFindingOfTheResync/1)
-seamfs_add_rule_test(L7.release scenario_test ReportScopeTest.LinkStaysUntilItsReleasesHaveArrived)
+seamfs_add_rule_test(L7.release scenario_test ReportReleaseTest.LinkStaysUntilItsReleasesHaveArrived)
 seamfs_add_rule_test(L7.unlisted scenario_test
                      ReportFallbackTest.ClientReportsToAPrimaryThatGetsNoListOfOpenFiles)
 seamfs_add_rule_test(R1.fourth_member scenario_test

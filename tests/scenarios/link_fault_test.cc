@@ -84,25 +84,42 @@ TEST(LinkFaultTest, ReadSeesWriterThatMissesOneOfTwoRunningServers) {
 }
 
 // With one group, the writer has links only to servers that it misses.
+void read_while_writer_misses_a_group(uint32_t group_count, bool is_forwarding_blocked) {
+  SCOPED_TRACE(fmt::format("group_count={}", group_count));
+  SimulatedCluster cluster(
+      {.server_count = 8, .client_count = 2, .manager = {.group_count = group_count}});
+  ASSERT_OK(cluster.connect_clients());
+  ScriptedFile writer(cluster, kWriter, "survey");
+  ScriptedFile reader(cluster, kReader, "survey");
+  ASSERT_OK(save_range(writer, kRecord, 1));
+  ASSERT_OK(write_range(writer, kRecord, 2));
+  const wire::Group group = reader.get_group(0);
+  for (const TargetId member : group.targets()) {
+    cluster.get_fabric().partition_nodes(get_client_name(kWriter),
+                                         get_server_name(get_server_id(member)));
+  }
+  const auto read = reader.start_read(kRecord);
+  if (is_forwarding_blocked) {
+    cluster.get_fabric().block_forwarding();
+    cluster.run_for(150s);
+    cluster.get_fabric().heal_partitions();
+    EXPECT_TRUE(read.wait_for_result() == make_bytes(kRecord, 2));
+  } else {
+    EXPECT_TRUE(read.wait_for_result(10s) == make_bytes(kRecord, 2));
+    cluster.run_for(150s);
+  }
+  ASSERT_OK(writer.sync());
+}
+
 TEST(LinkFaultTest, ReadSeesWriterThatMissesAWholeGroup) {
   for (const uint32_t group_count : {1, 24}) {
-    SimulatedCluster cluster(
-        {.server_count = 8, .client_count = 2, .manager = {.group_count = group_count}});
-    ASSERT_OK(cluster.connect_clients());
-    ScriptedFile writer(cluster, kWriter, "survey");
-    ScriptedFile reader(cluster, kReader, "survey");
-    ASSERT_OK(save_range(writer, kRecord, 1));
-    ASSERT_OK(write_range(writer, kRecord, 2));
-    const wire::Group group = reader.get_group(0);
-    for (const TargetId member : group.targets()) {
-      cluster.get_fabric().partition_nodes(get_client_name(kWriter),
-                                           get_server_name(get_server_id(member)));
-    }
-    const auto read = reader.start_read(kRecord);
-    EXPECT_TRUE(read.wait_for_result(10s) == make_bytes(kRecord, 2))
-        << "group_count=" << group_count;
-    cluster.run_for(150s);
-    ASSERT_OK(writer.sync());
+    read_while_writer_misses_a_group(group_count, /*is_forwarding_blocked=*/false);
+  }
+}
+
+TEST(LinkFaultTest, ReadWaitsForWriterThatMissesAWholeGroupOnEveryPath) {
+  for (const uint32_t group_count : {1, 24}) {
+    read_while_writer_misses_a_group(group_count, /*is_forwarding_blocked=*/true);
   }
 }
 

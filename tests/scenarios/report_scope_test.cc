@@ -56,34 +56,45 @@ TEST_F(ReportScopeTest, LockOnAClosedFileSurvivesAFailover) {
   EXPECT_EQ(get_error_code(lock.wait_for_result(2s)), EAGAIN);
 }
 
-TEST_F(ReportScopeTest, LinkStaysUntilItsReleasesHaveArrived) {
-  ScriptedFile file(cluster, 0, "survey");
-  ASSERT_OK(save_range(file, kRecord));
-  Fabric& fabric = cluster.get_fabric();
-  fabric.get_options().tail_loss_probability = 1;
-  const HoldId hold = fabric.hold_messages([](const MessageView& message) {
-    return message.source == get_client_name(0) && message.header.has_client_batch();
-  });
-  ASSERT_OK(file.close());
-  cluster.run_for(20s);
-  fabric.reset_connections(get_client_name(0));
-  fabric.release_messages(hold);
-  ASSERT_OK(peer.start_write(0, "abc").wait_for_result(5s));
+// A closed connection loses a random number of its messages, so the seeds vary.
+TEST(ReportReleaseTest, LinkStaysUntilItsReleasesHaveArrived) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    SimulatedCluster cluster({.seed = seed, .server_count = 6, .client_count = 2});
+    ASSERT_OK(cluster.connect_clients());
+    ScriptedFile peer(cluster, 1, "survey");
+    ScriptedFile file(cluster, 0, "survey");
+    ASSERT_OK(save_range(file, kRecord));
+    Fabric& fabric = cluster.get_fabric();
+    fabric.get_options().tail_loss_probability = 1;
+    const HoldId hold = fabric.hold_messages([](const MessageView& message) {
+      return message.source == get_client_name(0) && message.header.has_client_batch();
+    });
+    ASSERT_OK(file.close());
+    cluster.run_for(20s);
+    fabric.reset_connections(get_client_name(0));
+    fabric.release_messages(hold);
+    ASSERT_OK(peer.start_write(0, "abc").wait_for_result(5s));
+  }
 }
 
-// With many disks, no keepalive happens to reach the primary.
+// A keepalive goes to random targets, and reaches the primary with few of the seeds.
 TEST(ReportFallbackTest, ClientReportsToAPrimaryThatGetsNoListOfOpenFiles) {
-  SimulatedCluster cluster({.server_count = 6, .client_count = 2, .disk_counts = {16}});
-  ASSERT_OK(cluster.connect_clients());
-  ScriptedFile peer(cluster, 1, "survey");
-  Fabric& fabric = cluster.get_fabric();
-  const HoldId hold = fabric.hold_messages([](const MessageView& message) {
-    return !message.header.manager_request().session_report().unreported_sessions().empty();
-  });
-  cluster.stop_server(get_server_id(peer.get_group(0).primary()));
-  ASSERT_TRUE(cluster.run_until([&] { return fabric.get_held_count(hold) > 0; }));
-  for (size_t index = 0; index < kManagerCount; ++index) cluster.stop_manager(index);
-  ASSERT_OK(peer.start_write(0, "abc").wait_for_result(2500ms));
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    SimulatedCluster cluster(
+        {.seed = seed, .server_count = 6, .client_count = 2, .disk_counts = {16}});
+    ASSERT_OK(cluster.connect_clients());
+    ScriptedFile peer(cluster, 1, "survey");
+    Fabric& fabric = cluster.get_fabric();
+    const HoldId hold = fabric.hold_messages([](const MessageView& message) {
+      return !message.header.manager_request().session_report().unreported_sessions().empty();
+    });
+    cluster.stop_server(get_server_id(peer.get_group(0).primary()));
+    ASSERT_TRUE(cluster.run_until([&] { return fabric.get_held_count(hold) > 0; }));
+    for (size_t index = 0; index < kManagerCount; ++index) cluster.stop_manager(index);
+    ASSERT_OK(peer.start_write(0, "abc").wait_for_result(2500ms));
+  }
 }
 
 TEST_F(ReportScopeTest, PrimaryThatIsBusyForSecondsGetsNoSecondHello) {
