@@ -131,6 +131,10 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A running node kept the ticket keys of its replaced private key](bugs/certificates/ticket-keys-outlive-renewal.md)
 - [A wrong certificate file stopped a running server](bugs/certificates/wrong-certificate-stops-a-server.md)
 
+## Bugs: copy
+
+- [`--undo-since` returned wrong bytes](bugs/copy/undo-returned-wrong-bytes.md)
+
 ## Bugs: libraries
 
 - [`seamfs_chown` undid another node's change](bugs/libraries/chown-reverts-other-changes.md)

@@ -15,7 +15,7 @@ from pathlib import Path
 
 import pytest
 from conftest import manage_cluster
-from local_cluster import RECORD_SIZE, SEAMFS, run_seamfs, wait_until
+from local_cluster import RECORD_SIZE, SEAMFS, pause_processes, run_seamfs, wait_until
 from s3_server import ACCESS_KEY, BUCKET, SECRET_KEY, WEED, S3Server, allocate_ports
 
 MIB = 1 << 20
@@ -288,7 +288,7 @@ def test_mistakes_at_the_source_can_be_undone(source, destination, restored):
     source.write("log", b"log")
     expected = source.read("line"), list_written_ranges(source / "line")
     run_copy(source.location, destination.location)
-    start_time = datetime.now(UTC).isoformat()
+    start_time = get_current_time()
     write_at(source.path / "line", 100, b"first mistake")
     source.delete("log")
     run_copy(source.location, destination.location)
@@ -300,6 +300,67 @@ def test_mistakes_at_the_source_can_be_undone(source, destination, restored):
     run_copy(destination.location, restored.location, "--undo-since", start_time)
     assert (restored.read("line"), list_written_ranges(restored / "line")) == expected
     assert restored.read("log") == b"log"
+
+
+def get_current_time():
+    return datetime.now(UTC).isoformat()
+
+
+def test_undo_keeps_bytes_that_were_appended_later(source, destination, restored):
+    source.write("line", b"first record")
+    run_copy(source.location, destination.location)
+    start_time = get_current_time()
+    for offset, data in [(0, b"wrong"), (12, b", second record")]:
+        write_at(source.path / "line", offset, data)
+        run_copy(source.location, destination.location)
+    run_copy(destination.location, restored.location, "--undo-since", start_time)
+    assert restored.read("line") == b"first record, second record"
+
+
+def test_undo_restores_missing_records_at_the_end(source, destination, restored):
+    source.write("line", os.urandom(PIECE_SIZE))
+    os.truncate(source.path / "line", PIECE_SIZE + RECORD_SIZE)
+    run_copy(source.location, destination.location)
+    start_time = get_current_time()
+    os.truncate(source.path / "line", PIECE_SIZE)
+    run_copy(source.location, destination.location)
+    run_copy(destination.location, restored.location, "--undo-since", start_time)
+    assert (restored.path / "line").stat().st_size == PIECE_SIZE + RECORD_SIZE
+    assert list_written_ranges(restored / "line") == [(0, PIECE_SIZE)]
+
+
+def test_undo_of_a_mistake_during_a_run(source, restored, tmp_path):
+    write_at(source.path / "line", 2 * PIECE_SIZE, b"record")
+    run_copy(source.location, tmp_path / "copy")
+    write_at(source.path / "line", 0, os.urandom(4 * MIB))
+    write_at(source.path / "line", 2 * PIECE_SIZE + 6, b" and tail")
+    copy = Directory(tmp_path / "copy", tmp_path / "copy")
+    with start_copy(source.location, copy.location, "--jobs", 1, "--bandwidth", "2MB") as process:
+        wait_until(lambda: any(copy.read("line")[:100]))
+        with pause_processes([process.pid]):
+            start_time = get_current_time()
+            write_at(source.path / "line", 2 * PIECE_SIZE, b"wrong!")
+        assert process.wait() == 0
+    run_copy(copy.location, restored.location, "--undo-since", start_time)
+    assert restored.read("line")[2 * PIECE_SIZE :] == b"record and tail"
+
+
+def test_undo_of_bytes_that_one_run_replaced_twice(source, restored, tmp_path):
+    """The run overwrites the upper segments, finds a new hole below them, and truncates the copy."""
+    path = source.path / "line"
+    offsets = [index * GIB for index in (1, 2)]
+    for offset in (PIECE_SIZE, *offsets):
+        write_at(path, offset, b"record")
+    run_copy(source.location, tmp_path / "copy")
+    start_time = get_current_time()
+    os.truncate(path, 0)
+    write_at(path, 0, os.urandom(MIB))
+    for offset, data in zip(offsets, (b"wrong!", b"mistake"), strict=True):
+        write_at(path, offset, data)
+    run_copy(source.location, tmp_path / "copy", "--jobs", 1, "--bandwidth", "1MB")
+    run_copy(tmp_path / "copy", restored.location, "--undo-since", start_time)
+    with (restored.path / "line").open("rb") as file:
+        assert [os.pread(file.fileno(), 6, offset) for offset in offsets] == [b"record"] * 2
 
 
 def test_other_files_are_not_overwritten(source, destination):

@@ -267,6 +267,9 @@ Status Destination::rewind(uint64_t offset) {
   offset =
       get_unit_range(offset, data_->get_traits().is_in_place ? kBlockBytes : kPieceBytes).begin;
   SEAMFS_RETURN_IF_ERROR(begin_update());
+  if (!context_.options.discards_replaced_bytes) {
+    SEAMFS_RETURN_IF_ERROR(replaced_bytes_->save_size());
+  }
   // The segments above `offset` have to be visited again, also after an interruption.
   manifest_.token.clear();
   SEAMFS_RETURN_IF_ERROR(save_manifest(State::kUpdating));

@@ -9,7 +9,8 @@
 #include "shared/common/escape.h"
 #include "tools/copy/stores/manifest_directory.h"
 
-// The files are named replaced/TIME_SIZE/OFFSET_LENGTH_CHECKSUM.
+// The files are named replaced/TIME_SIZE/OFFSET_LENGTH_CHECKSUM_TIME. The second time is that of
+// the replacement: a pass can last for hours, and can replace a range twice.
 namespace seamfs::copy {
 namespace {
 
@@ -19,9 +20,14 @@ Location get_root(const Location& file) {
   return {file.store, get_manifest_path(file.path) / "replaced"};
 }
 
+std::string format_current_time() {
+  return absl::FormatTime(kTimeFormat, absl::Now(), absl::UTCTimeZone());
+}
+
 struct ReplacedRange {
   ByteRange range;
   uint64_t checksum = 0;
+  absl::Time time;
   Location location;
 };
 
@@ -30,11 +36,13 @@ std::optional<ReplacedRange> parse_range_name(const Location& pass, const std::s
   uint64_t offset = 0;
   uint64_t length = 0;
   uint64_t checksum = 0;
-  if (fields.size() != 3 || !absl::SimpleAtoi(fields[0], &offset) ||
-      !absl::SimpleAtoi(fields[1], &length) || !absl::SimpleHexAtoi(fields[2], &checksum)) {
+  absl::Time time;
+  if (fields.size() != 4 || !absl::SimpleAtoi(fields[0], &offset) ||
+      !absl::SimpleAtoi(fields[1], &length) || !absl::SimpleHexAtoi(fields[2], &checksum) ||
+      !absl::ParseTime(kTimeFormat, fields[3], &time, nullptr)) {
     return std::nullopt;  // An interrupted write has left it.
   }
-  return ReplacedRange{{offset, offset + length}, checksum, pass.get_child(name)};
+  return ReplacedRange{{offset, offset + length}, checksum, time, pass.get_child(name)};
 }
 
 class UndoneFile : public SourceFile {
@@ -42,20 +50,17 @@ class UndoneFile : public SourceFile {
   // By the offset of their piece, newest first.
   using Ranges = std::multimap<uint64_t, ReplacedRange>;
 
-  UndoneFile(std::unique_ptr<SourceFile> base, std::string pass_name, uint64_t size, Ranges ranges)
-      : base_(std::move(base)),
-        pass_name_(std::move(pass_name)),
-        size_(size),
-        ranges_(std::move(ranges)) {}
+  UndoneFile(std::unique_ptr<SourceFile> base, absl::Time time, uint64_t size, Ranges ranges)
+      : base_(std::move(base)), time_(time), size_(size), ranges_(std::move(ranges)) {}
 
   [[nodiscard]] std::string get_identity() const override {
-    return base_->get_identity() + "@" + pass_name_;
+    return base_->get_identity() + "@" + std::to_string(absl::ToUnixMicros(time_));
   }
 
   Result<EntryStatus> get_status() override {
     auto status = base_->get_status();
     SEAMFS_RETURN_IF_ERROR(status);
-    status->attributes.size = size_;
+    status->attributes.size = std::max(status->attributes.size, size_);
     status->attributes.is_sealed = false;
     return status;
   }
@@ -96,7 +101,7 @@ class UndoneFile : public SourceFile {
   }
 
   std::unique_ptr<SourceFile> base_;
-  std::string pass_name_;
+  absl::Time time_;  // Of the oldest replacement.
   uint64_t size_;
   Ranges ranges_;
 };
@@ -113,53 +118,59 @@ Result<absl::Time> parse_time(const std::string& text) {
 }
 
 ReplacedBytesWriter::ReplacedBytesWriter(const Location& file, uint64_t size)
-    : directory_(get_root(file).get_child(fmt::format(
-          "{}_{}", absl::FormatTime(kTimeFormat, absl::Now(), absl::UTCTimeZone()), size))) {}
+    : directory_(get_root(file).get_child(fmt::format("{}_{}", format_current_time(), size))) {}
 
 Result<uint64_t> ReplacedBytesWriter::save_ranges(const Piece& piece,
                                                   const RangeSet& ranges) const {
   uint64_t byte_count = 0;
   for (const ByteRange range : ranges.list_ranges()) {
-    const std::string_view bytes = piece.get_string(range);
-    const std::string name =
-        fmt::format("{}_{}_{:016x}", range.begin, range.size(), compute_checksum(bytes));
-    SEAMFS_RETURN_IF_ERROR(directory_.store->create_file(directory_.path / name, bytes));
+    SEAMFS_RETURN_IF_ERROR(save_bytes(range.begin, piece.get_string(range)));
     byte_count += range.size();
   }
   return byte_count;
 }
 
+Status ReplacedBytesWriter::save_size() const { return save_bytes(0, ""); }
+
+Status ReplacedBytesWriter::save_bytes(uint64_t offset, std::string_view bytes) const {
+  const std::string name = fmt::format("{}_{}_{:016x}_{}", offset, bytes.size(),
+                                       compute_checksum(bytes), format_current_time());
+  return directory_.store->create_file(directory_.path / name, bytes);
+}
+
 Result<std::unique_ptr<SourceFile>> undo_replacements(std::unique_ptr<SourceFile> source,
                                                       const Location& file, absl::Time time) {
   const Location root = get_root(file);
-  auto pass_names = root.store->list_directory(root.path);
+  const auto pass_names = root.store->list_directory(root.path);
   SEAMFS_RETURN_IF_ERROR(pass_names);
-  std::ranges::sort(*pass_names, std::greater());
-  UndoneFile::Ranges ranges;
-  std::string oldest_pass_name;
+  std::vector<ReplacedRange> replacements;
   uint64_t size = 0;
   for (const std::string& pass_name : *pass_names) {
-    const auto pass_time = parse_time(pass_name);
     uint64_t pass_size = 0;
-    if (!pass_time || *pass_time < time ||
+    if (!parse_time(pass_name) ||
         !absl::SimpleAtoi(pass_name.substr(pass_name.find('_') + 1), &pass_size)) {
       continue;
     }
     const Location pass = root.get_child(pass_name);
     const auto names = pass.store->list_directory(pass.path);
     SEAMFS_RETURN_IF_ERROR(names);
-    oldest_pass_name = pass_name;
-    size = std::max(size, pass_size);
     for (const std::string& name : *names) {
       auto replaced = parse_range_name(pass, name);
-      if (!replaced) continue;
-      size = std::max(size, replaced->range.end);
-      ranges.emplace(get_unit_range(replaced->range.begin, kPieceBytes).begin,
-                     std::move(*replaced));
+      if (!replaced || replaced->time < time) continue;
+      size = std::max({size, pass_size, replaced->range.end});
+      replacements.push_back(std::move(*replaced));
     }
   }
-  if (ranges.empty()) return source;
-  return std::make_unique<UndoneFile>(std::move(source), oldest_pass_name, size, std::move(ranges));
+  if (replacements.empty()) return source;
+  std::ranges::sort(replacements, std::greater(), &ReplacedRange::time);
+  const absl::Time oldest_time = replacements.back().time;
+  UndoneFile::Ranges ranges;
+  for (ReplacedRange& replaced : replacements) {
+    if (replaced.range.empty()) continue;
+    const uint64_t piece_offset = get_unit_range(replaced.range.begin, kPieceBytes).begin;
+    ranges.emplace(piece_offset, std::move(replaced));
+  }
+  return std::make_unique<UndoneFile>(std::move(source), oldest_time, size, std::move(ranges));
 }
 
 }  // namespace seamfs::copy

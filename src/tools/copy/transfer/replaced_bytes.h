@@ -18,8 +18,12 @@ class ReplacedBytesWriter {
 
   // Durably stores `ranges` of `piece`, and returns their size.
   [[nodiscard]] Result<uint64_t> save_ranges(const Piece& piece, const RangeSet& ranges) const;
+  // Durably records the size, which a truncate that removes only holes would lose.
+  [[nodiscard]] Status save_size() const;
 
  private:
+  [[nodiscard]] Status save_bytes(uint64_t offset, std::string_view bytes) const;
+
   Location directory_;
 };
 

@@ -1,0 +1,9 @@
+# `--undo-since` returned wrong bytes
+
+- **Found by** an independent tester, a model, by reading the code.
+- **Symptom.** With exit status 0, the restored file lacked all records that were appended after the mistake, kept a mistake that was
+  made during a run, had the mistaken bytes where one run had replaced a range twice, or lacked the holes at its end.
+- **Cause.** The size came only from the passes that had replaced bytes. Replaced ranges had the time at which their pass began, and so
+  no order within it.
+- **Fix.** Each range has its own time, a truncate always leaves a marker, and the size is at least the copy's.
+- **Test.** The four `test_undo_*` in `tests/cluster/test_copy.py`, which failed without the fix.
