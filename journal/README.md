@@ -133,6 +133,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 
 ## Bugs: copy
 
+- [`--repair` left zeros, or destroyed replaced bytes](bugs/copy/repair-left-zeros.md)
 - [`--undo-since` returned wrong bytes](bugs/copy/undo-returned-wrong-bytes.md)
 
 ## Bugs: libraries

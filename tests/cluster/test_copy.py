@@ -363,6 +363,40 @@ def test_undo_of_bytes_that_one_run_replaced_twice(source, restored, tmp_path):
         assert [os.pread(file.fileno(), 6, offset) for offset in offsets] == [b"record"] * 2
 
 
+@pytest.mark.parametrize("damage", ["truncate", "flip", "extend"])
+def test_repair_mends_the_copy_and_keeps_replaced_bytes(source, destination, restored, damage):
+    write_survey(source.path / "line", 400, missing_records=[9])
+    expected = source.read("line")
+    run_copy(source.location, destination.location)
+    start_time = get_current_time()
+    if damage == "truncate" and destination.path:
+        os.truncate(destination.path / "line", MIB)
+    elif destination.path:
+        write_at(destination.path / "line", len(expected) - (9 if damage == "flip" else 0), b"bad")
+    else:
+        ends = {"truncate": b"", "flip": expected[MIB:-3] + b"bad", "extend": expected[MIB:] + b"!"}
+        destination.write("line", expected[:MIB] + ends[damage])
+    write_at(source.path / "line", 0, b"mistake")
+    run_copy(source.location, destination.location, "--repair")
+    assert destination.read("line") == source.read("line")
+    run_seamfs("verify", destination.location)
+    run_copy(destination.location, restored.location, "--undo-since", start_time)
+    assert restored.read("line")[: len(expected)] == expected
+
+
+def test_interrupted_copy_that_was_truncated_is_refused(source, tmp_path):
+    write_at(source.path / "line", 0, b"record")
+    run_copy(source.location, tmp_path / "copy")
+    write_at(source.path / "line", GIB, os.urandom(4 * MIB))
+    arguments = (source.location, tmp_path / "copy")
+    with start_copy(*arguments, "--bandwidth", "1MB"):
+        wait_until(lambda: (tmp_path / "copy" / "line").stat().st_size > GIB)
+    os.truncate(tmp_path / "copy" / "line", 0)
+    expect_failure("pass --repair", "copy", *arguments)
+    run_copy(*arguments, "--repair")
+    run_seamfs("verify", tmp_path / "copy")
+
+
 def test_other_files_are_not_overwritten(source, destination):
     source.write("line", b"line")
     source.write("other", b"other")

@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <ranges>
+
 #include "shared/common/escape.h"
 #include "tools/copy/transfer/parallel.h"
 #include "tools/copy/transfer/verifier.h"
@@ -90,7 +92,12 @@ Status Destination::check_ownership(const std::string& origin, const std::string
   is_uncertain_ = manifest_.state == State::kUpdating;
   if (*status) stored_attributes_ = (*status)->attributes;
   if (!context_.options.repairs_destination) return *status ? check_unchanged(**status) : Status{};
-  if (!file_.store->is_file_system()) return reset(attributes);
+  if (!file_.store->is_file_system()) {
+    if (!manifest_.upload_id.empty()) return reset(attributes);  // Its parts cannot be read.
+    manifest_.copy_identity = *status ? (*status)->identity : "";
+    manifest_.copy_stamp = *status ? (*status)->stamp : "";
+    manifest_.assembled_digest = 0;
+  }
   is_uncertain_ = true;
   manifest_.token.clear();
   ++manifest_.epoch;
@@ -103,6 +110,14 @@ Status Destination::check_unchanged(const EntryStatus& status) {
     is_unchanged = manifest_.copy_identity.empty()
                        ? status.attributes.size == 0 && file_.store->is_file_system()
                        : status.identity == manifest_.copy_identity;
+    if (is_unchanged && file_.store->is_file_system()) {
+      const auto recorded_end = find_recorded_end();
+      SEAMFS_RETURN_IF_ERROR(recorded_end);
+      // Another shard may have extended the file since `status` was read.
+      const auto current = file_.store->get_status(file_.path);
+      SEAMFS_RETURN_IF_ERROR(current);
+      is_unchanged = *current && (*current)->attributes.size >= *recorded_end;
+    }
   } else if (!is_unchanged) {
     // It was moved or touched, or complete() was interrupted.
     Manifest assembled = manifest_;
@@ -122,6 +137,18 @@ Status Destination::check_unchanged(const EntryStatus& status) {
                     "refusing to overwrite {}, which has changed since it was copied; see `seamfs "
                     "verify`, and pass --repair to overwrite it",
                     file_.quote());
+}
+
+Result<uint64_t> Destination::find_recorded_end() const {
+  const auto records = directory_.list_records();
+  SEAMFS_RETURN_IF_ERROR(records);
+  const std::vector<ByteRange> segments = list_units(*records, kSegmentBytes);
+  for (const ByteRange segment : std::views::reverse(segments)) {
+    const auto record = directory_.load_record(segment.begin);
+    SEAMFS_RETURN_IF_ERROR(record);
+    if (!record->contents.written.empty()) return record->contents.written.get_bounds().end;
+  }
+  return 0;
 }
 
 Status Destination::reset(const Attributes& attributes) {

@@ -51,6 +51,8 @@ class Destination {
   Status check_ownership(const std::string& origin, const std::string& source_identity,
                          const Attributes& attributes);
   Status check_unchanged(const EntryStatus& status);
+  // Returns the end of the last bytes that a segment record describes.
+  [[nodiscard]] Result<uint64_t> find_recorded_end() const;
   // Fails if the data has changed since this process has saved or checked it.
   [[nodiscard]] Status check_stamp() const;
   Status reset(const Attributes& attributes);

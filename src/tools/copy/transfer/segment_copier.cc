@@ -66,6 +66,8 @@ Result<std::vector<SegmentCopier::PieceTask>> SegmentCopier::list_tasks() {
   const uint64_t unit = traits_.is_in_place ? kChunkBytes : kPieceBytes;
   const std::string source_key = destination_.get_manifest().get_source_key();
   const std::string token = old_record_.source_key == source_key ? old_record_.token : "";
+  // --repair changes the key, so this also holds while an interrupted repair is resumed.
+  may_be_damaged_ = destination_.is_uncertain() && old_record_.source_key != source_key;
   auto changes = source_.list_changes(segment_, token, unit);
   SEAMFS_RETURN_IF_ERROR(changes);
   record_.source_key = source_key;
@@ -88,6 +90,7 @@ Result<std::vector<SegmentCopier::PieceTask>> SegmentCopier::list_tasks() {
     auto data = data_.list_data(range_, unit);
     SEAMFS_RETURN_IF_ERROR(data);
     stored_data = std::move(*data);
+    if (may_be_damaged_) insert_ranges(old_record_.contents.written, stored_data);
   }
   for (const RangeSet* ranges : {&old_record_.contents.written, &stored_data}) {
     for (const ByteRange range : ranges->list_ranges(removed)) {
@@ -110,13 +113,13 @@ Status SegmentCopier::copy_piece(PieceTask& task) {
   SEAMFS_RETURN_IF_ERROR(source_.read(piece));
   const Contents contents = Contents::from_piece(piece);
   const auto ranges = traits_.is_in_place ? prepare_in_place(task, piece, contents)
-                                          : prepare_upload(piece, contents);
+                                          : prepare_upload(task, piece, contents);
   SEAMFS_RETURN_IF_ERROR(ranges);
   task.is_written = !ranges->empty();
   if (task.is_written) {
     SEAMFS_RETURN_IF_ERROR(destination_.begin_update());
-    const auto byte_count =
-        data_.write(piece, *ranges, contents, destination_.is_uncertain(), context_.limiter);
+    const bool may_exist = destination_.is_uncertain() && !task.is_damaged;
+    const auto byte_count = data_.write(piece, *ranges, contents, may_exist, context_.limiter);
     SEAMFS_RETURN_IF_ERROR(byte_count);
     context_.progress.sent_bytes += *byte_count;
   }
@@ -175,20 +178,28 @@ Result<RangeSet> SegmentCopier::prepare_in_place(const PieceTask& task, const Pi
   return ranges;
 }
 
-Result<RangeSet> SegmentCopier::prepare_upload(const Piece& piece, const Contents& contents) {
-  const bool has_same_length = piece.range.end <= old_record_.end;
-  // An interrupted run may have replaced a part of a multipart upload.
-  const bool is_record_reliable = traits_.is_readable || !destination_.is_uncertain();
-  if (has_same_length && is_record_reliable && old_record_.contents.crop(piece.range) == contents) {
-    return RangeSet{};
-  }
+Result<RangeSet> SegmentCopier::prepare_upload(PieceTask& task, const Piece& piece,
+                                               const Contents& contents) {
+  const Contents recorded = old_record_.contents.crop(piece.range);
   const RangeSet replaced_blocks = list_replaced_blocks(piece, contents);
-  if (!replaced_blocks.empty() && traits_.is_readable) {
+  if (traits_.is_readable && may_be_damaged_ && !recorded.written.empty()) {
+    OwnedPiece old(piece.range.intersect({0, old_record_.end}));
+    const Status status = data_.read(old.piece, old_record_);
+    if (!status && status.error().code == ENOENT) return piece.written;
+    SEAMFS_RETURN_IF_ERROR(status);
+    SEAMFS_RETURN_IF_ERROR(keep_blocks(old.piece, replaced_blocks));
+    task.is_damaged = !old.piece.written.contains(old.piece.range) ||
+                      !find_differences(old.piece, recorded, /*has_exact_holes=*/false).empty();
+  } else if (traits_.is_readable && !replaced_blocks.empty()) {
     OwnedPiece old(replaced_blocks.get_bounds());
     SEAMFS_RETURN_IF_ERROR(data_.read(old.piece, old_record_));
     SEAMFS_RETURN_IF_ERROR(keep_blocks(old.piece, replaced_blocks));
   }
-  return piece.written;
+  const bool has_same_length = piece.range.end <= old_record_.end;
+  // An interrupted run may have replaced a part of a multipart upload.
+  const bool is_record_reliable =
+      !task.is_damaged && (traits_.is_readable || !destination_.is_uncertain());
+  return has_same_length && is_record_reliable && recorded == contents ? RangeSet{} : piece.written;
 }
 
 Status SegmentCopier::keep_blocks(const Piece& old_piece, const RangeSet& blocks) {

@@ -20,6 +20,7 @@ class SegmentCopier {
     ByteRange range;
     bool may_have_unrecorded_bytes = false;
     bool is_written = false;
+    bool is_damaged = false;  // The uploaded piece differs from its record.
   };
 
   Result<std::vector<PieceTask>> list_tasks();
@@ -27,7 +28,7 @@ class SegmentCopier {
   // These return the ranges to write, after keeping the bytes that this will replace.
   Result<RangeSet> prepare_in_place(const PieceTask& task, const Piece& piece,
                                     const Contents& contents);
-  Result<RangeSet> prepare_upload(const Piece& piece, const Contents& contents);
+  Result<RangeSet> prepare_upload(PieceTask& task, const Piece& piece, const Contents& contents);
   // Returns the blocks in which `piece` does not have all recorded bytes.
   [[nodiscard]] RangeSet list_replaced_blocks(const Piece& piece, const Contents& contents) const;
   Status keep_blocks(const Piece& old_piece, const RangeSet& blocks);
@@ -43,7 +44,8 @@ class SegmentCopier {
   PendingBytes& pending_;
   Context& context_;
   SegmentRecord old_record_;
-  std::mutex mutex_;  // Guards the next two.
+  bool may_be_damaged_ = false;  // The data may lack bytes that `old_record_` describes.
+  std::mutex mutex_;             // Guards the next two.
   SegmentRecord record_;
   uint64_t rewind_offset_ = kMaxFileBytes;
 };
