@@ -134,6 +134,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 ## Bugs: copy
 
 - [`--repair` left zeros, or destroyed replaced bytes](bugs/copy/repair-left-zeros.md)
+- [Entries of a tree were lost without an error](bugs/copy/tree-entries-were-lost.md)
 - [`--undo-since` returned wrong bytes](bugs/copy/undo-returned-wrong-bytes.md)
 
 ## Bugs: libraries

@@ -397,6 +397,46 @@ def test_interrupted_copy_that_was_truncated_is_refused(source, tmp_path):
     run_seamfs("verify", tmp_path / "copy")
 
 
+def test_restore_refuses_a_subdirectory_without_its_manifests(source, restored, tmp_path):
+    (source.path / "day").mkdir()
+    write_survey(source.path / "day" / "line", 10, missing_records=[4])
+    run_copy(source.location, tmp_path / "copy")
+    shutil.rmtree(tmp_path / "copy" / "day" / ".seamfs-copy")
+    expect_failure("manifest", "copy", tmp_path / "copy", restored.location)
+    assert restored.read("day/line") is None
+
+
+@pytest.mark.parametrize("replacement", ["link", "file"])
+def test_entry_of_another_type_does_not_hide_the_copy(source, destination, restored, replacement):
+    (source.path / "day").mkdir()
+    source.write("day/line", b"record")
+    run_copy(source.location, destination.location)
+    shutil.rmtree(source.path / "day")
+    if replacement == "link":
+        (source.path / "day").symlink_to("elsewhere")
+    else:
+        source.write("day", b"mistake")
+    expect_failure("refusing", "copy", source.location, destination.location)
+    run_seamfs("verify", destination.location)
+    run_copy(destination.location, restored.location)
+    assert restored.read("day/line") == b"record"
+
+
+@pytest.mark.parametrize("name", [".seamfs-copy", ".seamfs-copy/line"])
+def test_data_with_the_name_of_the_manifests_is_not_skipped(source, tmp_path, name):
+    (source.path / name).parent.mkdir(exist_ok=True)
+    source.write(name, b"record")
+    expect_failure("reserved", "copy", source.location, tmp_path / "copy")
+
+
+@pytest.mark.parametrize("destination", ["s3"], indirect=True)
+def test_names_with_the_same_key_are_refused(source, destination):
+    for name in (b"caf\xe9", b"caf%E9"):
+        source.write(os.fsdecode(name), name)
+    expect_failure("same key", "copy", source.location, destination.location)
+    assert destination.read("caf%E9") in (None, b"caf%E9")
+
+
 def test_other_files_are_not_overwritten(source, destination):
     source.write("line", b"line")
     source.write("other", b"other")

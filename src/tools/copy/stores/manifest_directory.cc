@@ -7,6 +7,8 @@ namespace seamfs::copy {
 namespace {
 
 constexpr const char* kManifestName = "manifest.json";
+constexpr const char* kDirectoryManifestName = "directory.json";
+constexpr const char* kFilesDirectoryName = "files";
 
 template <typename Document>
 Result<std::optional<Document>> load_document(const Location& location) {
@@ -30,13 +32,18 @@ Status save_document(const Location& location, const Document& document) {
 }
 
 Location get_directory_manifest_location(const Location& directory) {
-  return directory.get_child(Path(kManifestDirectoryName) / "directory.json");
+  return directory.get_child(Path(kManifestDirectoryName) / kDirectoryManifestName);
 }
 
 }  // namespace
 
+bool is_manifest_entry(const std::string& name) {
+  // A document has spare and temporary files.
+  return name == kFilesDirectoryName || name.contains(kDirectoryManifestName);
+}
+
 Path get_manifest_root(const Path& directory) {
-  return directory / kManifestDirectoryName / "files";
+  return directory / kManifestDirectoryName / kFilesDirectoryName;
 }
 
 Path get_manifest_path(const Path& file) {

@@ -7,6 +7,8 @@ namespace seamfs::copy {
 // The entry of a directory that holds the manifests of its copies. It is never copied itself.
 inline constexpr std::string_view kManifestDirectoryName = ".seamfs-copy";
 
+// True if `name` is one that a directory named kManifestDirectoryName can have.
+bool is_manifest_entry(const std::string& name);
 // Returns the directory that has one subdirectory for each copied file of `directory`.
 Path get_manifest_root(const Path& directory);
 // Returns the directory that holds everything about the copy at `file`.

@@ -48,6 +48,13 @@ Result<DirectoryManifest> create_first_manifest(const Location& directory) {
 
 }  // namespace
 
+bool has_other_type(const DirectoryManifest& manifest, const std::string& name,
+                    const Attributes& attributes) {
+  const auto entry = manifest.entries.find(name);
+  return entry != manifest.entries.end() &&
+         (entry->second.mode & S_IFMT) != (attributes.mode & S_IFMT);
+}
+
 Result<DirectoryManifest> prepare_directory(const Location& destination) {
   Store& store = *destination.store;
   const auto status = store.get_status(destination.path);
@@ -75,13 +82,20 @@ Result<DirectoryManifest> create_directory_copy(const DirectoryListing& source,
   manifest->attributes = source.attributes;
   // An entry stays until it is deleted on both sides.
   std::erase_if(manifest->entries, [&](const auto& entry) {
-    if (source.entries.contains(entry.first)) return false;
-    if (S_ISLNK(entry.second.mode) && !store.is_file_system()) return false;
+    const auto successor = source.entries.find(entry.first);
+    const bool has_successor = successor != source.entries.end();
+    if (has_successor && !has_other_type(*old_manifest, entry.first, successor->second)) {
+      return false;
+    }
+    if (S_ISLNK(entry.second.mode) && !store.is_file_system()) return has_successor;
     const auto attributes = find_entry(destination.get_child(entry.first));
     return attributes && !*attributes;
   });
   for (const auto& [name, attributes] : source.entries) {
-    if (S_ISREG(attributes.mode) || S_ISDIR(attributes.mode)) {
+    if (has_other_type(*manifest, name, attributes)) {
+      progress.report_failure(destination.get_child(name).quote(),
+                              {EEXIST, "refusing to replace it by an entry of another type"});
+    } else if (S_ISREG(attributes.mode) || S_ISDIR(attributes.mode)) {
       manifest->entries[name] = {.mode = attributes.mode & S_IFMT};
     } else if (S_ISLNK(attributes.mode)) {
       const Location link = destination.get_child(name);

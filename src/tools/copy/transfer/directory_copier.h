@@ -5,6 +5,10 @@
 
 namespace seamfs::copy {
 
+// True if `manifest` has an entry `name` with another file type than `attributes`.
+bool has_other_type(const DirectoryManifest& manifest, const std::string& name,
+                    const Attributes& attributes);
+
 // Creates the directory `destination` if necessary, and returns its manifest. That of a new one has
 // no attributes yet.
 Result<DirectoryManifest> prepare_directory(const Location& destination);

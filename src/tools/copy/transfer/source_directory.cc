@@ -27,7 +27,8 @@ Result<DirectoryListing> list_entries(const Location& directory, bool uses_manif
   const auto stored_names = store.list_directory(directory.path);
   SEAMFS_RETURN_IF_ERROR(stored_names);
   std::set<std::string> names(stored_names->begin(), stored_names->end());
-  if (names.erase(std::string(kManifestDirectoryName)) > 0 && uses_manifests) {
+  listing.has_reserved_name = names.erase(std::string(kManifestDirectoryName)) > 0;
+  if (listing.has_reserved_name && uses_manifests) {
     const auto manifest_names = store.list_directory(get_manifest_root(directory.path));
     SEAMFS_RETURN_IF_ERROR(manifest_names);
     names.insert(manifest_names->begin(), manifest_names->end());
@@ -58,6 +59,20 @@ Result<DirectoryListing> list_entries(const Location& directory, bool uses_manif
     if (*attributes) listing.entries[name] = std::move(**attributes);
   }
   return listing;
+}
+
+Status check_reserved_name(const Location& directory, const DirectoryListing& listing) {
+  if (!listing.has_reserved_name) return {};
+  const Location root = directory.get_child(kManifestDirectoryName);
+  const auto status = root.store->get_status(root.path);
+  SEAMFS_RETURN_IF_ERROR(status);
+  if (!*status) return {};
+  if (S_ISDIR((*status)->attributes.mode)) {
+    const auto names = root.store->list_directory(root.path);
+    SEAMFS_RETURN_IF_ERROR(names);
+    if (std::ranges::all_of(*names, is_manifest_entry)) return {};
+  }
+  return make_error(EINVAL, "its name is reserved for manifests, so it is not copied; rename it");
 }
 
 }  // namespace seamfs::copy

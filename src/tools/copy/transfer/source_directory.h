@@ -13,11 +13,15 @@ struct DirectoryListing {
   Attributes attributes;
   std::map<std::string, Attributes> entries;  // Excludes the manifests.
   bool has_manifest = false;
+  bool has_reserved_name = false;        // An entry is named kManifestDirectoryName.
   std::set<std::string> recorded_names;  // Those that the manifest has.
 };
 
 // With `uses_manifests`, the result includes the entries that manifests name, even if they are
 // missing, and the recorded attributes of the directory.
 Result<DirectoryListing> list_entries(const Location& directory, bool uses_manifests);
+// Fails if the entry of `directory` that is excluded from `listing` holds other data than
+// manifests.
+Status check_reserved_name(const Location& directory, const DirectoryListing& listing);
 
 }  // namespace seamfs::copy

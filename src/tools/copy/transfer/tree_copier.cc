@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "tools/copy/stores/manifest_directory.h"
 #include "tools/copy/transfer/directory_copier.h"
 #include "tools/copy/transfer/file_copier.h"
 #include "tools/copy/transfer/parallel.h"
@@ -22,6 +23,21 @@ bool is_ready_for_completion(const Attributes& attributes, const Store& destinat
          age > kAssemblyDelay;
 }
 
+// Returns the names whose stored form is that of another entry, which needs no escapes or is first.
+std::vector<std::string> list_ambiguous_names(const DirectoryListing& listing, const Store& store) {
+  std::vector<std::string> names;
+  std::set<std::string> stored_names;
+  for (const auto& [name, attributes] : listing.entries) {
+    std::string stored_name = store.get_stored_name(name);
+    if (stored_name == name) continue;
+    if (listing.entries.contains(stored_name) ||
+        !stored_names.insert(std::move(stored_name)).second) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
 }  // namespace
 
 bool TreeCopier::run_round() {
@@ -35,7 +51,7 @@ bool TreeCopier::run_round() {
   } else if (S_ISLNK((*attributes)->mode)) {
     progress.report_failure(source_.quote(), {ELOOP, "it is a symbolic link; name its target"});
   } else {
-    add_entry(source_, destination_, **attributes);
+    add_entry(source_, destination_, **attributes, /*needs_manifest=*/false);
   }
   states_.clear();
 
@@ -65,21 +81,37 @@ bool TreeCopier::run_round() {
 }
 
 void TreeCopier::add_entry(const Location& source, const Location& destination,
-                           const Attributes& attributes) {
+                           const Attributes& attributes, bool needs_manifest) {
   Status status;
   if (S_ISREG(attributes.mode)) {
-    files_.push_back({source, destination, attributes.size, std::move(states_[source.path])});
+    files_.push_back(
+        {source, destination, attributes.size, std::move(states_[source.path]), needs_manifest});
   } else if (S_ISDIR(attributes.mode)) {
-    status = add_directory(source, destination);
+    status = add_directory(source, destination, needs_manifest);
   } else if (!S_ISLNK(attributes.mode)) {
     status = make_error(EINVAL, "it is not a file, a directory or a symbolic link");
   }
   if (!status) context_.progress.report_failure(source.quote(), status.error());
 }
 
-Status TreeCopier::add_directory(const Location& source, const Location& destination) {
-  const auto listing = list_entries(source, /*uses_manifests=*/!source.store->is_cluster());
+Status TreeCopier::add_directory(const Location& source, const Location& destination,
+                                 bool needs_manifest) {
+  auto listing = list_entries(source, /*uses_manifests=*/!source.store->is_cluster());
   SEAMFS_RETURN_IF_ERROR(listing);
+  if (needs_manifest && !listing->has_manifest) {
+    return make_error(ENOENT,
+                      "it was not copied, or its manifests with its holes are missing. Copy it by "
+                      "itself to take it as plain files");
+  }
+  if (const Status status = check_reserved_name(source, *listing); !status) {
+    context_.progress.report_failure(source.get_child(kManifestDirectoryName).quote(),
+                                     status.error());
+  }
+  for (const std::string& name : list_ambiguous_names(*listing, *destination.store)) {
+    context_.progress.report_failure(source.get_child(name).quote(),
+                                     {EEXIST, "another name has the same key; rename one of them"});
+    listing->entries.erase(name);
+  }
   std::optional<DirectoryManifest> manifest;
   DirectoryManifest outline{.attributes = listing->attributes};
   for (const auto& [name, attributes] : listing->entries) {
@@ -94,9 +126,9 @@ Status TreeCopier::add_directory(const Location& source, const Location& destina
     manifest = std::move(*created);
   }
   for (const auto& [name, attributes] : listing->entries) {
-    add_entry(source.get_child(name), destination.get_child(name), attributes);
-    if (S_ISREG(attributes.mode))
-      files_.back().needs_manifest = listing->recorded_names.contains(name);
+    if (manifest && has_other_type(*manifest, name, attributes)) continue;
+    add_entry(source.get_child(name), destination.get_child(name), attributes,
+              listing->recorded_names.contains(name));
   }
   if (manifest) directories_.emplace_back(destination, std::move(*manifest));
   return {};

@@ -30,8 +30,10 @@ class TreeCopier {
     bool needs_manifest = false;
   };
 
-  void add_entry(const Location& source, const Location& destination, const Attributes& attributes);
-  Status add_directory(const Location& source, const Location& destination);
+  // `needs_manifest` is true if the manifest of its directory names `source`.
+  void add_entry(const Location& source, const Location& destination, const Attributes& attributes,
+                 bool needs_manifest);
+  Status add_directory(const Location& source, const Location& destination, bool needs_manifest);
   Status copy_file(FileTask& task);
   Status follow_file(FileTask& task);
   Result<std::unique_ptr<Destination>> open_destination(const FileTask& task, SourceFile& source);
