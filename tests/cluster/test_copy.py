@@ -29,7 +29,8 @@ ODD_NAME = os.fsdecode(b'a b+c=&?#%41"\\\xff\n\xc3\xa4')
 @pytest.fixture(scope="module")
 def s3_server(tmp_path_factory):
     if not WEED.exists():
-        pytest.skip("scripts/install-s3-server.sh has not installed the S3 server")
+        report = pytest.fail if os.environ.get("SEAMFS_REQUIRES_S3_SERVER") else pytest.skip
+        report(f"scripts/install-s3-server.sh has not installed {WEED}")
     server = S3Server(tmp_path_factory.mktemp("s3"))
     try:
         server.start()
@@ -249,7 +250,10 @@ def test_restore_after_the_source_cluster_is_wiped(tmp_path, cluster, unique_nam
             assert report["sent_bytes"] == 0
 
 
-def test_second_run_sends_only_changes(source, destination, restored):
+def test_second_run_sends_only_changes(private_cluster, destination, restored):
+    # The dead bytes of other tests would start the cleaner, whose rewrites are read again.
+    private_cluster.start("--servers", 4)
+    source = Directory(f"{private_cluster.client_file}:", private_cluster.mount())
     path = source.path / "line"
     write_survey(path, 1100, missing_records=[5])
     is_s3 = destination.path is None
@@ -345,20 +349,21 @@ def test_undo_of_a_mistake_during_a_run(source, restored, tmp_path):
     assert restored.read("line")[2 * PIECE_SIZE :] == b"record and tail"
 
 
-def test_undo_of_bytes_that_one_run_replaced_twice(source, restored, tmp_path):
-    """The run overwrites the upper segments, finds a new hole below them, and truncates the copy."""
+@pytest.mark.parametrize("destination", ["local", "cluster"], indirect=True)
+def test_undo_of_bytes_that_one_run_replaced_twice(source, destination, restored):
+    """The run overwrites the upper segments, finds a new hole below, and truncates the copy."""
     path = source.path / "line"
     offsets = [index * GIB for index in (1, 2)]
     for offset in (PIECE_SIZE, *offsets):
         write_at(path, offset, b"record")
-    run_copy(source.location, tmp_path / "copy")
+    run_copy(source.location, destination.location)
     start_time = get_current_time()
     os.truncate(path, 0)
     write_at(path, 0, os.urandom(MIB))
     for offset, data in zip(offsets, (b"wrong!", b"mistake"), strict=True):
         write_at(path, offset, data)
-    run_copy(source.location, tmp_path / "copy", "--jobs", 1, "--bandwidth", "1MB")
-    run_copy(tmp_path / "copy", restored.location, "--undo-since", start_time)
+    run_copy(source.location, destination.location, "--jobs", 1, "--bandwidth", "1MB")
+    run_copy(destination.location, restored.location, "--undo-since", start_time)
     with (restored.path / "line").open("rb") as file:
         assert [os.pread(file.fileno(), 6, offset) for offset in offsets] == [b"record"] * 2
 
@@ -430,11 +435,12 @@ def test_data_with_the_name_of_the_manifests_is_not_skipped(source, tmp_path, na
 
 
 @pytest.mark.parametrize("destination", ["s3"], indirect=True)
-def test_names_with_the_same_key_are_refused(source, destination):
+def test_names_with_the_same_key_are_refused(source, destination, tmp_path):
     for name in (b"caf\xe9", b"caf%E9"):
         source.write(os.fsdecode(name), name)
     expect_failure("same key", "copy", source.location, destination.location)
-    assert destination.read("caf%E9") in (None, b"caf%E9")
+    run_copy(destination.location, tmp_path / "restored")
+    assert (tmp_path / "restored" / "caf%E9").read_bytes() == b"caf%E9"
 
 
 def test_other_files_are_not_overwritten(source, destination):
