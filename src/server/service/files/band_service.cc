@@ -116,6 +116,8 @@ void BandService::store_record(Request request, wire::BandRecord record) {
                                                std::as_bytes(std::span(&stored, 1))),
                     .writers = {request.get_session()},
                     .is_cached = true};
+  // Reads store records too, and a read must not outrank a lost disk that returns (R7).
+  mutation.keeps_data_version = SEAMFS_RULE("B1.data_version");
   auto finish = [this, request = std::move(request),
                  record = std::move(record)](const Status& status) {
     if (!status) return fail_unless_cancelled(request, status.error());
