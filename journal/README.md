@@ -288,6 +288,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A missing stripe kept its file's other stripes from being collected](bugs/replication/missing-stripe-retains-the-others.md)
 - [A drain deleted the intact replicas of reported files](bugs/replication/moves-of-differing-replicas.md)
 - [A read waited for all queued repairs](bugs/replication/read-behind-queued-repairs.md)
+- [A read after `accept-loss` made a returned disk's copy be overwritten](bugs/replication/read-of-a-band-outranks-a-returned-disk.md)
 - [The documented repair of differing replicas did not repair them](bugs/replication/repair-of-differing-replicas.md)
 - [A repair restores truncated bytes](bugs/replication/repair-restores-truncated-bytes.md)
 - [Replicas that were damaged in different extents](bugs/replication/replicas-damaged-in-different-extents.md)
@@ -398,6 +399,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Collection deletes a stripe that the backups refer to](bugs/stripes/collection-of-a-stripe-that-backups-refer-to.md)
 - [A column update took healthy servers down](bugs/stripes/column-update-of-a-stripe.md)
 - [A disk was "repairing" for good](bugs/stripes/corrupt-fragment-of-a-retained-stripe.md)
+- [A flush that outlasted an accepted loss was saved by a stride that no group stored](bugs/stripes/flush-by-a-lost-stride.md)
 - [Overwritten stripes stayed after a full stop with an empty disk](bugs/stripes/full-stop-retains-overwritten-stripes.md)
 - [`accept-loss` never completed for a lost stripe with dead bytes](bugs/stripes/loss-of-overwritten-stripes.md)
 - [Old copies of disks with fragments](bugs/stripes/old-fragment-disks.md)

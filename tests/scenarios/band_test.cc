@@ -115,6 +115,21 @@ class BandCluster {
     cluster.run_for(7s);
     for (const TargetId target : targets) cluster.stop_server(target);
     cluster.run_for(60s);
+    accept_losses();
+  }
+
+  // Returns the stopped servers.
+  std::set<TargetId> stop_all_groups() {
+    cluster.run_for(7s);
+    std::set<TargetId> targets;
+    for (const auto& [id, group] : cluster.get_map().groups) {
+      targets.insert(group.targets().begin(), group.targets().end());
+    }
+    for (const TargetId target : targets) cluster.stop_server(target);
+    return targets;
+  }
+
+  void accept_losses() {
     for (int index = 0; index < 2; ++index) {  // For the group, and then for the stripe set.
       SEAMFS_CHECK(administrator.accept_loss());
       cluster.run_for(30s);
@@ -277,6 +292,50 @@ TEST(BandTest, StrideOutlivesTheLossOfEachGroup) {
     scenario.lose_group(layout.get_group(offset));
     ASSERT_OK(save_range(writer, get_short_record(offset)));
     scenario.lose_group(first_group);
+    scenario.administrator.salvage_files();
+    const Status status = scenario.verify_records({offset});
+    EXPECT_EQ(status.has_value(), name.empty()) << name << (status ? "" : status.error().message);
+  }
+}
+
+TEST(BandTest, ReadAfterAnAcceptedLossDoesNotOutrankReturnedDisks) {
+  for (const std::string name : {"", "B1.data_version"}) {
+    const DisabledRule rule(name);
+    BandCluster scenario(24, 2);
+    ScriptedFile writer(scenario.cluster, 0, "survey");
+    for (uint64_t row = 0; row < 64; ++row) ASSERT_OK(scenario.save_rows(writer, {row, row + 1}));
+    const std::set<TargetId> targets = scenario.stop_all_groups();
+    scenario.cluster.run_for(60s);
+    scenario.accept_losses();
+    const auto lost_bytes = writer.read(get_short_record(63 * kSurveyStride));
+    ASSERT_EQ(lost_bytes ? 0 : lost_bytes.error().code, EIO);
+
+    for (const TargetId target : targets) scenario.cluster.start_server(target);
+    scenario.cluster.run_for(30s);
+    scenario.accept_losses();
+    scenario.administrator.salvage_files();
+    const Status status = scenario.verify_rows({0, 64});
+    EXPECT_EQ(status.has_value(), name.empty()) << name << (status ? "" : status.error().message);
+  }
+}
+
+TEST(BandTest, FlushStoresTheStrideThatAllGroupsHaveLost) {
+  for (const std::string name : {"", "B1.flush"}) {
+    const DisabledRule rule(name);
+    BandCluster scenario(24, 2);
+    ScriptedFile writer(scenario.cluster, 0, "survey");
+    for (uint64_t row = 0; row < 64; ++row) ASSERT_OK(scenario.save_rows(writer, {row, row + 1}));
+    const FileLayout layout = scenario.cluster.get_layout(writer.get_inode());
+    FileLayout spans = layout;
+    spans.has_bands = false;
+    uint64_t offset = kGiB;
+    while (layout.get_group(offset) == spans.get_group(offset)) offset += kChunkBytes;
+    scenario.stop_all_groups();
+    const auto write = writer.start_write(offset, make_bytes(get_short_record(offset)));
+    scenario.cluster.run_for(60s);
+    scenario.accept_losses();
+    ASSERT_OK(write.wait_for_result());
+    ASSERT_OK(writer.sync());
     scenario.administrator.salvage_files();
     const Status status = scenario.verify_records({offset});
     EXPECT_EQ(status.has_value(), name.empty()) << name << (status ? "" : status.error().message);

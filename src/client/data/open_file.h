@@ -19,7 +19,7 @@ class OpenFile : private FlushSource {
   OpenFile(const Context& context, const FileLayout& layout, SizeQueries& sizes, HeldLocks& locks);
 
   [[nodiscard]] const FileLayout& get_layout() const override { return layout_; }
-  BandResolver& get_bands() { return bands_; }
+  BandResolver& get_bands() override { return bands_; }
   FileWriter& get_writer() { return writer_; }
   FileReader& get_reader() { return reader_; }
   LeaseCache& get_leases() { return leases_; }

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "client/data/routing/band_resolver.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::client {
@@ -341,17 +342,31 @@ void Flusher::send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue) {
   auto handle_reply = [this, key, batch, byte_count, &queue, &source,
                        extents](const Status& status) mutable {
     queue.in_flight_bytes -= byte_count;
-    auto finish_flush = [this, key, batch, &queue, &source](const Status& result) {
-      if (!batch->runs.empty()) source.finish_flush(batch->runs, result);
-      finish_batch(key, batch, queue);
+    auto finish = [this, key, batch, &queue, &source](const Status& result) {
+      finish_flush(key, batch, queue, source, result);
     };
-    if (status || status.error().code != ENOSPC || !SEAMFS_RULE("C7")) return finish_flush(status);
+    if (status || status.error().code != ENOSPC || !SEAMFS_RULE("C7")) return finish(status);
     space_.add_flush(source.get_layout(),
-                     {std::move(extents), std::move(finish_flush), source.get_write_time_ns()});
+                     {std::move(extents), std::move(finish), source.get_write_time_ns()});
     drain_queue(queue);
   };
   sender_.send_flush(source.get_layout(),
                      {std::move(extents), std::move(handle_reply), source.get_write_time_ns()});
+}
+
+void Flusher::finish_flush(ChunkKey key, std::list<Batch>::iterator batch, ServerQueue& queue,
+                           FlushSource& source, const Status& status) {
+  if (batch->runs.empty()) return finish_batch(key, batch, queue);
+  // A loss since the write may have erased the stride by which the flush was routed (B1).
+  if (status && !source.get_bands().is_resolved(batch->runs.front()) && SEAMFS_RULE("B1.flush")) {
+    return source.get_bands().resolve_range(
+        batch->runs.front(), std::nullopt,
+        [this, key, batch, &queue, &source](const Status& resolved) {
+          finish_flush(key, batch, queue, source, resolved);
+        });
+  }
+  source.finish_flush(batch->runs, status);
+  finish_batch(key, batch, queue);
 }
 
 void Flusher::finish_batch(ChunkKey key, std::list<Batch>::iterator batch, ServerQueue& queue) {

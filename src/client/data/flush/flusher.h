@@ -11,12 +11,15 @@
 
 namespace seamfs::client {
 
+class BandResolver;
+
 // All that the flusher sees of a file. It offers no file size (C2).
 class FlushSource {
  public:
   virtual ~FlushSource() = default;
 
   [[nodiscard]] virtual const FileLayout& get_layout() const = 0;
+  virtual BandResolver& get_bands() = 0;
   // Returns the wall time of the last write, which becomes the file's modification time.
   [[nodiscard]] virtual int64_t get_write_time_ns() const = 0;
   // Moves all dirty bytes of the chunk in flight and returns them, ascending. Returns nothing
@@ -120,6 +123,8 @@ class Flusher {
   void flush_chunk(ChunkKey key, Chunk& chunk);
   void drain_queue(ServerQueue& queue);
   void send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue);
+  void finish_flush(ChunkKey key, std::list<Batch>::iterator batch, ServerQueue& queue,
+                    FlushSource& source, const Status& status);
   void finish_batch(ChunkKey key, std::list<Batch>::iterator batch, ServerQueue& queue);
   static void count_down_barriers(const Barriers& barriers);
 
