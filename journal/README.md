@@ -402,6 +402,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A flush that outlasted an accepted loss was saved by a stride that no group stored](bugs/stripes/flush-by-a-lost-stride.md)
 - [Overwritten stripes stayed after a full stop with an empty disk](bugs/stripes/full-stop-retains-overwritten-stripes.md)
 - [`accept-loss` never completed for a lost stripe with dead bytes](bugs/stripes/loss-of-overwritten-stripes.md)
+- [`seamfs maintenance` called a stop safe while another server was down](bugs/stripes/maintenance-after-another-failure.md)
 - [Old copies of disks with fragments](bugs/stripes/old-fragment-disks.md)
 - [A rewrite after an accepted loss outranked returned disks](bugs/stripes/rewrite-after-an-accepted-loss.md)
 - [A scrub ended silently at a restart](bugs/stripes/scrub-ends-at-a-restart.md)

@@ -157,7 +157,9 @@ Result<int> drain_server(AdminConnection& admin, const Arguments& arguments) {
 }
 
 // A stripe that was acknowledged before the maintenance began may still lack a fragment (S11).
-Status wait_for_complete_stripes(AdminConnection& admin, const wire::SetMaintenance& maintenance) {
+// Another server may fail during the wait, so it ends with check_safe_to_stop().
+Status wait_until_safe_to_stop(AdminConnection& admin, const wire::SetMaintenance& maintenance,
+                               const std::string& failure_domain) {
   constexpr std::chrono::seconds kTimeout{30};
   const auto deadline = std::chrono::steady_clock::now() + kTimeout;
   while (std::chrono::steady_clock::now() < deadline) {
@@ -168,8 +170,9 @@ Status wait_for_complete_stripes(AdminConnection& admin, const wire::SetMaintena
       return server == health->servers.end() || is_ready_for_maintenance(server->second);
     };
     if (health->incomplete_stripe_count == 0 &&
-        std::ranges::all_of(maintenance.servers(), is_ready))
-      return {};
+        std::ranges::all_of(maintenance.servers(), is_ready)) {
+      return check_safe_to_stop(*health, failure_domain);
+    }
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
   }
   return make_error(EBUSY, "not safe to stop: recent stripes are incomplete after {} s",
@@ -194,7 +197,7 @@ Result<int> set_maintenance(AdminConnection& admin, const Arguments& arguments) 
   if (!arguments.is_dry_run) SEAMFS_RETURN_IF_ERROR(admin.call(request));
   if (arguments.cancels) return 0;
   if (!arguments.is_dry_run && maintenance.duration_s() > 0) {
-    if (const Status status = wait_for_complete_stripes(admin, maintenance); !status) {
+    if (const Status status = wait_until_safe_to_stop(admin, maintenance, domain); !status) {
       maintenance.set_duration_s(0);
       SEAMFS_RETURN_IF_ERROR(admin.call(request));
       return std::unexpected(status.error());
