@@ -400,6 +400,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A column update took healthy servers down](bugs/stripes/column-update-of-a-stripe.md)
 - [A disk was "repairing" for good](bugs/stripes/corrupt-fragment-of-a-retained-stripe.md)
 - [A flush that outlasted an accepted loss was saved by a stride that no group stored](bugs/stripes/flush-by-a-lost-stride.md)
+- [A dead writer's stripe stayed one fragment short](bugs/stripes/duplicate-blocks-a-completion.md)
 - [Overwritten stripes stayed after a full stop with an empty disk](bugs/stripes/full-stop-retains-overwritten-stripes.md)
 - [`accept-loss` never completed for a lost stripe with dead bytes](bugs/stripes/loss-of-overwritten-stripes.md)
 - [`seamfs maintenance` called a stop safe while another server was down](bugs/stripes/maintenance-after-another-failure.md)

@@ -13,14 +13,14 @@ nothing completed it within an epoch, and a pass of repair reads the whole index
 | The reference carries a flag, and the primary reports it | Not built. The flag must be replicated and later cleared, which is a second commit. |
 | The writer confirms each stripe to its holders | Not built. A writer meets one of 140 targets about once a second, so most confirmations would be messages of their own. |
 | The writer confirms a watermark to the coordinator | Not built. The members must still report each writer's range, and with 1,000 writers that is as long as the list of fragments. |
-| Members report their new fragments, and the coordinator matches them | Chosen. Five messages a second for each busy member, one hash lookup for each fragment, and no trust in the writer. |
+| Members report their new fragments, and the coordinator matches them | Chosen. Two messages a second for each busy member, one hash lookup for each fragment, and no trust in the writer. |
 
 A member keeps its reports until the coordinator has settled their stripes, so a new coordinator gets them again. If it cannot keep more,
 its fragments no longer count, and writers wait for all. The same flag excludes servers in maintenance and the cleaner's stripes.
 A report only selects a stripe. The task lists it before it acts, so the rules of repair are unchanged.
 
 A completion does not wait for a member that is down, because that member may never have had the fragment. A crash therefore rebuilds the
-fragments that it had not reported yet, those of at most 0.3 s.
+fragments that it had not reported yet, those of at most 0.5 s.
 
 ## Stripes of one data fragment
 
@@ -46,4 +46,3 @@ Late fragments had overdrawn the retry budget for good, so no hedge ran. A hedge
 - With two parity fragments those hedges concealed a disk that was 10 times too slow. It was never excluded, and the median fsync rose from 13 to 22 ms.
   They are limited to sets with three or more.
 - A set without a spare domain cannot complete a stripe while a member is down. It keeps k + 2 fragments, and status counts it.
-  The same happens when a hedge has left a duplicate on the spare, which the simulator's first check had overlooked.

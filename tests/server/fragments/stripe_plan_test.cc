@@ -199,6 +199,28 @@ TEST(StripePlanTest, CompletesOnlyAStripeThatMayHaveBeenAcknowledged) {
   EXPECT_EQ(plan_stripe_action(state, members, 0).kind, kKeep);
 }
 
+TEST(StripePlanTest, CompletionReplacesADuplicateInTheLastRunningDomain) {
+  MemberTable members = make_members();
+  members.absent_domain_count = 1;
+  StripeState state{{{}, kEpoch, 2, 3, {{0, 0}, {1, 1}, {2, 2}, {3, 3}, {4, 0}}},
+                    MaintenanceTask::COMPLETE};
+  const StripeAction deletion = plan_stripe_action(state, members, 0);
+  ASSERT_EQ(deletion.kind, kDeleteDuplicate);
+  EXPECT_EQ(deletion.duplicate_holder, 4);
+  EXPECT_EQ(deletion.kept_holder, 0);
+
+  StripeState corrupt_state = state;
+  corrupt_state.stripe.fragments[1].is_corrupt = true;
+  EXPECT_EQ(plan_stripe_action(corrupt_state, members, 0).kind, kRebuild);
+  StripeState unacknowledged_state = state;
+  unacknowledged_state.stripe.fragments[3].index = 1;
+  EXPECT_EQ(plan_stripe_action(unacknowledged_state, members, 0).kind, kWaitForMember);
+
+  erase_fragment(state.stripe, deletion.duplicate_holder);
+  apply_rebuilds(plan_stripe_action(state, members, 0), members, state);
+  EXPECT_EQ(count_missing_fragments(state.stripe), 0);
+}
+
 TEST(StripePlanTest, MovesAFragmentFromTheFullestHolder) {
   const MemberTable members = make_members();
   StripeState state{{{}, 0, 2, 2, {{1, 0}, {2, 1}, {3, 2}, {4, 3}}}, MaintenanceTask::BALANCE};

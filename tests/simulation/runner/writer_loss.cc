@@ -138,33 +138,20 @@ class WriterLossRun {
     if (random_.draw_boolean(0.7)) cluster_.stop_server(draw_server(), StopMode::kPowerLoss);
     cluster_.run_for(kCompletionTimeout);
     StripeAddresses referenced_stripes;
-    struct Holders {
-      std::set<uint32_t> indexes;
-      uint32_t width = 0;
-      std::set<std::string> running_domains;
-    };
-    std::map<stripe::StripeAddress, Holders> stripes;
-    std::set<std::string> running_domains;
+    std::map<stripe::StripeAddress, std::pair<std::set<uint32_t>, uint32_t>> stripes;
     for (const TargetId target : list_targets(cluster_)) {
       const StoredDisk disk =
           read_disk_image(cluster_.get_disk(target).get_image(), cluster_.get_options());
-      const bool is_running = cluster_.is_target_ready(target);
-      const std::string domain = cluster_.get_failure_domain(get_server_id(target));
-      if (is_running) running_domains.insert(domain);
       for (const StripeAddresses& addresses : disk.referenced_stripes) {
         referenced_stripes.insert(addresses.begin(), addresses.end());
       }
       for (const auto& [address, shape] : disk.fragments) {
-        Holders& holders = stripes[address];
-        holders.indexes.insert(shape.index);
-        holders.width = shape.get_width();
-        if (is_running) holders.running_domains.insert(domain);
+        stripes[address].first.insert(shape.index);
+        stripes[address].second = shape.get_width();
       }
     }
     for (const stripe::StripeAddress& address : referenced_stripes) {
-      const auto& [indexes, width, domains] = stripes[address];
-      // A resent fragment has used the spare, so no running failure domain can take the last one.
-      if (indexes.size() + 1 == width && domains == running_domains) continue;
+      const auto& [indexes, width] = stripes[address];
       // Of a collected stripe, the stopped server may keep a fragment and an abandoned reference.
       if (indexes.size() == width || indexes.size() <= 1) continue;
       return make_violation("a stripe is incomplete after its writer's loss\n  stripe={}: {} of {}",

@@ -74,8 +74,11 @@ void RecentFragmentReporter::send_report(StripeSetId set, SetState& state) {
                  [this, set, &state](const Result<stripe::FragmentReply>& reply) {
                    state.is_sending = false;
                    if (!reply) return;
-                   handle_receipt(state, reply->response->receipt());
-                   if (state.unsent_reports.size() > 1) send_report(set, state);
+                   const wire::RecentReceipt& receipt = reply->response->receipt();
+                   // A new coordinator's grace time begins only with the repeated reports.
+                   const size_t max_unsent_count = receipt.scan_id() == state.scan_id ? 1 : 0;
+                   handle_receipt(state, receipt);
+                   if (state.unsent_reports.size() > max_unsent_count) send_report(set, state);
                  });
 }
 

@@ -149,7 +149,31 @@ class StripePlanner {
         max_durable_count < count_required_fragments(stripe_.data_count, stripe_.parity_count)) {
       return {.kind = kKeep, .is_unfinished = true};
     }
-    return plan_repair();
+    StripeAction action = plan_repair();
+    if (action.kind != kWaitForMember) return action;
+    return plan_destination_release().value_or(std::move(action));
+  }
+
+  // A resent fragment may occupy the only failure domain that could take the missing one. The kept
+  // fragments alone must suffice for the acknowledgement (S2).
+  [[nodiscard]] std::optional<StripeAction> plan_destination_release() const {
+    uint32_t kept_count = 0;
+    for (uint32_t index = 0; index < stripe_.get_width(); ++index) {
+      const ListedFragment* kept = kept_.find_fragment(index);
+      if (kept != nullptr && kept->is_corrupt) return std::nullopt;
+      if (kept != nullptr) ++kept_count;
+    }
+    if (kept_count < count_required_fragments(stripe_.data_count, stripe_.parity_count)) {
+      return std::nullopt;
+    }
+    for (const ListedFragment& fragment : stripe_.fragments) {
+      const MemberTable::Member& member = members_.running_members.at(fragment.holder);
+      const ListedFragment* kept = kept_.find_fragment(fragment.index);
+      if (kept != nullptr && !member.is_leaving && kept_.find_in_domain(member.domain) == nullptr) {
+        return StripeAction{kDeleteDuplicate, {}, fragment.holder, kept->holder};
+      }
+    }
+    return std::nullopt;
   }
 
   StripeAction plan_repair() {
