@@ -16,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import seamfs
-from fleet import get_cpu_seconds
+from leader_load import get_cpu_seconds
 
 SERVER_COUNT = 6
 THREAD_COUNT = 16

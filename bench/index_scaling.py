@@ -67,7 +67,7 @@ def measure_load(
 def measure_holes(programs: Path, directory: Path) -> dict[str, float]:
     start_cpu = sum(read_cpu_seconds(directory))
     start_time = time.monotonic()
-    command = [programs / "seamfs", "holes", directory / "client.toml", "index-load", "--json"]
+    command = [f"{programs}/seamfs", "holes", f"{directory}/client.toml", "index-load", "--json"]
     output = subprocess.run([*command, "--header-size", "3600"], stdout=subprocess.PIPE).stdout
     report = json.loads(output)
     return {

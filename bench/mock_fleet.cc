@@ -1,5 +1,5 @@
 // Sends the manager what servers and clients without disks or files would, so that real managers
-// run at production size on one machine. fleet.py runs it.
+// run at production size on one machine. leader_load.py runs it.
 //
 // Usage: mock_fleet servers NODE_FILE...
 //        mock_fleet clients CLIENT_FILE LEADER_INDEX CLIENT_COUNT

@@ -40,7 +40,10 @@ def send_line(processes: list[subprocess.Popen[str]]) -> None:
 
 
 def read_counters(processes: list[subprocess.Popen[str]]) -> Counters:
-    rows = [list(map(float, process.stdout.readline().split())) for process in processes]
+    rows = []
+    for process in processes:
+        assert process.stdout
+        rows.append(list(map(float, process.stdout.readline().split())))
     if not all(rows):
         sys.exit("a writer has failed")
     started, start_seconds, saved, save_seconds = zip(*rows, strict=True)
@@ -132,7 +135,7 @@ def run_storms(arguments: argparse.Namespace, seamfs: Path, cluster: Path) -> No
         for first in range(0, arguments.writers, WRITERS_PER_PROCESS):
             end = min(first + WRITERS_PER_PROCESS, arguments.writers)
             numbers = map(str, [first, end, arguments.writers, arguments.interval_ms])
-            command = [seamfs.with_name("client_fleet"), cluster / "client.toml", *numbers]
+            command = [str(seamfs.with_name("client_fleet")), f"{cluster}/client.toml", *numbers]
             processes.append(
                 subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
             )
@@ -145,6 +148,7 @@ def run_storms(arguments: argparse.Namespace, seamfs: Path, cluster: Path) -> No
             restart_nodes(seamfs, cluster, list_failing_nodes(seamfs, cluster, fault))
             wait_for_rate(fault, processes, rate, socket_count)
         for process in processes:
+            assert process.stdin
             process.stdin.close()
         if any(process.wait() for process in processes):
             sys.exit("a writer has failed")

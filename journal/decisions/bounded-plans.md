@@ -22,7 +22,7 @@ Half of the simulator's seeds plan in the background.
 
 ## Measurements
 
-`bench/fleet.py`: 250 mocked servers of 8 disks, 4,000 mocked clients, then 50 more servers. The leader's cores, with the `dev` preset on
+`bench/leader_load.py`: 250 mocked servers of 8 disks, 4,000 mocked clients, then 50 more servers. The leader's cores, with the `dev` preset on
 four cores of a busy machine, etcd on tmpfs, one run each.
 
 | Change | Clients connect | Steady | Servers join |

@@ -72,16 +72,14 @@ class Fleet:
         for first in range(0, self.options.clients, CLIENTS_PER_PROCESS):
             count = min(CLIENTS_PER_PROCESS, self.options.clients - first)
             self.start_mock("clients", self.directory / "client.toml", self.leader_index, count)
-            self.wait_for_status(
-                lambda status, total=first + count: (
-                    int(status["manager_statistics"]["sessions"]) >= total
-                )
-            )
+            self.wait_for_sessions(first + count)
+
+    def wait_for_sessions(self, count: int) -> None:
+        self.wait_for_status(lambda status: int(status["manager_statistics"]["sessions"]) >= count)
 
     def get_status(self) -> dict[str, Any]:
-        return json.loads(
-            self.run_seamfs("status", self.directory / "client.toml", "--json") or "{}"
-        )
+        output = self.run_seamfs("status", self.directory / "client.toml", "--json")
+        return dict(json.loads(output or "{}"))
 
     def wait_for_status(self, condition: Callable[[dict[str, Any]], bool]) -> dict[str, Any]:
         deadline = time.monotonic() + PHASE_TIMEOUT_S
@@ -157,7 +155,8 @@ def main() -> int:
     parser.add_argument("--clients", type=int, default=4000)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, ExitStack() as stack:
-        return 0 if measure_fleet(Fleet(options, Path(directory), stack)) else 1
+        has_passed = measure_fleet(Fleet(options, Path(directory), stack))
+    return 0 if has_passed else 1
 
 
 if __name__ == "__main__":
