@@ -7,6 +7,7 @@
 #include <openssl/evp.h>
 
 #include <cstring>
+#include <optional>
 #include <pugixml.hpp>
 
 #include "shared/common/escape.h"
