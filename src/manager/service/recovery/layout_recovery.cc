@@ -55,7 +55,7 @@ std::optional<FileLayout> derive_layout(const FileLayout& preferred, uint32_t cl
   if (const auto stored = std::ranges::find_if(parts, &wire::StoredFile::stored_layout);
       stored != parts.end() && SEAMFS_RULE("U2")) {
     SEAMFS_COVER("recovery.layout_read");
-    const FileLayout layout = unpack_layout(stored->stored_layout(), preferred);
+    FileLayout layout = unpack_layout(stored->stored_layout(), preferred);
     if (layout.group_count == 0 || layout.first_group + layout.group_count > cluster_group_count ||
         !is_consistent(layout, parts)) {
       return std::nullopt;

@@ -163,7 +163,7 @@ Result<BlockReader::BlockPointer> BlockReader::load_block(Access access,
   if (!access.may_block) return make_error(EWOULDBLOCK, "block {} is not decoded", header.body_id);
   const auto chunks = read_block_chunks(access.source, header, access.omits_extents);
   SEAMFS_RETURN_IF_ERROR(chunks);
-  const auto block = std::make_shared<Block>(header);
+  auto block = std::make_shared<Block>(header);
   block->charged_bytes = kBlockOverheadBytes;
   block->rows.reserve(chunks->size());
   for (const BlockChunk& chunk : *chunks) {

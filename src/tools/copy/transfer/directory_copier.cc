@@ -41,7 +41,7 @@ Result<DirectoryManifest> create_first_manifest(const Location& directory) {
     SEAMFS_RETURN_IF_ERROR(manifest);
     if (*manifest) return std::move(**manifest);
   }
-  const DirectoryManifest manifest{.owns_directory = names->empty()};
+  DirectoryManifest manifest{.owns_directory = names->empty()};
   SEAMFS_RETURN_IF_ERROR(save_directory_manifest(directory, manifest));
   return manifest;
 }
