@@ -188,6 +188,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A recovery from a file claims changes that it lacks](bugs/metadata/recovery-from-a-file-claims-exactness.md)
 - [A recovery left a running server marked as removed](bugs/metadata/recovery-leaves-a-running-server-removed.md)
 - [A recovery restored a deleted name and lifted a protection](bugs/metadata/recovery-restores-deleted-name.md)
+- [A recovery without two servers served old bytes](bugs/metadata/recovery-without-a-returned-server.md)
 - [A second recovery from a file ranked it wrongly](bugs/metadata/repeated-recovery.md)
 - [Seed 73005055 made no progress after three of six servers were destroyed](bugs/metadata/seed-waits-for-remove-server.md)
 - [Status was Healthy while both standby managers hung](bugs/metadata/status-ignores-hung-managers.md)

@@ -1,4 +1,6 @@
 seamfs_add_test(scenario_test seamfs_simulation seamfs_api seamfs_admin)
+seamfs_add_rule_test(M5.missing_disks scenario_test
+                     MetadataRecoveryTest.MissingDiskThatMayHaveRejoinedItsGroupsIsNamed)
 seamfs_add_rule_test(M6 scenario_test MetadataRecoveryTest.CorruptInodeIsNeitherServedNorBackedUp)
 seamfs_add_rule_test(M7 scenario_test MetadataRecoveryTest.AcknowledgedRenameSurvives)
 seamfs_add_rule_test(M8 scenario_test ProtectionTest.SealSavesAcceptedWritesAndServersRefuseLaterOnes)

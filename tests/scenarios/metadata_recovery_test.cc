@@ -560,6 +560,32 @@ TEST_F(MetadataRecoveryTest, GroupsWaitForTwoMissingDisks) {
   ASSERT_OK(verify_file("survey", 2));
 }
 
+TEST_F(MetadataRecoveryTest, MissingDiskThatMayHaveRejoinedItsGroupsIsNamed) {
+  save_file("survey");
+  cluster.start_server(3);
+  cluster.stop_server(1);
+  cluster.run_for(10s);
+  ASSERT_TRUE(cluster.wait_for_full_replication());
+  cluster.run_for(3s);
+  // In the last map of these two, server 1 is in no in-sync set.
+  cluster.stop_server(2);
+  cluster.stop_server(3);
+  cluster.start_server(1);
+  save_file("survey", 2);
+  lose_store();
+  cluster.stop_server(0);
+  cluster.stop_server(1);
+  cluster.start_server(2);
+  cluster.start_server(3);
+  const auto refusal = run_recovery();
+  ASSERT_EQ(get_error_code(refusal), ENXIO);
+  EXPECT_THAT(refusal.error().message, HasSubstr("disk 0 of server-0, disk 0 of server-1"));
+
+  restart_servers();
+  ASSERT_OK(recover_and_reconnect());
+  ASSERT_OK(verify_file("survey", 2));
+}
+
 TEST_F(MetadataRecoveryTest, FileOnlyOnMissingDisksIsFoundWhenTheyReturn) {
   // Server 3 follows the map and stores none of the file.
   cluster.start_server(3);

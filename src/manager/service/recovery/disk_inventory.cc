@@ -116,6 +116,17 @@ std::map<TargetId, DiskId> DiskInventory::list_missing_disks(const ClusterMap& m
   return missing_disks;
 }
 
+std::map<TargetId, DiskId> DiskInventory::list_missing_targets(const ClusterMap& map) const {
+  std::map<TargetId, DiskId> missing_disks;
+  for (const auto& [id, target] : map.targets) {
+    const auto entry = disks.find(id);
+    const bool is_present =
+        entry != disks.end() && matches_disk(target.disk_id(), entry->second.disk.target.disk_id());
+    if (!is_present && !target.is_removed()) missing_disks[id] = target.disk_id();
+  }
+  return missing_disks;
+}
+
 bool may_hide_changes(const std::map<TargetId, DiskId>& missing_disks) {
   return count_servers(std::views::keys(missing_disks)) >= kMinInSyncCount;
 }

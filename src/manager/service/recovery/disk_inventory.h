@@ -42,6 +42,8 @@ struct DiskInventory {
   [[nodiscard]] bool has_disk(const wire::Member& member) const;
   // Returns the in-sync targets whose disks are not present.
   [[nodiscard]] std::map<TargetId, DiskId> list_missing_disks(const ClusterMap& map) const;
+  // Returns all targets that are not removed and whose disks are not present.
+  [[nodiscard]] std::map<TargetId, DiskId> list_missing_targets(const ClusterMap& map) const;
 };
 
 // True if the disks are in two servers, and so may have all copies of a committed mutation.

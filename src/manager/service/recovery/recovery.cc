@@ -5,6 +5,7 @@
 
 #include "manager/service/recovery/image_recovery.h"
 #include "manager/service/recovery/layout_recovery.h"
+#include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
 
 namespace seamfs {
@@ -121,7 +122,11 @@ Status Recovery::check_source() {
                       inventory_.disks.size());
   }
   const ClusterMap map = inventory_.find_newest_map(*image_);
-  const auto missing_disks = inventory_.list_missing_disks(map);
+  auto missing_disks = inventory_.list_missing_disks(map);
+  // A missing member may have copied its groups to any other missing disk, and continued with it.
+  if (!missing_disks.empty() && SEAMFS_RULE("M5.missing_disks")) {
+    missing_disks.merge(inventory_.list_missing_targets(map));
+  }
   const std::string conflict = conflicting_source_name_.empty()
                                    ? ""
                                    : fmt::format(
