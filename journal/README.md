@@ -190,6 +190,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A recovery restored a deleted name and lifted a protection](bugs/metadata/recovery-restores-deleted-name.md)
 - [A recovery without two servers served old bytes](bugs/metadata/recovery-without-a-returned-server.md)
 - [A second recovery from a file ranked it wrongly](bugs/metadata/repeated-recovery.md)
+- [An old etcd deleted a restored file](bugs/metadata/restored-file-expires-in-an-old-store.md)
 - [Seed 73005055 made no progress after three of six servers were destroyed](bugs/metadata/seed-waits-for-remove-server.md)
 - [Status was Healthy while both standby managers hung](bugs/metadata/status-ignores-hung-managers.md)
 - [A recovery applied a finished truncate again](bugs/metadata/truncate-repeated-after-a-recovery.md)

@@ -7,6 +7,8 @@ seamfs_add_rule_test(M8 scenario_test ProtectionTest.SealSavesAcceptedWritesAndS
 seamfs_add_rule_test(M13 scenario_test FileStateTest.DeletionDuringATransferPrecedesTheSnapshot)
 seamfs_add_rule_test(M7.witness scenario_test
                      WitnessTest.ChangeThatOnlyAMissingServerHasStoredIsReportedAsMissing)
+seamfs_add_rule_test(M9.minority scenario_test
+                     ProtectionTest.RestoredFileSurvivesItsExpiryInAnOldStore)
 seamfs_add_rule_test(M9.open scenario_test ProtectionTest.EmptyFileIsPurgedUnlessItIsOpen)
 seamfs_add_rule_test(M9.collected scenario_test TrashCollectionTest.OverwritesPurgeNothing)
 seamfs_add_rule_test(M9.reclaiming scenario_test TrashCollectionTest.OverwritesPurgeNothing)

@@ -260,6 +260,34 @@ TEST_F(ProtectionTest, InexactRecoveryKeepsLaterSealAndRestoredFile) {
   EXPECT_EQ(remove_file("survey"), EPERM);
 }
 
+TEST_F(ProtectionTest, RestoredFileSurvivesItsExpiryInAnOldStore) {
+  const InodeId inode = save_and_remove_file("restored", kRange.end);
+  cluster.run_for(3s);
+  cluster.stop_server(2);
+  cluster.run_for(3s);
+  const auto old_store = cluster.get_metadata().get_contents();
+  ASSERT_EQ(restore_oldest_file("restored"), 0);
+  cluster.run_for(3s);
+
+  // Server 2 has seen no revision that the old store lacks, so the store serves.
+  for (const size_t server : {0, 1}) cluster.stop_server(server);
+  cluster.get_metadata().restore(old_store);
+  restart_managers();
+  cluster.start_server(2);
+  cluster.run_for(2 * kRetention);
+  for (const size_t server : {0, 1}) cluster.start_server(server);
+  cluster.run_for(3s);
+  const PendingCall<wire::RecoveryReport> recovery(cluster);
+  command.emplace(cluster).start({}, recovery.make_callback());
+  ASSERT_OK(recovery.wait_for_result());
+
+  ASSERT_OK(cluster.connect_client(1));
+  EXPECT_FALSE(cluster.get_map().is_deleted(inode));
+  ScriptedFile restored_file(cluster, 1, "restored");
+  ASSERT_EQ(restored_file.get_inode().id(), inode);
+  ASSERT_OK(verify_range(restored_file, kRange));
+}
+
 TEST(ProtectedShrinkTest, TruncationBelowUnsavedWritesOfManyNodesIsRefused) {
   constexpr size_t kWriterCount = 4;
   SimulatedCluster cluster({.client_count = kWriterCount + 1});

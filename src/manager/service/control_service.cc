@@ -204,6 +204,8 @@ void ControlService::check_timeouts() {
   inode_leases_.erase_expired_entries();
   reservations_.advance_measurement();
   trash_measurer_.advance_measurement();
+  // A silent majority may know of a restore that this store lacks, and a tombstone is final (M9).
+  if (!isolation_.can_judge_peers() && SEAMFS_RULE("M9.minority")) return;
   trash_purger_.purge_due_files();
   inodes_.collect_garbage();
 }
