@@ -327,6 +327,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A new disk inherited the drain of a removed one](bugs/servers/new-disk-inherits-a-drain.md)
 - [A late server stopped the upgrade from format 1](bugs/servers/new-groups-during-an-upgrade-from-format-1.md)
 - [Overload must not look like failure](bugs/servers/overload-cascade.md)
+- [After a restart of all servers, peers reported each other](bugs/servers/peers-report-a-busy-listener.md)
 - [`remove-server` called a dead server up](bugs/servers/remove-server-refuses-a-dead-server.md)
 - [A second process replaced a running server at a manager failover](bugs/servers/second-process-wins-a-failover.md)
 - [Status named a slow link only about half of the time](bugs/servers/slow-link-is-not-named.md)
@@ -401,8 +402,8 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Collection deletes a stripe that the backups refer to](bugs/stripes/collection-of-a-stripe-that-backups-refer-to.md)
 - [A column update took healthy servers down](bugs/stripes/column-update-of-a-stripe.md)
 - [A disk was "repairing" for good](bugs/stripes/corrupt-fragment-of-a-retained-stripe.md)
-- [A flush that outlasted an accepted loss was saved by a stride that no group stored](bugs/stripes/flush-by-a-lost-stride.md)
 - [A dead writer's stripe stayed one fragment short](bugs/stripes/duplicate-blocks-a-completion.md)
+- [A flush that outlasted an accepted loss was saved by a stride that no group stored](bugs/stripes/flush-by-a-lost-stride.md)
 - [Overwritten stripes stayed after a full stop with an empty disk](bugs/stripes/full-stop-retains-overwritten-stripes.md)
 - [`accept-loss` never completed for a lost stripe with dead bytes](bugs/stripes/loss-of-overwritten-stripes.md)
 - [`seamfs maintenance` called a stop safe while another server was down](bugs/stripes/maintenance-after-another-failure.md)

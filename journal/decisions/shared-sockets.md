@@ -61,6 +61,14 @@ on 8 cores was lower in two of three pairs, which an idle machine must confirm o
 | 2 | 1.88, 1.64, 1.73; 0.66, 0.98, 1.15 | 2.09, 2.41, 1.82; 0.97, 0.51, 1.16 |
 | 8 | 1.36, 1.42, 1.57; 2.89, 4.13, 2.35 | 1.61, 1.63, 1.82; 1.90, 1.90, 2.40 |
 
+A second comparison used one running server, and two load programs that differed only in the traffic class (tmpfs, `-O1`, four cores of a busy machine).
+The CPU times were too noisy to give a factor, but shared sockets never had fewer context switches. The `seamfs-io` threads took 0.42 to 0.60 core-s/GB.
+
+| | A socket for each disk | Shared sockets |
+|---|---|---|
+| Core-s/GB | 2.97, 3.91, 2.36, 2.09, 3.05 | 4.77, 2.97, 4.01, 3.03, 2.95 |
+| Thousand context switches per GB | 12.7, 16.6, 12.6, 11.4, 13.0 | 21.9, 16.7, 19.8, 16.9, 17.0 |
+
 ## Wrong guess
 
 A test with eight channels stalled, and looked like a lost credit. It had queued over 1 GiB, and that limit now holds for the socket as a whole.

@@ -12,6 +12,8 @@ class ConnectionTest : public testing::Test {
   void SetUp() override { ASSERT_OK(cluster.connect_clients()); }
 
   std::set<std::string> contacted_servers;
+  std::set<std::pair<std::string, uint64_t>> heartbeat_connections;  // Sender and generation.
+  size_t report_count = 0;
   size_t snapshot_count = 0;
   size_t sent_group_count = 0;
   SimulatedCluster cluster{
@@ -37,6 +39,31 @@ TEST_F(ConnectionTest, ClientStaysConnectedOnlyToPrimariesOfItsFiles) {
   cluster.start_server(other_server);
   cluster.run_for(20s);
   EXPECT_EQ(contacted_servers, primaries);
+}
+
+// The pause stands for handshakes that are queued behind those of many clients.
+TEST_F(ConnectionTest, PeersWaitForARestartedServerThatAcceptsThemLate) {
+  ASSERT_TRUE(cluster.wait_for_full_replication());
+  const uint64_t incarnation = cluster.get_map().targets.at(0).incarnation() + 1;
+  cluster.add_message_observer([=, this](const MessageView& message) {
+    const wire::PeerMessage& peer_message = message.header.peer_message();
+    if (peer_message.has_heartbeat() && peer_message.receiver().incarnation() == incarnation) {
+      if (heartbeat_connections.empty()) cluster.get_server_node(0).pause();
+      heartbeat_connections.emplace(message.source, peer_message.connection_generation());
+    }
+    const auto& suspect = message.header.manager_request().failure_report().suspect();
+    if (suspect.incarnation() == incarnation) ++report_count;
+  });
+  cluster.stop_server(0);
+  cluster.start_server(0);
+  ASSERT_TRUE(cluster.run_until([&] { return !heartbeat_connections.empty(); }));
+  cluster.run_for(1s);
+  const size_t connection_count = heartbeat_connections.size();
+  cluster.run_for(12s);
+  EXPECT_EQ(heartbeat_connections.size(), connection_count);
+  EXPECT_EQ(report_count, 0);
+  cluster.run_for(3s);
+  EXPECT_GT(report_count, 0);
 }
 
 TEST_F(ConnectionTest, ManagerFailoverResendsNoGroups) {

@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kReconnectDelay = std::chrono::milliseconds(300);
 // TCP's retransmission backoff would otherwise outlast a partition.
 constexpr Duration kFirstReplyTimeout = std::chrono::seconds(3);
+// While the peer's operating system acknowledges. The handshake may be queued behind those of many
+// clients, and another attempt would start at the end of that queue.
+constexpr Duration kQueuedHandshakeTimeout = std::chrono::seconds(20);
 
 }  // namespace
 
@@ -35,7 +38,9 @@ void PeerDialer::advance_time(Duration elapsed) {
   for (auto& [target, link] : links_) {
     link.idle_time += elapsed;
     const Duration timeout = link.has_replied ? options_.silence_timeout : kFirstReplyTimeout;
-    if (link.connection != 0 && link.idle_time > timeout) {
+    if (link.connection != 0 && link.idle_time > timeout &&
+        (link.has_replied || link.idle_time > kQueuedHandshakeTimeout ||
+         !network_.is_path_working(link.connection))) {
       handle_close(link.connection, {ETIMEDOUT, "no reply"});
     }
     if (link.connection == 0 && (link.has_replied || link.idle_time >= kReconnectDelay)) {

@@ -22,6 +22,8 @@ constexpr int kDelayWeightDivisor = 4;
 constexpr Duration kDelayDecayTime = 20s;
 constexpr Duration kLoggedSilence = 300ms;
 constexpr Duration kFirstReplyTimeout = 4s;  // Includes the TLS handshake.
+// While the peer's operating system acknowledges. After a restart, all clients connect too.
+constexpr Duration kBusyFirstReplyTimeout = 15s;
 // Not zero, so that targets that are stopped together do not drop each other from in-sync sets.
 constexpr Duration kRefusalTimeout = 150ms;
 constexpr Duration kReconnectTimeout = 3s;
@@ -98,6 +100,10 @@ void PeerMonitor::check_silence(TargetId target, Peer& peer) {
   if (peer.silence < (peer.is_refusing ? kRefusalTimeout : timeout)) return;
   if (!peer.is_suspected) {
     if (!peer.is_refusing && peer.silence < compute_silence_timeout(target)) return;
+    if (!peer.has_replied && !peer.is_refusing && peer.silence < kBusyFirstReplyTimeout &&
+        network_.is_path_working(dialer_.get_connection(target))) {
+      return;
+    }
     SEAMFS_COVER("replication.peer_suspected");
     spdlog::warn("target={} suspects target={}: silence_ms={} is_connection_refused={}",
                  self_.target, target, peer.silence / 1ms, peer.is_refusing);
