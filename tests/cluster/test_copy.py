@@ -250,12 +250,14 @@ def test_restore_after_the_source_cluster_is_wiped(tmp_path, cluster, unique_nam
             assert report["sent_bytes"] == 0
 
 
-def test_second_run_sends_only_changes(private_cluster, destination, restored):
-    # The dead bytes of other tests would start the cleaner, whose rewrites are read again.
-    private_cluster.start("--servers", 4)
-    source = Directory(f"{private_cluster.client_file}:", private_cluster.mount())
+def test_second_run_sends_only_changes(source, destination, restored):
     path = source.path / "line"
-    write_survey(path, 1100, missing_records=[5])
+    write_survey(path, 880, missing_records=[5])
+    # Each write is saved by itself, so the truncate at 40 MiB + 1000 cuts inline bytes. The cleaner
+    # would rewrite a stripe that it cuts at an arbitrary time, and the next run would read that.
+    for end in (40 * MIB, 40 * MIB + 2000, 1100 * RECORD_SIZE):
+        size = path.stat().st_size
+        write_at(path, size, os.urandom(end - size))
     is_s3 = destination.path is None
 
     def check_run(max_sent_bytes, has_replaced_bytes):
@@ -773,7 +775,7 @@ def cut_links_of_copier(verdict):
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="cutting links needs root")
 @pytest.mark.parametrize("destination", ["cluster", "s3"], indirect=True)
-def test_follower_survives_outages(private_cluster, destination, restored, request):
+def test_follower_survives_outages(destination, restored, private_cluster, request):
     """Kills the source's servers and the S3 server, and cuts the follower's links."""
     private_cluster.start("--servers", 4)
     source = Directory(
