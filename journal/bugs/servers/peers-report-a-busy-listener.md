@@ -6,7 +6,7 @@
   After 3 s the dialer gave up its position in that queue, and started again at the end.
 - **Fix.** While TCP acknowledges, the dialer keeps such a connection for 20 s, and the first reply may take 15 s.
 - **Result.** 11 suspicions, all after 15 s, and 8 marks. The longest save fell only from 43 s to 38 s, of which the servers' start took about half.
-  Each version ran once, on tmpfs, with `-O1` and a load average above 200.
+  A second run had 7 suspicions and 18 marks. The old version ran once. All ran on tmpfs, with `-O1` and a load average of 200 to 460.
 - **Cost.** A server that hangs before its first reply is marked down by the manager after 5 s, not by its peers after 4 s.
 - **Limits.** Handshakes are still served in order of arrival, because a listener learns the role only from the handshake.
 - **Tests.** `PeersWaitForARestartedServerThatAcceptsThemLate`.
