@@ -289,6 +289,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A server that was down missed a scrub](bugs/replication/missed-scrub.md)
 - [A missing stripe kept its file's other stripes from being collected](bugs/replication/missing-stripe-retains-the-others.md)
 - [A drain deleted the intact replicas of reported files](bugs/replication/moves-of-differing-replicas.md)
+- [An old disk passed for the member that lags](bugs/replication/old-disk-passes-for-the-lagging-member.md)
 - [A read waited for all queued repairs](bugs/replication/read-behind-queued-repairs.md)
 - [A read after `accept-loss` made a returned disk's copy be overwritten](bugs/replication/read-of-a-band-outranks-a-returned-disk.md)
 - [The documented repair of differing replicas did not repair them](bugs/replication/repair-of-differing-replicas.md)

@@ -18,3 +18,5 @@ seamfs_add_rule_test(R4.witnesses replication_test
 seamfs_add_rule_test(R5.lagging replication_test
                      QuorumTest.SetShrinksOnlyOnceTheLaggingMemberHasCaughtUp)
 seamfs_add_rule_test(R5.tail replication_test QuorumTest.ReturningMemberGetsOnlyWhatItMissed)
+seamfs_add_rule_test(R6.lagging replication_test
+                     QuorumTest.TwoOldDisksAndTheLaggingMemberWaitForTheFourth)

@@ -128,6 +128,36 @@ TEST_F(QuorumTest, LaggingMemberAndOldDiskAreTooFewWitnesses) {
   EXPECT_EQ(read_value(0), 2);
 }
 
+TEST_F(QuorumTest, OldDiskDoesNotPassForTheLaggingMember) {
+  const DiskImage old_image = cluster.get_server(members[1]).disk.get_image();
+  commit_write(2, 1);
+  cluster.simulation.run_for(300ms);
+  commit_without(members[3]);
+  stop_all_servers();
+  cluster.get_server(members[1]).disk.restore_image(old_image);
+  for (ServerId server = 0; server < 6; ++server) {
+    if (server != members[0] && server != members[2]) cluster.start_server(server);
+  }
+  cluster.simulation.run_for(10s);
+  EXPECT_FALSE(cluster.accept_complete_copy(0));
+}
+
+TEST_F(QuorumTest, TwoOldDisksAndTheLaggingMemberWaitForTheFourth) {
+  const DiskImage older_image = cluster.get_server(members[0]).disk.get_image();
+  commit_write(2, 1);
+  cluster.simulation.run_for(300ms);
+  const DiskImage old_image = cluster.get_server(members[1]).disk.get_image();
+  commit_without(members[3]);
+  stop_all_servers();
+  cluster.get_server(members[0]).disk.restore_image(older_image);
+  cluster.get_server(members[1]).disk.restore_image(old_image);
+  for (ServerId server = 0; server < 6; ++server) {
+    if (server != members[2]) cluster.start_server(server);
+  }
+  cluster.simulation.run_for(10s);
+  EXPECT_TRUE(cluster.list_serving(0).empty());
+}
+
 TEST_F(QuorumTest, LaggingMemberIsAWitnessAfterAPowerLoss) {
   commit_without(members[3]);
   cluster.simulation.run_for(300ms);

@@ -26,6 +26,9 @@ GroupLog::GroupLog(ReplicationContext& context, GroupId group) : context_(contex
                             ? decode_version(metadata.data_version())
                             : state_.version;
   state_.committed_version = saved_commit_point_ = decode_version(metadata.committed_version());
+  state_.replicated_version = saved_replicated_version_ =
+      metadata.has_replicated_version() ? decode_version(metadata.replicated_version())
+                                        : state_.committed_version;
   exact_disk_id_ = state_.version == Version{} ? get_disk_id() : metadata.disk_id();
   state_.is_partial = !matches_disk(exact_disk_id_, get_disk_id());
   is_exact_ = is_valid && !metadata.is_inexact() && !state_.is_partial;
@@ -76,6 +79,7 @@ void GroupLog::mark_inexact() {
       state_.is_partial ? Version{} : std::max(commit_before_resync_, state_.committed_version);
   // After an accepted loss, the resync may remove what this copy knew to be committed.
   state_.committed_version = saved_commit_point_ = {};
+  state_.replicated_version = saved_replicated_version_ = {};
   context_.store.append(make_metadata_mutation(state_.version, false), [] {});
 }
 
@@ -110,13 +114,19 @@ void GroupLog::record_commit(Version committed, Version trim_version) {
   if (!is_marker(data_version)) {
     state_.committed_version = std::max(state_.committed_version, data_version);
   }
+  state_.replicated_version =
+      std::max(state_.replicated_version, std::min(trim_version, state_.committed_version));
 }
 
 void GroupLog::save_commit_point() {
   std::string scrub_state = get_scrub_state().SerializeAsString();
-  if (saved_commit_point_ == state_.committed_version && saved_scrub_state_ == scrub_state) return;
+  if (saved_commit_point_ == state_.committed_version &&
+      saved_replicated_version_ == state_.replicated_version && saved_scrub_state_ == scrub_state) {
+    return;
+  }
   saved_scrub_state_ = std::move(scrub_state);
   saved_commit_point_ = state_.committed_version;
+  saved_replicated_version_ = state_.replicated_version;
   context_.store.append(make_metadata_mutation(state_.version, false), [] {});
 }
 
@@ -181,6 +191,9 @@ Mutation GroupLog::make_metadata_mutation(Version version, bool sets_group_versi
     encode_version(data_version_limit_, metadata.mutable_data_version_limit());
   }
   encode_version(state_.committed_version, metadata.mutable_committed_version());
+  if (state_.replicated_version != state_.committed_version) {
+    encode_version(state_.replicated_version, metadata.mutable_replicated_version());
+  }
   *metadata.mutable_scrub() = get_scrub_state();
   *metadata.mutable_history() = history_;
   encode_version(commit_before_resync_, metadata.mutable_commit_before_resync());

@@ -68,6 +68,7 @@ class GroupLog {
   Version
       data_version_limit_;  // Up to it, no mutation after `state_.data_version` counts as a write.
   Version saved_commit_point_;
+  Version saved_replicated_version_;
   Version commit_before_resync_;
   wire::GroupHistory history_;
   DiskId exact_disk_id_ = 0;  // The disk's ID when the copy was last exact.
