@@ -286,6 +286,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A full list of findings covered too much, and then too little](bugs/replication/full-list-of-findings.md)
 - [`holes` called a file complete whose stripes were collected](bugs/replication/holes-after-a-group-loss.md)
 - [`holes` and `seal --check` pass a record that is corrupt on all replicas](bugs/replication/holes-passes-a-corrupt-record.md)
+- [A lagging member revived a finding that a truncate had ended](bugs/replication/lagging-member-revives-a-finding.md)
 - [A server that was down missed a scrub](bugs/replication/missed-scrub.md)
 - [A missing stripe kept its file's other stripes from being collected](bugs/replication/missing-stripe-retains-the-others.md)
 - [A drain deleted the intact replicas of reported files](bugs/replication/moves-of-differing-replicas.md)

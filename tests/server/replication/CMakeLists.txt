@@ -20,3 +20,5 @@ seamfs_add_rule_test(R5.lagging replication_test
 seamfs_add_rule_test(R5.tail replication_test QuorumTest.ReturningMemberGetsOnlyWhatItMissed)
 seamfs_add_rule_test(R6.lagging replication_test
                      QuorumTest.TwoOldDisksAndTheLaggingMemberWaitForTheFourth)
+seamfs_add_rule_test(D5.tail replication_test
+                     QuorumTest.LaggingMemberRevivesNoFindingThatATruncateHasEnded)

@@ -147,8 +147,9 @@ TEST_F(QuorumTest, TwoOldDisksAndTheLaggingMemberWaitForTheFourth) {
   commit_write(2, 1);
   cluster.simulation.run_for(300ms);
   const DiskImage old_image = cluster.get_server(members[1]).disk.get_image();
-  commit_without(members[3]);
+  const simulation::HoldId hold = commit_without(members[3]);
   stop_all_servers();
+  fabric.release_messages(hold);
   cluster.get_server(members[0]).disk.restore_image(older_image);
   cluster.get_server(members[1]).disk.restore_image(old_image);
   for (ServerId server = 0; server < 6; ++server) {
@@ -185,6 +186,21 @@ TEST_F(QuorumTest, NewPrimaryWaitsForLeasesThatOtherMembersGranted) {
   EXPECT_FALSE(is_serving(members[0]));
 }
 
+TEST_F(QuorumTest, LeaseOfTheLaggingMemberAloneLetsNoEarlierPrimaryServe) {
+  commit_without(members[3]);
+  for (const size_t index : {0, 3}) {
+    cluster.get_server(members[index]).reaches_manager = false;
+    for (const size_t other_index : {1, 2}) {
+      fabric.partition_nodes(ReplicatedCluster::get_name(members[index]),
+                             ReplicatedCluster::get_name(members[other_index]));
+    }
+  }
+  set_primary(members[1]);
+  ASSERT_TRUE(cluster.simulation.run_until([&] { return is_serving(members[1]); }));
+  EXPECT_FALSE(is_serving(members[0]));
+  EXPECT_EQ(read_value(0), 2);
+}
+
 TEST_F(QuorumTest, SetKeepsItsQuorumWhileAnEarlierPrimaryServes) {
   replace_primary_that_stays_serving();
   ASSERT_TRUE(cluster.simulation.run_until([&] { return get_group().max_lagging_count() == 0; }));
@@ -202,6 +218,31 @@ TEST_F(QuorumTest, LaggingPrimaryThatCannotRollForwardHandsOverToTheNewest) {
   for (size_t index = 0; index < 3; ++index) cluster.start_server(members[index]);
   EXPECT_EQ(read_value(0), 2);
   EXPECT_GT(test_hooks::path_counts["replication.handover_to_newest"], 0);
+}
+
+TEST_F(QuorumTest, LaggingMemberRevivesNoFindingThatATruncateHasEnded) {
+  const auto has_finding = [&] {
+    bool is_covered = false;
+    cluster.run_on_server(wait_for_primary(), [&](auto& process) {
+      is_covered = process.replicator->get_findings(0).covers_file(kInode);
+    });
+    return is_covered;
+  };
+  cluster.simulation.run_for(1s);  // The first scrub ends.
+  cluster.run_on_server(members[0], [](auto& process) {
+    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): only damage would add a finding.
+    const_cast<replication::FindingList&>(process.replicator->get_findings(0))
+        .add_range(wire::Finding::MISSING_BYTES, kInode, get_chunk_range(1));
+  });
+  cluster.simulation.run_for(300ms);
+  ASSERT_TRUE(has_finding());
+  hold_batches(members[0], members[3]);
+  ASSERT_EQ(
+      wait_for_error_code(start_mutation({.kind = Mutation::Kind::kTruncate, .inode = kInode})), 0);
+  cluster.stop_server(members[0], /*is_power_loss=*/true);
+  set_primary(members[1]);
+  cluster.simulation.run_for(5s);
+  EXPECT_FALSE(has_finding());
 }
 
 TEST_F(QuorumTest, ReturningMemberGetsOnlyWhatItMissed) {

@@ -79,8 +79,11 @@ void BackupTable::synchronize_backup(BackupState& backup) {
   const bool is_returning = !state_.tracker.get_required().contains(backup.member) &&
                             backup.copy.version < state_.tracker.get_replicated_version();
   if (backup.is_exact && state_.log.has_tail_from(backup.copy.version)) {
+    if (SEAMFS_RULE("D5.tail")) {
+      state_.log.erase_truncated_findings(backup.copy.version, backup.findings);
+    }
     if (!is_returning) return start_stream(backup, backup.copy.version);
-    // Its findings may precede a truncate that it has missed.
+    // A scrub may have cleared its findings meanwhile.
     if (!backup.refuses_moves && backup.findings == FindingList()) {
       SEAMFS_COVER("replication.catch_up");
       backup.state = BackupState::State::kCatchingUp;

@@ -174,6 +174,15 @@ std::vector<LogEntry> GroupLog::list_tail_entries(ChunkId chunk) const {
   return entries;
 }
 
+void GroupLog::erase_truncated_findings(Version version, FindingList& findings) const {
+  for (auto entry = std::ranges::lower_bound(tail_, version, {}, &LogEntry::previous_version);
+       entry != tail_.end(); ++entry) {
+    if (const Mutation& mutation = entry->mutation; mutation.kind == Mutation::Kind::kTruncate) {
+      findings.erase_range(mutation.inode, {mutation.truncate_size, UINT64_MAX});
+    }
+  }
+}
+
 void GroupLog::apply_mutation(Mutation mutation, Task on_durable) {
   if (mutation.kind == Mutation::Kind::kSetGroupMetadata ||
       context_.map.is_deleted(mutation.inode)) {

@@ -56,6 +56,8 @@ class GroupLog {
   // version that they lead to.
   Version send_tail(Version version, const Route& route, uint64_t max_bytes = UINT64_MAX);
   [[nodiscard]] std::vector<LogEntry> list_tail_entries(ChunkId chunk) const;
+  // Erases what the truncates of the tail after `version` have ended.
+  void erase_truncated_findings(Version version, FindingList& findings) const;
 
  private:
   [[nodiscard]] DiskId get_disk_id() const;
