@@ -284,6 +284,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [The record evicted the one truncate that an absent holder needed](bugs/replication/evicted-truncate-of-an-absent-holder.md)
 - [A handover lost the finding that replicas differ](bugs/replication/finding-lost-at-a-handover.md)
 - [A full list of findings covered too much, and then too little](bugs/replication/full-list-of-findings.md)
+- [Full tails bypassed every demoted member at once](bugs/replication/full-tails-bypass-every-demoted-member.md)
 - [`holes` called a file complete whose stripes were collected](bugs/replication/holes-after-a-group-loss.md)
 - [`holes` and `seal --check` pass a record that is corrupt on all replicas](bugs/replication/holes-passes-a-corrupt-record.md)
 - [A lagging member revived a finding that a truncate had ended](bugs/replication/lagging-member-revives-a-finding.md)

@@ -22,3 +22,5 @@ seamfs_add_rule_test(R6.lagging replication_test
                      QuorumTest.TwoOldDisksAndTheLaggingMemberWaitForTheFourth)
 seamfs_add_rule_test(D5.tail replication_test
                      QuorumTest.LaggingMemberRevivesNoFindingThatATruncateHasEnded)
+seamfs_add_rule_test(P10.one_member replication_test
+                     QuorumTest.FullTailRemovesOnlyTheSlowestOfSeveralDemotedMembers)

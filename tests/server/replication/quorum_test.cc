@@ -99,6 +99,22 @@ TEST_F(QuorumTest, BacklogOfALaggingMemberIsBounded) {
   EXPECT_EQ(count_resyncs(), 0);
 }
 
+TEST_F(QuorumTest, FullTailRemovesOnlyTheSlowestOfSeveralDemotedMembers) {
+  cluster.change_map([this](ClusterMap& map) {
+    for (const size_t index : {1, 2, 3}) map.targets.at(members[index]).set_is_slow(true);
+  });
+  hold_batches(members[0], members[2]);
+  const Mutation write = make_write({0, kInode, 0}, 0, kChunkBytes, 2);
+  for (int count = 0; count < 140; ++count) {
+    const PendingStatus result = start_mutation(write);
+    ASSERT_TRUE(cluster.simulation.run_until([&] { return result->has_value(); }, 1s))
+        << "count=" << count;
+  }
+  EXPECT_EQ(get_group().in_sync_size(), 3);
+  EXPECT_FALSE(is_in_sync(get_group(), members[2]));
+  EXPECT_EQ(count_resyncs(), 0);
+}
+
 TEST_F(QuorumTest, LaggingMemberDoesNotRecoverAlone) {
   commit_without(members[3]);
   cluster.stop_server(members[0], /*is_power_loss=*/true);

@@ -20,6 +20,19 @@ MemberSet list_running_members(const PrimaryState& state,
 
 bool is_demoted(const wire::Target& target) { return target.is_slow(); }
 
+// Returns the only member that may be bypassed for its delay, so that three copies remain.
+std::optional<TargetId> find_delaying_member(const PrimaryState& state) {
+  if (state.context.runtime.get_time() < state.stall_end_time) return state.stalling_target;
+  if (state.context.retained_bytes < state.context.tail_limits.max_bytes) return std::nullopt;
+  const CommitTracker& tracker = state.tracker;
+  const auto get_rank = [&](MemberId member) {
+    return std::pair(member == state.context.self, tracker.is_streaming(member)
+                                                       ? tracker.get_durable_version(member)
+                                                       : Version{});
+  };
+  return std::ranges::min(tracker.get_in_sync(), {}, get_rank).target;
+}
+
 }  // namespace
 
 // It gets some time, because it needs a resync if it alone has the last entries.
@@ -39,9 +52,12 @@ bool PrimaryState::is_bypassed(TargetId target) const {
   others.erase(get_current_member(target));
   if (count_failure_domains(context.map, others) >= kReplicaCount) {
     // Once it has left, it waits for the end of its demotion, because commits would wait for it.
-    const bool exhausts_tail = context.retained_bytes >= context.tail_limits.max_bytes;
+    const bool is_delaying =
+        SEAMFS_RULE("P10.one_member")
+            ? find_delaying_member(*this) == target
+            : is_stalling || context.retained_bytes >= context.tail_limits.max_bytes;
     return is_replaced || (group.targets_size() > static_cast<int>(kReplicaCount) &&
-                           (is_stalling || exhausts_tail || !is_in_sync(group, target)));
+                           (is_delaying || !is_in_sync(group, target)));
   }
   // It stays one of three replicas until its replacement is complete, unless it stalls the group.
   if (!is_replaced) return is_in_sync(group, target) && is_late_for_recovery(target);
