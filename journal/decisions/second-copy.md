@@ -45,3 +45,7 @@ A follower of 16 writers at 100 MB/s lagged by at most 2 s, and the survey kept 
 
 With the manifests kept open, and the last records and unchanged directories remembered, the lag was 5 to 9 s, and 13 s in the first round, which
 creates the file and its manifests. That is one run each, and the three changes were not measured separately.
+
+A later profile of 1 GiB between two clusters (`-O1`, tmpfs, four busy cores, load average above 200) had 39% of the copier's samples in page faults,
+16% in `sendmsg` and 10% in AES-GCM. With 2 GiB the resident memory was 0.83 GB, so the faults may be mostly a cost of the start; that is not
+established. One jemalloc arena gained nothing: 5.7, 11.1 and 5.6 CPU seconds against 5.7, 5.1 and 7.3. Nothing was changed.
