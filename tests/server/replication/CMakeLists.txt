@@ -24,3 +24,4 @@ seamfs_add_rule_test(D5.tail replication_test
                      QuorumTest.LaggingMemberRevivesNoFindingThatATruncateHasEnded)
 seamfs_add_rule_test(P10.one_member replication_test
                      QuorumTest.FullTailRemovesOnlyTheSlowestOfSeveralDemotedMembers)
+seamfs_add_rule_test(P10.recovery replication_test QuorumTest.RecoveryDoesNotWaitForADemotedMember)

@@ -115,6 +115,16 @@ TEST_F(QuorumTest, FullTailRemovesOnlyTheSlowestOfSeveralDemotedMembers) {
   EXPECT_EQ(count_resyncs(), 0);
 }
 
+TEST_F(QuorumTest, RecoveryDoesNotWaitForADemotedMember) {
+  cluster.change_map([this](ClusterMap& map) { map.targets.at(members[3]).set_is_slow(true); });
+  commit_without(members[3]);
+  hold_batches(members[1], members[3]);
+  cluster.stop_server(members[0], /*is_power_loss=*/true);
+  set_primary(members[1]);
+  ASSERT_TRUE(cluster.simulation.run_until([&] { return is_serving(members[1]); }, 2s));
+  EXPECT_EQ(read_value(0), 2);
+}
+
 TEST_F(QuorumTest, LaggingMemberDoesNotRecoverAlone) {
   commit_without(members[3]);
   cluster.stop_server(members[0], /*is_power_loss=*/true);
