@@ -4,6 +4,7 @@
 
 1. With 400 unpaced writers and 40 readers, how far is the 2 TB survey from the limit of the links, and what do the machines do meanwhile?
 2. What do two lost servers of one index group cost in mid-run, on servers that end 85% full?
+3. With columns, do 1,000 and 2,000 writers keep the rate, and does one file's index take 1.06 million records a second?
 
 The smallest cluster: 2.6 TB need 128 servers with 25 GB each.
 
@@ -52,3 +53,75 @@ The job took **1.7 times the limit**, which the readers' links set. Saving alone
 - The long tail is 31 s for writers and 27 s for readers. A writer cannot hand its records to another machine, so only a shorter fsync shortens it.
 - Unpaced writers outran the slowest readers' links, which explains the write-to-read tail.
 - With no other fault, the manager demoted servers 27 times and groups began 1,211 resyncs. Two running servers ended with 4.5 and 8.7 GB, and the others with 17.4 to 22.0 of 25.5.
+
+## a1a6cb4: columns, four members, early acknowledgement, even fill
+
+Other machines with the same raw rates, but **almost without stolen CPU**, so this run and the one above do not measure the change by themselves. The next section does.
+The primary and a backup of one of the file's groups were killed after 95 s, a second apart. Every byte verified, without an error.
+
+| | Writers | Servers | Readers |
+|---|---|---|---|
+| Raw rate in all, GB/s | 37.3, sending | 39.1, with both directions busy | 11.9, receiving |
+| Least time for 2 TB, s | 67 | 64 | **168** |
+| Half of the machines, 90% and the last had finished, s | 154, 177, **189** | | 177, 189, **246** |
+| Median machine up to 177 s, % of the time: computing (SeamFS alone) | 34 (15) | 50 (17) | 51 (12) |
+| Its CPU was stolen (ninth decile) | 0 (1) | 0 (2) | 0 (1) |
+| Sending, receiving, as % of its raw rate | 39, 0 | 32, 39 | 0, **100** |
+| On disk | 0 | 27 | 0 |
+| Waiting | 97 in fsync: 40 for the stripe and 57 for commits | For requests | For their links |
+| Why the last was last | A slower machine, with half of the median's raw rate. The two before it were not slower | | A slower machine: 24% stolen |
+
+| Single requests, ms | p50 | p99 | Longest |
+|---|---|---|---|
+| `pwrite` | 0.009 | 0.07 | 274 |
+| fsync | 42 | 107 | **1,031** |
+| Stripe | 18 | 40 | 124 |
+| Commit, 1.90 for each fsync | 17 | 71 | 973 |
+| Lookup | 27 | 86 | 1,443 |
+| Fragment read | 8 | 76 | 671 |
+| Write to read | 638 | 59,056 | 116,870 |
+
+The job took **1.5 times the limit**, and 1.1 times up to the 90%: the readers' links were full. Saving alone took 2.8 times its own limit. The rate was 10.6 GB/s, and 13.1 while all
+writers ran. No 10 s of the first 130 saved less than 12.0, and **the worst second after the kill saved 11.5**.
+
+- The running servers ended with 19.2 to 21.0 GB of 25.5. There were 6 demotions, and the only resyncs were the 64 that replaced the killed servers.
+- Repair began after the replacement timeout of 60 s, and ended 41 s later.
+- `seamfs holes` checked the 42.5 million records in 6.2 s, on 16 groups.
+- Unpaced writers again outran the readers' links, so the write-to-read latency is backlog.
+
+## Both on the same machines
+
+Right after the second run. Each run had a new, empty cluster, lasted 16 s and had no fault. The versions alternated. Only the writers' reports were evaluated.
+
+| 400 writers, 40 readers | fc09549 | a1a6cb4 |
+|---|---|---|
+| Saved GB/s | 15.3, 15.5, 15.9 | **13.5, 13.4, 14.1** |
+| fsync p50, ms | 35, 35, 34 | 41, 42, 40 |
+| fsync p99, ms | 101, 92, 94 | 92, 88, 88 |
+| Stripe p50, ms | 19, 19, 19 | 18, 18, 17 |
+| Stripe p99, ms | 50, 49, 48 | 40, 42, 41 |
+| Commit p50, ms | 13, 13, 12 | 17, 18, 17 |
+| Commits for each fsync | 1.33 | 1.92 |
+
+**On quiet, empty servers the new design is 12% slower.** Its gain is in the tail, in failures and in even fill. The expectation that columns would shorten the median commit was wrong.
+
+| a1a6cb4, no readers | 1,000 writers | 2,000 writers |
+|---|---|---|
+| Saved GB/s; in the last five seconds | 19.4; 21.8 | 19.1; 23.1 |
+| fsync p50, p99, longest, ms | 69, 159, 393 | 132, 302, 817 |
+| Stripe p50, commit p50, ms | 33, 29 | 63, 56 |
+| Median writer machine, median server: % of the raw rate | 72, 67 | 71, 68 |
+| Until every writer had connected and written, s | 1.1 | 4.6 |
+
+`index_load` with 1,000 writers and 100 waiting readers, in 50 slices, committed and found 25.6 million records of one file with 32 groups at **1.46 million a second**. It moves no bytes.
+
+## What stands in the way
+
+**A commit takes as long as a stripe at every load:** 17 against 18 ms, 29 against 33, and 56 against 63. It carries a thousandth of the bytes, and needs about 6 ms. So commits probably
+queue behind fragments. These causes are not separated yet:
+
+1. Writers give index members few fragments (S8). A file's 16 groups now have 64 distinct members, half of this cluster, and even fill makes them take their share.
+2. A fast disk now has more fragment writes in progress, and a commit waits behind them in the same log.
+3. A stride of 18 chunks on 16 groups makes nearly every fsync wait for the slower of two commits.
+
+400 synchronous writers save 400 × 1.5 MB for each fsync latency, so a commit of 6 ms would raise their rate by half. Beyond that, the links are the limit.
