@@ -46,3 +46,9 @@ One run with four cores for each server, sets of 20 and links of about 310 MB/s,
 Idle repair wrote 200 MB/s for 14 s and then 330; the cause of that step is unknown. Under a survey at 2.9 of 5 GB/s it wrote
 63 MB/s for 6 s and then 112. The survey kept its rate, with an fsync p99 of 138 instead of 105 ms, and no server was demoted.
 Since that left room, the tolerated slowdown was then raised from 1.3 to 1.6, and the growth to 6%. Simulated, that gives 0.28 instead of 0.27.
+
+## With packed rows and the smaller demotion
+
+`RepairUsesWhatTheSurveyLeavesOfTheLinks` took 155 s, because the simulator's cache of 4 KiB made each listing decode its blocks again. With 16 MiB it takes 58 s, and passes.
+With all packing options at their production values it takes 15 s, but the idle repair uses 0.26 of the links where 0.55 is expected. In that run a healthy server was demoted for its
+link during the repair. That is the likely cause, and is not traced.

@@ -26,6 +26,7 @@ class RepairPacingTest : public testing::Test {
     options.disk.store.checkpoint_bytes = 64 * kMiB;
     options.disk.store.checkpoint_change_count = 10'000;
     options.disk.store.scrub_interval = 1h;
+    options.disk.store.packing.cache_bytes = 16 * kMiB;
     return options;
   }
 
