@@ -185,6 +185,7 @@ void DemotionPolicy::fill_status(wire::ClusterStatus& status) const {
     return !target.is_up() || target.has_slowness();
   });
   std::vector<std::string> notes;
+  notes.reserve(lagging_targets.size());
   for (const auto& [id, slowness] : lagging_targets) {
     notes.push_back(
         fmt::format("{} is slow: its delay is {:.1f} ms, against {:.1f} ms on other servers.",
