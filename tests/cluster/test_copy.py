@@ -516,12 +516,16 @@ def test_resume_sends_nothing_twice(source, destination, restored):
     size = 3 * PIECE_SIZE + 5
     source.write("line", os.urandom(size))
     arguments = (source / "line", destination / "line")
-    # It cannot end before it is killed, and its second line of progress counts a whole piece.
-    command = [SEAMFS, "copy", *arguments, "--jobs", "1", "--bandwidth", "8MB"]
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
-        line = next(line for line in process.stderr if "MB done" in line)
-        process.kill()
-    assert re.search(r"remaining time 0:\d\d:\d\d", line)
+    # A terminal gets the progress each second, and each of the remaining pieces takes two.
+    controller, terminal = os.openpty()
+    with (
+        open(controller, "rb", buffering=0) as progress,
+        start_copy(*arguments, "--jobs", "1", "--bandwidth", "8MB", stderr=terminal),
+    ):
+        os.close(terminal)
+        output = b""
+        while not re.search(rb"MB done[^\r]*remaining time 0:\d\d:\d\d", output):
+            output += progress.read(1000)  # Fails with EIO if the copy has ended.
     assert run_seamfs("verify", destination / "line", check=False).returncode == 2
     expect_failure("interrupted", "copy", destination / "line", restored / "line")
     # A cluster loses what the killed client had cached.
