@@ -421,6 +421,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Fault tests on real processes: design and findings](bugs/tests/fault-test-findings.md)
 - [Tests of set-ID bits and moved directories failed after a stall](bugs/tests/mount-tests-depend-on-timeouts.md)
 - [Recovery tests assumed prompt servers and one leading manager](bugs/tests/recovery-tests-assume-timely-nodes.md)
+- [The sanitized suites exhausted the memory together](bugs/tests/sanitized-suites-exhaust-memory.md)
 - [Two errors of the simulated operator](bugs/tests/simulated-operator-errors.md)
 - [The simulator: its model and what it found](bugs/tests/simulator-findings.md)
 - [Tests assumed that one fill leaves a cluster full](bugs/tests/tests-assume-a-full-cluster.md)
