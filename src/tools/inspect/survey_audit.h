@@ -4,21 +4,9 @@
 #include <string>
 #include <vector>
 
-#include "shared/common/types.h"
+#include "shared/common/survey_layout.h"
 
 namespace seamfs {
-
-// Record i begins at header_bytes + i * record_bytes and belongs to writer i % writer_count.
-struct SurveyLayout {
-  uint64_t header_bytes = 0;
-  uint64_t record_bytes = 0;
-  uint64_t writer_count = 1;
-  uint64_t record_count = 0;
-
-  [[nodiscard]] uint64_t get_record_offset(uint64_t index) const {
-    return header_bytes + index * record_bytes;
-  }
-};
 
 struct PartialRecord {
   uint64_t index = 0;
