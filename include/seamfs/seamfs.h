@@ -166,12 +166,25 @@ int seamfs_statvfs(seamfs_client* client, struct statvfs* attributes);
 int seamfs_mkdir(seamfs_client* client, const char* path, mode_t mode);
 int seamfs_rmdir(seamfs_client* client, const char* path);
 int seamfs_rename(seamfs_client* client, const char* old_path, const char* new_path);
+/* Does not follow a final symbolic link in `old_path`. */
+int seamfs_link(seamfs_client* client, const char* old_path, const char* new_path);
+int seamfs_mknod(seamfs_client* client, const char* path, mode_t mode, dev_t device);
 int seamfs_symlink(seamfs_client* client, const char* target, const char* path);
 ssize_t seamfs_readlink(seamfs_client* client, const char* path, char* buffer, size_t length);
 int seamfs_chmod(seamfs_client* client, const char* path, mode_t mode);
 int seamfs_chown(seamfs_client* client, const char* path, uid_t uid, gid_t gid);
 /* `times` holds the access and the modification time, as for utimensat(). */
 int seamfs_utimens(seamfs_client* client, const char* path, const struct timespec times[2]);
+
+/* Extended attributes, as in Linux. All four follow a final symbolic link. With a `size` of 0, get
+ * and list return the size that they need. `flags` is 0, XATTR_CREATE or XATTR_REPLACE. The names
+ * and values of one file have at most 8,192 bytes together. */
+ssize_t seamfs_getxattr(seamfs_client* client, const char* path, const char* name, void* value,
+                        size_t size);
+int seamfs_setxattr(seamfs_client* client, const char* path, const char* name, const void* value,
+                    size_t size, int flags);
+ssize_t seamfs_listxattr(seamfs_client* client, const char* path, char* list, size_t size);
+int seamfs_removexattr(seamfs_client* client, const char* path, const char* name);
 
 /* A protected file can be written, but not shrunk, deleted or replaced. A directory passes that on
  * to its new files and directories. A sealed file cannot change at all. Refused calls return

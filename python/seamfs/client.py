@@ -37,6 +37,7 @@ _FLAGS_BY_MODE = {
     "a": os.O_WRONLY | os.O_CREAT | os.O_APPEND,
     "c": os.O_WRONLY | os.O_CREAT,
 }
+_ATTRIBUTE_BUFFER_BYTES = 65536  # The limit of Linux for a value and for a list of names.
 # At exit, for a daemon thread that may be in a call of a TextIOWrapper.
 _LATE_CALL_TIMEOUT_MS = 500
 
@@ -260,6 +261,34 @@ class Client:
         self._handle.call(
             self._library.seamfs_rename, _encode_path(old_path), _encode_path(new_path)
         )
+
+    def link(self, old_path: PathLike, new_path: PathLike) -> None:
+        """Creates a hard link."""
+        self._handle.call(self._library.seamfs_link, _encode_path(old_path), _encode_path(new_path))
+
+    def getxattr(self, path: PathLike, name: str | bytes) -> bytes:
+        return self._read_attribute_bytes(
+            self._library.seamfs_getxattr, _encode_path(path), _encode_path(name)
+        )
+
+    def setxattr(self, path: PathLike, name: str | bytes, value: bytes, flags: int = 0) -> None:
+        """`flags` is 0, os.XATTR_CREATE or os.XATTR_REPLACE."""
+        data = memoryview(value).tobytes()
+        function = self._library.seamfs_setxattr
+        self._handle.call(function, _encode_path(path), _encode_path(name), data, len(data), flags)
+
+    def listxattr(self, path: PathLike) -> list[str]:
+        """Returns the names in byte order, decoded as by os.fsdecode()."""
+        names = self._read_attribute_bytes(self._library.seamfs_listxattr, _encode_path(path))
+        return [os.fsdecode(name) for name in names.split(b"\0")[:-1]]
+
+    def removexattr(self, path: PathLike, name: str | bytes) -> None:
+        self._handle.call(self._library.seamfs_removexattr, _encode_path(path), _encode_path(name))
+
+    def _read_attribute_bytes(self, function: Callable[..., int], *arguments: bytes) -> bytes:
+        buffer = ctypes.create_string_buffer(_ATTRIBUTE_BUFFER_BYTES)
+        length = self._handle.call(function, *arguments, buffer, len(buffer))
+        return buffer.raw[:length]
 
     def listdir(self, path: PathLike = "/") -> list[str]:
         """Returns the names in byte order, decoded as by os.fsdecode()."""

@@ -3,6 +3,7 @@
 
 #include "client/api/c_objects.h"
 #include "client/api/directory_reader.h"
+#include "client/api/extended_attributes.h"
 #include "client/api/path_resolver.h"
 #include "client/api/permissions.h"
 #include "client/api/posix_types.h"
@@ -74,12 +75,40 @@ int remove_path(seamfs_client* client, const char* path, bool is_directory,
   });
 }
 
-Status create_entry(BlockingClient& client, const char* path, mode_t mode, const char* target) {
-  const auto resolved = resolve_path(client, path, FinalSymlink::kKeep);
+// Resolves a `path` that the caller may create with the file type in `mode`.
+Result<ResolvedPath> resolve_new_path(BlockingClient& client, const char* path, mode_t mode) {
+  auto resolved = resolve_path(client, path, FinalSymlink::kKeep);
   SEAMFS_RETURN_IF_ERROR(resolved);
   if (resolved->inode) return make_error(EEXIST, "{} exists", quote_bytes(path));
+  if (resolved->has_trailing_slash && !S_ISDIR(mode)) {
+    return make_error(ENOENT, "{} names a directory that does not exist", quote_bytes(path));
+  }
   SEAMFS_RETURN_IF_ERROR(check_access(resolved->parent, W_OK));
+  return resolved;
+}
+
+// As Linux with fs.protected_hardlinks: a link must not keep another user's file alive.
+Status check_linkable(const wire::Inode& inode) {
+  const bool is_set_id =
+      (inode.mode() & S_ISUID) != 0 || (inode.mode() & (S_ISGID | S_IXGRP)) == (S_ISGID | S_IXGRP);
+  if (S_ISREG(inode.mode()) && !is_set_id && check_access(inode, R_OK | W_OK)) return {};
+  return check_ownership(inode);
+}
+
+// Returns the size of `bytes`. A `buffer_size` of 0 asks for nothing else.
+Result<size_t> copy_to_buffer(const std::string& bytes, void* buffer, size_t buffer_size) {
+  if (buffer_size == 0) return bytes.size();
+  SEAMFS_RETURN_IF_ERROR(check_output(buffer));
+  if (bytes.size() <= buffer_size) return bytes.copy(static_cast<char*>(buffer), buffer_size);
+  return make_error(ERANGE, "the result has {} bytes, the buffer {}", bytes.size(), buffer_size);
+}
+
+Status create_entry(BlockingClient& client, const char* path, mode_t mode, const char* target,
+                    dev_t device = 0) {
+  const auto resolved = resolve_new_path(client, path, mode);
+  SEAMFS_RETURN_IF_ERROR(resolved);
   auto request = make_create_request(mode, geteuid(), getegid());
+  request.set_device_number(device);
   request.set_symlink_target(target);
   SEAMFS_RETURN_IF_ERROR(
       client.call(&Client::create, resolved->parent.id(), resolved->name, std::move(request)));
@@ -140,6 +169,32 @@ int seamfs_mkdir(seamfs_client* client, const char* path, mode_t mode) {
   return run_c_call({client, path}, [&] {
     const mode_t permissions = mode & (ACCESSPERMS | S_ISVTX) & ~get_umask();
     return create_entry(*client->client, path, S_IFDIR | permissions, "");
+  });
+}
+
+int seamfs_link(seamfs_client* client, const char* old_path, const char* new_path) {
+  if (new_path == nullptr) return report_error({EINVAL, "new_path is NULL"});
+  return run_on_path(client, old_path, FinalSymlink::kKeep, [&](const auto& source) -> Status {
+    const auto target = resolve_new_path(*client->client, new_path, source.inode->mode());
+    SEAMFS_RETURN_IF_ERROR(target);
+    SEAMFS_RETURN_IF_ERROR(check_linkable(*source.inode));
+    SEAMFS_RETURN_IF_ERROR(client->client->call_for(
+        get_own_process(), &Client::link, source.inode->id(), target->parent.id(), target->name));
+    return {};
+  });
+}
+
+int seamfs_mknod(seamfs_client* client, const char* path, mode_t mode, dev_t device) {
+  return run_c_call({client, path}, [&]() -> Status {
+    const mode_t type = (mode & S_IFMT) != 0 ? mode & S_IFMT : S_IFREG;
+    if (S_ISDIR(type) || S_ISLNK(type)) {
+      return make_error(EINVAL, "mode={:o} is that of a directory or symbolic link", mode);
+    }
+    if (S_ISCHR(type) || S_ISBLK(type)) {
+      if (!is_root_user()) return make_error(EPERM, "only root may create a device node");
+      if (device > UINT32_MAX) return make_error(EINVAL, "device={:#x} exceeds 32 bits", device);
+    }
+    return create_entry(*client->client, path, type | (mode & ALLPERMS & ~get_umask()), "", device);
   });
 }
 
@@ -220,6 +275,42 @@ int seamfs_utimens(seamfs_client* client, const char* path, const timespec times
     const bool is_touch =
         access_time.tv_nsec == UTIME_NOW && modification_time.tv_nsec == UTIME_NOW;
     return is_touch && !check_ownership(inode) ? check_access(inode, W_OK) : check_ownership(inode);
+  });
+}
+
+ssize_t seamfs_getxattr(seamfs_client* client, const char* path, const char* name, void* value,
+                        size_t size) {
+  if (name == nullptr) return report_error({EINVAL, "name is NULL"});
+  return run_on_path(client, path, FinalSymlink::kFollow, [&](const auto& file) -> Result<size_t> {
+    const auto bytes = read_extended_attribute(*file.inode, name);
+    SEAMFS_RETURN_IF_ERROR(bytes);
+    return copy_to_buffer(*bytes, value, size);
+  });
+}
+
+int seamfs_setxattr(seamfs_client* client, const char* path, const char* name, const void* value,
+                    size_t size, int flags) {
+  if (name == nullptr) return report_error({EINVAL, "name is NULL"});
+  if (value == nullptr && size != 0) return report_error({EINVAL, "value is NULL"});
+  return run_on_path(client, path, FinalSymlink::kFollow, [&](const ResolvedPath& file) -> Status {
+    if (size > kMaxExtendedAttributeBytes) {
+      return make_error(E2BIG, "size={} exceeds {}", size, kMaxExtendedAttributeBytes);
+    }
+    return set_extended_attribute(*client->client, *file.inode, name,
+                                  {static_cast<const char*>(value), size}, flags);
+  });
+}
+
+ssize_t seamfs_listxattr(seamfs_client* client, const char* path, char* list, size_t size) {
+  return run_on_path(client, path, FinalSymlink::kFollow, [&](const ResolvedPath& file) {
+    return copy_to_buffer(list_extended_attributes(*file.inode, is_root_user()), list, size);
+  });
+}
+
+int seamfs_removexattr(seamfs_client* client, const char* path, const char* name) {
+  if (name == nullptr) return report_error({EINVAL, "name is NULL"});
+  return run_on_path(client, path, FinalSymlink::kFollow, [&](const ResolvedPath& file) {
+    return remove_extended_attribute(*client->client, *file.inode, name);
   });
 }
 

@@ -38,6 +38,7 @@ struct stat make_stat(const FileAttributes& attributes) {
   result.st_nlink = inode.link_count();
   result.st_uid = inode.uid();
   result.st_gid = inode.gid();
+  result.st_rdev = inode.device_number();
   result.st_size = attributes.size;
   // stdio and Python read st_blksize bytes for each small read, so it stays small.
   result.st_blksize = kMaxExtentBytes;

@@ -141,7 +141,8 @@ void Client::open_handle(InodeId inode, bool is_writable, Callback<HandleId> cal
     if (const Status status = check_data_access(); !status)
       return done(std::unexpected(status.error()));
     if (!S_ISREG(file.mode())) {
-      return done(make_error(S_ISDIR(file.mode()) ? EISDIR : ELOOP,
+      const int other_code = S_ISLNK(file.mode()) ? ELOOP : ENXIO;
+      return done(make_error(S_ISDIR(file.mode()) ? EISDIR : other_code,
                              "inode {} is not a regular file", file.id()));
     }
     sessions_->declare_file(

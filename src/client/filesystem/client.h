@@ -105,7 +105,7 @@ class Client {
   void get_inode(InodeId inode, Callback<wire::Inode> callback);
   // As get_inode(), but always asks the manager.
   void refresh_inode(InodeId inode, Callback<wire::Inode> callback);
-  // Fails with ENOENT if the inode has no name, or its record does not have it yet.
+  // Fails with ENOENT if the inode has no name or several, or its record does not have it yet.
   void get_inode_name(InodeId inode, Callback<InodeName> callback);
   // Delays other nodes' changes of `inode` and its name until release_name(), for at most 2 s.
   // Returns false unless a lease shows that it has this name.
@@ -120,6 +120,8 @@ class Client {
   // As create(). It saves the round trip of the open that follows.
   void create_for_open(InodeId parent, std::string name, wire::NamespaceRequest::Create request,
                        Callback<CreateResult> callback);
+  // Gives `inode` a further name, and returns its new attributes.
+  void link(InodeId inode, InodeId parent, std::string name, Callback<wire::Inode> callback);
   // After remove() and rename(), a file without a name stays usable while any client has it open.
   void remove(InodeId parent, std::string name, bool is_directory, Callback<void> callback);
   void rename(InodeId parent, std::string name, wire::NamespaceRequest::Rename request,
@@ -129,6 +131,8 @@ class Client {
   // A new modification time supersedes the earlier writes of all nodes, which are saved for it.
   void set_attributes(InodeId inode, wire::NamespaceRequest::SetAttributes changes,
                       Callback<void> callback);
+  void set_extended_attribute(InodeId inode, wire::NamespaceRequest::SetExtendedAttribute change,
+                              Callback<void> callback);
   // For a change of an open file's content. Sends no request if a lease shows that it has no set-ID
   // bits. Without managers it succeeds after 5 s, and the removal stays queued.
   void remove_set_id_bits(InodeId inode, Callback<void> callback);

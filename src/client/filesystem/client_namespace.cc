@@ -10,6 +10,7 @@
 #include "client/filesystem/set_id_remover.h"
 #include "shared/common/callbacks.h"
 #include "shared/protocol/conversions.h"
+#include "shared/protocol/extended_attributes.h"
 
 namespace seamfs {
 namespace {
@@ -44,6 +45,9 @@ Status validate_request(const Request& request) {
   if (request.truncate().size() > kMaxFileBytes) {
     return make_error(EFBIG, "size {} exceeds the limit of {}", request.truncate().size(),
                       kMaxFileBytes);
+  }
+  if (request.has_set_extended_attribute()) {
+    return validate_extended_attribute_change(request.set_extended_attribute());
   }
   return {};
 }
@@ -256,6 +260,16 @@ void Client::create_for_open(InodeId parent, std::string name, Request::Create r
   call_namespace(std::move(envelope), extract_create_result(std::move(callback)));
 }
 
+void Client::link(InodeId inode, InodeId parent, std::string name, Callback<wire::Inode> callback) {
+  Request request = make_request(parent, std::move(name));
+  request.set_linked_inode(inode);
+  request.set_lease_level(wire::InodeLease::ATTRIBUTES);
+  call_namespace(std::move(request),
+                 on_success<Reply>(std::move(callback), [](Reply reply, auto done) {
+                   done(std::move(*reply.mutable_inode()));
+                 }));
+}
+
 void Client::remove(InodeId parent, std::string name, bool is_directory, Callback<void> callback) {
   Request request = make_request(parent, std::move(name));
   request.mutable_remove()->set_is_directory(is_directory);
@@ -295,6 +309,15 @@ void Client::set_attributes(InodeId inode, Request::SetAttributes changes,
         request.mutable_set_attributes()->set_data_time_baseline_ns(write_time);
         change_namespace(std::move(request), std::move(done));
       }));
+}
+
+void Client::set_extended_attribute(InodeId inode, Request::SetExtendedAttribute change,
+                                    Callback<void> callback) {
+  Request request = make_request(inode);
+  *request.mutable_set_extended_attribute() = std::move(change);
+  request.set_lease_level(wire::InodeLease::ATTRIBUTES);
+  request.set_directory_lease_level(wire::InodeLease::NAME);
+  change_namespace(std::move(request), std::move(callback));
 }
 
 void Client::get_write_time(InodeId inode, Callback<int64_t> callback) {

@@ -13,9 +13,16 @@ constexpr size_t kMaxDirectoryCount = 16'384;
 constexpr Duration kMaxHoldDuration = std::chrono::seconds(2);
 constexpr int kMaxReleasesPerRequest = 1024;
 
-std::vector<InodeId> list_changed_inodes(const wire::NamespaceRequest& request) {
-  if (request.has_rename()) return {request.inode(), request.rename().new_parent()};
-  return {request.inode()};
+// Returns each inode with the highest level that its lease may keep.
+std::vector<std::pair<InodeId, LeaseLevel>> list_changed_inodes(
+    const wire::NamespaceRequest& request) {
+  const LeaseLevel level = get_compatible_level(request);
+  std::vector<std::pair<InodeId, LeaseLevel>> inodes{{request.inode(), level}};
+  if (request.has_rename()) inodes.emplace_back(request.rename().new_parent(), level);
+  if (request.has_linked_inode()) {
+    inodes.emplace_back(request.linked_inode(), wire::InodeLease::SET_ID);
+  }
+  return inodes;
 }
 
 // Returns the names that `request` takes from their inodes.
@@ -112,17 +119,15 @@ void InodeCache::apply_grant(const wire::Inode& inode, const wire::InodeLease& l
 }
 
 void InodeCache::start_change(const wire::NamespaceRequest& request) {
-  for (const InodeId inode : list_changed_inodes(request)) {
-    changing_inodes_.emplace(inode, get_compatible_level(request));
-  }
+  for (const auto& change : list_changed_inodes(request)) changing_inodes_.insert(change);
   for (Name& name : list_changed_names(request)) changing_names_.insert(std::move(name));
 }
 
 void InodeCache::finish_change(const wire::NamespaceRequest& request) {
   const bool lowers_leases = SEAMFS_RULE("M11.own_change");
-  for (const InodeId inode : list_changed_inodes(request)) {
-    changing_inodes_.erase(changing_inodes_.find({inode, get_compatible_level(request)}));
-    if (lowers_leases) lower_level(inode, get_compatible_level(request));
+  for (const auto& [inode, level] : list_changed_inodes(request)) {
+    changing_inodes_.erase(changing_inodes_.find({inode, level}));
+    if (lowers_leases) lower_level(inode, level);
   }
   for (const Name& name : list_changed_names(request)) {
     changing_names_.erase(changing_names_.find(name));

@@ -45,6 +45,8 @@ InodeId get_locked_inode(const fuse_in_header& header) {
       return (get_body<fuse_getattr_in>(header).getattr_flags & FUSE_GETATTR_FH) != 0
                  ? header.nodeid
                  : 0;
+    case FUSE_LINK:
+      return get_body<fuse_link_in>(header).oldnodeid;
     case FUSE_COPY_FILE_RANGE:
       return get_body<fuse_copy_file_range_in>(header).nodeid_out;
     default:

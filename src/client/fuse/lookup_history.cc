@@ -32,10 +32,11 @@ InodeId LookupHistory::find_directory(pid_t thread_id, const EntryName& entry) {
   return 0;
 }
 
-bool LookupHistory::is_alias(pid_t thread_id, const Lookup& lookup) {
+std::optional<EntryName> LookupHistory::find_alias(pid_t thread_id, const Lookup& lookup) {
   const std::lock_guard lock(mutex_);
   const Lookup& last_lookup = threads_[thread_id].lookups[0];
-  return last_lookup.inode == lookup.inode && last_lookup.entry != lookup.entry;
+  if (last_lookup.inode != lookup.inode || last_lookup.entry == lookup.entry) return std::nullopt;
+  return last_lookup.entry;
 }
 
 void LookupHistory::record_refusal(pid_t thread_id, const EntryName& entry) {

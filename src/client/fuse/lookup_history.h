@@ -24,8 +24,8 @@ class LookupHistory {
   void record_lookup(pid_t thread_id, Lookup lookup);
   // Returns the directory that one of the thread's last two lookups has found at `entry`, or 0.
   InodeId find_directory(pid_t thread_id, const EntryName& entry);
-  // True if the thread's last lookup has found the same inode under another name.
-  bool is_alias(pid_t thread_id, const Lookup& lookup);
+  // Returns the other name under which the thread's last lookup has found the same inode.
+  std::optional<EntryName> find_alias(pid_t thread_id, const Lookup& lookup);
   // The thread's lookup of `entry` fails with ESTALE.
   void record_refusal(pid_t thread_id, const EntryName& entry);
   // The kernel may fail to move the directory of `lookup`, and then repeats the thread's call.

@@ -85,6 +85,7 @@ Result<FuseSession> create_session(const std::vector<std::string>& options, Moun
   fuse_lowlevel_ops operations{.init = negotiate_capabilities};
   add_namespace_operations(operations);
   add_attribute_operations(operations);
+  add_extended_attribute_operations(operations);
   add_listing_operations(operations);
   add_file_operations(operations);
   add_write_operations(operations);

@@ -7,6 +7,7 @@
 #include "manager/service/storage/keys.h"
 #include "shared/common/escape.h"
 #include "shared/common/test_hooks.h"
+#include "shared/protocol/extended_attributes.h"
 
 namespace seamfs {
 namespace {
@@ -305,11 +306,14 @@ Status ControlService::execute_namespace_request(const Request& request) {
   }
   auto reply = execute_namespace_call(call);
   SEAMFS_RETURN_IF_ERROR(reply);
-  if (call.has_remove()) reservations_.handle_deletion(reply->inode().id(), session);
+  if (call.has_remove() && reply->inode().link_count() == 0) {
+    reservations_.handle_deletion(reply->inode().id(), session);
+  }
   reply->set_is_admin(call.actor().is_admin());
   if (reply->is_created() || call.has_remove() || call.has_rename() || call.has_set_attributes() ||
       call.has_set_protection() || call.has_restored_id() || call.has_purged_id() ||
-      call.has_reserve() || call.has_unreserve()) {
+      call.has_reserve() || call.has_unreserve() || call.has_linked_inode() ||
+      call.has_set_extended_attribute()) {
     results_.save_result(session, caller.request_id, *reply);
     extend_reply(request, *reply);
     state_.respond_after_backup(caller, *reply);
@@ -337,7 +341,7 @@ void ControlService::extend_reply(const Request& request, wire::NamespaceReply& 
         request, *record,
         S_ISDIR(record->inode().mode()) ? call.directory_lease_level() : call.lease_level());
   }
-  if (!call.has_create() && !call.has_remove() && !call.has_rename()) return;
+  if (!call.has_create() && !call.has_linked_inode() && !call.has_remove() && !call.has_rename()) return;
   if (const auto directory = inodes_.find_inode(call.inode())) {
     *reply.mutable_directory() = directory->inode();
     *reply.mutable_directory_lease() = grant_lease(request, *directory, wire::InodeLease::NONE);
@@ -367,7 +371,7 @@ wire::InodeLease ControlService::grant_lease(const Request& request,
   wire::InodeLease lease =
       inode_leases_.grant_lease(request, inode.id(), requested_level, max_level,
                                 open_files_.get_declared_files(session).contains(inode.id()));
-  if (!record.name().empty()) {
+  if (!record.name().empty() && record.other_links().empty()) {
     lease.set_directory(record.directory());
     lease.set_name(record.name());
   }
@@ -394,6 +398,8 @@ Result<wire::NamespaceReply> ControlService::execute_namespace_call(const Namesp
       return directories_.look_up(call);
     case NamespaceRequest::kCreate:
       return directories_.create(call);
+    case NamespaceRequest::kLinkedInode:
+      return directories_.link(call);
     case NamespaceRequest::kRemove:
       return directories_.remove(call);
     case NamespaceRequest::kRename:
@@ -409,6 +415,7 @@ Result<wire::NamespaceReply> ControlService::execute_namespace_call(const Namesp
     case NamespaceRequest::kGetInode:
     case NamespaceRequest::kSetProtection:
     case NamespaceRequest::kSetAttributes:
+    case NamespaceRequest::kSetExtendedAttribute:
       return execute_inode_call(call);
     case NamespaceRequest::kRevokeDataLeases:
       return reply;
@@ -440,6 +447,14 @@ Result<wire::NamespaceReply> ControlService::execute_inode_call(const NamespaceR
                      *record->mutable_inode());
     inodes_.save_inode(*record);
   }
+  if (call.has_set_extended_attribute()) {
+    const ExtendedAttributeChange& change = call.set_extended_attribute();
+    SEAMFS_RETURN_IF_ERROR(check_unsealed(*record));
+    if (change.has_value()) SEAMFS_RETURN_IF_ERROR(inodes_.check_store_space());
+    SEAMFS_RETURN_IF_ERROR(apply_extended_attribute_change(change, *record->mutable_inode()));
+    record->mutable_inode()->set_change_time_ns(state_.context.runtime.get_wall_time_ns());
+    inodes_.save_inode(*record);
+  }
   wire::NamespaceReply reply;
   *reply.mutable_inode() = record->inode();
   return reply;
@@ -448,6 +463,9 @@ Result<wire::NamespaceReply> ControlService::execute_inode_call(const NamespaceR
 Status ControlService::set_protection(const NamespaceRequest& call, metadata::InodeRecord& record) {
   wire::Inode& inode = *record.mutable_inode();
   if (inode.link_count() == 0) return make_error(ENOENT, "inode={} was deleted", inode.id());
+  if (!S_ISREG(inode.mode()) && !S_ISDIR(inode.mode())) {
+    return make_error(EINVAL, "inode={} is neither a regular file nor a directory", inode.id());
+  }
   const auto path = inodes_.find_path(record);
   SEAMFS_RETURN_IF_ERROR(path);
   inode.set_is_protected(call.set_protection().is_protected());

@@ -24,9 +24,11 @@ inline LeaseLevel get_compatible_level(const wire::NamespaceRequest& request) {
         changes.set_id_removal() != wire::NamespaceRequest::SetAttributes::KEEP_BITS;
     return changes_permissions ? wire::InodeLease::SET_ID : wire::InodeLease::NAME;
   }
-  if (request.has_set_protection()) return wire::InodeLease::SET_ID;
+  if (request.has_set_protection() || request.has_set_extended_attribute()) {
+    return wire::InodeLease::SET_ID;
+  }
   if (request.has_truncate() || request.has_create() || request.has_remove() ||
-      request.has_rename() || request.has_restored_id()) {
+      request.has_rename() || request.has_restored_id() || request.has_linked_inode()) {
     return wire::InodeLease::NAME;
   }
   return request.has_revoke_data_leases() ? wire::InodeLease::ATTRIBUTES : wire::InodeLease::DATA;

@@ -31,6 +31,27 @@ Status make_missing_manifest_error() {
   return make_error(ENOENT, "it was not copied, or its manifest is missing");
 }
 
+// Checks the seal and the extended attributes. Outside a cluster they count only as the manifest has
+// them, so an attribute may be absent.
+Status verify_attributes(const Location& location, const Attributes& expected) {
+  if (!location.store->is_file_system()) return {};
+  const bool is_cluster = location.store->is_cluster();
+  const auto status = location.store->get_status(location.path);
+  SEAMFS_RETURN_IF_ERROR(status);
+  const Attributes actual = *status ? (*status)->attributes : Attributes{};
+  if (is_cluster && expected.is_sealed && !actual.is_sealed) {
+    return make_error(EBADMSG, "it has lost its seal");
+  }
+  for (const auto& [name, value] : expected.extended_attributes) {
+    const auto attribute = actual.extended_attributes.find(name);
+    const bool is_absent = attribute == actual.extended_attributes.end();
+    if (is_absent ? !is_cluster : attribute->second == value) continue;
+    return make_error(EBADMSG, "its extended attribute {} {}", quote_bytes(name),
+                      is_absent ? "is missing" : "differs from the manifest");
+  }
+  return {};
+}
+
 // Walks a copy, and reports each entry that has a manifest.
 class TreeVerifier {
  public:
@@ -101,11 +122,8 @@ class TreeVerifier {
     SEAMFS_RETURN_IF_ERROR(result);
     const Attributes& attributes = (*manifest)->attributes;
     const bool is_complete = (*manifest)->state == Manifest::State::kComplete;
-    if (file.store->is_cluster() && is_complete && attributes.is_sealed) {
-      const auto status = file.store->get_status(file.path);
-      SEAMFS_RETURN_IF_ERROR(status);
-      if (!*status || !(*status)->attributes.is_sealed)
-        return make_error(EBADMSG, "it has lost its seal");
+    if (is_complete && result->differences.empty()) {
+      SEAMFS_RETURN_IF_ERROR(verify_attributes(file, attributes));
     }
     const uint64_t hole_bytes = attributes.size - result->written_bytes;
     Json details = {{"size", attributes.size},

@@ -7,7 +7,6 @@
 #include "client/fuse/caller.h"
 #include "client/fuse/hold_point.h"
 #include "client/fuse/operations/operations.h"
-#include "shared/common/escape.h"
 
 namespace seamfs {
 namespace {
@@ -21,7 +20,7 @@ int send_attributes(fuse_req_t request, KernelInode& inode, const FileAttributes
   return fuse_reply_attr(request, &result, /*attr_timeout=*/0);
 }
 
-// Returns the attributes of a directory or symbolic link that a process uses after its removal.
+// Returns the attributes of a removed inode, other than a regular file, that a process still uses.
 Result<FileAttributes> get_removed_attributes(const KernelInode& inode) {
   std::optional<wire::Inode> attributes = inode.get_last_attributes();
   if (!attributes) return make_error(ESTALE, "inode={} was deleted", inode.id);
@@ -158,7 +157,7 @@ Status remove_set_id_bits_of_owner(Request& request, InodeId inode) {
   return call_for_caller(request, &Client::set_attributes, inode, changes);
 }
 
-// Only this kernel's copy of a removed directory or symbolic link remains to be changed.
+// Only this kernel's copy of such an inode remains to be changed.
 Status change_removed_inode(Request& request, KernelInode& inode,
                             const wire::NamespaceRequest::SetAttributes& changes) {
   auto attributes = get_removed_attributes(inode);
@@ -221,15 +220,6 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
   return change_removed_inode(request, *kernel_inode, make_changes(*values, fields));
 }
 
-// InodeProbe::lock_inode() depends on this request, and the kernel sends no more after ENOSYS.
-Status handle_removexattr(Request& request, fuse_ino_t inode, const char* name) {
-  const auto kernel_inode = record_locked_request(request, inode);
-  if (std::string_view(name) == InodeProbe::kQueuedLockAttribute) {
-    request.mount.sizes.publish_under_lock(*kernel_inode);
-  }
-  return make_error(EOPNOTSUPP, "extended attribute {}", quote_bytes(name));
-}
-
 Status handle_statfs(Request& request, fuse_ino_t /*inode*/) {
   const auto capacity = request.mount.client.call(&Client::get_capacity);
   SEAMFS_RETURN_IF_ERROR(capacity);
@@ -261,7 +251,6 @@ Result<FileAttributes> refresh_size(Request& request, InodeId inode, bool may_ha
 void add_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.getattr = run_handler<handle_getattr, HandlerKind::kQuery>;
   operations.setattr = run_handler<handle_setattr>;
-  operations.removexattr = run_handler<handle_removexattr, HandlerKind::kQuery>;
   operations.statfs = run_handler<handle_statfs, HandlerKind::kQuery>;
 }
 

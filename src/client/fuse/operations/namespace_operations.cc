@@ -107,6 +107,13 @@ Result<wire::Inode> look_up_and_hold(MountState& mount, const EntryName& entry) 
   }
 }
 
+// True if `alias`, at which an earlier lookup has found `inode`, is a further name of it.
+bool is_hard_link(MountState& mount, const wire::Inode& inode, const EntryName& alias) {
+  if (S_ISDIR(inode.mode()) || inode.link_count() < 2) return false;
+  const auto current = mount.client.call(&Client::lookup, alias.parent, alias.name);
+  return current && current->id() == inode.id();
+}
+
 // Looks up `entry`, and records the result in the caller's history.
 Result<wire::Inode> look_up_entry(Request& request, const EntryName& entry) {
   MountState& mount = request.mount;
@@ -121,9 +128,10 @@ Result<wire::Inode> look_up_entry(Request& request, const EntryName& entry) {
     return inode;
   }
   const LookupHistory::Lookup lookup{entry, inode->id(), S_ISDIR(inode->mode())};
-  // A rename whose two names have one inode returns 0 without a request. There are no hard links,
-  // so another node has renamed the file between the lookups.
-  if (mount.lookups.is_alias(thread_id, lookup) && may_be_renaming(thread_id)) {
+  // A rename whose two names have one inode returns 0 without a request. That is wrong if
+  // another node has renamed the file between the lookups.
+  const auto alias = mount.lookups.find_alias(thread_id, lookup);
+  if (alias && may_be_renaming(thread_id) && !is_hard_link(mount, *inode, *alias)) {
     if (lookup.is_directory) record_directory_entry(request, lookup.inode, entry);
     mount.lookups.record_refusal(thread_id, entry);
     return make_error(ESTALE, "inode={} was renamed after its last lookup", inode->id());
@@ -134,9 +142,10 @@ Result<wire::Inode> look_up_entry(Request& request, const EntryName& entry) {
 
 // Creates `name` for the request's user. Fails with EEXIST.
 Result<FileAttributes> create_entry(Request& request, InodeId parent, const char* name, mode_t mode,
-                                    const char* symlink_target = "") {
+                                    const char* symlink_target = "", dev_t device = 0) {
   auto create = make_create_request(mode, request.caller.uid, request.caller.gid);
   create.set_symlink_target(symlink_target);
+  create.set_device_number(device);
   auto created =
       request.mount.client.call_for(request.get_process(), &Client::create, parent, name, create);
   SEAMFS_RETURN_IF_ERROR(created);
@@ -193,9 +202,8 @@ Status handle_readlink(Request& request, fuse_ino_t inode) {
 }
 
 Status handle_mknod(Request& request, fuse_ino_t parent, const char* name, mode_t mode,
-                    dev_t /*device*/) {
-  if (!S_ISREG(mode)) return make_error(EPERM, "special files are not supported");
-  return reply_entry(request, create_entry(request, parent, name, mode));
+                    dev_t device) {
+  return reply_entry(request, create_entry(request, parent, name, mode, "", device));
 }
 
 Status handle_mkdir(Request& request, fuse_ino_t parent, const char* name, mode_t mode) {
@@ -211,9 +219,26 @@ Status handle_symlink(Request& request, fuse_ino_t parent, const char* name, con
   return reply_entry(request, create_entry(request, parent, name, S_IFLNK | ACCESSPERMS, target));
 }
 
-Status handle_link(Request& /*request*/, fuse_ino_t /*inode*/, fuse_ino_t /*new_parent*/,
-                   const char* /*new_name*/) {
-  return make_error(EPERM, "hard links are not supported");
+// The caller holds the inode lock, and the kernel applies the size in the reply unconditionally.
+// Both are as for a SETATTR.
+Status handle_link(Request& request, fuse_ino_t parent, const char* name, fuse_ino_t inode) {
+  MountState& mount = request.mount;
+  const auto linked =
+      mount.client.call_for(request.get_process(), &Client::link, inode, parent, name);
+  SEAMFS_RETURN_IF_ERROR(linked);
+  if (!S_ISREG(linked->mode())) {
+    return reply_entry(request, FileAttributes{*linked, linked->symlink_target().size()});
+  }
+  fuse_entry_param entry = register_entry(mount, {*linked});
+  const auto kernel_inode = record_locked_request(request, inode);
+  mount.sizes.reply_to_setattr(*kernel_inode, [&](uint64_t size) {
+    entry.attr.st_size = static_cast<off_t>(size);
+    request.reply([&](fuse_req_t fuse_request) {
+      kernel_inode->size.record_setattr_reply(request.origin, size);
+      return fuse_reply_entry(fuse_request, &entry);
+    });
+  });
+  return {};
 }
 
 // After an rmdir or a replacing rename, the kernel marks the directory that it has looked up as
@@ -344,7 +369,9 @@ void add_namespace_operations(fuse_lowlevel_ops& operations) {
                           const char* name) {
     run_handler<handle_symlink>(request, parent, name, target);
   };
-  operations.link = run_handler<handle_link>;
+  operations.link = [](fuse_req_t request, fuse_ino_t inode, fuse_ino_t parent, const char* name) {
+    run_handler<handle_link>(request, parent, name, inode);
+  };
   operations.unlink = run_handler<handle_remove<false>>;
   operations.rmdir = run_handler<handle_remove<true>>;
   operations.rename = run_handler<handle_rename, HandlerKind::kRename>;

@@ -106,6 +106,7 @@ void release_handle_locks(Request& request, InodeId inode, HandleId handle);
 
 void add_namespace_operations(fuse_lowlevel_ops& operations);
 void add_attribute_operations(fuse_lowlevel_ops& operations);
+void add_extended_attribute_operations(fuse_lowlevel_ops& operations);
 void add_listing_operations(fuse_lowlevel_ops& operations);
 void add_file_operations(fuse_lowlevel_ops& operations);
 void add_write_operations(fuse_lowlevel_ops& operations);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "manager/service/files/inode_links.h"
 #include "shared/protocol/limits.h"
 
 namespace seamfs {
@@ -43,14 +44,16 @@ Result<MainFileAccess> find_main_file_access(InodeTable& inodes,
                       kMaxReportedOpenFiles);
   }
   if (!has_auxiliary_suffix(request.name())) return MainFileAccess::kNone;
+  const auto is_main_name = [&](const InodeLink& link) {
+    return link.directory() == request.inode() && extends_name(request.name(), link.name());
+  };
   MainFileAccess access = MainFileAccess::kNone;
   Status status;  // The loop continues after a cache miss, so that one read fetches all records.
   for (const auto& file : open_files) {
     const auto record = inodes.find_inode(file.inode());
     if (!record) {
       if (record.error().code == kCacheMiss) status = std::unexpected(record.error());
-    } else if (record->directory() == request.inode() &&
-               extends_name(request.name(), record->name())) {
+    } else if (std::ranges::any_of(list_links(*record), is_main_name)) {
       access =
           std::max(access, file.is_writable() ? MainFileAccess::kWrite : MainFileAccess::kRead);
     }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include "manager/service/files/inode_links.h"
 #include "manager/service/storage/keys.h"
 #include "shared/common/escape.h"
 #include "shared/common/test_hooks.h"
@@ -25,8 +26,9 @@ Status validate_name(const std::string& name) {
 
 Status validate_create(const wire::NamespaceRequest::Create& create) {
   const uint32_t mode = create.mode();
-  if (!S_ISREG(mode) && !S_ISDIR(mode) && !S_ISLNK(mode)) {
-    return make_error(EPERM, "mode={:o} has an unsupported file type", mode);
+  if (!S_ISREG(mode) && !S_ISDIR(mode) && !S_ISLNK(mode) && !S_ISFIFO(mode) && !S_ISSOCK(mode) &&
+      !S_ISCHR(mode) && !S_ISBLK(mode)) {
+    return make_error(EINVAL, "mode={:o} has an unknown file type", mode);
   }
   if (!S_ISLNK(mode)) return {};
   const std::string& target = create.symlink_target();
@@ -85,6 +87,13 @@ std::unexpected<Error> make_missing_entry_error(const wire::NamespaceRequest& re
                     request.inode());
 }
 
+// A lease on an inode with several names has none of them, so the caller's client cannot tell which
+// lease the removal of a name affects.
+InodeChange describe_name_removal(const metadata::InodeRecord& target) {
+  return {target.inode().id(), wire::InodeLease::SET_ID,
+          /*is_known_to_caller=*/target.other_links().empty() || !SEAMFS_RULE("M11.links")};
+}
+
 wire::NamespaceReply make_reply(const metadata::InodeRecord& record) {
   wire::NamespaceReply reply;
   *reply.mutable_inode() = record.inode();
@@ -103,7 +112,7 @@ Result<std::vector<InodeChange>> DirectoryTree::list_changes(
     SEAMFS_RETURN_IF_ERROR(entry);
     if (entry->target.has_value() == request.has_create()) return changes;
     if (entry->target && SEAMFS_RULE("M11.target")) {
-      changes.push_back({entry->target->inode().id(), wire::InodeLease::SET_ID});
+      changes.push_back(describe_name_removal(*entry->target));
     }
   }
   changes.push_back({request.inode(), level});
@@ -112,8 +121,11 @@ Result<std::vector<InodeChange>> DirectoryTree::list_changes(
     SEAMFS_RETURN_IF_ERROR(entry);
     changes.push_back({request.rename().new_parent(), level});
     if (entry->target && SEAMFS_RULE("M11.target")) {
-      changes.push_back({entry->target->inode().id(), wire::InodeLease::SET_ID});
+      changes.push_back(describe_name_removal(*entry->target));
     }
+  }
+  if (request.has_linked_inode()) {
+    changes.push_back({request.linked_inode(), wire::InodeLease::SET_ID});
   }
   if (request.has_restored_id() && SEAMFS_RULE("M11.restore")) {
     const auto deleted = trash_.find_entry(request.restored_id());
@@ -153,9 +165,7 @@ Result<wire::NamespaceReply> DirectoryTree::create(const wire::NamespaceRequest&
     if (!create.is_exclusive()) return make_reply(*entry->target);
     return make_error(EEXIST, "directory={} already has the entry", request.inode());
   }
-  if (const auto& is_full = state_.context.options.is_store_full; is_full && is_full()) {
-    return make_error(ENOSPC, "etcd has no space for the metadata of further files");
-  }
+  SEAMFS_RETURN_IF_ERROR(inodes_.check_store_space());
 
   InodeRecord record = inodes_.allocate_inode(create.mode() & (S_IFMT | ALLPERMS));
   wire::Inode& inode = *record.mutable_inode();
@@ -168,7 +178,10 @@ Result<wire::NamespaceReply> DirectoryTree::create(const wire::NamespaceRequest&
     inode.set_parent(parent.id());
   }
   if (S_ISLNK(inode.mode())) inode.set_symlink_target(create.symlink_target());
-  inode.set_is_protected(parent.is_protected() && !S_ISLNK(inode.mode()));
+  if (S_ISCHR(inode.mode()) || S_ISBLK(inode.mode())) {
+    inode.set_device_number(create.device_number());
+  }
+  inode.set_is_protected(parent.is_protected() && (S_ISREG(inode.mode()) || S_ISDIR(inode.mode())));
   if (inode.is_protected()) inodes_.set_mark(inode.id(), wire::InodeMark::PROTECTED, true);
   if (inode.is_protected() || !get_database_name(request.name()).empty()) {
     record.set_creator_session(request.actor().session());
@@ -181,6 +194,36 @@ Result<wire::NamespaceReply> DirectoryTree::create(const wire::NamespaceRequest&
   return reply;
 }
 
+Result<wire::NamespaceReply> DirectoryTree::link(const wire::NamespaceRequest& request) {
+  auto entry = find_entry(request.inode(), request.name());
+  auto file = inodes_.find_inode(request.linked_inode());
+  SEAMFS_RETURN_IF_ERROR(entry);
+  if (!file && file.error().code == ESTALE) file.error().code = ENOENT;
+  SEAMFS_RETURN_IF_ERROR(file);
+  if (entry->target) {
+    return make_error(EEXIST, "directory={} already has the entry", request.inode());
+  }
+  wire::Inode& inode = *file->mutable_inode();
+  if (S_ISDIR(inode.mode())) return make_error(EPERM, "inode={} is a directory", inode.id());
+  if (inode.link_count() == 0) return make_error(ENOENT, "inode={} was deleted", inode.id());
+  if (file->name().empty()) {
+    return make_error(ESTALE, "inode={} needs a lookup, which records its name", inode.id());
+  }
+  SEAMFS_RETURN_IF_ERROR(check_unsealed(*file));
+  SEAMFS_RETURN_IF_ERROR(check_link_capacity(*file, request.name()));
+  SEAMFS_RETURN_IF_ERROR(inodes_.check_store_space());
+  const auto old_path = inodes_.find_path(*file);
+  const auto new_path = inodes_.find_path(entry->directory, "/" + request.name());
+  SEAMFS_RETURN_IF_ERROR(old_path);
+  SEAMFS_RETURN_IF_ERROR(new_path);
+
+  inode.set_link_count(inode.link_count() + 1);
+  inode.set_change_time_ns(state_.context.runtime.get_wall_time_ns());
+  link_entry(entry->directory, request.name(), *file);
+  append_audit_event(state_, {"link", &request.actor(), inode.id(), *old_path, *new_path});
+  return make_reply(*file);
+}
+
 Result<wire::NamespaceReply> DirectoryTree::remove(const wire::NamespaceRequest& request) {
   auto entry = find_entry(request.inode(), request.name());
   SEAMFS_RETURN_IF_ERROR(entry);
@@ -189,7 +232,10 @@ Result<wire::NamespaceReply> DirectoryTree::remove(const wire::NamespaceRequest&
   SEAMFS_RETURN_IF_ERROR(check_type_and_entries(*entry->target, request.remove().is_directory()));
   const auto main_file_access = determine_main_file_access(request, *entry->target);
   SEAMFS_RETURN_IF_ERROR(main_file_access);
-  if (!is_exempt_from_protection(request, *entry->target,
+  if (!entry->target->other_links().empty()) {
+    // Like a rename, which protection allows, this leaves the file with a name.
+    SEAMFS_RETURN_IF_ERROR(check_unsealed(*entry->target));
+  } else if (!is_exempt_from_protection(request, *entry->target,
                                  *main_file_access != MainFileAccess::kNone)) {
     SEAMFS_RETURN_IF_ERROR(check_unprotected(*entry->target));
   }
@@ -201,11 +247,11 @@ Result<wire::NamespaceReply> DirectoryTree::remove(const wire::NamespaceRequest&
   SEAMFS_RETURN_IF_ERROR(origin);
   origin->set_is_auxiliary(*main_file_access == MainFileAccess::kWrite);
 
-  unlink_entry(entry->directory, entry->key, entry->target->inode());
+  unlink_entry(entry->directory, entry->name, *entry->target);
   const bool skips_trash = request.remove().skips_trash();
   const AuditedAction action{"delete", &request.actor(), entry->target->inode().id(), *path,
                              skips_trash ? "permanently" : ""};
-  return drop_inode(std::move(*entry->target), action, std::move(*origin), skips_trash);
+  return drop_link(std::move(*entry->target), action, std::move(*origin), skips_trash);
 }
 
 Result<MainFileAccess> DirectoryTree::determine_main_file_access(
@@ -253,7 +299,6 @@ Result<wire::NamespaceReply> DirectoryTree::restore(const wire::NamespaceRequest
   }
 
   trash_.remove_entry(*deleted);
-  inodes_.set_mark(id, wire::InodeMark::TRASHED, false);
   deleted->file.mutable_inode()->set_link_count(1);
   deleted->file.mutable_inode()->set_change_time_ns(state_.context.runtime.get_wall_time_ns());
   link_entry(entry->directory, request.name(), deleted->file);
@@ -275,7 +320,9 @@ Result<wire::NamespaceReply> DirectoryTree::rename(const wire::NamespaceRequest&
   if (destination->target && rename.is_no_replace()) {
     return make_error(EEXIST, "directory={} already has the entry", rename.new_parent());
   }
-  if (source->key == destination->key) return make_reply(*source->target);
+  if (destination->target && destination->target->inode().id() == inode.id()) {
+    return make_reply(*source->target);
+  }
   if (is_directory && !is_same_parent) {
     SEAMFS_RETURN_IF_ERROR(check_outside_subtree(destination->directory, inode.id()));
   }
@@ -289,6 +336,7 @@ Result<wire::NamespaceReply> DirectoryTree::rename(const wire::NamespaceRequest&
       check_expected_inode(inodes_, actual_inode, rename.expected_replaced_inode()));
   SEAMFS_RETURN_IF_ERROR(check_sticky_bit(request, source->directory, *source->target));
   SEAMFS_RETURN_IF_ERROR(check_unsealed(*source->target));
+  SEAMFS_RETURN_IF_ERROR(check_link_capacity(*source->target, rename.new_name(), request.name()));
   const auto old_path = inodes_.find_path(source->directory, "/" + request.name());
   const auto new_path = inodes_.find_path(destination->directory, "/" + rename.new_name());
   SEAMFS_RETURN_IF_ERROR(old_path);
@@ -298,20 +346,16 @@ Result<wire::NamespaceReply> DirectoryTree::rename(const wire::NamespaceRequest&
   if (destination->target) {
     auto origin = trash_.find_origin(*destination->target, destination->directory);
     SEAMFS_RETURN_IF_ERROR(origin);
-    unlink_entry(new_parent, destination->key, destination->target->inode());
+    unlink_entry(new_parent, destination->name, *destination->target);
     const InodeId replaced_id = destination->target->inode().id();
-    drop_inode(std::move(*destination->target),
+    drop_link(std::move(*destination->target),
                {"replace", &request.actor(), replaced_id, *new_path}, std::move(*origin),
                /*skips_trash=*/false);
   }
-  unlink_entry(source->directory, source->key, inode);
+  unlink_entry(source->directory, source->name, *source->target);
   if (is_directory) inode.set_parent(rename.new_parent());
   inode.set_change_time_ns(state_.context.runtime.get_wall_time_ns());
   link_entry(new_parent, rename.new_name(), *source->target);
-  // A recovery has moved the file from the trash to lost+found.
-  if (state_.map.files.has_mark(inode.id(), wire::InodeMark::TRASHED)) {
-    inodes_.set_mark(inode.id(), wire::InodeMark::TRASHED, false);
-  }
   append_audit_event(state_, {"rename", &request.actor(), inode.id(), *old_path, *new_path});
   return make_reply(*source->target);
 }
@@ -373,20 +417,21 @@ Result<DirectoryTree::Entry> DirectoryTree::find_entry(InodeId directory, const 
   auto directory_record = find_directory(directory);
   SEAMFS_RETURN_IF_ERROR(directory_record);
   SEAMFS_RETURN_IF_ERROR(validate_name(name));
-  Entry entry{std::move(*directory_record), keys::make_entry_key(directory, name)};
-  const auto record = state_.find_record<metadata::EntryRecord>(entry.key);
+  Entry entry{std::move(*directory_record), name};
+  const std::string key = keys::make_entry_key(directory, name);
+  const auto record = state_.find_record<metadata::EntryRecord>(key);
   SEAMFS_RETURN_IF_ERROR(record);
   if (!*record) return entry;
-  const auto is_obsolete = is_obsolete_entry(entry.key, (*record)->inode());
+  const auto is_obsolete = is_obsolete_entry(directory, name, (*record)->inode());
   SEAMFS_RETURN_IF_ERROR(is_obsolete);
   if (*is_obsolete) {
-    delete_obsolete_entry(entry.key);
+    delete_obsolete_entry(key);
     return entry;
   }
   auto target = inodes_.find_inode((*record)->inode());
   SEAMFS_RETURN_IF_ERROR(target);
-  // A removal through a second name would delete a file that is in use.
-  if (!target->name().empty() && (target->directory() != directory || target->name() != name)) {
+  // A removal through a name that the inode does not count would delete a file that is in use.
+  if (!has_link(*target, directory, name)) {
     return make_error(EIO, "the entry {} is damaged: inode={} is {} in directory={}",
                       quote_bytes(name), target->inode().id(), quote_bytes(target->name()),
                       target->directory());
@@ -395,15 +440,15 @@ Result<DirectoryTree::Entry> DirectoryTree::find_entry(InodeId directory, const 
   return entry;
 }
 
-Result<bool> DirectoryTree::is_obsolete_entry(const std::string& key, InodeId inode) {
+Result<bool> DirectoryTree::is_obsolete_entry(InodeId directory, const std::string& name, InodeId inode) {
   if (!SEAMFS_RULE("M6.entry")) return false;
   if (state_.map.is_deleted(inode)) return true;
   const auto target = inodes_.find_inode(inode);
   SEAMFS_RETURN_IF_ERROR(target);
   if (target->inode().link_count() == 0) return true;
+  if (has_link(*target, directory, name)) return false;
+  // Without the entry that the inode names, `name` may be the file's last one.
   const std::string current_key = keys::make_entry_key(target->directory(), target->name());
-  if (target->name().empty() || current_key == key) return false;
-  // Without the entry that the inode names, `key` would be the file's last name.
   const auto current_entry = state_.find_record<metadata::EntryRecord>(current_key);
   SEAMFS_RETURN_IF_ERROR(current_entry);
   return *current_entry && (*current_entry)->inode() == inode;
@@ -428,11 +473,13 @@ Status DirectoryTree::check_outside_subtree(InodeRecord directory, InodeId ances
 
 void DirectoryTree::link_entry(InodeRecord& directory, const std::string& name,
                                InodeRecord& child) {
-  child.set_directory(directory.inode().id());
-  child.set_name(name);
-  child.clear_link_time_ns();  // It equals the change time.
+  add_link(child, directory.inode().id(), name);
   inodes_.save_inode(child);
   const wire::Inode& inode = child.inode();
+  // The file comes from the trash, or a recovery has moved it from there to lost+found.
+  if (state_.map.files.has_mark(inode.id(), wire::InodeMark::TRASHED)) {
+    inodes_.set_mark(inode.id(), wire::InodeMark::TRASHED, false);
+  }
   metadata::EntryRecord record;
   record.set_inode(inode.id());
   record.set_type(inode.mode() & S_IFMT);
@@ -440,10 +487,11 @@ void DirectoryTree::link_entry(InodeRecord& directory, const std::string& name,
   save_directory(directory, 1, inode);
 }
 
-void DirectoryTree::unlink_entry(InodeRecord& directory, const std::string& key,
-                                 const wire::Inode& inode) {
-  state_.delete_record(key);
-  save_directory(directory, -1, inode);
+void DirectoryTree::unlink_entry(InodeRecord& directory, const std::string& name,
+                                 InodeRecord& child) {
+  remove_link(child, directory.inode().id(), name);
+  state_.delete_record(keys::make_entry_key(directory.inode().id(), name));
+  save_directory(directory, -1, child.inode());
 }
 
 void DirectoryTree::save_directory(InodeRecord& directory, int entry_delta,
@@ -456,12 +504,16 @@ void DirectoryTree::save_directory(InodeRecord& directory, int entry_delta,
   inodes_.save_inode(directory);
 }
 
-wire::NamespaceReply DirectoryTree::drop_inode(InodeRecord record, const AuditedAction& action,
+wire::NamespaceReply DirectoryTree::drop_link(InodeRecord record, const AuditedAction& action,
                                                wire::FileOrigin origin, bool skips_trash) {
   wire::Inode& inode = *record.mutable_inode();
-  inode.set_link_count(0);
+  inode.set_link_count(record.name().empty() ? 0 : inode.link_count() - 1);
   inode.set_change_time_ns(state_.context.runtime.get_wall_time_ns());
-  record.clear_name();
+  if (inode.link_count() != 0) {
+    inodes_.save_inode(record);
+    append_audit_event(state_, {"unlink", action.actor, inode.id(), action.path});
+    return make_reply(record);
+  }
   wire::AuditEvent event = append_audit_event(state_, action);
   if (S_ISREG(inode.mode())) {
     inodes_.save_inode(record);

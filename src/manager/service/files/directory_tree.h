@@ -26,6 +26,7 @@ class DirectoryTree {
   Result<std::vector<InodeChange>> list_changes(const wire::NamespaceRequest& request);
   Result<wire::NamespaceReply> look_up(const wire::NamespaceRequest& request);
   Result<wire::NamespaceReply> create(const wire::NamespaceRequest& request);
+  Result<wire::NamespaceReply> link(const wire::NamespaceRequest& request);
   Result<wire::NamespaceReply> remove(const wire::NamespaceRequest& request);
   Result<wire::NamespaceReply> rename(const wire::NamespaceRequest& request);
   Result<wire::NamespaceReply> restore(const wire::NamespaceRequest& request);
@@ -39,7 +40,7 @@ class DirectoryTree {
   // A name in a directory, and what it refers to.
   struct Entry {
     InodeRecord directory;
-    std::string key;
+    std::string name;
     std::optional<InodeRecord> target;
   };
 
@@ -47,9 +48,9 @@ class DirectoryTree {
                                                   uint32_t max_count);
   Result<InodeRecord> find_directory(InodeId id);
   Result<Entry> find_entry(InodeId directory, const std::string& name);
-  // True if the entry `key` of `inode` was deleted before. Damage to a deletion marker of etcd
+  // True if the entry `name` of `inode` was deleted before. Damage to a deletion marker of etcd
   // revives it in one member, whose copy is valid and so replaces the others (M6).
-  Result<bool> is_obsolete_entry(const std::string& key, InodeId inode);
+  Result<bool> is_obsolete_entry(InodeId directory, const std::string& name, InodeId inode);
   void delete_obsolete_entry(const std::string& key);
   // Fails with EINVAL if `directory` is `ancestor` or lies below it.
   Status check_outside_subtree(InodeRecord directory, InodeId ancestor);
@@ -61,10 +62,12 @@ class DirectoryTree {
                                                const InodeRecord& file, bool is_auxiliary) const;
   // Saves both records.
   void link_entry(InodeRecord& directory, const std::string& name, InodeRecord& child);
-  void unlink_entry(InodeRecord& directory, const std::string& key, const wire::Inode& inode);
+  // Saves only the directory.
+  void unlink_entry(InodeRecord& directory, const std::string& name, InodeRecord& child);
   void save_directory(InodeRecord& directory, int entry_delta, const wire::Inode& child);
-  // Takes an inode that has lost its name by `action`, and returns its last attributes.
-  wire::NamespaceReply drop_inode(InodeRecord record, const AuditedAction& action,
+  // Takes an inode that has lost a name by `action`, and returns its attributes. With its last
+  // name it enters the trash, or is deleted.
+  wire::NamespaceReply drop_link(InodeRecord record, const AuditedAction& action,
                                   wire::FileOrigin origin, bool skips_trash);
 
   ControlState& state_;

@@ -126,6 +126,12 @@ Result<std::string> InodeTable::find_path(metadata::InodeRecord record, std::str
   return suffix.empty() ? "/" : suffix;
 }
 
+Status InodeTable::check_store_space() const {
+  const auto& is_full = state_.context.options.is_store_full;
+  if (!is_full || !is_full()) return {};
+  return make_error(ENOSPC, "etcd has no space for the metadata of further files");
+}
+
 metadata::InodeRecord InodeTable::allocate_inode(uint32_t mode) {
   state_.head.set_last_inode(state_.head.last_inode() + 1);
   const InodeId id = state_.head.last_inode();

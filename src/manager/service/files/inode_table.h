@@ -37,6 +37,8 @@ class InodeTable {
   // Fails with kCacheMiss. A path begins with "<inode N>" where the earlier names are unknown,
   // or would make it too long.
   Result<std::string> find_path(metadata::InodeRecord record, std::string suffix = {});
+  // Fails with ENOSPC while the store takes no further files, names or attributes.
+  [[nodiscard]] Status check_store_space() const;
   // Returns an unsaved inode with a number that has never been used.
   metadata::InodeRecord allocate_inode(uint32_t mode);
   void save_inode(const metadata::InodeRecord& record);

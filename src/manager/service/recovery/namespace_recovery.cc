@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "manager/service/files/inode_links.h"
 #include "manager/service/files/inode_table.h"
 #include "manager/service/recovery/layout_recovery.h"
 #include "shared/common/test_hooks.h"
@@ -109,9 +110,16 @@ class NamespaceEditor final : public NamespaceRecovery {
     image_.records.erase(key);
     count_entry(directory, entry.type(), -1);
     if (map_.is_deleted(entry.inode())) return;
-    // It may have been restored, or was moved out of the directory before the deletion.
     const std::string name = key.substr(keys::make_entry_key(0, "").size());
-    link_found_inode(get_inode(entry.inode()), "-" + name);
+    InodeRecord record = get_inode(entry.inode());
+    if (record.other_links().empty()) {
+      // It may have been restored, or was moved out of the directory before the deletion.
+      return link_found_inode(std::move(record), "-" + name);
+    }
+    if (!has_link(record, directory, name)) return;
+    remove_link(record, directory, name);
+    record.mutable_inode()->set_link_count(record.inode().link_count() - 1);
+    image_.put_record(keys::make_key(keys::kInode, entry.inode()), record);
   }
 
   // Replaces a recorded layout that does not find all stored chunks.

@@ -8,13 +8,34 @@ namespace seamfs {
 namespace {
 
 constexpr const char* kEndKey = "\xff";
+// A page must fit into a transaction and into a frame of the backup.
+constexpr size_t kMaxPageBytes = 2 * kMiB;
+
+// Inodes with many names or extended attributes are much larger than the other records.
+RangePage limit_page_bytes(const RangePage& page) {
+  RangePage limited{.next_key = page.next_key};
+  size_t byte_count = 0;
+  for (const KeyValue& record : page.records) {
+    if (byte_count >= kMaxPageBytes) {
+      limited.next_key = keys::make_successor(limited.records.back().key);
+      break;
+    }
+    byte_count += record.key.size() + record.value.size();
+    limited.records.push_back(record);
+  }
+  return limited;
+}
 
 }  // namespace
 
 void StoreScanner::read_page(Handler handler) {
-  const RangeRead range{*next_key_, choose_range_end(), keys_per_page_, /*checks_all_copies=*/true};
+  const RangeRead range{*next_key_, choose_range_end(), next_key_count_, /*checks_all_copies=*/true};
   auto handle_page = [this, end = range.end,
-                      handler = std::move(handler)](const RangePage& page) mutable {
+                      handler = std::move(handler)](const RangePage& full_page) mutable {
+    const RangePage page = limit_page_bytes(full_page);
+    const bool is_limited = page.records.size() < full_page.records.size();
+    next_key_count_ = is_limited ? static_cast<uint32_t>(page.records.size())
+                                 : std::min(2 * next_key_count_, keys_per_page_);
     advance_cursor(page, end);
     if (page.records.empty() && next_key_) return read_page(std::move(handler));
     handler(page.records);

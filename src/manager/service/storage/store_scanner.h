@@ -23,6 +23,7 @@ class StoreScanner {
 
   ControlState& state_;
   const uint32_t keys_per_page_;
+  uint32_t next_key_count_ = keys_per_page_;  // Lower after a page of large records.
   std::optional<std::string> next_key_ = std::string(1, '\0');
   size_t prefix_length_ = 0;  // Of next_key_, as far as the last page's keys shared it.
   CallbackScope scope_;

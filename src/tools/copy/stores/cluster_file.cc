@@ -44,6 +44,10 @@ Result<EntryStatus> make_entry_status(const FileAttributes& attributes) {
                                     .is_sealed = inode.is_sealed(),
                                     .link_target = inode.symlink_target()},
                      .identity = make_identity(get_file_layout(inode))};
+  for (const wire::ExtendedAttribute& attribute : inode.extended_attributes()) {
+    if (!is_copied_attribute(attribute.name())) continue;
+    status.attributes.extended_attributes[attribute.name()] = attribute.value();
+  }
   status.stamp =
       fmt::format("{}-{}-{}-{}-{}", status.identity, attributes.size, inode.modification_time_ns(),
                   inode.change_time_ns(), inode.seal_revision());

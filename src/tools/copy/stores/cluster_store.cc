@@ -13,6 +13,7 @@
 #include "client/api/posix_types.h"
 #include "client/api/protection.h"
 #include "shared/common/escape.h"
+#include "shared/protocol/extended_attributes.h"
 #include "tools/copy/stores/cluster_file.h"
 
 namespace seamfs::copy {
@@ -132,6 +133,7 @@ class ClusterStore : public Store {
     // Only an admin could undo the seal.
     if (inode->is_sealed()) return {};
     SEAMFS_RETURN_IF_ERROR(check_ownership(*inode));
+    SEAMFS_RETURN_IF_ERROR(set_extended_attributes(*inode, attributes));
     wire::NamespaceRequest::SetAttributes changes;
     if (is_root_user()) changes.set_uid(attributes.uid);
     if (is_root_user() || is_group_member(attributes.gid)) changes.set_gid(attributes.gid);
@@ -168,6 +170,30 @@ class ClusterStore : public Store {
     auto resolved = resolve_existing_path(*client_, path.native(), FinalSymlink::kKeep);
     SEAMFS_RETURN_IF_ERROR(resolved);
     return std::move(*resolved->inode);
+  }
+
+  // The caller owns `inode`, and so could make it writable. Removals come first, to make room.
+  Status set_extended_attributes(const wire::Inode& inode, const Attributes& attributes) {
+    const auto send_change = [&](const std::string& name, const std::string* value) {
+      ExtendedAttributeChange change;
+      change.set_name(name);
+      if (value != nullptr) change.set_value(*value);
+      return client_->call_for(get_own_process(), &Client::set_extended_attribute, inode.id(),
+                               std::move(change));
+    };
+    for (const wire::ExtendedAttribute& attribute : inode.extended_attributes()) {
+      const std::string& name = attribute.name();
+      if (!is_copied_attribute(name) || attributes.extended_attributes.contains(name)) continue;
+      // A protected copy keeps its "user.seamfs." attributes.
+      const Status status = send_change(name, nullptr);
+      if (!status && status.error().code != EPERM) return status;
+    }
+    for (const auto& [name, value] : attributes.extended_attributes) {
+      const std::string* old_value = find_extended_attribute(inode, name);
+      if (!is_copied_attribute(name) || (old_value != nullptr && *old_value == value)) continue;
+      SEAMFS_RETURN_IF_ERROR(send_change(name, &value));
+    }
+    return {};
   }
 
   // Succeeds if another shard has created the entry.

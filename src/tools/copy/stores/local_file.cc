@@ -41,7 +41,6 @@ std::string make_stamp(const struct statx& status) {
                      count_nanoseconds(status.stx_mtime), count_nanoseconds(status.stx_ctime));
 }
 
-// The other namespaces hold ACLs and security labels, which belong to one machine.
 Status read_user_attributes(const Path& path, int descriptor, Attributes& attributes) {
   std::string buffer(XATTR_LIST_MAX, 0);
   ssize_t length = descriptor < 0 ? llistxattr(path.c_str(), buffer.data(), buffer.size())
@@ -50,7 +49,7 @@ Status read_user_attributes(const Path& path, int descriptor, Attributes& attrib
   if (length < 0) return make_system_error("list the extended attributes of", path);
   const std::vector<std::string> names = absl::StrSplit(buffer.substr(0, length), '\0');
   for (const std::string& name : names) {
-    if (!name.starts_with("user.")) continue;
+    if (!is_copied_attribute(name)) continue;
     length = descriptor < 0 ? lgetxattr(path.c_str(), name.c_str(), buffer.data(), buffer.size())
                             : fgetxattr(descriptor, name.c_str(), buffer.data(), buffer.size());
     if (length < 0 && errno == ENODATA) continue;

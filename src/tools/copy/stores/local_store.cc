@@ -29,8 +29,13 @@ Status set_extended_attributes(const Path& path, const Attributes& attributes) {
     }
   }
   for (const auto& [name, value] : attributes.extended_attributes) {
-    if (name.starts_with("user.") &&
-        has_failed(lsetxattr(path.c_str(), name.c_str(), value.data(), value.size(), 0))) {
+    if (!is_copied_attribute(name) ||
+        !has_failed(lsetxattr(path.c_str(), name.c_str(), value.data(), value.size(), 0))) {
+      continue;
+    }
+    // ext4 has room for 4 KiB. An outdated value must not stay in place of a larger one.
+    const bool is_too_large = errno == ENOSPC || errno == E2BIG || errno == ERANGE;
+    if (!is_too_large || (lremovexattr(path.c_str(), name.c_str()) != 0 && errno != ENODATA)) {
       return make_system_error("set an extended attribute of", path);
     }
   }

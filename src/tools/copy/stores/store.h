@@ -151,6 +151,8 @@ struct Location {
   [[nodiscard]] std::string quote() const;
 };
 
+// False for the extended attributes that belong to one machine, such as ACLs and security labels.
+inline bool is_copied_attribute(std::string_view name) { return name.starts_with("user."); }
 // Returns the permission bits that a copy gets. It has no set-ID bit without its owner.
 uint32_t get_permissions(const Attributes& attributes);
 // Returns those of a copy that is still being written.
