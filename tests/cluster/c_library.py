@@ -9,6 +9,7 @@ from local_cluster import LIBRARY
 from seamfs._library import Stat
 
 LONG_RESULT_FUNCTIONS = {"pwrite", "pread", "pread_wait", "append", "seek_data", "seek_hole"}
+LONG_RESULT_FUNCTIONS |= {"getxattr", "listxattr"}
 
 
 class ReadRequest(ctypes.Structure):

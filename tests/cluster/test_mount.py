@@ -251,12 +251,8 @@ def test_unsupported_calls_have_documented_errors(directories, descriptors):
         mmap.mmap(descriptors[0], 4)
     with mmap.mmap(descriptors[0], 4, mmap.MAP_PRIVATE) as mapping:
         assert mapping[:] == b"text"
-    with expect_errno(errno.EPERM):
-        os.link(path, directories[0] / "link")
-    with expect_errno(errno.EPERM):
-        os.mkfifo(directories[0] / "fifo")
     with expect_errno(errno.EOPNOTSUPP):
-        os.setxattr(path, "user.name", b"value")
+        os.setxattr(path, "system.name", b"value")
     with expect_errno(errno.EFBIG):
         os.pwrite(descriptors[0], b"x", 1 << 62)
 

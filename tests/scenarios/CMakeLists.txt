@@ -9,6 +9,8 @@ seamfs_add_rule_test(M7.witness scenario_test
                      WitnessTest.ChangeThatOnlyAMissingServerHasStoredIsReportedAsMissing)
 seamfs_add_rule_test(M9.minority scenario_test
                      ProtectionTest.RestoredFileSurvivesItsExpiryInAnOldStore)
+seamfs_add_rule_test(M9.last_name scenario_test HardLinkTest.PurgeOfAnEarlierNameKeepsTheFile)
+seamfs_add_rule_test(M11.links scenario_test HardLinkTest.OwnRemovalRevokesTheLease)
 seamfs_add_rule_test(M9.open scenario_test ProtectionTest.EmptyFileIsPurgedUnlessItIsOpen)
 seamfs_add_rule_test(M9.collected scenario_test TrashCollectionTest.OverwritesPurgeNothing)
 seamfs_add_rule_test(M9.reclaiming scenario_test TrashCollectionTest.OverwritesPurgeNothing)

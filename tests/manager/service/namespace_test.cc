@@ -21,7 +21,7 @@ TEST_F(NamespaceTest, ReturnsPosixErrors) {
   EXPECT_EQ(get_error_code(make_create(directory, std::string(256, 'x'))), ENAMETOOLONG);
   EXPECT_EQ(get_error_code(make_create(directory, "a/b")), EINVAL);
   EXPECT_EQ(get_error_code(make_create(directory, "..")), EINVAL);
-  EXPECT_EQ(get_error_code(make_create(directory, "fifo", S_IFIFO)), EPERM);
+  EXPECT_EQ(get_error_code(make_create(directory, "unknown", S_IFMT)), EINVAL);
   EXPECT_EQ(get_error_code(make_create(directory, "link", S_IFLNK)), ENOENT);
   EXPECT_EQ(get_error_code(make_lookup(directory, "absent")), ENOENT);
   EXPECT_EQ(get_error_code(make_remove(kRootInode, "directory")), EISDIR);

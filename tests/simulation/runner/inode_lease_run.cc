@@ -7,6 +7,7 @@
 
 #include "shared/common/callbacks.h"
 #include "shared/protocol/conversions.h"
+#include "shared/protocol/extended_attributes.h"
 #include "simulation/cluster/scripted_file.h"
 #include "simulation/model/checker.h"
 
@@ -19,8 +20,9 @@ constexpr size_t kObjectCount = 4;
 constexpr size_t kActorsPerClient = 3;
 constexpr Duration kRunDuration = 40s;
 
-// Each field counts its changes. kSubdirectories is a directory's link count, less 2.
-enum Field : uint8_t { kOwner, kAccessTime, kName, kSubdirectories, kFieldCount };
+// Each field counts its changes. kLinks adds a subdirectory to a directory, and a name to a file.
+enum Field : uint8_t { kOwner, kAccessTime, kName, kLinks, kAttribute, kFieldCount };
+constexpr const char* kAttributeName = "user.version";
 
 class InodeLeaseRun {
  public:
@@ -99,8 +101,9 @@ class InodeLeaseRun {
   }
 
   void change_field(Client& client, Object& object, Callback<void> callback) {
-    const auto field = static_cast<Field>(
-        random_.draw_index(S_ISDIR(object.inode.mode()) ? kFieldCount : kSubdirectories));
+    const auto field = static_cast<Field>(random_.draw_index(kFieldCount));
+    // The first file keeps one name, which its leases then include.
+    if (field == kLinks && &object == &objects_.front()) return callback({});
     if (std::exchange(object.is_changing[field], true)) return callback({});
     const int64_t version = object.min_versions[field] + 1;
     wire::NamespaceRequest request;
@@ -115,6 +118,13 @@ class InodeLeaseRun {
       request.set_name(object.get_name(version - 1));
       request.mutable_rename()->set_new_parent(kRootInode);
       request.mutable_rename()->set_new_name(object.get_name(version));
+    } else if (field == kAttribute) {
+      request.mutable_set_extended_attribute()->set_name(kAttributeName);
+      request.mutable_set_extended_attribute()->set_value(std::to_string(version));
+    } else if (S_ISREG(object.inode.mode())) {
+      request.set_inode(kRootInode);
+      request.set_name(fmt::format("{}-link-{}", object.prefix, version));
+      request.set_linked_inode(object.inode.id());
     } else {
       request.set_name(std::to_string(version));
       request.mutable_create()->set_mode(S_IFDIR | ACCESSPERMS);
@@ -147,9 +157,9 @@ class InodeLeaseRun {
                                 const FileAttributes& file, Callback<void> done) {
       check_version(object, kOwner, file.inode.uid(), expected);
       check_version(object, kAccessTime, file.inode.access_time_ns(), expected);
-      if (S_ISDIR(file.inode.mode())) {
-        check_version(object, kSubdirectories, file.inode.link_count() - 2, expected);
-      }
+      check_version(object, kLinks, file.inode.link_count() - object.inode.link_count(), expected);
+      const std::string* value = find_extended_attribute(file.inode, kAttributeName);
+      check_version(object, kAttribute, value != nullptr ? std::stoll(*value) : 0, expected);
       done({});
     };
     client.get_attributes(object.inode.id(),

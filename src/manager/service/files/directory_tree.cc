@@ -206,11 +206,8 @@ Result<wire::NamespaceReply> DirectoryTree::link(const wire::NamespaceRequest& r
   wire::Inode& inode = *file->mutable_inode();
   if (S_ISDIR(inode.mode())) return make_error(EPERM, "inode={} is a directory", inode.id());
   if (inode.link_count() == 0) return make_error(ENOENT, "inode={} was deleted", inode.id());
-  if (file->name().empty()) {
-    return make_error(ESTALE, "inode={} needs a lookup, which records its name", inode.id());
-  }
   SEAMFS_RETURN_IF_ERROR(check_unsealed(*file));
-  SEAMFS_RETURN_IF_ERROR(check_link_capacity(*file, request.name()));
+  SEAMFS_RETURN_IF_ERROR(check_further_link(*file, request.name()));
   SEAMFS_RETURN_IF_ERROR(inodes_.check_store_space());
   const auto old_path = inodes_.find_path(*file);
   const auto new_path = inodes_.find_path(entry->directory, "/" + request.name());
@@ -243,7 +240,7 @@ Result<wire::NamespaceReply> DirectoryTree::remove(const wire::NamespaceRequest&
                                               request.remove().expected_inode()));
   const auto path = inodes_.find_path(entry->directory, "/" + request.name());
   SEAMFS_RETURN_IF_ERROR(path);
-  auto origin = trash_.find_origin(*entry->target, entry->directory);
+  auto origin = trash_.find_origin(*entry->target, entry->directory, entry->name);
   SEAMFS_RETURN_IF_ERROR(origin);
   origin->set_is_auxiliary(*main_file_access == MainFileAccess::kWrite);
 
@@ -290,7 +287,6 @@ Result<wire::NamespaceReply> DirectoryTree::restore(const wire::NamespaceRequest
   SEAMFS_RETURN_IF_ERROR(path);
   if (entry->target) return make_error(EEXIST, "{} exists", quote_bytes(*path));
   const InodeId id = deleted->event.inode();
-  if (!deleted->file.has_inode()) return make_error(ENOENT, "inode={} is not in the trash", id);
   // A new name could expose a file that a private directory has hidden.
   const wire::Actor& actor = request.actor();
   if (!actor.is_admin() && actor.uid() != 0 && actor.uid() != deleted->event.actor().uid()) {
@@ -298,12 +294,13 @@ Result<wire::NamespaceReply> DirectoryTree::restore(const wire::NamespaceRequest
                       deleted->event.actor().uid());
   }
 
-  trash_.remove_entry(*deleted);
-  deleted->file.mutable_inode()->set_link_count(1);
-  deleted->file.mutable_inode()->set_change_time_ns(state_.context.runtime.get_wall_time_ns());
-  link_entry(entry->directory, request.name(), deleted->file);
+  auto file = trash_.take_file(*deleted, request.name());
+  SEAMFS_RETURN_IF_ERROR(file);
+  file->mutable_inode()->set_link_count(file->inode().link_count() + 1);
+  file->mutable_inode()->set_change_time_ns(state_.context.runtime.get_wall_time_ns());
+  link_entry(entry->directory, request.name(), *file);
   append_audit_event(state_, {"restore", &actor, id, *path});
-  return make_reply(deleted->file);
+  return make_reply(*file);
 }
 
 Result<wire::NamespaceReply> DirectoryTree::rename(const wire::NamespaceRequest& request) {
@@ -344,7 +341,7 @@ Result<wire::NamespaceReply> DirectoryTree::rename(const wire::NamespaceRequest&
 
   InodeRecord& new_parent = is_same_parent ? source->directory : destination->directory;
   if (destination->target) {
-    auto origin = trash_.find_origin(*destination->target, destination->directory);
+    auto origin = trash_.find_origin(*destination->target, destination->directory, destination->name);
     SEAMFS_RETURN_IF_ERROR(origin);
     unlink_entry(new_parent, destination->name, *destination->target);
     const InodeId replaced_id = destination->target->inode().id();
@@ -509,15 +506,14 @@ wire::NamespaceReply DirectoryTree::drop_link(InodeRecord record, const AuditedA
   wire::Inode& inode = *record.mutable_inode();
   inode.set_link_count(record.name().empty() ? 0 : inode.link_count() - 1);
   inode.set_change_time_ns(state_.context.runtime.get_wall_time_ns());
+  wire::AuditEvent event = append_audit_event(state_, action);
+  *event.mutable_origin() = std::move(origin);
   if (inode.link_count() != 0) {
     inodes_.save_inode(record);
-    append_audit_event(state_, {"unlink", action.actor, inode.id(), action.path});
-    return make_reply(record);
-  }
-  wire::AuditEvent event = append_audit_event(state_, action);
-  if (S_ISREG(inode.mode())) {
+    if (S_ISREG(inode.mode()) && !skips_trash) trash_.add_name(event);
+  } else if (S_ISREG(inode.mode())) {
+    record.set_deletion_event(event.id());
     inodes_.save_inode(record);
-    *event.mutable_origin() = std::move(origin);
     trash_.add_file(event, skips_trash);
   } else {
     inodes_.delete_inode(inode.id());

@@ -36,6 +36,12 @@ bool has_link(const metadata::InodeRecord& record, InodeId directory, const std:
          find_other_link(record, directory, name) != record.other_links().end();
 }
 
+int64_t get_link_time_ns(const metadata::InodeRecord& record, InodeId directory,
+                         const std::string& name) {
+  const auto link = find_other_link(record, directory, name);
+  return link != record.other_links().end() ? link->link_time_ns() : record.link_time_ns();
+}
+
 Status check_link_capacity(const metadata::InodeRecord& record, const std::string& name,
                            const std::string& replaced_name) {
   const int link_count = record.other_links_size() + (replaced_name.empty() ? 2 : 1);
@@ -47,6 +53,11 @@ Status check_link_capacity(const metadata::InodeRecord& record, const std::strin
   return make_error(EMLINK, "inode={} would have {} names of {} bytes, the limits are {} and {}",
                     record.inode().id(), link_count, byte_count - replaced_name.size(),
                     kMaxLinkCount, kMaxLinkNameBytes);
+}
+
+Status check_further_link(const metadata::InodeRecord& record, const std::string& name) {
+  if (!record.name().empty()) return check_link_capacity(record, name);
+  return make_error(ESTALE, "inode={} needs a lookup, which records its name", record.inode().id());
 }
 
 void add_link(metadata::InodeRecord& record, InodeId directory, const std::string& name) {

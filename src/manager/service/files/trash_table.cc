@@ -2,7 +2,9 @@
 
 #include <sys/stat.h>
 
+#include "manager/service/files/inode_links.h"
 #include "manager/service/storage/keys.h"
+#include "shared/common/test_hooks.h"
 
 namespace seamfs {
 namespace {
@@ -11,10 +13,17 @@ constexpr int kMaxOriginDirectories = 100;  // Bounds the size of an entry.
 
 }  // namespace
 
+bool is_kept_by_entry(const metadata::InodeRecord& record, uint64_t entry_id) {
+  // Formats 1 to 3 had no hard links, and stored no deletion_event.
+  return record.has_inode() && record.inode().link_count() == 0 &&
+         (record.deletion_event() == 0 || record.deletion_event() == entry_id ||
+          !SEAMFS_RULE("M9.last_name"));
+}
+
 Result<wire::FileOrigin> TrashTable::find_origin(const metadata::InodeRecord& file,
-                                                 metadata::InodeRecord directory) {
+                                                 metadata::InodeRecord directory, const std::string& name) {
   wire::FileOrigin origin;
-  origin.set_link_time_ns(file.link_time_ns());
+  origin.set_link_time_ns(get_link_time_ns(file, directory.inode().id(), name));
   while (directory.inode().id() != kRootInode &&
          origin.directories_size() < kMaxOriginDirectories) {
     origin.set_link_time_ns(std::max(origin.link_time_ns(), directory.link_time_ns()));
@@ -42,6 +51,11 @@ void TrashTable::add_file(const wire::AuditEvent& deletion, bool skips_trash) {
   if (skips_trash || state_.context.options.trash_retention == Duration::zero()) {
     return inodes_.add_orphan(deletion.inode());
   }
+  add_name(deletion);
+}
+
+void TrashTable::add_name(const wire::AuditEvent& deletion) {
+  if (state_.context.options.trash_retention == Duration::zero()) return;
   state_.put_record(keys::make_key(keys::kTrash, deletion.id()), deletion);
   state_.head.set_last_trashed_event(deletion.id());
 }
@@ -53,13 +67,15 @@ Result<TrashTable::Entry> TrashTable::find_entry(uint64_t id) {
   auto file = inodes_.find_inode((*event)->inode());
   if (!file && file.error().code != ESTALE) return std::unexpected(file.error());
   Entry entry{std::move(**event)};
-  if (file && file->inode().link_count() == 0) entry.file = std::move(*file);
+  if (file && is_kept_by_entry(*file, id)) entry.file = std::move(*file);
   return entry;
 }
 
 void TrashTable::set_size(Entry entry, uint64_t size, uint64_t stored_bytes, bool is_open) {
   discard_measurement(entry);
-  if (is_open) {
+  if (!entry.file.has_inode()) {
+    stored_bytes = 0;  // Its purge frees nothing.
+  } else if (is_open) {
     metadata::OpenTrashRecord record;
     record.set_entry_id(entry.event.id());
     record.set_inode(entry.event.inode());
@@ -78,6 +94,26 @@ void TrashTable::discard_measurement(const Entry& entry) {
     return state_.delete_record(keys::make_key(keys::kOpenTrash, entry.event.id()));
   }
   state_.head.set_trash_bytes(state_.head.trash_bytes() - entry.event.stored_bytes());
+}
+
+Result<metadata::InodeRecord> TrashTable::take_file(const Entry& entry, const std::string& name) {
+  const InodeId id = entry.event.inode();
+  const auto make_purge_error = [id] { return make_error(ENOENT, "inode={} was purged", id); };
+  auto file = inodes_.find_inode(id);
+  if (!file && file.error().code == ESTALE) return make_purge_error();
+  SEAMFS_RETURN_IF_ERROR(file);
+  if (file->inode().link_count() != 0) {
+    SEAMFS_RETURN_IF_ERROR(check_further_link(*file, name));
+  } else if (!entry.file.has_inode()) {
+    auto last_entry = find_entry(file->deletion_event());
+    if (!last_entry && last_entry.error().code == ENOENT) return make_purge_error();
+    SEAMFS_RETURN_IF_ERROR(last_entry);
+    discard_measurement(*last_entry);
+    last_entry->event.clear_stored_bytes();
+    state_.put_record(keys::make_key(keys::kTrash, last_entry->event.id()), last_entry->event);
+  }
+  remove_entry(entry);
+  return file;
 }
 
 void TrashTable::remove_entry(const Entry& entry) {

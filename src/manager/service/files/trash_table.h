@@ -5,13 +5,17 @@
 
 namespace seamfs {
 
-// The deleted and replaced files that can be restored (M9). Each entry is the audit event of its
-// deletion. A file that is purged becomes an orphan.
+// True if `record` has no name, and `entry_id` is that of the deletion of its last one.
+bool is_kept_by_entry(const metadata::InodeRecord& record, uint64_t entry_id);
+
+// The deleted and replaced names of files that can be restored (M9). Each entry is the audit event
+// of its deletion. The entry of a file's last name keeps the file and counts its space. The file
+// becomes an orphan when that entry is purged.
 class TrashTable {
  public:
   struct Entry {
     wire::AuditEvent event;
-    metadata::InodeRecord file;  // Empty if the inode is deleted or has a name.
+    metadata::InodeRecord file;  // Empty unless this entry keeps it.
   };
 
   TrashTable(ControlState& state, InodeTable& inodes) : state_(state), inodes_(inodes) {}
@@ -24,20 +28,24 @@ class TrashTable {
     return open_entries_;
   }
 
-  // Describes the path of `file`, which is in `directory`. May fail with kCacheMiss.
+  // Describes the path of `file`, which is `name` in `directory`. May fail with kCacheMiss.
   Result<wire::FileOrigin> find_origin(const metadata::InodeRecord& file,
-                                       metadata::InodeRecord directory);
-  // Takes a regular file that has lost its name.
+                                       metadata::InodeRecord directory, const std::string& name);
+  // Takes a regular file that has lost its last name.
   void add_file(const wire::AuditEvent& deletion, bool skips_trash);
+  // Takes a name of a regular file that has further ones.
+  void add_name(const wire::AuditEvent& deletion);
   // Fails with kCacheMiss or ENOENT.
   Result<Entry> find_entry(uint64_t id);
   // An open file is not purged for its space, so that does not count as free.
   void set_size(Entry entry, uint64_t size, uint64_t stored_bytes, bool is_open);
-  // The caller gives the file a name.
-  void remove_entry(const Entry& entry);
+  // Removes `entry`, and returns its file, to which the caller adds `name`. Fails, and then has no
+  // effect, if the file is purged or cannot have that name.
+  Result<metadata::InodeRecord> take_file(const Entry& entry, const std::string& name);
   void purge_file(const Entry& entry, const wire::Actor* actor, std::string reason);
 
  private:
+  void remove_entry(const Entry& entry);
   void discard_measurement(const Entry& entry);
 
   ControlState& state_;

@@ -4,6 +4,7 @@
 
 #include "manager/service/files/inode_links.h"
 #include "manager/service/files/inode_table.h"
+#include "manager/service/files/trash_table.h"
 #include "manager/service/recovery/layout_recovery.h"
 #include "shared/common/test_hooks.h"
 #include "shared/placement/layout_planner.h"
@@ -93,7 +94,7 @@ class NamespaceEditor final : public NamespaceRecovery {
     image_.records.erase(key);
     image_.head.clear_trash_bytes();
     InodeRecord record = get_inode(event.inode());
-    if (!record.has_inode() || record.inode().link_count() != 0) return;
+    if (!is_kept_by_entry(record, event.id())) return;
     record.mutable_inode()->set_link_count(1);
     link_found_inode(std::move(record), "-" + event.path().substr(event.path().rfind('/') + 1));
   }
