@@ -42,7 +42,8 @@ class HardLinkTest : public MetadataRecoveryTest {
     return execute_call(cluster, 0, request);
   }
   Result<wire::NamespaceReply> protect_file(InodeId inode) {
-    return send_call(inode, [](auto& call) { call.mutable_set_protection()->set_is_protected(true); });
+    return send_call(inode,
+                     [](auto& call) { call.mutable_set_protection()->set_is_protected(true); });
   }
   Result<wire::NamespaceReply> seal_file(InodeId inode) {
     return send_call(inode, [](auto& call) { call.mutable_set_protection()->set_is_sealed(true); });

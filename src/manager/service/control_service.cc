@@ -341,7 +341,8 @@ void ControlService::extend_reply(const Request& request, wire::NamespaceReply& 
         request, *record,
         S_ISDIR(record->inode().mode()) ? call.directory_lease_level() : call.lease_level());
   }
-  if (!call.has_create() && !call.has_linked_inode() && !call.has_remove() && !call.has_rename()) return;
+  if (!call.has_create() && !call.has_linked_inode() && !call.has_remove() && !call.has_rename())
+    return;
   if (const auto directory = inodes_.find_inode(call.inode())) {
     *reply.mutable_directory() = directory->inode();
     *reply.mutable_directory_lease() = grant_lease(request, *directory, wire::InodeLease::NONE);

@@ -31,8 +31,8 @@ Status make_missing_manifest_error() {
   return make_error(ENOENT, "it was not copied, or its manifest is missing");
 }
 
-// Checks the seal and the extended attributes. Outside a cluster they count only as the manifest has
-// them, so an attribute may be absent.
+// Checks the seal and the extended attributes. Outside a cluster they count only as the manifest
+// has them, so an attribute may be absent.
 Status verify_attributes(const Location& location, const Attributes& expected) {
   if (!location.store->is_file_system()) return {};
   const bool is_cluster = location.store->is_cluster();

@@ -233,7 +233,7 @@ Result<wire::NamespaceReply> DirectoryTree::remove(const wire::NamespaceRequest&
     // Like a rename, which protection allows, this leaves the file with a name.
     SEAMFS_RETURN_IF_ERROR(check_unsealed(*entry->target));
   } else if (!is_exempt_from_protection(request, *entry->target,
-                                 *main_file_access != MainFileAccess::kNone)) {
+                                        *main_file_access != MainFileAccess::kNone)) {
     SEAMFS_RETURN_IF_ERROR(check_unprotected(*entry->target));
   }
   SEAMFS_RETURN_IF_ERROR(check_expected_inode(inodes_, entry->target->inode().id(),
@@ -341,13 +341,14 @@ Result<wire::NamespaceReply> DirectoryTree::rename(const wire::NamespaceRequest&
 
   InodeRecord& new_parent = is_same_parent ? source->directory : destination->directory;
   if (destination->target) {
-    auto origin = trash_.find_origin(*destination->target, destination->directory, destination->name);
+    auto origin =
+        trash_.find_origin(*destination->target, destination->directory, destination->name);
     SEAMFS_RETURN_IF_ERROR(origin);
     unlink_entry(new_parent, destination->name, *destination->target);
     const InodeId replaced_id = destination->target->inode().id();
     drop_link(std::move(*destination->target),
-               {"replace", &request.actor(), replaced_id, *new_path}, std::move(*origin),
-               /*skips_trash=*/false);
+              {"replace", &request.actor(), replaced_id, *new_path}, std::move(*origin),
+              /*skips_trash=*/false);
   }
   unlink_entry(source->directory, source->name, *source->target);
   if (is_directory) inode.set_parent(rename.new_parent());
@@ -437,7 +438,8 @@ Result<DirectoryTree::Entry> DirectoryTree::find_entry(InodeId directory, const 
   return entry;
 }
 
-Result<bool> DirectoryTree::is_obsolete_entry(InodeId directory, const std::string& name, InodeId inode) {
+Result<bool> DirectoryTree::is_obsolete_entry(InodeId directory, const std::string& name,
+                                              InodeId inode) {
   if (!SEAMFS_RULE("M6.entry")) return false;
   if (state_.map.is_deleted(inode)) return true;
   const auto target = inodes_.find_inode(inode);
@@ -502,7 +504,7 @@ void DirectoryTree::save_directory(InodeRecord& directory, int entry_delta,
 }
 
 wire::NamespaceReply DirectoryTree::drop_link(InodeRecord record, const AuditedAction& action,
-                                               wire::FileOrigin origin, bool skips_trash) {
+                                              wire::FileOrigin origin, bool skips_trash) {
   wire::Inode& inode = *record.mutable_inode();
   inode.set_link_count(record.name().empty() ? 0 : inode.link_count() - 1);
   inode.set_change_time_ns(state_.context.runtime.get_wall_time_ns());

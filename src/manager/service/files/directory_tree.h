@@ -68,7 +68,7 @@ class DirectoryTree {
   // Takes an inode that has lost a name by `action`, and returns its attributes. With its last
   // name it enters the trash, or is deleted.
   wire::NamespaceReply drop_link(InodeRecord record, const AuditedAction& action,
-                                  wire::FileOrigin origin, bool skips_trash);
+                                 wire::FileOrigin origin, bool skips_trash);
 
   ControlState& state_;
   InodeTable& inodes_;

@@ -21,7 +21,8 @@ bool is_kept_by_entry(const metadata::InodeRecord& record, uint64_t entry_id) {
 }
 
 Result<wire::FileOrigin> TrashTable::find_origin(const metadata::InodeRecord& file,
-                                                 metadata::InodeRecord directory, const std::string& name) {
+                                                 metadata::InodeRecord directory,
+                                                 const std::string& name) {
   wire::FileOrigin origin;
   origin.set_link_time_ns(get_link_time_ns(file, directory.inode().id(), name));
   while (directory.inode().id() != kRootInode &&

@@ -29,7 +29,8 @@ RangePage limit_page_bytes(const RangePage& page) {
 }  // namespace
 
 void StoreScanner::read_page(Handler handler) {
-  const RangeRead range{*next_key_, choose_range_end(), next_key_count_, /*checks_all_copies=*/true};
+  const RangeRead range{*next_key_, choose_range_end(), next_key_count_,
+                        /*checks_all_copies=*/true};
   auto handle_page = [this, end = range.end,
                       handler = std::move(handler)](const RangePage& full_page) mutable {
     const RangePage page = limit_page_bytes(full_page);
