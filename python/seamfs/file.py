@@ -353,13 +353,23 @@ class File(io.RawIOBase):
                         self._interrupted_append = None
                 raise
             self._interrupted_append = None
-            self._position = offset
+            self._position = offset + byte_count
         else:
-            self.pwrite(data, self._position)
-        self._position += byte_count
+            self._write_at_position(data, byte_count)
         if self._usage.closer is not None:  # Client.close() may have returned already.
             self._sync_before_close()
         return byte_count
+
+    def _write_at_position(self, data: Buffer, byte_count: int) -> None:
+        """Advances the position first, so that concurrent writes get disjoint ranges."""
+        offset = self._position
+        try:
+            self._position = offset + byte_count  # No call lies between the load and this store.
+            self.pwrite(data, offset)
+        except BaseException:
+            if self._position == offset + byte_count:
+                self._position = offset
+            raise
 
     def _find_interrupted_append(self, data: Buffer) -> tuple[int, int] | None:
         """Returns the offset and length of the prefix of `data` that is already appended."""

@@ -542,6 +542,28 @@ def test_exit_saves_every_byte_that_a_wrapper_accepts(
     assert accepted_bytes or "finalizer" in scenario
 
 
+def test_flush_beside_a_write_of_a_text_wrapper_loses_nothing(client, unique_name, monkeypatch):
+    """The exit handler flushes a wrapper while a daemon thread can still write to it."""
+    pwrite = client._library.seamfs_pwrite
+    is_flushing, has_written = threading.Event(), threading.Event()
+
+    def delay_first_write(*arguments):
+        if not is_flushing.is_set():
+            is_flushing.set()
+            has_written.wait()
+        return pwrite(*arguments)
+
+    monkeypatch.setattr(client._library, "seamfs_pwrite", delay_first_write)
+    with io.TextIOWrapper(client.open(unique_name, "w")) as stream, ThreadPoolExecutor(1) as pool:
+        stream.write("first")
+        flush = pool.submit(stream.flush)
+        is_flushing.wait()
+        stream.write("x" * 10000)
+        has_written.set()
+        flush.result()
+    assert client.open(unique_name).read() == b"first" + b"x" * 10000
+
+
 def test_open_beside_client_close_returns_no_freed_file(client, unique_name, monkeypatch):
     open_file, close_handle = client._library.seamfs_open, client._handle.close
     is_opening, is_disconnecting = threading.Event(), threading.Event()
