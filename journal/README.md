@@ -153,6 +153,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [`Client.close()` beside `open()` crashed the interpreter](bugs/libraries/python-close-beside-open.md)
 - [Python: a close in a signal handler, or after Ctrl-C, hung](bugs/libraries/python-close-in-signal-handler.md)
 - [Make a concurrent Python close wait for the first](bugs/libraries/python-concurrent-close.md)
+- [Two concurrent writes of a Python file used one position](bugs/libraries/python-concurrent-writes-shared-a-position.md)
 - [Python dropped the last writes at exit](bugs/libraries/python-exit-drops-writes.md)
 - [Make gather_saved wait if timeout is None](bugs/libraries/python-gather-saved-holes.md)
 - [After Ctrl-C, a confirmed append was dropped](bugs/libraries/python-interrupt-drops-next-append.md)
@@ -259,6 +260,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Open MPI's readers left files that nobody could delete](bugs/namespace/lock-files-in-a-protected-directory.md)
 - [A recovery revived the name of a deleted open file](bugs/namespace/name-of-a-deleted-open-file.md)
 - [`..` of a directory that another node has moved](bugs/namespace/parent-of-a-moved-directory.md)
+- [A prefetched file's attributes waited for themselves](bugs/namespace/prefetch-waited-for-itself.md)
 - [A truncate does not confirm the size of a protected file](bugs/namespace/protected-file-after-an-accepted-loss.md)
 - [A renamed directory lists as empty](bugs/namespace/renamed-directory-lists-as-empty.md)
 - [GNU tar under another name](bugs/namespace/renamed-tar.md)

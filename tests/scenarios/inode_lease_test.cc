@@ -259,6 +259,28 @@ bool restore_open_file(InodeLeaseScenario& scenario) {
   return execute_call(scenario.cluster, kWriter, request) && get_link_count() == 1;
 }
 
+// The first open of a scan replaces the entries whose sizes are still being fetched.
+TEST(PrefetchTest, EntryThatReplacesAPendingOneCompletes) {
+  InodeLeaseScenario scenario;
+  Fabric& fabric = scenario.cluster.get_fabric();
+  EXPECT_TRUE(scenario.list_directory());
+  const HoldId hold = fabric.hold_messages([](const MessageView& message) {
+    return message.destination == get_client_name(kReader) &&
+           std::ranges::any_of(message.header.server_batch().responses(),
+                               &wire::DataResponse::has_size);
+  });
+  for (size_t index = 0; index < kTarget; ++index) {
+    EXPECT_TRUE(scenario.look_up_file(index));
+    if (index == 2) {
+      EXPECT_TRUE(
+          scenario.run_call<HandleId>(kReader, &Client::open_for_reading, scenario.inodes[index]));
+    }
+    scenario.cluster.run_for(5ms);
+  }
+  fabric.release_messages(hold);
+  EXPECT_EQ(scenario.stat_file(kTarget).value().size, DirectoryScenario::kContents.size());
+}
+
 struct Race {
   std::string rule;
   bool (*run)(InodeLeaseScenario&);

@@ -43,9 +43,10 @@ void PrefetchedFiles::find_value(const EntryPointer& entry, Value<T> Entry::* me
   if (!is_valid(entry)) return handler(nullptr);
   Value<T>& value = (*entry).*member;
   if (!value.is_pending) return handler(value.result ? &*value.result : nullptr);
+  // A waiter never moves to a later entry of the inode, whose own fetch may be this waiter.
   value.waiters.emplace_back(
-      [this, inode = entry->inode, member, handler = std::move(handler)]() mutable {
-        find_value(find_entry(inode), member, std::move(handler));
+      [this, awaited = std::weak_ptr(entry), member, handler = std::move(handler)]() mutable {
+        find_value(awaited.lock(), member, std::move(handler));
       });
 }
 
