@@ -189,6 +189,7 @@ def describe_tree(directory):
             entry.append(os.readlink(path))
             continue
         protection = run_seamfs("protection", *split_location(directory / name)).stdout
+        entry.append({name: os.getxattr(path, name) for name in os.listxattr(path)})
         entry.append(re.findall(r"\b(?:sealed|protected)\b", protection))
         if path.is_file():
             entry += [hash(path.read_bytes()), list_written_ranges(directory / name)]
@@ -664,6 +665,80 @@ def test_local_tree_of_an_unprivileged_user(tmp_path_factory):
         assert {name: os.getxattr(copy, name) for name in os.listxattr(copy)} == {
             name: os.getxattr(path, name) for name in os.listxattr(path)
         }
+
+
+def test_attributes_and_hard_links_survive_a_round_trip(source, destination, restored):
+    (source.path / "other").mkdir()
+    write_survey(source.path / "line", 4, missing_records=[2])
+    os.link(source.path / "line", source.path / "other" / "link")
+    os.setxattr(source.path / "other", "user.note", b"\xff\0")
+    os.setxattr(source.path / "line", "user.large", bytes(8000))  # Exceeds the limit of ext4.
+    os.setxattr(source.path / "line", "user.seamfs.origin", b"boat")
+    seal(source / "line")
+    for _ in range(2):
+        run_copy(source.location, destination.location)
+        run_seamfs("verify", destination.location)
+        run_copy(destination.location, restored.location)
+        run_seamfs("verify", restored.location)
+        assert describe_tree(restored) == describe_tree(source)
+        assert (restored.path / "line").samefile(restored.path / "other" / "link")
+
+
+def test_changes_of_attributes_are_copied_and_verified(source, restored):
+    source.write("line", b"data")
+    for name in ("user.changed", "user.removed"):
+        os.setxattr(source.path / "line", name, b"old")
+    run_copy(source.location, restored.location)
+    os.setxattr(source.path / "line", "user.changed", b"new")
+    os.removexattr(source.path / "line", "user.removed")
+    run_copy(source.location, restored.location)
+    assert describe_tree(restored) == describe_tree(source)
+    os.setxattr(restored.path / "line", "user.changed", b"wrong")
+    expect_failure("differs from the manifest", "verify", restored.location, exit_status=2)
+    os.removexattr(restored.path / "line", "user.changed")
+    expect_failure("is missing", "verify", restored.location, exit_status=2)
+
+
+def test_changes_of_hard_links_are_copied(source, restored):
+    def copy_and_group_names():
+        run_copy(source.location, restored.location)
+        run_seamfs("verify", restored.location)
+        names_by_inode = {}
+        for name in sorted(os.listdir(source.path)):
+            assert restored.read(name) == source.read(name)
+            names_by_inode.setdefault((restored.path / name).stat().st_ino, []).append(name)
+        return ["".join(names) for names in names_by_inode.values()]
+
+    source.write("b", b"first")
+    assert copy_and_group_names() == ["b"]
+    for name in "acd":
+        os.link(source.path / "b", source.path / name)
+    assert copy_and_group_names() == ["abcd"]
+    source.write("a", b"second")
+    source.delete("d")
+    source.write("d", b"separate")
+    assert copy_and_group_names() == ["abc", "d"]
+    source.delete("b")
+    source.write("a", b"third")
+    assert copy_and_group_names() == ["ac", "d"]
+    assert restored.read("b") == b"second"
+    restored.delete("c")
+    restored.write("c", b"third")
+    expect_failure("expected a hard link", "verify", restored.location, exit_status=2)
+    expect_failure("refusing to overwrite", "copy", source.location, restored.location)
+
+
+def test_copy_of_a_deleted_hard_link_is_restored_separately(source, restored, tmp_path):
+    source.write("a", b"first")
+    for name in "bc":
+        os.link(source.path / "a", source.path / name)
+    run_copy(source.location, tmp_path / "copy")
+    source.delete("a")
+    source.write("b", b"later")
+    run_copy(source.location, tmp_path / "copy")
+    run_copy(tmp_path / "copy", restored.location)
+    assert [restored.read(name) for name in "abc"] == [b"first", b"later", b"later"]
+    assert (restored.path / "b").samefile(restored.path / "c")
 
 
 def test_invalid_arguments(tmp_path):

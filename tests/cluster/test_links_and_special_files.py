@@ -77,6 +77,14 @@ def test_c_api_creates_special_files(cluster, directories, unique_name):
     (directories[0] / "device").unlink()
 
 
+def test_chown_clears_the_set_id_bits_of_a_special_file(directories):
+    path = directories[0] / "fifo"
+    os.mkfifo(path)
+    path.chmod(0o6555)
+    os.chown(path, -1, os.getgid())
+    assert stat.S_IMODE(path.stat().st_mode) == 0o555
+
+
 def create_tree(root):
     (root / "directory").mkdir(parents=True)
     (root / "file").write_bytes(b"data")

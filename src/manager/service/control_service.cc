@@ -40,7 +40,7 @@ void apply_attributes(const NamespaceRequest::SetAttributes& attributes, int64_t
     inode.set_mode((inode.mode() & S_IFMT) | (attributes.mode() & ALLPERMS));
   }
   if (attributes.set_id_removal() != NamespaceRequest::SetAttributes::KEEP_BITS &&
-      S_ISREG(inode.mode())) {
+      !S_ISDIR(inode.mode())) {
     const bool keeps_group_bit =
         attributes.set_id_removal() == NamespaceRequest::SetAttributes::REMOVE_EXECUTABLE_BITS &&
         (inode.mode() & S_IXGRP) == 0;

@@ -7,6 +7,7 @@
 #include "tools/copy/commands.h"
 #include "tools/copy/stores/location.h"
 #include "tools/copy/stores/manifest_directory.h"
+#include "tools/copy/transfer/hard_links.h"
 #include "tools/copy/transfer/source_directory.h"
 #include "tools/copy/transfer/verifier.h"
 
@@ -110,7 +111,9 @@ class TreeVerifier {
   }
 
   Status verify_file(const Location& file, bool is_recorded) {
-    const auto manifest = ManifestDirectory(file).load_manifest();
+    const auto original = resolve_link_copy(file);
+    SEAMFS_RETURN_IF_ERROR(original);
+    const auto manifest = ManifestDirectory(*original).load_manifest();
     SEAMFS_RETURN_IF_ERROR(manifest);
     if (!*manifest) {
       if (is_recorded) return make_missing_manifest_error();
@@ -118,7 +121,7 @@ class TreeVerifier {
       return {};
     }
     ++manifest_count_;
-    const auto result = verify_copy(file, **manifest, context_);
+    const auto result = verify_copy(*original, **manifest, context_);
     SEAMFS_RETURN_IF_ERROR(result);
     const Attributes& attributes = (*manifest)->attributes;
     const bool is_complete = (*manifest)->state == Manifest::State::kComplete;

@@ -25,6 +25,7 @@ void visit_fields(Attributes& value, auto visit) {
   visit("is_protected", value.is_protected);
   visit("is_sealed", value.is_sealed);
   visit("link_target", value.link_target);
+  visit("link_group", value.link_group);
   visit("extended_attributes", value.extended_attributes);
 }
 

@@ -18,6 +18,7 @@ struct Attributes {
   bool is_protected = false;
   bool is_sealed = false;
   std::string link_target;
+  std::string link_group;  // Of a regular file with hard links: equal for all its names.
   std::map<std::string, std::string> extended_attributes;
 
   bool operator==(const Attributes&) const = default;

@@ -44,6 +44,9 @@ Result<EntryStatus> make_entry_status(const FileAttributes& attributes) {
                                     .is_sealed = inode.is_sealed(),
                                     .link_target = inode.symlink_target()},
                      .identity = make_identity(get_file_layout(inode))};
+  if (S_ISREG(inode.mode()) && inode.link_count() > 1) {
+    status.attributes.link_group = status.identity;
+  }
   for (const wire::ExtendedAttribute& attribute : inode.extended_attributes()) {
     if (!is_copied_attribute(attribute.name())) continue;
     status.attributes.extended_attributes[attribute.name()] = attribute.value();

@@ -120,11 +120,27 @@ class ClusterStore : public Store {
     const auto resolved = resolve_path(*client_, path.native(), FinalSymlink::kKeep);
     SEAMFS_RETURN_IF_ERROR(resolved);
     if (resolved->inode && S_ISLNK(resolved->inode->mode())) {
-      SEAMFS_RETURN_IF_ERROR(check_removal(resolved->parent, *resolved->inode));
-      SEAMFS_RETURN_IF_ERROR(client_->call_for(get_own_process(), &Client::remove,
-                                               resolved->parent.id(), resolved->name, false));
+      SEAMFS_RETURN_IF_ERROR(remove_entry(*resolved));
     }
     return create_entry(*resolved, S_IFLNK | ACCESSPERMS, target);
+  }
+
+  Status create_hard_link(const Path& path, const Path& link_path) override {
+    const auto inode = find_inode(path);
+    const auto link = resolve_path(*client_, link_path.native(), FinalSymlink::kKeep);
+    SEAMFS_RETURN_IF_ERROR(inode);
+    SEAMFS_RETURN_IF_ERROR(link);
+    SEAMFS_RETURN_IF_ERROR(check_ownership(*inode));
+    SEAMFS_RETURN_IF_ERROR(check_access(link->parent, W_OK));
+    SEAMFS_RETURN_IF_ERROR(client_->call_for(get_own_process(), &Client::link, inode->id(),
+                                             link->parent.id(), link->name));
+    return {};
+  }
+
+  Status remove_hard_link(const Path& link_path) override {
+    const auto link = resolve_existing_path(*client_, link_path.native(), FinalSymlink::kKeep);
+    SEAMFS_RETURN_IF_ERROR(link);
+    return remove_entry(*link);
   }
 
   Status set_attributes(const Path& path, const Attributes& attributes) override {
@@ -170,6 +186,12 @@ class ClusterStore : public Store {
     auto resolved = resolve_existing_path(*client_, path.native(), FinalSymlink::kKeep);
     SEAMFS_RETURN_IF_ERROR(resolved);
     return std::move(*resolved->inode);
+  }
+
+  Status remove_entry(const ResolvedPath& entry) {
+    SEAMFS_RETURN_IF_ERROR(check_removal(entry.parent, *entry.inode));
+    return client_->call_for(get_own_process(), &Client::remove, entry.parent.id(), entry.name,
+                             false);
   }
 
   // The caller owns `inode`, and so could make it writable. Removals come first, to make room.

@@ -87,6 +87,10 @@ Result<EntryStatus> get_local_status(const Path& path, int descriptor) {
                         .gid = status->stx_gid,
                         .modification_time_ns = count_nanoseconds(status->stx_mtime),
                         .size = S_ISREG(status->stx_mode) ? status->stx_size : 0};
+  if (S_ISREG(attributes.mode) && status->stx_nlink > 1) {
+    attributes.link_group = fmt::format("{}:{}-{}", status->stx_dev_major, status->stx_dev_minor,
+                                        make_identity(*status));
+  }
   if (S_ISLNK(attributes.mode)) {
     std::string target(PATH_MAX, 0);
     const ssize_t length = readlink(path.c_str(), target.data(), target.size());

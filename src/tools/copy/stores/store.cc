@@ -9,6 +9,19 @@ namespace seamfs::copy {
 
 std::string Location::quote() const { return quote_bytes(store->get_location(path)); }
 
+Status Store::create_hard_link(const Path& /*path*/, const Path& link_path) {
+  return make_error(ENOTSUP, "{} cannot be a hard link", quote_bytes(get_location(link_path)));
+}
+
+Status Store::remove_hard_link(const Path& link_path) {
+  return make_error(ENOTSUP, "{} cannot be a hard link", quote_bytes(get_location(link_path)));
+}
+
+std::unexpected<Error> make_foreign_file_error(const Location& file) {
+  return make_error(EEXIST, "refusing to overwrite {}, which `seamfs copy` has not written",
+                    file.quote());
+}
+
 uint32_t get_permissions(const Attributes& attributes) {
   const bool has_owner =
       geteuid() == 0 || (attributes.uid == geteuid() && attributes.gid == getegid());

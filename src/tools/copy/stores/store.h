@@ -129,6 +129,9 @@ class Store {
   virtual Status create_directories(const Path& path) = 0;
   // Replaces an existing link.
   virtual Status create_symlink(const Path& path, const std::string& target) = 0;
+  // These two are for a cluster.
+  virtual Status create_hard_link(const Path& path, const Path& link_path);
+  virtual Status remove_hard_link(const Path& link_path);
   // Sets all that the store supports, except the size. Only root sets the owner.
   virtual Status set_attributes(const Path& path, const Attributes& attributes) = 0;
 
@@ -150,6 +153,8 @@ struct Location {
   // For messages.
   [[nodiscard]] std::string quote() const;
 };
+
+std::unexpected<Error> make_foreign_file_error(const Location& file);
 
 // False for the extended attributes that belong to one machine, such as ACLs and security labels.
 inline bool is_copied_attribute(std::string_view name) { return name.starts_with("user."); }

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "shared/common/escape.h"
+#include "tools/copy/transfer/hard_links.h"
 #include "tools/copy/transfer/parallel.h"
 #include "tools/copy/transfer/verifier.h"
 
@@ -19,11 +20,6 @@ using State = Manifest::State;
 constexpr uint64_t kCopyLockSlot = 0;
 constexpr uint64_t kManifestLockSlot = 1;
 constexpr size_t kMaxCachedRecordCount = 8;
-
-Status make_foreign_file_error(const Location& file) {
-  return make_error(EEXIST, "refusing to overwrite {}, which `seamfs copy` has not written",
-                    file.quote());
-}
 
 }  // namespace
 
@@ -350,9 +346,9 @@ Status Destination::commit(Manifest manifest) {
   return stays_complete ? directory_.save_manifest(manifest_) : save_manifest(State::kSaved);
 }
 
-Status Destination::complete() {
-  if (manifest_.state == State::kComplete) return {};
-  SEAMFS_CHECK(manifest_.state == State::kSaved);
+Status Destination::complete(const std::vector<Location>& new_links) {
+  if (manifest_.state == State::kComplete && new_links.empty()) return {};
+  SEAMFS_CHECK(manifest_.state != State::kUpdating);
   if (manifest_.attributes.is_sealed && file_.store->is_cluster() &&
       !stored_attributes_.is_sealed) {
     const auto result = verify_copy(file_, manifest_, context_);
@@ -366,6 +362,9 @@ Status Destination::complete() {
   SEAMFS_RETURN_IF_ERROR(data_->assemble(manifest_, [this](uint64_t offset) {
     return directory_.load_checked_record(offset, manifest_);
   }));
+  for (const Location& link : new_links) {
+    SEAMFS_RETURN_IF_ERROR(create_link_copy(file_, manifest_, link));
+  }
   SEAMFS_RETURN_IF_ERROR(file_.store->set_attributes(file_.path, manifest_.attributes));
   SEAMFS_RETURN_IF_ERROR(save_manifest(State::kComplete));
   return data_->delete_staged_data();

@@ -43,8 +43,9 @@ class Destination {
   Status rewind(uint64_t offset);
   // Makes `manifest` the stored one, once all its segments are saved.
   Status commit(Manifest manifest);
-  // Makes the saved copy a plain file or object with its attributes and its seal.
-  Status complete();
+  // Makes the saved copy a plain file or object with its attributes and its seal. Before those, it
+  // gets the hard links `new_links`.
+  Status complete(const std::vector<Location>& new_links);
 
  private:
   Status take_lock();

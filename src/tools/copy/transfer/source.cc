@@ -2,6 +2,7 @@
 
 #include "shared/common/escape.h"
 #include "tools/copy/stores/manifest_directory.h"
+#include "tools/copy/transfer/hard_links.h"
 #include "tools/copy/transfer/replaced_bytes.h"
 
 namespace seamfs::copy {
@@ -175,7 +176,9 @@ Result<std::unique_ptr<SourceFile>> open_source(const Location& file, bool needs
                                                 Context& context) {
   auto source = open_current_state(file, needs_manifest, context);
   if (!source || !context.options.undo_time) return source;
-  return undo_replacements(std::move(*source), file, *context.options.undo_time);
+  const auto original = resolve_link_copy(file);
+  SEAMFS_RETURN_IF_ERROR(original);
+  return undo_replacements(std::move(*source), *original, *context.options.undo_time);
 }
 
 }  // namespace seamfs::copy

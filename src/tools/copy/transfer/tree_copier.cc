@@ -54,14 +54,15 @@ bool TreeCopier::run_round() {
     add_entry(source_, destination_, **attributes, /*needs_manifest=*/false);
   }
   states_.clear();
+  if (destination_.store->is_cluster()) plan_links();
 
   uint64_t byte_count = 0;
-  for (const FileTask& task : files_) byte_count += task.size;
+  for (const FileTask& task : files_) byte_count += task.attributes.size;
   PendingBytes pending(progress, context_.options.is_following ? 0 : byte_count);
   std::ignore = run_in_parallel(files_.size(), context_.options.job_count, [&](size_t index) {
     FileTask& task = files_[index];
     const bool is_following = context_.options.is_following;
-    if (!is_following) pending.subtract(task.size);
+    if (!is_following) pending.subtract(task.attributes.size);
     if (const Status status = is_following ? follow_file(task) : copy_file(task); !status) {
       progress.report_failure(task.source.quote(), status.error());
       task.state = {};
@@ -84,8 +85,10 @@ void TreeCopier::add_entry(const Location& source, const Location& destination,
                            const Attributes& attributes, bool needs_manifest) {
   Status status;
   if (S_ISREG(attributes.mode)) {
+    FileState& state = states_[source.path];
+    const bool has_copy = state.destination != nullptr || !state.source_stamp.empty();
     files_.push_back(
-        {source, destination, attributes.size, std::move(states_[source.path]), needs_manifest});
+        {{source, destination, attributes, has_copy}, std::move(state), needs_manifest});
   } else if (S_ISDIR(attributes.mode)) {
     status = add_directory(source, destination, needs_manifest);
   } else if (!S_ISLNK(attributes.mode)) {
@@ -134,6 +137,27 @@ Status TreeCopier::add_directory(const Location& source, const Location& destina
   return {};
 }
 
+void TreeCopier::plan_links() {
+  std::vector<PlannedFile*> files;
+  files.reserve(files_.size());
+  for (FileTask& task : files_) files.push_back(&task);
+  plan_hard_links(files, context_);
+  for (const FileTask& task : files_) {
+    if (!task.needs_copy) {
+      context_.progress.report_failure(task.source.quote(), task.needs_copy.error());
+    }
+  }
+  std::erase_if(files_, [](const FileTask& task) { return task.needs_copy != true; });
+}
+
+Status TreeCopier::complete_file(const FileTask& task, Destination& destination) {
+  if (!task.new_links.empty() &&
+      destination.get_manifest().attributes.link_group != task.attributes.link_group) {
+    return make_error(EAGAIN, "its hard links have changed during the copy. Repeat the command");
+  }
+  return destination.complete(task.new_links);
+}
+
 Result<std::unique_ptr<Destination>> TreeCopier::open_destination(const FileTask& task,
                                                                   SourceFile& source) {
   const auto status = source.get_status();
@@ -153,7 +177,7 @@ Status TreeCopier::copy_file(FileTask& task) {
     SEAMFS_RETURN_IF_ERROR(is_current);
     if (context_.options.shard_count == 0) {
       if (!*is_current) continue;
-      SEAMFS_RETURN_IF_ERROR((*destination)->complete());
+      SEAMFS_RETURN_IF_ERROR(complete_file(task, **destination));
     }
     ++context_.progress.file_count;
     return {};
@@ -170,7 +194,7 @@ Status TreeCopier::follow_file(FileTask& task) {
   SEAMFS_RETURN_IF_ERROR(source);
   const auto status = (*source)->get_status();
   SEAMFS_RETURN_IF_ERROR(status);
-  if (!state.destination && status->stamp == state.source_stamp) {
+  if (!state.destination && status->stamp == state.source_stamp && task.new_links.empty()) {
     if (status->attributes.is_sealed) return {};
     // A writer whose clock is behind does not raise the modification time.
     const auto changes = (*source)->list_changes(kWholeFile, state.token, kSegmentBytes);
@@ -189,7 +213,7 @@ Status TreeCopier::follow_file(FileTask& task) {
     return {};
   }
   if (manifest.state != Manifest::State::kComplete) ++context_.progress.file_count;
-  SEAMFS_RETURN_IF_ERROR(state.destination->complete());
+  SEAMFS_RETURN_IF_ERROR(complete_file(task, *state.destination));
   state = {nullptr, status->stamp, manifest.token};
   return {};
 }

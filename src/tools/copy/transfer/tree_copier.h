@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tools/copy/transfer/destination.h"
+#include "tools/copy/transfer/hard_links.h"
 
 namespace seamfs::copy {
 
@@ -22,10 +23,7 @@ class TreeCopier {
     std::string source_stamp;
     std::string token;
   };
-  struct FileTask {
-    Location source;
-    Location destination;
-    uint64_t size = 0;
+  struct FileTask : PlannedFile {
     FileState state;
     bool needs_manifest = false;
   };
@@ -34,6 +32,9 @@ class TreeCopier {
   void add_entry(const Location& source, const Location& destination, const Attributes& attributes,
                  bool needs_manifest);
   Status add_directory(const Location& source, const Location& destination, bool needs_manifest);
+  // Removes the tasks of the names that are hard links in the destination.
+  void plan_links();
+  static Status complete_file(const FileTask& task, Destination& destination);
   Status copy_file(FileTask& task);
   Status follow_file(FileTask& task);
   Result<std::unique_ptr<Destination>> open_destination(const FileTask& task, SourceFile& source);

@@ -1,0 +1,128 @@
+#include "tools/copy/transfer/hard_links.h"
+
+#include "tools/copy/stores/manifest_directory.h"
+#include "tools/copy/transfer/parallel.h"
+
+namespace seamfs::copy {
+namespace {
+
+struct Name {
+  PlannedFile* file = nullptr;
+  std::string key;  // Equal for the names of one source file. Empty for an only name.
+  std::optional<Manifest> link_manifest;
+};
+
+bool is_link_manifest(const Manifest& manifest) { return !manifest.attributes.link_target.empty(); }
+
+std::string make_link_target(const Location& file, const Location& link) {
+  return file.path.lexically_relative(link.path.parent_path());
+}
+
+// The copy of a name that its source has deleted keeps its link_group with older contents.
+Status find_source_key(Name& name) {
+  PlannedFile& file = *name.file;
+  name.key = file.attributes.link_group;
+  if (file.source.store->is_cluster()) return {};
+  const auto manifest = ManifestDirectory(file.source).load_manifest();
+  SEAMFS_RETURN_IF_ERROR(manifest);
+  if (!*manifest) return {};
+  file.attributes = (*manifest)->attributes;
+  name.key.clear();
+  if (file.attributes.link_group.empty() || (*manifest)->state == Manifest::State::kUpdating) {
+    return {};
+  }
+  name.key = serialize_document(
+      Manifest{.attributes = file.attributes, .segment_digests = (*manifest)->segment_digests});
+  return {};
+}
+
+Status inspect_name(Name& name, const CopyOptions& options) {
+  // With these options, the names of one file may yield different bytes.
+  if (!options.salvages_source && !options.undo_time) SEAMFS_RETURN_IF_ERROR(find_source_key(name));
+  if (name.file->has_copy) return {};
+  auto manifest = ManifestDirectory(name.file->destination).load_manifest();
+  // The copy reports or repairs a damaged manifest.
+  name.file->has_copy = !manifest || (*manifest && !is_link_manifest(**manifest));
+  if (!name.file->has_copy) name.link_manifest = std::move(*manifest);
+  return {};
+}
+
+// Returns PlannedFile::needs_copy. `original` gets the bytes, and may be the file of `name`.
+Result<bool> plan_name(const Name& name, PlannedFile& original, const CopyOptions& options) {
+  const PlannedFile& file = *name.file;
+  const bool is_original = &file == &original;
+  if (file.has_copy || (is_original && !name.link_manifest)) return true;
+  if (options.shard_count > 0) return false;  // The last run has no shards.
+  Store& store = *file.destination.store;
+  const auto status = store.get_status(file.destination.path);
+  const auto original_status = store.get_status(original.destination.path);
+  SEAMFS_RETURN_IF_ERROR(status);
+  SEAMFS_RETURN_IF_ERROR(original_status);
+  if (*status) {
+    if (!name.link_manifest || name.link_manifest->copy_identity != (*status)->identity) {
+      return make_foreign_file_error(file.destination);
+    }
+    Attributes recorded = name.link_manifest->attributes;
+    const std::string target = std::exchange(recorded.link_target, {});
+    const bool is_current = *original_status &&
+                            (*original_status)->identity == (*status)->identity &&
+                            target == make_link_target(original.destination, file.destination);
+    if (is_current || ((*status)->attributes.is_sealed && recorded == file.attributes))
+      return false;
+    SEAMFS_RETURN_IF_ERROR(store.remove_hard_link(file.destination.path));
+  }
+  // A sealed file gets no further name.
+  if (is_original || (*original_status && (*original_status)->attributes.is_sealed)) return true;
+  original.new_links.push_back(file.destination);
+  return false;
+}
+
+}  // namespace
+
+void plan_hard_links(const std::vector<PlannedFile*>& files, Context& context) {
+  std::vector<Name> names(files.size());
+  std::ignore = run_in_parallel(files.size(), context.options.job_count, [&](size_t index) {
+    names[index].file = files[index];
+    // Opening the source reports the error.
+    if (!inspect_name(names[index], context.options)) names[index].key.clear();
+    return Status{};
+  });
+  std::ranges::stable_partition(names, [](const Name& name) { return name.file->has_copy; });
+  std::map<std::string, PlannedFile*> originals;  // By key.
+  for (const Name& name : names) {
+    PlannedFile* original = name.file;
+    if (!name.key.empty()) original = originals.try_emplace(name.key, name.file).first->second;
+    name.file->needs_copy = plan_name(name, *original, context.options);
+    if (original == name.file && name.file->needs_copy != true) originals.erase(name.key);
+  }
+}
+
+// As for a copy, the manifest precedes the name.
+Status create_link_copy(const Location& file, const Manifest& manifest, const Location& link) {
+  Manifest link_manifest{.state = Manifest::State::kComplete,
+                         .attributes = manifest.attributes,
+                         .copy_identity = manifest.copy_identity};
+  link_manifest.attributes.link_target = make_link_target(file, link);
+  SEAMFS_RETURN_IF_ERROR(ManifestDirectory(link).save_manifest(link_manifest));
+  return file.store->create_hard_link(file.path, link.path);
+}
+
+Result<Location> resolve_link_copy(const Location& file) {
+  if (!file.store->is_cluster()) return file;
+  const auto manifest = ManifestDirectory(file).load_manifest();
+  SEAMFS_RETURN_IF_ERROR(manifest);
+  if (!*manifest || !is_link_manifest(**manifest)) return file;
+  const Location original{
+      file.store,
+      (file.path.parent_path() / (*manifest)->attributes.link_target).lexically_normal()};
+  const auto status = file.store->get_status(file.path);
+  const auto original_status = file.store->get_status(original.path);
+  SEAMFS_RETURN_IF_ERROR(status);
+  SEAMFS_RETURN_IF_ERROR(original_status);
+  if (*status && *original_status && (*status)->identity == (*original_status)->identity) {
+    return original;
+  }
+  return make_error(EBADMSG, "expected a hard link to {}", original.quote());
+}
+
+}  // namespace seamfs::copy
