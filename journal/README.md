@@ -30,6 +30,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Transactions through gRPC instead of the JSON gateway](decisions/etcd-grpc.md)
 - [Supervising etcd](decisions/etcd-supervision.md)
 - [Keeping every disk near the median fill](decisions/even-fill.md)
+- [Extended attributes and hard links](decisions/extended-attributes-and-hard-links.md)
 - [Failover timeouts and rebuild throttling](decisions/failover-timeouts.md)
 - [The state of files outside the snapshot](decisions/file-state-table.md)
 - [Clients go through another node instead of moving primaries](decisions/forwarding.md)
