@@ -112,7 +112,7 @@ Result<Location> resolve_link_copy(const Location& file) {
   const auto manifest = ManifestDirectory(file).load_manifest();
   SEAMFS_RETURN_IF_ERROR(manifest);
   if (!*manifest || !is_link_manifest(**manifest)) return file;
-  const Location original{
+  Location original{
       file.store,
       (file.path.parent_path() / (*manifest)->attributes.link_target).lexically_normal()};
   const auto status = file.store->get_status(file.path);
