@@ -83,6 +83,16 @@ void add_layout_options(CLI::App& command, SurveyArguments& arguments) {
                   "The record size, and so the stride, changes by up to 40% after this many rows")
       ->check(CLI::Range(uint64_t{0}, uint64_t{1} << 32).description(""))
       ->excludes("--random-sizes", "--shots");
+  command
+      .add_option("--change-crew", options.rows_per_crew,
+                  "Other writers are absent, and so the stride changes, after this many rows")
+      ->check(CLI::Range(uint64_t{0}, uint64_t{1} << 32).description(""))
+      ->excludes("--files", "--file-per-writer", "--shots", "--channels", "--random-slots");
+  command
+      .add_option("--backlog", options.backlog_rows,
+                  "Writers repeatedly miss this many records, and write them between later ones")
+      ->check(CLI::Range(uint64_t{0}, uint64_t{1} << 32).description(""))
+      ->excludes("--shots");
   command.add_option("--batch", options.batch_records, "Records in a read; 0: 2 MiB, at most 32")
       ->check(CLI::Range(0, 4096));
 }
@@ -93,6 +103,10 @@ void add_writer_options(CLI::App& command, SurveyOptions& options) {
                      "Records between fsync calls; 0: only at the end");
   add_size_option(command, "--rate", options.bytes_per_second,
                   "Bytes per second of all writers; 0: unpaced");
+  command
+      .add_option("--corrections", options.correction_interval,
+                  "Records between rewrites of a random earlier record; 0: none")
+      ->excludes("--shots");
   command.add_flag("--split-writes", options.splits_writes,
                    "Write the 240-byte trace header and the samples separately");
   command
@@ -131,7 +145,14 @@ void add_reader_options(CLI::App& command, SurveyOptions& options) {
           "adjacent writers, or whole rows in file order")
       ->check(CLI::IsMember(kSerialOrders))
       ->excludes("--sequential", "--shots");
-  command.add_option("--threads", options.verify_thread_count, "Threads of a reader with --verify")
+  command
+      .add_flag("--sort", options.sorts_records,
+                "Readers take whole rows, and write them to FILE.sorted in the order of writers")
+      ->excludes("--verify", "--serial", "--duration", "--uneven", "--files", "--file-per-writer",
+                 "--shots", "--random-sizes", "--change-stride");
+  command
+      .add_option("--threads", options.verify_thread_count,
+                  "Threads of a reader with --verify or --sort")
       ->check(CLI::Range(1, 1024));
 }
 

@@ -57,6 +57,7 @@ struct Measurements {
   Counter written_records;
   Counter steady_records;  // Those after each writer's first 16.
   Counter saved_bytes;
+  Counter sorted_bytes;
   Counter verified_records;
   Counter verified_bytes;
   Counter stamp_digest;  // The sum of the hashed stamps that readers saw. A rewrite changes it.

@@ -24,6 +24,7 @@ const std::vector<Field<Counter>> kCounters{
     {"written_records", &Measurements::written_records},
     {"steady_records", &Measurements::steady_records},
     {"saved_bytes", &Measurements::saved_bytes},
+    {"sorted_bytes", &Measurements::sorted_bytes},
     {"verified_records", &Measurements::verified_records},
     {"verified_bytes", &Measurements::verified_bytes},
     {"stamp_digest", &Measurements::stamp_digest},
@@ -157,6 +158,9 @@ Json create_report(const Measurements& run) {
   add_steady_rates(run, report);
   report["verified_bytes"] = run.verified_bytes.get();
   report["verified_gb_per_second"] = divide_or_null(run.verified_bytes.get(), read_ns);
+  if (run.sorted_bytes.get() > 0) {
+    report["sorted_gb_per_second"] = divide_or_null(run.sorted_bytes.get(), read_ns);
+  }
   for (const auto& field : kHistograms) {
     report[fmt::format("{}_ms", field.name)] = summarize_histogram(run.*field.member);
   }

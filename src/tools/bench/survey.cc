@@ -27,6 +27,11 @@ Status validate_options(const SurveyOptions& options) {
        "--files must not exceed --writers or 4096"},
       {options.is_file_per_shot && (options.is_standby || !options.saved_log.empty()),
        "--shots excludes --standby and --saved-log"},
+      {(options.backlog_rows != 0 || options.rows_per_crew != 0) &&
+           (options.is_standby || options.reads_sequentially),
+       "--backlog and --change-crew exclude --standby and --sequential"},
+      {options.correction_interval != 0 && options.is_standby, "--corrections excludes --standby"},
+      {options.sorts_records && options.reader_count == 0, "--sort requires a reader"},
       {options.file_name.empty() && (options.is_slice() || options.is_verify_only),
        "--verify, --writer-slice and --reader-slice require --file"},
       {exceeds(options.writer_slice, options.writer_count), "--writer-slice exceeds --writers"},
@@ -72,8 +77,12 @@ Status check_preconditions(const SurveyContext& context) {
   const auto storage = connect_coordinator(context.options);
   SEAMFS_RETURN_IF_ERROR(storage);
   if (context.options.is_slice() || context.options.is_verify_only) return {};
-  for (uint32_t index = 0; index < context.options.file_count; ++index) {
-    const std::string name = context.layout.get_file_name(index);
+  std::vector<std::string> names(context.options.file_count);
+  for (uint32_t index = 0; index < names.size(); ++index) {
+    names[index] = context.layout.get_file_name(index);
+  }
+  if (context.options.sorts_records) names.push_back(context.layout.get_sorted_file_name());
+  for (const std::string& name : names) {
     const auto file = (*storage)->open_file(name, O_RDONLY);
     if (file && (*file)->get_size() == 0) continue;  // As `seamfs reserve` creates it.
     if (file) return make_error(EEXIST, "{} exists; remove it or choose another --file", name);
@@ -122,7 +131,9 @@ Status finish_files(const SurveyContext& context) {
     const std::string name = context.layout.get_file_name(index);
     SEAMFS_RETURN_IF_ERROR(check_result((*storage)->remove_file(name), "unlink " + name));
   }
-  return {};
+  if (!options.sorts_records || !context.should_remove_files()) return {};
+  const std::string name = context.layout.get_sorted_file_name();
+  return check_result((*storage)->remove_file(name), "unlink " + name);
 }
 
 }  // namespace

@@ -65,7 +65,46 @@ ByteRange SurveyLayout::get_slot_range(uint32_t file_index, uint64_t slot) const
   return {get_slot_offset(file_index, slot), get_slot_offset(file_index, slot + 1)};
 }
 
+// A writer misses the first quarter of each cycle. One write in four, at random, then fills it.
+uint64_t SurveyLayout::reorder_backlog(uint32_t writer, uint64_t record_index) const {
+  const uint64_t index_in_cycle = record_index % (4 * options_.backlog_rows);
+  const uint64_t cycle_begin = record_index - index_in_cycle;
+  const uint64_t late_count = index_in_cycle / 4;
+  const uint64_t position = record_index % 4;
+  const uint64_t late_position = mix_bits(mix_bits(options_.seed + writer) + record_index / 4) % 4;
+  if (position == late_position) return cycle_begin + late_count;
+  return cycle_begin + options_.backlog_rows + 3 * late_count + position -
+         (position > late_position ? 1 : 0);
+}
+
+// In each of a cycle's periods another block of writers is absent, and the rows omit their slots.
+uint64_t SurveyLayout::get_slot_in_changing_crew(uint32_t writer, uint64_t record_index) const {
+  constexpr uint64_t kPeriodCount = 8;
+  const uint64_t writer_count = options_.writer_count;
+  const uint64_t row_count = options_.rows_per_crew;
+  const uint64_t cycle = record_index / row_count / (kPeriodCount - 1);
+  const auto get_block_begin = [&](uint64_t period) {
+    const uint64_t shift =
+        period % kPeriodCount == 0
+            ? 0
+            : mix_bits(options_.seed + cycle * kPeriodCount + period) % writer_count;
+    return (period * writer_count + shift) / kPeriodCount;
+  };
+  uint64_t period = record_index / row_count % (kPeriodCount - 1);
+  if (writer < get_block_begin(period + 1)) ++period;
+  const uint64_t block_begin = get_block_begin(period);
+  const uint64_t absent_count = get_block_begin(period + 1) - block_begin;
+  const uint64_t first_slot =
+      ((cycle * (kPeriodCount - 1) + period) * writer_count - block_begin) * row_count;
+  return first_slot + record_index % row_count * (writer_count - absent_count) + writer -
+         (writer >= block_begin ? absent_count : 0);
+}
+
 ByteRange SurveyLayout::get_record_range(uint32_t writer, uint64_t record_index) const {
+  if (options_.backlog_rows != 0) record_index = reorder_backlog(writer, record_index);
+  if (options_.rows_per_crew != 0) {
+    return get_slot_range(0, get_slot_in_changing_crew(writer, record_index));
+  }
   const uint32_t file_index = get_file_index(writer);
   const uint64_t row = record_index / options_.channel_count;
   const uint64_t row_slot_count = uint64_t{get_writer_count(file_index)} * options_.channel_count;

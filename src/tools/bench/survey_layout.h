@@ -15,9 +15,11 @@ class SurveyLayout {
     return writer % get_concurrent_file_count();
   }
   [[nodiscard]] std::string get_file_name(uint32_t file_index) const;
+  [[nodiscard]] std::string get_sorted_file_name() const { return options_.file_name + ".sorted"; }
   [[nodiscard]] uint64_t get_file_key(uint32_t file_index) const;
   [[nodiscard]] uint32_t get_writer_count(uint32_t file_index) const;
   [[nodiscard]] ByteRange get_slot_range(uint32_t file_index, uint64_t slot) const;
+  // `record_index` counts in the order of writing.
   [[nodiscard]] ByteRange get_record_range(uint32_t writer, uint64_t record_index) const;
   [[nodiscard]] uint64_t get_max_record_bytes() const;
 
@@ -37,6 +39,8 @@ class SurveyLayout {
     return options_.is_file_per_shot ? 1 : options_.file_count;
   }
   [[nodiscard]] uint64_t get_slot_offset(uint32_t file_index, uint64_t slot) const;
+  [[nodiscard]] uint64_t reorder_backlog(uint32_t writer, uint64_t record_index) const;
+  [[nodiscard]] uint64_t get_slot_in_changing_crew(uint32_t writer, uint64_t record_index) const;
 
   SurveyOptions options_;
   double total_speed_ = 0;

@@ -37,6 +37,8 @@ struct SurveyOptions {
   uint32_t batch_records = 0;
   bool has_random_sizes = false;
   uint64_t rows_per_stride = 0;  // 0: the stride never changes.
+  uint64_t rows_per_crew = 0;    // 0: no node leaves or joins.
+  uint64_t backlog_rows = 0;
   double speed_ratio = 1;
   uint32_t channel_count = 1;
   bool has_random_slots = false;
@@ -44,6 +46,7 @@ struct SurveyOptions {
 
   uint32_t fsync_interval = 32;
   uint64_t bytes_per_second = 0;
+  uint32_t correction_interval = 0;
   bool splits_writes = false;
   bool batches_writes = false;
   bool rewrites_header = false;
@@ -53,6 +56,7 @@ struct SurveyOptions {
 
   uint32_t reader_count = 2;
   std::optional<SerialOrder> serial_order;
+  bool sorts_records = false;
   bool is_polling = false;
   double poll_interval_ms = 5;
   double timeout_seconds = 60;

@@ -4,6 +4,7 @@
 #include <map>
 #include <thread>
 
+#include "tools/bench/record_sorter.h"
 #include "tools/bench/survey_node.h"
 #include "tools/bench/writer_follower.h"
 
@@ -39,6 +40,7 @@ class SurveyReader final : public SurveyNode {
         reader_(reader) {}
 
   Status open_files() override {
+    if (options_.sorts_records) return plan_sorting();
     if (options_.serial_order) return plan_serial_reads(*options_.serial_order);
     return options_.reads_sequentially ? plan_sequential_reads() : plan_followers();
   }
@@ -48,7 +50,8 @@ class SurveyReader final : public SurveyNode {
     Status status =
         run_jobs(jobs_, options_.is_verify_only ? options_.verify_thread_count : jobs_.size());
     context_.shared.measurements.last_reader_end_time.raise_to(get_wall_time_ns());
-    return status;
+    SEAMFS_RETURN_IF_ERROR(status);
+    return run_jobs(final_jobs_, final_jobs_.size());
   }
 
  private:
@@ -113,6 +116,22 @@ class SurveyReader final : public SurveyNode {
     return {};
   }
 
+  Status plan_sorting() {
+    const auto source = get_file(0);
+    SEAMFS_RETURN_IF_ERROR(source);
+    auto destination = storage_.open_file(layout_.get_sorted_file_name(), O_RDWR | O_CREAT);
+    SEAMFS_RETURN_IF_ERROR(destination);
+    sorted_file_ = std::move(*destination);
+    const uint64_t thread_count = options_.verify_thread_count;
+    for (uint64_t thread = 0; thread < thread_count; ++thread) {
+      const RecordSorter sorter(context_, **source, *sorted_file_, reader_ * thread_count + thread,
+                                options_.reader_count * thread_count);
+      jobs_.emplace_back([sorter] { return sorter.sort_rows(); });
+      final_jobs_.emplace_back([sorter] { return sorter.verify_sorted_rows(); });
+    }
+    return {};
+  }
+
   Status follow_shots(uint32_t writer) {
     for (uint32_t index = 0; index < options_.file_count && !context_.shared.is_aborted; ++index) {
       auto file = open_file(index);
@@ -166,7 +185,9 @@ class SurveyReader final : public SurveyNode {
   SurveyStorage& storage_;
   const uint32_t reader_;
   std::map<uint32_t, std::unique_ptr<SurveyFile>> files_;
+  std::unique_ptr<SurveyFile> sorted_file_;
   std::vector<ReadJob> jobs_;
+  std::vector<ReadJob> final_jobs_;  // Not timed.
 };
 
 }  // namespace

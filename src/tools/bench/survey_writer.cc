@@ -66,6 +66,7 @@ class SurveyWriter final : public SurveyNode {
       wait_for_turn();
       is_last = is_last_record(index);
       SEAMFS_RETURN_IF_ERROR(write_record(index++, is_last));
+      if (!is_last) SEAMFS_RETURN_IF_ERROR(correct_random_record());
       if (is_last || (options_.fsync_interval != 0 && index % options_.fsync_interval == 0)) {
         SEAMFS_RETURN_IF_ERROR(save_records(index));
         if (!is_last) slow_down();
@@ -135,10 +136,25 @@ class SurveyWriter final : public SurveyNode {
     return write_bytes(generate_range({0, options_.file_header_bytes}), 0);
   }
 
+  // The bytes stay the same, so that a reader may verify the record at any time.
+  Status correct_random_record() {
+    const uint64_t interval = options_.correction_interval;
+    if (interval == 0 || write_times_.size() % interval != 0) return {};
+    const uint64_t index =
+        mix_bits(mix_bits(options_.seed + writer_) + written_count_) % write_times_.size();
+    return write_stamped_record(index, {write_times_[index], false});
+  }
+
   Status write_record(uint64_t index, bool is_last) {
+    const uint64_t time = get_wall_time_ns();
+    if (options_.correction_interval != 0) write_times_.push_back(time);
+    return write_stamped_record(index, {time, is_last});
+  }
+
+  Status write_stamped_record(uint64_t index, RecordStamp stamp) {
     const ByteRange range = layout_.get_record_range(writer_, index);
     const std::span<std::byte> bytes = generate_range(range);
-    apply_stamp({get_wall_time_ns(), is_last}, bytes);
+    apply_stamp(stamp, bytes);
     const size_t split =
         options_.splits_writes && bytes.size() > kTraceHeaderBytes ? kTraceHeaderBytes : 0;
     if (split != 0) SEAMFS_RETURN_IF_ERROR(write_bytes(bytes.first(split), range.begin));
@@ -150,7 +166,7 @@ class SurveyWriter final : public SurveyNode {
     }
 
     unsaved_bytes_ += range.size();
-    written_end_ = range.end;
+    written_end_ = std::max(written_end_, range.end);
     measurements_.written_records.add(1);
     if (written_count_ == 0) measurements_.first_write_ns.raise_to(total_write_ns_);
     if (++written_count_ == kLearningRecordCount) learned_statistics_ = storage_.get_statistics();
@@ -222,6 +238,7 @@ class SurveyWriter final : public SurveyNode {
   std::vector<std::byte> buffer_;
   std::vector<seamfs_write_request> batch_;  // The records in buffer_ that await their write.
   std::unique_ptr<SurveyFile> file_;
+  std::vector<uint64_t> write_times_;  // By record index, for corrections.
 
   uint64_t begin_time_ = 0;
   uint64_t interval_begin_time_ = 0;

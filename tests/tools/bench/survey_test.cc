@@ -63,6 +63,38 @@ TEST_F(SurveyTest, ChangingStrideLeavesNoHole) {
   run_without_faults(settings);
 }
 
+TEST_F(SurveyTest, BacklogAndCorrectionsFillTheFile) {
+  options.backlog_rows = kRecordsPerWriter / 8;
+  options.correction_interval = 3;
+  EXPECT_EQ(run_without_faults(options)["saved_bytes"], kTotalBytes + kRecordBytes * 3 * 13);
+  options.backlog_rows = 0;
+  options.reads_sequentially = true;
+  run_without_faults(get_verify_options());
+}
+
+TEST_F(SurveyTest, ChangingCrewFillsTheFile) {
+  options.writer_count = 20;
+  options.record_bytes = 500;
+  options.rows_per_crew = 2;
+  options.total_bytes = 42 * options.record_bytes * options.writer_count;  // Three cycles.
+  run_without_faults(options);
+  options.rows_per_crew = 0;
+  options.reads_sequentially = true;
+  run_without_faults(get_verify_options());
+}
+
+TEST_F(SurveyTest, ReadersSortEveryRecordIntoASecondFile) {
+  options.sorts_records = true;
+  options.keeps_files = false;
+  const Json report = run_without_faults(options);
+  EXPECT_EQ(report["verified_bytes"], kTotalBytes + 3600);
+  EXPECT_EQ(report["raw"]["sorted_bytes"], kTotalBytes);
+  EXPECT_TRUE(std::filesystem::is_empty(directory));
+  options.keeps_files = true;
+  run_without_faults(options);
+  EXPECT_EQ(std::filesystem::file_size(directory / "survey.sorted"), kTotalBytes);
+}
+
 TEST_F(SurveyTest, WritesAFilePerShotAndRemovesIt) {
   options.is_file_per_shot = true;
   options.file_count = 4;
