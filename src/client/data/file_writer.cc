@@ -494,12 +494,13 @@ void FileWriter::release_flushed_ranges(const std::vector<ByteRange>& ranges) {
       });
 }
 
-void FileWriter::release_stream(StreamId stream) {
-  leases_.release_in_all_groups(
-      [&](GroupId group, const LeaseCache::Lease& lease) -> std::vector<ByteRange> {
-        if (lease.stream != stream) return {};
-        return list_unused_ranges(group, lease.region.windows.get_bounds());
-      });
+void FileWriter::release_stream(StreamId stream, uint64_t offset) {
+  leases_.release_in_all_groups([&](GroupId group,
+                                    const LeaseCache::Lease& lease) -> std::vector<ByteRange> {
+    if (lease.stream != stream) return {};
+    const ByteRange range = lease.region.windows.get_bounds().intersect({offset, kMaxFileBytes});
+    return range.empty() ? std::vector<ByteRange>{} : list_unused_ranges(group, range);
+  });
 }
 
 void FileWriter::release_unused_range(ByteRange range) {

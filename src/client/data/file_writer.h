@@ -83,7 +83,7 @@ class FileWriter : private LeasePrefetcher::Listener {
   // The requests of one turn of the runtime leave together, and count as one round trip.
   void count_round_trip() override { round_trip_task_.request(); }
   void handle_speculative_reply(GroupId group) override;
-  void release_stream(StreamId stream) override;
+  void release_stream(StreamId stream, uint64_t offset) override;
 
   void admit_write(ExtentList extents, Write write);
   void start_write(Write write);

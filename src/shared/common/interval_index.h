@@ -25,6 +25,15 @@ class IntervalIndex {
 
   template <typename Visitor>
   void visit_overlapping(ByteRange range, Visitor visitor) const {
+    visit_while(range, [&](const Value& value) {
+      visitor(value);
+      return true;
+    });
+  }
+
+  // Stops and returns false when `visitor` returns false.
+  template <typename Visitor>
+  bool visit_while(ByteRange range, Visitor visitor) const {
     auto entry = entries_.begin();
     while (entry != entries_.end()) {
       const unsigned size_class = std::get<0>(entry->first);
@@ -34,10 +43,11 @@ class IntervalIndex {
            entry != entries_.end() && std::get<0>(entry->first) == size_class &&
            std::get<1>(entry->first) < range.end;
            ++entry) {
-        if (entry->second.end > range.begin) visitor(entry->second.value);
+        if (entry->second.end > range.begin && !visitor(entry->second.value)) return false;
       }
       entry = entries_.lower_bound({size_class + 1, 0, Key{}});
     }
+    return true;
   }
 
  private:

@@ -5,3 +5,4 @@ seamfs_add_rule_test(L5.renewal server_test SessionTest.ReportsFenceOnlyAfterIts
 seamfs_add_rule_test(L15.serial server_test
                      ReadTest.ReleaseEndsOnlyTheRevokedBytesOfEarlierLookupLeases)
 seamfs_add_rule_test(L15.awaited server_test ReadTest.QueuedWriteWaitsForNoNewLookupLease)
+seamfs_add_rule_test(L1.budget server_test LeaseTest.SpeculationAmongManyLeasesGetsItsFirstSlots)

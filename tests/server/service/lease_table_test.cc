@@ -137,7 +137,10 @@ TEST(LeaseIndexTest, VisitsOneOfManyInterleavedWriters) {
     for (const StridedRange& query :
          {pattern, StridedRange::from_range(pattern.get_slot(60'000))}) {
       std::vector<const Lease*> visited;
-      index.visit_candidates(query, kWholeFile, [&](const Lease& hit) { visited.push_back(&hit); });
+      index.visit_candidates(query, kWholeFile, [&](const Lease& hit) {
+        visited.push_back(&hit);
+        return true;
+      });
       ASSERT_EQ(visited, std::vector{&lease});
     }
   }

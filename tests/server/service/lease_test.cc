@@ -51,6 +51,33 @@ TEST_F(LeaseTest, CropsSpeculationWithoutRevoking) {
   EXPECT_TRUE(first.callbacks.empty());
 }
 
+TEST_F(LeaseTest, SpeculationAmongManyLeasesGetsItsFirstSlots) {
+  constexpr uint64_t kLeaseCount = 3000;
+  for (uint64_t index = 0; index < kLeaseCount; ++index) {
+    first.acquire({100 * index + 50, 100 * index + 60});
+  }
+  const auto request_slots = [&](uint64_t offset) {
+    return second.get_windows(second.send(make_lease_request({offset, 10, 100, kLeaseCount}, {})));
+  };
+  EXPECT_EQ(request_slots(0), (Windows{{0, 63 * 100 + 10}}));
+  first.acquire({525, 526});
+  EXPECT_EQ(request_slots(20), (Windows{{20, 525}}));
+  EXPECT_TRUE(first.callbacks.empty());
+}
+
+TEST_F(LeaseTest, StrideBeyondTheLimitGetsOneSlot) {
+  constexpr uint64_t kStrideLimit = 64;
+  const auto request_slots = [&](uint64_t index, uint64_t stride) {
+    return first.send(make_lease_request({1000 * index, 10, stride, 2}, {}));
+  };
+  const uint64_t oldest = request_slots(0, 100);
+  for (uint64_t index = 1; index < kStrideLimit; ++index) request_slots(index, 100 + index);
+  EXPECT_EQ(first.get_windows(request_slots(100, 500)), (Windows{{100'000, 100'010}}));
+  EXPECT_EQ(first.get_windows(request_slots(101, 101)), (Windows{{101'000, 101'111}}));
+  first.release(oldest);
+  EXPECT_EQ(first.get_windows(request_slots(102, 500)), (Windows{{102'000, 102'510}}));
+}
+
 TEST_F(LeaseTest, RevokesOnlyNeededBytesAndGrantsAfterCompletion) {
   const uint64_t held = first.acquire({0, 1000});
   const uint64_t waiting = second.acquire({100, 200});

@@ -76,6 +76,30 @@ AccessPattern create_strided_writer(Random& random, FileShape shape, uint64_t sl
   };
 }
 
+// Skips rows and writes them later, corrects earlier records, and moves to other writers' slots.
+AccessPattern create_irregular_writer(Random& random, FileShape shape, uint64_t slot,
+                                      uint64_t slot_count) {
+  const double sync_probability = draw_sync_probability(random);
+  const double late_probability = random.choose_value({0.0, 0.3});
+  return [=, row = 0UL, backlog_row = 0UL, backlog_end = 0UL](Random& random) mutable {
+    uint64_t written_row = 0;
+    if (row < 12 || !random.draw_boolean(late_probability)) {
+      if (random.draw_boolean(0.05)) {
+        backlog_row = row;
+        backlog_end = row += random.choose_value({4UL, 70UL});
+      }
+      if (random.draw_boolean(0.03)) slot = random.draw_index(slot_count);
+      written_row = row++;
+    } else {
+      written_row = backlog_row < backlog_end ? backlog_row++ : random.draw_index(row);
+    }
+    const uint64_t offset = shape.base + (written_row * slot_count + slot) * shape.stride;
+    StepList steps{{kWrite, {offset, offset + shape.record_bytes}}};
+    if (random.draw_boolean(sync_probability)) steps.push_back({kSync});
+    return steps;
+  };
+}
+
 // Writes several of each row's records, either the same ones in every row or others each time.
 AccessPattern create_channel_writer(Random& random, FileShape shape, uint64_t slot,
                                     uint64_t slot_count) {
@@ -268,7 +292,7 @@ void add_file_actors(Random& random, size_t client_count, const std::string& fil
   };
 
   const auto create_survey_writer =
-      random.choose_value({create_strided_writer, create_channel_writer});
+      random.choose_value({create_strided_writer, create_channel_writer, create_irregular_writer});
   const auto create_only_writer =
       random.choose_value({create_sequential_writer, create_seeking_writer});
   const size_t first_client = random.draw_index(client_count);

@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kMinRepeatedAccessCount = 8;
 // This many repeated accesses prove a longer period, unless a shorter one explains them.
 constexpr size_t kConclusiveAccessCount = 16;
+constexpr size_t kMaxRecordPartCount = 4;
 constexpr double kMaxChanceProbability = 0.0002;
 
 }  // namespace
@@ -33,6 +34,22 @@ size_t AccessHistory::count_repeated_accesses(size_t period, uint64_t stride) co
   return age;
 }
 
+// Any two runs of one stride repeat each other, so the last `access_count` accesses prove no period
+// if most of them continue such a run.
+bool AccessHistory::is_irregular(size_t access_count) const {
+  for (size_t period = 1; period <= kMaxRecordPartCount; ++period) {
+    const auto get_distance = [&](size_t age) {
+      return get_access(age).begin - get_access(age + period).begin;
+    };
+    size_t regular_count = 0;
+    for (size_t age = 0; age + period + 1 < access_count; ++age) {
+      if (get_distance(age) == get_distance(age + 1)) ++regular_count;
+    }
+    if (2 * regular_count > access_count) return false;
+  }
+  return true;
+}
+
 std::vector<SlotPattern> AccessHistory::find_periodic_patterns() const {
   // Equally spaced channels repeat within a row too, so the longest repetition decides.
   size_t best_period = 0;
@@ -41,7 +58,8 @@ std::vector<SlotPattern> AccessHistory::find_periodic_patterns() const {
     if (get_access(period).begin >= get_access(0).begin) continue;
     const size_t count =
         count_repeated_accesses(period, get_access(0).begin - get_access(period).begin);
-    const bool is_proven = count > period || (best_period == 0 && count >= kConclusiveAccessCount);
+    const bool is_proven = count > period || (best_period == 0 && count >= kConclusiveAccessCount &&
+                                              is_irregular(count));
     if (!is_proven || count <= best_count) continue;
     best_period = period;
     best_count = count;

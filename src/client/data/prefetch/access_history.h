@@ -29,6 +29,7 @@ class AccessHistory {
     return accesses_[accesses_.size() - 1 - age];
   }
   [[nodiscard]] size_t count_repeated_accesses(size_t period, uint64_t stride) const;
+  [[nodiscard]] bool is_irregular(size_t access_count) const;
 
   std::deque<ByteRange> accesses_;  // The most recent is last.
 };

@@ -1,7 +1,12 @@
 #include "server/service/leases/lease_index.h"
 
+#include <algorithm>
+
 namespace seamfs::server {
 namespace {
+
+// Every search, also that of a read or a flush, examines each stride.
+constexpr size_t kMaxStrideCount = 64;
 
 bool is_contiguous(const StridedRange& pattern) {
   return pattern.count == 1 || pattern.length == pattern.stride;
@@ -46,25 +51,27 @@ bool LeaseIndex::depends_on_windows(const Lease& lease) {
   return is_contiguous(lease.region.pattern);
 }
 
-void LeaseIndex::visit_candidates(const StridedRange& pattern, ByteRange window,
+bool LeaseIndex::has_space_for(const StridedRange& pattern) const {
+  return is_contiguous(pattern) || by_stride_.size() < kMaxStrideCount ||
+         by_stride_.contains(pattern.stride);
+}
+
+bool LeaseIndex::visit_candidates(const StridedRange& pattern, ByteRange window,
                                   Visitor visitor) const {
   window = window.intersect(pattern.get_bounds());
-  if (window.empty()) return;
-  const auto visit = [&](const Lease* lease) { visitor(*lease); };
-  by_bounds_.visit_overlapping(window, visit);
-
-  for (const auto& [stride, intervals] : by_stride_) {
+  if (window.empty()) return true;
+  const auto visit = [&](const Lease* lease) { return visitor(*lease); };
+  const auto visit_stride = [&](const auto& entry) {
+    const auto& [stride, intervals] = entry;
     const bool has_constant_phase = !is_contiguous(pattern) && pattern.stride % stride == 0;
     const ByteRange phases = get_phases(has_constant_phase ? pattern.get_slot(0) : window, stride);
-    if (phases.size() >= stride) {
-      intervals.visit_overlapping({0, stride}, visit);
-      continue;
-    }
+    if (phases.size() >= stride) return intervals.visit_while({0, stride}, visit);
     // Either of two phase intervals may wrap around the stride.
-    intervals.visit_overlapping(phases, visit);
-    intervals.visit_overlapping({phases.begin + stride, phases.end + stride}, visit);
-    if (phases.end > stride) intervals.visit_overlapping({0, phases.end - stride}, visit);
-  }
+    return intervals.visit_while(phases, visit) &&
+           intervals.visit_while({phases.begin + stride, phases.end + stride}, visit) &&
+           (phases.end <= stride || intervals.visit_while({0, phases.end - stride}, visit));
+  };
+  return by_bounds_.visit_while(window, visit) && std::ranges::all_of(by_stride_, visit_stride);
 }
 
 }  // namespace seamfs::server

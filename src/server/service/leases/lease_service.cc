@@ -12,6 +12,10 @@ constexpr size_t kMaxGrantedWindows = 131'072;
 constexpr size_t kMaxWindows = 2 * kMaxGrantedWindows;
 // A read works without its lease, so those leave the rest of the limit to writes.
 constexpr size_t kMaxWindowsForReadLease = kMaxGrantedWindows / 2;
+// A search for a speculation's first conflict stops after this many leases and queued requests.
+// The grant then has only the first slots.
+constexpr size_t kMaxExaminedLeaseCount = 2048;
+constexpr size_t kMaxProbedSlotCount = 64;
 // A lease that includes this byte promises that the file's size stays (C8).
 constexpr ByteRange kLastByte{kMaxFileBytes - 1, kMaxFileBytes};
 
@@ -261,7 +265,11 @@ void LeaseService::grant(Request request) {
     request.fail(status.error());
     return;
   }
-  const StridedRange pattern = *decode_pattern(request.message.lease().pattern());
+  StridedRange pattern = *decode_pattern(request.message.lease().pattern());
+  if (!table_.has_space_for(access, pattern)) {
+    SEAMFS_COVER("server.stride_refused");
+    pattern = StridedRange::from_range(needed.empty() ? pattern.get_slot(0) : needed);
+  }
   LeaseRegion region{pattern, RangeSet(crop_speculation(access, pattern, needed))};
   wire::DataResponse response;
   if (is_reclaim) {
@@ -281,30 +289,60 @@ void LeaseService::grant(Request request) {
 
 ByteRange LeaseService::crop_speculation(Access access, const StridedRange& pattern,
                                          ByteRange needed) const {
-  const auto find_first_taken = [&](ByteRange window) {
-    auto first = table_.find_first_conflict(access, pattern, window);
-    window.end = first.value_or(window.end);
-    if (const auto offset = lookup_leases_.find_first_conflict(access, pattern, window))
-      first = offset;
-    for (const Request& queued : queues_.get_queue(access.inode)) {
-      const ByteRange remaining{window.begin, first.value_or(window.end)};
-      if (const auto run = pattern.find_first(remaining.intersect(get_needed(queued)))) {
-        first = run->begin;
-      }
-    }
-    return first;
-  };
   ByteRange window = pattern.get_bounds().intersect(group_.get_unfrozen_range(access.inode));
   if (needed.empty() && group_.server.map.truncations.contains(access.inode)) {
     window = window.intersect({0, kLastByte.begin});
   }
   if (needed.empty()) needed = {window.begin, window.begin};
-  if (find_first_taken({window.begin, needed.begin})) window.begin = needed.begin;
-  if (const auto taken = find_first_taken({needed.end, window.end})) {
+  if (find_free_end(access, pattern, {window.begin, needed.begin}) < needed.begin) {
+    window.begin = needed.begin;
+  }
+  if (const uint64_t end = find_free_end(access, pattern, {needed.end, window.end});
+      end < window.end) {
     SEAMFS_COVER("server.speculation_cropped");
-    window.end = *taken;
+    window.end = end;
   }
   return window;
+}
+
+uint64_t LeaseService::find_free_end(Access access, const StridedRange& pattern,
+                                     ByteRange window) const {
+  if (window.begin >= window.end) return window.end;
+  SearchBudget budget(kMaxExaminedLeaseCount);
+  auto taken = find_first_taken(access, pattern, window, budget);
+  if (!budget.is_exceeded() || !SEAMFS_RULE("L1.budget")) return taken.value_or(window.end);
+
+  // The search for one slot meets few leases, however many lie between the slots.
+  SEAMFS_COVER("server.speculation_probed");
+  budget = SearchBudget(kMaxExaminedLeaseCount);
+  for (size_t index = 0; index < kMaxProbedSlotCount; ++index) {
+    auto slot = pattern.find_first(window);
+    if (!slot) return window.end;
+    slot->end = std::min(slot->end, slot->begin + kChunkBytes);
+    taken = find_first_taken(access, StridedRange::from_range(*slot), *slot, budget);
+    if (budget.is_exceeded()) break;
+    if (taken) return *taken;
+    window.begin = slot->end;
+  }
+  return window.begin;
+}
+
+std::optional<uint64_t> LeaseService::find_first_taken(Access access, const StridedRange& pattern,
+                                                       ByteRange window,
+                                                       SearchBudget& budget) const {
+  auto first = table_.find_first_conflict(access, pattern, window, &budget);
+  window.end = first.value_or(window.end);
+  if (const auto offset = lookup_leases_.find_first_conflict(access, pattern, window, budget)) {
+    first = offset;
+  }
+  for (const Request& queued : queues_.get_queue(access.inode)) {
+    if (!budget.try_spend()) break;
+    const ByteRange remaining{window.begin, first.value_or(window.end)};
+    if (const auto run = pattern.find_first(remaining.intersect(get_needed(queued)))) {
+      first = run->begin;
+    }
+  }
+  return first;
 }
 
 bool LeaseService::is_needed_by_queue(InodeId inode, ByteRange range) const {

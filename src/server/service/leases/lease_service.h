@@ -64,6 +64,12 @@ class LeaseService {
   bool load_index(Request& request);
   [[nodiscard]] ByteRange crop_speculation(Access access, const StridedRange& pattern,
                                            ByteRange needed) const;
+  // Returns the offset up to which `pattern` is known to have no conflict in `window`.
+  [[nodiscard]] uint64_t find_free_end(Access access, const StridedRange& pattern,
+                                       ByteRange window) const;
+  [[nodiscard]] std::optional<uint64_t> find_first_taken(Access access, const StridedRange& pattern,
+                                                         ByteRange window,
+                                                         SearchBudget& budget) const;
   [[nodiscard]] bool is_needed_by_queue(InodeId inode, ByteRange range) const;
   [[nodiscard]] Status check_new_lease(LeaseKey key, size_t window_count) const;
   void add_lease(Lease lease, wire::Lease& output);

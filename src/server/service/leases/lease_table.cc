@@ -90,13 +90,14 @@ bool LeaseTable::is_writable(SessionId session, InodeId inode, ByteRange range) 
   RangeSet covered;
   file->second.write_leases.visit_candidates(
       StridedRange::from_range(range), range, [&](const Lease& lease) {
-        if (is_in_one_lease || lease.key.session != session) return;
+        if (lease.key.session != session) return true;
         auto run = lease.region.find_first(range);
         is_in_one_lease = run == range;
         if (is_in_one_lease) flushed = &lease;
         for (; run && !is_in_one_lease; run = lease.region.find_first({run->end, range.end})) {
           covered.insert(*run);
         }
+        return !is_in_one_lease;
       });
   return is_in_one_lease || covered.contains(range);
 }
@@ -107,6 +108,7 @@ std::vector<const Lease*> LeaseTable::list_conflicts(Access access, ByteRange ra
   visit_conflict_candidates(access, StridedRange::from_range(range), range,
                             [&](const Lease& lease) {
                               if (lease.region.overlaps(range)) conflicts.push_back(&lease);
+                              return true;
                             });
   std::ranges::sort(conflicts, {}, &Lease::key);
   conflicts.erase(std::ranges::unique(conflicts).begin(), conflicts.end());
@@ -114,13 +116,23 @@ std::vector<const Lease*> LeaseTable::list_conflicts(Access access, ByteRange ra
 }
 
 std::optional<uint64_t> LeaseTable::find_first_conflict(Access access, const StridedRange& pattern,
-                                                        ByteRange window) const {
+                                                        ByteRange window,
+                                                        SearchBudget* budget) const {
   std::optional<uint64_t> first;
   visit_conflict_candidates(access, pattern, window, [&](const Lease& lease) {
+    if (budget != nullptr && !budget->try_spend()) return false;
     const ByteRange remaining{window.begin, first.value_or(window.end)};
     if (const auto common = lease.region.find_first_common(pattern, remaining)) first = common;
+    return true;
   });
   return first;
+}
+
+bool LeaseTable::has_space_for(Access access, const StridedRange& pattern) const {
+  const auto file = files_.find(access.inode);
+  if (file == files_.end()) return true;
+  const FileIndex& index = file->second;
+  return (access.is_write ? index.write_leases : index.read_leases).has_space_for(pattern);
 }
 
 void LeaseTable::erase_if_unused(InodeId inode) {
@@ -135,10 +147,12 @@ void LeaseTable::visit_conflict_candidates(Access access, const StridedRange& pa
   const auto file = files_.find(access.inode);
   if (file == files_.end()) return;
   const auto visit_if_foreign = [&](const Lease& lease) {
-    if (lease.key.session != access.session) visitor(lease);
+    return lease.key.session == access.session || visitor(lease);
   };
-  file->second.write_leases.visit_candidates(pattern, window, visit_if_foreign);
-  if (access.is_write) file->second.read_leases.visit_candidates(pattern, window, visit_if_foreign);
+  if (file->second.write_leases.visit_candidates(pattern, window, visit_if_foreign) &&
+      access.is_write) {
+    file->second.read_leases.visit_candidates(pattern, window, visit_if_foreign);
+  }
 }
 
 }  // namespace seamfs::server

@@ -41,7 +41,10 @@ class LeaseTable {
   // Returns the lowest offset of `pattern` in `window` that a conflicting lease contains.
   [[nodiscard]] std::optional<uint64_t> find_first_conflict(Access access,
                                                             const StridedRange& pattern,
-                                                            ByteRange window) const;
+                                                            ByteRange window,
+                                                            SearchBudget* budget = nullptr) const;
+  // As LeaseIndex::has_space_for().
+  [[nodiscard]] bool has_space_for(Access access, const StridedRange& pattern) const;
 
  private:
   struct FileIndex {

@@ -53,7 +53,8 @@ void LookupLeases::release(SessionId session, InodeId inode, const wire::LookupR
 bool LookupLeases::revoke_conflicts(Access access, ByteRange range) {
   std::optional<TimePoint> end_time;
   std::set<SessionId> new_holders;
-  visit_conflicts(access, range, [&](const Entry& entry) {
+  SearchBudget unlimited;
+  visit_conflicts(access, range, unlimited, [&](const Entry& entry) {
     end_time = std::max(end_time.value_or(entry.end_time), entry.end_time);
     if (!std::exchange(entry.is_revoked, true)) new_holders.insert(entry.session);
   });
@@ -69,24 +70,27 @@ bool LookupLeases::revoke_conflicts(Access access, ByteRange range) {
 
 std::optional<uint64_t> LookupLeases::find_first_conflict(Access access,
                                                           const StridedRange& pattern,
-                                                          ByteRange window) const {
+                                                          ByteRange window,
+                                                          SearchBudget& budget) const {
   std::optional<uint64_t> first;
-  visit_conflicts(access, window, [&](const Entry& entry) {
+  visit_conflicts(access, window, budget, [&](const Entry& entry) {
     const ByteRange remaining{window.begin, first.value_or(window.end)};
     if (const auto run = pattern.find_first(entry.range.intersect(remaining))) first = run->begin;
   });
   return SEAMFS_RULE("L15.crop") ? first : std::nullopt;
 }
 
-void LookupLeases::visit_conflicts(Access access, ByteRange range,
+void LookupLeases::visit_conflicts(Access access, ByteRange range, SearchBudget& budget,
                                    absl::FunctionRef<void(const Entry&)> visit) const {
   if (!access.is_write || range.empty()) return;
   const TimePoint now = group_.server.runtime.get_time();
   for (const auto& generation : generations_) {
     const auto file = generation.find(access.inode);
     if (file == generation.end()) continue;
-    file->second.visit_overlapping(range, [&](const Entry& entry) {
+    file->second.visit_while(range, [&](const Entry& entry) {
+      if (!budget.try_spend()) return false;
       if (entry.session != access.session && now < entry.end_time) visit(entry);
+      return true;
     });
   }
 }

@@ -26,7 +26,8 @@ class LookupLeases {
   // As LeaseTable::find_first_conflict().
   [[nodiscard]] std::optional<uint64_t> find_first_conflict(Access access,
                                                             const StridedRange& pattern,
-                                                            ByteRange window) const;
+                                                            ByteRange window,
+                                                            SearchBudget& budget) const;
 
  private:
   struct Entry {
@@ -38,7 +39,7 @@ class LookupLeases {
   };
   using Index = IntervalIndex<uint64_t, Entry>;
 
-  void visit_conflicts(Access access, ByteRange range,
+  void visit_conflicts(Access access, ByteRange range, SearchBudget& budget,
                        absl::FunctionRef<void(const Entry&)> visit) const;
   void send_revoke(SessionId holder, InodeId inode, ByteRange range);
   void schedule_rotation();
