@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Alternates surveys without and with every protection in use, each on a new local cluster.
 
-The protected survey has a protected directory, a reservation, read-only readers, 1,000 files in the
-trash and 200 revoked certificates.
+The protected survey has a write-once directory with a quota, a reservation, read-only readers,
+1,000 files in the trash and 200 revoked certificates.
 
 Example: PYTHONPATH=python bench/protection_cost.py build/release/bin/seamfs /dev/shm --bytes 10GB
 """
@@ -37,7 +37,8 @@ def enable_protections(arguments: argparse.Namespace, cluster: Path) -> None:
             with client.open("deleted", "w") as file:
                 file.write(b"record")
             client.unlink("deleted")
-        client.protect("surveys")
+        client.protect("surveys", write_once=True)
+    run_command(arguments.seamfs, "quota", "set", cluster / "admin.toml", "surveys", "1000TB")
     run_command(arguments.seamfs, "reserve", cluster / "client.toml", SURVEY_PATH, arguments.bytes)
 
 

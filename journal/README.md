@@ -21,6 +21,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Running CI concurrently](decisions/concurrent-ci.md)
 - [Demotion once commits wait only for a quorum](decisions/demotion-after-quorums.md)
 - [Tests that do not race the failure detector](decisions/deterministic-ci.md)
+- [Directory quotas](decisions/directory-quotas.md)
 - [Which disks count as evidence](decisions/disk-evidence.md)
 - [Disk format 4: recorded truncates and a version for every extent](decisions/disk-format-4.md)
 - [Depth of a disk's queue](decisions/disk-queue-depth.md)
@@ -89,6 +90,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [The disk as the unit of storage](decisions/targets.md)
 - [Verified index scans](decisions/verified-scans.md)
 - [Eager or batched write-back](decisions/write-back.md)
+- [Write-once files](decisions/write-once.md)
 - [Learning write patterns](decisions/write-patterns.md)
 
 ## Measurements

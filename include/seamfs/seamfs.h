@@ -71,6 +71,18 @@ typedef struct seamfs_event {
 
 #define SEAMFS_PROTECTED 1
 #define SEAMFS_SEALED 2
+#define SEAMFS_WRITE_ONCE 4
+
+#define SEAMFS_UNLIMITED UINT64_MAX
+
+/* The usage includes reservations and the trash. */
+typedef struct seamfs_quota {
+  uint64_t max_bytes;
+  uint64_t max_name_count;
+  uint64_t used_bytes;
+  uint64_t name_count;
+  uint64_t reserved[4];
+} seamfs_quota;
 
 /* Counters since seamfs_connect, except for the two gauges. */
 typedef struct seamfs_statistics {
@@ -190,12 +202,15 @@ int seamfs_removexattr(seamfs_client* client, const char* path, const char* name
  * to its new files and directories. A sealed file cannot change at all. Refused calls return
  * -EPERM. Lifting either needs the admin certificate, and returns -EACCES without it. */
 int seamfs_protect(seamfs_client* client, const char* path);
+/* As seamfs_protect, and saved bytes never change, except those of a survey's header. After a write
+ * of other bytes over them, seamfs_fsync and seamfs_close return -EPERM. */
+int seamfs_protect_write_once(seamfs_client* client, const char* path);
 int seamfs_unprotect(seamfs_client* client, const char* path);
 /* Returns -ENODATA, and seals nothing, unless the `length` bytes from `offset` are written.
  * If a concurrent truncate removes them after that check, it returns -ENODATA with the seal set. */
 int seamfs_seal(seamfs_client* client, const char* path, uint64_t offset, uint64_t length);
 int seamfs_unseal(seamfs_client* client, const char* path);
-/* Returns a combination of SEAMFS_PROTECTED and SEAMFS_SEALED. */
+/* Returns a combination of SEAMFS_PROTECTED, SEAMFS_SEALED and SEAMFS_WRITE_ONCE. */
 int seamfs_get_protection(seamfs_client* client, const char* path);
 int seamfs_get_file_protection(seamfs_file* file);
 
@@ -206,6 +221,14 @@ int seamfs_reserve(seamfs_client* client, const char* path, uint64_t size);
 int seamfs_unreserve(seamfs_client* client, const char* path);
 /* Returns the reserved bytes that the file has not written yet. */
 int64_t seamfs_get_reservation(seamfs_client* client, const char* path);
+
+/* Limits a directory tree. Either limit may be SEAMFS_UNLIMITED. Calls beyond one return -EDQUOT.
+ * These two need the admin certificate, and visit the whole tree. */
+int seamfs_set_quota(seamfs_client* client, const char* path, uint64_t max_bytes,
+                     uint64_t max_name_count);
+int seamfs_remove_quota(seamfs_client* client, const char* path);
+/* Gets the quota of `path`, or of the nearest directory above it. -ENODATA: there is none. */
+int seamfs_get_quota(seamfs_client* client, const char* path, seamfs_quota* quota);
 
 /* As seamfs_unlink, but the file does not enter the trash. */
 int seamfs_unlink_permanently(seamfs_client* client, const char* path);

@@ -2,7 +2,7 @@
 
 from .client import Client
 from .file import File, Record
-from .protection import Event, Protection
+from .protection import Event, Protection, Quota
 from .status import FileStatus
 
-__all__ = ["Client", "Event", "File", "FileStatus", "Protection", "Record"]
+__all__ = ["Client", "Event", "File", "FileStatus", "Protection", "Quota", "Record"]

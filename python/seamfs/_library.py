@@ -100,6 +100,8 @@ STATISTICS_NAMES = (
     "dirty_bytes",
 )
 Statistics = c_uint64 * 24
+QuotaFields = c_uint64 * 8
+UNLIMITED = 2**64 - 1
 
 _TRANSFER = (c_void_p, c_void_p, c_size_t, c_uint64)
 _SIGNATURES: dict[str, tuple[type | None, tuple[type, ...]]] = {
@@ -134,6 +136,7 @@ _SIGNATURES: dict[str, tuple[type | None, tuple[type, ...]]] = {
     "listxattr": (c_ssize_t, (c_void_p, c_char_p, c_void_p, c_size_t)),
     "removexattr": (c_int, (c_void_p, c_char_p, c_char_p)),
     "protect": (c_int, (c_void_p, c_char_p)),
+    "protect_write_once": (c_int, (c_void_p, c_char_p)),
     "unprotect": (c_int, (c_void_p, c_char_p)),
     "seal": (c_int, (c_void_p, c_char_p, c_uint64, c_uint64)),
     "unseal": (c_int, (c_void_p, c_char_p)),
@@ -142,6 +145,9 @@ _SIGNATURES: dict[str, tuple[type | None, tuple[type, ...]]] = {
     "reserve": (c_int, (c_void_p, c_char_p, c_uint64)),
     "unreserve": (c_int, (c_void_p, c_char_p)),
     "get_reservation": (c_int64, (c_void_p, c_char_p)),
+    "set_quota": (c_int, (c_void_p, c_char_p, c_uint64, c_uint64)),
+    "remove_quota": (c_int, (c_void_p, c_char_p)),
+    "get_quota": (c_int, (c_void_p, c_char_p, c_void_p)),
     "unlink_permanently": (c_int, (c_void_p, c_char_p)),
     "list_trash": (c_ssize_t, (c_void_p, c_uint64, c_void_p, c_size_t)),
     "read_audit_log": (c_ssize_t, (c_void_p, c_uint64, c_void_p, c_size_t)),

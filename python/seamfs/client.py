@@ -15,17 +15,19 @@ from ._exit import WorkerExit
 from ._handle import Handle
 from ._library import (
     STATISTICS_NAMES,
+    UNLIMITED,
     DirectoryEntry,
     EventFields,
     LatencyBucket,
     Options,
+    QuotaFields,
     Statistics,
     check_result,
     load_library,
 )
 from ._wrappers import FileCloser, find_wrappers, run_all
 from .file import File, check_offset, convert_to_milliseconds
-from .protection import Event, Protection, convert_event
+from .protection import Event, Protection, Quota, convert_event
 from .status import FileStatus, read_status
 
 PathLike = str | bytes | os.PathLike[str] | os.PathLike[bytes]
@@ -306,9 +308,14 @@ class Client:
                 library.seamfs_closedir(directory.pointer)
         return names
 
-    def protect(self, path: PathLike) -> None:
-        """Refuses to shrink, delete or replace the file, or the directory's new files."""
-        self._handle.call(self._library.seamfs_protect, _encode_path(path))
+    def protect(self, path: PathLike, *, write_once: bool = False) -> None:
+        """Refuses to shrink, delete or replace the file, or the directory's new files.
+
+        With `write_once`, their saved bytes never change either.
+        """
+        library = self._library
+        function = library.seamfs_protect_write_once if write_once else library.seamfs_protect
+        self._handle.call(function, _encode_path(path))
 
     def unprotect(self, path: PathLike) -> None:
         """Needs the admin certificate."""
@@ -338,6 +345,27 @@ class Client:
     def get_reservation(self, path: PathLike) -> int:
         """Returns the reserved bytes that the file has not written yet."""
         return self._handle.call(self._library.seamfs_get_reservation, _encode_path(path))
+
+    def set_quota(
+        self, path: PathLike, max_bytes: int | None, max_name_count: int | None = None
+    ) -> None:
+        """Replaces both limits of a directory. None is no limit. Needs the admin certificate."""
+        limits = [
+            UNLIMITED if limit is None else check_offset(limit)
+            for limit in (max_bytes, max_name_count)
+        ]
+        self._handle.call(self._library.seamfs_set_quota, _encode_path(path), *limits)
+
+    def remove_quota(self, path: PathLike) -> None:
+        """Needs the admin certificate."""
+        self._handle.call(self._library.seamfs_remove_quota, _encode_path(path))
+
+    def get_quota(self, path: PathLike) -> Quota:
+        """Returns the nearest quota at or above `path`. Fails with ENODATA if there is none."""
+        fields = QuotaFields()
+        self._handle.call(self._library.seamfs_get_quota, _encode_path(path), fields)
+        max_bytes, max_name_count = (None if limit == UNLIMITED else limit for limit in fields[:2])
+        return Quota(max_bytes, max_name_count, fields[2], fields[3])
 
     def list_trash(self) -> list[Event]:
         """Returns the deleted and replaced files that can be restored, oldest first."""

@@ -1,4 +1,4 @@
-"""The results of the calls on protections, the trash and the audit log."""
+"""The results of the calls on protections, quotas, the trash and the audit log."""
 
 import enum
 import os
@@ -10,6 +10,17 @@ from ._library import EventFields
 class Protection(enum.IntFlag):
     PROTECTED = 1
     SEALED = 2
+    WRITE_ONCE = 4
+
+
+@dataclass(frozen=True)
+class Quota:
+    """A directory's limits, where None is no limit, and its usage with reservations and trash."""
+
+    max_bytes: int | None
+    max_name_count: int | None
+    used_bytes: int
+    name_count: int
 
 
 @dataclass(frozen=True)

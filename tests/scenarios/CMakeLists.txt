@@ -5,6 +5,15 @@ seamfs_add_rule_test(M6 scenario_test MetadataRecoveryTest.CorruptInodeIsNeither
 seamfs_add_rule_test(M7 scenario_test MetadataRecoveryTest.AcknowledgedRenameSurvives)
 seamfs_add_rule_test(M8 scenario_test ProtectionTest.SealSavesAcceptedWritesAndServersRefuseLaterOnes)
 seamfs_add_rule_test(M13 scenario_test FileStateTest.DeletionDuringATransferPrecedesTheSnapshot)
+seamfs_add_rule_test(M14 scenario_test WriteOnceTest.SavedBytesNeverChangeAndRepeatsSucceed)
+seamfs_add_rule_test(M14.bytes scenario_test WriteOnceTest.OtherBytesWithTheSameChecksumAreRefused)
+seamfs_add_rule_test(M14.creation scenario_test
+                     WriteOnceTest.PrimaryWithAnOldMapDoesNotOverwriteAnInheritingFile)
+seamfs_add_rule_test(M14.fragment scenario_test
+                     WriteOnceTest.OnlyTheLiveWriterOfAStripeStoresItsFragments)
+seamfs_add_rule_test(M15 scenario_test QuotaTest.FileThatIsOpenedLaterCannotGrow)
+seamfs_add_rule_test(M15.revoke scenario_test
+                     QuotaTest.WriterIsRefusedWithinASecondAndLosesNoAcceptedByte)
 seamfs_add_rule_test(M7.witness scenario_test
                      WitnessTest.ChangeThatOnlyAMissingServerHasStoredIsReportedAsMissing)
 seamfs_add_rule_test(M9.minority scenario_test

@@ -24,7 +24,7 @@ TEST_P(CapacityTest, FullClusterRefusesWritesAndRecoversAfterDelete) {
   ASSERT_OK(cluster.connect_clients());
   cluster.run_for(1s);
   const auto capacity = start_client_call<Capacity>(cluster, 0, [](Client& client, auto callback) {
-                          client.get_capacity(std::move(callback));
+                          client.get_capacity(kRootInode, std::move(callback));
                         }).wait_for_result();
   ASSERT_OK(capacity);
   const uint64_t batch_count = capacity->free_bytes / kBatchBytes * 9 / 10;

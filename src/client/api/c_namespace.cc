@@ -146,7 +146,7 @@ int seamfs_lstat(seamfs_client* client, const char* path, struct stat* attribute
 
 int seamfs_statvfs(seamfs_client* client, struct statvfs* attributes) {
   return run_c_call({client, attributes}, [&]() -> Status {
-    const auto capacity = client->client->call(&Client::get_capacity);
+    const auto capacity = client->client->call(&Client::get_capacity, kRootInode);
     SEAMFS_RETURN_IF_ERROR(capacity);
     *attributes = make_statvfs(*capacity);
     return {};

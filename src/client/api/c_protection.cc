@@ -1,8 +1,9 @@
-// The C API: protections, reservations, the trash and the audit log.
+// The C API: protections, reservations, quotas, the trash and the audit log.
 #include "client/api/allocation.h"
 #include "client/api/c_objects.h"
 #include "client/api/path_resolver.h"
 #include "client/api/protection.h"
+#include "client/api/quotas.h"
 #include "client/api/restoration.h"
 
 using namespace seamfs;
@@ -10,7 +11,8 @@ using namespace seamfs;
 namespace {
 
 int get_protection_flags(const wire::Inode& inode) {
-  return (inode.is_protected() ? SEAMFS_PROTECTED : 0) | (inode.is_sealed() ? SEAMFS_SEALED : 0);
+  return (inode.is_protected() ? SEAMFS_PROTECTED : 0) | (inode.is_sealed() ? SEAMFS_SEALED : 0) |
+         (inode.is_write_once() ? SEAMFS_WRITE_ONCE : 0);
 }
 
 void convert_event(const wire::AuditEvent& event, seamfs_event& output) {
@@ -45,6 +47,10 @@ ssize_t copy_events(seamfs_client* client, EventSource source, uint64_t previous
 
 int seamfs_protect(seamfs_client* client, const char* path) {
   return run_c_call({client, path}, [&] { return set_protected(*client->client, path, true); });
+}
+
+int seamfs_protect_write_once(seamfs_client* client, const char* path) {
+  return run_c_call({client, path}, [&] { return set_write_once(*client->client, path); });
 }
 
 int seamfs_unprotect(seamfs_client* client, const char* path) {
@@ -90,6 +96,28 @@ int seamfs_unreserve(seamfs_client* client, const char* path) {
 
 int64_t seamfs_get_reservation(seamfs_client* client, const char* path) {
   return run_c_call({client, path}, [&] { return get_reservation(*client->client, path); });
+}
+
+int seamfs_set_quota(seamfs_client* client, const char* path, uint64_t max_bytes,
+                     uint64_t max_name_count) {
+  return run_c_call({client, path},
+                    [&] { return set_quota(*client->client, path, max_bytes, max_name_count); });
+}
+
+int seamfs_remove_quota(seamfs_client* client, const char* path) {
+  return run_c_call({client, path}, [&] { return remove_quota(*client->client, path); });
+}
+
+int seamfs_get_quota(seamfs_client* client, const char* path, seamfs_quota* quota) {
+  return run_c_call({client, path, quota}, [&]() -> Status {
+    const auto found = get_quota(*client->client, path);
+    SEAMFS_RETURN_IF_ERROR(found);
+    *quota = {.max_bytes = found->has_max_bytes() ? found->max_bytes() : kUnlimited,
+              .max_name_count = found->has_max_name_count() ? found->max_name_count() : kUnlimited,
+              .used_bytes = found->used_bytes(),
+              .name_count = found->name_count()};
+    return {};
+  });
 }
 
 ssize_t seamfs_list_trash(seamfs_client* client, uint64_t previous_id, seamfs_event* events,

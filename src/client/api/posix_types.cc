@@ -54,6 +54,8 @@ struct statvfs make_statvfs(const Capacity& capacity) {
   result.f_bsize = result.f_frsize = kCapacityBlockBytes;
   result.f_blocks = capacity.total_bytes / kCapacityBlockBytes;
   result.f_bfree = result.f_bavail = capacity.free_bytes / kCapacityBlockBytes;
+  result.f_files = capacity.total_name_count;
+  result.f_ffree = result.f_favail = capacity.free_name_count;
   result.f_namemax = kMaxNameBytes;
   return result;
 }

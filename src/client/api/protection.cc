@@ -79,6 +79,13 @@ Status set_protected(BlockingClient& client, std::string_view path, bool is_prot
   return send_for_owned_path(client, path, std::move(request));
 }
 
+Status set_write_once(BlockingClient& client, std::string_view path) {
+  wire::NamespaceRequest request;
+  request.mutable_set_protection()->set_is_protected(true);
+  request.mutable_set_protection()->set_is_write_once(true);
+  return send_for_owned_path(client, path, std::move(request));
+}
+
 Status set_sealed(BlockingClient& client, std::string_view path, bool is_sealed) {
   wire::NamespaceRequest request;
   request.mutable_set_protection()->set_is_sealed(is_sealed);

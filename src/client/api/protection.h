@@ -6,6 +6,8 @@
 namespace seamfs {
 
 Status set_protected(BlockingClient& client, std::string_view path, bool is_protected);
+// Also protects the file. set_protected() lifts both.
+Status set_write_once(BlockingClient& client, std::string_view path);
 Status set_sealed(BlockingClient& client, std::string_view path, bool is_sealed);
 // Fails with ENODATA unless every byte of `range` has been written, by any node, and with EBUSY if
 // the file exceeds `max_size` once all accepted writes are saved.

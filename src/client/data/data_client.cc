@@ -62,7 +62,7 @@ class SessionDataClient : public DataClient {
     const HandleId id = next_handle_id_++;
     if (path_ && layout.group_count > 0) {
       DataPath::FileEntry& entry = path_->acquire_file(layout);
-      handles_[id] = {&entry, entry.file->get_loss_count()};
+      handles_[id] = {&entry, entry.file->get_loss_count(), entry.file->get_refusal_count()};
     }
     return id;
   }
@@ -125,7 +125,9 @@ class SessionDataClient : public DataClient {
          start_time = runtime_.get_time()](const Status& status) mutable {
           session_.record_latency(Phase::kFsync, start_time);
           if (!status) handle.get_file().record_refused_sync();
-          const Status loss_status = handle.check_no_loss();
+          Status loss_status = handle.check_no_loss();
+          if (loss_status)
+            loss_status = handle.get_file().check_no_refusal_since(handle.refusal_count);
           callback(loss_status ? status : loss_status);
         });
   }
@@ -254,7 +256,9 @@ class SessionDataClient : public DataClient {
  private:
   struct Handle {
     DataPath::FileEntry* entry = nullptr;
-    uint64_t loss_count = 0;  // The file's, when the handle was opened.
+    // The file's counts when the handle was opened.
+    uint64_t loss_count = 0;
+    uint64_t refusal_count = 0;
 
     [[nodiscard]] OpenFile& get_file() const { return *entry->file; }
     [[nodiscard]] const FileLayout& get_layout() const { return entry->file->get_layout(); }

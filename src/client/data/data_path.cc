@@ -195,6 +195,10 @@ void DataPath::handle_lookup_revoke(InodeId inode, ByteRange range) {
   if (entry != nullptr && SEAMFS_RULE("L15.drop")) entry->file->get_reader().drop_prefetched(range);
 }
 
+void DataPath::handle_refused_overwrite(InodeId inode, ByteRange range) {
+  if (FileEntry* entry = find_file(inode)) entry->file->record_refused_overwrite(range);
+}
+
 void DataPath::handle_callback(const wire::DataResponse& response) {
   const wire::Callback& callback = response.callback();
   const GroupId group = response.group();

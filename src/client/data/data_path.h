@@ -48,6 +48,7 @@ class DataPath : private RequestRouter::Listener {
   using CallbackKey = std::tuple<GroupId, uint64_t, uint64_t>;
 
   void handle_lookup_revoke(InodeId inode, ByteRange range) override;
+  void handle_refused_overwrite(InodeId inode, ByteRange range) override;
   void fill_report(GroupId group, wire::LeaseReport& report) override;
   void handle_callback(const wire::DataResponse& response) override;
   void handle_suspension(const wire::Session& session) override;

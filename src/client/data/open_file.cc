@@ -281,6 +281,27 @@ Status OpenFile::check_no_loss_since(uint64_t loss_count) const {
   return std::unexpected(last_loss_);
 }
 
+void OpenFile::record_refused_overwrite(ByteRange range) {
+  refused_ranges_.insert(range);
+  ++refusal_count_;
+  last_refusal_ = {EPERM,
+                   fmt::format("inode={} is write-once, and has other saved bytes than those "
+                               "written at offset={} length={}",
+                               layout_.inode, range.begin, range.size())};
+  fail_appends(range, last_refusal_);
+}
+
+Status OpenFile::check_no_refusal_since(uint64_t refusal_count) const {
+  if (refusal_count == refusal_count_) return {};
+  return std::unexpected(last_refusal_);
+}
+
+void OpenFile::fail_appends(ByteRange range, const Error& error) {
+  for (UnsavedAppend& append : unsaved_appends_) {
+    if (append.range.overlaps(range)) append.status = std::unexpected(error);
+  }
+}
+
 ExtentList OpenFile::begin_flush(uint64_t chunk_index) {
 #ifdef SEAMFS_TEST_HOOKS
   if (before_flush_hook != nullptr) before_flush_hook(cache_, chunk_index);
@@ -310,9 +331,7 @@ void OpenFile::record_loss(ByteRange range, const Error& error) {
   last_loss_ = {error.code == ENOSPC || error.code == ESTALE ? error.code : EIO,
                 fmt::format("written bytes were lost: inode={} offset={}: {}", layout_.inode,
                             range.begin, error.message)};
-  for (UnsavedAppend& append : unsaved_appends_) {
-    if (append.range.overlaps(range)) append.status = std::unexpected(last_loss_);
-  }
+  fail_appends(range, last_loss_);
   // The other codes mean a truncation or a deletion, which would have removed saved bytes too.
   if (last_loss_.code == EIO && has_refused_sync_) {
     context_.session.record_loss(layout_.inode, range, last_loss_);
@@ -333,10 +352,16 @@ void OpenFile::finish_flush(const std::vector<ByteRange>& ranges, const Status& 
     return;
   }
   for (const ByteRange range : ranges) {
-    holes_.record_flush(range, status.has_value());
+    uint64_t refused_bytes = 0;
+    for (const ByteRange part : refused_ranges_.list_ranges(range)) refused_bytes += part.size();
+    holes_.record_flush(range, status.has_value() && refused_bytes == 0);
     cache_.finish_flush(range);
+    if (refused_bytes > 0) {
+      refused_ranges_.erase(range);
+      external_leases_.invalidate(range, [] {});
+    }
     if (status) {
-      context_.statistics.saved_bytes += range.size();
+      context_.statistics.saved_bytes += range.size() - refused_bytes;
     } else {
       record_loss(range, status.error());
     }

@@ -46,6 +46,11 @@ class OpenFile : private FlushSource {
   [[nodiscard]] uint64_t get_loss_count() const { return loss_count_; }
   // Fails if a flush has failed since get_loss_count() returned `loss_count` (P7).
   [[nodiscard]] Status check_no_loss_since(uint64_t loss_count) const;
+  // The file is write-once, and keeps its saved bytes in place of those in flight in `range`.
+  void record_refused_overwrite(ByteRange range);
+  // As the two for losses. A refusal fails syncs, but no write, so that other records are saved.
+  [[nodiscard]] uint64_t get_refusal_count() const { return refusal_count_; }
+  [[nodiscard]] Status check_no_refusal_since(uint64_t refusal_count) const;
 
  private:
   struct UnsavedAppend {
@@ -64,6 +69,7 @@ class OpenFile : private FlushSource {
     return cache_.get_dirty_bounds(chunk_index);
   }
   void record_loss(ByteRange range, const Error& error);
+  void fail_appends(ByteRange range, const Error& error);
   void write_at_end(Buffer data, PreviousPiece previous, Callback<uint64_t> callback);
   void check_previous_piece(uint64_t end, Callback<void> callback);
   void save_at_size(Buffer data, PreviousPiece previous, const SizeSample& size,
@@ -101,6 +107,9 @@ class OpenFile : private FlushSource {
   std::unique_ptr<AppendSpace> append_space_;  // Of the append that holds the append lock.
   uint64_t loss_count_ = 0;
   Error last_loss_;
+  uint64_t refusal_count_ = 0;
+  Error last_refusal_;
+  RangeSet refused_ranges_;        // Until their flush has finished.
   bool has_refused_sync_ = false;  // Since the file last had no unsaved bytes.
 };
 

@@ -68,6 +68,8 @@ struct OpenHandle {
 struct Capacity {
   uint64_t total_bytes = 0;
   uint64_t free_bytes = 0;
+  uint64_t total_name_count = 0;  // 0 without a quota on names.
+  uint64_t free_name_count = 0;
 };
 
 FileLayout get_file_layout(const wire::Inode& inode);
@@ -151,7 +153,8 @@ class Client {
   CallingProcess exchange_calling_process(CallingProcess process) {
     return std::exchange(calling_process_, std::move(process));
   }
-  void get_capacity(Callback<Capacity> callback);
+  // Returns what the quotas that apply to `inode` leave of the cluster's capacity.
+  void get_capacity(InodeId inode, Callback<Capacity> callback);
   // Describes the given sessions, which may have ended.
   void list_sessions(std::vector<SessionId> sessions, Callback<wire::SessionList> callback);
   // Returns the cluster map, as this client last received it.

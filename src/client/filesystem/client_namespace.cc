@@ -9,6 +9,7 @@
 #include "client/filesystem/session_manager.h"
 #include "client/filesystem/set_id_remover.h"
 #include "shared/common/callbacks.h"
+#include "shared/common/survey_layout.h"
 #include "shared/protocol/conversions.h"
 #include "shared/protocol/extended_attributes.h"
 
@@ -29,7 +30,8 @@ Request make_request(InodeId inode, std::string name = {}) {
 
 bool is_read_only(const Request& request) {
   return request.has_lookup() || request.has_get_inode() || request.has_read_directory() ||
-         request.has_get_capacity() || request.has_list_events() || request.has_list_reservations();
+         request.has_get_capacity() || request.has_list_events() ||
+         request.has_list_reservations() || request.has_list_quotas();
 }
 
 Status validate_request(const Request& request) {
@@ -317,7 +319,18 @@ void Client::set_extended_attribute(InodeId inode, Request::SetExtendedAttribute
   *request.mutable_set_extended_attribute() = std::move(change);
   request.set_lease_level(wire::InodeLease::ATTRIBUTES);
   request.set_directory_lease_level(wire::InodeLease::NAME);
-  change_namespace(std::move(request), std::move(callback));
+  // A survey that has inherited write-once gets its writable header, unless it has saved bytes.
+  auto update_header = [this, name = request.set_extended_attribute().name()](const Reply& reply,
+                                                                              Callback<void> done) {
+    if (name != kSurveyAttributeName || !reply.inode().is_write_once()) return done({});
+    Request protection = make_request(reply.inode().id());
+    protection.mutable_set_protection()->set_is_protected(true);
+    protection.mutable_set_protection()->set_is_write_once(true);
+    change_namespace(std::move(protection), [done = std::move(done)](const Status& status) mutable {
+      done(status || status.error().code == EPERM ? Status() : status);
+    });
+  };
+  call_namespace(std::move(request), on_success<Reply>(std::move(callback), update_header));
 }
 
 void Client::get_write_time(InodeId inode, Callback<int64_t> callback) {
@@ -370,12 +383,13 @@ void Client::send_truncate(Request request, Callback<void> callback, SessionId r
   change_namespace(std::move(request), std::move(handle_result), required_session);
 }
 
-void Client::get_capacity(Callback<Capacity> callback) {
-  Request request = make_request(kRootInode);
+void Client::get_capacity(InodeId inode, Callback<Capacity> callback) {
+  Request request = make_request(inode);
   request.mutable_get_capacity();
   call_namespace(std::move(request),
                  on_success<Reply>(std::move(callback), [](const Reply& reply, auto done) {
-                   done(Capacity{reply.total_bytes(), reply.free_bytes()});
+                   done(Capacity{reply.total_bytes(), reply.free_bytes(), reply.total_name_count(),
+                                 reply.free_name_count()});
                  }));
 }
 

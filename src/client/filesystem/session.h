@@ -15,19 +15,21 @@ class Session final : public SessionView {
   // `on_refusal` is deferred when a server refuses the session, and `on_map` when one sends its
   // map.
   Session(Runtime& runtime, const ClusterMap& map, PhaseLatencies& latencies,
-          UnreportedLosses& losses, SessionId id, Revision creation_revision, Task on_refusal,
-          std::function<void(const wire::MapUpdate&)> on_map)
+          UnreportedLosses& losses, SessionId id, Revision creation_revision, uint64_t signature,
+          Task on_refusal, std::function<void(const wire::MapUpdate&)> on_map)
       : runtime_(runtime),
         map_(map),
         latencies_(latencies),
         losses_(losses),
         id_(id),
         creation_revision_(creation_revision),
+        signature_(signature),
         on_refusal_(std::move(on_refusal)),
         on_map_(std::move(on_map)) {}
 
   [[nodiscard]] SessionId get_id() const override { return id_; }
   [[nodiscard]] Revision get_creation_revision() const override { return creation_revision_; }
+  [[nodiscard]] uint64_t get_signature() const override { return signature_; }
   [[nodiscard]] const ClusterMap& get_map() const override { return map_; }
   void handle_refusal() override {
     if (!std::exchange(is_refused_, true)) runtime_.defer(std::move(on_refusal_));
@@ -66,6 +68,7 @@ class Session final : public SessionView {
   UnreportedLosses& losses_;
   SessionId id_;
   Revision creation_revision_;
+  uint64_t signature_;
   Task on_refusal_;
   std::function<void(const wire::MapUpdate&)> on_map_;
   TimePoint valid_until_;

@@ -274,7 +274,7 @@ void SessionManager::handle_grant(const wire::SessionGrant& grant, TimePoint sen
   if (!session_) {
     session_ = std::make_unique<Session>(
         runtime_, map_, latencies_, losses_, grant.session(), grant.creation_revision(),
-        [this, id = grant.session()] { handle_expiry(id); },
+        grant.signature(), [this, id = grant.session()] { handle_expiry(id); },
         std::bind_front(&SessionManager::handle_map_update, this));
     session_->extend_validity(valid_until);
     session_->start_data_client(paths_, options_);

@@ -4,6 +4,7 @@
 
 #include <sys/stat.h>
 
+#include "manager/service/files/protection.h"
 #include "manager/service/storage/keys.h"
 #include "shared/common/escape.h"
 #include "shared/common/test_hooks.h"
@@ -63,6 +64,9 @@ void apply_attributes(const NamespaceRequest::SetAttributes& attributes, int64_t
 
 Status ControlService::load_record(const KeyValue& record) {
   const std::string& key = record.key;
+  if (key.starts_with(keys::kChangingFile)) {
+    return load_into(quota_meter_, &QuotaMeter::load_file, record);
+  }
   if (key.starts_with(keys::kGroup)) {
     return load_into(placement_, &PlacementController::load_group, record);
   }
@@ -75,6 +79,9 @@ Status ControlService::load_record(const KeyValue& record) {
   }
   if (key.starts_with(keys::kOrphan)) {
     return load_into(inodes_, &InodeTable::load_orphan, record);
+  }
+  if (key.starts_with(keys::kProject)) {
+    return load_into(inodes_.get_projects(), &ProjectTable::load_project, record);
   }
   if (key.starts_with(keys::kReservation)) {
     return load_into(reservations_, &ReservationTable::load_reservation, record);
@@ -105,6 +112,7 @@ Status ControlService::load_record(const KeyValue& record) {
 
 void ControlService::start(bool is_warm) {
   inodes_.create_root_if_absent();
+  inodes_.get_projects().compute_totals();
   inode_leases_.start(sessions_.list_renewed_sessions(add_drift_margin(kInodeLeaseValidity)));
   if (is_warm) sessions_.resume_timers();
 }
@@ -205,6 +213,7 @@ void ControlService::check_timeouts() {
   inode_leases_.erase_expired_entries();
   reservations_.advance_measurement();
   trash_measurer_.advance_measurement();
+  overwrite_auditor_.append_events();
   // A silent majority may know of a restore that this store lacks, and a tombstone is final (M9).
   if (!isolation_.can_judge_peers() && SEAMFS_RULE("M9.minority")) return;
   trash_purger_.purge_due_files();
@@ -216,6 +225,7 @@ void ControlService::complete_batch() {
   placement_.update_groups();
   truncations_.advance_truncations();
   reservations_.publish_reserved_space();
+  quota_meter_.advance_measurement();
 }
 
 void ControlService::execute_server_report(const Request& request) {
@@ -226,6 +236,7 @@ void ControlService::execute_server_report(const Request& request) {
     return failures_.handle_failure_report(*sender, message.failure_report());
   }
   session_service_.handle_keepalives(message.session_report());
+  overwrite_auditor_.handle_report(message.session_report());
   if (!state_.map.targets.at(*sender).is_up()) return;
   if (message.has_in_sync()) {
     placement_.handle_in_sync_request(*sender, message.in_sync());
@@ -286,7 +297,11 @@ Status ControlService::execute_namespace_request(const Request& request) {
     return make_error(kLeaseConflict, "session={} may have lost a lock", session);
   }
   SEAMFS_RETURN_IF_ERROR(inode_leases_.check_changes(session, *changes));
-  if (call.has_truncate() || call.set_protection().has_is_sealed()) {
+  const auto changes_write_once = is_write_once_change(state_, inodes_, call);
+  SEAMFS_RETURN_IF_ERROR(changes_write_once);
+  if (call.has_truncate() || call.set_protection().has_is_sealed() || *changes_write_once ||
+      truncations_.has_call(session, caller.request_id)) {
+    quota_meter_.handle_change(call.inode());
     return truncations_.enqueue_truncation(request);
   }
   if (call.has_list_events()) {
@@ -309,11 +324,14 @@ Status ControlService::execute_namespace_request(const Request& request) {
   if (call.has_remove() && reply->inode().link_count() == 0) {
     reservations_.handle_deletion(reply->inode().id(), session);
   }
+  if (reply->is_created() || call.has_restored_id())
+    quota_meter_.handle_change(reply->inode().id());
+  if (call.has_reserve()) quota_meter_.handle_change(call.inode());
   reply->set_is_admin(call.actor().is_admin());
   if (reply->is_created() || call.has_remove() || call.has_rename() || call.has_set_attributes() ||
       call.has_set_protection() || call.has_restored_id() || call.has_purged_id() ||
-      call.has_reserve() || call.has_unreserve() || call.has_linked_inode() ||
-      call.has_set_extended_attribute()) {
+      call.has_reserve() || call.has_unreserve() || call.has_set_quota() ||
+      call.has_assign_project() || call.has_linked_inode() || call.has_set_extended_attribute()) {
     results_.save_result(session, caller.request_id, *reply);
     extend_reply(request, *reply);
     state_.respond_after_backup(caller, *reply);
@@ -331,6 +349,7 @@ void ControlService::extend_reply(const Request& request, wire::NamespaceReply& 
   const bool is_regular = S_ISREG(reply.inode().mode());
   if (call.declares_file() && is_regular && open_files_.try_declare_file(session, inode)) {
     reply.set_is_declared(true);
+    quota_meter_.handle_declaration(inode);
     reply.set_has_data_leases(!reply.is_created() &&
                               inode_leases_.may_have_data_leases(inode, session));
   }
@@ -361,8 +380,8 @@ wire::InodeLease ControlService::grant_lease(const Request& request,
   }
   LeaseLevel max_level = wire::InodeLease::DATA;
   if (truncations_.is_pending(inode.id()) && SEAMFS_RULE("M11.truncation")) {
-    max_level = truncations_.has_pending_seal_change(inode.id()) ? wire::InodeLease::SET_ID
-                                                                 : wire::InodeLease::NAME;
+    max_level = truncations_.has_pending_protection_change(inode.id()) ? wire::InodeLease::SET_ID
+                                                                       : wire::InodeLease::NAME;
   }
   // A record of format 2 gets its name at its first lookup. A client needs the name to find the
   // lease that its own unlink lowers.
@@ -382,6 +401,7 @@ wire::InodeLease ControlService::grant_lease(const Request& request,
 Status ControlService::declare_files(const Request& request) {
   SEAMFS_RETURN_IF_ERROR(open_files_.declare_files(request));
   const wire::DeclareFiles& files = request.message.declare_files();
+  for (const InodeId inode : files.opened_inodes()) quota_meter_.handle_declaration(inode);
   wire::ManagerResponse response;
   // The pages repeat earlier declarations.
   if (!files.is_last_page() && files.opened_inodes_size() == 1) {
@@ -420,12 +440,14 @@ Result<wire::NamespaceReply> ControlService::execute_namespace_call(const Namesp
       return execute_inode_call(call);
     case NamespaceRequest::kRevokeDataLeases:
       return reply;
-    case NamespaceRequest::kGetCapacity: {
-      const FileCapacity capacity = reservations_.compute_unreserved_capacity();
-      reply.set_total_bytes(capacity.total_bytes);
-      reply.set_free_bytes(capacity.free_bytes);
-      return reply;
-    }
+    case NamespaceRequest::kGetCapacity:
+      return quotas_.get_capacity(call);
+    case NamespaceRequest::kSetQuota:
+      return quotas_.set_quota(call);
+    case NamespaceRequest::kAssignProject:
+      return quotas_.assign_project(call);
+    case NamespaceRequest::kListQuotas:
+      return quotas_.list_quotas(call);
     case NamespaceRequest::kReserve:
       return reservations_.reserve_space(call);
     case NamespaceRequest::kUnreserve:
@@ -440,7 +462,8 @@ Result<wire::NamespaceReply> ControlService::execute_namespace_call(const Namesp
 Result<wire::NamespaceReply> ControlService::execute_inode_call(const NamespaceRequest& call) {
   auto record = inodes_.find_inode(call.inode());
   SEAMFS_RETURN_IF_ERROR(record);
-  if (call.has_set_protection()) SEAMFS_RETURN_IF_ERROR(set_protection(call, *record));
+  if (call.has_set_protection())
+    SEAMFS_RETURN_IF_ERROR(set_protection(state_, inodes_, call, *record));
   if (call.has_set_attributes()) {
     SEAMFS_RETURN_IF_ERROR(check_unsealed(*record));
     SEAMFS_RETURN_IF_ERROR(check_attribute_owner(call, record->inode()));
@@ -459,24 +482,6 @@ Result<wire::NamespaceReply> ControlService::execute_inode_call(const NamespaceR
   wire::NamespaceReply reply;
   *reply.mutable_inode() = record->inode();
   return reply;
-}
-
-Status ControlService::set_protection(const NamespaceRequest& call, metadata::InodeRecord& record) {
-  wire::Inode& inode = *record.mutable_inode();
-  if (inode.link_count() == 0) return make_error(ENOENT, "inode={} was deleted", inode.id());
-  if (!S_ISREG(inode.mode()) && !S_ISDIR(inode.mode())) {
-    return make_error(EINVAL, "inode={} is neither a regular file nor a directory", inode.id());
-  }
-  const auto path = inodes_.find_path(record);
-  SEAMFS_RETURN_IF_ERROR(path);
-  inode.set_is_protected(call.set_protection().is_protected());
-  record.clear_creator_session();
-  record.clear_creator_process_id();
-  inodes_.set_mark(inode.id(), wire::InodeMark::PROTECTED, inode.is_protected());
-  inodes_.save_inode(record);
-  append_audit_event(
-      state_, {inode.is_protected() ? "protect" : "unprotect", &call.actor(), inode.id(), *path});
-  return {};
 }
 
 }  // namespace seamfs

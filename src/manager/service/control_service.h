@@ -3,6 +3,8 @@
 #include "manager/service/files/directory_tree.h"
 #include "manager/service/files/inode_leases.h"
 #include "manager/service/files/loss_table.h"
+#include "manager/service/files/overwrite_auditor.h"
+#include "manager/service/files/quota_service.h"
 #include "manager/service/files/trash_measurer.h"
 #include "manager/service/files/trash_purger.h"
 #include "manager/service/files/truncation_table.h"
@@ -21,7 +23,8 @@ class ControlService {
       : state_(state),
         reservations_(state, disks, servers_, open_files_, inodes_),
         trash_measurer_(state, disks, open_files_, trash_),
-        truncations_(state, disks, inodes_, results_, sessions_, suspensions_, reservations_) {}
+        truncations_(state, disks, inodes_, results_, sessions_, suspensions_, reservations_),
+        quota_meter_(state, disks, open_files_, inodes_, reservations_, truncations_) {}
 
   // Takes one record of the keys that a leader loads at the start.
   Status load_record(const KeyValue& record);
@@ -44,6 +47,7 @@ class ControlService {
   [[nodiscard]] const SessionService& get_sessions() const { return session_service_; }
   [[nodiscard]] const LossTable& get_losses() const { return losses_; }
   [[nodiscard]] const ReservationTable& get_reservations() const { return reservations_; }
+  [[nodiscard]] const QuotaService& get_quotas() const { return quotas_; }
   [[nodiscard]] const StripeRepairTable& get_stripe_repairs() const { return stripe_repairs_; }
 
  private:
@@ -58,7 +62,6 @@ class ControlService {
                                LeaseLevel requested_level);
   Result<wire::NamespaceReply> execute_namespace_call(const wire::NamespaceRequest& call);
   Result<wire::NamespaceReply> execute_inode_call(const wire::NamespaceRequest& call);
-  Status set_protection(const wire::NamespaceRequest& call, metadata::InodeRecord& record);
 
   ControlState& state_;
   ServerRegistry servers_{state_};
@@ -84,6 +87,9 @@ class ControlService {
   TrashPurger trash_purger_{state_, servers_, stripe_repairs_, open_files_, reservations_, trash_};
   DirectoryTree directories_{state_, inodes_, trash_, open_files_, reservations_};
   TruncationTable truncations_;
+  QuotaMeter quota_meter_;
+  QuotaService quotas_{state_, inodes_, reservations_, quota_meter_};
+  OverwriteAuditor overwrite_auditor_{state_, inodes_, sessions_};
 };
 
 }  // namespace seamfs

@@ -264,6 +264,7 @@ void Leader::respond_with_status(Caller caller) {
     service_.get_sessions().fill_status(status);
     service_.get_losses().fill_status(status);
     service_.get_reservations().fill_status(status);
+    service_.get_quotas().fill_status(status);
     backup_.fill_status(status);
     for (auto& set : service_.get_stripe_repairs().list_degraded_sets()) {
       *status.add_degraded_stripe_sets() = std::move(set);

@@ -30,6 +30,7 @@ struct ManagerOptions {
   uint64_t cache_bytes = 64 * kMiB;          // For inodes and directory entries.
   size_t max_inode_lease_count = 1'000'000;  // Beyond those on open files, and 128 per session.
   Duration trash_retention{};                // For which a deleted file can be restored.
+  uint32_t root_reserve_percent = 10;  // Of the capacity. Other users' reservations leave it free.
   // A server that lacks more of the FileStateTable gets it before it is registered.
   size_t max_snapshot_file_bytes = 2 * kMiB;
   // A plan for at most this many groups takes about a millisecond. It is made under the lock, and

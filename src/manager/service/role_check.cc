@@ -12,8 +12,8 @@ bool needs_admin(const wire::NamespaceRequest& call) {
   const bool lifts_protection = call.has_set_protection() &&
                                 !call.set_protection().is_protected() &&
                                 !call.set_protection().is_sealed();
-  return lifts_protection || call.has_purged_id() ||
-         (call.has_list_events() && !call.list_events().is_trash());
+  return lifts_protection || call.has_purged_id() || call.has_set_quota() ||
+         call.has_assign_project() || (call.has_list_events() && !call.list_events().is_trash());
 }
 
 Status check_admin(Role role) {
@@ -75,7 +75,8 @@ Status check_certificate(const ManagerRequest& request, const CertificateInfo& c
   const wire::NamespaceRequest& call = request.namespace_request();
   if (certificate.is_read_only && request.has_namespace_request() && !call.has_lookup() &&
       !call.has_get_inode() && !call.has_revoke_data_leases() && !call.has_read_directory() &&
-      !call.has_get_capacity() && !call.has_list_events() && !call.has_list_reservations()) {
+      !call.has_get_capacity() && !call.has_list_events() && !call.has_list_reservations() &&
+      !call.has_list_quotas()) {
     return make_error(EROFS, "certificate {} is read-only", quote_bytes(certificate.name));
   }
   return {};

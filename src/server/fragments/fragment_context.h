@@ -16,8 +16,8 @@ struct FragmentContext {
   Store& store;
   const ClusterMap& map;
   wire::TargetStatistics& counters;
-  // Fails unless the manager has issued the layout.
-  std::function<Status(const wire::FileLayout&)> verify_layout;
+  // Fails unless the manager has issued the put's layout, and its sender may write the stripe.
+  std::function<Status(const wire::FragmentRequest&)> verify_client_put;
   std::function<void(wire::ManagerRequest)> send_to_manager;  // May lose the request.
   // Executes a Close or a Replace. The callback runs later, unless the result is an error.
   std::function<Status(const wire::FragmentRequest&, ExtentList, Callback<wire::FragmentResponse>)>

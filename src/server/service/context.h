@@ -8,6 +8,7 @@
 #include "server/service/client_table.h"
 #include "server/service/files/layout_verifier.h"
 #include "server/service/files/overwrite_table.h"
+#include "server/service/files/repeat_checker.h"
 #include "server/service/manager_session.h"
 #include "shared/common/callback_scope.h"
 
@@ -25,6 +26,7 @@ struct ServerContext {
   ClientTable& clients;
   const ServerOptions& options;
   wire::TargetStatistics& counters;
+  RepeatChecker& repeat_checker;
   std::function<void(const Mutation&)> observe_write;  // Before a client's write is submitted.
   std::set<GroupId> led_groups{};
   // Inodes share entries. A collision costs a client at most a repeated size query.

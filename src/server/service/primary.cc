@@ -109,6 +109,7 @@ void Primary::send_session_report(const BlockingSessions& blocking_sessions) {
   report.mutable_overdue_sessions()->Add(overdue.begin(), overdue.end());
   report.mutable_unreported_sessions()->Add(unreported.begin(), unreported.end());
   add_fences(report);
+  if (server_.manager.is_manager_responsive()) server_.repeat_checker.take_refusals(report);
   if (report.ByteSizeLong() > 0) server_.manager.send(std::move(request));
 }
 

@@ -1,5 +1,6 @@
 #include "server/service/primary_group.h"
 
+#include "server/service/files/write_once.h"
 #include "server/service/leases/lease_reclaim.h"
 #include "shared/common/test_hooks.h"
 
@@ -197,11 +198,13 @@ bool PrimaryGroup::load_index(const Request& request) {
   std::vector<ByteRange> ranges(request.extents.size());
   std::ranges::transform(request.extents, ranges.begin(), &Extent::get_range);
   const auto query = [&store = server.store, group = id, inode = request.get_inode(),
-                      indexes = list_chunk_indexes(request.extents), ranges = std::move(ranges)] {
+                      indexes = list_chunk_indexes(request.extents), ranges = std::move(ranges),
+                      is_write_once = server.map.files.is_write_once(request.get_inode())] {
     std::ignore = store.get_chunk_versions(group, inode, indexes);
     // The crop reporter needs the overwritten references, which small extents have in further rows.
     constexpr uint64_t kMaxSmallExtentBytes = 32 * kKiB;
     for (const ByteRange range : ranges) {
+      if (is_write_once) list_stored_ranges(store, group, inode, range);
       if (range.size() > kMaxSmallExtentBytes) continue;
       std::ignore = store.list_references({group, inode, get_chunk_index(range.begin)}, range);
     }
@@ -256,7 +259,6 @@ void PrimaryGroup::renew_session(const Request& request) {
 void PrimaryGroup::submit_flush(Request request) {
   const SessionId session = request.get_session();
   const InodeId inode = request.get_inode();
-  const uint64_t byte_count = count_bytes(request.extents);
   const FileLayout layout = decode_layout(request.message.layout());
   if (const Status status = check_routing(layout, id, request.extents); !status) {
     return request.fail(status.error());
@@ -276,6 +278,18 @@ void PrimaryGroup::submit_flush(Request request) {
       !status) {
     return request.fail(status.error());
   }
+  if (server.map.files.is_over_quota(inode) && SEAMFS_RULE("M15.revoke")) {
+    leases_.revoke_write_leases(inode);
+  }
+  const bool is_write_once = server.map.files.is_write_once(inode) && SEAMFS_RULE("M14");
+  if (is_write_once) {
+    if (const Status status = check_own_stripes(request); !status) {
+      return request.fail(status.error());
+    }
+    separate_repeated_extents(server.store, server.map, request);
+    if (request.extents.empty()) return server.repeat_checker.check_flush(std::move(request));
+  }
+  const uint64_t byte_count = count_bytes(request.extents);
   // A refused write frees no stripe, and its repetitions must not make its client wait for space.
   if (const Status status = space_.check_flush(request); !status) {
     SEAMFS_COVER("server.flush_refused");
@@ -291,7 +305,9 @@ void PrimaryGroup::submit_flush(Request request) {
       server.manager.record_creation_revision(request.message.layout().creation_revision());
   if (!recorded) return request.fail(recorded.error());
 
-  std::vector<Request> overwritten = leases_.take_overwritten_requests(request);
+  // No write of a write-once file can be ordered before the one whose bytes it has.
+  std::vector<Request> overwritten;
+  if (!is_write_once) overwritten = leases_.take_overwritten_requests(request);
   // This only schedules the waiting reads, so they run after the mutation.
   for (const Extent& extent : request.extents) reads_.handle_flush(inode, extent.get_range());
   Mutation mutation{.group = id,
@@ -323,7 +339,8 @@ void PrimaryGroup::submit_flush(Request request) {
     counters.set_flushes_total(counters.flushes_total() + 1);
     counters.set_saved_bytes_total(counters.saved_bytes_total() + byte_count);
     counters.set_flush_microseconds_total(counters.flush_microseconds_total() + elapsed);
-    request.acknowledge_flush();
+    if (request.repeated_extents.empty()) return request.acknowledge_flush();
+    server.repeat_checker.check_flush(std::move(request));
   };
   server.observe_write(mutation);
   if (server.map.groups.at(id).gaps().empty()) {

@@ -1,6 +1,7 @@
 #include "server/service/request.h"
 
 #include "shared/cluster/file_layout.h"
+#include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
 #include "shared/protocol/lookup.h"
 
@@ -139,6 +140,10 @@ wire::DataResponse add_header(const wire::DataRequest& request, wire::DataRespon
 Revision Request::get_required_revision() const {
   Revision revision = message.lease_epoch();
   for (const uint64_t epoch : message.size().lease_epochs()) revision = std::max(revision, epoch);
+  if ((message.has_lease() || message.has_flush()) && message.layout().is_created_write_once() &&
+      SEAMFS_RULE("M14.creation")) {
+    revision = std::max(revision, message.layout().creation_revision());
+  }
   return revision;
 }
 

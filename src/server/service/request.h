@@ -8,7 +8,8 @@ namespace seamfs::server {
 struct Request {
   std::shared_ptr<ClientConnection> connection;
   wire::DataRequest message;
-  ExtentList extents;  // Of a flush, verified.
+  ExtentList extents;           // Of a flush, verified.
+  ExtentList repeated_extents;  // Its parts at which a write-once file has saved bytes (M14).
   Charge count_charge;
   // Backpressure counts a request while it is queued, and a flush until it is committed.
   Charge connection_bytes_charge;
@@ -22,7 +23,7 @@ struct Request {
   [[nodiscard]] InodeId get_inode() const { return message.inode(); }
   // A request of a connection that is closed, fenced or refused has no further effect.
   [[nodiscard]] bool is_abandoned() const { return !connection->is_active(); }
-  // Returns the highest lease epoch that the request names.
+  // Returns the revision that the map must have reached, at least the highest named lease epoch.
   [[nodiscard]] Revision get_required_revision() const;
 
   // Fills in the header of `response` and sends it.

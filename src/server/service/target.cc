@@ -67,18 +67,22 @@ Status Target::start_serving() {
       .handle_heartbeat_reply =
           std::bind_front(&SessionContacts::record_relayed_contacts, &clients_.get_contacts()),
   });
-  primary_.emplace(
-      ServerContext{id_, runtime_, store_, ledger_, *replicator_, manager_, manager_.get_map(),
-                    clients_, options_, counters_, [this](const Mutation& mutation) {
-                      fragments_.get_maintenance().get_crop_reporter().record_write(mutation);
-                    }});
+  repeat_checker_.emplace(runtime_, network_, *replicator_, manager_.get_map());
+  primary_.emplace(ServerContext{
+      id_, runtime_, store_, ledger_, *replicator_, manager_, manager_.get_map(), clients_,
+      options_, counters_, *repeat_checker_, [this](const Mutation& mutation) {
+        fragments_.get_maintenance().get_crop_reporter().record_write(mutation);
+      }});
   manager_.start();
   return {};
 }
 
-Status Target::verify_layout(const wire::FileLayout& layout) {
-  if (layout_verifier_.is_signed(manager_.get_layout_key(), decode_layout(layout))) return {};
-  return make_error(EINVAL, "the manager has not issued this layout: inode={}", layout.inode());
+Status Target::verify_client_put(const wire::FragmentRequest& request) {
+  const uint64_t key = manager_.get_layout_key();
+  if (!layout_verifier_.is_signed(key, decode_layout(request.put().layout()))) {
+    return make_error(EINVAL, "the manager has not issued this layout: inode={}", request.inode());
+  }
+  return writer_verifier_.verify_put(key, manager_.get_map(), request);
 }
 
 void Target::stop_after_error(const Error& error) {
@@ -234,6 +238,7 @@ void Target::handle_map_change(const MapChange& change) {
   primary_->handle_map_change(change);
   fragments_.handle_map_change();
   stripe_locator_.handle_map_change();
+  repeat_checker_->handle_map_change();
   clients_.resume_after_map_change();
   if (!performance_monitor_) {
     performance_monitor_.emplace(

@@ -9,6 +9,7 @@
 #include "server/fragments/service/fragment_service.h"
 #include "server/service/contact_relay.h"
 #include "server/service/disk.h"
+#include "server/service/files/write_once.h"
 #include "server/service/performance_monitor.h"
 #include "server/service/primary.h"
 
@@ -41,7 +42,7 @@ class Target final : private ConnectionHandler,
 
  private:
   Status start_serving();
-  Status verify_layout(const wire::FileLayout& layout);
+  Status verify_client_put(const wire::FragmentRequest& request);
   Status start_reference_request(const wire::FragmentRequest& request, ExtentList extents,
                                  Callback<wire::FragmentResponse> callback) {
     return primary_->start_reference_request(request, std::move(extents), std::move(callback));
@@ -81,12 +82,14 @@ class Target final : private ConnectionHandler,
   ContactRelay contact_relay_{runtime_, network_, manager_.get_map(), clients_.get_contacts(), id_};
   SpaceLedger ledger_{[this] { return store_.get_space(); }};
   std::unique_ptr<Replicator> replicator_;
+  std::optional<RepeatChecker> repeat_checker_;
   std::optional<Primary> primary_;
   std::optional<PerformanceMonitor> performance_monitor_;  // From the first map on.
   LayoutVerifier layout_verifier_;
+  StripeWriterVerifier writer_verifier_;
   fragments::FragmentService fragments_{
       {id_, runtime_, network_, store_, manager_.get_map(), counters_,
-       std::bind_front(&Target::verify_layout, this),
+       std::bind_front(&Target::verify_client_put, this),
        std::bind_front(&Target::send_to_manager, this),
        std::bind_front(&Target::start_reference_request, this), options_.collection},
       ledger_,

@@ -94,7 +94,8 @@ std::optional<uint64_t> FileLayout::find_band_stride(uint64_t band_index) const 
 bool FileLayout::operator==(const FileLayout& other) const {
   const auto tie_fields = [](const FileLayout& layout) {
     return std::tie(layout.inode, layout.group_count, layout.creation_revision, layout.signature,
-                    layout.first_group, layout.span_shift, layout.spans_per_size, layout.has_bands);
+                    layout.first_group, layout.span_shift, layout.spans_per_size, layout.has_bands,
+                    layout.is_created_write_once);
   };
   return tie_fields(*this) == tie_fields(other);
 }
@@ -117,6 +118,7 @@ FileLayout decode_layout(const wire::FileLayout& layout) {
   FileLayout decoded{layout.inode(),          layout.group_count(), layout.creation_revision(),
                      layout.signature(),      layout.first_group(), layout.span_shift(),
                      layout.spans_per_size(), layout.has_bands()};
+  decoded.is_created_write_once = layout.is_created_write_once();
   const int band_count = std::min(layout.band_indexes_size(), layout.band_strides_size());
   if (band_count > 0) decoded.band_strides = std::make_shared<BandStrides>();
   for (int index = 0; index < band_count; ++index) {
@@ -135,6 +137,7 @@ void encode_layout(const FileLayout& layout, wire::FileLayout* output) {
   output->set_span_shift(layout.span_shift);
   output->set_spans_per_size(layout.spans_per_size);
   output->set_has_bands(layout.has_bands);
+  output->set_is_created_write_once(layout.is_created_write_once);
 }
 
 void encode_band(const FileLayout& layout, uint64_t offset, wire::FileLayout* output) {
@@ -172,18 +175,23 @@ FileLayout unpack_layout(uint64_t packed, FileLayout layout) {
 FileLayout sign_layout(uint64_t key, FileLayout layout) {
   // The binding stops compiling when FileLayout gains a field, which must be signed too.
   auto& [inode, group_count, creation_revision, signature, first_group, span_shift, spans_per_size,
-         has_bands, band_strides] = layout;
+         has_bands, band_strides, is_created_write_once] = layout;
   const uint64_t spans = uint64_t{spans_per_size} << 32 | span_shift;
+  const uint64_t flags = (has_bands ? 1 : 0) | (is_created_write_once ? 2 : 0);
   const auto fields =
-      std::to_array<uint64_t>({inode, group_count, creation_revision, first_group, spans, 1});
-  // A layout without bands has the signature of format 3, and one without spans that of format 2.
-  const size_t unsigned_count = has_bands ? 0 : (spans != 0 ? 1 : 2);
+      std::to_array<uint64_t>({inode, group_count, creation_revision, first_group, spans, flags});
+  // A layout without flags has the signature of format 3, and one without spans that of format 2.
+  const size_t unsigned_count = flags != 0 ? 0 : (spans != 0 ? 1 : 2);
   signature = compute_signature(key, std::span(fields).first(fields.size() - unsigned_count));
   return layout;
 }
 
 uint64_t sign_band(uint64_t key, InodeId inode, uint64_t band_index, uint64_t stride) {
   return compute_signature(key, std::to_array({inode, band_index, stride}));
+}
+
+uint64_t sign_session(uint64_t key, SessionId session, Revision creation_revision) {
+  return compute_signature(key, std::to_array({session, creation_revision}));
 }
 
 std::vector<GroupId> list_groups(const FileLayout& layout, const StridedRange& slots) {

@@ -43,6 +43,8 @@ struct FileLayout {
   bool has_bands = false;  // Otherwise band 0 is the whole file. Requires a span_shift above 0.
   // The bands that the holder knows. Copies of the layout share them. May be null.
   std::shared_ptr<BandStrides> band_strides;
+  // A server whose map is older than `creation_revision` lacks the file's WRITE_ONCE mark (M14).
+  bool is_created_write_once = false;
 
   [[nodiscard]] Band get_band(uint64_t offset) const;
   // Returns nothing for an unknown band.
@@ -86,6 +88,9 @@ FileLayout sign_layout(uint64_t key, FileLayout layout);
 
 // Returns the signature that proves that the group of the file's first chunk stores `stride`.
 uint64_t sign_band(uint64_t key, InodeId inode, uint64_t band_index, uint64_t stride);
+
+// Returns the signature that proves that the manager has granted the session to its holder.
+uint64_t sign_session(uint64_t key, SessionId session, Revision creation_revision);
 
 // Returns the groups that hold a byte of `slots`, ascending. For many slots or an unknown band, it
 // returns all.

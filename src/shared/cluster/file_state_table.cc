@@ -13,7 +13,8 @@ namespace {
 constexpr size_t kBitmapBytes = kInodesPerPage / 8;
 constexpr size_t kEncodedRangeBytes = 12;
 constexpr std::array kMarkKinds{wire::InodeMark::TRASHED, wire::InodeMark::PROTECTED,
-                                wire::InodeMark::RECOVERED};
+                                wire::InodeMark::RECOVERED, wire::InodeMark::WRITE_ONCE,
+                                wire::InodeMark::OVER_QUOTA};
 
 uint64_t get_page_index(InodeId inode) { return inode / kInodesPerPage; }
 uint32_t get_section_index(uint64_t page_index) { return page_index % kFileSectionCount; }
@@ -61,11 +62,15 @@ void clear_bits(std::string& bitmap, const std::string& cleared_bits) {
 }
 
 const std::string& get_marks(const wire::FilePage& page, wire::InodeMark::Kind kind) {
+  if (kind == wire::InodeMark::WRITE_ONCE) return page.write_once_bitmap();
+  if (kind == wire::InodeMark::OVER_QUOTA) return page.over_quota_bitmap();
   if (kind == wire::InodeMark::TRASHED) return page.trashed_bitmap();
   return kind == wire::InodeMark::RECOVERED ? page.recovered_bitmap() : page.protected_bitmap();
 }
 
 std::string& get_mutable_marks(wire::FilePage& page, wire::InodeMark::Kind kind) {
+  if (kind == wire::InodeMark::WRITE_ONCE) return *page.mutable_write_once_bitmap();
+  if (kind == wire::InodeMark::OVER_QUOTA) return *page.mutable_over_quota_bitmap();
   if (kind == wire::InodeMark::TRASHED) return *page.mutable_trashed_bitmap();
   return kind == wire::InodeMark::RECOVERED ? *page.mutable_recovered_bitmap()
                                             : *page.mutable_protected_bitmap();
@@ -138,9 +143,17 @@ class FileStateTable::Editor {
   void apply_mark(const wire::InodeMark& mark) {
     for (ByteRange inodes = decode_range(mark.inodes()); inodes.begin < inodes.end;
          inodes.begin = crop_to_page(inodes).end) {
-      set_bits(get_mutable_marks(open_page(inodes.begin), mark.kind()), crop_to_page(inodes),
-               !mark.is_cleared());
+      wire::FilePage& page = open_page(inodes.begin);
+      set_bits(get_mutable_marks(page, mark.kind()), crop_to_page(inodes), !mark.is_cleared());
+      if (mark.kind() != wire::InodeMark::WRITE_ONCE) continue;
+      erase_entries(*page.mutable_headers(),
+                    [inodes](InodeId inode) { return inodes.contains({inode, inode + 1}); });
     }
+    if (mark.header_bytes() == 0) return;
+    wire::FilePage::Header header;
+    header.set_inode(mark.inodes().begin());
+    header.set_byte_count(mark.header_bytes());
+    insert_entry(*open_page(header.inode()).mutable_headers(), header);
   }
 
   void delete_inodes(ByteRange inodes) {
@@ -228,6 +241,7 @@ void FileStateTable::store_page(wire::FilePage page) {
   const auto has_tombstone = [&deleted](InodeId inode) { return is_bit_set(deleted, inode); };
   erase_entries(*page.mutable_seals(), has_tombstone);
   erase_entries(*page.mutable_loss_limits(), has_tombstone);
+  erase_entries(*page.mutable_headers(), has_tombstone);
 
   const uint32_t section_index = get_section_index(page.index());
   const uint64_t row = get_row(page.index());
@@ -279,6 +293,11 @@ bool FileStateTable::has_mark(InodeId inode, MarkKind kind) const {
   return is_bit_set(get_marks(get_page(get_page_index(inode)), kind), inode);
 }
 
+uint64_t FileStateTable::get_header_bytes(InodeId inode) const {
+  const auto* header = find_entry(get_page(get_page_index(inode)).headers(), inode);
+  return header != nullptr ? header->byte_count() : 0;
+}
+
 const wire::Seal* FileStateTable::find_seal(InodeId inode) const {
   return find_entry(get_page(get_page_index(inode)).seals(), inode);
 }
@@ -294,6 +313,7 @@ wire::FilePage FileStateTable::copy_bitmaps(uint64_t page_index) const {
   bitmaps.set_deleted_bitmap(is_page_deleted(page_index) ? std::string(kBitmapBytes, '\xff')
                                                          : page.deleted_bitmap());
   for (const MarkKind kind : kMarkKinds) get_mutable_marks(bitmaps, kind) = get_marks(page, kind);
+  *bitmaps.mutable_headers() = page.headers();
   return bitmaps;
 }
 

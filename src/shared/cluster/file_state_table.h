@@ -38,6 +38,14 @@ class FileStateTable {
   [[nodiscard]] bool is_deleted(InodeId inode) const;
   [[nodiscard]] bool is_page_deleted(uint64_t page_index) const;
   [[nodiscard]] bool has_mark(InodeId inode, MarkKind kind) const;
+  [[nodiscard]] bool is_write_once(InodeId inode) const {
+    return has_mark(inode, wire::InodeMark::WRITE_ONCE);
+  }
+  [[nodiscard]] bool is_over_quota(InodeId inode) const {
+    return has_mark(inode, wire::InodeMark::OVER_QUOTA);
+  }
+  // Returns the length of the prefix of a write-once file that stays writable.
+  [[nodiscard]] uint64_t get_header_bytes(InodeId inode) const;
   // The results are valid until the next change.
   [[nodiscard]] const wire::Seal* find_seal(InodeId inode) const;
   [[nodiscard]] const wire::LossLimit* find_loss_limit(InodeId inode) const;

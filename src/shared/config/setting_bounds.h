@@ -16,6 +16,7 @@ inline constexpr SettingsReader::Bounds kSessionHardTimeoutSeconds{2, 86400};
 inline constexpr SettingsReader::Bounds kReplacementTimeoutSeconds{1, 86400};
 inline constexpr SettingsReader::Bounds kTrashRetentionSeconds{0, int64_t{100} * 366 * 86400};
 inline constexpr int64_t kDefaultTrashRetentionSeconds = 86400;
+inline constexpr SettingsReader::Bounds kRootReservePercent{0, 100};
 inline constexpr SettingsReader::Bounds kMemoryMiB{128, 1 << 22};
 inline constexpr SettingsReader::Bounds kCapacityMiB{256, int64_t{1} << 40};
 

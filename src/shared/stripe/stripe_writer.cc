@@ -176,6 +176,8 @@ void StripeWriter::send_fragment(Write& write, uint32_t index) {
   auto& put = *request.mutable_put();
   encode_shape(attempt.encoded.get_shape(index), put.mutable_shape());
   encode_layout(write.layout, put.mutable_layout());
+  put.set_session_revision(session_revision_);
+  put.set_session_signature(session_signature_);
   BufferList payload;
   encode_extents(attempt.encoded.fragments[index], put.mutable_extents(), payload);
   auto handle_reply = [this, id = write.id, stripe = attempt.stripe, index, target,

@@ -36,6 +36,11 @@ class StripeWriter {
                SpacePolicy space_policy = SpacePolicy::kKeepReserve)
       : runtime_(runtime), client_(client), map_(map), selector_(runtime, map, space_policy) {}
 
+  // A client's fragments of a write-once file need these values of its SessionGrant (M14).
+  void set_session_proof(Revision creation_revision, uint64_t signature) {
+    session_revision_ = creation_revision;
+    session_signature_ = signature;
+  }
   // False if write_stripe() is known to fail, or has failed within the last second.
   [[nodiscard]] bool is_available() const;
   // `extents` are as for encode_stripe(). No other writer may ever use `session`. `callback` runs
@@ -117,6 +122,8 @@ class StripeWriter {
   std::map<uint64_t, Write> writes_;
   uint64_t last_write_id_ = 0;
   uint64_t last_sequence_ = 0;
+  Revision session_revision_ = 0;
+  uint64_t session_signature_ = 0;
   std::deque<uint64_t> waiting_writes_;  // Those of `writes_` that have not started.
   double window_ = 4;                    // The number of writes that may be in flight.
   size_t completing_count_ = 0;          // Those of `writes_` that are acknowledged.

@@ -91,6 +91,8 @@ void read_manager_config(SettingsReader& settings, ManagerConfig& config) {
   manager.trash_retention = std::chrono::seconds(
       settings.get_integer("trash_retention_s", setting_bounds::kTrashRetentionSeconds,
                            setting_bounds::kDefaultTrashRetentionSeconds));
+  manager.root_reserve_percent = settings.get_integer(
+      "root_reserve_percent", setting_bounds::kRootReservePercent, manager.root_reserve_percent);
   manager.stripes.is_enabled = settings.get_boolean("stripes", manager.stripes.is_enabled);
   manager.stripes.parity_count =
       settings.get_integer("parity_count", setting_bounds::kParityCount, 0);

@@ -187,6 +187,7 @@ class ClusterFileWriter {
                       {"session_timeout_s", spec_.session_timeout_s},
                       {"session_hard_timeout_s", spec_.session_hard_timeout_s},
                       {"trash_retention_s", spec_.trash_retention_s},
+                      {"root_reserve_percent", spec_.root_reserve_percent},
                       {"replacement_timeout_s", spec_.replacement_timeout_s},
                       {"stripes", spec_.has_stripes},
                       {"managers", list_managers(&ManagerSpec::port)},

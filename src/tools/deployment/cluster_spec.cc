@@ -34,6 +34,8 @@ class SpecParser {
     spec_.trash_retention_s =
         settings.get_integer("trash_retention_s", setting_bounds::kTrashRetentionSeconds,
                              setting_bounds::kDefaultTrashRetentionSeconds);
+    spec_.root_reserve_percent = settings.get_integer(
+        "root_reserve_percent", setting_bounds::kRootReservePercent, defaults.root_reserve_percent);
     spec_.replacement_timeout_s =
         settings.get_integer("replacement_timeout_s", setting_bounds::kReplacementTimeoutSeconds,
                              defaults.replacement_timeout / kSecond);

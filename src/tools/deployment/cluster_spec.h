@@ -48,6 +48,7 @@ struct ClusterSpec {
   int64_t span_mib = 0;             // 0: the manager chooses it.
   int64_t index_group_count = 0;    // 0: the manager chooses it.
   int64_t trash_retention_s = 0;
+  int64_t root_reserve_percent = 0;
   bool has_stripes = false;
   int64_t certificate_days = 0;
   std::vector<ManagerSpec> managers;

@@ -11,6 +11,7 @@ namespace {
 struct Arguments {
   std::vector<std::string> paths;
   bool checks_records = false;
+  bool is_write_once = false;
   uint64_t record_bytes = 47'008;
   uint64_t header_bytes = 0;
   uint64_t record_count = 0;
@@ -42,7 +43,8 @@ Status seal_file(BlockingClient& client, const std::string& path, const Argument
 Status print_protection(BlockingClient& client, const std::string& path) {
   const auto file = resolve_existing_path(client, path, FinalSymlink::kFollow);
   SEAMFS_RETURN_IF_ERROR(file);
-  fmt::print("{:11} {:8} {}\n", file->inode->is_protected() ? "protected" : "unprotected",
+  const char* protection = file->inode->is_protected() ? "protected" : "unprotected";
+  fmt::print("{:11} {:8} {}\n", file->inode->is_write_once() ? "write-once" : protection,
              file->inode->is_sealed() ? "sealed" : "unsealed", quote_bytes(path));
   return {};
 }
@@ -83,7 +85,12 @@ void add_protection_commands(CLI::App& app) {
   };
   add_command("protect", "CLUSTER_FILE",
               "Refuse to shrink, delete or replace a file, or the new files of a directory",
-              [](auto& client, const auto& path) { return set_protected(client, path, true); });
+              [arguments](auto& client, const auto& path) {
+                return arguments->is_write_once ? set_write_once(client, path)
+                                                : set_protected(client, path, true);
+              })
+      ->add_flag("--write-once", arguments->is_write_once,
+                 "Also refuse to change saved bytes, except those of a survey's header");
   add_command("unprotect", "ADMIN_FILE", "Lift a protection",
               [](auto& client, const auto& path) { return set_protected(client, path, false); });
   CLI::App* seal = add_command(

@@ -9,6 +9,8 @@ namespace seamfs {
 void add_protection_commands(CLI::App& app);
 // reserve, unreserve and reservations.
 void add_reservation_commands(CLI::App& app);
+// quota set, remove and list.
+void add_quota_commands(CLI::App& app);
 // trash and audit.
 void add_event_commands(CLI::App& app);
 

@@ -100,6 +100,7 @@ class ScriptedServerTest : public testing::Test, SessionView, ConnectionHandler 
  private:
   SessionId get_id() const override { return 1; }
   Revision get_creation_revision() const override { return 1; }
+  [[nodiscard]] uint64_t get_signature() const override { return 0; }
   void handle_forwarded_map(const wire::MapUpdate& /*snapshot*/) override {}
   const ClusterMap& get_map() const override { return map; }
   void record_loss(InodeId /*inode*/, ByteRange /*range*/, const Error& /*error*/) override {}

@@ -16,6 +16,7 @@ class OutdatedAddressTest : public ServerFixture,
 
   [[nodiscard]] SessionId get_id() const override { return sender.session; }
   [[nodiscard]] Revision get_creation_revision() const override { return map.revision; }
+  [[nodiscard]] uint64_t get_signature() const override { return 0; }
   [[nodiscard]] const ClusterMap& get_map() const override { return map; }
   void handle_forwarded_map(const wire::MapUpdate& /*snapshot*/) override {}
   void handle_refusal() override {}

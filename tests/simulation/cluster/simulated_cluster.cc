@@ -159,7 +159,8 @@ void SimulatedCluster::start_client(size_t index, Callback<void> on_connected) {
   ClientProcess& process = clients_.at(index);
   ClientOptions options = options_.client;
   options.node_name = get_client_name(index);
-  process.node = &add_process_node(options.node_name, Role::kClient);
+  process.node = &add_process_node(
+      options.node_name, index == options_.admin_client_index ? Role::kAdmin : Role::kClient);
   Runtime& runtime = process.node->get_runtime();
   process.client = std::make_unique<Client>(runtime, process.node->get_network(), options);
   runtime.run_exclusive([&] { process.client->connect(std::move(on_connected)); });

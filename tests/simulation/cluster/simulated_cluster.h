@@ -34,6 +34,7 @@ struct ClusterOptions {
   ServerOptions server;
   ClientOptions client;
   SimulatedDiskOptions disk;
+  std::optional<size_t> admin_client_index;  // This client has the admin role, so it opens no file.
 };
 
 // Node names, which are also their addresses.

@@ -70,7 +70,9 @@ BatchSender::BatchSender(Runtime& runtime, RequestRouter& router, SessionView& s
       writer_(runtime, router.get_fragment_client(), session.get_map()),
       send_task_(runtime, [this] {
         for (auto& [inode, batch] : std::exchange(batches_, {})) send_batch(std::move(batch));
-      }) {}
+      }) {
+  writer_.set_session_proof(session.get_creation_revision(), session.get_signature());
+}
 
 void BatchSender::send_flush(const FileLayout& layout, ChunkFlush flush) {
   flush.extents = merge_extents(std::move(flush.extents));

@@ -216,6 +216,9 @@ void RequestRouter::handle_response(const wire::DataResponse& response, Result<R
     transmit_request(entry->second);
     return;
   }
+  for (const wire::Range& range : response.refused_ranges()) {
+    listener_.handle_refused_overwrite(response.inode(), decode_range(range));
+  }
   const bool is_fetched = entry->second.request.has_read() && references_.is_fetching(entry->first);
   PendingRequest pending = remove_request(entry);
   const auto phase =

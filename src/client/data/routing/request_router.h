@@ -24,6 +24,8 @@ class RequestRouter : private PrimaryLinks::Listener, private ReferenceResolver:
     virtual ~Listener() = default;
     // Drops the bytes that were prefetched under lookup leases.
     virtual void handle_lookup_revoke(InodeId inode, ByteRange range) = 0;
+    // Precedes the completion of the flush in which a primary has refused `range` (M14).
+    virtual void handle_refused_overwrite(InodeId inode, ByteRange range) = 0;
     virtual void fill_report(GroupId group, wire::LeaseReport& report) = 0;
     virtual void handle_callback(const wire::DataResponse& response) = 0;
     // The session has lost its leases, and may resume as `session` describes it (L12).

@@ -14,6 +14,7 @@ class SessionView {
 
   [[nodiscard]] virtual SessionId get_id() const = 0;
   [[nodiscard]] virtual Revision get_creation_revision() const = 0;
+  [[nodiscard]] virtual uint64_t get_signature() const = 0;  // See sign_session().
   [[nodiscard]] virtual const ClusterMap& get_map() const = 0;
   // A server has sent its map. May lead to a deferred DataClient::handle_map_change().
   virtual void handle_forwarded_map(const wire::MapUpdate& snapshot) = 0;

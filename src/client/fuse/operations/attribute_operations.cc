@@ -220,8 +220,8 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
   return change_removed_inode(request, *kernel_inode, make_changes(*values, fields));
 }
 
-Status handle_statfs(Request& request, fuse_ino_t /*inode*/) {
-  const auto capacity = request.mount.client.call(&Client::get_capacity);
+Status handle_statfs(Request& request, fuse_ino_t inode) {
+  const auto capacity = request.mount.client.call(&Client::get_capacity, inode);
   SEAMFS_RETURN_IF_ERROR(capacity);
   const struct statvfs result = make_statvfs(*capacity);
   request.reply(fuse_reply_statfs, &result);

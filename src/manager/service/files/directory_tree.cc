@@ -40,7 +40,8 @@ Status validate_create(const wire::NamespaceRequest::Create& create) {
   return {};
 }
 
-Status check_type_and_entries(const metadata::InodeRecord& record, bool is_directory_expected) {
+Status check_removable(const ProjectTable& projects, const metadata::InodeRecord& record,
+                       bool is_directory_expected) {
   const wire::Inode& inode = record.inode();
   if (S_ISDIR(inode.mode()) && !is_directory_expected) {
     return make_error(EISDIR, "inode={} is a directory", inode.id());
@@ -50,6 +51,10 @@ Status check_type_and_entries(const metadata::InodeRecord& record, bool is_direc
   }
   if (record.entry_count() != 0) {
     return make_error(ENOTEMPTY, "inode={} has entry_count={}", inode.id(), record.entry_count());
+  }
+  // Its user could otherwise create it again without the quota.
+  if (projects.is_top_directory(record)) {
+    return make_error(EBUSY, "inode={} has a quota; see `seamfs quota remove`", inode.id());
   }
   return {};
 }
@@ -166,8 +171,10 @@ Result<wire::NamespaceReply> DirectoryTree::create(const wire::NamespaceRequest&
     return make_error(EEXIST, "directory={} already has the entry", request.inode());
   }
   SEAMFS_RETURN_IF_ERROR(inodes_.check_store_space());
+  SEAMFS_RETURN_IF_ERROR(projects_.check_creation(entry->directory, create.mode()));
 
-  InodeRecord record = inodes_.allocate_inode(create.mode() & (S_IFMT | ALLPERMS));
+  InodeRecord record = inodes_.allocate_inode(create.mode() & (S_IFMT | ALLPERMS),
+                                              entry->directory.inode().is_write_once());
   wire::Inode& inode = *record.mutable_inode();
   const wire::Inode& parent = entry->directory.inode();
   const uint32_t inherited_bit = create.ignores_set_group_id() ? 0 : parent.mode() & S_ISGID;
@@ -187,6 +194,7 @@ Result<wire::NamespaceReply> DirectoryTree::create(const wire::NamespaceRequest&
     record.set_creator_session(request.actor().session());
     record.set_creator_process_id(request.actor().process_id());
   }
+  projects_.charge_inode(record, entry->directory.project_id(), 0);
   link_entry(entry->directory, request.name(), record);
 
   wire::NamespaceReply reply = make_reply(record);
@@ -208,6 +216,7 @@ Result<wire::NamespaceReply> DirectoryTree::link(const wire::NamespaceRequest& r
   if (inode.link_count() == 0) return make_error(ENOENT, "inode={} was deleted", inode.id());
   SEAMFS_RETURN_IF_ERROR(check_unsealed(*file));
   SEAMFS_RETURN_IF_ERROR(check_further_link(*file, request.name()));
+  SEAMFS_RETURN_IF_ERROR(projects_.check_new_name(*file, entry->directory));
   SEAMFS_RETURN_IF_ERROR(inodes_.check_store_space());
   const auto old_path = inodes_.find_path(*file);
   const auto new_path = inodes_.find_path(entry->directory, "/" + request.name());
@@ -226,7 +235,8 @@ Result<wire::NamespaceReply> DirectoryTree::remove(const wire::NamespaceRequest&
   SEAMFS_RETURN_IF_ERROR(entry);
   if (!entry->target) return make_missing_entry_error(request);
   SEAMFS_RETURN_IF_ERROR(check_sticky_bit(request, entry->directory, *entry->target));
-  SEAMFS_RETURN_IF_ERROR(check_type_and_entries(*entry->target, request.remove().is_directory()));
+  SEAMFS_RETURN_IF_ERROR(
+      check_removable(projects_, *entry->target, request.remove().is_directory()));
   const auto main_file_access = determine_main_file_access(request, *entry->target);
   SEAMFS_RETURN_IF_ERROR(main_file_access);
   if (!entry->target->other_links().empty()) {
@@ -269,8 +279,10 @@ bool DirectoryTree::is_exempt_from_protection(const wire::NamespaceRequest& requ
                                               const InodeRecord& file, bool is_auxiliary) const {
   const wire::Inode& inode = file.inode();
   const wire::Actor& actor = request.actor();
+  // Only the client vouches for the conditions below, which is too little for a write-once file.
   if (file.creator_session() == 0 || !S_ISREG(inode.mode()) || inode.is_sealed() ||
-      request.remove().skips_trash() || reservations_.has_reservation(inode.id())) {
+      inode.is_write_once() || request.remove().skips_trash() ||
+      reservations_.has_reservation(inode.id())) {
     return false;
   }
   if (is_auxiliary && is_creator(actor, file)) return true;
@@ -293,9 +305,13 @@ Result<wire::NamespaceReply> DirectoryTree::restore(const wire::NamespaceRequest
     return make_error(EPERM, "id={} was deleted by uid={}", request.restored_id(),
                       deleted->event.actor().uid());
   }
+  if (const auto stored = inodes_.find_inode(id)) {
+    SEAMFS_RETURN_IF_ERROR(projects_.check_new_name(*stored, entry->directory));
+  }
 
   auto file = trash_.take_file(*deleted, request.name());
   SEAMFS_RETURN_IF_ERROR(file);
+  projects_.charge_inode(*file, entry->directory.project_id(), file->charged_bytes());
   file->mutable_inode()->set_link_count(file->inode().link_count() + 1);
   file->mutable_inode()->set_change_time_ns(state_.context.runtime.get_wall_time_ns());
   link_entry(entry->directory, request.name(), *file);
@@ -320,12 +336,15 @@ Result<wire::NamespaceReply> DirectoryTree::rename(const wire::NamespaceRequest&
   if (destination->target && destination->target->inode().id() == inode.id()) {
     return make_reply(*source->target);
   }
+  if (!is_same_parent) {
+    SEAMFS_RETURN_IF_ERROR(projects_.check_move(*source->target, destination->directory));
+  }
   if (is_directory && !is_same_parent) {
     SEAMFS_RETURN_IF_ERROR(check_outside_subtree(destination->directory, inode.id()));
   }
   if (destination->target) {
     SEAMFS_RETURN_IF_ERROR(check_sticky_bit(request, destination->directory, *destination->target));
-    SEAMFS_RETURN_IF_ERROR(check_type_and_entries(*destination->target, is_directory));
+    SEAMFS_RETURN_IF_ERROR(check_removable(projects_, *destination->target, is_directory));
     SEAMFS_RETURN_IF_ERROR(check_unprotected(*destination->target));
   }
   const InodeId actual_inode = destination->target ? destination->target->inode().id() : 0;
@@ -473,6 +492,7 @@ Status DirectoryTree::check_outside_subtree(InodeRecord directory, InodeId ances
 void DirectoryTree::link_entry(InodeRecord& directory, const std::string& name,
                                InodeRecord& child) {
   add_link(child, directory.inode().id(), name);
+  projects_.recount_names(child);
   inodes_.save_inode(child);
   const wire::Inode& inode = child.inode();
   // The file comes from the trash, or a recovery has moved it from there to lost+found.
@@ -511,6 +531,7 @@ wire::NamespaceReply DirectoryTree::drop_link(InodeRecord record, const AuditedA
   wire::AuditEvent event = append_audit_event(state_, action);
   *event.mutable_origin() = std::move(origin);
   if (inode.link_count() != 0) {
+    projects_.recount_names(record);
     inodes_.save_inode(record);
     if (S_ISREG(inode.mode()) && !skips_trash) trash_.add_name(event);
   } else if (S_ISREG(inode.mode())) {

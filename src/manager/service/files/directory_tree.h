@@ -72,6 +72,7 @@ class DirectoryTree {
 
   ControlState& state_;
   InodeTable& inodes_;
+  ProjectTable& projects_ = inodes_.get_projects();
   TrashTable& trash_;
   const OpenFileTable& open_files_;
   const ReservationTable& reservations_;

@@ -103,6 +103,7 @@ Result<metadata::InodeRecord> InodeTable::find_inode(InodeId id) {
       if ((*record)->link_time_ns() == 0 && id != kRootInode) {
         (*record)->set_link_time_ns(inode.change_time_ns());
       }
+      inode.set_is_write_once(state_.map.files.is_write_once(id));
       const wire::Seal* seal = state_.map.files.find_seal(id);
       inode.set_is_sealed(seal != nullptr);
       const bool is_immutable = seal != nullptr && !state_.map.truncations.contains(id);
@@ -132,14 +133,19 @@ Status InodeTable::check_store_space() const {
   return make_error(ENOSPC, "etcd has no space for the metadata of further files");
 }
 
-metadata::InodeRecord InodeTable::allocate_inode(uint32_t mode) {
+metadata::InodeRecord InodeTable::allocate_inode(uint32_t mode, bool is_write_once) {
   state_.head.set_last_inode(state_.head.last_inode() + 1);
   const InodeId id = state_.head.last_inode();
   metadata::InodeRecord record = make_inode(id, mode, state_.context.runtime.get_wall_time_ns());
   if (S_ISREG(mode)) {
-    issue_layout(plan_file_layout(state_.map, state_.context.options.stripes, id,
-                                  state_.get_next_revision(), /*allows_spans=*/true),
-                 *record.mutable_inode());
+    FileLayout layout = plan_file_layout(state_.map, state_.context.options.stripes, id,
+                                         state_.get_next_revision(), /*allows_spans=*/true);
+    layout.is_created_write_once = is_write_once;
+    issue_layout(layout, *record.mutable_inode());
+  }
+  if (is_write_once && (S_ISREG(mode) || S_ISDIR(mode))) {
+    record.mutable_inode()->set_is_write_once(true);
+    set_mark(id, wire::InodeMark::WRITE_ONCE, true);
   }
   return record;
 }
@@ -156,6 +162,9 @@ void InodeTable::save_inode(const metadata::InodeRecord& record) {
 
 // Directories and symbolic links get tombstones too, so that pages become wholly deleted.
 void InodeTable::delete_inode(InodeId id) {
+  if (!projects_.empty()) {
+    if (auto record = find_inode(id)) projects_.charge_inode(*record, 0, 0);
+  }
   state_.delete_record(keys::make_key(keys::kInode, id));
   if (state_.map.files.find_loss_limit(id) != nullptr) {
     state_.delete_record(keys::make_key(keys::kLossLimit, id));
@@ -166,12 +175,14 @@ void InodeTable::delete_inode(InodeId id) {
   save_tombstone_record(id);
 }
 
-void InodeTable::set_mark(InodeId id, wire::InodeMark::Kind kind, bool is_set) {
+void InodeTable::set_mark(InodeId id, wire::InodeMark::Kind kind, bool is_set,
+                          uint64_t header_bytes) {
   wire::MapUpdate change;
   wire::InodeMark& mark = *change.add_inode_marks();
   mark.set_kind(kind);
   encode_range({id, id + 1}, mark.mutable_inodes());
   mark.set_is_cleared(!is_set);
+  mark.set_header_bytes(header_bytes);
   state_.change_map(std::move(change));
   save_tombstone_record(id);
 }
@@ -198,6 +209,9 @@ void InodeTable::collect_garbage() {
     orphans_.pop_front();
     if (open_files_.may_have_handle(id)) {
       SEAMFS_COVER("manager.open_orphan_kept");
+      orphans_.push_back({id, now + kOrphanCheckDelay});
+    } else if (const auto record = projects_.empty() ? metadata::InodeRecord() : find_inode(id);
+               !record && record.error().code == kCacheMiss) {
       orphans_.push_back({id, now + kOrphanCheckDelay});
     } else {
       state_.delete_record(keys::make_key(keys::kOrphan, id));

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "manager/service/control_state.h"
+#include "manager/service/files/project_table.h"
 #include "manager/service/sessions/open_file_table.h"
 #include "shared/cluster/file_layout.h"
 
@@ -31,6 +32,7 @@ class InodeTable {
   void load_orphan(const metadata::OrphanRecord& record);
   void load_tombstones(const metadata::TombstoneRecord& record);
   void create_root_if_absent();
+  ProjectTable& get_projects() { return projects_; }
 
   // Fails with kCacheMiss, or with ESTALE if the inode does not exist.
   Result<metadata::InodeRecord> find_inode(InodeId id);
@@ -40,10 +42,11 @@ class InodeTable {
   // Fails with ENOSPC while the store takes no further files, names or attributes.
   [[nodiscard]] Status check_store_space() const;
   // Returns an unsaved inode with a number that has never been used.
-  metadata::InodeRecord allocate_inode(uint32_t mode);
+  metadata::InodeRecord allocate_inode(uint32_t mode, bool is_write_once = false);
   void save_inode(const metadata::InodeRecord& record);
+  // Requires that the record is cached if there are projects.
   void delete_inode(InodeId id);
-  void set_mark(InodeId id, wire::InodeMark::Kind kind, bool is_set);
+  void set_mark(InodeId id, wire::InodeMark::Kind kind, bool is_set, uint64_t header_bytes = 0);
 
   // Keeps a file without a name until no session has it open.
   void add_orphan(InodeId id);
@@ -61,6 +64,7 @@ class InodeTable {
 
   ControlState& state_;
   const OpenFileTable& open_files_;
+  ProjectTable projects_{state_};
   std::deque<Orphan> orphans_;  // By check_time.
 };
 

@@ -82,7 +82,7 @@ Result<wire::NamespaceReply> ReservationTable::reserve_space(const wire::Namespa
     return make_error(EINVAL, "cannot reserve the range [{}, {}) at file_size={}", range.begin,
                       range.end, request.file_size());
   }
-  const auto file = inodes_.find_inode(call.inode());
+  auto file = inodes_.find_inode(call.inode());
   SEAMFS_RETURN_IF_ERROR(file);
   if (!S_ISREG(file->inode().mode())) {
     return make_error(EINVAL, "inode={} is not a regular file", call.inode());
@@ -104,14 +104,18 @@ Result<wire::NamespaceReply> ReservationTable::reserve_space(const wire::Namespa
       subtract_saturating(record.final_stored_bytes(),
                           std::max(old_record.final_stored_bytes(), record.stored_bytes()));
   if (is_new && added_bytes == 0) return wire::NamespaceReply();
-  const uint64_t free_bytes = compute_unreserved_capacity().free_bytes;
-  if (added_bytes > free_bytes) {
-    return make_error(ENOSPC, "cannot reserve {} more bytes for {}: {} are free and not reserved",
-                      added_bytes, quote_bytes(*path), free_bytes);
-  }
+  ProjectTable& projects = inodes_.get_projects();
+  const uint64_t uncharged_bytes =
+      subtract_saturating(record.final_stored_bytes(), file->charged_bytes());
+  SEAMFS_RETURN_IF_ERROR(projects.check_quota(file->project_id(), {uncharged_bytes, 0}));
+  SEAMFS_RETURN_IF_ERROR(check_free_space(call.actor(), added_bytes, *path));
   if (is_new && reservations_.size() >= kMaxReservationCount) {
     return make_error(ENOSPC, "{} files have a reservation, which is the limit",
                       kMaxReservationCount);
+  }
+  if (file->project_id() != 0 && uncharged_bytes > 0) {
+    projects.charge_inode(*file, file->project_id(), record.final_stored_bytes());
+    inodes_.save_inode(*file);
   }
   is_publication_urgent_ |= added_bytes > 0;
   save_reservation(record);
@@ -123,6 +127,23 @@ Result<wire::NamespaceReply> ReservationTable::reserve_space(const wire::Namespa
                                 fmt::format("bytes={}", added_bytes)});
   }
   return wire::NamespaceReply();
+}
+
+Status ReservationTable::check_free_space(const wire::Actor& actor, uint64_t added_bytes,
+                                          const std::string& path) const {
+  const uint64_t free_bytes = compute_unreserved_capacity().free_bytes;
+  if (added_bytes > free_bytes) {
+    return make_error(ENOSPC, "cannot reserve {} more bytes for {}: {} are free and not reserved",
+                      added_bytes, quote_bytes(path), free_bytes);
+  }
+  if (actor.uid() == 0 || added_bytes == 0) return {};
+  const uint64_t root_bytes = compute_own_capacity(servers_.make_space_table()) / 100 *
+                              state_.context.options.root_reserve_percent;
+  if (added_bytes + root_bytes <= free_bytes) return {};
+  return make_error(ENOSPC,
+                    "cannot reserve {} more bytes for {}: {} are free and not reserved, of which "
+                    "only root may reserve the last {} (root_reserve_percent)",
+                    added_bytes, quote_bytes(path), free_bytes, root_bytes);
 }
 
 Result<wire::NamespaceReply> ReservationTable::unreserve_space(const wire::NamespaceRequest& call) {
@@ -288,6 +309,18 @@ void ReservationTable::publish_reserved_space() {
     set_reserved_space(target, byte_count, *record.add_targets());
   }
   state_.write_value(keys::kReservedSpace, record.SerializeAsString());
+}
+
+uint64_t ReservationTable::get_final_stored_bytes(InodeId inode) const {
+  const auto entry = reservations_.find(inode);
+  return entry != reservations_.end() ? entry->second.final_stored_bytes() : 0;
+}
+
+uint64_t ReservationTable::compute_own_capacity(SpaceTable space) const {
+  for (auto& [id, target] : space) {
+    target.capacity_bytes = target.stored_bytes + target.available_bytes;
+  }
+  return compute_file_capacity(state_.map, space).total_bytes;
 }
 
 uint64_t ReservationTable::count_unwritten_bytes() const {

@@ -40,12 +40,18 @@ class ReservationTable {
   void publish_reserved_space();
 
   [[nodiscard]] bool has_reservation(InodeId inode) const { return reservations_.contains(inode); }
+  // Returns what the file stores once its reservation is written, or 0 without one.
+  [[nodiscard]] uint64_t get_final_stored_bytes(InodeId inode) const;
+  // As total_bytes, but excludes what other users of the servers' file systems have stored.
+  [[nodiscard]] uint64_t compute_own_capacity(SpaceTable space) const;
   [[nodiscard]] uint64_t count_unwritten_bytes() const;
   // The free bytes include the trash, and exclude the unwritten bytes.
   [[nodiscard]] FileCapacity compute_unreserved_capacity() const;
   void fill_status(wire::ClusterStatus& status) const;
 
  private:
+  [[nodiscard]] Status check_free_space(const wire::Actor& actor, uint64_t added_bytes,
+                                        const std::string& path) const;
   [[nodiscard]] FileCapacity compute_capacity_with_trash(const SpaceTable& space) const;
   void save_reservation(const metadata::ReservationRecord& record);
   void release_if_unwritable(InodeId inode);

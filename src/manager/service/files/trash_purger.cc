@@ -17,14 +17,6 @@ constexpr uint64_t kReserveDivisor = 10;
 constexpr uint64_t kMinReserveBytes = 8 * kGiB;
 constexpr size_t kMaxSkippedCount = 2000;  // Of open files. Newer files wait behind more.
 
-// Excludes what other users of the servers' file systems have stored.
-uint64_t compute_own_capacity(const ClusterMap& map, SpaceTable space) {
-  for (auto& [id, target] : space) {
-    target.capacity_bytes = target.stored_bytes + target.available_bytes;
-  }
-  return compute_file_capacity(map, space).total_bytes;
-}
-
 }  // namespace
 
 void TrashPurger::purge_due_files() {
@@ -125,7 +117,7 @@ uint64_t TrashPurger::compute_shortage_bytes() {
   });
   const FileCapacity capacity = compute_file_capacity(state_.map, space);
   if (capacity.total_bytes == 0) return 0;  // Servers are missing, not space.
-  uint64_t reserve_bytes = compute_own_capacity(state_.map, space) / kReserveDivisor;
+  uint64_t reserve_bytes = reservations_.compute_own_capacity(space) / kReserveDivisor;
   if (has_all_disks) {
     reserve_bytes = reservations_.count_unwritten_bytes() +
                     std::max(reserve_bytes, std::min(capacity.total_bytes / 2, kMinReserveBytes));

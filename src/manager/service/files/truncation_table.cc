@@ -5,6 +5,7 @@
 #include "manager/service/files/audit_log.h"
 #include "manager/service/files/file_measurement.h"
 #include "manager/service/files/loss_table.h"
+#include "manager/service/files/protection.h"
 #include "manager/service/storage/keys.h"
 #include "shared/common/test_hooks.h"
 
@@ -15,6 +16,10 @@ constexpr size_t kMaxPendingCalls = 100'000;
 constexpr int kMaxCallersPerTruncation = 1000;
 constexpr size_t kMaxOperationsPerBatch = 2000;
 constexpr size_t kMaxResizedGroupsPerBatch = 65'536;
+
+bool changes_protection(const metadata::TruncationRecord& record) {
+  return record.has_is_sealed() || record.has_write_once_call();
+}
 
 }  // namespace
 
@@ -51,10 +56,13 @@ Status TruncationTable::enqueue_truncation(const Request& request) {
   }
   connection_by_call_[id] = request.connection;
   const wire::NamespaceRequest& call = request.message.namespace_request();
-  const auto is_sealed =
-      call.has_set_protection() ? std::optional(call.set_protection().is_sealed()) : std::nullopt;
-  files_[inode].queue.push_back(
-      {id, size, call.truncate().is_grow_only() || is_sealed.has_value(), is_sealed, call.actor()});
+  const auto is_sealed = call.set_protection().has_is_sealed()
+                             ? std::optional(call.set_protection().is_sealed())
+                             : std::nullopt;
+  files_[inode].queue.push_back({id, size,
+                                 call.truncate().is_grow_only() || call.has_set_protection(),
+                                 is_sealed, call.actor()});
+  if (call.has_set_protection() && !is_sealed) files_[inode].queue.back().write_once_call = call;
   files_[inode].queue.back().confirms_size = call.truncate().confirms_size();
   if (call.set_protection().is_sealed() && call.set_protection().has_max_sealed_size()) {
     files_[inode].queue.back().max_sealed_size = call.set_protection().max_sealed_size();
@@ -62,12 +70,11 @@ Status TruncationTable::enqueue_truncation(const Request& request) {
   return {};
 }
 
-bool TruncationTable::has_pending_seal_change(InodeId inode) const {
+bool TruncationTable::has_pending_protection_change(InodeId inode) const {
   const auto file = files_.find(inode);
   if (file == files_.end()) return false;
-  return (file->second.running && file->second.running->has_is_sealed()) ||
-         std::ranges::any_of(file->second.queue,
-                             [](const QueuedCall& call) { return call.is_sealed.has_value(); });
+  return (file->second.running && changes_protection(*file->second.running)) ||
+         std::ranges::any_of(file->second.queue, &QueuedCall::changes_protection);
 }
 
 bool TruncationTable::has_pending_call(SessionId session) const {
@@ -112,6 +119,8 @@ void TruncationTable::advance_truncations() {
       const wire::Truncation& truncation = file.running->truncation();
       if (file.running->has_is_sealed()) {
         finish_seal(inode, file);
+      } else if (file.running->has_write_once_call()) {
+        finish_write_once_change(inode, file);
       } else if (truncation.phase() == wire::Truncation::FREEZING) {
         if (truncation.is_grow_only() ||
             suspensions_.record_truncation(inode, truncation.size(), operation_limit)) {
@@ -138,11 +147,12 @@ void TruncationTable::start_truncation(InodeId inode, File& file) {
   wire::Truncation& truncation = *running.mutable_truncation();
   for (; !file.queue.empty() && running.callers_size() < kMaxCallersPerTruncation;
        file.queue.pop_front()) {
-    const auto& [id, size, is_grow_only, is_sealed, actor, max_sealed_size, confirms_size] =
-        file.queue.front();
-    if (!running.callers().empty() && (is_sealed.has_value() || running.has_is_sealed())) break;
+    const auto& [id, size, is_grow_only, is_sealed, actor, max_sealed_size, confirms_size,
+                 write_once_call] = file.queue.front();
+    const bool is_protection_call = file.queue.front().changes_protection();
+    if (!running.callers().empty() && (is_protection_call || changes_protection(running))) break;
     Status status = path ? sessions_.check_active(id.first) : std::unexpected(path.error());
-    if (status && !is_sealed.has_value()) {
+    if (status && !is_protection_call) {
       status = is_grow_only ? check_unsealed(*record) : check_unprotected(*record);
     } else if (status && record->inode().link_count() == 0) {
       status = make_error(ENOENT, "inode={} was deleted", inode);
@@ -153,6 +163,7 @@ void TruncationTable::start_truncation(InodeId inode, File& file) {
                (size == truncation.size() && is_grow_only == truncation.is_grow_only())) {
       if (running.callers().empty()) record_start(file.queue.front(), *path, *record);
       if (is_sealed.has_value()) running.set_is_sealed(*is_sealed);
+      if (write_once_call) *running.mutable_write_once_call() = *write_once_call;
       if (max_sealed_size && !record->inode().is_sealed()) {
         running.set_max_sealed_size(*max_sealed_size);
       }
@@ -176,7 +187,7 @@ void TruncationTable::start_truncation(InodeId inode, File& file) {
   truncation.set_inode(inode);
   truncation.set_start_revision(state_.get_next_revision());
   *truncation.mutable_layout() = attributes.layout();
-  const bool needs_freeze = !truncation.is_grow_only() || running.has_is_sealed();
+  const bool needs_freeze = !truncation.is_grow_only() || changes_protection(running);
   file.running = std::move(running);
   set_phase(file, needs_freeze ? wire::Truncation::FREEZING : wire::Truncation::APPLYING);
 }
@@ -184,6 +195,7 @@ void TruncationTable::start_truncation(InodeId inode, File& file) {
 void TruncationTable::record_start(const QueuedCall& call, const std::string& path,
                                    metadata::InodeRecord& record) {
   const InodeId inode = record.inode().id();
+  if (call.write_once_call) return;  // The writes that were accepted before it are saved first.
   if (call.is_sealed.has_value()) {
     append_audit_event(state_, {*call.is_sealed ? "seal" : "unseal", &call.actor, inode, path});
     // No write lease may follow the revokes. A seal is lifted only after them.
@@ -213,17 +225,17 @@ size_t TruncationTable::start_applying(File& file) {
 
 void TruncationTable::finish_seal(InodeId inode, File& file) {
   if (file.running->has_max_sealed_size()) {
-    const std::optional<uint64_t> size = measure_size(inode, file);
-    if (!size) return;
-    if (const uint64_t max_size = file.running->max_sealed_size(); *size > max_size) {
+    const auto measured = measure_file(inode, file);
+    if (!measured) return;
+    if (const uint64_t max_size = file.running->max_sealed_size(); measured->size() > max_size) {
       const auto record = inodes_.find_inode(inode);
       const auto path = record ? inodes_.find_path(*record) : std::unexpected(record.error());
       if (!path && path.error().code == kCacheMiss) return;
       append_audit_event(state_, {"unseal", nullptr, inode, path.value_or(""), "it has grown"});
       set_seal(inode, false);
       return finish_truncation(
-          file,
-          make_error(EBUSY, "the file grew from {} to {} bytes during the check", max_size, *size));
+          file, make_error(EBUSY, "the file grew from {} to {} bytes during the check", max_size,
+                           measured->size()));
     }
   }
   set_seal(inode, file.running->is_sealed());
@@ -231,17 +243,37 @@ void TruncationTable::finish_seal(InodeId inode, File& file) {
   finish_truncation(file, wire::NamespaceReply());
 }
 
-std::optional<uint64_t> TruncationTable::measure_size(InodeId inode, File& file) {
-  if (file.measured_size) {
-    if (!*file.measured_size) return std::nullopt;
-    if (const Result<uint64_t>& size = **file.measured_size) return *size;
+void TruncationTable::finish_write_once_change(InodeId inode, File& file) {
+  const wire::NamespaceRequest& call = file.running->write_once_call();
+  auto record = inodes_.find_inode(inode);
+  if (record && extends_writable_header(state_, call, record->inode())) {
+    const auto measured = measure_file(inode, file);
+    if (!measured) return;
+    if (measured->stored_bytes() != 0) {
+      return finish_truncation(
+          file, make_error(EPERM,
+                           "inode={} is write-once and had saved bytes before it got the survey "
+                           "attribute, so its header cannot become writable",
+                           inode));
+    }
   }
-  file.measured_size = std::make_shared<std::optional<Result<uint64_t>>>();
-  measure_files(state_.map, disks_, {inode}, [size = file.measured_size](const auto& files) {
+  const Status status =
+      record ? set_protection(state_, inodes_, call, *record) : std::unexpected(record.error());
+  if (status) return finish_truncation(file, wire::NamespaceReply());
+  if (status.error().code != kCacheMiss) finish_truncation(file, std::unexpected(status.error()));
+}
+
+std::optional<wire::StoredFile> TruncationTable::measure_file(InodeId inode, File& file) {
+  if (file.measurement) {
+    if (!*file.measurement) return std::nullopt;
+    if (const Result<wire::StoredFile>& measured = **file.measurement) return *measured;
+  }
+  file.measurement = std::make_shared<std::optional<Result<wire::StoredFile>>>();
+  measure_files(state_.map, disks_, {inode}, [measurement = file.measurement](const auto& files) {
     if (files) {
-      size->emplace(files->front().size());
+      measurement->emplace(files->front());
     } else {
-      size->emplace(std::unexpect, files.error());
+      measurement->emplace(std::unexpect, files.error());
     }
   });
   return std::nullopt;
@@ -263,7 +295,7 @@ void TruncationTable::finish_truncation(File& file, const Result<wire::Namespace
     complete_call({caller.session(), caller.request_id()}, reply);
   }
   file.running.reset();
-  file.measured_size.reset();
+  file.measurement.reset();
 }
 
 void TruncationTable::set_phase(File& file, wire::Truncation::Phase phase) {

@@ -13,8 +13,8 @@
 namespace seamfs {
 
 // Drives truncations through their phases, one at a time per file. Only the running ones are
-// persistent: clients resend the queued ones to a new leader. A change of a seal is a truncation
-// that ends after its first phase (M8).
+// persistent: clients resend the queued ones to a new leader. A change of a seal or of write-once
+// is a truncation that ends after its first phase (M8, M14).
 class TruncationTable {
  public:
   TruncationTable(ControlState& state, DiskClient& disks, InodeTable& inodes, ResultTable& results,
@@ -37,7 +37,10 @@ class TruncationTable {
   // Starts queued truncations and moves running ones to their next phase.
   void advance_truncations();
   [[nodiscard]] bool is_pending(InodeId inode) const { return files_.contains(inode); }
-  [[nodiscard]] bool has_pending_seal_change(InodeId inode) const;
+  [[nodiscard]] bool has_pending_protection_change(InodeId inode) const;
+  [[nodiscard]] bool has_call(SessionId session, uint64_t request_id) const {
+    return connection_by_call_.contains({session, request_id});
+  }
   // True if a call of the session is queued or running.
   [[nodiscard]] bool has_pending_call(SessionId session) const;
 
@@ -52,6 +55,9 @@ class TruncationTable {
     wire::Actor actor;
     std::optional<uint64_t> max_sealed_size;
     bool confirms_size = false;
+    std::optional<wire::NamespaceRequest> write_once_call;  // As in TruncationRecord.
+
+    [[nodiscard]] bool changes_protection() const { return is_sealed || write_once_call; }
   };
   struct File {
     std::optional<metadata::TruncationRecord> running;
@@ -59,8 +65,8 @@ class TruncationTable {
     std::map<GroupId, Revision> completed_groups;
     std::set<GroupId> resized_groups;  // Reported with completed_groups.
     std::deque<QueuedCall> queue;
-    // For the running seal's max_sealed_size. It is empty until the primaries have answered.
-    std::shared_ptr<std::optional<Result<uint64_t>>> measured_size;
+    // For the running change of a protection. It is empty until the primaries have answered.
+    std::shared_ptr<std::optional<Result<wire::StoredFile>>> measurement;
   };
 
   void start_truncation(InodeId inode, File& file);
@@ -69,8 +75,9 @@ class TruncationTable {
   // Returns the count of resized groups that it has written.
   size_t start_applying(File& file);
   void finish_seal(InodeId inode, File& file);
+  void finish_write_once_change(InodeId inode, File& file);
   // Returns nothing until the primaries have answered. The caller then repeats the call.
-  std::optional<uint64_t> measure_size(InodeId inode, File& file);
+  std::optional<wire::StoredFile> measure_file(InodeId inode, File& file);
   void set_seal(InodeId inode, bool is_sealed);
   void finish_truncation(File& file, const Result<wire::NamespaceReply>& reply);
   void set_phase(File& file, wire::Truncation::Phase phase);

@@ -79,6 +79,7 @@ class NamespaceEditor final : public NamespaceRecovery {
   void check_inode(const std::string& key) {
     const InodeId id = keys::parse_id(keys::kInode, key);
     if (map_.is_deleted(id)) {
+      release_charge(get_inode(id));
       image_.records.erase(key);
       report_.set_deleted_file_count(report_.deleted_file_count() + 1);
     } else if (map_.files.has_mark(id, wire::InodeMark::PROTECTED)) {
@@ -86,6 +87,21 @@ class NamespaceEditor final : public NamespaceRecovery {
       record.mutable_inode()->set_is_protected(true);
       image_.put_record(key, record);
     }
+  }
+
+  // The lost history has deleted the inode, and before that any quota on it.
+  void release_charge(const InodeRecord& record) {
+    const std::string key = keys::make_key(keys::kProject, record.project_id());
+    if (!image_.records.contains(key)) return;
+    auto project = image_.get_record<metadata::ProjectRecord>(key);
+    project.set_used_bytes(project.used_bytes() - record.charged_bytes());
+    project.set_name_count(project.name_count() - record.charged_name_count());
+    if (project.id() == record.inode().id()) {
+      project.set_is_removed(true);
+      project.clear_max_bytes();
+      project.clear_max_name_count();
+    }
+    image_.put_record(key, project);
   }
 
   // The lost history may have restored the file, so it must not expire.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "shared/cluster/file_layout.h"
 #include "shared/common/escape.h"
 #include "shared/common/test_hooks.h"
 
@@ -195,6 +196,8 @@ void SessionService::grant_session(SessionState& session, const Request& request
   grant.set_session(session.get_id());
   grant.set_creation_revision(session.record.session().creation_revision());
   grant.set_timeout_ms(session.record.timeout_ms());
+  grant.set_signature(
+      sign_session(state_.head.revision_key(), grant.session(), grant.creation_revision()));
   for (const TargetId target : session.isolation.take_waiting_targets()) {
     if (SEAMFS_RULE("L14.waiting")) grant.add_waiting_targets(target);
   }

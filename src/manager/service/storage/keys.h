@@ -19,10 +19,12 @@ inline constexpr const char* kHead = kHeadKey;
 
 // A new leader loads all keys with this prefix.
 inline constexpr std::string_view kState = "state/";
+inline constexpr std::string_view kChangingFile = "state/changing_file/";
 inline constexpr std::string_view kGroup = "state/group/";
 inline constexpr std::string_view kLossLimit = "state/loss/";
 inline constexpr std::string_view kOpenTrash = "state/open_trash/";
 inline constexpr std::string_view kOrphan = "state/orphan/";
+inline constexpr std::string_view kProject = "state/project/";
 inline constexpr std::string_view kReservation = "state/reservation/";
 inline constexpr const char* kReservedSpace = "state/reserved_space";
 inline constexpr std::string_view kResult = "state/result/";

@@ -90,8 +90,7 @@ Status FragmentService::start_request(const Requester& requester, Role peer_role
     return make_error(EINVAL, "the layout is not that of inode {}", address->inode);
   }
   // A server derives the layout of a stripe that it makes from inline bytes.
-  if (peer_role != Role::kServer)
-    SEAMFS_RETURN_IF_ERROR(context_.verify_layout(request.put().layout()));
+  if (peer_role != Role::kServer) SEAMFS_RETURN_IF_ERROR(context_.verify_client_put(request));
   puts_.add_put({requester, *address, request.epoch(), *shape, std::move(extents)});
   return {};
 }

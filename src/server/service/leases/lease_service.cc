@@ -1,5 +1,6 @@
 #include "server/service/leases/lease_service.h"
 
+#include "server/service/files/extent_listing.h"
 #include "server/service/leases/lease_reclaim.h"
 #include "shared/common/test_hooks.h"
 
@@ -250,12 +251,25 @@ bool LeaseService::load_index(Request& request) {
 
 void LeaseService::grant(Request request) {
   const bool is_reclaim = request.message.lease().has_reclaimed_generation();
-  if (is_reclaim && !load_index(request)) return;
   const Access access = get_access(request);
   const ByteRange needed = get_needed(request);
+  // Such a file may only be overwritten, and keeps the writes that a client has accepted (M15).
+  const bool is_over_quota = access.is_write && !is_reclaim &&
+                             group_.server.map.files.is_over_quota(access.inode) &&
+                             SEAMFS_RULE("M15");
+  if (is_over_quota && needed.empty()) return request.respond();
+  if ((is_reclaim || is_over_quota) && !load_index(request)) return;
   const LeaseKey key{access.session, request.message.request_id()};
   if (access.is_write && group_.server.map.files.is_sealed(access.inode) && SEAMFS_RULE("M8")) {
     return request.fail(make_error(EPERM, "inode={} is sealed", access.inode).error());
+  }
+  if (is_over_quota && find_first_hole(group_.server.store, get_needed_chunk(request), needed)) {
+    return request.fail(
+        make_error(
+            EDQUOT,
+            "a directory above inode={} has reached its quota on bytes; see `seamfs quota list`",
+            access.inode)
+            .error());
   }
   if (access.is_write) {
     const Status status = group_.server.map.check_layout_certain(access.inode);
@@ -270,7 +284,8 @@ void LeaseService::grant(Request request) {
     SEAMFS_COVER("server.stride_refused");
     pattern = StridedRange::from_range(needed.empty() ? pattern.get_slot(0) : needed);
   }
-  LeaseRegion region{pattern, RangeSet(crop_speculation(access, pattern, needed))};
+  LeaseRegion region{pattern,
+                     RangeSet(is_over_quota ? needed : crop_speculation(access, pattern, needed))};
   wire::DataResponse response;
   if (is_reclaim) {
     const RangeSet superseded = find_superseded_ranges(

@@ -38,6 +38,7 @@ class LeaseService {
   bool revoke_frozen_range(InodeId inode);
   // The same for the leases under which clients cache the end of the file (C8).
   bool revoke_tail_leases(InodeId inode);
+  void revoke_write_leases(InodeId inode) { revoke_conflicts({.inode = inode}, kWholeFile); }
 
   // Fails if the leases are invalid, or conflict with those of another session.
   [[nodiscard]] Result<std::vector<Lease>> decode_report(SessionId session,

@@ -1,0 +1,72 @@
+#include "server/service/files/write_once.h"
+
+#include "shared/cluster/file_layout.h"
+#include "shared/common/test_hooks.h"
+
+namespace seamfs::server {
+namespace {
+
+constexpr size_t kMaxCachedSignatures = 32'768;
+
+}  // namespace
+
+RangeSet list_stored_ranges(Store& store, GroupId group, InodeId inode, ByteRange range) {
+  RangeSet ranges;
+  for (const WrittenRange& written :
+       store.list_written_ranges({group, inode, get_chunk_index(range.begin)}, range, SIZE_MAX)) {
+    ranges.insert(written.range);
+  }
+  return ranges;
+}
+
+Status check_own_stripes(const Request& flush) {
+  for (const Extent& extent : flush.extents) {
+    if (!extent.is_reference() || extent.reference.stripe >> 32 == flush.get_session()) continue;
+    return make_error(EPERM, "inode={} is write-once, and stripe={} is not of session={}",
+                      flush.get_inode(), extent.reference.stripe, flush.get_session());
+  }
+  return {};
+}
+
+void separate_repeated_extents(Store& store, const ClusterMap& map, Request& flush) {
+  const InodeId inode = flush.get_inode();
+  RangeSet saved_ranges;
+  for (const Extent& extent : flush.extents) {
+    for (const ByteRange range :
+         list_stored_ranges(store, flush.message.group(), inode, extent.get_range())
+             .list_ranges()) {
+      saved_ranges.insert(range);
+    }
+  }
+  if (saved_ranges.empty()) return;
+  saved_ranges.erase({0, map.files.get_header_bytes(inode)});
+  for (const Extent& extent : std::exchange(flush.extents, {})) {
+    for (const ByteRange hole : saved_ranges.list_gaps(extent.get_range())) {
+      flush.extents.push_back(extent.crop(hole));
+    }
+    for (const ByteRange range : saved_ranges.list_ranges(extent.get_range())) {
+      flush.repeated_extents.push_back(extent.crop(range));
+    }
+  }
+}
+
+Status StripeWriterVerifier::verify_put(uint64_t key, const ClusterMap& map,
+                                        const wire::FragmentRequest& request) {
+  const wire::FragmentRequest::Put& put = request.put();
+  if ((!put.layout().is_created_write_once() && !map.files.is_write_once(request.inode())) ||
+      !SEAMFS_RULE("M14.fragment")) {
+    return {};
+  }
+  if (std::exchange(key_, key) != key || signatures_.size() >= kMaxCachedSignatures) {
+    signatures_.clear();
+  }
+  const SessionId session = request.stripe() >> 32;
+  const auto [entry, is_new] = signatures_.try_emplace({session, put.session_revision()});
+  if (is_new) entry->second = sign_session(key, session, put.session_revision());
+  const bool has_ended = map.revision >= put.session_revision() && !map.sessions.contains(session);
+  if (entry->second == put.session_signature() && !has_ended) return {};
+  return make_error(EPERM, "inode={} is write-once, and the sender of stripe={} lacks session={}",
+                    request.inode(), request.stripe(), session);
+}
+
+}  // namespace seamfs::server
