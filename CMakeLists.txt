@@ -24,6 +24,8 @@ add_compile_definitions(SEAMFS_VERSION="${PROJECT_VERSION}")
 if(SEAMFS_SANITIZERS)
   add_compile_options(-fsanitize=${SEAMFS_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${SEAMFS_SANITIZERS})
+  # Relocating the sanitizers' tables would cost each process 200 MB of private memory.
+  add_link_options($<$<STREQUAL:$<TARGET_PROPERTY:TYPE>,EXECUTABLE>:-no-pie>)
 endif()
 if(SEAMFS_SANITIZERS STREQUAL thread AND CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   add_compile_options(-Wno-tsan)  # Asio uses atomic_thread_fence, which TSan ignores.

@@ -429,6 +429,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [The sanitized suites exhausted the memory together](bugs/tests/sanitized-suites-exhaust-memory.md)
 - [Two errors of the simulated operator](bugs/tests/simulated-operator-errors.md)
 - [The simulator: its model and what it found](bugs/tests/simulator-findings.md)
+- [A test's inline bytes became a stripe under load](bugs/tests/small-batch-became-a-stripe.md)
 - [Tests assumed that one fill leaves a cluster full](bugs/tests/tests-assume-a-full-cluster.md)
 - [Tests injected faults while a server was out of sync](bugs/tests/tests-assume-in-sync-servers.md)
 - [Four tests assumed a fast machine](bugs/tests/tests-assume-timely-steps.md)

@@ -36,7 +36,7 @@ def manage_cluster(directory, has_production_timeouts=False):
 def cluster(tmp_path_factory):
     """A running cluster that tests share. They use distinct paths and inject no faults."""
     with manage_cluster(tmp_path_factory.mktemp("cluster")) as shared_cluster:
-        shared_cluster.start("--servers", 4)
+        shared_cluster.start("--servers", 4, "--memory-mib", 256)
         yield shared_cluster
 
 

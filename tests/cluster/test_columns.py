@@ -77,6 +77,7 @@ def test_read_after_an_accepted_loss_does_not_outrank_a_returned_disk(survey_clu
     with seamfs.Client(cluster.client_file) as client, client.open("survey", "w") as file:
         for slot in range(25, 400, 50):
             records |= write_rows(file, range(70), slot)
+            file.fsync()  # From 16 KiB on, a batch becomes a stripe if its commits are slow.
     assert get_stride(cluster, GIB) == STRIDE
     unmount_disks(cluster, servers)
     start_and_accept_loss(cluster, servers)

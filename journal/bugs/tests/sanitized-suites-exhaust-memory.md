@@ -9,5 +9,9 @@ The shared clusters' servers grow with the bytes that pass through them, to 3.3 
 
 ## Decision
 
-The TSan suite runs after the other two, with the same four workers. That lengthens CI. Fewer workers would lengthen it too, and leave less margin.
-Smaller files in the tests of copies would save both time and memory, and were not tried.
+| Option | Result |
+|---|---|
+| The TSan suite runs after the other two | Enough memory, but CI took 2,819 s |
+| A quarantine of 32 MB under ASan | None: an idle server still had 470 MB |
+| Sanitized programs are not position-independent (chosen) | 284 MB instead of 470 for an idle server under ASan. The loader had relocated the sanitizers' tables in each process |
+| The shared cluster's servers get 256 MiB instead of 2,048 (chosen) | Bounds the caches that had grown |

@@ -64,6 +64,8 @@ void add_local_command(CLI::App& app) {
   up.add_option("--capacity-mib", arguments->options.capacity_mib, "Space of each new disk")
       ->check(
           CLI::Range(setting_bounds::kCapacityMiB.minimum, setting_bounds::kCapacityMiB.maximum));
+  up.add_option("--memory-mib", arguments->options.memory_mib, "Memory of each new server")
+      ->check(CLI::Range(setting_bounds::kMemoryMiB.minimum, setting_bounds::kMemoryMiB.maximum));
   up.add_option("--set", arguments->options.settings, "A setting of cluster.toml; may be repeated")
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);

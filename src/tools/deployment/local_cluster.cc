@@ -99,6 +99,7 @@ Status write_spec_file(const fs::path& path, const LocalClusterOptions& options)
                        {"failure_domain", fmt::format("server-{}", id)},
                        {"data_directories", data_directories},
                        {"network_threads", network_threads}};
+    if (options.memory_mib != 0) server.insert("memory_mib", options.memory_mib);
     if (options.capacity_mib != 0) server.insert("capacity_mib", options.capacity_mib);
     servers.push_back(std::move(server));
   }

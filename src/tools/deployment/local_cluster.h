@@ -17,6 +17,7 @@ struct LocalClusterOptions {
   std::vector<std::string> settings;  // Lines of cluster.toml, as KEY=VALUE.
   bool encrypt_payload = true;
   uint32_t disk_count = 1;   // Data directories of each server.
+  int64_t memory_mib = 0;    // For each server. 0: the default.
   int64_t capacity_mib = 0;  // For each disk. 0: the free space of the file system.
 };
 

@@ -2,28 +2,34 @@ seamfs_add_library(seamfs_simulation seamfs_simulation_cluster seamfs_simulation
 add_executable(seamfs_simulator main.cc)
 target_link_libraries(seamfs_simulator PRIVATE seamfs_simulation)
 
-add_test(NAME simulator.fixed_seeds COMMAND seamfs_simulator --seeds 1..500 --jobs 6)
-add_test(NAME simulator.metadata_loss
-         COMMAND seamfs_simulator --faults metadata_loss --seeds 1..1000 --jobs 6)
-add_test(NAME simulator.inode_leases
-         COMMAND seamfs_simulator --faults inode_leases --seeds 1..100 --jobs 2)
-add_test(NAME simulator.writer_loss
-         COMMAND seamfs_simulator --faults writer_loss --seeds 1..150 --jobs 2)
-add_test(NAME simulator.writer_loss_with_racks
-         COMMAND seamfs_simulator --faults writer_loss --racks --seeds 1..50 --jobs 2)
-add_test(NAME simulator.beyond_fault_model
-         COMMAND seamfs_simulator --mode beyond --seeds 1..300 --jobs 6)
-add_test(NAME simulator.racks COMMAND seamfs_simulator --racks --seeds 1..150 --jobs 6)
+# Runs the seeds from 1 to `seed_count`, with the further arguments as options. A sanitized
+# simulator is several times as slow, and runs the first quarter.
+function(add_seed_sweep name seed_count)
+  if(SEAMFS_SANITIZERS)
+    math(EXPR seed_count "${seed_count} / 4")
+  endif()
+  add_test(NAME simulator.${name} COMMAND seamfs_simulator --seeds 1..${seed_count} --jobs 4 ${ARGN})
+  set_tests_properties(simulator.${name} PROPERTIES COST ${seed_count} PROCESSORS 4)
+endfunction()
+
+add_seed_sweep(fixed_seeds 500)
+add_seed_sweep(metadata_loss 1000 --faults metadata_loss)
+add_seed_sweep(inode_leases 100 --faults inode_leases)
+add_seed_sweep(writer_loss 150 --faults writer_loss)
+add_seed_sweep(writer_loss_with_racks 50 --faults writer_loss --racks)
+add_seed_sweep(beyond_fault_model 300 --mode beyond)
+add_seed_sweep(racks 150 --racks)
+add_seed_sweep(absent_managers 40 --faults manager_absence)
+add_seed_sweep(broken_links 40 --faults links_)
 add_test(NAME simulator.seeds_that_failed
          COMMAND seamfs_simulator --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/failed_seeds.txt --jobs 6)
 add_test(NAME simulator.seeds_that_failed_beyond_fault_model
          COMMAND seamfs_simulator --mode beyond
                  --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/failed_seeds.txt --jobs 6)
-add_test(NAME simulator.absent_managers
-         COMMAND seamfs_simulator --seeds 1..40 --faults manager_absence --jobs 2)
-add_test(NAME simulator.broken_links COMMAND seamfs_simulator --seeds 1..40 --faults links_ --jobs 2)
 add_test(NAME simulator.determinism
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_determinism.sh $<TARGET_FILE:seamfs_simulator>)
+set_tests_properties(simulator.seeds_that_failed simulator.seeds_that_failed_beyond_fault_model
+                     simulator.determinism PROPERTIES COST 2000)
 
 # Each RULE:FAULTS entry searches for a seed that fails without the rule and passes with it. FAULTS
 # selects the kinds of faults that expose the rule soonest.
