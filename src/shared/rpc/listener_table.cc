@@ -59,7 +59,9 @@ void ListenerTable::set_forwarding_policy(ForwardingPolicy policy) {
 
 void ListenerTable::close_sockets() {
   forwarding_loop_.reset();
-  for (const auto& loop : shared_loops_) loop->stop();
+  for (const auto& [traffic_class, shared] : shared_loops_) {
+    for (const auto& loop : shared.loops) loop->stop();
+  }
   const std::lock_guard lock(mutex_);
   listeners_.clear();
 }
@@ -100,20 +102,19 @@ EventLoop* ListenerTable::select_shared_loop(const SessionParameters& parameters
   if (child_count_ <= 1 && endpoints_.size() == 1) {
     return &endpoints_.begin()->second.select_loop(parameters);
   }
-  // Each class has its own round-robin counter, because fragments carry most of the bytes.
-  const size_t index =
-      shared_socket_counts_[parameters.traffic_class]++ % std::max<size_t>(child_thread_count_, 1);
-  if (index == shared_loops_.size()) {
-    auto loop = start_loop(fmt::format("seamfs-io-{}", index));
-    if (!loop) {
-      shared_socket_counts_.clear();
-      return nullptr;
-    }
-    shared_loops_.push_back(std::move(loop));
-    shared_loops_.back()->disable_wakeup_preemption();
-    shared_loops_.back()->post_task([index] { select_block_pool(index); });
+  auto& [loops, socket_count] = shared_loops_[parameters.traffic_class];
+  // With more threads than cores, each would find fewer frames for a disk at a time.
+  const size_t core_count = std::thread::hardware_concurrency();
+  if (!loops.empty() && loops.size() >= std::min(child_thread_count_, core_count)) {
+    return loops[socket_count++ % loops.size()].get();
   }
-  return shared_loops_[index].get();
+  const size_t index = loops.size();
+  const bool has_fragments = parameters.traffic_class == TrafficClass::kSharedFragments;
+  auto loop = start_loop(fmt::format("seamfs-{}io-{}", has_fragments ? "f" : "", index));
+  if (!loop) return nullptr;
+  loop->disable_wakeup_preemption();
+  loop->post_task([index] { select_block_pool(index); });
+  return loops.emplace_back(std::move(loop)).get();
 }
 
 std::shared_ptr<Channel> ListenerTable::dispatch_channel(

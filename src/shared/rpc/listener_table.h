@@ -27,8 +27,9 @@ class ListenerTable {
   ListenerTable(EventLoop& loop, SSL_CTX& context, Greeting greeting)
       : loop_(loop), context_(context), greeting_(std::move(greeting)) {}
 
-  // Announces a transport that will listen. With several, shared sockets get as many threads of
-  // their own as those have together, because any transport may block on its disk.
+  // Announces a transport that will listen. With several, shared sockets get threads of their own,
+  // because any transport may block on its disk. Each traffic class has as many as the transports
+  // have together, and at most one for each core.
   void add_child(unsigned data_thread_count);
   // The first endpoint of a HOST:PORT opens its socket.
   Status add_endpoint(const std::string& address, Receiver receiver);
@@ -39,6 +40,11 @@ class ListenerTable {
   void close_sockets();
 
  private:
+  struct SharedLoops {
+    std::vector<std::unique_ptr<EventLoop>> loops;
+    size_t socket_count = 0;  // For the round robin once all loops run.
+  };
+
   void dispatch_socket(const std::string& socket_address, AuthenticatedSocket socket);
   // These require `mutex_`. The second returns null if nothing listens.
   void start_forwarding(AuthenticatedSocket socket);
@@ -57,8 +63,8 @@ class ListenerTable {
   std::unique_ptr<EventLoop> forwarding_loop_;
   size_t child_count_ = 0;
   size_t child_thread_count_ = 0;
-  std::vector<std::unique_ptr<EventLoop>> shared_loops_;
-  std::map<TrafficClass, size_t> shared_socket_counts_;
+  // Requests have their own, so that no commit waits for a thread that receives fragments (S8).
+  std::map<TrafficClass, SharedLoops> shared_loops_;
 };
 
 }  // namespace seamfs::rpc

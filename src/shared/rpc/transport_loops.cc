@@ -19,10 +19,15 @@ TransportLoops::TransportLoops(unsigned data_thread_count) {
   }
   static std::atomic<size_t> next_pool_index = 0;
   const size_t pool_index = data_thread_count > 0 ? next_pool_index++ : 0;
+  const auto start_loop = [pool_index](const std::string& thread_name) {
+    auto loop = std::make_unique<EventLoop>(thread_name);
+    loop->disable_wakeup_preemption();
+    loop->post_task([pool_index] { select_block_pool(pool_index); });
+    return loop;
+  };
   for (unsigned index = 0; index < data_thread_count; ++index) {
-    data_loops_.push_back(std::make_unique<EventLoop>(fmt::format("seamfs-data-{}", index)));
-    data_loops_.back()->disable_wakeup_preemption();
-    data_loops_.back()->post_task([pool_index] { select_block_pool(pool_index); });
+    data_loops_.push_back(start_loop(fmt::format("seamfs-data-{}", index)));
+    fragment_loops_.push_back(start_loop(fmt::format("seamfs-frag-{}", index)));
   }
 }
 
@@ -35,6 +40,7 @@ void TransportLoops::stop() {
 std::vector<EventLoop*> TransportLoops::list_connection_loops() {
   std::vector<EventLoop*> loops{&control_loop_};
   for (const auto& loop : data_loops_) loops.push_back(loop.get());
+  for (const auto& loop : fragment_loops_) loops.push_back(loop.get());
   return loops;
 }
 
@@ -51,10 +57,14 @@ EventLoop& TransportLoops::select_loop(TrafficClass traffic_class,
                                        std::optional<Role> accepted_role) {
   if (traffic_class == TrafficClass::kControl || data_loops_.empty()) return control_loop_;
   const size_t count = data_loops_.size();
+  if (traffic_class == TrafficClass::kSharedFragments) {
+    size_t& counter = accepted_role ? accepted_fragment_count_ : outgoing_fragment_count_;
+    return *fragment_loops_[counter++ % count];
+  }
   if (!accepted_role) return *data_loops_[outgoing_count_++ % count];
   if (accepted_role == Role::kServer)
     return *data_loops_[count - 1 - accepted_server_count_++ % count];
-  return *data_loops_[accepted_client_counts_[traffic_class]++ % count];
+  return *data_loops_[accepted_client_count_++ % count];
 }
 
 }  // namespace seamfs::rpc

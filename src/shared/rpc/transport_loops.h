@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -38,14 +37,18 @@ class TransportLoops {
   }
 
  private:
-  // The handshake loop is destroyed before these two: its pending tasks own their connections.
+  // The handshake loop is destroyed before these three: its pending tasks own their connections.
   EventLoop control_loop_{"seamfs-control"};
   std::vector<std::unique_ptr<EventLoop>> data_loops_;
+  // As many again, so that no commit waits for a thread that receives or sends fragments (S8).
+  std::vector<std::unique_ptr<EventLoop>> fragment_loops_;
   EventLoop handshake_loop_{"seamfs-connect"};
   std::unique_ptr<EventLoop> task_loop_;
   size_t outgoing_count_ = 0;
   size_t accepted_server_count_ = 0;
-  std::map<TrafficClass, size_t> accepted_client_counts_;
+  size_t accepted_client_count_ = 0;
+  size_t outgoing_fragment_count_ = 0;
+  size_t accepted_fragment_count_ = 0;
 };
 
 }  // namespace seamfs::rpc

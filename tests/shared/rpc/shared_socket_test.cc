@@ -193,6 +193,28 @@ TEST_P(SharedSocketTest, StoppedDiskClosesItsChannel) {
   if (!disks.empty()) expect_round_trip(last, disks.size() - 1);
 }
 
+TEST_P(SharedSocketTest, FragmentsShareNoThreadWithRequestsOrPeers) {
+  struct ThreadRecorder : ConnectionHandler {
+    void handle_message(ReceivedMessage /*message*/) override {
+      threads.push_value(std::this_thread::get_id());
+    }
+    void handle_close(ConnectionId /*connection*/, const Error& /*reason*/) override {}
+    BlockingQueue<std::thread::id> threads;
+  } recorder;
+  const std::string endpoint = get_address(GetParam());
+  Transport& disk = *disks.front().transport;
+  disk.run_exclusive([&] { EXPECT_TRUE(disk.listen(endpoint, recorder)); });
+  const auto get_handler_thread = [&](TrafficClass traffic_class) {
+    client.send_message(client.connect_to(endpoint, Role::kServer, traffic_class), {});
+    return recorder.threads.pop_value();
+  };
+
+  const std::thread::id fragment_thread = get_handler_thread(kFragments);
+  EXPECT_NE(get_handler_thread(kRequests), fragment_thread);
+  EXPECT_NE(get_handler_thread(TrafficClass::kData), fragment_thread);
+  disk.stop();
+}
+
 class HungDiskTest : public SharedSocketTest {};
 INSTANTIATE_TEST_SUITE_P(DiskCounts, HungDiskTest, testing::Values(2));
 
