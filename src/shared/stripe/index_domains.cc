@@ -11,6 +11,8 @@ namespace {
 constexpr double kActiveFactor = 0.03;
 // With a larger share of the targets, stripes need the members of the active groups anyway.
 constexpr double kMaxActiveShare = 0.4;
+// The same for the primaries of columns, which are avoided for much longer than one span.
+constexpr double kMaxPrimaryShare = 0.25;
 
 using DomainSet = absl::flat_hash_set<std::string_view>;
 
@@ -27,6 +29,17 @@ DomainSet list_domains(const ClusterMap& map, const std::vector<GroupId>& groups
   return domains;
 }
 
+DomainSet list_primary_domains(const ClusterMap& map, const std::vector<GroupId>& groups) {
+  DomainSet domains;
+  for (const GroupId id : groups) {
+    const auto group = map.groups.find(id);
+    if (group == map.groups.end() || group->second.lease_epoch() == 0) continue;
+    const auto target = map.targets.find(group->second.primary());
+    if (target != map.targets.end()) domains.insert(target->second.host());
+  }
+  return domains;
+}
+
 double get_target_share(const ClusterMap& map, const DomainSet& domains) {
   const auto target_count = std::ranges::count_if(
       map.targets, [&](const auto& entry) { return domains.contains(entry.second.host()); });
@@ -39,25 +52,33 @@ DomainFactors weigh_index_domains(const ClusterMap& map, const FileLayout& layou
                                   ByteRange bounds) {
   // Unpaced writers drift apart, until all groups are in use. The larger the cluster, the more
   // commits each of them has, and the less the stripes need its members.
-  const DomainSet domains = list_domains(map, layout.list_all_groups());
+  const std::vector<GroupId> groups = layout.list_all_groups();
+  const DomainSet domains = list_domains(map, groups);
   const double factor = std::min(std::pow(2 * get_target_share(map, domains), 2), 1.0);
   DomainFactors factors;
   for (const std::string_view domain : domains) factors[domain] = factor;
 
-  // In columns, no group is busier than the others.
-  if (layout.find_stride(bounds.begin) != 0) return factors;
+  const auto avoid_domains = [&](const DomainSet& busy_domains, double max_share) {
+    if (get_target_share(map, busy_domains) > max_share) return;
+    for (const std::string_view domain : busy_domains) {
+      factors[domain] = std::min(factor, kActiveFactor);
+    }
+  };
+
+  // In columns, no group is busier than the others. A commit passes through its primary's queues
+  // twice, whereas the quorum hides a slow backup.
+  if (layout.find_stride(bounds.begin) != 0) {
+    avoid_domains(list_primary_domains(map, groups), kMaxPrimaryShare);
+    return factors;
+  }
 
   // Paced writers are up to about one batch behind or ahead.
   const ByteRange active =
       layout.get_band(bounds.begin)
           .range.intersect(
               {bounds.begin - std::min(bounds.begin, bounds.size()), bounds.end + bounds.size()});
-  const DomainSet active_domains =
-      list_domains(map, list_groups(layout, StridedRange::from_range(active)));
-  if (get_target_share(map, active_domains) > kMaxActiveShare) return factors;
-  for (const std::string_view domain : active_domains) {
-    factors[domain] = std::min(factor, kActiveFactor);
-  }
+  avoid_domains(list_domains(map, list_groups(layout, StridedRange::from_range(active))),
+                kMaxActiveShare);
   return factors;
 }
 

@@ -17,6 +17,8 @@ ClusterMap make_map(TargetId target_count) {
   for (GroupId id = 0; id < kLayout.group_count; ++id) {
     for (const TargetId distance : {0, 1, 4})
       map.groups[id].add_targets((id + distance) % target_count);
+    map.groups[id].set_primary(id % target_count);
+    map.groups[id].set_lease_epoch(1);
   }
   return map;
 }
@@ -35,6 +37,21 @@ TEST(IndexDomainsTest, IdleIndexMembersGetMoreFragmentsOnASmallerCluster) {
 TEST(IndexDomainsTest, NextGroupIsAvoidedOneBatchBeforeItsSpan) {
   const ClusterMap map = make_map(24);
   EXPECT_DOUBLE_EQ(weigh_index_domains(map, kLayout, {1200 * kMiB, 1800 * kMiB}).at("5"), 0.03);
+}
+
+TEST(IndexDomainsTest, PrimariesOfColumnsAreAvoidedIfTheOtherServersSuffice) {
+  FileLayout layout = kLayout;
+  layout.has_bands = true;
+  layout.band_strides = std::make_shared<BandStrides>(BandStrides{{1, 18 * kMiB}});
+  constexpr ByteRange kBatchInColumns{1100 * kMiB, 1700 * kMiB};
+
+  ClusterMap map = make_map(40);
+  map.groups[0].set_lease_epoch(0);
+  const DomainFactors factors = weigh_index_domains(map, layout, kBatchInColumns);
+  EXPECT_DOUBLE_EQ(factors.at("7"), 0.03);
+  EXPECT_DOUBLE_EQ(factors.at("8"), 0.36) << "a backup";
+  EXPECT_DOUBLE_EQ(factors.at("0"), 0.36) << "a former primary";
+  EXPECT_DOUBLE_EQ(weigh_index_domains(make_map(24), layout, kBatchInColumns).at("7"), 1);
 }
 
 TEST(IndexDomainsTest, SixServersAreUsedEvenly) {
