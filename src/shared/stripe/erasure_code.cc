@@ -4,12 +4,12 @@
 
 #include <array>
 
+#include "shared/stripe/matrix_multiplier.h"
+
 namespace seamfs::stripe {
 namespace {
 
 using Matrix = std::vector<unsigned char>;  // Row-major, with one column for each source.
-
-constexpr size_t kTableBytesPerCoefficient = 32;
 
 unsigned char* to_library_pointer(const std::byte* bytes) {
   return reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes));
@@ -30,8 +30,7 @@ BufferList multiply_fragments(std::span<unsigned char> rows, std::span<const Ext
   const size_t row_count = rows.size() / sources.size();
   SEAMFS_CHECK(sources.size() <= kMaxDataCount && row_count <= kMaxParityCount,
                "source_count={} row_count={}", sources.size(), row_count);
-  Matrix tables(rows.size() * kTableBytesPerCoefficient);
-  ec_init_tables(sources.size(), row_count, rows.data(), tables.data());
+  MatrixMultiplier multiplier(rows, sources.size());
   BufferList results(row_count);
   for (Buffer& result : results) result = Buffer::allocate(range.size());
 
@@ -56,8 +55,7 @@ BufferList multiply_fragments(std::span<unsigned char> rows, std::span<const Ext
     for (size_t row = 0; row < row_count; ++row) {
       outputs[row] = to_library_pointer(results[row].data() + (position - range.begin));
     }
-    ec_encode_data(end - position, sources.size(), row_count, tables.data(), inputs.data(),
-                   outputs.data());
+    multiplier.multiply_bytes(end - position, inputs.data(), outputs.data());
     position = end;
   }
   return results;
