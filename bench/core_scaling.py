@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""Measures how one server process with eight disks scales with its cores.
+"""Measures how one server process with several disks scales with its cores.
 
 The server is pinned to the first cores, and `fragment_load` to those that it never gets. Where two
 hardware threads share a core, each counts as one, and they are assigned together. The last run
-has a process for each disk, which shows how the machine itself scales.
+has a process for each disk, which shows how the machine itself scales. The rates are of
+stored bytes, of which 0.8 are also read.
 
 Example: bench/core_scaling.py build/release/bin /dev/shm
 """
@@ -20,7 +21,6 @@ from pathlib import Path
 
 from cpu_cost import get_cpu_seconds
 
-DISK_COUNT = 8
 # By then, a checkpoint has made the segments of a deleted file reusable.
 RECYCLING_SECONDS = 2
 
@@ -52,14 +52,17 @@ def restart_servers(seamfs: Path, cluster: Path, server_count: int, cpus: list[i
 def measure_rates(
     arguments: argparse.Namespace, server_count: int, cpu_sets: list[list[int]]
 ) -> Iterator[tuple[int, float, float]]:
-    """Loads eight disks in `server_count` processes, on each of `cpu_sets` in turn.
+    """Loads --disks disks in `server_count` processes, on each of `cpu_sets` in turn.
 
     Yields the core count, the stored GB/s and the servers' core-seconds per GB.
     """
     seamfs = arguments.program_directory / "seamfs"
     with tempfile.TemporaryDirectory(prefix="seamfs-", dir=arguments.directory) as cluster:
         # Stripes need four failure domains. The additional servers stay idle.
-        options = [f"--servers={max(server_count, 4)}", f"--disks={DISK_COUNT // server_count}"]
+        options = [
+            f"--servers={max(server_count, 4)}",
+            f"--disks={arguments.disks // server_count}",
+        ]
         command = [
             arguments.program_directory / "fragment_load",
             f"{cluster}/client.toml",
@@ -85,6 +88,7 @@ def main() -> None:
     parser.add_argument("program_directory", type=Path, help="has seamfs and fragment_load")
     parser.add_argument("directory", type=Path, help="parent of the temporary cluster directory")
     parser.add_argument("--cores", type=int, nargs="+", default=[2, 4, 8, 16])
+    parser.add_argument("--disks", type=int, default=8, choices=range(1, 33), metavar="1..32")
     parser.add_argument("--gigabytes", type=float, default=24, help="the most that one run stores")
     arguments = parser.parse_args()
     cpus, max_count = list_cpus(), max(arguments.cores)
@@ -93,7 +97,7 @@ def main() -> None:
     os.sched_setaffinity(0, cpus[max_count:])
 
     first_rate_per_core = 0.0
-    for server_count, core_counts in [(1, arguments.cores), (DISK_COUNT, [max_count])]:
+    for server_count, core_counts in [(1, arguments.cores), (arguments.disks, [max_count])]:
         cpu_sets = [cpus[:count] for count in core_counts]
         for core_count, rate, cost in measure_rates(arguments, server_count, cpu_sets):
             first_rate_per_core = first_rate_per_core or rate / core_count

@@ -20,9 +20,11 @@ namespace seamfs {
 namespace {
 
 constexpr size_t kRecordBytes = 47'008;
-constexpr size_t kRecordsPerStripe = 32;
-constexpr uint32_t kDataCount = 12;
-constexpr uint32_t kParityCount = 3;
+// The fragments have the size and the share of data of a survey's 12 + 3. Each stripe gets only
+// one of them. With three parity fragments, the servers would try to complete it (S11).
+constexpr size_t kRecordsPerStripe = 24;
+constexpr uint32_t kDataCount = 8;
+constexpr uint32_t kParityCount = 2;
 constexpr const char* kFileName = "fragment-load";
 
 struct LoadOptions {
