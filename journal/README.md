@@ -17,6 +17,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Leases for writes with and without a pattern](decisions/client-leases.md)
 - [Size, modification time and growth](decisions/coherent-size.md)
 - [Columns, decided for each band](decisions/columns.md)
+- [Keeping fragments away from commits](decisions/commit-latency.md)
 - [A commit waits for three of four members](decisions/commit-quorum.md)
 - [Running CI concurrently](decisions/concurrent-ci.md)
 - [Demotion once commits wait only for a quorum](decisions/demotion-after-quorums.md)

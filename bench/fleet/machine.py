@@ -7,18 +7,26 @@ report.py summarizes their output directories.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import shutil
 import socket
 import subprocess
+import threading
 import time
+import tomllib
+import urllib.request
 from pathlib import Path
 from typing import Any
 
 MANAGER_COUNT = 3
 SAMPLE_SECONDS = 2
 CPU_FIELDS = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
+METRICS = ["flushes_total", "flush_microseconds_total"]
+METRICS += ["disk_writes_total", "disk_write_microseconds_total"]
+PROBE_INTERVAL_SECONDS = 0.05
+PROBE_PORT = 7499  # Nothing may listen on it.
 
 
 class Machine:
@@ -38,6 +46,8 @@ class Machine:
         }
         roles = [(role, index) for role, n in self.role_counts.items() for index in range(n)]
         self.role, self.role_index = roles[options.index]
+        self.node_file = self.cluster_directory / f"{self.role}-{self.role_index}" / "node.toml"
+        self.round_trip_seconds: list[float] = []
 
     def start_program(self, arguments: list[Any], output_name: str) -> subprocess.Popen[bytes]:
         with (
@@ -69,8 +79,7 @@ class Machine:
             arguments = ["seamfs", "init", cluster_file, self.cluster_directory]
             subprocess.run(arguments, env=self.environment, check=True, stdout=subprocess.DEVNULL)
         if self.role in ("manager", "server"):
-            node_file = self.cluster_directory / f"{self.role}-{self.role_index}" / "node.toml"
-            process = self.start_program(["seamfs", self.role, node_file], "node")
+            process = self.start_program(["seamfs", self.role, self.node_file], "node")
             (self.options.directory / "pid").write_text(str(process.pid))
 
     def read_node_ticks(self) -> int | None:
@@ -80,6 +89,33 @@ class Machine:
         except (FileNotFoundError, ProcessLookupError):
             return None
         return int(fields[11]) + int(fields[12])
+
+    def read_server_metrics(self) -> dict[str, float]:
+        """Returns the METRICS, which are 0 if this machine runs no server."""
+        values = dict.fromkeys(METRICS, 0.0)
+        if self.role != "server":
+            return values
+        address = tomllib.loads(self.node_file.read_text())["metrics_address"]
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with (
+            contextlib.suppress(OSError),
+            opener.open(f"http://{address}/metrics", None, 1) as page,
+        ):
+            for line in page.read().decode().splitlines():
+                name, _, value = line.removeprefix("seamfs_server_").partition(" ")
+                if name in values:
+                    values[name] = float(value)
+        return values
+
+    def probe_round_trips(self) -> None:
+        """Times refused connections to an idle manager, which wait in this machine's queues."""
+        address = socket.gethostbyname(self.options.hosts[self.options.index % MANAGER_COUNT])
+        while True:
+            start_time = time.monotonic()
+            with contextlib.suppress(OSError), socket.create_connection((address, PROBE_PORT), 1):
+                pass
+            self.round_trip_seconds.append(time.monotonic() - start_time)
+            time.sleep(PROBE_INTERVAL_SECONDS)
 
     def read_counters(self) -> dict[str, float | None]:
         cpu_ticks = Path("/proc/stat").read_text().split()[1 : 1 + len(CPU_FIELDS)]
@@ -93,6 +129,9 @@ class Machine:
             "node_ticks": self.read_node_ticks(),
             "disk_busy_ms": int(disk.split()[9]),
             "free_bytes": usage.free,
+            "round_trips_total": len(self.round_trip_seconds),
+            "round_trip_microseconds_total": round(1e6 * sum(self.round_trip_seconds)),
+            **self.read_server_metrics(),
             **{
                 name: int((network / name).read_text())
                 for name in ("rx_bytes", "tx_bytes", "rx_packets", "tx_packets")
@@ -119,6 +158,7 @@ class Machine:
         """Samples the counters until --end-time. A machine without nodes only samples."""
         if self.role in ("writer", "reader") and getattr(self.options, f"{self.role}s") > 0:
             self.start_slice()
+        threading.Thread(target=self.probe_round_trips, daemon=True).start()
         with open(self.options.output / f"{self.options.name}.samples", "w", buffering=1) as output:
             print(json.dumps({"role": self.role, "cores": os.cpu_count()}), file=output)
             for sample_time in range(

@@ -38,15 +38,20 @@ class Machine:
         raw = self.report["raw"]
         return float(raw[f"last_{self.role}_end_time_ns"] - raw["start_time_ns"]) / 1e9
 
-    def get_shares(self, seconds: float) -> dict[str, float]:
-        """Returns the percentage of each resource that was used in the first `seconds`."""
+    def get_increases(self, seconds: float) -> dict[str, float]:
+        """Returns by how much each counter rose in the first `seconds`."""
         first = self.samples[0]
         last = [sample for sample in self.samples if sample["time"] <= first["time"] + seconds][-1]
-        seconds = last["time"] - first["time"]
+        return {field: float((last[field] or 0) - (first[field] or 0)) for field in first}
+
+    def get_shares(self, seconds: float) -> dict[str, float]:
+        """Returns the percentage of each resource that was used in the first `seconds`."""
+        increases = self.get_increases(seconds)
+        seconds = increases["time"]
         ticks = seconds * self.core_count * TICKS_PER_SECOND
 
         def get_increase(*fields: str) -> float:
-            return float(sum((last[field] or 0) - (first[field] or 0) for field in fields))
+            return sum(increases[field] for field in fields)
 
         seamfs_ticks = get_increase("node_ticks")
         if self.report:
@@ -133,6 +138,26 @@ def print_resources(roles: dict[str, list[Machine]], seconds: float) -> None:
     print_table(["%, p10 / p50 / p90", "Raw GB/s in all", "Raw MB/s", *shares[0]], rows)
 
 
+def print_commit_stages(roles: dict[str, list[Machine]], seconds: float) -> None:
+    rows = []
+    for label, role, stage in [
+        ("Round trip from a writer to an idle machine", "writer", "round_trip"),
+        ("Round trip from a server to an idle machine", "server", "round_trip"),
+        ("Commit within its primary, with the backups", "server", "flush"),
+        ("Disk write", "server", "disk_write"),
+    ]:
+        increases = [machine.get_increases(seconds) for machine in roles[role]]
+        counter = "flushes_total" if stage == "flush" else f"{stage}s_total"
+        means = [
+            increase[f"{stage}_microseconds_total"] / increase[counter] / 1e3
+            for increase in increases
+            if increase[counter] > 0
+        ]
+        if means:
+            rows.append([label, *(get_quantile(means, fraction) for fraction in (0.1, 0.5, 0.9))])
+    print_table(["Mean of a machine, ms", "p10", "p50", "p90"], rows)
+
+
 def print_last_machines(machines: list[Machine], phase: str) -> None:
     ordered = sorted(machines, key=lambda machine: machine.end_seconds)
     rows = []
@@ -183,6 +208,7 @@ def main() -> None:
     )
     print_phases(total, total["writers"] * statistics.mean(end_times["writer"]))
     print_resources(roles, get_quantile(end_times["writer"], 0.9))
+    print_commit_stages(roles, get_quantile(end_times["writer"], 0.9))
     for role, machines in clients.items():
         print_last_machines(machines, "stripe_write" if role == "writer" else "fragment_read")
 

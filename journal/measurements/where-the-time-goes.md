@@ -117,11 +117,5 @@ Right after the second run. Each run had a new, empty cluster, lasted 16 s and h
 
 ## What stands in the way
 
-**A commit takes as long as a stripe at every load:** 17 against 18 ms, 29 against 33, and 56 against 63. It carries a thousandth of the bytes, and needs about 6 ms. So commits probably
-queue behind fragments. These causes are not separated yet:
-
-1. Writers give index members few fragments (S8). A file's 16 groups now have 64 distinct members, half of this cluster, and even fill makes them take their share.
-2. A fast disk now has more fragment writes in progress, and a commit waits behind them in the same log.
-3. A stride of 18 chunks on 16 groups makes nearly every fsync wait for the slower of two commits.
-
-400 synchronous writers save 400 × 1.5 MB for each fsync latency, so a commit of 6 ms would raise their rate by half. Beyond that, the links are the limit.
+**A commit takes as long as a stripe at every load:** 17 against 18 ms, 29 against 33, and 56 against 63. It carries a thousandth of the bytes, and needs about 6 ms. Commits queue behind
+fragments, as [commit-latency.md](../decisions/commit-latency.md) shows.
