@@ -30,9 +30,9 @@ scripts/install-s3-server.sh
 for suite in "${suites[@]}"; do
   case $suite in
     ctest) scripts/isolate.sh ctest --preset "$preset" --parallel "$(nproc)" ;;
-    functional)
-      scripts/isolate.sh --tmpfs "${pytest[@]}" --numprocesses $worker_count $test_directory \
-        -m "not realtime and not $excluded_marker" ;;
+    functional)  # loadgroup hands out single tests. The default gives one worker a long final batch.
+      scripts/isolate.sh --tmpfs "${pytest[@]}" --numprocesses $worker_count --dist loadgroup \
+        $test_directory -m "not realtime and not $excluded_marker" ;;
     realtime)
       scripts/isolate.sh "${pytest[@]}" $test_directory -m "realtime and not $excluded_marker" ;;
     *)
